@@ -88,6 +88,9 @@ struct AccuracyParameters {
   // A model is on a plateau if its loss falls by less than this share of itself per time scale. Parity tasks
   // have about 0.01, and road-sensor over 0.1 (journal/late-plateau.md).
   double max_plateau_decrease = 0.03;
+  // The same limit while the validation loss rises. Overfitting on a plateau lowers the training loss by 0.04
+  // to 0.08 (journal/result-model.md).
+  double max_overfitting_decrease = 0.1;
 };
 
 }  // namespace halograph

@@ -113,6 +113,14 @@ ExchangeMode AccuracyPolicy::get_mode() const {
                                                                     : ExchangeMode::kFresh;
 }
 
+// The two steps enclose the last time scale of the synchronous start. They are independent of the job's own
+// evaluations, so that evaluation_interval changes no weights.
+bool AccuracyPolicy::needs_validation_loss() const {
+  const Step last_step = state_.stale_rows().end_step() - 1;
+  return may_stay_synchronous_ && is_warming_up() &&
+         (step_ == last_step || step_ == last_step - std::lround(get_time_scale()));
+}
+
 UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) {
   const ExchangeMode mode = get_mode();
   const bool is_synchronous = is_warming_up();
@@ -128,7 +136,12 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
     decision.averaging_rate =
         std::min(decision.averaging_rate, std::max(parameters_.min_averaging_rate, compute_trend_share()));
   }
-  const std::string excess = mode == ExchangeMode::kFresh ? describe_permanent_excess(is_synchronous) : "";
+  const std::string excess = mode == ExchangeMode::kFresh
+                                 ? describe_permanent_excess(is_synchronous, observation.validation_loss)
+                                 : "";
+  if (observation.validation_loss) {
+    state_.set_validation_loss(*observation.validation_loss);
+  }
   if (!excess.empty()) {
     state_.mutable_stale_rows()->set_end_step(kPermanentEndStep);
     decision.description = "stays fresh: " + excess;
@@ -138,18 +151,28 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
   return decision;
 }
 
+// In steps, for an automatic synchronous start.
+double AccuracyPolicy::get_time_scale() const {
+  return static_cast<double>(synchronous_step_count_ - rate_warmup_step_count_) /
+         parameters_.synchronous_time_scales;
+}
+
 // Any deviation shifts the step at which a model leaves a plateau, and its loss does not tell a plateau from
 // convergence. In the first time scale, the loss of many models is only beginning to fall.
 bool AccuracyPolicy::is_on_plateau() const {
-  const double time_scale = static_cast<double>(synchronous_step_count_ - rate_warmup_step_count_) /
-                            parameters_.synchronous_time_scales;
-  return static_cast<double>(step_ - rate_warmup_step_count_) > time_scale &&
-         signals_.is_decrease_below(parameters_.max_plateau_decrease / time_scale);
+  return static_cast<double>(step_ - rate_warmup_step_count_) > get_time_scale() &&
+         signals_.is_decrease_below(parameters_.max_plateau_decrease / get_time_scale());
+}
+
+bool AccuracyPolicy::overfits_on_plateau(std::optional<double> validation_loss) const {
+  return state_.has_validation_loss() && validation_loss > state_.validation_loss() &&
+         signals_.is_decrease_below(parameters_.max_overfitting_decrease / get_time_scale());
 }
 
 // Unstable training amplifies stale rows and damping alike, and their effect on the accuracy has either sign
 // (journal/damping-costs-generalization.md).
-std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous) const {
+std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
+                                                      std::optional<double> validation_loss) const {
   const Step end_step = state_.stale_rows().end_step();
   if (!may_stay_synchronous_ || end_step == kPermanentEndStep) {
     return {};
@@ -168,6 +191,12 @@ std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous) const
   if (step_ == end_step && dropout_noise_ > parameters_.max_negative_curvature) {
     return fmt::format("the dropout noise of the cut edges is {:.1f}% (limit {:.1f}%)", 100 * dropout_noise_,
                        100 * parameters_.max_negative_curvature);
+  }
+  if (overfits_on_plateau(validation_loss)) {
+    return fmt::format(
+        "the model overfits on a plateau, where the validation loss rises and the training loss falls by "
+        "less than {:.1f}% per quarter of the synchronous start",
+        100 * parameters_.max_overfitting_decrease);
   }
   return {};
 }

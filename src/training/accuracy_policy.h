@@ -60,6 +60,9 @@ class AccuracyPolicy {
   // The mode of the next pass.
   ExchangeMode get_mode() const;
 
+  // Whether the next observation must have a validation_loss, which at most two of a job's observations do.
+  bool needs_validation_loss() const;
+
   // Follows the reduction of every step and precedes its update. It may change get_mode().
   UpdateDecision observe_step(const StepObservation& observation);
 
@@ -67,13 +70,15 @@ class AccuracyPolicy {
   Step get_warm_up_step_count(bool is_pretrained) const;
   bool is_warming_up() const;
   Step get_probation_end_step() const;
+  double get_time_scale() const;
   bool is_on_plateau() const;
+  bool overfits_on_plateau(std::optional<double> validation_loss) const;
   double update_compensation_gain(ExchangeMode mode);
   double update_learning_rate_factor();
   double compute_trend_share() const;
   // These follow a pass, when step_ is already that of the next one.
   // Why the job must not use stale rows again, or empty. The pass was fresh.
-  std::string describe_permanent_excess(bool is_synchronous) const;
+  std::string describe_permanent_excess(bool is_synchronous, std::optional<double> validation_loss) const;
   // The pass was at `mode`.
   std::string update_mode(ExchangeMode mode);
   void suspend_stale_rows();

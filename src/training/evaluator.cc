@@ -18,16 +18,25 @@ std::unique_ptr<EvaluationExchange> Evaluator::make_exchange(ExchangePurpose pur
 }
 
 void Evaluator::evaluate_if_due(std::span<const float> weights, BoundaryExchange& training_exchange) {
-  if (!is_evaluation_scheduled(context_.spec.config, context_.state.target_forecast(),
-                               context_.state.step())) {
-    return;
+  if (is_evaluation_scheduled(context_.spec.config, context_.state.target_forecast(),
+                              context_.state.step())) {
+    record_scheduled_evaluation(context_.spec, evaluate_between_steps(weights, training_exchange),
+                                context_.state);
   }
+}
+
+std::optional<double> Evaluator::compute_validation_loss(std::span<const float> weights,
+                                                         BoundaryExchange& training_exchange) {
+  return find_metric(evaluate_between_steps(weights, training_exchange), "validation_loss");
+}
+
+Metrics Evaluator::evaluate_between_steps(std::span<const float> weights,
+                                          BoundaryExchange& training_exchange) {
   if (!exchange_) {
     exchange_ = make_exchange(ExchangePurpose::kEvaluation);
   }
-  const Step step = context_.state.step();
-  exchange_->start_evaluation_pass(step, &training_exchange);
-  record_scheduled_evaluation(context_.spec, evaluate_weights(weights, nullptr), context_.state);
+  exchange_->start_evaluation_pass(context_.state.step(), &training_exchange);
+  return evaluate_weights(weights, nullptr);
 }
 
 NodeOutputs Evaluator::evaluate_result() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "exchange/evaluation_exchange.h"
 #include "model/metrics.h"
@@ -30,11 +31,16 @@ class Evaluator {
   // Follows each update, once the state has its record.
   void evaluate_if_due(std::span<const float> weights, BoundaryExchange& training_exchange);
 
+  // Runs between two steps, and records nothing. Absent if the graph has no validation nodes.
+  std::optional<double> compute_validation_loss(std::span<const float> weights,
+                                                BoundaryExchange& training_exchange);
+
   // The exact forward pass of the job's result. Throws kNumerical if any partition has a non-finite score.
   NodeOutputs evaluate_result();
 
  private:
   std::unique_ptr<EvaluationExchange> make_exchange(ExchangePurpose purpose) const;
+  Metrics evaluate_between_steps(std::span<const float> weights, BoundaryExchange& training_exchange);
   Metrics evaluate_exactly(std::span<const float> weights, NodeOutputs& outputs);
   void require_finite_scores(std::span<const float> scores);
   // Runs the pass that exchange_ has started.

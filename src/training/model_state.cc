@@ -235,12 +235,6 @@ void record_result_model(const ModelSpec& spec, proto::ModelState& state) {
   state.set_result_model(plan_continuation(spec.config, collect_facts(spec, state)).result_model);
 }
 
-std::optional<double> find_metric(const google::protobuf::Map<std::string, double>& metrics,
-                                  const std::string& key) {
-  const auto metric = metrics.find(key);
-  return metric == metrics.end() || std::isnan(metric->second) ? std::nullopt : std::optional(metric->second);
-}
-
 Bytes serialize_message(const google::protobuf::MessageLite& message) {
   const size_t byte_count = message.ByteSizeLong();
   if (byte_count > INT_MAX) {

@@ -1,6 +1,8 @@
 // Reading and updating a proto::ModelState.
 #pragma once
 
+#include <cmath>
+#include <optional>
 #include <vector>
 
 #include "dataset/dataset.h"
@@ -46,8 +48,10 @@ Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, p
 void record_result_model(const ModelSpec& spec, proto::ModelState& state);
 
 // Absent if `metrics` lack `key`, or if its value is NaN.
-std::optional<double> find_metric(const google::protobuf::Map<std::string, double>& metrics,
-                                  const std::string& key);
+std::optional<double> find_metric(const auto& metrics, const std::string& key) {
+  const auto metric = metrics.find(key);
+  return metric == metrics.end() || std::isnan(metric->second) ? std::nullopt : std::optional(metric->second);
+}
 
 // Equal messages give equal bytes. Throws kResourceExhausted above the 2 GiB that protobuf can parse.
 Bytes serialize_message(const google::protobuf::MessageLite& message);

@@ -1,6 +1,7 @@
 // The smoothed measurements from which the accuracy policy decides.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,8 @@ struct StepObservation {
   double loss = 0;
   std::vector<double> curvatures;  // by exchange point; zeros in a fresh step
   bool has_stale_rows = true;
+  // Of the model before the update. Present if the policy needs it and the graph has validation nodes.
+  std::optional<double> validation_loss;
 };
 
 class StepSignals {

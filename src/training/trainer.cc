@@ -89,8 +89,12 @@ class PartitionTrainer final : public Trainer {
 
   StepRequests run_step(StepRequests requests) override {
     check_invariant(!is_finished(), "run_step is not called on a finished job");
+    const std::optional<double> validation_loss =
+        policy_.needs_validation_loss()
+            ? evaluator_->compute_validation_loss(updater_->get_model_weights(), *exchange_)
+            : std::nullopt;
     const StepTotals totals = compute_gradient(requests);
-    const UpdateDecision decision = update_weights(totals);
+    const UpdateDecision decision = update_weights(totals, validation_loss);
     record_step(totals, decision);
     const bool has_replay_ended = replay_verifier_->verify_step(state_);
     evaluator_->evaluate_if_due(updater_->get_model_weights(), *exchange_);
@@ -230,13 +234,14 @@ class PartitionTrainer final : public Trainer {
   }
 
   // Applies the gradient that compute_gradient has left.
-  UpdateDecision update_weights(const StepTotals& totals) {
+  UpdateDecision update_weights(const StepTotals& totals, std::optional<double> validation_loss) {
     if (!std::isfinite(totals.loss) || !are_all_finite(reduction_->get_gradient())) {
       throw_non_finite(std::isfinite(totals.loss) ? "gradient" : "loss", state_.step() + 1, totals.loss);
     }
     UpdateDecision decision = policy_.observe_step({.loss = totals.loss,
                                                     .curvatures = totals.effects.curvatures,
-                                                    .has_stale_rows = !exchange_->is_fresh_pass()});
+                                                    .has_stale_rows = !exchange_->is_fresh_pass(),
+                                                    .validation_loss = validation_loss});
     updater_->apply_update({reduction_->get_gradient(), reduction_->get_statistics(), totals.loss}, decision);
     const Parameters& parameters = updater_->get_parameters();
     if (!are_all_finite(parameters.weights) || !are_all_finite(parameters.optimizer.second_moments)) {

@@ -172,14 +172,15 @@ def test_job_with_a_plateau_in_its_start_stays_synchronous(tmp_path, graph_seed,
     assert_stays_synchronous(*train_both_modes(dataset, tmp_path, 2, "--hidden", 32, *flags))
 
 
-@pytest.mark.xfail(
-    reason="any deviation shifts the step at which the plateau ends; the gap depends on the instruction set",
-    strict=False,
-    raises=AssertionError,
-)
 def test_job_whose_overfitting_hides_a_plateau_is_within_the_limit(tmp_path):
     dataset = prepare_parity_graph(tmp_path, seed=66, easy_bit_count=2)
-    run, synchronous = train_both_modes(dataset, tmp_path, 4, "--hidden", 32, "--seed", 444, "--steps", 365)
+    flags = ("--hidden", 32, "--seed", 444)
+    run, synchronous = train_both_modes(dataset, tmp_path, 4, *flags, "--steps", 365)
+    assert_stays_synchronous(run, synchronous)
 
-    expected = synchronous.read_summary()["validation_accuracy"]
-    assert run.read_summary()["validation_accuracy"] > expected - 0.01
+    # Step 110 lies between the guard's two evaluations.
+    archive = tmp_path / "archive"
+    flags += ("--rebalance", "off")
+    train_graph(dataset, tmp_path / "start", 4, *flags, "--steps", 110, "--archive-directory", archive)
+    extension = train_graph(dataset, tmp_path / "extension", 4, "--resume-from", archive, "--steps", 365)
+    assert_stays_synchronous(extension, synchronous)

@@ -24,9 +24,10 @@ using testing::StartsWith;
 // What a stale step observes. A fresh step has the same loss and no curvature.
 using Scenario = std::function<StepObservation(Step step)>;
 
-// The vectors are indexed by step.
 struct PolicyRun {
   std::map<Step, std::string> decisions;
+  std::vector<Step> validated_steps;
+  // These are indexed by step.
   std::vector<ExchangeMode> modes;
   std::vector<double> factors;
   std::vector<double> averaging_rates;
@@ -43,8 +44,16 @@ PolicyRun run_configured_policy(Step step_count, const Scenario& observe_step, c
     policy.restore_state(state);
     const ExchangeMode mode = run.modes.emplace_back(policy.get_mode());
     StepObservation observation = observe_step(step);
-    const UpdateDecision decision = policy.observe_step(
-        mode == ExchangeMode::kFresh ? StepObservation{observation.loss, {0, 0}, false} : observation);
+    if (mode == ExchangeMode::kFresh) {
+      observation.curvatures = {0, 0};
+      observation.has_stale_rows = false;
+    }
+    if (policy.needs_validation_loss()) {
+      run.validated_steps.push_back(step);
+    } else {
+      observation.validation_loss.reset();
+    }
+    const UpdateDecision decision = policy.observe_step(observation);
     if (!decision.description.empty()) {
       run.decisions[step] = decision.description;
     }
@@ -204,6 +213,34 @@ TEST(SynchronousStartTest, APlateauIsRelativeToTheLossAndTheTimeScaleAndCountsOn
   EXPECT_THAT(list_decisions(0.9, 700), ElementsAre(Pair(127, kReturnsToStale)));
   EXPECT_THAT(list_decisions(0.9995, 700), stays_fresh);
   EXPECT_THAT(list_decisions(0.9995, 700, {.time_scale = 160}), ElementsAre(Pair(639, kReturnsToStale)));
+}
+
+// Each loss is multiplied by its ratio in every step.
+Scenario observe_both_losses(double train_ratio, double validation_ratio) {
+  return [=](Step step) {
+    return StepObservation{std::pow(train_ratio, step), {0, 0}, true, std::pow(validation_ratio, step)};
+  };
+}
+
+TEST(SynchronousStartTest, ASlowlyFallingLossIsAPlateauIfTheValidationLossRises) {
+  const PolicyRun run = run_configured_policy(300, observe_both_losses(0.998, 1.002), {});
+  EXPECT_THAT(run.decisions, ElementsAre(Pair(127, StartsWith("stays fresh: the model overfits"))));
+  EXPECT_THAT(run.modes, Each(ExchangeMode::kFresh));
+  EXPECT_THAT(run.averaging_rates, Each(1));
+  for (const Scenario& scenario : {observe_both_losses(0.998, 0.999), observe_both_losses(0.99, 1.002)}) {
+    EXPECT_THAT(run_configured_policy(300, scenario, {}).decisions, ElementsAre(Pair(127, kReturnsToStale)));
+  }
+}
+
+TEST(SynchronousStartTest, OnlyAnUndecidedAutomaticStartNeedsValidationLosses) {
+  const auto list_steps = [](const JobConfig& config, double train_ratio = 0.99) {
+    return run_configured_policy(300, observe_both_losses(train_ratio, 1), config).validated_steps;
+  };
+  EXPECT_THAT(list_steps({}), ElementsAre(95, 127));
+  EXPECT_THAT(list_steps({.warmup_steps = 48}), ElementsAre(143, 175));
+  EXPECT_THAT(list_steps({.synchronous_steps = 128}), IsEmpty());
+  EXPECT_THAT(list_steps({.staleness = 0}), IsEmpty());
+  EXPECT_THAT(list_steps({}, /*train_ratio=*/1), IsEmpty());
 }
 
 TEST(ExchangeModeTest, FailedReturnsBecomeRarer) {
