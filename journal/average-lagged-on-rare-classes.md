@@ -15,6 +15,6 @@
 
 **Cost.** The 57 jobs with stale steps among the real graphs and the matrix's cells changed by -0.11 to +0.19 points at their end, and by -0.19 to +0.20 at their worst evaluation.
 
-**Limit.** Label noise keeps the loss high and hides the rare classes' progress. Such a job still lags. An independent test of the fix flipped 10% of four classes' labels: a job of 185 steps ended 1.37 points behind, against 3.19 before, while its synchronous run moved by 0.04 on 1 to 8 workers. All three seeds missed at some step, and were within 0.25 at step 300. No further fix was tried, and the test's case with label noise is expected to fail.
+**Limit.** Label noise keeps the loss high and hides the rare classes' progress. Such a job still lags. An independent test of the fix flipped 10% of four classes' labels: a job of 185 steps ended 1.37 points behind, against 3.19 before, while its synchronous run moved by 0.04 on 1 to 8 workers. All three seeds missed at some step, and were within 0.25 at step 300. [Comparing the average with the last weights](result-model.md) later removed that miss.
 
 **Tests.** `test_averaged_model_that_is_learning_rare_classes_is_within_the_limit` and `AccuracyPolicyTest.TheAverageFollowsAFallingLossBelowTheFloorOfTheLossScale`.

@@ -37,6 +37,6 @@ The rule also keeps all eight tested seeds of GAT on rare-fraud synchronous, whi
 
 A plateau that begins after the start is not covered either.
 
-**Tests.** `test_job_with_a_plateau_in_its_start_stays_synchronous` and the two `SynchronousStartTest.APlateau` tests. `test_job_whose_overfitting_hides_a_plateau_is_within_the_limit` is expected to fail.
+**Tests.** `test_job_with_a_plateau_in_its_start_stays_synchronous` and the two `SynchronousStartTest.APlateau` tests. [A rule on the validation loss](result-model.md#a-plateau-that-overfitting-hides) later fixed `test_job_whose_overfitting_hides_a_plateau_is_within_the_limit`.
 
 Several test jobs converge early. To keep their stale rows, they now set `synchronous_steps`, as the promise checker's jobs do with three seeds in four. Accuracy tests assert that their job has stale steps, or that it has the synchronous run's weights.

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "model/optimizer.h"
+#include "training/accuracy_policy.h"
 
 namespace halograph {
 namespace {
@@ -50,9 +51,26 @@ bool ends_in_undamped_spike(const JobConfig& config, const ContinuationFacts& fa
          *facts.train_loss > kMinSpikeLossRatio * *facts.best_train_loss;
 }
 
-proto::ResultModel select_result_model(const JobConfig& config, const ContinuationFacts& facts) {
-  const bool prefers_best = returns_best_model(config) || ends_in_undamped_spike(config, facts);
-  return prefers_best && facts.has_best_model ? proto::BEST_MODEL : proto::LAST_MODEL;
+// An average that lags is worse on both splits. A difference in the selection metric alone may be noise of
+// the validation nodes (journal/result-model.md).
+bool is_average_lagging(const ContinuationFacts& facts) {
+  const auto& [average, unaveraged] = facts.final_scores;
+  const bool has_worse_metric =
+      facts.is_higher_better ? average.metric < unaveraged.metric : average.metric > unaveraged.metric;
+  return unaveraged.train_loss && unaveraged.train_loss < average.train_loss &&
+         (!average.metric || (unaveraged.metric && has_worse_metric));
+}
+
+proto::ResultModel select_result_model(const JobConfig& config, const ContinuationFacts& facts,
+                                       StopReason stop_reason) {
+  if (facts.has_best_model && (returns_best_model(config) || ends_in_undamped_spike(config, facts))) {
+    return proto::BEST_MODEL;
+  }
+  // The export of an unfinished job has the average, so its replay returns that too.
+  const bool is_finished = stop_reason != StopReason::kNone && stop_reason != StopReason::kReplayEnd;
+  return is_finished && may_return_unaveraged_model(config) && is_average_lagging(facts)
+             ? proto::UNAVERAGED_MODEL
+             : proto::LAST_MODEL;
 }
 
 bool changes_schedule_length(const JobConfig& applied, const JobConfig& config) {
@@ -124,7 +142,7 @@ Continuation plan_continuation(const JobConfig& config, const ContinuationFacts&
       stop_reason == StopReason::kNone && apply_stopping_rule(config, facts) != StopReason::kNone;
   return {.refusal = find_refusal(applied, config, facts, stop_reason),
           .stop_reason = stop_reason,
-          .result_model = select_result_model(config, facts),
+          .result_model = select_result_model(config, facts, stop_reason),
           .keeps_result = stop_reason != StopReason::kNone && config == applied,
           .is_comparable = facts.step == 0 || (repeats_steps(applied, config) && !overrides_rule)};
 }
@@ -148,6 +166,11 @@ proto::AppliedSettings make_applied_settings(const JobConfig& config) {
 // This optimizer overfits within the evaluations that early stopping waits for.
 bool returns_best_model(const JobConfig& config) {
   return is_whitened(config) && config.early_stopping_evaluations > 0;
+}
+
+// Without the guard, only the whitened optimizer averages, and that average is part of its algorithm.
+bool may_return_unaveraged_model(const JobConfig& config) {
+  return is_guard_enabled(config) && !returns_best_model(config);
 }
 
 std::string_view get_stop_reason_name(StopReason reason) {

@@ -16,6 +16,17 @@ enum class StopReason : uint8_t { kNone, kSteps, kTargetMetric, kEarlyStopping, 
 
 enum class ReplayPhase : uint8_t { kNone, kRunning, kEnded };
 
+struct ModelScore {
+  std::optional<double> metric;  // the selection metric
+  std::optional<double> train_loss;
+};
+
+// From exact forward passes of the last step's weight average and of the optimizer's own weights.
+struct FinalScores {
+  ModelScore average;
+  ModelScore unaveraged;
+};
+
 // Describes a model state after `step` updates. An absent value never causes a stop or a refusal.
 struct ContinuationFacts {
   Step step = 0;
@@ -34,6 +45,7 @@ struct ContinuationFacts {
   bool stays_synchronous = false;
   std::optional<double> train_loss;
   std::optional<double> best_train_loss;
+  FinalScores final_scores;
 };
 
 struct Continuation {
@@ -61,6 +73,9 @@ proto::AppliedSettings make_applied_settings(const JobConfig& config);
 
 // Whether the settings alone make the best validated model the job's result.
 bool returns_best_model(const JobConfig& config);
+
+// Whether ContinuationFacts::final_scores can affect the result.
+bool may_return_unaveraged_model(const JobConfig& config);
 
 // The value of stop_reason in the API; empty for kNone.
 std::string_view get_stop_reason_name(StopReason reason);

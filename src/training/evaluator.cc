@@ -11,6 +11,13 @@
 #include "training/non_finite_error.h"
 
 namespace halograph {
+namespace {
+
+ModelScore get_model_score(const ModelSpec& spec, const Metrics& metrics) {
+  return {find_metric(metrics, get_selection_metric(spec).key), find_metric(metrics, "train_loss")};
+}
+
+}  // namespace
 
 std::unique_ptr<EvaluationExchange> Evaluator::make_exchange(ExchangePurpose purpose) const {
   return std::make_unique<EvaluationExchange>(make_exchange_settings(context_.spec, context_.model, purpose),
@@ -43,13 +50,25 @@ NodeOutputs Evaluator::evaluate_result() {
   const ModelSpec& spec = context_.spec;
   proto::ModelState& state = context_.state;
   NodeOutputs outputs = {.include_embeddings = spec.config.output_embeddings};
+  // Those of state.weights, to which `outputs` then belong.
   std::optional<Metrics> metrics;
+  const std::vector<float> average = load_parameters(spec, state).weights;
+  FinalScores scores;
+  if (const auto& unaveraged = state.training_weights();
+      !unaveraged.empty() && may_return_unaveraged_model(spec.config)) {
+    scores.unaveraged =
+        get_model_score(spec, evaluate_exactly(std::span(unaveraged.data(), unaveraged.size()), outputs));
+    metrics = evaluate_exactly(average, outputs);
+    scores.average = get_model_score(spec, *metrics);
+  }
   // A job that stopped early, or was restored after an evaluation, has recorded that step's metrics.
   if (!state.history().empty() && state.history().rbegin()->metrics().empty()) {
-    metrics = evaluate_exactly(load_parameters(spec, state).weights, outputs);
+    if (!metrics) {
+      metrics = evaluate_exactly(average, outputs);
+    }
     record_final_evaluation(spec, *metrics, state);
   }
-  record_result_model(spec, state);
+  record_result_model(spec, state, scores);
   if (const std::vector<float> weights = load_result_weights(spec, state);
       !metrics || view_bytes(weights) != state.weights()) {
     metrics = evaluate_exactly(weights, outputs);

@@ -35,7 +35,8 @@ class Evaluator {
   std::optional<double> compute_validation_loss(std::span<const float> weights,
                                                 BoundaryExchange& training_exchange);
 
-  // The exact forward pass of the job's result. Throws kNumerical if any partition has a non-finite score.
+  // Selects the job's result, and returns the outputs of its exact forward pass. Throws kNumerical if any
+  // partition has a non-finite score.
   NodeOutputs evaluate_result();
 
  private:

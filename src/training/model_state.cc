@@ -83,6 +83,29 @@ Continuation apply_continuation(const JobConfig& config, const ContinuationFacts
   return continuation;
 }
 
+ByteView get_result_weights(const proto::ModelState& state) {
+  if (state.result_model() == proto::UNAVERAGED_MODEL) {
+    return view_bytes(std::span(state.training_weights().data(), state.training_weights().size()));
+  }
+  return state.result_model() == proto::BEST_MODEL ? state.best_weights() : state.weights();
+}
+
+// Returns whether the last step's `weights`, which have `metrics`, became the best model.
+bool update_best_model(const ModelSpec& spec, ByteView weights, const Metrics& metrics,
+                       proto::ModelState& state) {
+  const SelectionMetric selection = get_selection_metric(spec);
+  const std::optional<double> metric = find_metric(metrics, selection.key);
+  const std::optional<double> best_metric = find_metric(state.best_metrics(), selection.key);
+  if (!metric ||
+      (best_metric && (selection.is_higher_better ? metric <= best_metric : metric >= best_metric))) {
+    return false;
+  }
+  state.set_best_step(state.step());
+  state.mutable_best_weights()->assign(weights);
+  *state.mutable_best_metrics() = {metrics.begin(), metrics.end()};
+  return true;
+}
+
 void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state) {
   check_invariant(!state.history().empty(), "state.history has the record of the last step");
   const Step step = state.step();
@@ -99,13 +122,7 @@ void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::Mod
   if (metric == metrics.end() || std::isnan(metric->second)) {
     return;
   }
-  const auto best_metric = state.best_metrics().find(selection.key);
-  if (best_metric == state.best_metrics().end() ||
-      (selection.is_higher_better ? metric->second > best_metric->second
-                                  : metric->second < best_metric->second)) {
-    state.set_best_step(step);
-    state.set_best_weights(state.weights());
-    *state.mutable_best_metrics() = {metrics.begin(), metrics.end()};
+  if (update_best_model(spec, state.weights(), metrics, state)) {
     state.set_evaluations_since_best(0);
   } else if (step != state.target_forecast().predicted_step()) {
     state.set_evaluations_since_best(state.evaluations_since_best() + 1);
@@ -193,8 +210,7 @@ void store_parameters(const Parameters& parameters, proto::ModelState& state) {
 }
 
 std::vector<float> load_result_weights(const ModelSpec& spec, const proto::ModelState& state) {
-  return load_array(state.result_model() == proto::BEST_MODEL ? state.best_weights() : state.weights(),
-                    get_weight_count(spec), "weights");
+  return load_array(get_result_weights(state), get_weight_count(spec), "weights");
 }
 
 void record_scheduled_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state) {
@@ -230,9 +246,18 @@ Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, p
   return apply_continuation(spec.config, facts, state);
 }
 
-void record_result_model(const ModelSpec& spec, proto::ModelState& state) {
+void record_result_model(const ModelSpec& spec, proto::ModelState& state, const FinalScores& scores) {
   *state.mutable_applied_settings() = make_applied_settings(spec.config);
-  state.set_result_model(plan_continuation(spec.config, collect_facts(spec, state)).result_model);
+  ContinuationFacts facts = collect_facts(spec, state);
+  facts.final_scores = scores;
+  state.set_result_model(plan_continuation(spec.config, facts).result_model);
+}
+
+void promote_result_to_best_model(const ModelSpec& spec, proto::ModelState& state) {
+  if (state.result_model() == proto::UNAVERAGED_MODEL) {
+    update_best_model(spec, get_result_weights(state),
+                      {state.final_metrics().begin(), state.final_metrics().end()}, state);
+  }
 }
 
 Bytes serialize_message(const google::protobuf::MessageLite& message) {

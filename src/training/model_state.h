@@ -45,7 +45,11 @@ Continuation continue_from_checkpoint(const ModelSpec& spec, proto::ModelState& 
 Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, proto::ModelState& state);
 
 // Sets the result_model of a finished job whose last step has its metrics.
-void record_result_model(const ModelSpec& spec, proto::ModelState& state);
+void record_result_model(const ModelSpec& spec, proto::ModelState& state, const FinalScores& scores = {});
+
+// Makes an unaveraged result the best model if its selection metric is better. Only for a `state` that is
+// exported, because a continuation needs the best model of the history.
+void promote_result_to_best_model(const ModelSpec& spec, proto::ModelState& state);
 
 // Absent if `metrics` lack `key`, or if its value is NaN.
 std::optional<double> find_metric(const auto& metrics, const std::string& key) {

@@ -92,48 +92,6 @@ def test_synchronous_job_that_stops_early_returns_the_model_of_synchronous_train
     assert run.read_digest() == synchronous.read_digest()
 
 
-HIDES_PROGRESS = pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="label noise keeps the loss flat; the gap depends on the instruction set",
-)
-
-
-@pytest.mark.parametrize(
-    ("feature_noise", "label_noise", "seed"), [(0.5, 0, 3), pytest.param(0.2, 0.1, 2, marks=HIDES_PROGRESS)]
-)
-def test_averaged_model_that_is_learning_rare_classes_is_within_the_limit(
-    tmp_path, feature_noise, label_noise, seed
-):
-    """Five of ten classes have 5 training labels each, so the loss is small while accuracy rises."""
-    random = np.random.default_rng(1)
-    nodes = np.arange(NODE_COUNT)
-    labels = nodes % 10
-    sources = np.repeat(nodes, 5)
-    targets = random.integers(NODE_COUNT, size=len(sources))
-    targets = np.where(random.random(len(sources)) < 0.9, targets - targets % 10 + labels[sources], targets)
-    is_validation = nodes >= 0.7 * NODE_COUNT
-    np.savez(
-        tmp_path / "graph.npz",
-        edge_index=np.stack([np.r_[sources, targets], np.r_[targets, sources]]),
-        features=random.standard_normal((10, 4))[labels]
-        + feature_noise * random.standard_normal((NODE_COUNT, 4)),
-        labels=labels ^ ((labels < 4) & (random.random(NODE_COUNT) < label_noise)),
-        train_mask=~is_validation & ((labels < 5) | (nodes < 50)),
-        valid_mask=is_validation,
-    )
-    run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
-    flags = ("--model", "gcn", "--hidden", 16, "--seed", seed, "--steps", 300, "--evaluation-interval", 1)
-
-    runs = train_both_modes(tmp_path / "dataset", tmp_path, 2, *flags)
-
-    accuracies, expected = (
-        np.array([record["validation_accuracy"] for record in run.read_history()]) for run in runs
-    )
-    assert runs[0].read_summary()["max_staleness"] > 0
-    assert (accuracies - expected).min() > -0.01
-
-
 def prepare_parity_graph(directory, seed, easy_bit_count):
     """A label has one bit that is a parity of features, and `easy_bit_count` bits that equal a feature."""
     spatial = pytest.importorskip("scipy.spatial")

@@ -218,6 +218,12 @@ def repeat_step(evidence, job):
     job.result["history"][10] = job.result["history"][9]
 
 
+@expect_violation(Promise.EACH_STEP_ONCE)
+def return_unaveraged_weights_without_lower_loss(evidence, job):
+    train_loss = job.result["history"][-1]["train_loss"]
+    job.result["summary"] |= {"exported_model": "unaveraged", "train_loss": train_loss}
+
+
 @expect_violation(Promise.SAME_DIGEST)
 def change_one_digest(evidence, job):
     job.result["history"][10]["weights_digest"] = "0"

@@ -140,6 +140,43 @@ TEST(ContinuationTest, SelectsTheBestModelOfAWhitenedJobWithEarlyStoppingOrOfAnU
   EXPECT_EQ(select_model(whitened), proto::LAST_MODEL);
 }
 
+TEST(ContinuationTest, SelectsTheUnaveragedModelOnlyIfEveryMeasureIsBetter) {
+  const auto is_selected = [](const FinalScores& scores, bool is_higher_better = true) {
+    const ContinuationFacts facts = {
+        .step = 50, .is_higher_better = is_higher_better, .final_scores = scores};
+    return plan_continuation({.steps = 50}, facts).result_model == proto::UNAVERAGED_MODEL;
+  };
+  const ModelScore average = {.metric = 0.5, .train_loss = 1};
+  EXPECT_TRUE(is_selected({average, {0.6, 0.9}}));
+  EXPECT_FALSE(is_selected({average, {0.6, 1.1}}));
+  EXPECT_FALSE(is_selected({average, {0.5, 0.9}}));
+  EXPECT_FALSE(is_selected({average, {0.4, 0.9}}));
+  EXPECT_TRUE(is_selected({average, {0.4, 0.9}}, /*is_higher_better=*/false));
+  EXPECT_FALSE(is_selected({average, {0.6, 0.9}}, /*is_higher_better=*/false));
+  EXPECT_FALSE(is_selected({average, {.train_loss = 0.9}}, /*is_higher_better=*/false));
+  EXPECT_TRUE(is_selected({{.train_loss = 1}, {.train_loss = 0.9}}));
+  EXPECT_FALSE(is_selected({{.train_loss = 1}, {.train_loss = 1.1}}));
+  EXPECT_FALSE(is_selected({}));
+}
+
+TEST(ContinuationTest, OnlyAFinishedJobWithTheGuardReturnsTheUnaveragedModel) {
+  const ContinuationFacts facts = {.step = 50,
+                                   .metric = 0.5,
+                                   .replay_phase = ReplayPhase::kEnded,
+                                   .has_best_model = true,
+                                   .final_scores = {{0.5, 1}, {0.6, 0.9}}};
+  const auto select_model = [&](const JobConfig& config) {
+    return plan_continuation(config, facts).result_model;
+  };
+  EXPECT_EQ(select_model({.steps = 50}), proto::UNAVERAGED_MODEL);
+  EXPECT_EQ(select_model({.steps = 60, .target_metric = 0.5}), proto::UNAVERAGED_MODEL);
+  EXPECT_EQ(select_model({.steps = 60}), proto::LAST_MODEL);
+  EXPECT_EQ(select_model({.optimizer = "whitened", .steps = 50, .staleness = 0}), proto::LAST_MODEL);
+  EXPECT_EQ(select_model({.optimizer = "whitened", .steps = 50, .guard = false}), proto::LAST_MODEL);
+  EXPECT_EQ(select_model({.optimizer = "whitened", .steps = 50, .early_stopping_evaluations = 3}),
+            proto::BEST_MODEL);
+}
+
 // Has a plateau of two evaluations at steps 6 and 8, and its maximum at step 10.
 Metrics get_metrics(Step step) {
   constexpr std::array kAccuracies = {0.0, 0.1, 0.3, 0.4, 0.5, 0.55, 0.45, 0.4, 0.4, 0.6, 0.7, 0.6};

@@ -66,6 +66,13 @@ nlohmann::ordered_json format_step_record(const proto::StepRecord& record) {
   return line;
 }
 
+const char* get_result_model_name(proto::ResultModel model) {
+  if (model == proto::UNAVERAGED_MODEL) {
+    return "unaveraged";
+  }
+  return model == proto::BEST_MODEL ? "best" : "final";
+}
+
 }  // namespace
 
 nlohmann::json get_saved_metrics(const proto::ModelState& state) {
@@ -96,7 +103,7 @@ nlohmann::json make_summary(const SavedJob& job) {
       {"late_pass_share", static_cast<double>(state.late_pass_count()) / pass_count},
       {"digest_comparable", summary.value("digest_comparable", true) && is_digest_comparable(state)},
       {"build_commit", get_training_commit(state)},
-      {"exported_model", state.result_model() == proto::BEST_MODEL ? "best" : "final"},
+      {"exported_model", get_result_model_name(state.result_model())},
       {"weights_digest", encode_hex(compute_weights_digest(load_result_weights(job.spec, state)))},
       {"validation_accuracy", nullptr},
       {"test_accuracy", nullptr},

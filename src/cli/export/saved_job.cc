@@ -46,6 +46,7 @@ SavedJob download_saved_job(ApiClient& client, const CheckpointLease& lease) {
   } else if (job.state.result_model() == proto::NO_RESULT) {
     record_result_model(job.spec, job.state);  // Releases before 0.4.0 did not.
   }
+  promote_result_to_best_model(job.spec, job.state);
   return job;
 }
 
