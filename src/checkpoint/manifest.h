@@ -18,7 +18,7 @@ proto::Manifest parse_manifest(ByteView payload, std::string_view subject);
 // and of its step, and its partition map is consistent.
 void validate_manifest(const proto::Manifest& manifest, std::string_view subject);
 
-// A record manifest carries only the record of a job that has no checkpoint. It has step 0, generation 0 and
+// Release 0.3.0 stored a record manifest for each job without a checkpoint. It has step 0, generation 0 and
 // no pieces, so every other manifest of the job supersedes it.
 bool is_record_manifest(const proto::Manifest& manifest);
 

@@ -154,8 +154,8 @@ void LeaderLink::send_heartbeat(proto::Heartbeat heartbeat,
   const Instant now = runtime_.get_time();
   // No later heartbeat repeats these.
   const bool has_changes = !heartbeat.stored_jobs().empty() || !heartbeat.removed_job_ids().empty() ||
-                           !heartbeat.stored_manifests().empty() ||
-                           !heartbeat.machine_list().machines().empty() || !heartbeat.run().history().empty();
+                           heartbeat.has_metadata_status() || heartbeat.has_metadata_copy() ||
+                           !heartbeat.run().history().empty();
   for (Coordinator& coordinator : coordinators_) {
     if (!coordinator.connection) {
       continue;

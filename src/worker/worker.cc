@@ -9,7 +9,7 @@
 #include "common/text.h"
 #include "worker/job_runner.h"
 #include "worker/leader_link.h"
-#include "worker/machine_list_store.h"
+#include "worker/metadata_holder.h"
 #include "worker/storage_monitor.h"
 
 namespace halograph {
@@ -28,7 +28,6 @@ constexpr Duration kArchiveExitDelay = 1s;
 constexpr Duration kShutdownStallTimeout = 25s;
 // Of the time of a job without a checkpoint_interval.
 constexpr double kMaxCheckpointTimeShare = 0.02;
-constexpr std::string_view kMachineListName = "cluster";
 
 WorkerOptions complete_options(WorkerOptions options, const WorkerEnvironment& environment) {
   options.info.set_address(environment.network.get_address());
@@ -59,8 +58,8 @@ class Worker::Implementation {
                  make_notifier()),
         archive_file_systems_(environment_.file_system, runtime_, get_shared_storage_timeout(options_)),
         store_(storage_.get_file_system(), options_.directory, make_notifier()),
-        machine_list_(runtime_, storage_.get_file_system(), options_.directory / kMachineListName,
-                      make_notifier()),
+        metadata_holder_(runtime_, storage_.get_file_system(), options_.directory / kMetadataDirectoryName,
+                         make_notifier()),
         server_(environment_.network, runtime_, store_),
         maintainer_(environment_.network, runtime_, store_, options_.failure_timeout),
         checkpoint_writer_(environment_.network, runtime_, store_, options_.failure_timeout, make_notifier()),
@@ -129,15 +128,9 @@ class Worker::Implementation {
 
   void apply_directive(proto::Directive directive) {
     leader_term_ = directive.leader_term();
-    if (directive.request_stored_manifests()) {
-      requested_manifest_job_ids_ = directive.requested_manifest_job_ids();
-      has_unreported_change_ = true;
-    }
+    metadata_holder_.apply_directive(directive);
     if (directive.keep_previous()) {
       return;
-    }
-    if (directive.has_machine_list()) {
-      machine_list_.set_list(directive.machine_list());
     }
     const bool is_same_run =
         directive.job_id() == directive_.job_id() && directive.generation() == directive_.generation();
@@ -207,16 +200,10 @@ class Worker::Implementation {
     storage_.fill_heartbeat(heartbeat);
     maintainer_.fill_heartbeat(heartbeat);
     store_.take_inventory_changes(heartbeat);
-    *heartbeat.mutable_machine_list() = machine_list_.get_list(requested_manifest_job_ids_.has_value());
-    if (const auto job_ids = std::exchange(requested_manifest_job_ids_, std::nullopt)) {
-      for (const std::string& job_id : *job_ids) {
-        if (std::optional<proto::Manifest> manifest = store_.get_manifest(job_id)) {
-          *heartbeat.add_stored_manifests() = std::move(*manifest);
-        }
-      }
-    }
+    metadata_holder_.take_changes(heartbeat);
     link_.send_heartbeat(std::move(heartbeat), [&](proto::Heartbeat& message) {
       message.set_has_inventory(true);
+      *message.mutable_metadata_status() = metadata_holder_.get_status();
       message.clear_stored_jobs();
       message.clear_removed_job_ids();
       for (proto::StoredJob& job : store_.get_inventory()) {
@@ -305,7 +292,7 @@ class Worker::Implementation {
   StorageMonitor storage_;
   ArchiveFileSystems archive_file_systems_;
   ReplicaStore store_;
-  MachineListStore machine_list_;
+  MetadataHolder metadata_holder_;
   ReplicaServer server_;
   StoreMaintainer maintainer_;
   CheckpointWriter checkpoint_writer_;
@@ -322,7 +309,6 @@ class Worker::Implementation {
   Instant archive_exit_time_ = kNoDeadline;
   Instant leader_wait_deadline_ = kNoDeadline;
   bool is_archive_wait_limited_ = false;
-  std::optional<google::protobuf::RepeatedPtrField<std::string>> requested_manifest_job_ids_;
 };
 
 Worker::Worker(WorkerOptions options, WorkerEnvironment environment)

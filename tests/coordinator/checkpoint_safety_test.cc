@@ -61,17 +61,6 @@ TEST_F(RunningJobTest, HistoryPieceThatCannotBeCopiedDelaysACommitOnlyForATimeou
   EXPECT_EQ(get_committed_step(get_job()), 20);
 }
 
-TEST_F(RunningJobTest, PossiblySavedStepIsReleasedOnceALaterGenerationSavesIt) {
-  const proto::Piece cache = take_checkpoint("a", 10);
-  proto::CheckpointId& checkpoint = *get_job().record.add_possibly_saved_checkpoints();
-  checkpoint.set_step(10);
-  checkpoint.set_generation(1);
-  start_workers({"b"});
-  EXPECT_FALSE(is_deletable(cache, get_directive("a").retentions(0)));
-  save_checkpoint(10);
-  EXPECT_TRUE(is_deletable(cache, get_directive("a").retentions(0)));
-}
-
 TEST_F(RunningJobTest, MoveIsAbandonedWhenItsSpareIsDrained) {
   start_workers({"spare"});
   begin_move(state_, get_job(), {.workers = {"a", "spare"}, .layout = get_job().record.layout()});

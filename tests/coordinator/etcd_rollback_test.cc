@@ -369,6 +369,25 @@ TEST(EtcdRestartTest, RejoinsFromASnapshotAndThenRestartsTheCluster) {
   cluster.wait_for_voters({0, 1, 2});
 }
 
+TEST(EtcdRestartTest, TwoMembersRestartWithoutTheThirdAlthoughOneDirectoryIsOld) {
+  EtcdTestCluster cluster(3, /*member_removal_timeout=*/6s);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  cluster.back_up_directory(0);
+  cluster.commit_value("saved", "20");
+  ASSERT_EQ(cluster.make_client(1).read_value(kStoredKey).value().bytes, "20");
+  cluster.kill_all_stores();
+  cluster.restore_directory(0);
+  cluster.start_store(0);
+  cluster.start_store(1);
+  EXPECT_EQ(cluster.read_value("saved"), "20");
+  cluster.commit_value("saved", "30");
+
+  cluster.start_store(2);
+  cluster.wait_for_voters({0, 1, 2});
+  EXPECT_EQ(cluster.make_client(2).read_value(kStoredKey).value().bytes, "30");
+}
+
 SupervisorStatus make_waiting_status(LogPosition position, MemberIds member_ids = {},
                                      uint64_t cluster_id = 1) {
   return {.wait_id = 1,
@@ -447,6 +466,23 @@ TEST(EtcdRestartRulesTest, OmitsTheThirdBesideAnotherMemberIdOnlyIfThatMemberHas
   EXPECT_EQ(select_restart_source(statuses), std::nullopt);
   statuses["b"].member_ids = {{"a", 1}, {"b", 4}, {"c", 3}};
   EXPECT_EQ(select_restart_source(statuses), "a");
+}
+
+TEST(EtcdRestartRulesTest, OmitsOnlyAThirdThatDoesNotAnswer) {
+  const MemberIds three_members = {{"a", 1}, {"b", 2}, {"c", 3}};
+  SupervisorStatuses statuses = {{"a", make_waiting_status({2, 20}, three_members)},
+                                 {"b", make_waiting_status({2, 10}, three_members)}};
+  EXPECT_EQ(select_restart_source(statuses, /*may_omit_third=*/true), "a");
+  statuses["c"] = {};
+  EXPECT_EQ(select_restart_source(statuses, /*may_omit_third=*/true), std::nullopt);
+}
+
+TEST(EtcdRestartRulesTest, NeverSelectsAMemberWithoutWhichBothOthersHaveContinued) {
+  const MemberIds two_members = {{"a", 1}, {"b", 2}};
+  EXPECT_EQ(select_restart_source({{"a", make_waiting_status({3, 21}, two_members)},
+                                   {"b", make_waiting_status({3, 20}, two_members)},
+                                   {"c", make_waiting_status({3, 90}, {{"a", 1}, {"b", 2}, {"c", 3}})}}),
+            "a");
 }
 
 TEST(EtcdRestartRulesTest, WaitsForARunningMemberAndForASecondLoss) {

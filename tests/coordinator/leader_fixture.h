@@ -11,8 +11,11 @@
 #include "common/build_info.h"
 #include "coordinator/api/job_views.h"
 #include "coordinator/leader/directive_builder.h"
+#include "coordinator/leader/holder_selection.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/reconciler.h"
+#include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/state_persistence.h"
 #include "coordinator/leader/worker_registry.h"
 
@@ -27,22 +30,68 @@ class LeaderTest : public testing::Test {
   LeaderTest() { start_term(); }
 
   // The new leader has no heartbeat yet.
-  void start_term() {
+  void start_term(bool is_store_continuous = true) {
     const Instant now = state_.now + std::chrono::seconds(1);
     state_ = ClusterState();
     state_.now = state_.guard.start_time = now;
     state_.wall_time = convert_to_seconds(now.time_since_epoch());
-    state_.guard.trust = StoreTrust::kContinuous;
+    state_.guard.is_store_continuous = is_store_continuous;
+    state_.config.cluster_id = "test";
+    state_.config.is_simulated = true;  // A new store then names its holders at once.
     load_cluster_state(store_, state_);
-    state_.guard.previous_leader_term = state_.record.leader_term();
     state_.record.set_leader_term(state_.record.leader_term() + 1);
     state_.pending.is_cluster_record_changed = true;
     commit_changes();
   }
 
+  // The live workers then store what the leader sends them of the metadata.
   void commit_changes() {
-    reconcile_cluster(state_);
-    for (const std::vector<MetadataWrite>& transaction : take_pending_writes(state_)) {
+    for (bool has_new_report = true; has_new_report;) {
+      reconcile_cluster(state_);
+      commit_transactions(take_pending_writes(state_));
+      has_new_report = false;
+      const Holders holders = list_metadata_holders(state_);
+      for (auto& [name, worker] : state_.workers) {
+        has_new_report |= !state_.guard.is_active && worker.metadata && !blocked_holders_.contains(name) &&
+                          store_metadata(worker, holders.contains(name));
+      }
+    }
+  }
+
+  // Returns whether the worker lacked anything.
+  bool store_metadata(Worker& worker, bool is_holder) {
+    proto::MetadataStatus& status = *heartbeats_[worker.info.name()].mutable_metadata_status();
+    if (const auto list = make_missing_holder_list(state_, worker)) {
+      *status.mutable_holder_list() = *list;
+    } else if (const auto update = is_holder ? make_metadata_update(state_, status) : std::nullopt) {
+      std::map<std::string, Bytes>& copy = metadata_copies_[worker.info.name()];
+      if (!update->has_start_position()) {
+        copy.clear();
+      }
+      for (const proto::MetadataEntry& entry : update->entries()) {
+        copy[entry.key()] = entry.value();
+        if (entry.is_deleted()) {
+          copy.erase(entry.key());
+        }
+      }
+      replicated_byte_count_ += update->ByteSizeLong();
+      *status.mutable_position() = update->end_position();
+      if (update->has_header()) {
+        *status.mutable_copy_header() = update->header();
+        status.set_is_continuous(true);
+      }
+    } else {
+      return false;
+    }
+    proto::Heartbeat report;
+    report.set_highest_leader_term(state_.record.leader_term());
+    *report.mutable_metadata_status() = status;
+    apply_metadata_report(state_, worker, report);
+    return true;
+  }
+
+  void commit_transactions(const std::vector<std::vector<MetadataWrite>>& transactions) {
+    for (const std::vector<MetadataWrite>& transaction : transactions) {
       EXPECT_LE(transaction.size(), 100);
       for (const MetadataWrite& write : transaction) {
         written_byte_count_ += write.key.size() + write.value.value_or("").size();
@@ -59,6 +108,7 @@ class LeaderTest : public testing::Test {
     for (const std::string& name : names) {
       proto::Heartbeat& heartbeat = heartbeats_[name];
       heartbeat.clear_run();
+      heartbeat.mutable_metadata_status()->set_is_continuous(false);
       proto::WorkerInfo& info = *heartbeat.mutable_worker();
       info.set_name(name);
       info.set_machine(name);
@@ -67,6 +117,10 @@ class LeaderTest : public testing::Test {
       info.set_core_count(1);
       info.set_memory_bytes(kHostMemoryBytes);
       send_heartbeat(name);
+    }
+    if (!state_.guard.is_active) {
+      plan_holder_change(state_);
+      commit_changes();
     }
   }
 
@@ -215,6 +269,9 @@ class LeaderTest : public testing::Test {
   std::map<std::string, Bytes> store_;
   size_t written_byte_count_ = 0;
   std::map<std::string, proto::Heartbeat> heartbeats_;
+  std::map<std::string, std::map<std::string, Bytes>> metadata_copies_;  // by worker
+  std::set<std::string> blocked_holders_;                                // They store no metadata.
+  size_t replicated_byte_count_ = 0;
 };
 
 // A job at step 0 on workers "a" and "b".

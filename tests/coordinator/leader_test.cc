@@ -425,13 +425,15 @@ TEST_F(RunningJobTest, StoreAndEventsStayBoundedOverManyCheckpoints) {
     edit_stored_job("b").clear_pieces();
     save_checkpoint(step);
   }
-  // The cluster, two workers, the job and one manifest; two segments with the config, and eight of events.
-  EXPECT_THAT(store_, SizeIs(5 + 2 + 8));
+  // The header, the versions, the cluster, two workers, the job and one manifest; two segments with the
+  // config, and eight of events.
+  EXPECT_THAT(store_, SizeIs(7 + 2 + 8));
   EXPECT_THAT(get_job().record.events(), SizeIs(200));
 }
 
 TEST_F(RunningJobTest, PartitionGoesToTheWorkerThatLoadedItAlsoAfterAFailover) {
   finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "");
+  start_workers({"1"});
   lose_worker("b");
   start_term();
   start_workers({"0", "1", "a"});

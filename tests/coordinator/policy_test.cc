@@ -6,7 +6,6 @@
 #include "coordinator/policy/fair_queue.h"
 #include "coordinator/policy/placement.h"
 #include "coordinator/policy/replica_planner.h"
-#include "coordinator/policy/rollback_guard.h"
 #include "tests/support/error_matchers.h"
 
 namespace halograph {
@@ -229,22 +228,6 @@ TEST(FairQueueTest, LargeJobStartsDespiteAnEndlessSupplyOfSmallOnes) {
   }
   EXPECT_TRUE(is_large_started);
   EXPECT_EQ(small_start_count, kMaxOvertakeCount);
-}
-
-TEST(RollbackGuardTest, RestartedLeaderNeverProceedsWithTwoMachinesMissing) {
-  for (const StoreTrust trust : {StoreTrust::kUnknown, StoreTrust::kRolledBack}) {
-    EXPECT_FALSE(is_rollback_excluded({trust, 2, /*has_timeout_elapsed=*/true}));
-    EXPECT_FALSE(is_rollback_excluded({trust, 1, false}));
-    EXPECT_TRUE(is_rollback_excluded({trust, 1, true}));
-  }
-  EXPECT_TRUE(is_rollback_excluded({StoreTrust::kUnknown, 0, false}));
-  EXPECT_FALSE(is_rollback_excluded({StoreTrust::kRolledBack, 0, false}));
-}
-
-TEST(RollbackGuardTest, FailoverWaitsForAllMachinesButOneUpToTheTimeout) {
-  EXPECT_TRUE(is_rollback_excluded({StoreTrust::kContinuous, 1, false}));
-  EXPECT_FALSE(is_rollback_excluded({StoreTrust::kContinuous, 2, false}));
-  EXPECT_TRUE(is_rollback_excluded({StoreTrust::kContinuous, 2, true}));
 }
 
 }  // namespace

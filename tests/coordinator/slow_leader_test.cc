@@ -107,22 +107,26 @@ int count_directives(const Connection& connection, bool (proto::Directive::*has_
   return count;
 }
 
-TEST_F(SlowLeaderTest, AConnectionCarriesEachAssignmentAndListOfMachinesOnce) {
+TEST_F(SlowLeaderTest, AConnectionCarriesEachAssignmentAndMetadataUpdateOnce) {
   for (const auto& [name, heartbeat] : heartbeats_) {
     send_heartbeat(name);
     join_worker(name);
   }
   submit_job(6);
   advance_seconds(1);
+  blocked_holders_ = {"a"};
+  mark_job_changed(state_, get_job());
+  commit_changes();
   for (int connection_index = 0; connection_index < 2; ++connection_index) {
     join_worker("a");
     for (int change = 0; change < 3; ++change) {
       ++get_job().checkpoint_cost_seconds;
       mark_members_outdated(state_, get_job());
+      sessions_->send_metadata_directives();
       sessions_->send_changed_directives();
     }
     EXPECT_EQ(count_directives(*connections_.at("a"), &proto::Directive::has_assignment), 1);
-    EXPECT_EQ(count_directives(*connections_.at("a"), &proto::Directive::has_machine_list), 1);
+    EXPECT_EQ(count_directives(*connections_.at("a"), &proto::Directive::has_metadata_update), 1);
   }
 }
 

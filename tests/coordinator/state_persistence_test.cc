@@ -100,12 +100,5 @@ TEST_F(StatePersistenceTest, MissingSegmentIsReported) {
   EXPECT_THAT([&] { start_term(); }, throws_error(ErrorCode::kCorruption, "missing key segments/job/"));
 }
 
-TEST_F(RunningJobTest, DamagedMachineListIsNotCopiedFromTheStore) {
-  advance_seconds(2);
-  EXPECT_EQ(parse_machine_list(store_).machines_size(), 2);
-  store_.at("machines").back() ^= 1;
-  EXPECT_THROW(parse_machine_list(store_), Error);
-}
-
 }  // namespace
 }  // namespace halograph

@@ -73,7 +73,10 @@ def wait_for_health(url):
     def get_health():
         with contextlib.suppress(OSError):
             response = send_request(url, "GET", "/v1/health")
-            return response.status == 200 and response.parse_json()
+            # The leader of the empty store answers too, until a worker shows it the cluster's metadata.
+            return (
+                response.status == 200 and response.parse_json()["worker_count"] > 0 and response.parse_json()
+            )
 
     return wait_until(get_health, f"a leader to answer at {url}")
 

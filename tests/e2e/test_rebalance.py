@@ -6,7 +6,7 @@ import time
 
 import numpy as np
 import pytest
-from e2e_support import EndlessJob, make_community_graph, make_high_cut_graph, prepare_graph
+from e2e_support import EndlessJob, make_community_graph, make_high_cut_graph, prepare_graph, wait_until
 
 from bench.slowdown import stop_periodically
 
@@ -149,6 +149,7 @@ def test_job_backs_off_after_crashes_without_progress(start_cluster, small_datas
     cluster.pause_process(blocking_worker)
     for generation in range(1, 5):
         progress = job.wait_for_fields(generation=generation)
+        wait_until(lambda: not cluster.get_json("/v1/health")["is_holder_change_pending"], "the new holders")
         cluster.kill_process(progress["partitions"][1]["worker"])
     cluster.resume_process(blocking_worker)
     job.wait_for_fields(generation=5, state="running")

@@ -2,7 +2,6 @@
 
 import contextlib
 import copy
-import re
 import shutil
 import signal
 import time
@@ -45,30 +44,22 @@ def assert_unavailable_beyond_failure_timeout(cluster, path):
     assert get_first_reply(cluster, path).status == 503
 
 
-def wait_for_witnesses(cluster, machine_count):
-    def has_witnesses():
-        log = "".join(
-            cluster.get_log_path(name).read_text() for name in cluster.get_process_names("coordinator")
-        )
-        return re.findall(r"witnesses are on (\d+) machines", log)[-1:] == [str(machine_count)]
+def wait_for_holders(cluster, expected_names):
+    def has_expected_holders():
+        workers = cluster.get_json("/v1/workers")["workers"]
+        names = {worker["name"] for worker in workers if worker["holds_metadata"]}
+        return names == set(expected_names) and not cluster.get_json("/v1/health")["is_holder_change_pending"]
 
-    wait_until(has_witnesses, f"witnesses on {machine_count} machines", 30)
-    # The leader logs the change before it commits it, and replies only afterwards.
-    cluster.get_json("/v1/workers")
+    wait_until(has_expected_holders, f"the holders {expected_names}", 30)
 
 
-def wait_for_machine_lists(cluster, text, worker_names=None):
+def wait_for_metadata_copies(cluster, text, worker_names=None):
     def has_text(name):
-        try:
-            return any(
-                text.encode() in path.read_bytes()
-                for path in get_directory(cluster, name).glob("cluster/*.piece")
-            )
-        except FileNotFoundError:
-            return False
+        path = get_directory(cluster, name) / "cluster/metadata.log"
+        return path.exists() and text.encode() in path.read_bytes()
 
     worker_names = worker_names or cluster.get_process_names("worker")
-    wait_until(lambda: all(map(has_text, worker_names)), f"{text} in every list", 30)
+    wait_until(lambda: all(map(has_text, worker_names)), f"{text} in every copy of the metadata", 30)
 
 
 def test_worker_on_the_old_disk_of_the_store_does_not_exclude_a_rollback(cluster, small_dataset):
@@ -88,7 +79,7 @@ def test_emptied_store_waits_for_every_worker_of_a_machine(start_cluster, small_
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, workers_per_machine=2)
     job_id = run_job(cluster, small_dataset)
     for name in cluster.get_process_names("worker"):
-        wait_for_machine_lists(cluster, name)
+        wait_for_metadata_copies(cluster, name)
     kill_processes(cluster, cluster.processes)
     shutil.rmtree(get_directory(cluster, "coordinator-0"))
     restart_processes(cluster, [*COORDINATOR, "worker-0", "worker-2"])
@@ -149,7 +140,7 @@ def test_users_drains_and_deletions_survive_a_rollback(cluster, small_dataset):
     cluster.run_command("delete", job_id)
     cluster.send_request("POST", "/v1/machines/machine-1/drain")
     added_token = add_user("added-user")
-    wait_for_machine_lists(cluster, "added-user")
+    wait_for_metadata_copies(cluster, "added-user")
     expected_states = [worker["state"] for worker in cluster.get_json("/v1/workers")["workers"]]
     roll_back_store(cluster)
     assert cluster.send_request("GET", "/v1/user", token=added_token).status == 200
@@ -207,7 +198,6 @@ def test_restored_job_keeps_the_dataset_location_of_its_resumption(cluster, smal
     assert cluster.get_json(f"/v1/jobs/{job_id}")["dataset"] == location
 
 
-@pytest.mark.xfail(reason="only the store holds the IDs of requests", strict=True, raises=AssertionError)
 def test_resumption_can_be_repeated_after_a_rollback(cluster, small_dataset):
     job_id = run_job(cluster, small_dataset)
     back_up_directories(cluster, COORDINATOR)
@@ -291,9 +281,13 @@ def test_event_index_is_not_reused_after_a_rollback(cluster, small_dataset):
 def test_event_index_of_a_job_without_a_saved_step_is_not_reused(cluster, small_dataset):
     back_up_directories(cluster, COORDINATOR)
     path = f"/v1/jobs/{cluster.submit_job(small_dataset, 3)}/logs"
-    last_index = cluster.get_json(path)["events"][-1]["index"]
+    earlier_events = cluster.get_json(path)["events"]
     roll_back_store(cluster)
-    assert cluster.get_json(path)["events"][0]["index"] > last_index
+    events = cluster.get_json(path)["events"]
+    assert events[0] == earlier_events[0]
+    assert (
+        min(event["index"] for event in events if event not in earlier_events) > earlier_events[-1]["index"]
+    )
 
 
 @pytest.mark.parametrize("has_cluster_id_file", [True, False])
@@ -301,7 +295,7 @@ def test_worker_directory_of_another_cluster_is_set_aside(
     cluster, start_cluster, small_dataset, has_cluster_id_file
 ):
     run_job(cluster, small_dataset)
-    wait_for_machine_lists(cluster, "machine-1")
+    wait_for_metadata_copies(cluster, "machine-1")
     cluster.kill_process("worker-1")
     directory = get_directory(cluster, "worker-1")
     pieces = set(directory.glob("jobs/*/results-*.piece"))
@@ -337,10 +331,10 @@ def test_worker_leaves_files_that_it_did_not_write(cluster, previous_cluster_id)
         path.parent.mkdir(parents=True, exist_ok=True)
         path.touch()
     cluster.restart_process("worker-1")
-    # The worker removes a list's predecessor before it writes the next one.
-    for name in ("first-user", "second-user"):
-        cluster.run_command("user", "add", name)
-        wait_for_machine_lists(cluster, name)
+    # The worker replaces its list of holders before it stores a change of a new term.
+    kill_processes(cluster, COORDINATOR)
+    restart_processes(cluster, COORDINATOR)
+    cluster.run_command("user", "add", "ada")
     assert [path for path in paths if not path.exists()] == []
 
 
@@ -353,7 +347,7 @@ def empty_store(cluster):
 
 def test_emptied_store_denies_no_user_and_lists_no_job_before_workers_connect(cluster):
     token = cluster.run_command("user", "add", "restored-user").stdout.strip()
-    wait_for_machine_lists(cluster, "restored-user")
+    wait_for_metadata_copies(cluster, "restored-user")
     empty_store(cluster)
     # The store is indistinguishable from a new cluster's, which must come up.
     cluster.get_json("/v1/health")
@@ -368,7 +362,7 @@ def test_emptied_store_denies_no_user_and_lists_no_job_before_workers_connect(cl
 
 def test_user_that_an_emptied_store_added_outlives_the_restored_list(cluster):
     cluster.run_command("user", "add", "restored-user")
-    wait_for_machine_lists(cluster, "restored-user")
+    wait_for_metadata_copies(cluster, "restored-user")
     empty_store(cluster)
     cluster.run_command("user", "add", "added-user")
     restart_processes(cluster, cluster.get_process_names("worker"))
@@ -378,20 +372,20 @@ def test_user_that_an_emptied_store_added_outlives_the_restored_list(cluster):
     ]
 
 
-def test_workers_with_unreadable_machine_lists_do_not_count_as_new(start_cluster):
+def test_workers_with_unreadable_metadata_do_not_count_as_new(start_cluster):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
     cluster.run_command("user", "add", "restored-user")
-    wait_for_machine_lists(cluster, "restored-user")
+    wait_for_metadata_copies(cluster, "restored-user")
     empty_store(cluster)
     cluster.get_json("/v1/workers")
     for name in ("worker-0", "worker-1"):
-        for path in get_directory(cluster, name).glob("cluster/*.piece"):
+        for path in get_directory(cluster, name).glob("cluster/*"):
             path.write_bytes(bytes(path.stat().st_size))
         cluster.restart_process(name)
     assert_unavailable_beyond_failure_timeout(cluster, "/v1/users")
     cluster.restart_process("worker-2")
     assert [user["name"] for user in cluster.get_json("/v1/users")["users"]] == ["restored-user"]
-    wait_for_machine_lists(cluster, "restored-user")
+    wait_for_metadata_copies(cluster, "restored-user")
 
 
 def test_drained_machine_does_not_block_a_restarted_sole_coordinator(start_cluster):
@@ -408,9 +402,8 @@ def wait_for_service(cluster):
 
 def test_sole_coordinator_restarts_without_a_machine_that_had_crashed(start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
-    wait_for_witnesses(cluster, 2)
     cluster.kill_process("worker-2")
-    wait_for_witnesses(cluster, 1)
+    wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 2, "the worker's loss")
     kill_processes(cluster, COORDINATOR)
     restart_processes(cluster, COORDINATOR)
     wait_for_service(cluster)
@@ -423,7 +416,7 @@ def test_old_disk_with_a_drain_that_was_undone_hides_no_job(start_cluster, small
     cluster.run_command("drain", "machine-2")
     back_up_directories(cluster, machine_processes)
     cluster.run_command("drain", "machine-2", "--undo")
-    wait_for_witnesses(cluster, 2)
+    wait_for_holders(cluster, cluster.get_process_names("worker"))
     cluster.kill_process("worker-1")
     job_id = run_job(cluster, small_dataset)
     kill_processes(cluster, [*machine_processes, "worker-2"])
@@ -450,7 +443,7 @@ def test_rollback_does_not_wait_for_a_machine_that_was_removed_since(start_clust
     cluster.kill_process("worker-2")
     wait_until(lambda: cluster.send_request("DELETE", "/v1/machines/machine-2").status == 200, "the removal")
     cluster.run_command("user", "add", "later-user")
-    wait_for_machine_lists(cluster, "later-user", ["worker-0", "worker-1"])
+    wait_for_metadata_copies(cluster, "later-user", ["worker-0", "worker-1"])
     roll_back_store(cluster)
     wait_for_service(cluster)
     assert len(cluster.get_json("/v1/workers")["workers"]) == 2
@@ -519,8 +512,61 @@ def test_changes_are_confirmed_only_once_they_survive_a_rollback(cluster, small_
 
 
 @contextlib.contextmanager
+def hide_change_on_late_machine(cluster, make_change):
+    """After a rollback of machine-0, only machine-2 holds the change. It starts at the end."""
+    machine_processes = cluster.get_process_names(machine="machine-0")
+    back_up_directories(cluster, machine_processes)
+    wait_for_service(cluster)
+    kill_processes(cluster, ["worker-1"])
+    make_change()
+    kill_processes(cluster, [*machine_processes, "worker-2"])
+    restore_directories(cluster, machine_processes)
+    restart_processes(cluster, [*machine_processes, "worker-1"])
+    assert_unavailable_beyond_failure_timeout(cluster, "/v1/jobs")
+    yield
+    cluster.restart_process("worker-2")
+    wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 3, "the late machine")
+
+
+def extend_job(cluster, job_id, step_count):
+    cluster.run_command("resume", job_id, "--steps", step_count)
+    cluster.run_command("wait", job_id)
+
+
+def test_late_machine_restores_every_kind_of_change(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    token = cluster.run_command("user", "add", "ada").stdout.strip()
+    extended_id, deleted_id = (run_job(cluster, small_dataset) for _ in range(2))
+    cancelled_id = EndlessJob(cluster, small_dataset, 1).job_id
+
+    def make_changes():
+        cluster.run_command("cancel", cancelled_id, "--no-save")
+        extend_job(cluster, extended_id, 20)
+        cluster.run_command("delete", deleted_id)
+        cluster.run_command("user", "remove", "ada")
+
+    with hide_change_on_late_machine(cluster, make_changes):
+        cluster.run_command("resume", extended_id, "--steps", 10, "--retry-timeout", 1, exit_status=5)
+    assert cluster.get_progress(cancelled_id)["state"] == "cancelled"
+    assert cluster.get_progress(extended_id)["saved_step"] == 20
+    assert cluster.send_request("GET", f"/v1/jobs/{deleted_id}").status == 404
+    assert cluster.send_request("GET", "/v1/user", token=token).status == 401
+
+
+def test_machine_that_was_given_up_undoes_nothing_by_returning(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    job_id = cluster.submit_job(small_dataset, 4, "--steps", 5, "--threads", 1)
+    cluster.run_command("cancel", job_id)
+    with hide_change_on_late_machine(cluster, lambda: cluster.run_command("delete", job_id)):
+        cluster.run_command("remove-machine", "machine-2")
+        cluster.run_command("resume", job_id, "--workers", 2)
+        cluster.run_command("wait", job_id)
+    assert cluster.get_progress(job_id)["saved_step"] == 5
+
+
+@contextlib.contextmanager
 def hide_change_on_replacement(cluster, make_change):
-    """After a rollback, only the stopped worker "replacement" holds the change."""
+    """Both machines return with outdated disks, and only the stopped "replacement" holds the change."""
     machine_processes = cluster.get_process_names(machine="machine-0")
     kill_processes(cluster, ["worker-1"])
     back_up_directories(cluster, machine_processes)
@@ -529,87 +575,74 @@ def hide_change_on_replacement(cluster, make_change):
     for flag in ("--name", "--machine", "--directory"):
         process["command"][process["command"].index(flag) + 1] += "-replacement"
     cluster.restart_process("replacement")
-    make_change()
-    kill_processes(cluster, [*machine_processes, "replacement"])
-    restore_directories(cluster, machine_processes)
-    restart_processes(cluster, [*machine_processes, "worker-1"])
     try:
+        wait_for_holders(cluster, ["worker-0", "worker-1-replacement"])
+        make_change()
+        kill_processes(cluster, [*machine_processes, "replacement"])
+        restore_directories(cluster, machine_processes)
+        restart_processes(cluster, [*machine_processes, "worker-1"])
         yield
     finally:
         with contextlib.suppress(ProcessLookupError):
             cluster.kill_process("replacement")
 
 
-@pytest.fixture
-def revived_token(cluster):
+def reveal_second_history(cluster):
+    cluster.restart_process("replacement")
+    wait_until(lambda: b"hold confirmed changes" in get_first_reply(cluster, "/v1/jobs").body, "the refusal")
+
+
+def test_administrator_keeps_the_served_one_of_two_histories(cluster, small_dataset):
+    job_id = run_job(cluster, small_dataset)
+    with hide_change_on_replacement(cluster, lambda: extend_job(cluster, job_id, 20)):
+        extend_job(cluster, job_id, 10)
+        reveal_second_history(cluster)
+        cluster.run_command("remove-machine", "machine-1-replacement")
+        # The replacement must store step 10 in the place of its step 20.
+        cluster.run_command("drain", "machine-1", timeout=30)
+        progress = cluster.get_progress(job_id)
+        assert (progress["total_steps"], progress["saved_step"]) == (10, 10)
+
+
+def test_administrator_keeps_the_hidden_one_of_two_histories(cluster, small_dataset):
+    token = cluster.run_command("user", "add", "ada").stdout.strip()
+    job = EndlessJob(cluster, small_dataset, 1)
+
+    def make_changes():
+        cluster.run_command("cancel", job.job_id, "--no-save")
+        cluster.run_command("user", "remove", "ada")
+
+    with hide_change_on_replacement(cluster, make_changes):
+        job.save_checkpoint()
+        reveal_second_history(cluster)
+        url = cluster.config["coordinator_urls"][0]
+        assert send_request(url, "GET", "/v1/user", token=token).status == 503
+        kill_processes(cluster, cluster.processes)
+        shutil.rmtree(get_directory(cluster, "coordinator-0"))
+        for name in ("worker-0", "worker-1"):
+            shutil.rmtree(get_directory(cluster, name) / "cluster")
+        restart_processes(cluster, [*COORDINATOR, "replacement"])
+        wait_until(lambda: b"[worker-0]" in get_first_reply(cluster, "/v1/jobs").body, "the adoption")
+        restart_processes(cluster, ["worker-0", "worker-1"])
+        assert cluster.get_progress(job.job_id)["state"] == "cancelled"
+        assert cluster.send_request("GET", "/v1/user", token=token).status == 401
+
+
+@pytest.mark.xfail(reason="two outdated disks look like a power cut", strict=True, raises=AssertionError)
+def test_returned_machine_does_not_hide_a_rollback(cluster):
     token = cluster.run_command("user", "add", "ada").stdout.strip()
     with hide_change_on_replacement(cluster, lambda: cluster.run_command("user", "remove", "ada")):
-        yield token
+        with contextlib.suppress(TimeoutError):
+            wait_for_service(cluster)
+        assert (
+            send_request(cluster.config["coordinator_urls"][0], "GET", "/v1/user", token=token).status != 200
+        )
 
 
-@pytest.fixture
-def diverged_job_id(cluster, small_dataset):
-    """The replacement has just returned with step 20 of a job that succeeded at step 10 without it."""
-    job_id = run_job(cluster, small_dataset)
-
-    def extend_job(step_count):
-        cluster.run_command("resume", job_id, "--steps", step_count)
-        cluster.run_command("wait", job_id)
-
-    with hide_change_on_replacement(cluster, lambda: extend_job(20)):
-        extend_job(10)
-        cluster.restart_process("replacement")
-        wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 3, "the replacement")
-        yield job_id
-
-
-def test_higher_manifest_of_a_late_machine_blocks_no_drain(cluster, diverged_job_id):
-    cluster.run_command("drain", "machine-1", timeout=30)
-    assert cluster.get_progress(diverged_job_id)["saved_step"] == 20
-
-
-@pytest.mark.xfail(reason="a job keeps only the higher step", strict=True, raises=AssertionError)
-def test_late_machine_undoes_no_successful_resumption(cluster, diverged_job_id):
-    assert cluster.get_progress(diverged_job_id)["total_steps"] == 10
-
-
-@pytest.mark.xfail(reason="the job's later manifests take precedence", raises=TimeoutError)
-def test_late_machine_restores_a_cancellation(cluster, small_dataset):
-    job = EndlessJob(cluster, small_dataset, 1)
-    with hide_change_on_replacement(cluster, lambda: cluster.run_command("cancel", job.job_id, "--no-save")):
-        job.save_checkpoint()
-        cluster.restart_process("replacement")
-        cluster.wait_for_progress(job.job_id, lambda progress: progress["state"] == "cancelled", 15)
-
-
-def test_late_machine_restores_a_revocation_that_an_undetected_rollback_lost(cluster, revived_token):
-    later_token = cluster.run_command("user", "add", "later-user").stdout.strip()
-    kill_processes(cluster, ["worker-1"])
-    cluster.restart_process("replacement")
-    wait_until(
-        lambda: cluster.send_request("GET", "/v1/user", token=revived_token).status == 401,
-        "the revocation",
-        30,
-    )
-    assert cluster.send_request("GET", "/v1/user", token=later_token).status == 200
-
-
-@pytest.mark.xfail(reason="no machine that is up knows the replacement", strict=True, raises=AssertionError)
-def test_returned_machine_does_not_hide_a_rollback(cluster, revived_token):
-    with contextlib.suppress(TimeoutError):
-        wait_for_service(cluster)
-    assert (
-        send_request(cluster.config["coordinator_urls"][0], "GET", "/v1/user", token=revived_token).status
-        != 200
-    )
-
-
-@pytest.mark.xfail(reason="only a witness can approve its successor", strict=True, raises=AssertionError)
-def test_returned_machine_replaces_the_last_witness(start_cluster, small_dataset):
+def test_any_two_of_three_machines_accept_a_job(start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
-    wait_for_witnesses(cluster, 2)
     cluster.kill_process("worker-2")
-    wait_for_witnesses(cluster, 1)
+    wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 2, "the worker's loss")
     cluster.kill_process("worker-1")
     cluster.restart_process("worker-2")
     cluster.submit_job(small_dataset, 2, "--retry-timeout", 10)
@@ -617,13 +650,12 @@ def test_returned_machine_replaces_the_last_witness(start_cluster, small_dataset
 
 def test_two_of_four_machines_accept_a_job_after_the_others_fail_together(start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=4)
-    wait_for_witnesses(cluster, 3)
     cluster.pause_process("worker-3")
     kill_processes(cluster, ["worker-2", "worker-3"])
     cluster.submit_job(small_dataset, 2, "--retry-timeout", 10)
 
 
-def test_deletion_is_not_confirmed_by_machines_that_are_no_witnesses(start_cluster, small_dataset):
+def test_deletion_is_not_confirmed_by_machines_that_are_no_holders(start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
     job_id = run_job(cluster, small_dataset)
     cluster.run_command("drain", "machine-2")
@@ -647,7 +679,6 @@ def half_drained_cluster(start_cluster):
     for machine in ("machine-2", "machine-3"):
         cluster.run_command("drain", machine)
     kill_processes(cluster, ["worker-2", "worker-3"])
-    wait_for_witnesses(cluster, 2)
     return cluster
 
 
@@ -658,7 +689,6 @@ def test_three_coordinators_restart_while_two_machines_are_off(half_drained_clus
     run_job(cluster, small_dataset)
 
 
-@pytest.mark.xfail(reason="the witnesses are dropped as the workers stop", raises=TimeoutError)
 def test_cluster_restarts_after_an_orderly_stop_while_two_machines_are_off(half_drained_cluster):
     cluster = half_drained_cluster
     workers, coordinators = ["worker-0", "worker-1"], cluster.get_process_names("coordinator")

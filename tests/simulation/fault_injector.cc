@@ -165,10 +165,8 @@ void FaultInjector::inject_fault(Node* suggested_node) {
   }
   if (pending_undo_count_ == 0 && scheduler_.get_time() >= last_fault_time_ + (kMaxTimeoutsUntilRestart + 2) *
                                                                                   scenario_.failure_timeout) {
-    recently_faulty_machines_.clear();
     recently_drained_machines_.clear();
   }
-  const std::set<const Node*> empty_workers = list_workers_without_machine_list();
   for (int draw = 0; draw < kMaxDrawCount; ++draw) {
     const bool follows_suggestion =
         suggested_node != nullptr && !suggested_node->is_coordinator && random_.draw_chance(0.6);
@@ -178,13 +176,7 @@ void FaultInjector::inject_fault(Node* suggested_node) {
       spdlog::warn("FAULT {}: {} (worker: {} on {})", remaining_fault_count_, kind.name, worker.name,
                    worker.machine);
       record_event(get_fault_event(kind.name));
-      record_faulty_machines(kind, worker);
       break;
-    }
-  }
-  for (const Node* worker : list_workers_without_machine_list()) {
-    if (remaining_fault_count_ == scenario_.fault_count || !empty_workers.contains(worker)) {
-      emptied_workers_.insert(worker);
     }
   }
   last_fault_time_ = scheduler_.get_time();

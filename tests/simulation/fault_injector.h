@@ -76,11 +76,8 @@ class FaultInjector {
   bool cut_all_power(Node& worker);
   bool destroy_machine(Node& worker);
   bool may_other_disk_be_lost(const Nodes& destroyed_nodes);
-  bool may_be_last_witness(const Nodes& destroyed_nodes);
-  std::set<const Node*> list_workers_without_machine_list();
-  void record_faulty_machines(const FaultKind& kind, const Node& worker);
-  // Of a sole coordinator.
-  const std::string& get_store_machine();
+  bool may_be_one_of_two_holders(const Nodes& destroyed_nodes);
+  std::set<const Node*> list_workers_without_holder_list();
   bool terminate_worker(Node& worker);
   bool terminate_all_workers(Node& worker);
   bool pause_worker(Node& worker);
@@ -139,10 +136,7 @@ class FaultInjector {
   Duration total_fault_time_{};
   Instant last_fault_time_ = Instant::min();  // of its start or end
   // Since the cluster last had the time to recover from all faults.
-  std::set<std::string> recently_faulty_machines_;
   std::set<std::string> recently_drained_machines_;
-  // Those whose list of machines a fault has destroyed, or that had none before the first fault.
-  std::set<const Node*> emptied_workers_;
   bool has_destroyed_machine_ = false;
   std::string damaged_dataset_machine_;
   // How many machines the lasting fault makes useless.

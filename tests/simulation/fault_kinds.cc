@@ -3,7 +3,7 @@
 
 #include "checkpoint/piece_file.h"
 #include "tests/simulation/fault_injector.h"
-#include "worker/machine_list_store.h"
+#include "worker/metadata_holder.h"
 
 namespace halograph::simulation {
 namespace {
@@ -25,9 +25,9 @@ std::string join_names(const std::vector<Node*>& nodes) {
 
 void replace_files(Node& worker, MemoryFileSystem&& source) { worker.disk.get_files().copy_from(source); }
 
-bool lacks_machine_list(MemoryFileSystem& files) {
+bool lacks_holder_list(MemoryFileSystem& files) {
   return std::ranges::none_of(
-      files.list_directory(std::filesystem::path(kWorkerDirectory) / kMachineListDirectoryName),
+      files.list_directory(std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName),
       [](const std::string& name) { return parse_piece_file_name(name).has_value(); });
 }
 
@@ -242,76 +242,40 @@ bool FaultInjector::destroy_machine(Node& worker) {
     replace_files(*node, {});
   }
   workload_.handle_permanent_loss(worker.machine, static_cast<int>(workers.size()),
-                                  may_be_last_witness(nodes),
+                                  may_be_one_of_two_holders(nodes),
                                   [this, nodes] { return may_other_disk_be_lost(nodes); });
   has_destroyed_machine_ = true;
   return true;
 }
 
-// A leader that cannot exclude a rollback must then wait for `destroyed_nodes`: it sees the same if they are
-// only down, and hold the last copy of a saved step.
+// A restarted leader may then have to wait for `destroyed_nodes`: it sees the same if another holder has an
+// old disk while they are only down, and hold the last copy of a confirmed change.
 bool FaultInjector::may_other_disk_be_lost(const Nodes& destroyed_nodes) {
-  // The leader may not have recorded a process that a fault has cut off since its start.
-  const auto is_new_process = [&](const Node* node) {
-    return node->start_time + (kMaxFaultTimeouts + 1) * scenario_.failure_timeout >
-           workload_.get_last_reply_time();
-  };
-  if (scenario_.has_shared_store_disk() &&
-      (!workload_.has_recovered_from_rollback() ||
-       std::ranges::any_of(select_workers(get_machine_nodes(get_store_machine())), is_new_process))) {
-    return true;
-  }
   return std::ranges::any_of(select_workers(get_other_nodes(destroyed_nodes)), [&](Node* node) {
-    return node->process != nullptr && emptied_workers_.contains(node) &&
-           lacks_machine_list(node->disk.get_files());
+    // The leader may not have updated a process that a fault has cut off since its start.
+    return node->start_time + (kMaxFaultTimeouts + 1) * scenario_.failure_timeout >
+               workload_.get_last_reply_time() ||
+           lacks_holder_list(node->disk.get_files());
   });
 }
 
-// The leader must then wait for `destroyed_nodes`, because an old copy of the store would trust their reply
-// alone. It takes a recent fault or drain of every other machine, and too few undrained ones to keep two
-// witnesses.
-bool FaultInjector::may_be_last_witness(const Nodes& destroyed_nodes) {
-  std::set<std::string> undrained_machines;
-  for (const Node* node : get_other_nodes(destroyed_nodes)) {
-    if (node->machine == get_store_machine() || recently_drained_machines_.contains(node->machine)) {
-      continue;
+// The leader must then wait for `destroyed_nodes`, because an old disk of the other holder would hide their
+// replacement. It takes a recent drain of every further machine, or one that has no copy yet.
+bool FaultInjector::may_be_one_of_two_holders(const Nodes& destroyed_nodes) {
+  const auto path = std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName / kMetadataFileName;
+  std::set<std::string> machines;
+  for (Node* node : select_workers(get_other_nodes(destroyed_nodes))) {
+    if (!recently_drained_machines_.contains(node->machine) && node->disk.get_files().get_file_size(path)) {
+      machines.insert(node->machine);
     }
-    if (!recently_faulty_machines_.contains(node->machine)) {
-      return false;
-    }
-    undrained_machines.insert(node->machine);
   }
-  return scenario_.has_shared_store_disk() && undrained_machines.size() <= 1;
+  return machines.size() < 2;
 }
 
-void FaultInjector::record_faulty_machines(const FaultKind& kind, const Node& worker) {
-  using Self = FaultInjector;
-  const auto is_any_of = [&](std::initializer_list<bool (Self::*)(Node&)> functions) {
-    return std::ranges::count(functions, kind.inject) > 0;
-  };
-  if (is_any_of({&Self::slow_down_worker, &Self::hang_training_thread, &Self::shift_clock,
-                 &Self::request_checkpoint, &Self::cancel_job, &Self::kill_coordinator,
-                 &Self::interrupt_store, &Self::make_commit_ambiguous})) {
-    return;
-  }
-  const bool may_affect_others =
-      is_any_of({&Self::cut_all_power, &Self::terminate_all_workers, &Self::pause_coordinator,
-                 &Self::isolate_machine, &Self::isolate_minority, &Self::cut_one_direction,
-                 &Self::block_coordinator_port, &Self::reset_connections, &Self::damage_replica,
-                 &Self::fill_several_disks, &Self::roll_back_store, &Self::roll_back_shared_disk});
-  for (const Node* node : may_affect_others ? cluster_.get_workers() : get_machine_nodes(worker.machine)) {
-    recently_faulty_machines_.insert(node->machine);
-  }
-}
-
-const std::string& FaultInjector::get_store_machine() {
-  return cluster_.select_nodes(&Node::is_coordinator).front()->machine;
-}
-
-std::set<const Node*> FaultInjector::list_workers_without_machine_list() {
+std::set<const Node*> FaultInjector::list_workers_without_holder_list() {
   std::set<const Node*> workers;
   for (Node* worker : cluster_.get_workers()) {
-    if (lacks_machine_list(worker->disk.get_files())) {
+    if (lacks_holder_list(worker->disk.get_files())) {
       workers.insert(worker);
     }
   }
@@ -457,11 +421,11 @@ bool FaultInjector::damage_every_cache(Node& /*worker*/) {
 }
 
 bool FaultInjector::fill_disk(Node& worker) {
-  constexpr uint64_t kMaxRecordManifestBytes = 4096;
+  constexpr uint64_t kMaxSubmissionBytes = 4096;
   MemoryFileSystem& files = worker.disk.get_files();
   const uint64_t capacity =
       random_.draw_chance(0.5) ? 0 : files.get_used_byte_count() + random_.draw_integer(0, 20'000);
-  if (capacity < files.get_used_byte_count() + kMaxRecordManifestBytes) {
+  if (capacity < files.get_used_byte_count() + kMaxSubmissionBytes) {
     unwritable_nodes_.insert(&worker);
   }
   files.set_capacity(capacity);
@@ -599,10 +563,10 @@ bool FaultInjector::drain_stopped_machine(Node& worker) {
 // up.
 bool FaultInjector::would_resemble_new_cluster(const Nodes& restored_workers,
                                                const std::string& stopped_machine) {
-  const auto is_empty = [&](Node* node) { return lacks_machine_list(node->disk.get_files()); };
+  const auto is_empty = [&](Node* node) { return lacks_holder_list(node->disk.get_files()); };
   const Nodes other_workers = select_workers(get_other_nodes(restored_workers));
   return std::ranges::any_of(restored_workers,
-                             [&](Node* node) { return lacks_machine_list(backups_[node->name]); }) &&
+                             [&](Node* node) { return lacks_holder_list(backups_[node->name]); }) &&
          std::ranges::any_of(other_workers, is_empty) && std::ranges::all_of(other_workers, [&](Node* node) {
            return is_empty(node) || node->machine == stopped_machine || node->stop_count > 0;
          });
@@ -610,12 +574,12 @@ bool FaultInjector::would_resemble_new_cluster(const Nodes& restored_workers,
 
 // Later faults may still take away every worker that knows the cluster.
 void FaultInjector::register_new_cluster_test() {
-  const std::set<const Node*> empty_workers = list_workers_without_machine_list();
+  const std::set<const Node*> empty_workers = list_workers_without_holder_list();
   std::set<std::string> empty_machines;
   for (const Node* worker : empty_workers) {
     empty_machines.insert(worker->machine);
   }
-  if (cluster_.get_etcd().has_key("machines") || empty_machines.size() < 2) {
+  if (cluster_.get_etcd().has_key("versions") || empty_machines.size() < 2) {
     return;
   }
   const auto list_registered_holders = [this, empty_workers] {

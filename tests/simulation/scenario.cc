@@ -106,9 +106,10 @@ void slow_down_link_opening(Scenario& scenario, Random& random) {
 void aim_faults_at_storage(Scenario& scenario, Random& random) {
   scenario.fault_mix = FaultMix::kAny;
   scenario.fault_count = random.draw_integer(3, 16);
-  scenario.machine_count = std::max(scenario.machine_count, 3);
+  scenario.machine_count = scenario.seed >= kFirstLargeClusterSeed ? scenario.machine_count + 7
+                                                                   : std::max(scenario.machine_count, 3);
   scenario.worker_count = std::max(scenario.worker_count, scenario.machine_count);
-  if (scenario.seed >= kFirstSharedDiskSeed) {
+  if (scenario.seed >= kFirstSharedDiskSeed && scenario.seed < kFirstLargeClusterSeed) {
     scenario.coordinator_count = scenario.seed >= kFirstReplicatedRollbackSeed ? 3 : 1;
   }
   scenario.delays_reports = random.draw_chance(0.4);

@@ -51,6 +51,8 @@ constexpr uint64_t kFirstSharedDiskSeed = 27'000'000;
 // From this seed on, three coordinators lose their stores together, and the workers of one machine their
 // files.
 constexpr uint64_t kFirstReplicatedRollbackSeed = 28'000'000;
+// From this seed on, the cluster has more machines than holders of its metadata.
+constexpr uint64_t kFirstLargeClusterSeed = 29'000'000;
 
 struct JobScenario {
   JobConfig config;
@@ -95,8 +97,6 @@ struct Scenario {
   Duration link_open_time{};
   // The index of a worker that never reaches half of the others, or -1.
   int partly_connected_worker = -1;
-
-  bool has_shared_store_disk() const { return seed >= kFirstSharedDiskSeed && coordinator_count == 1; }
 };
 
 Scenario draw_scenario(uint64_t seed);

@@ -25,7 +25,8 @@ SimulatedCluster::SimulatedCluster(const Scenario& scenario, Scheduler& schedule
       fabric_(scheduler, scenario.max_network_latency),
       etcd_(scheduler, scenario.max_store_latency,
             [this](const std::string& name) { return reaches_quorum(name); }),
-      config_{.dataset_roots = {kDatasetLocation},
+      config_{.cluster_id = "simulation",
+              .dataset_roots = {kDatasetLocation},
               .failure_timeout_seconds = convert_to_seconds(scenario.failure_timeout)} {
   for (int index = 0; index < scenario.coordinator_count; ++index) {
     Node& node = nodes_.emplace_back();
@@ -149,15 +150,12 @@ void SimulatedCluster::run_coordinator(Process& process, Network& network) {
     return convert_to_seconds(scheduler_.get_time().time_since_epoch()) + wall_clock_offset_seconds_;
   };
   // A rollback of the store takes the coordinators' directories with it, and HTTP is not simulated.
-  const auto get_machine_list = [] { return proto::MachineList(); };
+  const auto get_holder_list = [] { return proto::HolderList(); };
   const auto is_api_reachable = [](const CoordinatorConfig&, Duration) { return true; };
   CoordinatorOptions options{config_, encode_hex(compute_sha256(kAdministratorToken))};
-  if (scenario_.has_shared_store_disk()) {
-    options.store_machine = find_node(process.get_name())->machine;
-  }
   const std::unique_ptr<Coordinator> coordinator =
       start_coordinator(std::move(options), {process, network, *store, make_dataset_opener(scenario_),
-                                             get_wall_time, get_machine_list, is_api_reachable});
+                                             get_wall_time, get_holder_list, is_api_reachable});
   hooks_.run_client(process, *coordinator);
 }
 

@@ -32,6 +32,7 @@ const std::vector<std::string> kRequiredEvents = {
     "job shrank",
     "shards moved",
     "replica re-created",
+    "resumption survived a rollback",
     "row used at the bound",
     "saved step survived a rollback",
     "stall during a lasting fault",
@@ -151,6 +152,14 @@ TEST(SimulationTest, RetainedCheckpointsSurviveARollbackWithALostDisk) {
 TEST(SimulationTest, RetainedCheckpointsSurviveARollbackOfThreeStoresWithALostDisk) {
   expect_retained_checkpoints(kFirstReplicatedRollbackSeed,
                               {"fault: store rollback with a lost disk", "saved step survived a rollback"});
+}
+
+TEST(SimulationTest, EightHoldersNeedNoAdministrator) {
+  const EventCounts seed_counts = expect_no_violation(
+      draw_scenarios(kFirstLargeClusterSeed, kFirstLargeClusterSeed + kStorageSeedCount - 1));
+  expect_events(seed_counts, {"fault: store rollback with a lost disk", "fault: permanent loss of a machine",
+                              "fault: power loss of all machines", "saved step survived a rollback"});
+  EXPECT_FALSE(seed_counts.contains("destroyed machine removed"));
 }
 
 // One job on three of four machines.

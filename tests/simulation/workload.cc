@@ -108,8 +108,11 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
   }
   job.progress = progress;
   last_reply_time_ = start_time;
-  if (std::exchange(job.is_unseen_since_rollback, false) && before.saved_step >= 0) {
-    record_event("saved step survived a rollback");
+  if (std::exchange(job.is_unseen_since_rollback, false)) {
+    if (before.saved_step >= 0) {
+      record_event("saved step survived a rollback");
+    }
+    check_confirmed_resumptions(coordinator, job);
   }
   const bool has_checkpoint = poll_checkpoint(coordinator, job);
   send_job_action(process, coordinator, job, progress);
@@ -123,10 +126,28 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
   }
 }
 
+// Each of them follows a cancellation or a success, so those have survived too.
+void Workload::check_confirmed_resumptions(Coordinator& coordinator, const Job& job) {
+  const int expected_count = job.confirmed_resumption_count;
+  const auto [status, log] = send_request(coordinator, {"GET", get_job_path(job.id, "/logs")});
+  // A full log drops its first events.
+  if (status != 200 || expected_count == 0 || log.at("events").at(0).at("index") != 0) {
+    return;
+  }
+  const auto is_resumption = [](const json& event) {
+    return event.at("message").get<std::string>().starts_with("resumed by");
+  };
+  if (std::ranges::count_if(log.at("events"), is_resumption) < expected_count) {
+    report_violation("progress", "expected {} confirmed resumptions: {}", expected_count, log.dump());
+  }
+  record_event("resumption survived a rollback");
+}
+
 void Workload::send_job_action(Process& process, Coordinator& coordinator, Job& job, const json& progress) {
   const auto post_action = [&](const std::string& action, const json& body) {
-    send_request(coordinator,
-                 {.method = "POST", .path = get_job_path(job.id, "/" + action), .body = body.dump()});
+    const Response response = send_request(
+        coordinator, {.method = "POST", .path = get_job_path(job.id, "/" + action), .body = body.dump()});
+    job.confirmed_resumption_count += action == "resume" && response.status == 200 ? 1 : 0;
   };
   const bool is_extended =
       progress.at("state") == "succeeded" && progress.at("total_steps") < job.scenario.config.steps;
@@ -180,7 +201,7 @@ void Workload::remove_awaited_machine(Coordinator& coordinator) {
     return;
   }
   const std::string text = fmt::format("waits for machines [{}]", destroyed_machine_);
-  if ((may_be_last_witness_ && describe_jobs().find(text + ", one of which") != std::string::npos) ||
+  if ((may_writes_need_machine_ && describe_jobs().find(text + ", 1 of which") != std::string::npos) ||
       (may_guard_await_machine_() &&
        send_request(coordinator, {"GET", "/v1/health"}).body.dump().find(text) != std::string::npos)) {
     record_event("destroyed machine removed");

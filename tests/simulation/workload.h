@@ -27,11 +27,11 @@ class Workload {
   }
   void set_draining(const std::string& machine, bool is_draining) { drain_requests_[machine] = is_draining; }
 
-  // The operator removes `machine` only if the leader names it, as its last witness or in its rollback guard,
-  // and the matching argument permits that.
-  void handle_permanent_loss(const std::string& machine, int worker_count, bool may_be_last_witness,
+  // The operator removes `machine` only if the leader names it, for its write quorum or in its rollback
+  // guard, and the matching argument permits that.
+  void handle_permanent_loss(const std::string& machine, int worker_count, bool may_writes_need_machine,
                              std::function<bool()> may_guard_await_machine) {
-    may_be_last_witness_ = may_be_last_witness;
+    may_writes_need_machine_ = may_writes_need_machine;
     destroyed_machine_ = machine;
     may_guard_await_machine_ = std::move(may_guard_await_machine);
     remaining_worker_count_ -= worker_count;
@@ -74,6 +74,7 @@ class Workload {
     std::string action;
     // Those in which the job was when it was resumed.
     std::set<Generation> resumed_generations;
+    int confirmed_resumption_count = 0;
     bool is_unseen_since_rollback = false;
     bool is_digest_comparable = false;
     Instant complete_time;
@@ -84,6 +85,7 @@ class Workload {
 
   void submit_job(Coordinator& coordinator, Job& job);
   void poll_job(Process& process, Coordinator& coordinator, Job& job);
+  static void check_confirmed_resumptions(Coordinator& coordinator, const Job& job);
   void send_job_action(Process& process, Coordinator& coordinator, Job& job, const nlohmann::json& progress);
   // Returns whether the coordinator reported one.
   bool poll_checkpoint(Coordinator& coordinator, Job& job);
@@ -100,7 +102,7 @@ class Workload {
   int remaining_worker_count_;
   std::string destroyed_machine_;
   std::function<bool()> resembles_new_cluster_;
-  bool may_be_last_witness_ = false;
+  bool may_writes_need_machine_ = false;
   std::function<bool()> may_guard_await_machine_;
   std::deque<Job> jobs_;
   std::map<std::string, bool> drain_requests_;

@@ -157,11 +157,6 @@ TEST_F(WorkerRecoveryTest, RefusesToRestoreAStepBelowAStoredManifest) {
 
   start_generation(old_manifest);
   EXPECT_THAT(wait_for_failure(1).error(), HasSubstr("step 20 was saved"));
-  leader_->update_directive(get_name(1), [](proto::Directive& directive) {
-    directive.set_request_stored_manifests(true);
-    directive.add_requested_manifest_job_ids(directive.job_id());
-  });
-  ASSERT_TRUE(wait_until([&] { return get_heartbeat(1).stored_manifests_size() == 1; }));
 }
 
 TEST_F(WorkerRecoveryTest, ReportsTheSummaryOfItsSnapshot) {

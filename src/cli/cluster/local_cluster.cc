@@ -51,8 +51,9 @@ bool has_etcd_failed_repeatedly(const std::filesystem::path& log_path, uint64_t 
 std::string get_unready_reason(HttpClient& client, const std::string& url, int worker_count) {
   try {
     const HttpResponse response = client.send_request({.url = url + "/v1/health"});
-    const bool is_ready =
-        response.status == 200 && nlohmann::json::parse(response.body).at("worker_count") >= worker_count;
+    const auto health = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+    const bool is_ready = response.status == 200 && health.at("worker_count") >= worker_count &&
+                          !health.value("is_holder_change_pending", false);
     return is_ready ? "" : fmt::format("{}/v1/health answers {}", url, response.body);
   } catch (const Error& error) {
     return error.what();

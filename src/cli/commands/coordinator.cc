@@ -15,8 +15,8 @@
 #include "common/shutdown_timeout.h"
 #include "coordinator/api_gateway.h"
 #include "coordinator/etcd/member_process.h"
+#include "coordinator/holder_list_mirror.h"
 #include "coordinator/http/port_probe.h"
-#include "coordinator/machine_list_mirror.h"
 #include "net/address.h"
 #include "net/credentials.h"
 #include "net/tcp_network.h"
@@ -100,9 +100,6 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   CoordinatorOptions options = read_coordinator_options(arguments.cluster_file);
   options.name = arguments.name;
   const std::string machine = arguments.machine.empty() ? get_host_name() : arguments.machine;
-  if (options.cluster.coordinators.size() == 1 && arguments.etcd_urls.empty()) {
-    options.store_machine = machine;
-  }
   const CoordinatorConfig& self = get_coordinator_config(options.cluster, arguments.name);
   const DirectoryLock directory_lock(arguments.directory);
   const std::unique_ptr<EtcdStore> store =
@@ -111,11 +108,11 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   const std::unique_ptr<Network> network =
       make_tcp_network({options.cluster.credentials_directory,
                         format_address({get_listen_host(self.host), self.control_port}), self.host});
-  MachineListMirror machine_list_mirror(options.cluster, *store, arguments.directory);
+  HolderListMirror holder_list_mirror(options.cluster, *store, arguments.directory);
   DatasetProbe dataset_probe(options);
   const std::unique_ptr<Coordinator> coordinator = start_coordinator(
       options, {get_system_runtime(), *network, *store, open_dataset_for_planning, get_wall_time,
-                [&] { return machine_list_mirror.get_list(); }, is_api_reachable,
+                [&] { return holder_list_mirror.get_list(); }, is_api_reachable,
                 std::bind_front(&DatasetProbe::can_others_read_dataset, &dataset_probe),
                 std::bind_front(&DatasetProbe::probe_archive, &dataset_probe),
                 std::bind_front(&DatasetProbe::has_other_dataset_version, &dataset_probe)});

@@ -8,12 +8,9 @@
 #include "common/api_condition.h"
 #include "common/checksum.h"
 #include "coordinator/api/tokens.h"
-#include "coordinator/leader/machine_list.h"
-#include "coordinator/leader/replica_repair.h"
-#include "coordinator/leader/replica_status.h"
-#include "coordinator/leader/rollback_recovery.h"
+#include "coordinator/leader/metadata_replication.h"
+#include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/state_persistence.h"
-#include "coordinator/leader/write_quorum.h"
 
 namespace halograph {
 namespace {
@@ -23,12 +20,7 @@ constexpr size_t kMaxQuotedBytes = 100;
 
 void throw_if_guard_is_active(const ClusterState& state) {
   if (state.guard.is_active) {
-    throw_error(
-        ErrorCode::kUnavailable,
-        "the leader is checking its metadata against the workers and waits for {}; start them, or give up "
-        "a machine's workers that are gone for good with `halograph remove-machine` and the token of "
-        "`cluster init`",
-        describe_missing_workers(state));
+    throw Error(ErrorCode::kUnavailable, describe_rollback_guard(state));
   }
 }
 
@@ -65,48 +57,16 @@ void ApiCall::access_unverified_state(const Leader::StateFunction& function) {
   });
 }
 
-void ApiCall::wait_for_machine_list_replicas() {
-  uint64_t version = 0;
-  leader_.call_with_state([&](ClusterState& state) {
-    throw_if_guard_is_active(state);
-    version = request_current_machine_list(state);
-  });
-  wait_for_replicas([&](const ClusterState& state) { return list_machine_list_holders(state, version); },
-                    list_remaining_workers);
-}
-
-void ApiCall::wait_for_job_replicas(const std::string& job_id) {
-  leader_.call_with_state([&](ClusterState& state) {
-    throw_if_guard_is_active(state);
-    // After a failover, a finished job may be far back in the repair_backlog.
-    if (const auto job = state.jobs.find(job_id); job != state.jobs.end()) {
-      plan_manifest_copies(state, job->second);
-    }
-  });
-  wait_for_replicas(
-      [&](const ClusterState& state) {
-        const auto job = state.jobs.find(job_id);
-        return job == state.jobs.end() ? list_remaining_workers(state)
-                                       : list_current_manifest_holders(state, job->second);
-      },
-      [&](const ClusterState& state) {
-        Holders workers = list_remaining_workers(state);
-        if (const auto job = state.jobs.find(job_id); job != state.jobs.end()) {
-          std::erase_if(
-              workers, [&](const auto& item) { return !can_store_manifest(state, job->second, item.first); });
-        }
-        return workers;
-      });
-}
-
 // The change may have revoked the caller's own token, so this does not authorize the caller again.
-void ApiCall::wait_for_replicas(const HolderQuery& list_holders, const HolderQuery& list_candidates) {
+void ApiCall::wait_for_confirmation() {
   constexpr Duration kReplicationTimeout = std::chrono::seconds(20);
+  uint64_t index = 0;
+  leader_.call_with_state([&](ClusterState& state) { index = state.replication.log.get_last_index(); });
   leader_.call_with_state(
       [&](ClusterState& state) {
         throw_if_guard_is_active(state);
-        if (!has_write_quorum(state, list_holders(state))) {
-          const std::string error = describe_missing_quorum(state, list_candidates(state));
+        if (!is_index_confirmed(state, index)) {
+          const std::string error = describe_missing_quorum(state);
           throw ApiConditionError(
               ErrorCode::kUnavailable, kUnconfirmedCondition,
               "the change is in effect, but a rollback of the metadata store could still undo it: " +
@@ -114,8 +74,8 @@ void ApiCall::wait_for_replicas(const HolderQuery& list_holders, const HolderQue
         }
       },
       [&](const ClusterState& state) {
-        return state.guard.is_active || has_write_quorum(state, list_holders(state)) ||
-               !has_write_quorum(state, list_candidates(state));
+        return state.guard.is_active || is_index_confirmed(state, index) ||
+               !describe_missing_quorum(state).empty();
       },
       environment_.runtime.get_time() + kReplicationTimeout);
 }
@@ -245,7 +205,7 @@ nlohmann::json ApiCall::parse_json_body(const std::vector<std::string_view>& all
 Job& ApiCall::get_job(ClusterState& state) const {
   const auto entry = state.jobs.find(get_path_parameter(0));
   if (entry == state.jobs.end()) {
-    require_absent_job(state, get_path_parameter(0));
+    require_initialized_store(state);
   }
   if (entry == state.jobs.end() || entry->second.record.state() == proto::JobRecord::UPLOADING) {
     throw_error(ErrorCode::kNotFound, "job '{}' does not exist; `halograph list` shows the jobs",

@@ -45,11 +45,9 @@ class ApiCall {
   // Like access_state, but also during the rollback guard.
   void access_unverified_state(const Leader::StateFunction& function);
 
-  // Each returns once a write quorum holds the changes so far, so that they survive a rollback of the store:
-  // those of users, drains and deletions, and those of the job. Each throws kUnavailable after a timeout, or
-  // if too few workers remain.
-  void wait_for_machine_list_replicas();
-  void wait_for_job_replicas(const std::string& job_id);
+  // Returns once the holders have stored the changes so far, so that those survive a rollback of the store.
+  // Throws kUnavailable after a timeout, or if too few holders remain.
+  void wait_for_confirmation();
 
   // As DatasetTasks::run_task, after access_state. A client that numbers its attempts is soon asked for
   // another, so that it does not mistake a slow dataset for a dead coordinator.
@@ -82,9 +80,6 @@ class ApiCall {
   Job& get_owned_job(ClusterState& state) const;
 
  private:
-  using HolderQuery = std::function<Holders(const ClusterState&)>;
-
-  void wait_for_replicas(const HolderQuery& list_holders, const HolderQuery& list_candidates);
   void authorize_caller(const ClusterState& state);
   // Throws kConflict if the client has abandoned this attempt for a later one.
   void register_attempt(ClusterState& state);

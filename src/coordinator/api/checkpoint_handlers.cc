@@ -18,8 +18,8 @@ namespace {
 
 using nlohmann::json;
 
-const proto::Manifest& require_saved_manifest(const ClusterState& state, const Job& job) {
-  require_confirmed_progress(state, job);
+const proto::Manifest& require_saved_manifest(const Job& job) {
+  require_confirmed_progress(job);
   if (get_saved_manifest(job) == nullptr) {
     throw_error(ErrorCode::kNotFound, "job {} has no saved checkpoint yet", job.record.job_id());
   }
@@ -62,7 +62,7 @@ PieceSources locate_requested_piece(ApiCall& call) {
   PieceSources sources;
   call.access_state([&](ClusterState& state) {
     const Job& job = call.get_job(state);
-    require_confirmed_progress(state, job);
+    require_confirmed_progress(job);
     const std::optional<proto::Piece> piece =
         find_retained_piece(state, job, call.get_path_parameter(1), step, generation);
     if (!piece) {
@@ -164,7 +164,7 @@ ApiResponse handle_get_checkpoint(ApiCall& call) {
   std::map<std::string, DataState> data_states;
   call.access_state([&](ClusterState& state) {
     const Job& job = call.get_job(state);
-    manifest = require_saved_manifest(state, job);
+    manifest = require_saved_manifest(job);
     for (const proto::Piece& piece : manifest.pieces()) {
       data_states[piece.name()] = compute_piece_availability(state, job, piece).state;
     }
@@ -188,10 +188,9 @@ ApiResponse handle_get_manifest(ApiCall& call) {
   proto::Manifest manifest;
   call.access_state([&](ClusterState& state) {
     const Job& job = call.get_job(state);
-    manifest = require_saved_manifest(state, job);
+    manifest = require_saved_manifest(job);
     manifest.set_replay_maps_json(format_replay_maps(job));
   });
-  manifest.clear_job_record();
   return {.content_type = "application/octet-stream", .body = manifest.SerializeAsString()};
 }
 
@@ -226,7 +225,7 @@ ApiResponse handle_get_history(ApiCall& call) {
   Step known_step = 0;
   call.access_state([&](ClusterState& state) {
     Job& job = call.get_job(state);
-    require_confirmed_progress(state, job);
+    require_confirmed_progress(job);
     sources = locate_unread_history(state, job);
     known_step = job.history_step;
   });

@@ -6,14 +6,14 @@
 #include "coordinator/api/cluster_views.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/tokens.h"
-#include "coordinator/leader/machine_list.h"
+#include "coordinator/leader/holder_selection.h"
+#include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_status.h"
-#include "coordinator/leader/rollback_recovery.h"
+#include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/state_persistence.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
 #include "coordinator/leader/worker_registry.h"
-#include "coordinator/leader/write_quorum.h"
 
 namespace halograph {
 namespace {
@@ -22,7 +22,7 @@ using nlohmann::json;
 
 constexpr size_t kMaxUserNameBytes = 64;
 constexpr size_t kMaxUserCount = 10'000;
-constexpr Duration kWitnessChangeTimeout = std::chrono::seconds(2);
+constexpr Duration kHolderChangeTimeout = std::chrono::seconds(2);
 
 std::vector<const Worker*> list_machine_workers(const ClusterState& state, const std::string& machine) {
   std::vector<const Worker*> workers;
@@ -85,40 +85,20 @@ std::string describe_drain_dependency(const ClusterState& state, const std::stri
       return fmt::format("job {} {}", job_id, dependency);
     }
   }
-  std::string dependency = describe_replica_dependency(state, machine);
-  if (dependency.empty() && is_witness_machine(state, machine)) {
-    dependency = describe_missing_witnesses(state);
-    return dependency.empty() ? "the other machines have not stored the drain yet" : dependency;
-  }
-  return dependency;
+  const std::string dependency = describe_replica_dependency(state, machine);
+  return dependency.empty() ? describe_holder_dependency(state, machine) : dependency;
 }
 
 void remove_absent_workers(ClusterState& state, const std::string& machine) {
   std::vector<const Worker*> workers = list_machine_workers(state, machine);
   const bool has_live_worker =
       std::erase_if(workers, [](const Worker* worker) { return worker->status == WorkerStatus::kLive; }) > 0;
-  // Every worker that runs has connected by then.
-  const bool is_guard_blocked =
-      state.guard.is_active && has_lasted(state, state.guard.start_time, get_failure_timeout(state));
-  if (has_live_worker && state.guard.is_active && !is_guard_blocked) {
+  if (has_live_worker && std::ranges::count(workers, WorkerStatus::kUnconfirmed, &Worker::status) > 0) {
     throw_error(ErrorCode::kUnavailable, "the workers of machine {} are still connecting to the leader",
                 machine);
   }
-  // The removal of one machine that the guard names may end it before that of the next.
-  const bool is_unverified = std::ranges::any_of(workers, [&](const Worker* worker) {
-    return std::ranges::count(state.record.unverified_workers(), worker->info.name(),
-                              &proto::Member::worker) > 0;
-  });
-  const bool was_awaited =
-      (!has_live_worker || is_guard_blocked || is_unverified) && forget_awaited_workers(state, machine);
-  const std::set<std::string> awaited_holders = list_awaited_holders(state);
-  const bool may_block_drain = std::ranges::any_of(workers, [&](const Worker* worker) {
-    return worker->status == WorkerStatus::kLost &&
-           (awaited_holders.contains(worker->info.name()) || is_machine_draining(state, machine));
-  });
-  const bool is_blocked =
-      is_guard_blocked || is_unverified || may_block_drain || !describe_missing_witnesses(state).empty();
-  if (has_live_worker && (!is_blocked || (workers.empty() && !was_awaited))) {
+  const bool was_awaited = give_up_awaited_holders(state, machine);
+  if (has_live_worker && workers.empty() && !was_awaited) {
     throw_error(ErrorCode::kConflict, "machine {} has a live worker; drain and stop it first", machine);
   }
   if (!has_live_worker && (!was_awaited || is_machine_draining(state, machine))) {
@@ -131,7 +111,7 @@ void remove_absent_workers(ClusterState& state, const std::string& machine) {
 
 // A new cluster may get its users before its workers.
 bool needs_quorum_for_users(const ClusterState& state) {
-  return get_known_machine_list_version(state) > 0 || list_machines(state).size() >= 2;
+  return !state.replication.header.holders().empty() || list_machines(state).size() >= 2;
 }
 
 std::string get_valid_user_name(const json& body) {
@@ -159,6 +139,7 @@ ApiResponse handle_get_health(ApiCall& call) {
                                                      })},
               {"has_unfinished_jobs", !state.unfinished_job_ids.empty()},
               {"is_shutdown_checkpoint_pending", state.is_shutdown_checkpoint_pending},
+              {"is_holder_change_pending", is_holder_change_pending(state)},
               {"leader_term", state.record.leader_term()}};
   });
   const std::optional<Leadership> leadership = call.get_environment().store.get_leadership();
@@ -169,6 +150,7 @@ ApiResponse handle_get_health(ApiCall& call) {
 ApiResponse handle_list_workers(ApiCall& call) {
   json workers = json::array();
   call.access_state([&](ClusterState& state) {
+    const Holders holders = list_metadata_holders(state);
     for (const auto& [name, worker] : state.workers) {
       workers.push_back(
           {{"name", name},
@@ -177,6 +159,7 @@ ApiResponse handle_list_workers(ApiCall& call) {
            {"address", worker.info.address()},
            {"state", get_worker_state_name(state, worker)},
            {"exclusion_reason", get_exclusion_reason(worker)},
+           {"holds_metadata", holders.contains(name)},
            {"job_id", worker.job_id.empty() ? json() : json(worker.job_id)},
            {"partition", worker.partition ? json(*worker.partition) : json()},
            {"core_count", worker.info.core_count()},
@@ -195,10 +178,10 @@ ApiResponse handle_drain_machine(ApiCall& call) {
   const std::string& machine = call.get_path_parameter(0);
   std::string dependency;
   call.access_state([&](ClusterState& state) { set_machine_draining(state, machine, true); });
-  call.wait_for_machine_list_replicas();
+  call.wait_for_confirmation();
   call.access_state([&](ClusterState& state) { dependency = describe_drain_dependency(state, machine); },
-                    [&](const ClusterState& state) { return !is_witness_machine(state, machine); },
-                    call.get_environment().runtime.get_time() + kWitnessChangeTimeout);
+                    std::not_fn(is_holder_change_pending),
+                    call.get_environment().runtime.get_time() + kHolderChangeTimeout);
   return make_json_response(
       {{"machine", machine}, {"is_drained", dependency.empty()}, {"reason", dependency}});
 }
@@ -211,7 +194,7 @@ ApiResponse handle_undrain_machine(ApiCall& call) {
       clear_worker_faults(state, state.workers.at(worker->info.name()));
     }
   });
-  call.wait_for_machine_list_replicas();
+  call.wait_for_confirmation();
   return make_json_response({{"machine", machine}, {"is_drained", false}, {"reason", ""}});
 }
 
@@ -225,11 +208,11 @@ ApiResponse handle_remove_machine(ApiCall& call) {
       call.mark_request_applied(state);
     }
     is_removed = list_machine_workers(state, machine).empty();
-    has_quorum = !state.guard.is_active && has_write_quorum(state, list_writable_workers(state));
+    has_quorum = !state.guard.is_active && describe_missing_quorum(state).empty();
   });
   // Otherwise the removal may be one of several that restore the quorum.
   if (has_quorum) {
-    call.wait_for_machine_list_replicas();
+    call.wait_for_confirmation();
   }
   return make_json_response({{"machine", machine}, {"is_removed", is_removed}});
 }
@@ -281,7 +264,7 @@ ApiResponse handle_create_user(ApiCall& call) {
     call.mark_request_applied(state);
   });
   if (needs_quorum) {
-    call.wait_for_machine_list_replicas();
+    call.wait_for_confirmation();
   }
   return make_json_response({{"name", user.name()}, {"token", token}});
 }
@@ -304,7 +287,7 @@ ApiResponse handle_delete_user(ApiCall& call) {
     call.mark_request_applied(state);
   });
   if (needs_quorum) {
-    call.wait_for_machine_list_replicas();
+    call.wait_for_confirmation();
   }
   // This reply confirms an earlier revocation too.
   if (is_unknown) {

@@ -28,7 +28,7 @@ ApiResponse handle_begin_download(ApiCall& call) {
   proto::Manifest manifest;
   call.access_state([&](ClusterState& state) {
     const Job& job = call.get_job(state);
-    require_confirmed_progress(state, job);
+    require_confirmed_progress(job);
     if (get_saved_manifest(job) == nullptr) {
       throw_error(
           ErrorCode::kConflict,
@@ -44,7 +44,6 @@ ApiResponse handle_begin_download(ApiCall& call) {
         std::ranges::count(manifest.pieces(), false, is_history_piece));
     add_download_lease(state, download);
   });
-  manifest.clear_job_record();
   return {.content_type = "application/octet-stream", .body = manifest.SerializeAsString()};
 }
 

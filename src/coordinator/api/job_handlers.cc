@@ -83,7 +83,7 @@ ApiResponse handle_cancel_job(ApiCall& call) {
                   get_job_state_name(job));
     }
   });
-  call.wait_for_job_replicas(call.get_path_parameter(0));
+  call.wait_for_confirmation();
   return wait_for_progress(call, wait_seconds);
 }
 
@@ -99,7 +99,7 @@ ApiResponse handle_delete_job(ApiCall& call) {
     }
     delete_job(state, job_id);
   });
-  call.wait_for_machine_list_replicas();
+  call.wait_for_confirmation();
   return make_json_response({{"job_id", job_id}, {"is_deleted", true}});
 }
 

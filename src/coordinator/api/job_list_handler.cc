@@ -6,7 +6,7 @@
 #include <ranges>
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_views.h"
-#include "coordinator/leader/rollback_recovery.h"
+#include "coordinator/leader/rollback_guard.h"
 
 namespace halograph {
 namespace {

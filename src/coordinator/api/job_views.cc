@@ -7,7 +7,7 @@
 #include "coordinator/api/continuation_facts.h"
 #include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/job_statistics.h"
-#include "coordinator/leader/rollback_recovery.h"
+#include "coordinator/leader/rollback_guard.h"
 #include "dataset/format.h"
 #include "net/transport.h"
 #include "training/step_summary.h"
@@ -185,12 +185,10 @@ std::string_view get_job_state_name(const Job& job) {
                                                                                             : "recovering";
 }
 
-bool is_progress_confirmed(const ClusterState& state, const Job& job) {
-  return compute_job_step(job) && !is_saved_step_uncertain(state, job);
-}
+bool is_progress_confirmed(const Job& job) { return compute_job_step(job) && !is_saved_step_uncertain(job); }
 
-void require_confirmed_progress(const ClusterState& state, const Job& job) {
-  if (!is_progress_confirmed(state, job)) {
+void require_confirmed_progress(const Job& job) {
+  if (!is_progress_confirmed(job)) {
     throw_error(
         ErrorCode::kUnavailable, "the new leader cannot confirm the progress of job {} until {}",
         job.record.job_id(),
@@ -199,7 +197,7 @@ void require_confirmed_progress(const ClusterState& state, const Job& job) {
 }
 
 json report_job_progress(ClusterState& state, Job& job) {
-  require_confirmed_progress(state, job);
+  require_confirmed_progress(job);
   const Step step = *compute_job_step(job);
   store_partial_step(state, job, step);
   const proto::JobRecord& record = job.record;

@@ -20,10 +20,10 @@ SelectionMetric get_job_metric(const Job& job);
 std::string_view get_job_state_name(const Job& job);
 
 // Whether this leader knows that the job's step and saved step are at least what any leader reported.
-bool is_progress_confirmed(const ClusterState& state, const Job& job);
+bool is_progress_confirmed(const Job& job);
 
 // Throws kUnavailable unless is_progress_confirmed.
-void require_confirmed_progress(const ClusterState& state, const Job& job);
+void require_confirmed_progress(const Job& job);
 
 // The progress without the partitions. It may raise the job's stored minimum step, so that no later leader
 // reports less. Throws like require_confirmed_progress.

@@ -95,7 +95,7 @@ ApiResponse handle_get_metrics(ApiCall& call) {
     for (const JobMetric& metric : kJobMetrics) {
       write_header(text, fmt::format("job_{}", metric.name), metric.type, metric.help);
       for (const std::string& job_id : state.unfinished_job_ids) {
-        if (const Job& job = state.jobs.at(job_id); is_progress_confirmed(state, job)) {
+        if (const Job& job = state.jobs.at(job_id); is_progress_confirmed(job)) {
           text += fmt::format("halograph_job_{}{{job_id=\"{}\"}} {}\n", metric.name, job_id,
                               metric.get_value(job));
         }

@@ -15,9 +15,9 @@
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/layout_planner.h"
+#include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replay_segments.h"
-#include "coordinator/leader/rollback_recovery.h"
-#include "coordinator/leader/write_quorum.h"
+#include "coordinator/leader/rollback_guard.h"
 #include "coordinator/policy/replica_policy.h"
 #include "dataset/byte_source.h"
 #include "model/architecture.h"
@@ -281,9 +281,9 @@ bool is_upload_replicated(const ClusterState& state, const proto::JobRecord& upl
 
 std::string accept_submission(ClusterState& state, const ApiCall& call, const Submission& submission,
                               Instant request_time) {
-  require_known_machines(state);
+  require_initialized_store(state);
   require_memory_for_layout(state, submission.layout);
-  require_quorum_for_submissions(state);
+  require_write_quorum(state);
   const std::string& owner = call.get_caller().name();
   if (!is_upload_replicated(state, submission.upload)) {
     throw ApiConditionError(
@@ -298,7 +298,6 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   record.set_idempotency_key(call.get_request().idempotency_key);
   record.set_request_checksum(submission.request_checksum);
   record.set_submission_time(state.wall_time);
-  record.set_submission_leader_term(state.record.leader_term());
   record.set_archive_marker_id(submission.archive_marker_id);
   record.set_dataset_location(submission.dataset_location);
   record.set_dataset_checksum(submission.dataset_checksum);
@@ -323,8 +322,6 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
     record.clear_upload_manifest();
     record.clear_upload_architecture_json();
     commit_uploaded_manifest(state, job, std::move(manifest));
-  } else {
-    revise_manifest(state, job);
   }
   return record.job_id();
 }
@@ -431,7 +428,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
       },
       std::not_fn(is_new_store_awaiting_workers), kNoDeadline);
   if (!job_id.empty()) {
-    call.wait_for_job_replicas(job_id);
+    call.wait_for_confirmation();
     return make_json_response({{"job_id", job_id}});
   }
   submission = examine_locations(call, submission);
@@ -444,7 +441,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
       },
       [&](const ClusterState& state) { return is_upload_replicated(state, submission.upload); },
       runtime.get_time() + convert_to_duration(call.get_options().cluster.failure_timeout_seconds / 2));
-  call.wait_for_job_replicas(job_id);
+  call.wait_for_confirmation();
   json reply = {{"job_id", job_id}};
   if (!submission.notes.empty()) {
     reply["notes"] = submission.notes;
@@ -492,7 +489,7 @@ ApiResponse handle_resume_job(ApiCall& call) {
   });
   ApiResponse response = make_json_response({{"job_id", call.get_path_parameter(0)}});
   if (call.is_request_applied()) {
-    call.wait_for_job_replicas(call.get_path_parameter(0));
+    call.wait_for_confirmation();
     return response;
   }
   resumption = plan_resumption(call, resumption);
@@ -525,10 +522,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
         fmt::format("resumed by {} for {} steps on {} workers, with learning rate {} from step {}",
                     call.get_caller().name(), config.steps, layout.partition_map().partition_count(),
                     config.learning_rate, get_committed_step(job)));
-    revise_manifest(state, job);
     call.mark_request_applied(state);
   });
-  call.wait_for_job_replicas(record.job_id());
+  call.wait_for_confirmation();
   return response;
 }
 

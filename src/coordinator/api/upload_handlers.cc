@@ -41,7 +41,6 @@ proto::Manifest parse_uploaded_manifest(const Bytes& body) {
       *manifest.add_pieces() = std::move(piece);
     }
   }
-  manifest.clear_job_record();
   manifest.clear_input_description();
   manifest.clear_revision();
   manifest.set_is_final(false);

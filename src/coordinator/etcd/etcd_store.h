@@ -21,11 +21,13 @@ struct EtcdStoreOptions {
   // The client URLs of an etcd cluster that someone else runs. No member is supervised then.
   std::vector<std::string> external_urls;
   // A member that is only paused or cut off could still form a quorum later, so it is not removed early.
+  // A restart without a quorum waits half as long for the third coordinator.
   Duration member_removal_timeout = std::chrono::seconds(30);
 };
 
 // With three supervised members, no committed write is lost while at most one of their directories is empty
-// or old at a time. A sole member, or an external cluster, can roll back without the store noticing.
+// or old at a time, unless another is absent from a restart. That case, a sole member, or an external cluster
+// can roll back without the store noticing.
 class EtcdStore : public MetadataStore {
  public:
   // Why no leader is known, such as the coordinators that a restart waits for. Does not block.

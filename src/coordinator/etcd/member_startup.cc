@@ -280,12 +280,17 @@ bool start_member_safely(SupervisedMember& member) {
   const SupervisorStatus status = begin_wait(member);
   const Instant deadline =
       status.is_damaged ? runtime.get_time() + kDamagedDirectoryRetryInterval : kNoDeadline;
+  Instant omission_time = kNoDeadline;
   do {
     const SupervisorStatuses statuses = member.fetch_statuses();
+    // The third coordinator gets time to start, because a restart of all three loses no commit.
+    omission_time = statuses.size() == 2
+                        ? std::min(omission_time, runtime.get_time() + member.removal_timeout / 2)
+                        : kNoDeadline;
     if (const auto* source = find_inviting_coordinator(member.cluster, statuses, status.wait_id)) {
       return accept_invitation(member, *source, status);
     }
-    if (select_restart_source(statuses) == member.self.name) {
+    if (select_restart_source(statuses, runtime.get_time() >= omission_time) == member.self.name) {
       status.log.has_data() ? start_as_source(member, statuses) : create_cluster(member, statuses);
       return true;
     }

@@ -39,9 +39,25 @@ bool has_both_of_two_members(const SupervisorStatuses& waiting, const Supervisor
          count_usable_logs(waiting, source.log.cluster_id) == count_usable_logs(waiting);
 }
 
+bool can_restart_with_two(const SupervisorStatuses& statuses, const SupervisorStatus& source) {
+  return statuses.size() == 2 && has_usable_log(source) && !source.is_learner && !source.is_removed &&
+         std::ranges::all_of(statuses, [&](const auto& entry) {
+           return entry.second.wait_id != 0 && source.member_ids.contains(entry.first);
+         });
+}
+
+// If the other two have restarted without it, the log of `name` may be longer than theirs and yet differ.
+bool is_omitted_by_both_others(const SupervisorStatuses& waiting, const std::string& name) {
+  return std::ranges::count_if(waiting, [&](const auto& entry) {
+           const SupervisorStatus& status = entry.second;
+           return has_usable_log(status) && status.member_ids.size() == 2 &&
+                  !status.member_ids.contains(name);
+         }) == 2;
+}
+
 }  // namespace
 
-std::optional<std::string> select_restart_source(const SupervisorStatuses& statuses) {
+std::optional<std::string> select_restart_source(const SupervisorStatuses& statuses, bool may_omit_third) {
   SupervisorStatuses waiting = statuses;
   std::erase_if(waiting, [](const auto& entry) { return entry.second.wait_id == 0; });
   const bool has_damage =
@@ -57,11 +73,13 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
   // committed entries are in both voters' logs, and a member that has recorded no members may be a learner.
   const auto& [name, source] = *std::ranges::max_element(waiting, {}, [&](const auto& entry) {
     const SupervisorStatus& status = entry.second;
-    return std::tuple(has_usable_log(status) && !status.is_learner,
-                      count_usable_logs(waiting, status.log.cluster_id), get_useful_position(status),
-                      !status.member_ids.empty(), !status.has_failed_start);
+    return std::tuple(
+        has_usable_log(status) && !status.is_learner && !is_omitted_by_both_others(waiting, entry.first),
+        count_usable_logs(waiting, status.log.cluster_id), get_useful_position(status),
+        !status.member_ids.empty(), !status.has_failed_start);
   });
-  if (waiting.size() == kCoordinatorCount || has_both_of_two_members(waiting, source)) {
+  if (waiting.size() == kCoordinatorCount || has_both_of_two_members(waiting, source) ||
+      (may_omit_third && can_restart_with_two(statuses, source))) {
     return name;
   }
   return std::nullopt;

@@ -45,7 +45,12 @@ using SupervisorStatuses = std::map<std::string, SupervisorStatus>;
 // The waiting member whose log has every committed entry, provided that at most one of the three directories
 // is empty, old or damaged. Nothing if a member that has not answered, or still runs, may be the only one
 // with some entry. If all logs are empty, the result is the member that creates the cluster.
-std::optional<std::string> select_restart_source(const SupervisorStatuses& statuses);
+//
+// With `may_omit_third`, two members restart without a third that has not answered. If one of their
+// directories is empty or old, that can lose the last commits, which the leader then restores from the
+// metadata's holders.
+std::optional<std::string> select_restart_source(const SupervisorStatuses& statuses,
+                                                 bool may_omit_third = false);
 
 // Whether the source should invite `left` rather than `right`. Either is safe.
 bool is_better_partner(const SupervisorStatus& left, const SupervisorStatus& right);

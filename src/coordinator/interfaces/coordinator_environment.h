@@ -22,8 +22,6 @@ struct CoordinatorOptions {
   std::string administrator_token_hash;  // SHA-256, in hexadecimal
   // The secret that all nodes share. It signs users' tokens and the URLs of pieces on workers.
   std::string token_signing_key;
-  // The machine with the only copy of the metadata store. Empty if the store is replicated or external.
-  std::string store_machine;
   std::string name;  // of this coordinator
 };
 
@@ -44,8 +42,8 @@ struct CoordinatorEnvironment {
       open_dataset;
   // Seconds since the Unix epoch. No decision depends on it.
   std::function<double()> get_wall_time;
-  // The latest list of machines that this coordinator has kept outside the store, or one of version 0.
-  std::function<proto::MachineList()> get_machine_list;
+  // The latest list of holders that this coordinator has kept outside the store, or an empty one.
+  std::function<proto::HolderList()> get_holder_list;
   // Whether this coordinator can connect to the HTTP port of `other` within `timeout`.
   std::function<bool(const CoordinatorConfig& other, Duration timeout)> is_api_reachable;
   // Whether another coordinator can read the dataset for planning, and none answers that it cannot. It blocks

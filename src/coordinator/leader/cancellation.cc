@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
 
 namespace halograph {
@@ -50,7 +49,6 @@ void finish_cancellation(ClusterState& state, Job& job, const std::string& user)
 }  // namespace
 
 void cancel_job(ClusterState& state, Job& job, const std::string& user, bool saves_first) {
-  job.record.set_request_leader_term(state.record.leader_term());
   if (!saves_first) {
     finish_cancellation(state, job, user);
   } else if (!job.record.has_cancellation()) {
@@ -59,7 +57,7 @@ void cancel_job(ClusterState& state, Job& job, const std::string& user, bool sav
     cancel_move(state, job);
     job.record.mutable_cancellation()->set_user(user);
     job.record.mutable_cancellation()->set_step(step);
-    revise_manifest(state, job);
+    mark_job_changed(state, job);
   }
 }
 

@@ -5,23 +5,13 @@
 #include "checkpoint/manifest.h"
 #include "common/error.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_repair.h"
-#include "coordinator/leader/write_quorum.h"
+#include "coordinator/policy/replica_policy.h"
 #include "training/model_state.h"
 
 namespace halograph {
 namespace {
-
-// What a leader needs besides the manifest to reconstruct the job.
-Bytes serialize_job_record(const Job& job) {
-  proto::JobRecord record = job.record;
-  record.clear_members();
-  record.clear_events();
-  if (job.manifest && is_same_partition_map(record.layout().partition_map(), job.manifest->partition_map())) {
-    record.mutable_layout()->clear_partition_map();
-  }
-  return serialize_message(record);
-}
 
 // Every partition tries to archive before it sends its receipt, so the reports show the outcome.
 std::string find_archive_error(const Job& job, Step step) {
@@ -88,7 +78,6 @@ void mark_manifest_saved(ClusterState& state, Job& job) {
   checkpoint.set_piece_count(std::ranges::count(job.manifest->pieces(), false, is_history_piece));
   saved.DeleteSubrange(0, std::max(0, saved.size() - static_cast<int>(job.config.keep_checkpoints)));
   job.previous_manifest.reset();
-  job.is_manifest_inherited = false;
   job.record.set_is_saved_step_unknown(false);
   if (job.manifest->generation() > 0) {
     add_job_event(state, job, fmt::format("{}{}", kSavedStepEventPrefix, job.manifest->step()));
@@ -120,7 +109,8 @@ bool advance_final_copies(ClusterState& state, Job& job) {
 
 void advance_checkpoints(ClusterState& state, Job& job) {
   if (job.manifest && !is_manifest_saved(job)) {
-    if (!has_write_quorum(state, state.replicas.get_manifest_holders(*job.manifest))) {
+    if (!is_index_confirmed(state, job.manifest_index) ||
+        !spans_machines(state.replicas.get_manifest_holders(*job.manifest), kSavedMachineCount)) {
       plan_manifest_copies(state, job);
       return;
     }
@@ -164,6 +154,7 @@ void commit_manifest(ClusterState& state, Job& job, proto::Manifest manifest) {
   }
   job.previous_manifest = std::exchange(job.manifest, std::move(manifest));
   job.repair.start_time = state.now;
+  job.manifest_index = request_job_confirmation(state, job);
   revise_manifest(state, job);
 }
 
@@ -180,25 +171,10 @@ void commit_uploaded_manifest(ClusterState& state, Job& job, proto::Manifest man
 
 void revise_manifest(ClusterState& state, Job& job) {
   // A revision thus exceeds those that a rollback has lost, which a late worker may still hold.
-  const uint64_t min_revision = state.record.leader_term();
-  job.record.clear_is_manifest_outdated();
-  if (job.manifest) {
-    job.manifest->set_revision(std::max(job.manifest->revision() + 1, min_revision));
-    job.manifest->set_job_record(serialize_job_record(job));
-    job.is_manifest_changed = true;
-  } else {
-    job.record.set_record_revision(std::max(job.record.record_revision() + 1, min_revision));
-  }
+  job.manifest->set_revision(std::max(job.manifest->revision() + 1, state.record.leader_term()));
+  job.is_manifest_changed = true;
   mark_job_changed(state, job);
   plan_manifest_copies(state, job);
-}
-
-proto::Manifest make_record_manifest(const Job& job) {
-  proto::Manifest manifest;
-  manifest.set_job_id(job.record.job_id());
-  manifest.set_revision(job.record.record_revision());
-  manifest.set_job_record(serialize_job_record(job));
-  return manifest;
 }
 
 bool shows_archived_step(const proto::RunReport& report, Step step) {

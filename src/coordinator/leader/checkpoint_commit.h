@@ -6,7 +6,8 @@
 namespace halograph {
 
 // Commits the job's complete checkpoint once every piece is on two machines. Marks the committed manifest as
-// saved once a write quorum has stored it. A final one ends the job once are_irreplaceable_files_placed.
+// saved once that commit is confirmed and two machines have stored it. A final one ends the job once
+// are_irreplaceable_files_placed.
 void advance_checkpoints(ClusterState& state, Job& job);
 
 // The checkpoint whose receipts are all in but which is neither committed nor released for deletion, or null.
@@ -18,12 +19,8 @@ void commit_manifest(ClusterState& state, Job& job, proto::Manifest manifest);
 // The same for the upload from which a job starts, which no worker archives.
 void commit_uploaded_manifest(ClusterState& state, Job& job, proto::Manifest manifest);
 
-// Raises the revision of the job's manifest or record manifest, so that workers store its replica lists and
-// the job's record again.
+// Raises the revision of the job's manifest, so that workers store its replica lists again.
 void revise_manifest(ClusterState& state, Job& job);
-
-// What workers store of a job that has no manifest; see is_record_manifest.
-proto::Manifest make_record_manifest(const Job& job);
 
 void set_replicas(proto::Piece& piece, const Holders& holders);
 

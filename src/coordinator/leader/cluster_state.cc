@@ -83,11 +83,20 @@ proto::Member make_member(const Worker& worker) {
   return member;
 }
 
-void add_worker_location(google::protobuf::RepeatedPtrField<proto::Member>& members,
-                         const WorkerLocation& location) {
-  proto::Member& member = *members.Add();
-  member.set_machine(location.first);
-  member.set_worker(location.second);
+std::set<std::string> list_machines(const ClusterState& state) {
+  std::set<std::string> machines;
+  for (const auto& [name, worker] : state.workers) {
+    machines.insert(worker.info.machine());
+  }
+  return machines;
+}
+
+std::set<std::string> list_holder_machines(const Holders& holders) {
+  std::set<std::string> machines;
+  for (const auto& [name, machine] : holders) {
+    machines.insert(machine);
+  }
+  return machines;
 }
 
 std::vector<proto::Member> list_source_members(const ClusterState& state, const Holders& holders,
@@ -133,6 +142,12 @@ void mark_members_outdated(ClusterState& state, const Job& job) {
   }
 }
 
+void mark_all_workers_outdated(ClusterState& state) {
+  for (const auto& [name, worker] : state.workers) {
+    state.pending.outdated_workers.insert(name);
+  }
+}
+
 void mark_membership_changed(ClusterState& state) {
   ++state.membership_version;
   state.pending.is_schedule_outdated = true;
@@ -142,8 +157,7 @@ void add_job_event(ClusterState& state, Job& job, const std::string& message) {
   auto& events = *job.record.mutable_events();
   uint64_t index = events.empty() ? 0 : events.rbegin()->index() + 1;
   // A rollback has lost an unknown number of events. Epochs count milliseconds, so they rise faster.
-  if (job.record.store_epoch() != state.record.store_epoch() &&
-      (index > 0 || job.manifest || job.record.record_revision() > 0)) {
+  if (job.record.store_epoch() != state.record.store_epoch() && index > 0) {
     index = std::max(index, state.record.store_epoch());
   }
   job.record.set_store_epoch(state.record.store_epoch());

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -16,8 +17,8 @@
 #include "common/text.h"
 #include "coordinator/interfaces/metadata_store.h"
 #include "coordinator/leader/job.h"
+#include "coordinator/leader/metadata_log.h"
 #include "coordinator/policy/replica_index.h"
-#include "coordinator/policy/rollback_guard.h"
 #include "metadata.pb.h"
 
 namespace halograph {
@@ -48,7 +49,7 @@ struct Worker {
   WorkerStatus status = WorkerStatus::kUnconfirmed;
   Instant status_time;
   bool was_lost_in_term = false;
-  bool is_inherited = false;  // from the store, at the start of the term
+  bool has_shut_down = false;  // Its latest loss followed a SIGTERM.
   WorkerFaults faults;
   std::vector<uint64_t> cached_partition_hashes;  // as in proto::WorkerRecord, the latest first
 
@@ -67,47 +68,56 @@ struct Worker {
   proto::DiskSpace disk_space;
   std::string hang_reason;
   google::protobuf::RepeatedPtrField<proto::JobPiece> verified_pieces;
-  // The jobs of which its inventory shows a manifest that is later than the leader's.
-  std::set<std::string> unknown_manifest_job_ids;
-  uint64_t machine_list_version = 0;
-  uint64_t written_machine_list_version = 0;
+  // Null unless the worker is live. Up to release 0.3.0, workers report none.
+  std::shared_ptr<const proto::MetadataStatus> metadata;
+  bool has_reported_metadata = false;  // in this term
 
   // The jobs of which it may hold obsolete files. Its directive considers no other job but its own.
   std::set<std::string> cleanup_job_ids;
 };
 
-// A machine and the name of a worker on it. An empty name stands for any one of its workers.
-using WorkerLocation = std::pair<std::string, std::string>;
-
+// See rollback_guard.h.
 struct RollbackGuard {
-  StoreTrust trust = StoreTrust::kUnknown;
-  uint64_t store_term = 0;
-  bool is_store_new = false;  // It had no MachineList at the start of the term.
-  Instant start_time;
   // While it is active, the API answers 503 and workers keep their previous directives.
   bool is_active = true;
-  // The highest term of an earlier leader that the store or a worker knew.
-  uint64_t previous_leader_term = 0;
-  // The workers that adopted metadata names, each with the IDs of the jobs whose manifests do so. An empty ID
-  // stands for the MachineList.
-  std::map<WorkerLocation, std::set<std::string>> referenced_workers;
-  // Of the latest MachineList whose machines were added to those.
-  uint64_t adopted_machine_list_version = 0;
+  Instant start_time;
+  uint64_t store_term = 0;
+  // This process has watched the store run since a leader excluded a rollback, so the term is no restart.
+  bool is_store_continuous = false;
+  bool is_store_new = false;          // It had never known two machines at the start of the term.
+  bool is_store_incomplete = false;   // as in proto::HeaderRecord
+  proto::HolderList own_holder_list;  // from this coordinator's directory
+  // The holders that an administrator has given up in this term.
+  std::set<std::string> removed_holders;
+  // The leader replaces the store's contents with it, and resigns.
+  std::optional<proto::MetadataUpdate> later_copy;
 };
 
-// See write_quorum.h.
-struct Witnesses {
-  Holders current;
-  Holders previous;
-  // Not stored. Lists of machines from `min_list_version` on are later than the latest change of `current`
-  // and of `proposed`.
-  std::optional<Holders> proposed;
-  uint64_t min_list_version = 0;
+// See metadata_replication.h. Indices are those of `log`, and 1 stands for what the leader has loaded.
+struct Replication {
+  proto::MetadataHeader header;
+  proto::MetadataHeader committed_header;
+  proto::KnownVersions known_versions;
+  MetadataLog log;
+  Bytes user_digest;
+  // A holder with this version of an earlier term has the log up to loaded_index, unless that is 0.
+  proto::MetadataVersion loaded_version;
+  uint64_t loaded_index = 0;
+  // A write quorum has promised it. Commits get a version only while it is the leader's term.
+  uint64_t promised_term = 0;
+  // What the write quorums have stored, and what two machines have too. They differ after `remove-machine`.
+  uint64_t quorum_index = 0;
+  uint64_t confirmed_index = 0;
+  // Of the latest changes of header.holders and header.next_holders.
+  uint64_t holders_index = 1;
+  uint64_t next_holders_index = 1;
+  Instant holders_time = Instant::min();
+  // An index, and the ID of a job that waits for its confirmation.
+  std::set<std::pair<uint64_t, std::string>> unconfirmed_jobs;
 };
 
 struct PendingChanges {
   bool is_cluster_record_changed = false;
-  bool are_witnesses_changed = false;
   std::set<std::string> changed_job_ids;
   std::set<std::string> changed_workers;
   // Further writes. Each element is atomic.
@@ -123,8 +133,7 @@ struct PendingChanges {
 
 struct ClusterState {
   ClusterConfig config;
-  std::string store_machine;  // as in CoordinatorOptions
-  Bytes machine_list_signing_key;
+  Bytes user_signing_key;
   // Set once per iteration of the control thread.
   Instant now;
   double wall_time = 0;
@@ -139,13 +148,7 @@ struct ClusterState {
   std::map<std::string, proto::RequestRecord> requests;
   ReplicaIndex replicas;
   RollbackGuard guard;
-  Witnesses witnesses;
-  // The latest one of this term, and when it was issued.
-  proto::MachineList machine_list;
-  Instant machine_list_time = Instant::min();
-  bool is_machine_list_requested = false;
-  // The sequence number and membership_version at which it was last compared with the state.
-  std::pair<uint64_t, uint64_t> machine_list_source_version;
+  Replication replication;
 
   // Raised whenever the set of usable workers changes.
   uint64_t membership_version = 1;
@@ -200,8 +203,10 @@ CoreSet get_core_set(const Worker& worker);
 
 proto::Member make_member(const Worker& worker);
 
-void add_worker_location(google::protobuf::RepeatedPtrField<proto::Member>& members,
-                         const WorkerLocation& location);
+// Of all known workers, also the lost ones.
+std::set<std::string> list_machines(const ClusterState& state);
+
+std::set<std::string> list_holder_machines(const Holders& holders);
 
 // At most a few of `holders`, starting at an index that depends on `rotation`, which spreads the readers.
 std::vector<proto::Member> list_source_members(const ClusterState& state, const Holders& holders,
@@ -215,6 +220,8 @@ void mark_retention_changed(ClusterState& state, const std::string& job_id);
 
 // Marks the directives of the job's members and of the workers that its move reserved.
 void mark_members_outdated(ClusterState& state, const Job& job);
+
+void mark_all_workers_outdated(ClusterState& state);
 
 // Makes every job reconsider its workers and replicas.
 void mark_membership_changed(ClusterState& state);

@@ -1,18 +1,16 @@
 #include "coordinator/leader/directive_builder.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/retention.h"
 #include "coordinator/leader/cancellation.h"
-#include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_replay.h"
+#include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_status.h"
-#include "coordinator/leader/rollback_recovery.h"
 
 namespace halograph {
 namespace {
@@ -95,6 +93,7 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
   }
   // A restarted process must not enter a generation that its predecessor was in.
   if (find_member_process(state, job, partition) == nullptr ||
+      !is_index_confirmed(state, job.generation_index) ||
       worker.current_run == std::pair(job.record.job_id(), job.record.generation())) {
     return;
   }
@@ -131,8 +130,9 @@ void add_spare_prefetch(const ClusterState& state, const Job& job, PartitionId p
 void add_repairs(const ClusterState& state, const Job& job, const Worker& worker,
                  proto::Directive& directive) {
   if (job.repair.manifest_targets.contains(worker.info.name()) &&
+      (is_manifest_saved(job) || is_index_confirmed(state, job.manifest_index)) &&
       directive.manifests_size() < kMaxManifestCount) {
-    *directive.add_manifests() = job.manifest ? *job.manifest : make_record_manifest(job);
+    *directive.add_manifests() = *job.manifest;
   }
   if (const auto entry = job.repair.pieces_to_verify.find(worker.info.name());
       entry != job.repair.pieces_to_verify.end()) {
@@ -180,7 +180,6 @@ proto::Retention make_retention(const ClusterState& state, const Job& job) {
     committed.set_step(job.manifest->step());
     committed.set_generation(job.manifest->generation());
   }
-  retain_possibly_saved_checkpoints(job, retention);
   return retention;
 }
 
@@ -201,7 +200,24 @@ bool find_obsolete_files(const Job& job, const proto::StoredJob& stored_job, pro
   return has_obsolete_file;
 }
 
-// Files of a job that the leader does not know are left alone: the store may have lost that job.
+// Only a history that was given up can have left a manifest above the job's. The worker would refuse to store
+// or restore a lower one.
+bool has_abandoned_manifest(const ClusterState& state, const Job& job, const std::string& worker) {
+  const proto::StoredJob& stored_job = state.replicas.get_inventory(worker).at(job.record.job_id());
+  return std::pair(stored_job.manifest_step(), stored_job.manifest_generation()) >
+         std::pair(get_committed_step(job), job.manifest ? job.manifest->generation() : 0);
+}
+
+bool can_delete_abandoned_files(const ClusterState& state, const Job& job) {
+  return !job.manifest || std::ranges::all_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
+    return std::ranges::any_of(
+        state.replicas.get_piece_holders(job.record.job_id(), piece),
+        [&](const auto& holder) { return !has_abandoned_manifest(state, job, holder.first); });
+  });
+}
+
+// Files of an unknown job are left alone unless its tombstone may have been evicted. They may belong to a
+// history that an administrator still wants to restore.
 void add_retentions(const ClusterState& state, const Worker& worker, proto::Directive& directive) {
   const ReplicaIndex::Inventory& inventory = state.replicas.get_inventory(worker.info.name());
   std::set<std::string> job_ids = worker.cleanup_job_ids;
@@ -212,11 +228,14 @@ void add_retentions(const ClusterState& state, const Worker& worker, proto::Dire
     }
     const proto::StoredJob& stored_job = inventory.at(job_id);
     const auto job = state.jobs.find(job_id);
-    if (state.tombstones.contains(job_id)) {
+    const bool is_known = job != state.jobs.end();
+    const bool is_abandoned = is_known && has_abandoned_manifest(state, job->second, worker.info.name());
+    if (is_known ? is_abandoned && can_delete_abandoned_files(state, job->second)
+                 : state.tombstones.contains(job_id) || state.record.evicted_sequence_number() > 0) {
       proto::Retention& retention = *directive.add_retentions();
       retention.set_job_id(job_id);
       retention.set_is_deleted(true);
-    } else if (job != state.jobs.end() && job->second.record.state() != proto::JobRecord::UPLOADING) {
+    } else if (is_known && !is_abandoned && job->second.record.state() != proto::JobRecord::UPLOADING) {
       proto::Retention retention = make_retention(state, job->second);
       const auto& surplus_pieces = state.replicas.get_released_pieces(worker.info.name(), job_id);
       retention.mutable_surplus_pieces()->Add(surplus_pieces.begin(), surplus_pieces.end());
@@ -231,7 +250,7 @@ void add_retentions(const ClusterState& state, const Worker& worker, proto::Dire
 }  // namespace
 
 proto::Directive build_directive(const ClusterState& state, const Worker& worker) {
-  proto::Directive directive = build_keep_alive_directive(state, worker);
+  proto::Directive directive = build_keep_alive_directive(state);
   if (state.guard.is_active) {
     return directive;
   }
@@ -253,22 +272,17 @@ proto::Directive build_directive(const ClusterState& state, const Worker& worker
     add_repairs(state, state.jobs.at(job_id), worker, directive);
   }
   add_retentions(state, worker, directive);
-  if (worker.machine_list_version < state.machine_list.version() &&
-      !has_unknown_machine_list(state, worker)) {
-    *directive.mutable_machine_list() = state.machine_list;
+  if (std::optional<proto::HolderList> list = make_missing_holder_list(state, worker)) {
+    *directive.mutable_holder_list() = std::move(*list);
   }
   directive.set_may_exit(worker.is_shutting_down && !state.is_shutdown_checkpoint_pending);
   return directive;
 }
 
-proto::Directive build_keep_alive_directive(const ClusterState& state, const Worker& worker) {
+proto::Directive build_keep_alive_directive(const ClusterState& state) {
   proto::Directive directive;
   directive.set_leader_term(state.record.leader_term());
   directive.set_keep_previous(true);
-  directive.set_request_stored_manifests(has_unknown_metadata(state, worker));
-  for (const std::string& job_id : worker.unknown_manifest_job_ids | std::views::take(kMaxManifestCount)) {
-    directive.add_requested_manifest_job_ids(job_id);
-  }
   return directive;
 }
 

@@ -9,6 +9,6 @@ namespace halograph {
 proto::Directive build_directive(const ClusterState& state, const Worker& worker);
 
 // A directive that leaves the previous one in force.
-proto::Directive build_keep_alive_directive(const ClusterState& state, const Worker& worker);
+proto::Directive build_keep_alive_directive(const ClusterState& state);
 
 }  // namespace halograph

@@ -7,8 +7,8 @@
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/link_diagnosis.h"
+#include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/worker_exclusion.h"
-#include "coordinator/leader/write_quorum.h"
 
 namespace halograph {
 namespace {
@@ -146,13 +146,13 @@ std::string diagnose_storage(const ClusterState& state, const Job& job) {
   }
   if (job.manifest && !is_manifest_saved(job) &&
       has_lasted(state, job.repair.start_time, get_failure_timeout(state))) {
-    if (std::string error = describe_missing_witnesses(state); !error.empty()) {
+    if (std::string error = describe_missing_holders(state); !error.empty()) {
       return error;
     }
     return fmt::format("the manifest of step {} is not yet stored on two machines; check the workers' disks",
                        job.manifest->step());
   }
-  return "";
+  return is_index_confirmed(state, job.generation_index) ? "" : describe_missing_holders(state);
 }
 
 bool is_shutdown_checkpoint_pending(const ClusterState& state, const Job& job) {

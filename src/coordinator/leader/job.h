@@ -147,12 +147,10 @@ struct Job {
   bool is_manifest_changed = false;
   // The keys of the record and the manifests in the store, each with the keys of its segments.
   std::map<std::string, std::set<std::string>> stored_keys;
-  // The manifest was committed by an earlier leader, which may have reported it as saved.
-  bool is_manifest_inherited = false;
-  // Given to the job after a rollback. The generations above generation_before_restoration and up to this one
-  // were never started, so a worker can know them only from the lost records.
-  std::optional<Generation> restored_generation;
-  Generation generation_before_restoration = 0;
+  // As in Replication: of the commit of `manifest`, and of the start of the generation. Workers receive
+  // neither before it is confirmed, so that no rollback can leave them ahead of the store.
+  uint64_t manifest_index = 1;
+  uint64_t generation_index = 1;
 
   // Of record.queue_time; for an upload, of its latest request.
   Instant queue_time;

@@ -88,8 +88,7 @@ SplitEntry split_job_record(proto::JobRecord record) {
 }
 
 SplitEntry split_manifest(proto::Manifest manifest) {
-  SplitEntry split = split_job_record(parse_segments<proto::JobRecord>(manifest.job_record()));
-  manifest.clear_job_record();
+  SplitEntry split;
   SegmentListWriter writer(*split.entry.mutable_manifest(), split.segments);
   proto::Manifest fields;
   fields.set_allocated_partition_map(manifest.release_partition_map());
@@ -110,9 +109,9 @@ proto::JobRecord join_job_record(const proto::JobEntry& entry, const SegmentRead
 }
 
 proto::Manifest join_manifest(const proto::JobEntry& entry, const SegmentReader& read_segment) {
-  auto manifest = parse_segments<proto::Manifest>(concatenate_segments(entry.manifest(), read_segment));
-  manifest.set_job_record(serialize_message(join_job_record(entry, read_segment)));
-  return manifest;
+  // Up to release 0.3.0, the entry also has a record. The reader must learn its segments to delete them.
+  concatenate_segments(entry.job_record(), read_segment);
+  return parse_segments<proto::Manifest>(concatenate_segments(entry.manifest(), read_segment));
 }
 
 }  // namespace halograph

@@ -6,9 +6,9 @@
 #include "common/backoff.h"
 #include "common/build_info.h"
 #include "common/error.h"
-#include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/job_statistics.h"
+#include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
@@ -132,8 +132,8 @@ RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto:
         "a checkpoint needs live workers on two machines whose disks accept writes; start a worker on "
         "another machine"};
   }
-  if (!job.manifest) {
-    return {};
+  if (std::string error = describe_missing_holders(state); !error.empty() || !job.manifest) {
+    return {std::move(error)};
   }
   RestorePlan plan{
       .restores_caches =
@@ -194,8 +194,7 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   add_job_event(state, job,
                 fmt::format("generation {} starts at step {} on {} workers: {}", job.record.generation(),
                             get_committed_step(job), workers.size(), cause));
-  // The members may share one machine, without which the generation must survive a rollback of the store.
-  revise_manifest(state, job);
+  job.generation_index = request_job_confirmation(state, job);
   mark_members_outdated(state, job);
 }
 
@@ -252,7 +251,6 @@ void requeue_job(ClusterState& state, Job& job) {
 void enqueue_job(ClusterState& state, Job& job, Instant request_time) {
   job.record.set_state(proto::JobRecord::QUEUED);
   job.record.clear_reason();
-  job.record.set_request_leader_term(state.record.leader_term());
   job.record.set_first_generation(job.record.generation() + 1);
   if (job.record.first_sequence_number() == 0) {
     job.record.set_first_sequence_number(job.record.submission_sequence_number());
@@ -296,7 +294,6 @@ void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_sta
                     ? fmt::format("succeeded after {:.3f} s", totals.job_seconds())
                 : final_state == proto::JobRecord::FAILED ? "failed: " + reason
                                                           : reason);
-  revise_manifest(state, job);
   mark_job_changed(state, job);
 }
 

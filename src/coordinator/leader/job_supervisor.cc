@@ -11,11 +11,11 @@
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/link_diagnosis.h"
+#include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/scheduler.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
-#include "coordinator/leader/write_quorum.h"
 
 namespace halograph {
 namespace {
@@ -277,11 +277,9 @@ void update_shutdown_permission(ClusterState& state) {
     return (job.manifest && !is_manifest_saved(job)) ||
            (can_save && (may_others_follow || is_shutdown_checkpoint_pending(state, job)));
   };
-  const bool may_hand_over = state.now < state.last_shutdown_time + get_failure_timeout(state);
   const bool is_pending = std::ranges::any_of(state.workers, is_shutting_down) &&
-                          has_two_live_machines(state) && describe_missing_witnesses(state).empty() &&
-                          (std::ranges::any_of(state.unfinished_job_ids, is_saving) ||
-                           (may_hand_over && is_witness_handover_pending(state)));
+                          has_two_live_machines(state) && describe_missing_holders(state).empty() &&
+                          std::ranges::any_of(state.unfinished_job_ids, is_saving);
   if (std::exchange(state.is_shutdown_checkpoint_pending, is_pending) != is_pending) {
     for (const auto& item : state.workers) {
       if (is_shutting_down(item)) {

@@ -10,7 +10,6 @@
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/reconciler.h"
-#include "coordinator/leader/rollback_recovery.h"
 #include "coordinator/leader/state_persistence.h"
 
 namespace halograph {
@@ -51,9 +50,7 @@ Leader::Leader(const CoordinatorOptions& options, const CoordinatorEnvironment& 
       planners_(planners),
       term_(term),
       first_seen_term_(first_seen_term),
-      state_{.config = options.cluster,
-             .store_machine = options.store_machine,
-             .machine_list_signing_key = options.administrator_token_hash},
+      state_{.config = options.cluster, .user_signing_key = options.administrator_token_hash},
       event_condition_(environment.runtime.make_condition_variable()),
       commit_condition_(environment.runtime.make_condition_variable()) {}
 
@@ -129,7 +126,7 @@ void Leader::post_event(Event event) {
 }
 
 void Leader::load_state() {
-  const proto::MachineList own_machine_list = environment_.get_machine_list();
+  state_.guard.own_holder_list = environment_.get_holder_list();
   watchdog_.run_bounded_operation([&] {
     const std::map<std::string, Bytes> contents = environment_.store.read_prefix("");
     state_.now = environment_.runtime.get_time();
@@ -138,22 +135,15 @@ void Leader::load_state() {
   });
   // A mark from before the first term that this process watched may itself come from an old copy of the
   // store.
-  const bool is_continuous = first_seen_term_ && state_.record.verified_term() >= *first_seen_term_;
-  state_.guard.trust = is_continuous ? StoreTrust::kContinuous : StoreTrust::kUnknown;
+  state_.guard.is_store_continuous = first_seen_term_ && state_.record.verified_term() >= *first_seen_term_;
   state_.guard.store_term = term_;
-  if (!is_continuous) {
-    for (auto& [job_id, job] : state_.jobs) {
-      distrust_saved_step(state_, job);
-    }
-  }
   state_.guard.start_time = state_.now;
-  state_.guard.previous_leader_term = state_.record.leader_term();
+  const bool is_first_term = state_.record.leader_term() == 0;
   state_.record.set_leader_term(std::max(state_.record.leader_term() + 1, term_));
-  if (state_.guard.previous_leader_term == 0) {
+  if (is_first_term) {
     state_.record.set_store_epoch(state_.record.leader_term());
   }
   state_.pending.is_cluster_record_changed = true;
-  compare_own_machine_list_with_store(state_, own_machine_list);
   next_check_time_ = state_.now;
   sessions_ = std::make_unique<WorkerSessions>(state_, [this](const proto::WorkerInfo& worker) {
     return environment_.network.open_connection(
@@ -184,6 +174,10 @@ void Leader::run_iteration() {
     event();
     watchdog_.record_progress();
   }
+  if (state_.guard.later_copy) {
+    commit_transactions(make_adoption_writes(state_, *state_.guard.later_copy));
+    throw_error(ErrorCode::kAborted, "the metadata store was rolled back; replaced it with a worker's copy");
+  }
   const bool is_check_due = state_.now >= next_check_time_;
   if (is_check_due) {
     next_check_time_ = state_.now + std::min(kMaxCheckInterval, get_failure_timeout(state_) / 25);
@@ -192,7 +186,8 @@ void Leader::run_iteration() {
   }
   reconcile_cluster(state_);
   const std::vector<std::shared_ptr<Call>> calls = run_ready_calls();
-  commit_changes();
+  commit_transactions(take_pending_writes(state_));
+  sessions_->send_metadata_directives();
   sessions_->send_changed_directives();
   if (is_check_due) {
     sessions_->send_periodic_directives();
@@ -230,8 +225,8 @@ std::vector<std::shared_ptr<Leader::Call>> Leader::run_ready_calls() {
   return calls;
 }
 
-void Leader::commit_changes() {
-  for (const std::vector<MetadataWrite>& transaction : take_pending_writes(state_)) {
+void Leader::commit_transactions(const std::vector<std::vector<MetadataWrite>>& transactions) {
+  for (const std::vector<MetadataWrite>& transaction : transactions) {
     if (!watchdog_.run_bounded_operation(
             [&] { return environment_.store.commit_writes(term_, transaction); })) {
       throw_error(ErrorCode::kUnavailable, "a commit was refused because another coordinator leads");

@@ -66,7 +66,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   void load_state();
   void run_iteration();
   std::vector<std::shared_ptr<Call>> run_ready_calls();
-  void commit_changes();
+  void commit_transactions(const std::vector<std::vector<MetadataWrite>>& transactions);
   void start_layout_plans();
   void start_segment_plan(const Job& job);
   // Throws kUnavailable, which ends the term, unless this coordinator has already given way for the job.

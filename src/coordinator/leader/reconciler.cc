@@ -3,17 +3,17 @@
 #include "coordinator/leader/cancellation.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/download_leases.h"
+#include "coordinator/leader/holder_selection.h"
 #include "coordinator/leader/job_supervisor.h"
-#include "coordinator/leader/machine_list.h"
+#include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/rebalancer.h"
 #include "coordinator/leader/replica_repair.h"
-#include "coordinator/leader/rollback_recovery.h"
+#include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/scheduler.h"
 #include "coordinator/leader/spare_prefetch.h"
 #include "coordinator/leader/state_persistence.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_registry.h"
-#include "coordinator/leader/write_quorum.h"
 
 namespace halograph {
 namespace {
@@ -70,15 +70,14 @@ void delete_expired_uploads(ClusterState& state) {
 void reconcile_cluster(ClusterState& state) {
   if (state.guard.is_active) {
     update_rollback_guard(state);
-  } else if (state.is_machine_list_requested) {
-    update_machine_list(state);
   }
-  if (state.guard.is_active ||
-      (state.pending.outdated_job_ids.empty() && !state.pending.is_schedule_outdated)) {
+  if (state.guard.is_active) {
     return;
   }
-  if (state.pending.is_schedule_outdated) {
-    record_store_workers(state);
+  update_confirmed_index(state);
+  advance_holder_change(state);
+  if (state.pending.outdated_job_ids.empty() && !state.pending.is_schedule_outdated) {
+    return;
   }
   reconcile_marked_jobs(state);
   while (std::exchange(state.pending.is_schedule_outdated, false)) {
@@ -109,9 +108,7 @@ void run_periodic_checks(ClusterState& state) {
   plan_spare_prefetches(state);
   repair_replicas(state);
   forget_expired_workers(state);
-  update_unverified_workers(state);
-  update_witnesses(state);
-  update_machine_list(state);
+  plan_holder_change(state);
   delete_expired_uploads(state);
   remove_expired_download_leases(state);
 }

@@ -11,7 +11,6 @@
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/surplus_replicas.h"
 #include "coordinator/leader/worker_exclusion.h"
-#include "coordinator/leader/write_quorum.h"
 #include "coordinator/policy/replica_placement.h"
 
 namespace halograph {
@@ -199,32 +198,13 @@ void repair_uncommitted_pieces(ClusterState& state, Job& job, const ReplicaPlace
 bool plan_manifest_copies(ClusterState& state, Job& job, const ReplicaPlacement& placement) {
   const Holders holders = list_current_manifest_holders(state, job);
   job.repair.manifest_targets.clear();
-  const auto order_copies = [&](const Holders& counted_holders, const ReplicaPolicy& policy,
-                                const std::function<bool(const std::string&)>& is_eligible) {
-    HolderRequest request = make_holder_request(state, job, policy, counted_holders);
-    request.attempt = compute_copy_attempt(state, job, job.repair.start_time);
-    request.get_rank = [&, get_rank = request.get_rank](const StorageCandidate& candidate) {
-      return can_store_manifest(state, job, candidate.worker) && is_eligible(candidate.worker)
-                 ? get_rank(candidate)
-                 : kAbsent;
-    };
-    for (const std::string& target : list_missing_holders(placement.select_holders(request), holders)) {
-      job.repair.manifest_targets.insert(target);
-      state.pending.outdated_workers.insert(target);
-    }
-  };
-  order_copies(holders, kIrreplaceablePolicy, [](const std::string& /*name*/) { return true; });
-  // Those targets usually include the witnesses' quorum, but may include no further witness.
-  const bool is_overdue = has_lasted(state, job.repair.start_time, get_failure_timeout(state) / 10);
-  for (const Holders* witnesses : {&state.witnesses.current, &state.witnesses.previous}) {
-    if (!has_witness_quorum(*witnesses, holders)) {
-      order_copies(select_witness_holders(*witnesses, holders),
-                   {compute_quorum_size(*witnesses) + (is_overdue ? 1 : 0)},
-                   [&](const std::string& name) { return witnesses->contains(name); });
-    }
+  HolderRequest request = make_holder_request(state, job, kIrreplaceablePolicy, holders);
+  request.attempt = compute_copy_attempt(state, job, job.repair.start_time);
+  for (const std::string& target : list_missing_holders(placement.select_holders(request), holders)) {
+    job.repair.manifest_targets.insert(target);
+    state.pending.outdated_workers.insert(target);
   }
-  return job.repair.manifest_targets.empty() && is_file_safe(state, holders) &&
-         has_write_quorum(state, holders);
+  return job.repair.manifest_targets.empty() && is_file_safe(state, holders);
 }
 
 void erase_ended_copy_times(RepairStatus& repair) {
@@ -271,9 +251,6 @@ ptrdiff_t count_finished_repairs(const ClusterState& state) {
 }
 
 void repair_job_replicas(ClusterState& state, Job& job, const ReplicaPlacement& placement) {
-  if (job.record.is_manifest_outdated()) {
-    revise_manifest(state, job);
-  }
   mark_copy_targets_outdated(state, job);
   job.repair.piece_copies.clear();
   job.repair.pieces_to_verify.clear();
@@ -292,8 +269,6 @@ void repair_job_replicas(ClusterState& state, Job& job, const ReplicaPlacement& 
     is_complete &= std::ranges::none_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
       return has_unconfirmed_replica(state, piece);
     });
-  }
-  if (job.record.state() != proto::JobRecord::UPLOADING) {
     is_complete &= plan_manifest_copies(state, job, placement);
   }
   const std::string& job_id = job.record.job_id();

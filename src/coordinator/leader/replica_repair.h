@@ -15,8 +15,7 @@ std::vector<StorageCandidate> list_storage_candidates(const ClusterState& state,
 // Gives every member a replica target on another machine, if the membership or a target has changed.
 void update_replica_targets(ClusterState& state, Job& job);
 
-// Orders copies of the committed manifest, or else of the record manifest, until its intended holders and a
-// write quorum have its latest revision.
+// Orders copies of the committed manifest until its intended holders have its latest revision.
 void plan_manifest_copies(ClusterState& state, Job& job);
 
 // Whether the committed manifest, in any revision, and those of its irreplaceable pieces that can be read are

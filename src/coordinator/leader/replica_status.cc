@@ -8,7 +8,6 @@
 #include "checkpoint/disk_space.h"
 #include "checkpoint/piece_file.h"
 #include "coordinator/leader/download_leases.h"
-#include "coordinator/leader/worker_exclusion.h"
 
 namespace halograph {
 namespace {
@@ -124,22 +123,6 @@ bool has_unsafe_pending_piece(const ClusterState& state, const Job& job, const s
          });
 }
 
-// Whether `machine` may hold a needed copy of the record manifest of a job without a checkpoint.
-bool has_unsafe_record_manifest(const ClusterState& state, const Job& job, const std::string& machine) {
-  if (job.manifest || job.record.state() == proto::JobRecord::UPLOADING ||
-      is_file_safe(state, list_current_manifest_holders(state, job))) {
-    return false;
-  }
-  return std::ranges::any_of(state.workers, [&](const auto& item) {
-    const auto& [name, worker] = item;
-    const ReplicaIndex::Inventory& inventory = state.replicas.get_inventory(name);
-    const auto stored_job = inventory.find(job.record.job_id());
-    return worker.info.machine() == machine && can_store_manifest(state, job, name) &&
-           (worker.status != WorkerStatus::kLive ||
-            (stored_job != inventory.end() && stored_job->second.manifest_step() >= 0));
-  });
-}
-
 // Every change of a job's files puts it in one of these sets, and it leaves them only when it is safe.
 std::array<const std::set<std::string>*, 3> list_repair_queues(const ClusterState& state) {
   return {&state.pending.outdated_job_ids, &state.repair_backlog, &state.repair_job_ids};
@@ -175,20 +158,13 @@ uint64_t compute_copy_reserve(const ClusterState& state, const Job& job, const p
 }
 
 Holders list_current_manifest_holders(const ClusterState& state, const Job& job) {
-  proto::Manifest record_manifest;
-  record_manifest.set_job_id(job.record.job_id());
-  record_manifest.set_revision(job.record.record_revision());
-  const proto::Manifest& manifest = job.manifest ? *job.manifest : record_manifest;
+  const proto::Manifest& manifest = *job.manifest;
   Holders holders = state.replicas.get_manifest_holders(manifest);
   std::erase_if(holders, [&](const auto& holder) {
     return state.replicas.get_inventory(holder.first).at(manifest.job_id()).manifest_revision() <
            manifest.revision();
   });
   return holders;
-}
-
-bool can_store_manifest(const ClusterState& state, const Job& job, const std::string& worker) {
-  return job.manifest || has_leader_build(state.workers.at(worker));
 }
 
 Holders list_absent_replicas(const ClusterState& state, const Job& job, const proto::Piece& piece) {
@@ -331,11 +307,6 @@ std::string describe_replica_dependency(const ClusterState& state, const std::st
           "job {} lacks a piece that machine {} may hold; start or repair its workers, or give it up with "
           "remove-machine",
           job_id, machine);
-    }
-  }
-  for (const auto& [job_id, job] : state.jobs) {
-    if (has_unsafe_record_manifest(state, job, machine)) {
-      return fmt::format("job {} does not have its record on two other machines yet", job_id);
     }
   }
   return "";

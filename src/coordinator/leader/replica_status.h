@@ -22,11 +22,8 @@ bool is_file_fully_replicated(const ClusterState& state, const ReplicaPolicy& po
 uint64_t compute_copy_reserve(const ClusterState& state, const Job& job, const proto::Piece& piece,
                               const Worker& worker);
 
-// The holders of the latest revision of the committed manifest, or else of the record manifest.
+// The holders of the latest revision of the committed manifest.
 Holders list_current_manifest_holders(const ClusterState& state, const Job& job);
-
-// Up to release 0.2.0, workers refuse a record manifest.
-bool can_store_manifest(const ClusterState& state, const Job& job, const std::string& worker);
 
 // The listed replicas of `piece` that may return: their worker is not live, or cannot read the file.
 Holders list_absent_replicas(const ClusterState& state, const Job& job, const proto::Piece& piece);

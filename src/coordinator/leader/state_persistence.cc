@@ -1,10 +1,13 @@
 #include "coordinator/leader/state_persistence.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "common/checksum.h"
 #include "common/error.h"
+#include "common/hmac.h"
 #include "coordinator/leader/job_entries.h"
 
 namespace halograph {
@@ -14,18 +17,21 @@ using Transaction = std::vector<MetadataWrite>;
 
 const std::string kClusterKey = "cluster";
 const std::string kJobPrefix = "jobs/";
-const std::string kMachineListKey = "machines";
-// Release 0.2.0 writes none. A read of the prefix kMachineListKey includes it.
-const std::string kMachineListChecksumKey = "machines-checksum";
+const std::string kHeaderKey = "header";
+const std::string kKnownVersionsKey = "versions";
 const std::string kManifestPrefix = "manifests/";
 const std::string kRequestPrefix = "requests/";
 const std::string kSegmentPrefix = "segments/";
 const std::string kTombstonePrefix = "tombstones/";
 const std::string kUserPrefix = "users/";
-const std::string kWitnessKey = "witnesses";
 const std::string kWorkerPrefix = "workers/";
 
-constexpr size_t kMaxTransactionWrites = 100;
+// Written up to release 0.3.0.
+const std::set<std::string> kRetiredKeys = {"machines", "machines-checksum", "witnesses"};
+
+// The header takes the last of the store's 100 writes.
+constexpr size_t kMaxTransactionWrites = 99;
+constexpr int kMaxKnownVersionCount = 1000;
 constexpr size_t kMaxMergedTransactionBytes = size_t{512} << 10;
 constexpr size_t kMaxTombstoneCount = 10'000;
 constexpr size_t kMaxRequestCount = 10'000;
@@ -48,7 +54,6 @@ std::string get_manifest_key(const proto::Manifest& manifest) {
 void load_worker(ClusterState& state, const proto::WorkerRecord& record) {
   Worker& worker = state.workers[record.info().name()];
   worker.info = record.info();
-  worker.is_inherited = true;
   worker.cached_partition_hashes.assign(record.cached_partition_hashes().begin(),
                                         record.cached_partition_hashes().end());
   worker.status = record.is_lost() ? WorkerStatus::kLost : WorkerStatus::kUnconfirmed;
@@ -62,24 +67,12 @@ void load_worker(ClusterState& state, const proto::WorkerRecord& record) {
   }
 }
 
-void load_witnesses(Witnesses& witnesses, const proto::WitnessRecord& record) {
-  for (const proto::Member& member : record.current()) {
-    witnesses.current.emplace(member.worker(), member.machine());
+Bytes compute_user_digest(const std::map<std::string, proto::UserRecord>& users) {
+  Bytes data;
+  for (const auto& [name, user] : users) {
+    ByteWriter(data).write_sized(user.SerializeAsString());
   }
-  for (const proto::Member& member : record.previous()) {
-    witnesses.previous.emplace(member.worker(), member.machine());
-  }
-}
-
-proto::WitnessRecord make_witness_record(const Witnesses& witnesses) {
-  proto::WitnessRecord record;
-  for (const auto& [name, machine] : witnesses.current) {
-    add_worker_location(*record.mutable_current(), {machine, name});
-  }
-  for (const auto& [name, machine] : witnesses.previous) {
-    add_worker_location(*record.mutable_previous(), {machine, name});
-  }
-  return record;
+  return compute_sha256(data);
 }
 
 proto::FailureRecord make_failure_record(const ClusterState& state, const FailureSeries& failures) {
@@ -128,6 +121,14 @@ void load_job_entry(ClusterState& state, const std::map<std::string, Bytes>& con
     job.failures = load_failure_series(state, entry.failures());
   } else {
     job.previous_manifest = std::exchange(job.manifest, join_manifest(entry, read_segment));
+  }
+}
+
+void initialize_job_from_record(const ClusterState& state, Job& job) {
+  job.queue_time = state.now;
+  if (job.record.state() != proto::JobRecord::UPLOADING) {
+    job.config = parse_job_config(nlohmann::json::parse(job.record.config_json()));
+    job.queue_time -= convert_to_duration(std::max(0.0, state.wall_time - job.record.queue_time()));
   }
 }
 
@@ -237,12 +238,102 @@ std::vector<Transaction> merge_transactions(std::vector<Transaction> transaction
   return merged;
 }
 
+void add_header_writes(std::vector<Transaction>& transactions, const proto::HeaderRecord& intermediate_record,
+                       const proto::HeaderRecord& final_record) {
+  for (Transaction& transaction : transactions) {
+    const bool is_last = &transaction == &transactions.back();
+    transaction.push_back({kHeaderKey, (is_last ? final_record : intermediate_record).SerializeAsString()});
+  }
+}
+
+void append_to_log(ClusterState& state, std::vector<Transaction>& transactions) {
+  Replication& replication = state.replication;
+  for (const Transaction& transaction : transactions) {
+    for (const MetadataWrite& write : transaction) {
+      replication.log.append_write(write);
+    }
+  }
+  proto::MetadataHeader& header = replication.header;
+  header.set_has_jobs(!state.jobs.empty() || !state.tombstones.empty());
+  // Without the promise, a later leader might not learn of this term, and use a lower one.
+  const bool has_version = replication.promised_term == state.record.leader_term() && !state.guard.is_active;
+  if (has_version) {
+    header.mutable_version()->set_term(replication.promised_term);
+    header.mutable_version()->set_index(replication.log.get_last_index());
+    if (!header.has_holders_version()) {
+      *header.mutable_holders_version() = header.version();
+      mark_all_workers_outdated(state);
+    }
+  }
+  proto::HeaderRecord intermediate_record;
+  *intermediate_record.mutable_header() = std::exchange(replication.committed_header, header);
+  intermediate_record.set_is_modified(true);
+  intermediate_record.set_is_incomplete(state.guard.is_store_incomplete);
+  proto::HeaderRecord final_record = intermediate_record;
+  *final_record.mutable_header() = header;
+  final_record.set_is_modified(!has_version);
+  add_header_writes(transactions, intermediate_record, final_record);
+}
+
+void load_replication(const std::map<std::string, Bytes>& contents, ClusterState& state) {
+  Replication& replication = state.replication;
+  proto::HeaderRecord record;
+  bool has_retired_key = false;
+  for (const auto& [key, value] : contents) {
+    if (key == kHeaderKey) {
+      record = parse_record<proto::HeaderRecord>(key, value);
+      continue;
+    }
+    replication.log.append_write({key, value});
+    if (kRetiredKeys.contains(key)) {
+      has_retired_key = true;
+      state.pending.transactions.push_back({{key, std::nullopt}});
+    }
+  }
+  replication.header = replication.committed_header = record.header();
+  replication.loaded_version = record.header().version();
+  replication.loaded_index = record.is_modified() ? 0 : replication.log.get_last_index();
+  state.guard.is_store_incomplete = record.is_incomplete();
+  state.guard.is_store_new =
+      record.header().version().term() == 0 && !has_retired_key && !contents.contains(kKnownVersionsKey);
+  if (has_retired_key) {
+    // It tells the next leader too that the store is not new.
+    state.pending.transactions.back().push_back({kKnownVersionsKey, ""});
+  }
+}
+
+// The users of a copy with `header` and `contents`, and those that an emptied store has accepted since.
+void select_adopted_users(const ClusterState& state, const proto::MetadataHeader& header,
+                          std::map<std::string, Bytes>& contents) {
+  std::map<std::string, proto::UserRecord> users;
+  for (const auto& [key, value] : contents) {
+    if (key.starts_with(kUserPrefix)) {
+      users[key] = parse_record<proto::UserRecord>(key, value);
+    }
+  }
+  if (!is_equal_secret(header.signature(), sign_users(state, header, compute_user_digest(users)))) {
+    spdlog::warn("{} users are not restored, because the administrator's token has not signed them",
+                 users.size());
+    std::erase_if(contents, [&](const auto& item) { return users.contains(item.first); });
+  }
+  for (const auto& [name, user] : state.users) {
+    if (header.history_id() != state.replication.header.history_id() &&
+        user.leader_term() > header.version().term()) {
+      contents[kUserPrefix + name] = user.SerializeAsString();
+    }
+  }
+}
+
 }  // namespace
 
 void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterState& state) {
+  load_replication(contents, state);
   for (const auto& [key, value] : contents) {
     if (key == kClusterKey) {
       state.record = parse_record<proto::ClusterRecord>(key, value);
+      state.record.DiscardUnknownFields();
+    } else if (state.guard.is_store_incomplete && !key.starts_with(kUserPrefix)) {
+      continue;
     } else if (key.starts_with(kJobPrefix) || key.starts_with(kManifestPrefix)) {
       load_job_entry(state, contents, key);
     } else if (key.starts_with(kTombstonePrefix)) {
@@ -252,21 +343,21 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
       state.requests[key.substr(kRequestPrefix.size())] = parse_record<proto::RequestRecord>(key, value);
     } else if (key.starts_with(kUserPrefix)) {
       state.users[key.substr(kUserPrefix.size())] = parse_record<proto::UserRecord>(key, value);
-    } else if (key == kWitnessKey) {
-      load_witnesses(state.witnesses, parse_record<proto::WitnessRecord>(key, value));
+    } else if (key == kKnownVersionsKey) {
+      state.replication.known_versions = parse_record<proto::KnownVersions>(key, value);
     } else if (key.starts_with(kWorkerPrefix)) {
       load_worker(state, parse_record<proto::WorkerRecord>(key, value));
     }
   }
-  state.guard.is_store_new = state.record.machine_list_version() == 0;
+  state.guard.is_store_new &= state.jobs.empty();
+  state.replication.user_digest = compute_user_digest(state.users);
   for (auto& [job_id, job] : state.jobs) {
     initialize_job_from_record(state, job);
     if (job.record.is_generation_running()) {
       link_members(state, job);
-    } else if (job.record.is_manifest_outdated()) {
-      // Only a restoration sets this flag, and the start of a generation clears it.
-      job.restored_generation = job.record.generation();
-      job.generation_before_restoration = job.record.generation() - 1;
+    }
+    if (is_job_unfinished(job) || (job.manifest && !is_manifest_saved(job))) {
+      state.replication.unconfirmed_jobs.emplace(job.generation_index, job_id);
     }
     if (is_job_unfinished(job)) {
       state.unfinished_job_ids.insert(job_id);
@@ -276,21 +367,8 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
   }
 }
 
-void initialize_job_from_record(const ClusterState& state, Job& job) {
-  job.queue_time = state.now;
-  if (job.record.state() != proto::JobRecord::UPLOADING) {
-    job.config = parse_job_config(nlohmann::json::parse(job.record.config_json()));
-    job.queue_time -= convert_to_duration(std::max(0.0, state.wall_time - job.record.queue_time()));
-  }
-  job.is_manifest_inherited = job.manifest && !is_manifest_saved(job);
-}
-
 std::vector<Transaction> take_pending_writes(ClusterState& state) {
   std::vector<Transaction> transactions;
-  // No copy of the store may combine earlier witnesses with the version of a later list of machines.
-  if (std::exchange(state.pending.are_witnesses_changed, false)) {
-    transactions.push_back({{kWitnessKey, make_witness_record(state.witnesses).SerializeAsString()}});
-  }
   if (std::exchange(state.pending.is_cluster_record_changed, false)) {
     transactions.push_back({{kClusterKey, state.record.SerializeAsString()}});
   }
@@ -301,10 +379,49 @@ std::vector<Transaction> take_pending_writes(ClusterState& state) {
     transactions.push_back(make_job_transaction(state, state.jobs.at(job_id)));
   }
   std::ranges::move(std::exchange(state.pending.transactions, {}), std::back_inserter(transactions));
-  return merge_transactions(std::move(transactions));
+  transactions = merge_transactions(std::move(transactions));
+  if (!transactions.empty()) {
+    append_to_log(state, transactions);
+  }
+  return transactions;
 }
 
-void put_tombstone(ClusterState& state, const std::string& job_id) {
+std::vector<Transaction> make_adoption_writes(const ClusterState& state, const proto::MetadataUpdate& copy) {
+  std::map<std::string, Bytes> contents;
+  for (const proto::MetadataEntry& entry : copy.entries()) {
+    contents[entry.key()] = entry.value();
+  }
+  select_adopted_users(state, copy.header(), contents);
+  auto record = parse_record<proto::ClusterRecord>(kClusterKey, contents[kClusterKey]);
+  record.set_leader_term(std::max(record.leader_term(), state.record.leader_term()));
+  record.set_store_epoch(record.leader_term());
+  record.clear_verified_term();
+  contents[kClusterKey] = record.SerializeAsString();
+
+  std::vector<Transaction> transactions;
+  for (const auto& [index, write] : state.replication.log.get_writes()) {
+    if (const auto entry = contents.find(write.key); entry == contents.end()) {
+      transactions.push_back({{write.key, std::nullopt}});
+    } else if (entry->second == write.value) {
+      contents.erase(entry);
+    }
+  }
+  for (auto& [key, value] : contents) {
+    transactions.push_back({{key, std::move(value)}});
+  }
+  transactions = merge_transactions(std::move(transactions));
+  transactions.resize(std::max<size_t>(transactions.size(), 1));
+  proto::HeaderRecord intermediate_record;
+  intermediate_record.set_is_incomplete(true);
+  proto::HeaderRecord final_record;
+  *final_record.mutable_header() = copy.header();
+  final_record.mutable_header()->clear_signature();
+  final_record.set_is_modified(true);
+  add_header_writes(transactions, intermediate_record, final_record);
+  return transactions;
+}
+
+void delete_job(ClusterState& state, const std::string& job_id) {
   proto::Tombstone tombstone;
   tombstone.set_sequence_number(take_sequence_number(state));
   state.tombstones[job_id] = tombstone.sequence_number();
@@ -316,52 +433,64 @@ void put_tombstone(ClusterState& state, const std::string& job_id) {
     state.record.set_evicted_sequence_number(oldest->second);
     state.tombstones.erase(oldest);
   }
+  for (const std::string& key : list_stored_keys(state.jobs.at(job_id))) {
+    writes.push_back({key, std::nullopt});
+  }
   state.pending.transactions.push_back(std::move(writes));
   mark_retention_changed(state, job_id);
-}
-
-void delete_job(ClusterState& state, const std::string& job_id) {
-  put_tombstone(state, job_id);
-  for (const std::string& key : list_stored_keys(state.jobs.at(job_id))) {
-    state.pending.transactions.back().push_back({key, std::nullopt});
-  }
   state.pending.changed_job_ids.erase(job_id);
   state.repair_job_ids.erase(job_id);
   state.repair_backlog.erase(job_id);
   state.jobs.erase(job_id);
 }
 
-void put_machine_list(ClusterState& state) {
-  state.record.set_machine_list_version(state.machine_list.version());
-  // This record is committed first, so no copy of the list is ahead of it unless the store was rolled back.
-  state.pending.is_cluster_record_changed = true;
-  const Bytes value = state.machine_list.SerializeAsString();
-  state.pending.transactions.push_back(
-      {{kMachineListKey, value}, {kMachineListChecksumKey, compute_checksum(value)}});
-}
-
-proto::MachineList parse_machine_list(std::map<std::string, Bytes> contents) {
-  const Bytes& value = contents[kMachineListKey];
-  if (const auto checksum = contents.find(kMachineListChecksumKey);
-      checksum != contents.end() && checksum->second != compute_checksum(value)) {
-    throw_error(ErrorCode::kCorruption, "metadata key {} fails its checksum", kMachineListKey);
+void put_known_version(ClusterState& state, uint64_t history_id, const proto::MetadataVersion& version) {
+  proto::KnownVersions& versions = state.replication.known_versions;
+  proto::KnownVersions::Entry& entry = *versions.add_entries();
+  entry.set_history_id(history_id);
+  *entry.mutable_version() = version;
+  if (versions.entries_size() > kMaxKnownVersionCount) {
+    versions.set_dropped_term(std::max(versions.dropped_term(), versions.entries(0).version().term()));
+    versions.mutable_entries()->DeleteSubrange(0, 1);
   }
-  return parse_record<proto::MachineList>(kMachineListKey, value);
+  state.pending.transactions.push_back({{kKnownVersionsKey, versions.SerializeAsString()}});
 }
 
-proto::MachineList read_machine_list(MetadataStore& store) {
-  return parse_machine_list(store.read_prefix(kMachineListKey));
+void give_up_earlier_terms(ClusterState& state) {
+  proto::KnownVersions& versions = state.replication.known_versions;
+  versions.clear_entries();
+  versions.set_dropped_term(state.record.leader_term() - 1);
+  state.pending.transactions.push_back({{kKnownVersionsKey, versions.SerializeAsString()}});
+}
+
+proto::HolderList make_holder_list(const std::string& cluster_id, const proto::MetadataHeader& header) {
+  proto::HolderList list;
+  list.set_cluster_id(cluster_id);
+  list.mutable_header()->set_history_id(header.history_id());
+  *list.mutable_header()->mutable_version() = header.holders_version();
+  *list.mutable_header()->mutable_holders() = header.holders();
+  return list;
+}
+
+proto::MetadataHeader read_metadata_header(MetadataStore& store) {
+  return parse_record<proto::HeaderRecord>(kHeaderKey, store.read_prefix(kHeaderKey)[kHeaderKey]).header();
+}
+
+Bytes sign_users(const ClusterState& state, const proto::MetadataHeader& header, const Bytes& user_digest) {
+  return compute_hmac(state.user_signing_key, user_digest + header.version().SerializeAsString());
 }
 
 void put_user(ClusterState& state, const proto::UserRecord& user) {
   take_sequence_number(state);
   state.users[user.name()] = user;
+  state.replication.user_digest = compute_user_digest(state.users);
   state.pending.transactions.push_back({{kUserPrefix + user.name(), user.SerializeAsString()}});
 }
 
 void delete_user(ClusterState& state, const std::string& name) {
   take_sequence_number(state);
   state.users.erase(name);
+  state.replication.user_digest = compute_user_digest(state.users);
   state.pending.transactions.push_back({{kUserPrefix + name, std::nullopt}});
 }
 

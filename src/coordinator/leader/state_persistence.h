@@ -9,27 +9,32 @@
 
 namespace halograph {
 
-// Fills `state`, whose config and times are set, from every key of the store. Throws kCorruption.
+// Fills `state`, whose config, key and times are set, from every key of the store. Throws kCorruption.
 void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterState& state);
 
-// Derives the members of `job` that follow from its record, as after loading it.
-void initialize_job_from_record(const ClusterState& state, Job& job);
-
 // Returns the marked changes as transactions within the store's limits, and clears the marks. A job's record
-// and manifests are always in one transaction.
+// and manifests are always in one transaction. Every change passes through here, which also gives it a
+// version and appends it to the holders' log.
 std::vector<std::vector<MetadataWrite>> take_pending_writes(ClusterState& state);
+
+// The transactions that replace the store's contents with a holder's `copy`. `state` is outdated afterwards.
+std::vector<std::vector<MetadataWrite>> make_adoption_writes(const ClusterState& state,
+                                                             const proto::MetadataUpdate& copy);
 
 // Removes a finished job or an upload. Workers then delete its files.
 void delete_job(ClusterState& state, const std::string& job_id);
 
-// Records the deletion of a job that the state does not hold.
-void put_tombstone(ClusterState& state, const std::string& job_id);
+void put_known_version(ClusterState& state, uint64_t history_id, const proto::MetadataVersion& version);
+// Every version of an earlier term then counts as known.
+void give_up_earlier_terms(ClusterState& state);
 
-// Every coordinator copies the stored list to its directory. Without one, the result has version 0.
-void put_machine_list(ClusterState& state);
-proto::MachineList read_machine_list(MetadataStore& store);
-// Throws kCorruption if the list in `contents` fails its checksum.
-proto::MachineList parse_machine_list(std::map<std::string, Bytes> contents);
+proto::HolderList make_holder_list(const std::string& cluster_id, const proto::MetadataHeader& header);
+
+// Empty if the store has none.
+proto::MetadataHeader read_metadata_header(MetadataStore& store);
+
+// MetadataHeader.signature, for users with Replication::user_digest.
+Bytes sign_users(const ClusterState& state, const proto::MetadataHeader& header, const Bytes& user_digest);
 
 void put_user(ClusterState& state, const proto::UserRecord& user);
 void delete_user(ClusterState& state, const std::string& name);

@@ -3,11 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "common/worker_name.h"
-#include "coordinator/leader/machine_list.h"
+#include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_status.h"
-#include "coordinator/leader/rollback_recovery.h"
+#include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/run_reports.h"
-#include "coordinator/leader/write_quorum.h"
 #include "net/address.h"
 
 namespace halograph {
@@ -31,10 +30,6 @@ void register_worker(ClusterState& state, Worker& worker, const proto::WorkerInf
   if (worker.was_lost_in_term || worker.faults.is_excluded) {
     worker.faults.last_fault_time = state.now;
   }
-  // If the witness has lost manifests, only a later list shows that an earlier copy of the store is old.
-  if (!is_same_process && is_witness(state, info.name())) {
-    request_new_machine_list(state);
-  }
   worker.info = info;
   worker.status = WorkerStatus::kLive;
   worker.status_time = state.now;
@@ -57,7 +52,7 @@ void apply_inventory(ClusterState& state, Worker& worker, proto::Heartbeat& hear
                 {heartbeat.removed_job_ids().begin(), heartbeat.removed_job_ids().end()});
   mark_files_changed(state, job_ids);
   for (const std::string& job_id : job_ids) {
-    compare_stored_job_with_store(state, worker, job_id);
+    compare_generation_with_store(state, worker, job_id);
   }
   worker.cleanup_job_ids.insert(job_ids.begin(), job_ids.end());
   state.pending.outdated_workers.insert(name);
@@ -87,9 +82,7 @@ void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat) {
   if (worker.status != WorkerStatus::kLive || worker.info.incarnation() != heartbeat.worker().incarnation()) {
     register_worker(state, worker, heartbeat.worker());
   }
-  worker.highest_leader_term = heartbeat.highest_leader_term();
-  compare_term_with_store(state, worker);
-  compare_machine_list_with_store(state, worker, heartbeat.machine_list());
+  apply_metadata_report(state, worker, heartbeat);
   if (std::exchange(worker.is_shutting_down, heartbeat.is_shutting_down()) != worker.is_shutting_down) {
     state.last_shutdown_time = state.now;
     state.pending.outdated_workers.insert(name);
@@ -109,9 +102,6 @@ void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat) {
   if (heartbeat.has_inventory() || !heartbeat.stored_jobs().empty() || !heartbeat.removed_job_ids().empty()) {
     apply_inventory(state, worker, heartbeat);
   }
-  if (!heartbeat.stored_manifests().empty()) {
-    adopt_stored_manifests(state, worker, heartbeat.stored_manifests());
-  }
   // A heartbeat that has not seen this leader may be older than what the previous leader reported.
   if (heartbeat.has_run() && worker.highest_leader_term == state.record.leader_term()) {
     apply_run_report(state, worker, std::move(*heartbeat.mutable_run()));
@@ -123,9 +113,9 @@ void mark_worker_lost(ClusterState& state, Worker& worker, const std::string& ca
   spdlog::warn("worker {} on machine {} is lost: {}", name, worker.info.machine(), cause);
   worker.status = WorkerStatus::kLost;
   worker.status_time = state.now;
-  worker.is_shutting_down = false;
+  worker.has_shut_down = std::exchange(worker.is_shutting_down, false);
   worker.was_lost_in_term = true;
-  worker.unknown_manifest_job_ids.clear();
+  worker.metadata.reset();
   mark_files_changed(state, state.replicas.remove_worker(name));
   state.pending.changed_workers.insert(name);
   mark_membership_changed(state);
@@ -133,15 +123,15 @@ void mark_worker_lost(ClusterState& state, Worker& worker, const std::string& ca
 
 void forget_worker(ClusterState& state, const std::string& name) {
   state.pending.changed_workers.insert(name);
-  remove_witness(state, name);
   state.workers.erase(name);
   mark_membership_changed(state);
 }
 
 void forget_expired_workers(ClusterState& state) {
+  const Holders metadata_holders = list_metadata_holders(state);
   std::vector<std::string> names;
   for (const auto& [name, worker] : state.workers) {
-    if (worker.status == WorkerStatus::kLost && worker.job_id.empty() && !is_witness(state, name) &&
+    if (worker.status == WorkerStatus::kLost && worker.job_id.empty() && !metadata_holders.contains(name) &&
         state.now - worker.status_time > kLostWorkerExpiryTimeouts * get_failure_timeout(state)) {
       names.push_back(name);
     }

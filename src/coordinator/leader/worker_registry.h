@@ -15,7 +15,8 @@ void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat);
 
 void mark_worker_lost(ClusterState& state, Worker& worker, const std::string& cause);
 
-// Removes a worker that is not live from the list of machines that a new leader waits for.
+// Removes a worker that is not live from the state. If it holds the metadata, no quorum waits for it any
+// more.
 void forget_worker(ClusterState& state, const std::string& name);
 
 // Forgets the workers that have been lost for a long time.

@@ -6,6 +6,8 @@
 #include "common/checksum.h"
 #include "common/error.h"
 #include "coordinator/leader/directive_builder.h"
+#include "coordinator/leader/metadata_replication.h"
+#include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_registry.h"
 
@@ -125,7 +127,7 @@ void WorkerSessions::detach_connection(Session& session) {
   close_and_reset(session.probe);
   session.directive_hash = 0;
   session.sent_run.reset();
-  session.sent_machine_list_version = 0;
+  session.answered_metadata_status.clear();
   session.retransmission_start_time = kNoDeadline;
   session.probe_count = 0;
 }
@@ -226,6 +228,39 @@ void WorkerSessions::send_changed_directives() {
   }
 }
 
+void WorkerSessions::send_metadata_directives() {
+  if (!state_.guard.is_active) {
+    for (const auto& [name, machine] : list_metadata_holders(state_)) {
+      if (const Worker* worker = find_worker(state_, name); worker != nullptr && worker->metadata) {
+        send_metadata_directive(*worker);
+      }
+    }
+  } else if (const Worker* worker = find_later_copy_holder(state_)) {
+    send_metadata_directive(*worker);
+  }
+}
+
+// One update at a time is in flight, so the changes made meanwhile share the next sync.
+void WorkerSessions::send_metadata_directive(const Worker& worker) {
+  Session& session = sessions_.at(worker.info.name());
+  const proto::MetadataStatus& status = *worker.metadata;
+  Bytes answered_status = fmt::format("{} {} {} {}", state_.record.leader_term(), state_.guard.is_active,
+                                      status.failure_count(), status.position().SerializeAsString());
+  if (!session.connection || session.answered_metadata_status == answered_status) {
+    return;
+  }
+  proto::Directive directive = build_keep_alive_directive(state_);
+  if (state_.guard.is_active) {
+    directive.set_request_metadata_copy(true);
+  } else if (std::optional<proto::MetadataUpdate> update = make_metadata_update(state_, status)) {
+    *directive.mutable_metadata_update() = std::move(*update);
+  } else {
+    return;
+  }
+  session.answered_metadata_status = std::move(answered_status);
+  session.connection->send_message(directive.SerializeAsString());
+}
+
 void WorkerSessions::send_periodic_directives() {
   for (auto& [name, session] : sessions_) {
     Worker* worker = session.connection ? find_worker(state_, name) : nullptr;
@@ -245,19 +280,14 @@ void WorkerSessions::send_periodic_directives() {
 proto::Directive WorkerSessions::take_next_directive(const Worker& worker, Session& session) {
   // A marked directive waits for its batch.
   if (state_.pending.outdated_workers.contains(worker.info.name())) {
-    return build_keep_alive_directive(state_, worker);
+    return build_keep_alive_directive(state_);
   }
   // The worker's state once it has read the earlier directives.
   Worker expected_worker = worker;
   expected_worker.current_run = session.sent_run.value_or(worker.current_run);
-  expected_worker.machine_list_version =
-      std::max(worker.machine_list_version, session.sent_machine_list_version);
   proto::Directive directive = build_directive(state_, expected_worker);
   if (directive.has_assignment()) {
     session.sent_run.emplace(directive.job_id(), directive.generation());
-  }
-  if (directive.has_machine_list()) {
-    session.sent_machine_list_version = directive.machine_list().version();
   }
   return directive;
 }
@@ -277,7 +307,7 @@ size_t WorkerSessions::send_directive(Worker& worker, Session& session, bool nee
     if (!needs_keep_alive) {
       return byte_count;
     }
-    message = build_keep_alive_directive(state_, worker).SerializeAsString();
+    message = build_keep_alive_directive(state_).SerializeAsString();
   }
   session.directive_time = state_.now;
   session.connection->send_message(std::move(message));

@@ -40,6 +40,9 @@ class WorkerSessions {
   // The work of one call is bounded, and the other directives stay marked for the next one.
   void send_changed_directives();
 
+  // Sends each holder its next update, or requests a later copy. Call it only when the state is committed.
+  void send_metadata_directives();
+
   // Sends every worker that has had none for a while its directive, or a keep-alive if that is unchanged.
   void send_periodic_directives();
 
@@ -50,9 +53,10 @@ class WorkerSessions {
     int probe_count = 0;  // since the connection closed
     Instant next_probe_time;
     uint64_t directive_hash = 0;
-    // An assignment and a list of machines grow with the cluster, so a connection carries each only once.
+    // An assignment grows with the cluster, so a connection carries it only once.
     std::optional<std::pair<std::string, Generation>> sent_run;
-    uint64_t sent_machine_list_version = 0;
+    // The leader's term and the parts of the MetadataStatus that the latest metadata directive answered.
+    Bytes answered_metadata_status;
     Instant directive_time;
     Instant heartbeat_time;
     Instant retransmission_start_time = kNoDeadline;
@@ -66,6 +70,7 @@ class WorkerSessions {
   void probe_worker(const Worker& worker, Session& session);
   void evict_worker(const std::string& name, const std::string& cause);
   proto::Directive take_next_directive(const Worker& worker, Session& session);
+  void send_metadata_directive(const Worker& worker);
   // Returns the size of the full directive.
   size_t send_directive(Worker& worker, Session& session, bool needs_keep_alive);
 

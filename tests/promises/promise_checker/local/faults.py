@@ -138,7 +138,7 @@ def roll_back_quorum(targets: Targets) -> Injection:
 
 
 def empty_store_with_empty_workers(targets: Targets) -> Injection:
-    """Each coordinator keeps only its list of machines, and the only live workers have empty directories."""
+    """Each coordinator keeps only its list of holders, and the only live workers have empty directories."""
     cluster = targets.cluster
     empty_workers = targets.get_nodes(*MACHINES[3:])
     for _ in stop_nodes(targets, cluster.nodes):

@@ -1,4 +1,4 @@
-#include "coordinator/machine_list_mirror.h"
+#include "coordinator/holder_list_mirror.h"
 
 #include <spdlog/spdlog.h>
 
@@ -10,55 +10,58 @@ namespace halograph {
 namespace {
 
 // The file is the checksum of the serialized list, followed by that list.
-Bytes encode_list(const proto::MachineList& list) {
+Bytes encode_list(const proto::HolderList& list) {
   const Bytes payload = list.SerializeAsString();
   return compute_checksum(payload) + payload;
 }
 
-proto::MachineList read_list(const std::filesystem::path& path, const std::string& cluster_id) {
+proto::HolderList read_list(const std::filesystem::path& path, const std::string& cluster_id) {
   if (!std::filesystem::exists(path)) {
     return {};
   }
   const Bytes contents = read_file(path);
   const size_t checksum_size = compute_checksum("").size();
-  proto::MachineList list;
+  proto::HolderList list;
   if (contents.size() < checksum_size || !list.ParseFromString(contents.substr(checksum_size)) ||
       encode_list(list) != contents) {
     spdlog::warn("ignoring {}, whose checksum is wrong", path.string());
     return {};
   }
   // A batch system may leave a directory to the next allocation.
-  return list.cluster_id() == cluster_id ? list : proto::MachineList();
+  return list.cluster_id() == cluster_id ? list : proto::HolderList();
 }
 
 }  // namespace
 
-MachineListMirror::MachineListMirror(const ClusterConfig& cluster, MetadataStore& store,
-                                     const std::filesystem::path& directory)
+HolderListMirror::HolderListMirror(const ClusterConfig& cluster, MetadataStore& store,
+                                   const std::filesystem::path& directory)
     : store_(store),
+      cluster_id_(cluster.cluster_id),
       path_(directory / "machine_list"),
       poll_interval_(convert_to_duration(cluster.failure_timeout_seconds / 10)),
       list_(read_list(path_, cluster.cluster_id)),
-      loop_(get_system_runtime(), "machine-list") {
+      loop_(get_system_runtime(), "holder-list") {
   loop_.start_loop([this] { return update_copy(); });
 }
 
-proto::MachineList MachineListMirror::get_list() {
+proto::HolderList HolderListMirror::get_list() {
   const std::lock_guard lock(mutex_);
   return list_;
 }
 
-Instant MachineListMirror::update_copy() {
-  proto::MachineList list;
+Instant HolderListMirror::update_copy() {
+  proto::HolderList list;
   try {
     // Only a leader changes the list.
     if (store_.get_leadership()) {
-      list = read_machine_list(store_);
+      list = make_holder_list(cluster_id_, read_metadata_header(store_));
     }
   } catch (const Error& error) {
-    spdlog::debug("cannot read the list of machines: {}", error.what());
+    spdlog::debug("cannot read the list of holders: {}", error.what());
   }
-  if (list.version() > get_list().version()) {
+  if (get_version_key(list.header().version()) > get_version_key(get_list().header().version()) ||
+      (list.header().version().term() > 0 &&
+       list.header().history_id() != get_list().header().history_id())) {
     write_file_atomically(path_, encode_list(list));
     const std::lock_guard lock(mutex_);
     list_ = std::move(list);

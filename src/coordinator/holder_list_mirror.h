@@ -1,7 +1,7 @@
-// Keeps a copy of the store's list of machines in the coordinator's directory.
+// Keeps a copy of the store's list of holders in the coordinator's directory.
 //
 // If the store is emptied while every worker that knows the list is down, only this copy shows that the
-// cluster is not new. See journal/leader.md.
+// cluster is not new. See docs/etcd.md.
 #pragma once
 
 #include <filesystem>
@@ -15,22 +15,23 @@
 namespace halograph {
 
 // Thread-safe. Reads `store`, which must outlive it, on its own thread.
-class MachineListMirror {
+class HolderListMirror {
  public:
-  MachineListMirror(const ClusterConfig& cluster, MetadataStore& store,
-                    const std::filesystem::path& directory);
+  HolderListMirror(const ClusterConfig& cluster, MetadataStore& store,
+                   const std::filesystem::path& directory);
 
-  // The latest list that the store has had, or one of version 0.
-  proto::MachineList get_list();
+  // The latest list that the store has had, or an empty one.
+  proto::HolderList get_list();
 
  private:
   Instant update_copy();
 
   MetadataStore& store_;
+  const std::string cluster_id_;
   const std::filesystem::path path_;
   const Duration poll_interval_;
   std::mutex mutex_;
-  proto::MachineList list_;
+  proto::HolderList list_;
   BackgroundLoop loop_;
 };
 

@@ -1,0 +1,212 @@
+#include "coordinator/leader/holder_selection.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "coordinator/leader/metadata_replication.h"
+#include "coordinator/leader/rollback_guard.h"
+#include "coordinator/policy/machine_spread.h"
+#include "coordinator/policy/restart_rule.h"
+
+namespace halograph {
+namespace {
+
+// Every worker syncs each new list of holders, so this bounds the rate of changes that can wait.
+constexpr Duration kChangeIntervalPerWorker = std::chrono::milliseconds(10);
+
+enum HolderRank : uint8_t { kAvailable, kRecentlyStopped, kUnavailable, kDraining, kIneligible };
+
+HolderRank get_holder_rank(const ClusterState& state, const Worker& worker, bool is_holder) {
+  const bool is_available = is_holder
+                                ? worker.status != WorkerStatus::kLost && !worker.has_storage_failed
+                                : worker.metadata && worker.storage_error.empty() && !worker.is_shutting_down;
+  const bool is_draining = is_machine_draining(state, worker.info.machine());
+  if (is_available) {
+    return is_draining ? kDraining : kAvailable;
+  }
+  if (!is_holder || is_draining) {
+    return kIneligible;
+  }
+  // Otherwise a cluster that is stopped could not restart without the machines that stopped last.
+  return worker.status == WorkerStatus::kLost && worker.has_shut_down &&
+                 !has_lasted(state, worker.status_time, get_grace_period(state))
+             ? kRecentlyStopped
+             : kUnavailable;
+}
+
+// The number of machines up to which those of `rank` are holders.
+size_t get_max_machine_count(HolderRank rank) {
+  switch (rank) {
+    case kUnavailable:
+      return 3;  // A set of two would depend on both of them, even after the third has returned.
+    case kDraining:
+      return 2;
+    case kIneligible:
+      return 0;
+    default:
+      return kMaxHolderMachineCount;
+  }
+}
+
+struct MachineCandidate {
+  HolderRank rank = kIneligible;
+  std::vector<const Worker*> workers;  // of that rank, the present holders first
+};
+
+std::vector<MachineCandidate> list_machine_candidates(const ClusterState& state, const Holders& holders) {
+  std::map<std::string_view, size_t> indices;
+  std::vector<MachineCandidate> machines;
+  for (const auto& [name, worker] : state.workers) {
+    const auto [entry, is_new] = indices.try_emplace(worker.info.machine(), machines.size());
+    MachineCandidate& machine = is_new ? machines.emplace_back() : machines[entry->second];
+    const HolderRank rank = get_holder_rank(state, worker, holders.contains(name));
+    if (rank < machine.rank) {
+      machine = {rank};
+    }
+    if (rank == machine.rank) {
+      machine.workers.insert(holders.contains(name) ? machine.workers.begin() : machine.workers.end(),
+                             &worker);
+    }
+  }
+  return machines;
+}
+
+// Returns the present holders if the preferable ones would have no write quorum.
+Holders propose_holders(const ClusterState& state) {
+  const Holders holders = list_metadata_holders(state);
+  const std::vector<MachineCandidate> machines = list_machine_candidates(state, holders);
+  std::vector<SpreadCandidate> candidates;
+  for (const MachineCandidate& machine : machines) {
+    const proto::WorkerInfo& info = machine.workers.front()->info;
+    candidates.push_back({info.machine(), info.rack(), machine.rank, holders.contains(info.name())});
+  }
+  std::vector<const MachineCandidate*> selected_machines;
+  size_t available_count = 0;
+  for (const size_t index : select_spread_machines(candidates, kMaxHolderMachineCount, /*seed=*/0)) {
+    if (const HolderRank rank = machines[index].rank;
+        selected_machines.size() < get_max_machine_count(rank)) {
+      selected_machines.push_back(&machines[index]);
+      available_count += rank == kAvailable || rank == kDraining ? 1 : 0;
+    }
+  }
+  if (selected_machines.empty() || available_count < get_write_quorum_size(selected_machines.size())) {
+    return decode_holders(state.replication.header.holders());
+  }
+  // A machine has stored a change once any of its holders has, so it outlives the crash of one.
+  const size_t worker_count = std::max<size_t>(2, kMaxHolderMachineCount / selected_machines.size());
+  Holders proposed_holders;
+  for (const MachineCandidate* machine : selected_machines) {
+    for (const Worker* worker : machine->workers | std::views::take(worker_count)) {
+      proposed_holders.emplace(worker->info.name(), worker->info.machine());
+    }
+  }
+  return proposed_holders;
+}
+
+bool changes_only_spread(const ClusterState& state, const Holders& holders, const Holders& proposed_holders) {
+  return holders.size() == proposed_holders.size() &&
+         list_holder_machines(holders).size() == list_holder_machines(proposed_holders).size() &&
+         std::ranges::all_of(holders, [&](const auto& holder) {
+           const Worker* worker = find_worker(state, holder.first);
+           return proposed_holders.contains(holder.first) ||
+                  (worker != nullptr && get_holder_rank(state, *worker, /*is_holder=*/true) == kAvailable);
+         });
+}
+
+void set_next_holders(ClusterState& state, const Holders& holders) {
+  state.replication.header.clear_next_holders();
+  for (const auto& [name, machine] : holders) {
+    proto::Member& member = *state.replication.header.add_next_holders();
+    member.set_worker(name);
+    member.set_machine(machine);
+  }
+  state.replication.next_holders_index = get_pending_index(state);
+  state.pending.is_cluster_record_changed = true;
+}
+
+void promote_next_holders(ClusterState& state) {
+  proto::MetadataHeader& header = state.replication.header;
+  header.mutable_holders()->Swap(header.mutable_next_holders());
+  header.clear_next_holders();
+  header.clear_holders_version();
+  state.replication.holders_index = get_pending_index(state);
+  state.replication.holders_time = state.now;
+  state.pending.is_cluster_record_changed = true;
+  spdlog::info("the holders of the metadata are on machines [{}]",
+               fmt::join(list_holder_machines(decode_holders(header.holders())), ", "));
+}
+
+void request_promises(ClusterState& state) {
+  for (const auto& [name, machine] : list_metadata_holders(state)) {
+    state.pending.outdated_workers.insert(name);
+  }
+}
+
+// Until a first version exists, no quorum has anything to approve.
+void set_first_holders(ClusterState& state, const Holders& holders) {
+  set_next_holders(state, holders);
+  promote_next_holders(state);
+  // An incarnation is random.
+  state.replication.header.set_history_id(
+      state.record.leader_term() << 16 |
+      (state.workers.at(holders.begin()->first).info.incarnation() & 0xffff));
+  request_promises(state);
+}
+
+}  // namespace
+
+void advance_holder_change(ClusterState& state) {
+  const Replication& replication = state.replication;
+  if (replication.header.holders().empty()) {
+    if (!is_new_store_awaiting_workers(state) && has_two_live_machines(state)) {
+      if (const Holders holders = propose_holders(state); !holders.empty()) {
+        set_first_holders(state, holders);
+      }
+    }
+  } else if (!replication.header.next_holders().empty() &&
+             replication.quorum_index >= replication.next_holders_index) {
+    promote_next_holders(state);
+  }
+}
+
+void plan_holder_change(ClusterState& state) {
+  const Replication& replication = state.replication;
+  const Holders holders = decode_holders(replication.header.holders());
+  const Holders next_holders = decode_holders(replication.header.next_holders());
+  const Holders proposed_holders = propose_holders(state);
+  if (holders.empty() || proposed_holders == (next_holders.empty() ? holders : next_holders)) {
+    return;
+  }
+  if (replication.promised_term == 0 && replication.header.version().term() == 0) {
+    set_first_holders(state, proposed_holders);
+    return;
+  }
+  const bool can_wait =
+      next_holders.empty() && changes_only_spread(state, holders, proposed_holders) &&
+      state.now < replication.holders_time + kChangeIntervalPerWorker * std::ssize(state.workers);
+  // A lost commit may have completed an inherited change, so both of its quorums must first store this term.
+  if (!can_wait && replication.quorum_index >= replication.holders_index) {
+    set_next_holders(state, proposed_holders == holders ? Holders() : proposed_holders);
+    request_promises(state);
+  }
+}
+
+bool is_holder_change_pending(const ClusterState& state) {
+  const Replication& replication = state.replication;
+  return describe_missing_quorum(state).empty() &&
+         (!replication.header.next_holders().empty() ||
+          replication.quorum_index < replication.holders_index ||
+          !changes_only_spread(state, decode_holders(replication.header.holders()), propose_holders(state)));
+}
+
+std::string describe_holder_dependency(const ClusterState& state, const std::string& machine) {
+  if (list_holder_machines(list_metadata_holders(state)).contains(machine) && !state.jobs.empty()) {
+    const std::string error = describe_missing_holders(state);
+    return error.empty() ? "the jobs do not have their records on two other machines yet" : error;
+  }
+  return is_holder_change_pending(state) ? "the other machines have not stored the drain yet" : "";
+}
+
+}  // namespace halograph

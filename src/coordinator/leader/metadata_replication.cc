@@ -1,0 +1,232 @@
+#include "coordinator/leader/metadata_replication.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+
+#include "common/error.h"
+#include "coordinator/leader/state_persistence.h"
+#include "coordinator/policy/restart_rule.h"
+
+namespace halograph {
+namespace {
+
+using WorkerValue = std::function<uint64_t(const Worker&)>;
+
+// By machine, the highest value of its holders. A holder that is no known worker was given up.
+std::map<std::string, uint64_t> collect_machine_values(const ClusterState& state, const Holders& holders,
+                                                       const WorkerValue& get_value) {
+  std::map<std::string, uint64_t> values;
+  for (const auto& [name, machine] : holders) {
+    if (const Worker* worker = find_worker(state, name)) {
+      values[machine] = std::max(values[machine], get_value(*worker));
+    }
+  }
+  return values;
+}
+
+// The highest value that `machine_count` machines reach.
+uint64_t find_common_value(const std::map<std::string, uint64_t>& machine_values, size_t machine_count) {
+  std::vector<uint64_t> values = {UINT64_MAX};
+  std::ranges::copy(machine_values | std::views::values, std::back_inserter(values));
+  std::ranges::sort(values, std::greater());
+  return machine_count < values.size() ? values[machine_count] : 0;
+}
+
+// If too many machines were given up, all remaining ones form the quorum.
+size_t count_required_machines(const Holders& holders, size_t remaining_machine_count) {
+  return std::min(get_write_quorum_size(list_holder_machines(holders).size()), remaining_machine_count);
+}
+
+std::array<Holders, 2> list_holder_sets(const ClusterState& state) {
+  return {decode_holders(state.replication.header.holders()),
+          decode_holders(state.replication.header.next_holders())};
+}
+
+// The highest value that a write quorum of the holders reaches, and one of the next holders.
+uint64_t find_quorum_value(const ClusterState& state, const WorkerValue& get_value) {
+  uint64_t value = UINT64_MAX;
+  for (const Holders& holders : list_holder_sets(state)) {
+    const auto values = collect_machine_values(state, holders, get_value);
+    value = std::min(value, find_common_value(values, count_required_machines(holders, values.size())));
+  }
+  return value;
+}
+
+bool is_writable(const Worker& worker) {
+  return worker.status == WorkerStatus::kUnconfirmed || (worker.metadata && worker.storage_error.empty());
+}
+
+void examine_confirmed_jobs(ClusterState& state) {
+  std::erase_if(state.replication.unconfirmed_jobs, [&](const auto& item) {
+    const auto& [index, job_id] = item;
+    if (!is_index_confirmed(state, index)) {
+      return false;
+    }
+    if (const auto job = state.jobs.find(job_id); job != state.jobs.end()) {
+      state.pending.outdated_job_ids.insert(job_id);
+      if (job->second.generation_index == index) {
+        mark_members_outdated(state, job->second);
+      }
+    }
+    return true;
+  });
+}
+
+}  // namespace
+
+Holders decode_holders(const google::protobuf::RepeatedPtrField<proto::Member>& members) {
+  Holders holders;
+  for (const proto::Member& member : members) {
+    holders.emplace(member.worker(), member.machine());
+  }
+  return holders;
+}
+
+Holders list_metadata_holders(const ClusterState& state) {
+  auto [holders, next_holders] = list_holder_sets(state);
+  next_holders.merge(holders);
+  return next_holders;
+}
+
+uint64_t get_pending_index(const ClusterState& state) { return state.replication.log.get_last_index() + 1; }
+
+bool is_index_confirmed(const ClusterState& state, uint64_t index) {
+  return index <= state.replication.confirmed_index;
+}
+
+uint64_t request_job_confirmation(ClusterState& state, const Job& job) {
+  mark_job_changed(state, job);
+  state.replication.unconfirmed_jobs.emplace(get_pending_index(state), job.record.job_id());
+  return get_pending_index(state);
+}
+
+void update_confirmed_index(ClusterState& state) {
+  Replication& replication = state.replication;
+  if (replication.header.holders().empty()) {
+    return;
+  }
+  const uint64_t term = state.record.leader_term();
+  const auto has_promised = [&](const Worker& worker) {
+    return worker.metadata && worker.metadata->holder_list().promised_term() == term;
+  };
+  if (replication.promised_term != term && find_quorum_value(state, has_promised) > 0) {
+    replication.promised_term = term;
+    put_known_version(state, replication.header.history_id(), replication.header.version());
+  }
+  const auto get_stored_index = [&](const Worker& worker) {
+    return worker.metadata && worker.metadata->copy_header().version().term() == term &&
+                   worker.metadata->copy_header().history_id() == replication.header.history_id()
+               ? worker.metadata->copy_header().version().index()
+               : 0;
+  };
+  replication.quorum_index =
+      std::max(replication.quorum_index,
+               std::min(find_quorum_value(state, get_stored_index), replication.log.get_last_index()));
+  const uint64_t index = std::min(
+      replication.quorum_index,
+      find_common_value(collect_machine_values(state, list_metadata_holders(state), get_stored_index), 2));
+  if (index > replication.confirmed_index) {
+    replication.confirmed_index = index;
+    replication.header.mutable_confirmed_version()->set_term(term);
+    replication.header.mutable_confirmed_version()->set_index(index);
+    examine_confirmed_jobs(state);
+  }
+}
+
+std::optional<proto::HolderList> make_missing_holder_list(const ClusterState& state, const Worker& worker) {
+  const proto::MetadataHeader& header = state.replication.header;
+  if (header.holders().empty() || !worker.metadata) {
+    return std::nullopt;
+  }
+  const proto::HolderList& stored_list = worker.metadata->holder_list();
+  const auto contains_worker = [&](const auto& members) {
+    return std::ranges::count(members, worker.info.name(), &proto::Member::worker) > 0;
+  };
+  const bool lacks_promise = stored_list.promised_term() < state.record.leader_term() &&
+                             (contains_worker(header.holders()) || contains_worker(header.next_holders()));
+  if (!lacks_promise && stored_list.header().history_id() == header.history_id() &&
+      get_version_key(stored_list.header().version()) == get_version_key(header.holders_version())) {
+    return std::nullopt;
+  }
+  proto::HolderList list = make_holder_list(state.config.cluster_id, header);
+  list.set_promised_term(state.record.leader_term());
+  return list;
+}
+
+std::optional<proto::MetadataUpdate> make_metadata_update(const ClusterState& state,
+                                                          const proto::MetadataStatus& status) {
+  const Replication& replication = state.replication;
+  const uint64_t term = state.record.leader_term();
+  if (state.guard.is_active || replication.header.version().term() != term) {
+    return std::nullopt;
+  }
+  const proto::MetadataPosition& position = status.position();
+  uint64_t index = 0;
+  if (position.history_id() == replication.header.history_id()) {
+    if (position.version().term() == term) {
+      index = position.version().index();
+    } else if (position.start_index() == 0 &&
+               get_version_key(position.version()) == get_version_key(replication.loaded_version) &&
+               get_version_key(position.version()) == get_version_key(status.copy_header().version())) {
+      index = replication.loaded_index;
+    }
+  }
+  const uint64_t last_index = replication.log.get_last_index();
+  if (index == last_index) {
+    return std::nullopt;
+  }
+  proto::MetadataUpdate update;
+  proto::MetadataPosition& end_position = *update.mutable_end_position();
+  if (index > 0 && replication.log.has_deletions_after(std::max(index, position.start_index()))) {
+    *update.mutable_start_position() = position;
+    end_position.set_start_index(position.start_index());
+  } else {
+    index = 0;
+    end_position.set_start_index(last_index);
+  }
+  end_position.set_history_id(replication.header.history_id());
+  end_position.mutable_version()->set_term(term);
+  end_position.mutable_version()->set_index(replication.log.add_entries_after(index, update));
+  if (end_position.version().index() == last_index) {
+    end_position.clear_start_index();
+    *update.mutable_header() = replication.header;
+    update.mutable_header()->set_signature(sign_users(state, replication.header, replication.user_digest));
+  }
+  return update;
+}
+
+std::string describe_missing_holders(const ClusterState& state) {
+  for (const Holders& holders : list_holder_sets(state)) {
+    auto machines = collect_machine_values(state, holders, is_writable);
+    const size_t required_count = count_required_machines(holders, machines.size());
+    const size_t writable_count = std::erase_if(machines, [](const auto& item) { return item.second > 0; });
+    if (writable_count < required_count) {
+      return fmt::format(
+          "the leader waits for machines [{}], {} of which must store its metadata; start or repair them, or "
+          "give up those that are gone for good with `halograph remove-machine`",
+          fmt::join(machines | std::views::keys, ", "), required_count - writable_count);
+    }
+  }
+  return "";
+}
+
+std::string describe_missing_quorum(const ClusterState& state) {
+  std::set<std::string> machines;
+  for (const auto& [name, worker] : state.workers) {
+    if (is_writable(worker) && machines.insert(worker.info.machine()).second && machines.size() == 2) {
+      return describe_missing_holders(state);
+    }
+  }
+  return "this request needs live workers on two machines whose disks accept writes; see `halograph workers`";
+}
+
+void require_write_quorum(const ClusterState& state) {
+  if (const std::string error = describe_missing_quorum(state); !error.empty()) {
+    throw Error(ErrorCode::kUnavailable, error);
+  }
+}
+
+}  // namespace halograph

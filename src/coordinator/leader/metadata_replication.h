@@ -1,0 +1,43 @@
+// Copies every commit to the holders, and tells which changes are confirmed. docs/etcd.md has the rule.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+Holders decode_holders(const google::protobuf::RepeatedPtrField<proto::Member>& members);
+
+// The holders and, during a change of the set, the next ones.
+Holders list_metadata_holders(const ClusterState& state);
+
+// Once this index is confirmed, so is every change that is marked now.
+uint64_t get_pending_index(const ClusterState& state);
+
+bool is_index_confirmed(const ClusterState& state, uint64_t index);
+
+// Returns the pending index, and has `job` and its members examined again when that is confirmed.
+uint64_t request_job_confirmation(ClusterState& state, const Job& job);
+
+// Derives the promise of the term and the confirmed index from the holders' reports.
+void update_confirmed_index(ClusterState& state);
+
+// The list that `worker` must store, unless it has it.
+std::optional<proto::HolderList> make_missing_holder_list(const ClusterState& state, const Worker& worker);
+
+// What a holder with `status` lacks, or its first part. Call it only when the state is committed.
+std::optional<proto::MetadataUpdate> make_metadata_update(const ClusterState& state,
+                                                          const proto::MetadataStatus& status);
+
+// The holders without which no change can be confirmed, and the remedy; empty if a write quorum is available.
+std::string describe_missing_holders(const ClusterState& state);
+
+// The same, or that fewer than two machines can store anything.
+std::string describe_missing_quorum(const ClusterState& state);
+
+// Throws kUnavailable with that description.
+void require_write_quorum(const ClusterState& state);
+
+}  // namespace halograph

@@ -1,0 +1,42 @@
+// Keeps a leader from serving until the holders have shown that its store has every confirmed change, and
+// finds the copy to adopt if it has not. docs/etcd.md has the rule.
+#pragma once
+
+#include <string>
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+// Takes the worker's term, the status of its metadata and a requested copy from `heartbeat`. Starts the guard
+// again if they show a change that the store lacks.
+void apply_metadata_report(ClusterState& state, Worker& worker, proto::Heartbeat& heartbeat);
+
+// Restarts the job if the worker has run a later generation, which only a history that was given up can have
+// started. The worker would refuse the job's own.
+void compare_generation_with_store(ClusterState& state, const Worker& worker, const std::string& job_id);
+
+// The worker with the latest copy if that must replace the store's contents, or null.
+const Worker* find_later_copy_holder(const ClusterState& state);
+
+// Ends the guard once a rollback is excluded.
+void update_rollback_guard(ClusterState& state);
+
+// What the active guard waits for, and the remedy.
+std::string describe_rollback_guard(const ClusterState& state);
+
+// Gives up the absent holders on `machine`, and any diverged history that its live workers hold. Returns
+// whether the guard was waiting for either.
+bool give_up_awaited_holders(ClusterState& state, const std::string& machine);
+
+// Whether two emptied machines may have connected before a live one that knows the cluster.
+bool is_new_store_awaiting_workers(const ClusterState& state);
+
+// Throws kUnavailable while the store may have been emptied, so that its lack of a user or job proves
+// nothing.
+void require_initialized_store(const ClusterState& state);
+
+// Whether an earlier leader may have reported a higher saved step of `job` than this one can confirm.
+bool is_saved_step_uncertain(const Job& job);
+
+}  // namespace halograph

@@ -1,0 +1,64 @@
+// A worker's part in the restart rule of docs/etcd.md: its list of holders and its copy of the metadata.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "common/background_loop.h"
+#include "worker/metadata_file.h"
+
+namespace halograph {
+
+// Of a MetadataHolder, in the worker's directory.
+constexpr std::string_view kMetadataDirectoryName = "cluster";
+constexpr std::string_view kHolderListPieceName = "machines";
+
+// The list with the highest promised_term, if there is one. Throws if its file is unreadable or damaged.
+std::optional<proto::HolderList> read_holder_list(FileSystem& file_system,
+                                                  const std::filesystem::path& directory);
+
+// Thread-safe; only the constructor blocks. Files are read and written in the background, and `notify_change`
+// is then called. The references must outlive the holder.
+class MetadataHolder {
+ public:
+  MetadataHolder(Runtime& runtime, FileSystem& file_system, std::filesystem::path directory,
+                 std::function<void()> notify_change);
+
+  // Takes holder_list, metadata_update and request_metadata_copy.
+  void apply_directive(proto::Directive& directive);
+
+  proto::MetadataStatus get_status() const;
+
+  // Adds the status if it has changed since the previous call, and a requested copy once it has been read.
+  void take_changes(proto::Heartbeat& heartbeat);
+
+ private:
+  Instant run_iteration();
+  void read_files();
+  void write_list(proto::HolderList list);
+  void write_update(const proto::MetadataUpdate& update);
+  void publish_status();
+
+  FileSystem& file_system_;
+  const std::filesystem::path directory_;
+  const std::function<void()> notify_change_;
+
+  // Used by loop_ only.
+  MetadataFile file_;
+  proto::MetadataStatus status_;
+  bool has_written_copy_ = false;
+
+  mutable std::mutex mutex_;
+  proto::MetadataStatus published_status_;
+  bool is_status_changed_ = false;
+  std::optional<proto::HolderList> pending_list_;
+  std::optional<proto::MetadataUpdate> pending_update_;
+  bool is_copy_requested_ = false;
+  std::optional<proto::MetadataUpdate> requested_copy_;
+
+  BackgroundLoop loop_;
+};
+
+}  // namespace halograph

@@ -1,0 +1,259 @@
+// What a leader does after a restart of its store.
+#include "tests/coordinator/holder_fixture.h"
+
+namespace halograph {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Key;
+
+class RollbackGuardTest : public HolderTest {
+ protected:
+  // As with a wall clock, the term exceeds every lost one.
+  void restart_on_store(std::map<std::string, Bytes> store) {
+    const uint64_t term = state_.record.leader_term() + 10;
+    store_ = std::move(store);
+    start_term(/*is_store_continuous=*/false);
+    state_.record.set_leader_term(term);
+    state_.guard.start_time -= get_failure_timeout(state_);
+  }
+
+  std::vector<std::vector<MetadataWrite>> make_later_copy_writes() {
+    const Worker* holder = find_later_copy_holder(state_);
+    check_invariant(holder != nullptr && state_.guard.is_active, "the guard has found a later copy");
+    proto::MetadataUpdate copy;
+    *copy.mutable_header() = holder->metadata->copy_header();
+    for (const auto& [key, value] : metadata_copies_.at(holder->info.name())) {
+      proto::MetadataEntry& entry = *copy.add_entries();
+      entry.set_key(key);
+      entry.set_value(value);
+    }
+    return make_adoption_writes(state_, copy);
+  }
+
+  void adopt_later_copy() {
+    commit_transactions(make_later_copy_writes());
+    restart_on_store(store_);
+  }
+
+  // Only "a" and "c" store the user "ada". The store and "a" then return to their earlier state, and "b"
+  // starts.
+  void hide_change_on_c() {
+    start_machines(3);
+    const auto old_store = store_;
+    const proto::Heartbeat old_disk = heartbeats_.at("a");
+    lose_worker("b");
+    ASSERT_TRUE(add_user("ada"));
+    heartbeats_.at("a") = old_disk;
+    restart_on_store(old_store);
+    start_workers({"a", "b"});
+  }
+};
+
+TEST_F(RollbackGuardTest, NoTimeoutReplacesAReply) {
+  hide_change_on_c();
+  advance_seconds(1000);
+  ASSERT_TRUE(state_.guard.is_active);
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("waits for machines [c]"));
+  start_workers({"c"});
+  adopt_later_copy();
+  reconnect_workers({"a", "b", "c"});
+  EXPECT_TRUE(add_user("bob"));
+  EXPECT_THAT(state_.users, ElementsAre(Key("ada"), Key("bob")));
+  expect_current_copy("a");
+}
+
+TEST_F(RollbackGuardTest, MachineThatWasGivenUpHaltsNothingByReturning) {
+  hide_change_on_c();
+  proto::MetadataHeader& header = *heartbeats_.at("c").mutable_metadata_status()->mutable_copy_header();
+  *header.mutable_confirmed_version() = header.version();
+  remove_machine("c");
+  ASSERT_TRUE(add_user("bob"));
+  start_term();
+  reconnect_workers({"a", "b"});
+  start_workers({"c"});
+  EXPECT_FALSE(state_.guard.is_active);
+  expect_current_copy("c");
+}
+
+TEST_F(RollbackGuardTest, FiveOfEightRestartedHoldersAreAReadQuorumUnlessOneIsEmpty) {
+  start_machines(8);
+  restart_on_store(store_);
+  heartbeats_.erase("a");
+  start_workers({"a", "b", "c", "d", "e"});
+  EXPECT_TRUE(state_.guard.is_active);
+  start_workers({"f"});
+  EXPECT_FALSE(state_.guard.is_active);
+}
+
+TEST_F(RollbackGuardTest, HoldersThatKeptRunningNeedNoFurtherReply) {
+  start_machines(3);
+  restart_on_store(store_);
+  reconnect_workers({"a", "b"});
+  EXPECT_TRUE(add_user("ada"));
+}
+
+TEST_F(RollbackGuardTest, ReplacedHoldersRevealTheirSuccessors) {
+  start_machines(2);
+  const auto old_store = store_;
+  start_workers({"c", "d"});
+  for (const char* machine : {"a", "b"}) {
+    state_.record.add_draining_machines(machine);
+  }
+  advance_seconds(1);
+  ASSERT_EQ(get_holder_names(), "cd");
+  ASSERT_TRUE(add_user("ada"));
+  restart_on_store(old_store);
+  start_workers({"a", "b"});
+  adopt_later_copy();
+  reconnect_workers({"a", "b"});
+  ASSERT_TRUE(state_.guard.is_active);
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("waits for machines [c, d]"));
+}
+
+TEST_F(RollbackGuardTest, EmptiedStoreLearnsTheHoldersFromAnyWorker) {
+  state_.record.add_draining_machines("c");
+  start_machines(3);
+  ASSERT_EQ(get_holder_names(), "ab");
+  restart_on_store({});
+  start_workers({"c", "x", "y"});
+  ASSERT_TRUE(state_.guard.is_active);
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("waits for machines [a, b]"));
+  remove_machine("a");
+  remove_machine("b");
+  advance_seconds(3);
+  EXPECT_TRUE(add_user("ada"));
+}
+
+TEST_F(RollbackGuardTest, EmptiedStoreAcceptsNoJobBeforeLiveWorkersCanConnect) {
+  for (int term = 0; term < 2; ++term) {
+    start_term(/*is_store_continuous=*/false);
+    state_.config.is_simulated = false;
+    start_workers({"c", "d"});
+    ASSERT_FALSE(state_.guard.is_active);
+    EXPECT_THROW(require_initialized_store(state_), Error);
+  }
+  advance_seconds(3);
+  EXPECT_NO_THROW(require_initialized_store(state_));
+}
+
+TEST_F(RollbackGuardTest, StoreWithoutHoldersRestartsWithoutOneOfFiveMachines) {
+  state_.config.is_simulated = false;
+  start_machines(5);
+  ASSERT_EQ(get_holder_names(), "");
+  restart_on_store(store_);
+  start_machines(4);
+  EXPECT_TRUE(add_user("ada"));
+}
+
+TEST_F(RollbackGuardTest, HistoryWithoutJobsGivesWayToAnEarlierOneAndKeepsItsUsers) {
+  start_machines(2);
+  add_user("ada");
+  submit_job(5);
+  restart_on_store({});
+  start_workers({"x", "y"});
+  ASSERT_TRUE(add_user("bob"));
+  start_workers({"a"});
+  adopt_later_copy();
+  reconnect_workers({"x", "y", "a", "b"});
+  EXPECT_FALSE(state_.guard.is_active);
+  EXPECT_THAT(state_.users, ElementsAre(Key("ada"), Key("bob")));
+  EXPECT_TRUE(state_.jobs.contains(kJobId));
+}
+
+TEST_F(RollbackGuardTest, SecondHistoryIsNotOverwrittenBeforeItIsGivenUp) {
+  start_machines(2);
+  submit_job(5);
+  restart_on_store({});
+  start_workers({"x", "y"});
+  submit_job(5, {}, "later-job");
+  start_workers({"a", "b"});
+  advance_seconds(1000);
+  ASSERT_TRUE(state_.guard.is_active);
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("machines [a, b] (workers [a, b]) hold confirmed"));
+  EXPECT_TRUE(metadata_copies_.at("a").contains("jobs/job"));
+  remove_machine("a");
+  remove_machine("b");
+  advance_seconds(1);
+  EXPECT_THAT(state_.jobs, ElementsAre(Key("later-job")));
+  expect_current_copy("a");
+}
+
+TEST_F(RollbackGuardTest, OnlyAValidSignatureRestoresUsers) {
+  start_machines(2);
+  add_user("ada");
+  submit_job(5);
+  proto::UserRecord forged_user = state_.users.at("ada");
+  forged_user.set_is_administrator(true);
+  metadata_copies_.at("b").at("users/ada") = forged_user.SerializeAsString();
+  for (const auto& [holder, key] : {std::pair("a", ""), {"a", "another key"}, {"b", ""}}) {
+    restart_on_store({});
+    state_.user_signing_key = key;
+    send_heartbeat(holder);
+    adopt_later_copy();
+    EXPECT_EQ(state_.users.contains("ada"), std::string(holder) + key == "a");
+    EXPECT_TRUE(state_.jobs.contains(kJobId));
+  }
+}
+
+TEST_F(RollbackGuardTest, InterruptedAdoptionIsRepeated) {
+  start_machines(2);
+  for (int index = 0; index < 150; ++index) {
+    submit_job(5, {}, fmt::format("job-{}", index));
+  }
+  restart_on_store({});
+  send_heartbeat("a");
+  commit_transactions({make_later_copy_writes().at(0)});
+  restart_on_store(store_);
+  start_workers({"x", "y"});
+  EXPECT_TRUE(state_.guard.is_active);
+  send_heartbeat("a");
+  adopt_later_copy();
+  reconnect_workers({"a", "b"});
+  EXPECT_FALSE(state_.guard.is_active);
+  EXPECT_EQ(state_.jobs.size(), 150);
+}
+
+TEST_F(RollbackGuardTest, TermRisesAboveThatOfALostLeader) {
+  start_machines(2);
+  const auto old_store = store_;
+  start_term();
+  reconnect_workers({"a"});
+  const uint64_t lost_term = state_.record.leader_term();
+  store_ = old_store;
+  start_term(/*is_store_continuous=*/false);
+  ASSERT_EQ(state_.record.leader_term(), lost_term);
+  start_workers({"a", "b"});
+  EXPECT_GT(state_.record.leader_term(), lost_term);
+}
+
+TEST_F(RunningJobTest, FilesOfADeletedJobAreDeletedAfterTheEvictionOfItsTombstone) {
+  save_checkpoint(10);
+  lose_worker("b");
+  finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "");
+  delete_job(state_, kJobId);
+  for (int index = 0; state_.tombstones.contains(kJobId); ++index) {
+    state_.jobs[std::to_string(index)];
+    delete_job(state_, std::to_string(index));
+  }
+  start_workers({"b"});
+  EXPECT_TRUE(get_directive("b").retentions().at(0).is_deleted());
+}
+
+TEST_F(RunningJobTest, FilesOfAnAbandonedHistoryAreDeletedAndItsGenerationIsNotReused) {
+  save_checkpoint(10);
+  start_workers({"c"});
+  edit_stored_job("c").set_manifest_step(20);
+  edit_stored_job("c").set_highest_generation(7);
+  send_heartbeat("c");
+  EXPECT_TRUE(get_directive("c").retentions().at(0).is_deleted());
+  EXPECT_EQ(get_job().record.generation(), 8);
+  // Step 20 may now be the only checkpoint.
+  lose_worker("a");
+  lose_worker("b");
+  EXPECT_EQ(get_directive("c").retentions_size(), 0);
+}
+
+}  // namespace
+}  // namespace halograph
