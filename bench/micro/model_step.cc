@@ -16,6 +16,7 @@
 #include "kernels/instruction_set.h"
 #include "model/model.h"
 #include "model/optimizer.h"
+#include "tests/support/idle_boundary.h"
 
 namespace halograph {
 namespace {
@@ -23,13 +24,16 @@ namespace {
 double get_seconds() { return convert_to_seconds(get_system_runtime().get_time().time_since_epoch()); }
 
 // Supplies constant halo rows, and records the time at which each pass ends.
-class IdleBoundary final : public Boundary, public StaticExchange {
+class TimingBoundary final : public IdleBoundary {
  public:
-  IdleBoundary(RowRange halo_rows, uint32_t phase_count, RowForm form)
-      : halo_rows_(halo_rows), phase_count_(phase_count), form_(form) {}
+  explicit TimingBoundary(RowRange halo_rows) : halo_rows_(halo_rows) {}
 
   void start_step(Step step) {
-    phase_ = step % phase_count_;
+    const auto get_begin = [&](uint64_t phase) {
+      return static_cast<LocalRowId>(halo_rows_.begin +
+                                     halo_rows_.get_row_count() * phase / kSyntheticPhaseCount);
+    };
+    required_rows = {get_begin(step % kSyntheticPhaseCount), get_begin(step % kSyntheticPhaseCount + 1)};
     last_seconds_ = get_seconds();
   }
 
@@ -46,53 +50,30 @@ class IdleBoundary final : public Boundary, public StaticExchange {
     return pass_seconds_.at(name);
   }
 
-  void set_first_point(int point) { first_point_ = point; }
-
-  RowForm get_row_form() const override { return form_; }
-  int get_first_point() const override { return first_point_; }
-  void write_embeddings(int /*point*/, const RowTile& /*tile*/) override {}
-  void send_embeddings(int /*point*/) override {}
   void wait_for_embeddings(int point) override { finish_pass(fmt::format("forward_{}", point)); }
-  void read_halo_embeddings(int /*point*/, const RowTile& tile) override {
-    std::fill_n(tile.values, tile.rows.get_row_count() * tile.stride, 0.0F);
-  }
-  std::vector<RowRange> get_required_gradient_rows(int /*point*/) const override {
-    const auto get_begin = [&](uint64_t phase) {
-      return static_cast<LocalRowId>(halo_rows_.begin + halo_rows_.get_row_count() * phase / phase_count_);
-    };
-    return {{get_begin(phase_), get_begin(phase_ + 1)}};
-  }
-  void write_halo_gradients(int /*point*/, const RowTile& /*tile*/) override {}
   void send_gradients(int point) override { finish_pass(fmt::format("before_send_{}", point)); }
   void wait_for_gradients(int point) override { finish_pass(fmt::format("before_wait_{}", point)); }
-  void add_remote_gradients(int /*point*/, const RowTile& /*tile*/, const uint8_t* /*active_mask*/) override {
-  }
-
-  void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
-                       size_t /*row_bytes*/) override {
-    for (size_t offset = 0; offset < halo_rows.size(); offset += owned_rows.size()) {
-      std::copy_n(owned_rows.begin(), std::min(owned_rows.size(), halo_rows.size() - offset),
-                  &halo_rows[offset]);
-    }
-  }
-  void sum_over_partitions(std::span<double> /*values*/) override {}
 
  private:
   RowRange halo_rows_;
-  uint32_t phase_count_;
-  RowForm form_;
-  int first_point_ = 0;
-  uint32_t phase_ = 0;
   double last_seconds_ = 0;
   std::vector<std::string> pass_names_;
   std::map<std::string, std::vector<double>> pass_seconds_;
 };
 
+// The one neighbor reads as many rows as it sends, so it answers each request with the same request.
+void add_mirror_neighbor(LocalGraph& graph) {
+  NeighborRows& neighbor = graph.neighbors.emplace_back();
+  for (uint64_t index = 0; index < graph.halo_count; ++index) {
+    neighbor.halo_rows.push_back(graph.owned_count + index);
+    neighbor.boundary_rows.push_back(index * graph.interior_begin / graph.halo_count);
+  }
+}
+
 struct BenchmarkOptions {
   SyntheticOptions graph;
   JobConfig config = {.hidden = 32, .dropout = 0.1, .steps = 20, .precision = "int8", .threads = 1};
   bool is_fresh = false;
-  bool computes_halo_outputs = false;
   std::string dataset_location;
   uint32_t partition_count = 1;
 };
@@ -160,14 +141,12 @@ void run_benchmark(const BenchmarkOptions& options) {
   fmt::print("instruction_set={} owned_count={} halo_count={} edge_count={}\n",
              format_instruction_set(get_instruction_set()), graph.owned_count, graph.halo_count,
              graph.edge_sources.size());
-  IdleBoundary boundary({graph.owned_count, graph.owned_count + graph.halo_count},
-                        options.is_fresh ? 1 : kSyntheticPhaseCount,
-                        options.is_fresh ? RowForm::kTransformed : RowForm::kHidden);
+  TimingBoundary boundary({graph.owned_count, graph.owned_count + graph.halo_count});
+  add_mirror_neighbor(graph);
 
   const double setup_start = get_seconds();
   const std::unique_ptr<Model> model = make_model(spec, std::move(graph), boundary, pool);
   const double setup_seconds = get_seconds() - setup_start;
-  boundary.set_first_point(options.computes_halo_outputs ? model->get_first_exchange_point() : 0);
 
   std::vector<float> weights = make_initial_weights(spec);
   std::vector<float> gradient(weights.size());
@@ -180,7 +159,8 @@ void run_benchmark(const BenchmarkOptions& options) {
     const double start = get_seconds();
     const std::clock_t cpu_start = std::clock();
     boundary.start_step(step);
-    loss = model->compute_gradient(weights, step, boundary, gradient);
+    loss =
+        model->compute_gradient(weights, step, {boundary, options.is_fresh ? nullptr : &boundary}, gradient);
     optimizer->apply_update({gradient}, 1, state, weights);
     boundary.finish_pass("rest");
     step_seconds.push_back(get_seconds() - start);
@@ -197,7 +177,6 @@ void run_benchmark(const BenchmarkOptions& options) {
   }
   const double final_start = get_seconds();
   NodeOutputs outputs;
-  boundary.set_first_point(0);
   model->evaluate_nodes(weights, boundary, &outputs);
   const double final_seconds = get_seconds() - final_start;
   rusage usage{};
@@ -235,9 +214,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--steps", options.config.steps)->check(CLI::PositiveNumber);
   app.add_option("--precision", options.config.precision)->check(CLI::IsMember({"fp32", "bf16", "int8"}));
   app.add_option("--threads", options.config.threads);
-  app.add_flag("--fresh", options.is_fresh, "Exchange transformed rows and every halo gradient in each step");
-  app.add_flag("--halo-outputs", options.computes_halo_outputs,
-               "Compute the first layer for halo rows where a job would, instead of reading them");
+  app.add_flag("--fresh", options.is_fresh, "Time fresh passes instead of stale ones");
   CLI11_PARSE(app, argument_count, arguments);
   halograph::run_benchmark(options);
 }

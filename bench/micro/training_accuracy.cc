@@ -20,6 +20,7 @@
 #include "model/metrics.h"
 #include "model/model.h"
 #include "net/memory_transport.h"
+#include "tests/support/idle_boundary.h"
 #include "training/model_state.h"
 #include "training/trainer.h"
 
@@ -84,30 +85,6 @@ PartitionOutcome run_trainer(const GenerationPlan& plan, const DatasetInfo& data
   return {std::move(state), std::move(times)};
 }
 
-// Asks the model for the work of a stale pass, but delivers zeros and sends nothing.
-class ZeroBoundary final : public Boundary {
- public:
-  explicit ZeroBoundary(const HaloLayout& layout) : layout_(layout) {}
-
-  RowForm get_row_form() const override { return RowForm::kHidden; }
-  void write_embeddings(int, const RowTile&) override {}
-  void send_embeddings(int) override {}
-  void wait_for_embeddings(int) override {}
-  void read_halo_embeddings(int, const RowTile& tile) override {
-    std::fill_n(tile.values, tile.rows.get_row_count() * tile.stride, 0);
-  }
-  std::vector<RowRange> get_required_gradient_rows(int) const override {
-    return {{layout_.owned_count, layout_.owned_count + layout_.halo_groups.get_phase_slots({0, 1}).end}};
-  }
-  void write_halo_gradients(int, const RowTile&) override {}
-  void send_gradients(int) override {}
-  void wait_for_gradients(int) override {}
-  void add_remote_gradients(int, const RowTile&, const uint8_t*) override {}
-
- private:
-  const HaloLayout& layout_;
-};
-
 // Its accuracy shows how much the task depends on cut edges, and its step time is that of the kernels alone.
 PartitionOutcome run_without_exchange(const GenerationPlan& plan, const DatasetInfo& dataset,
                                       ShardData shards, Transport& transport, ThreadPool& pool) {
@@ -118,13 +95,13 @@ PartitionOutcome run_without_exchange(const GenerationPlan& plan, const DatasetI
   TransportStaticExchange static_exchange(partition.layout, transport);
   const auto model = make_model(spec, std::move(partition.graph), static_exchange, pool);
   const auto optimizer = make_adam(spec);
-  ZeroBoundary boundary(partition.layout);
+  IdleBoundary boundary;
   Parameters parameters = load_parameters(spec, parse_model_state(spec, {}));
   std::vector<float> gradient(parameters.weights.size());
   PartitionOutcome outcome;
   for (Step step = 0; step < spec.config.steps; ++step) {
     outcome.times.measure_step([&] {
-      model->compute_gradient(parameters.weights, step, boundary, gradient);
+      model->compute_gradient(parameters.weights, step, {boundary, &boundary}, gradient);
       all_reduce(transport, gradient, TrafficClass::kAllReduce);
       optimizer->apply_update({gradient}, 1, parameters.optimizer, parameters.weights);
     });

@@ -27,12 +27,8 @@ void visit_slot_runs(SlotMask mask, RowRange slots, const Visitor& visit_run) {
 
 }  // namespace
 
-RowSender::RowSender(const SlotGroups& groups, RowFormat format, bool keeps_references, SlotMask mask)
-    : groups_(groups),
-      format_(format),
-      keeps_references_(keeps_references),
-      mask_(mask),
-      references_(groups, keeps_references ? format : RowFormat{}) {}
+RowSender::RowSender(const SlotGroups& groups, RowFormat format, SlotMask mask)
+    : groups_(groups), format_(format), mask_(mask), references_(groups, format) {}
 
 void RowSender::start_pass(const PassPlan& plan) {
   format_.wire_bits = plan.wire_bits;
@@ -81,8 +77,8 @@ void RowSender::encode_slots(const RowTile& tile, std::span<const SlotEntry> ent
   }
   if (!entries.empty()) {
     encode_rows(format_, tile, entries,
-                {keeps_references_ ? references_.get_row(0) : nullptr,
-                 count_unsent_slots(entries.front().slot), wire_rows_.data(), scales_.data()});
+                {references_.get_row(0), count_unsent_slots(entries.front().slot), wire_rows_.data(),
+                 scales_.data()});
   }
 }
 
@@ -176,9 +172,7 @@ void RowCache::save_state(ByteWriter& writer) const {
 void RowCache::restore_state(ByteReader& reader) {
   reader.read_sized_into(std::span(versions_));
   ByteReader row_reader(reader.read_sized(), "rows of a cache state");
-  // Release 0.1.0 saved the rows that do not travel too.
-  const bool has_all_rows = row_reader.get_remaining_size() == rows_.get_bytes().size();
-  visit_slot_runs(has_all_rows ? SlotMask() : mask_, {0, groups_.get_slot_count()}, [&](RowRange run) {
+  visit_slot_runs(mask_, {0, groups_.get_slot_count()}, [&](RowRange run) {
     const ByteView bytes = row_reader.read_bytes(run.get_row_count() * format_.get_stored_bytes());
     bytes.copy(reinterpret_cast<char*>(rows_.get_row(run.begin)), bytes.size());
   });

@@ -29,13 +29,11 @@ using SlotMask = std::span<const uint8_t>;
 // Encodes rows against its copy of each receiver's cache. `groups` must outlive it.
 class RowSender {
  public:
-  // A delta-coded format requires `keeps_references`.
-  RowSender(const SlotGroups& groups, RowFormat format, bool keeps_references, SlotMask mask = {});
+  RowSender(const SlotGroups& groups, RowFormat format, SlotMask mask = {});
 
   // plan.wire_bits has the same stored format as the constructor's.
   void start_pass(const PassPlan& plan);
 
-  uint32_t get_wire_bits() const { return format_.wire_bits; }
   // Ascending, and neither empty nor adjacent.
   std::span<const RowRange> get_sent_slots() const { return sent_slots_; }
 
@@ -54,7 +52,6 @@ class RowSender {
   // Follows the pass's last write_section.
   void discard_wire_rows() { discard_contents(wire_rows_); }
 
-  // The rows have no bytes unless the sender keeps references.
   SlotRows& get_references() { return references_; }
 
  private:
@@ -63,7 +60,6 @@ class RowSender {
 
   const SlotGroups& groups_;
   RowFormat format_;
-  bool keeps_references_;
   SlotMask mask_;
   SlotRows references_;
   PhaseSet phases_;

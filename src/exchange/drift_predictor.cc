@@ -58,6 +58,8 @@ DriftPredictor::DriftPredictor(const HaloLayout& layout, const RowCache& cache, 
   }
   const std::vector<LocalRowId> sample_rows =
       choose_sample_rows(layout, is_enabled ? get_predictor_sample_count(width) : 0);
+  samples_interior_rows_ =
+      !sample_rows.empty() && std::ranges::count(layout.boundary_rows, sample_rows.back()) == 0;
   sample_index_ = SlotIndex(sample_rows, 0, layout.source_row_count);
   if (!is_enabled) {
     return;

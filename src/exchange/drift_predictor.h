@@ -29,6 +29,9 @@ class DriftPredictor {
   // outlive it.
   DriftPredictor(const HaloLayout& layout, const RowCache& cache, bool is_enabled, ThreadPool& pool);
 
+  // If so, sample_owned_rows needs every owned row.
+  bool samples_interior_rows() const { return samples_interior_rows_; }
+
   // Thread-safe for disjoint tiles.
   void sample_owned_rows(const RowTile& owned_tile);
 
@@ -69,6 +72,7 @@ class DriftPredictor {
   const RowCache& cache_;
   ThreadPool& pool_;
 
+  bool samples_interior_rows_ = false;
   SlotIndex sample_index_;
   Matrix sampled_rows_;
   std::optional<DriftRegression> regression_;  // absent unless the predictor is enabled

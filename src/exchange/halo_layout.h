@@ -59,11 +59,6 @@ struct HaloLayout {
   SlotIndex boundary_index;
   std::vector<SlotIndex> phase_indices;  // boundary_index, divided by phase
 
-  // By slot, nonzero if the reader has a training node among the row's out-neighbors. Training needs no other
-  // row of the last exchange point.
-  std::vector<uint8_t> halo_training_mask;
-  std::vector<uint8_t> boundary_training_mask;
-
   // A hash of the node IDs of all slots, in order. Caches fit only the layout with their fingerprint.
   uint64_t fingerprint = 0;
 };

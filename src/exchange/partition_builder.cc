@@ -17,24 +17,15 @@
 namespace halograph {
 namespace {
 
-// Up to this many owners of a partition's halo, each has rows in every phase.
-constexpr size_t kMaxOwnersWithAllPhases = 16;
+// Up to this many owners of a partition's halo, each has rows in every phase. Among more, the rows of one
+// phase come from about this many, which bounds the messages of a stale step.
+constexpr size_t kOwnersPerPhase = 16;
 
-// Among more, the rows of one phase come from about this many, which bounds the messages of a stale step.
-// Messages weigh more in a short 8-bit step (journal/quorum.md).
-size_t get_owners_per_phase(const JobConfig& config) {
-  return config.precision == "int8" ? 8 : kMaxOwnersWithAllPhases;
-}
-
-// The order of the rows is that of the gradient's sums, and unstable training amplifies their rounding. Jobs
-// without rounded formats share one order: boundary rows first, and halo rows by phase even without stale
-// passes. The fresh passes of a default job therefore have the bits of --staleness 0.
-bool has_reference_order(const JobConfig& config) {
-  return config.precision == "fp32" && config.wire_bits == 32;
-}
-
+// The order of the rows is that of the gradient's sums, and unstable training amplifies their rounding. Halo
+// rows are therefore ordered by phase even without stale passes, so that the fresh passes of a default job
+// have the bits of --staleness 0.
 uint32_t get_layout_phase_count(const JobConfig& config) {
-  return get_phase_count(!has_stale_schedule(config) && has_reference_order(config) ? JobConfig{} : config);
+  return get_phase_count(has_stale_schedule(config) ? config : JobConfig{});
 }
 
 // The node IDs that one partition reads from another, by phase, each ascending.
@@ -124,10 +115,8 @@ class PartitionBuilder {
       detach_hub_edges(config);
     }
     const std::vector<GlobalNodeId> sources = collect_foreign_sources();
-    const std::vector<PhaseLists> halo_lists = assign_phases(group_by_owner(sources), config);
-    mark_training_sources(sources.size());
-    std::vector<Bytes> training_masks;
-    const std::vector<PhaseLists> boundary_lists = exchange_requests(halo_lists, phase_count, training_masks);
+    const std::vector<PhaseLists> halo_lists = assign_phases(group_by_owner(sources), phase_count);
+    const std::vector<PhaseLists> boundary_lists = exchange_requests(halo_lists, phase_count);
     for (PartitionId partition = 0; partition < map_.partition_count; ++partition) {
       if (!halo_lists[partition].empty() || !boundary_lists[partition].empty()) {
         layout_.neighbors.push_back(partition);
@@ -142,13 +131,12 @@ class PartitionBuilder {
       layout_.fingerprint = compute_hash(bytes, layout_.fingerprint);
     }
     graph_.halo_count = halo_nodes.size();
-    arrange_training_masks(halo_nodes, training_masks);
     relabel_sources(sources, halo_nodes);
     hub_splitter_.attach_edges(halo_nodes, graph_);
     layout_.mean_halo_rows = graph_.mean_halo_rows;
-    find_boundary_rows(boundary_nodes,
-                       /*moves_rows_first=*/!has_stale_schedule(config) || has_reference_order(config));
+    find_boundary_rows(boundary_nodes);
     index_boundary_rows();
+    list_neighbor_rows();
     fetch_halo_node_ids();
     return {std::move(graph_), std::move(layout_)};
   }
@@ -218,8 +206,7 @@ class PartitionBuilder {
   // Consecutive rows of an owner take different phases, so a node's neighbors have mixed ages. Among many
   // owners, one with a small share of the rows uses fewer phases, and ages mix across owners instead.
   std::vector<PhaseLists> assign_phases(const std::vector<std::vector<GlobalNodeId>>& owner_nodes,
-                                        const JobConfig& config) const {
-    const uint32_t phase_count = get_layout_phase_count(config);
+                                        uint32_t phase_count) const {
     size_t owner_count = 0;
     size_t halo_count = 0;
     for (const std::vector<GlobalNodeId>& nodes : owner_nodes) {
@@ -233,10 +220,9 @@ class PartitionBuilder {
         continue;
       }
       const size_t used_phase_count =
-          owner_count <= kMaxOwnersWithAllPhases
+          owner_count <= kOwnersPerPhase
               ? phase_count
-              : std::clamp<size_t>(nodes.size() * get_owners_per_phase(config) * phase_count / halo_count, 1,
-                                   phase_count);
+              : std::clamp<size_t>(nodes.size() * kOwnersPerPhase * phase_count / halo_count, 1, phase_count);
       // Spreads both the owners of a reader and the readers of an owner evenly over the phases. The Pairing
       // of a stale round relies on this sum.
       const size_t first_phase = owner + transport_.get_partition();
@@ -249,67 +235,14 @@ class PartitionBuilder {
     return lists;
   }
 
-  void mark_training_sources(size_t foreign_source_count) {
-    is_training_source_.resize(foreign_source_count);
-    for (size_t index = 0; index < shards_.size(); ++index) {
-      const RowRange rows = {shard_rows_[index], shard_rows_[index + 1]};
-      const GlobalNodeId first_node = dataset_.shard_offsets[shards_[index]];
-      for (LocalRowId row = rows.begin; row < rows.end; ++row) {
-        const EdgeIndex end_edge =
-            graph_.targets.splits[row] == Split::kTrain ? graph_.edge_offsets[row + 1] : 0;
-        for (EdgeIndex edge = graph_.edge_offsets[row]; edge < end_edge; ++edge) {
-          if (const GlobalNodeId source = graph_.edge_sources[edge];
-              source - first_node >= rows.get_row_count()) {
-            is_training_source_[foreign_sources_.get_rank(source)] = true;
-          }
-        }
-      }
-    }
-  }
-
-  Bytes make_training_mask(std::span<const GlobalNodeId> halo_nodes) const {
-    Bytes mask;
-    for (const GlobalNodeId node : halo_nodes) {
-      mask.push_back(
-          hub_splitter_.is_partial_mean(node) || is_training_source_[foreign_sources_.get_rank(node)] ? 1
-                                                                                                      : 0);
-    }
-    return mask;
-  }
-
-  // `reader_masks` is indexed by partition.
-  void arrange_training_masks(std::span<const GlobalNodeId> halo_nodes, std::span<const Bytes> reader_masks) {
-    std::ranges::copy(make_training_mask(halo_nodes), std::back_inserter(layout_.halo_training_mask));
-    std::vector<ByteReader> readers;
-    readers.reserve(layout_.neighbors.size());
-    for (const PartitionId neighbor : layout_.neighbors) {
-      readers.emplace_back(reader_masks[neighbor], "training mask of a halo request");
-    }
-    const SlotGroups& groups = layout_.boundary_groups;
-    for (uint32_t phase = 0; phase < groups.phase_count; ++phase) {
-      for (uint32_t neighbor = 0; neighbor < groups.neighbor_count; ++neighbor) {
-        std::ranges::copy(
-            readers[neighbor].read_bytes(groups.get_group_slots(phase, neighbor).get_row_count()),
-            std::back_inserter(layout_.boundary_training_mask));
-      }
-    }
-  }
-
-  std::vector<PhaseLists> exchange_requests(const std::vector<PhaseLists>& halo_lists, uint32_t phase_count,
-                                            std::vector<Bytes>& training_masks) {
+  std::vector<PhaseLists> exchange_requests(const std::vector<PhaseLists>& halo_lists, uint32_t phase_count) {
     std::vector<Bytes> requests(halo_lists.size());
     for (PartitionId owner = 0; owner < requests.size(); ++owner) {
-      Bytes mask;
-      for (const std::vector<GlobalNodeId>& nodes : halo_lists[owner]) {
-        mask += make_training_mask(nodes);
-      }
-      ByteWriter(requests[owner]).write_sized(mask);
-      requests[owner] += encode_request(halo_lists[owner]) + hub_splitter_.get_request(owner).terms;
+      requests[owner] = encode_request(halo_lists[owner]) + hub_splitter_.get_request(owner).terms;
     }
     std::vector<PhaseLists> boundary_lists;
     for (const Bytes& request : exchange_with_all(transport_, std::move(requests), TrafficClass::kSetup)) {
       ByteReader reader(request, "halo request");
-      training_masks.emplace_back(reader.read_sized());
       boundary_lists.push_back(decode_request(reader, phase_count));
       hub_splitter_.accept_request(boundary_lists.size() - 1, reader, graph_);
     }
@@ -359,15 +292,13 @@ class PartitionBuilder {
   }
 
   // Converts the nodes of the boundary slots and of the partial means' terms to rows.
-  void find_boundary_rows(std::span<const GlobalNodeId> boundary_nodes, bool moves_rows_first) {
+  void find_boundary_rows(std::span<const GlobalNodeId> boundary_nodes) {
     std::vector<GlobalNodeId> nodes;
     std::ranges::copy_if(boundary_nodes, std::back_inserter(nodes),
                          [&](GlobalNodeId node) { return !hub_splitter_.is_partial_mean(node); });
     std::ranges::transform(graph_.mean_terms, std::back_inserter(nodes), &MeanTerm::row);
     std::vector<LocalRowId> rows = find_owned_rows(nodes);
-    if (moves_rows_first) {
-      move_boundary_rows_first(graph_, rows, pool_);
-    }
+    move_boundary_rows_first(graph_, rows, pool_);
     auto next_row = rows.begin();
     layout_.boundary_rows.reserve(boundary_nodes.size());
     for (const GlobalNodeId node : boundary_nodes) {
@@ -391,6 +322,22 @@ class PartitionBuilder {
     }
   }
 
+  void list_neighbor_rows() {
+    graph_.neighbors.resize(layout_.neighbors.size());
+    for (uint32_t phase = 0; phase < layout_.halo_groups.phase_count; ++phase) {
+      for (uint32_t neighbor = 0; neighbor < graph_.neighbors.size(); ++neighbor) {
+        NeighborRows& rows = graph_.neighbors[neighbor];
+        const RowRange halo_slots = layout_.halo_groups.get_group_slots(phase, neighbor);
+        for (SlotId slot = halo_slots.begin; slot < halo_slots.end; ++slot) {
+          rows.halo_rows.push_back(graph_.owned_count + slot);
+        }
+        const RowRange slots = layout_.boundary_groups.get_group_slots(phase, neighbor);
+        rows.boundary_rows.insert(rows.boundary_rows.end(), layout_.boundary_rows.begin() + slots.begin,
+                                  layout_.boundary_rows.begin() + slots.end);
+      }
+    }
+  }
+
   void fetch_halo_node_ids() {
     LargeVector<InputNodeId> sent_node_ids = graph_.input_node_ids;
     sent_node_ids.resize(layout_.source_row_count, 0);
@@ -408,7 +355,6 @@ class PartitionBuilder {
   std::vector<ShardId> shards_;
   std::vector<LocalRowId> shard_rows_ = {0};  // the first row of each of shards_, then owned_count
   NodeSet foreign_sources_;
-  std::vector<bool> is_training_source_;  // by rank in foreign_sources_
   HubSplitter hub_splitter_;
   LocalGraph graph_;
   HaloLayout layout_;

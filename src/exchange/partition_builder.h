@@ -16,7 +16,7 @@ struct Partition {
 };
 
 // A collective call. `shards` holds the shards that `map` assigns to the transport's partition. Owned rows
-// keep the order of `shards`, except that a job without stale passes has its boundary rows first.
+// keep the order of `shards`, except that the boundary rows come first.
 Partition build_partition(const JobConfig& config, const DatasetInfo& dataset, const PartitionMap& map,
                           ShardData shards, Transport& transport, ThreadPool& pool);
 

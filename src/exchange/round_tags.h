@@ -11,8 +11,5 @@ constexpr uint8_t kFreshRowsTag = 1;
 constexpr uint8_t kStaleEmbeddingsTag = 2;
 constexpr uint8_t kStaleGradientsTag = 3;
 constexpr uint8_t kCacheStateTag = 4;
-// Messages outside any round, which may pass between partitions that are no neighbors.
-constexpr uint8_t kOwnMetricSumsTag = 5;
-constexpr uint8_t kTotalMetricSumsTag = 6;
 
 }  // namespace halograph

@@ -2,13 +2,18 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <string_view>
 
 #include "common/bytes.h"
-#include "exchange/channel.h"
+#include "common/ids.h"
+#include "exchange/phase_set.h"
 
 namespace halograph {
+
+// Such as "embeddings-0".
+std::string format_channel_name(int point, bool has_gradients);
 
 class RowTrace {
  public:
@@ -23,11 +28,13 @@ class RowTrace {
         neighbors_(neighbors) {}
 
   // One line, unless `frame` is empty. `event` is "send" or "receive".
-  void trace_frame(std::string_view event, const PassPlan& plan, std::span<Channel* const> channels,
+  void trace_frame(std::string_view event, PhaseSet phases, const std::vector<std::string>& channel_names,
                    uint32_t neighbor, ByteView frame) const;
 
-  // One line with the version stamps in the channel's cache.
-  void trace_use(Step step, const Channel& channel) const;
+  // One line with the version stamps of the rows in use. A phase and neighbor without rows has none.
+  void trace_use(
+      Step step, std::string_view channel_name, uint32_t phase_count,
+      const std::function<std::optional<Step>(uint32_t phase, uint32_t neighbor)>& get_version) const;
 
  private:
   LineWriter write_line_;

@@ -8,20 +8,6 @@
 #include "kernels/prefetch.h"
 
 namespace halograph {
-namespace {
-
-void copy_rectified_values(const std::byte* source, size_t byte_count, std::byte* output) {
-  std::array<int16_t, kColumnAlignment> block;
-  for (size_t offset = 0; offset < byte_count; offset += sizeof(block)) {
-    std::memcpy(block.data(), source + offset, sizeof(block));
-    for (int16_t& bits : block) {
-      bits = std::max<int16_t>(bits, 0);
-    }
-    std::memcpy(output + offset, block.data(), sizeof(block));
-  }
-}
-
-}  // namespace
 
 ByteView SlotRows::view_group(uint32_t phase, uint32_t neighbor) const {
   const RowRange slots = groups_.get_group_slots(phase, neighbor);
@@ -59,18 +45,9 @@ void SlotRows::prefetch_next_slots(RowRange slots) const {
   }
 }
 
-void SlotRows::initialize_rows(ThreadPool& pool, const SlotRows* source) {
-  check_invariant(
-      source == nullptr || (format_.get_stored_type() == ElementType::kBfloat16 &&
-                            source->row_bytes_ == row_bytes_ && source->bytes_.size() == bytes_.size()),
-      "source has bf16 rows of the same shape");
-  run_byte_blocks(bytes_.size(), pool, [&](size_t offset, size_t byte_count) {
-    if (source == nullptr) {
-      std::memset(&bytes_[offset], 0, byte_count);
-    } else {
-      copy_rectified_values(&source->bytes_[offset], byte_count, &bytes_[offset]);
-    }
-  });
+void SlotRows::initialize_rows(ThreadPool& pool) {
+  run_byte_blocks(bytes_.size(), pool,
+                  [&](size_t offset, size_t byte_count) { std::memset(&bytes_[offset], 0, byte_count); });
 }
 
 uint64_t SlotRows::hash_neighbor_rows(uint32_t neighbor) const {

@@ -57,11 +57,8 @@ class SlotRows {
   // The same for a tile whose rows are `slots`. The model's next matrix products do the loading.
   void prefetch_next_slots(RowRange slots) const;
 
-  // Sets every row to zero or, with a `source` of the same shape in bf16, to its row without negative values.
-  void initialize_rows(ThreadPool& pool, const SlotRows* source = nullptr);
-
-  // The rows are unspecified until initialize_rows, and large ones occupy no memory.
-  void discard_rows() { discard_contents(bytes_); }
+  // Sets every row to zero.
+  void initialize_rows(ThreadPool& pool);
 
   // These three cover the slots of one neighbor in every phase.
   uint64_t hash_neighbor_rows(uint32_t neighbor) const;

@@ -74,6 +74,16 @@ void TransportStaticExchange::fetch_halo_rows(std::span<const std::byte> owned_r
   }
 }
 
+std::vector<Bytes> TransportStaticExchange::exchange_payloads(std::vector<Bytes> payloads) {
+  uint64_t byte_count = 0;
+  for (const Bytes& payload : payloads) {
+    byte_count += payload.size();
+  }
+  AllToAll all_to_all(transport_, layout_.neighbors, byte_count, /*is_single_use=*/true);
+  all_to_all.start_round(kStaticRowsTag, std::move(payloads), TrafficClass::kSetup);
+  return all_to_all.finish_round(kStaticRowsTag);
+}
+
 void TransportStaticExchange::sum_over_partitions(std::span<double> values) {
   all_reduce(transport_, values, TrafficClass::kSetup);
 }

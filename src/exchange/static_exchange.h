@@ -20,6 +20,8 @@ class TransportStaticExchange final : public StaticExchange {
   void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
                        size_t row_bytes) override;
 
+  std::vector<Bytes> exchange_payloads(std::vector<Bytes> payloads) override;
+
   void sum_over_partitions(std::span<double> values) override;
 
  private:

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "common/bytes.h"
 #include "common/ids.h"
 #include "kernels/matrix.h"
 
@@ -19,26 +20,48 @@ struct RowTile {
   size_t stride = 0;
 };
 
-// The largest RowTile that a model passes to a Boundary.
+// The largest RowTile that a model passes to a StaleBoundary.
 constexpr LocalRowId kMaxTileRows = 256;
 
-enum class RowForm : uint8_t {
-  // A hidden layer's output before its ReLU, where drift is closest to linear. The reader applies the ReLU,
-  // the dropout mask and the next layer's linear map. Gradients are those of the ReLU's output: the reader's
-  // part includes the mask, and the owner applies only the ReLU's derivative to it.
-  kHidden,
-  // The next layer's transformed rows where those are narrower, and otherwise the same as kHidden. Valid for
-  // fresh exchange only.
-  kTransformed,
+// Exchange point k, for k in [0, layer_count - 1), carries the output of layer k.
+
+constexpr uint32_t kNoSlot = UINT32_MAX;
+
+// The rows of one point in one direction. Neighbor i has the slots from offsets[i] to offsets[i + 1].
+struct FreshRound {
+  int point = 0;
+  bool has_gradients = false;
+  uint32_t width = 0;
+  std::span<const uint32_t> sent_offsets;
+  std::span<const uint32_t> received_offsets;
 };
 
-// Exchange point k, for k in [0, layer_count - 1), carries the output of layer k. In a pass the model calls,
-// for each point in ascending order:
+// Rows that arrive within the pass that computes them. A round calls the methods in this order. Those that
+// take slots have one fp32 row per slot, skip kNoSlot, and run concurrently for different slots.
+class FreshBoundary {
+ public:
+  virtual ~FreshBoundary() = default;
+
+  virtual void start_round(const FreshRound& round) = 0;
+  virtual void write_rows(std::span<const uint32_t> slots, const MatrixView& rows) = 0;
+  virtual void send_rows() = 0;
+  virtual void wait_for_rows() = 0;
+  // Leaves the padding columns as they are.
+  virtual void read_rows(std::span<const uint32_t> slots, const MatrixView& rows) = 0;
+  virtual void finish_round() = 0;
+};
+
+// Cached rows. They are a hidden layer's output before its ReLU, where drift is closest to linear. The reader
+// applies the ReLU, the dropout mask and the next layer's linear map. Gradients are those of the ReLU's
+// output: the reader's part includes the mask, and the owner applies only the ReLU's derivative to it.
+//
+// The argument `point` counts from Model::get_first_cached_point. In a pass the model calls, for each point
+// in ascending order:
 //
 //   write_embeddings (owned rows below interior_begin), send_embeddings, <interior rows>,
 //   wait_for_embeddings, read_halo_embeddings (all halo rows)
 //
-// and then, in a training pass, for each point in descending order:
+// and then, for each point in descending order:
 //
 //   write_halo_gradients (the rows of get_required_gradient_rows), send_gradients, <interior rows>,
 //   wait_for_gradients, add_remote_gradients (owned rows below interior_begin)
@@ -46,17 +69,11 @@ enum class RowForm : uint8_t {
 // Methods that take a tile see each row once per pass, in any order. They run concurrently on disjoint rows,
 // and a tile may include interior rows. The other methods are called by
 // one thread while no tile method runs. Halo tiles use LocalGraph's row numbers, from owned_count on.
-class Boundary {
+class StaleBoundary {
  public:
-  virtual ~Boundary() = default;
+  virtual ~StaleBoundary() = default;
 
-  virtual RowForm get_row_form() const = 0;
-
-  // 0, or Model::get_first_exchange_point. The model computes the halo rows of earlier points itself, and the
-  // argument `point` of the methods below counts from this one.
-  virtual int get_first_point() const { return 0; }
-
-  // If true, the pass has no interior rows, so write_embeddings sees every owned row.
+  // If true, write_embeddings sees every owned row.
   virtual bool needs_all_owned_rows() const { return false; }
 
   virtual void write_embeddings(int point, const RowTile& owned_tile) = 0;
@@ -76,6 +93,18 @@ class Boundary {
   virtual void add_remote_gradients(int point, const RowTile& owned_tile, const uint8_t* active_mask) = 0;
 };
 
+// Of a training pass. Without `stale`, every row is fresh.
+struct Boundary {
+  FreshBoundary& fresh;
+  StaleBoundary* stale = nullptr;
+};
+
+// By neighbor, one byte for each of its NeighborRows, which is 1 if the row travels and otherwise 0.
+struct RowMasks {
+  std::vector<Bytes> halo_masks;
+  std::vector<Bytes> boundary_masks;
+};
+
 // Collective operations for values that never change, such as input features and degrees. Every partition
 // makes the same calls in the same order.
 class StaticExchange {
@@ -86,6 +115,9 @@ class StaticExchange {
   // and `halo_rows` has halo_count rows, both without padding.
   virtual void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
                                size_t row_bytes) = 0;
+
+  // Sends one payload to each of LocalGraph::neighbors, and returns theirs.
+  virtual std::vector<Bytes> exchange_payloads(std::vector<Bytes> payloads) = 0;
 
   // Replaces `values` with their sums over all partitions.
   virtual void sum_over_partitions(std::span<double> values) = 0;

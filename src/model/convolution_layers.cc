@@ -203,7 +203,7 @@ class SourceSideConvolution final : public Convolution {
                    context_.scheduler) {}
 
   uint32_t get_message_width() const override { return transforms_first_ ? output_width_ : 0; }
-  MatrixView get_messages() const override { return messages_.get_view(); }
+  const Matrix* get_messages() const override { return transforms_first_ ? &messages_ : nullptr; }
 
   void compute_messages(Tile tile, const MatrixView& input_rows) override {
     if (transforms_first_) {

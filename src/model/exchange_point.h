@@ -2,18 +2,17 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
 
 #include "common/large_vector.h"
 #include "kernels/activation.h"
 #include "model/boundary.h"
 #include "model/layer.h"
+#include "model/row_plan.h"
 #include "model/row_store.h"
-#include "model/tile_scheduler.h"
 
 namespace halograph {
-
-// The width of the messages that are exchanged instead of the consumer's input, or 0.
-uint32_t get_exchanged_message_width(const ModelSpec& spec, const Layer& consumer, RowForm form);
 
 // Copies fp32 `rows` without their padding to `output`, which has `width` columns, from `first_row` on.
 void export_rows(const MatrixView& rows, LocalRowId first_row, size_t width, LargeVector<float>& output);
@@ -23,58 +22,88 @@ struct HiddenRows {
   HiddenRows(const ModelContext& context, ElementType type);
 
   RowStore activations;  // after dropout
-  // Where the ReLU is active in the owned rows that other partitions read.
+  // In a stale pass, where the ReLU is active in the owned rows that other partitions read.
   LargeVector<uint8_t> active_mask;
 };
 
-// The output of `producer`, which is the input of `consumer`, during one step or evaluation.
-class ExchangePoint {
+// fp32 matrices that outlive a pass, because new pages are slow to touch. Equal shapes share one.
+class MatrixPool {
  public:
-  // `interior_begin` is that of the LocalGraph. Every reference must outlive the object.
-  ExchangePoint(const ModelContext& context, int point, LocalRowId interior_begin, Boundary& boundary,
-                Layer& producer, Layer& consumer, HiddenRows& hidden_rows);
-
-  // The producer's pass 2 and the consumer's pass 1 (see Layer). Unless `embeddings` is null, it receives the
-  // owned rows of the activations.
-  void run_forward_pass(LargeVector<float>* embeddings) const;
-
-  // The consumer's pass 4 and the producer's pass 3.
-  void run_backward_pass() const;
+  const Matrix& get_matrix(uint32_t row_count, uint32_t width) {
+    return matrices_.try_emplace({row_count, width}, ElementType::kFloat32, row_count, width).first->second;
+  }
+  void release_matrices() { matrices_.clear(); }
 
  private:
-  // The smallest range of whole tiles of `grid` that contains `rows`.
-  RowRange align_to_tiles(RowRange grid, RowRange rows) const;
-  bool has_messages() const { return message_width_ > 0; }
-  uint32_t get_exchanged_width() const { return has_messages() ? message_width_ : hidden_width_; }
+  std::map<std::pair<uint32_t, uint32_t>, Matrix> matrices_;
+};
 
-  bool needs_active_mask(RowRange rows) const;
-  // The tile's part of HiddenRows::active_mask. It also prefetches the next tile's.
-  uint8_t* get_active_mask(const Tile& tile) const;
-  MatrixView allocate_exchanged_rows(Tile& tile) const;
+// The output of `producer`, which is the input of `consumer`. Every reference must outlive the point.
+struct PointContext {
+  const ModelContext& model;
+  int point = 0;
+  Layer& producer;
+  Layer& consumer;
+  HiddenRows& hidden_rows;
+  MatrixPool& gradient_buffers;
+  // Unless it is null, receives the owned rows of the activations.
+  LargeVector<float>* embeddings = nullptr;
+};
 
-  // Also writes the rows before their ReLU to the Boundary, if they are sent.
-  MatrixView compute_activations(Tile tile) const;
-  void compute_tile(Tile tile, LargeVector<float>* embeddings) const;
-  bool is_exchanged() const { return point_ >= 0; }
-  void read_halo_tile(Tile tile) const;
-  // Skips the partial means.
-  void apply_halo_dropout(RowRange rows, const MatrixView& gradient) const;
-  void write_halo_gradient(Tile tile, std::span<const RowRange> required_rows) const;
-  void propagate_tile(Tile tile) const;
+// One point during one step or evaluation. A subclass orders the tiles around its exchange.
+class ExchangePoint {
+ public:
+  virtual ~ExchangePoint() = default;
+
+  // The producer's pass 2 and the consumer's pass 1 (see Layer).
+  virtual void run_forward_pass() const = 0;
+
+  // The consumer's pass 4 and the producer's pass 3.
+  virtual void run_backward_pass() const = 0;
+
+ protected:
+  explicit ExchangePoint(const PointContext& context);
+
+  // Both passes for rows that no other partition reads.
+  void compute_local_tiles(RowRange rows) const;
+  void propagate_local_tiles(RowRange rows) const;
+  void propagate_local_tile(Tile tile) const;
+
+  // Unless they are null, `values` receives the fp32 rows before their ReLU, and `active_mask` its
+  // derivative.
+  void compute_tile(Tile tile, const MatrixView* values = nullptr, uint8_t* active_mask = nullptr) const;
+
+  // Continues the forward pass from halo rows before their ReLU. Partial means already have their dropout.
+  void store_halo_tile(const Tile& tile, const MatrixView& values) const;
+
+  // The consumer's pass 4. Returns the gradient of the activations, in the tile's memory.
+  MatrixView compute_activation_gradient(Tile& tile,
+                                         const std::optional<MatrixView>& remote_messages = {}) const;
+  void apply_derivative(const Tile& tile, const MatrixView& gradient) const;
 
   const ModelContext& context_;
-  int point_;  // as the Boundary counts; negative if the producer computes the halo rows
-  Boundary& boundary_;
+  int point_;
   Layer& producer_;
   Layer& consumer_;
   RowStore& activations_;
-  std::span<uint8_t> active_mask_;
+  MatrixPool& gradient_buffers_;
   Dropout dropout_;
   uint32_t hidden_width_;
-  uint32_t message_width_;
-  RowRange boundary_rows_;  // the owned tiles that other partitions may read
-  RowRange interior_rows_;
-  RowRange halo_rows_;
+
+ private:
+  LargeVector<float>* embeddings_;
 };
+
+// Exchanges the rows of `plan` within the pass. With `allows_messages`, those are the consumer's messages if
+// they are narrower than its input.
+std::unique_ptr<ExchangePoint> make_fresh_point(const PointContext& context, FreshBoundary& boundary,
+                                                const RowPlan& plan, bool allows_messages);
+
+// Reads cached rows. `boundary_point` is context.point as `boundary` counts.
+std::unique_ptr<ExchangePoint> make_stale_point(const PointContext& context, StaleBoundary& boundary,
+                                                int boundary_point);
+
+// The producer computes the halo rows too.
+std::unique_ptr<ExchangePoint> make_computed_point(const PointContext& context);
 
 }  // namespace halograph

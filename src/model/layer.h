@@ -12,6 +12,7 @@
 #include "kernels/matrix.h"
 #include "model/model_spec.h"
 #include "model/parameters.h"
+#include "model/row_sums.h"
 #include "model/tile.h"
 #include "model/tile_scheduler.h"
 
@@ -82,7 +83,7 @@ class Layer {
   // need of a halo row. For halo tiles, the driver then replaces pass 1 by writing get_messages(), and pass 4
   // by compute_message_gradient. The width is 0 for no offer, and otherwise a function of the ModelSpec.
   virtual uint32_t get_message_width() const { return 0; }
-  virtual MatrixView get_messages() const { return {}; }
+  virtual const Matrix* get_messages() const { return nullptr; }
   virtual void compute_message_gradient(Tile /*tile*/, const MatrixView& /*gradient*/) {}
 
   // The inputs that the dense layers within this layer saved in pass 2, in order, with a row per destination.
@@ -112,6 +113,7 @@ struct ModelContext {
   bool is_inference_only;
   LocalRowId owned_count;
   LocalRowId halo_count;
+  RowGrid grid;
   std::span<const InputNodeId> input_node_ids;  // [owned_count + halo_count]
   std::span<const LocalRowId> training_rows;    // ascending
   const Matrix& features;                       // owned_count + halo_count rows
@@ -129,7 +131,7 @@ struct ModelContext {
 };
 
 // Holds what depends on the graph alone. The driver makes each hidden layer once, and the output layer once
-// for each value of computes_training_rows and can_exchange_messages. A pass uses only one of those four, so
+// each for inference, fresh training and stale training. A pass uses only one of those three, so
 // a layer should not write to its buffers before a pass does. The factory outlives its layers.
 class LayerFactory {
  public:

@@ -23,7 +23,7 @@ class LayerDecorator : public Layer {
   }
   bool is_input_precomputed() const override { return inner_->is_input_precomputed(); }
   uint32_t get_message_width() const override { return inner_->get_message_width(); }
-  MatrixView get_messages() const override { return inner_->get_messages(); }
+  const Matrix* get_messages() const override { return inner_->get_messages(); }
   void compute_message_gradient(Tile tile, const MatrixView& gradient) override {
     inner_->compute_message_gradient(tile, gradient);
   }

@@ -10,7 +10,7 @@ namespace halograph {
 LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatrix in_edges,
                        bool is_inference_only, TileScheduler& scheduler, StaticExchange& exchange)
     : last_index_(static_cast<int>(spec.config.layers) - 1),
-      interior_begin_(rows.interior_begin),
+      rows_(rows),
       parameters_(spec, rows.features.get_matrix().get_view().type, rows.position, rows.owned_count,
                   scheduler),
       context_{.spec = spec,
@@ -18,6 +18,7 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
                .is_inference_only = is_inference_only,
                .owned_count = rows.owned_count,
                .halo_count = rows.halo_count,
+               .grid = rows.grid,
                .input_node_ids = rows.input_node_ids,
                .training_rows = rows.training_rows,
                .features = rows.features.get_matrix(),
@@ -54,36 +55,44 @@ void LayerStack::make_layers() {
     hidden_layers_.push_back(factory_->make_layer(options));
     options.input = std::exchange(options.reusable_output, nullptr);
   }
-  for (const RowForm form : {RowForm::kHidden, RowForm::kTransformed}) {
-    options.can_exchange_messages = form == RowForm::kTransformed && last_index_ > 0;
-    for (const bool is_training : {false, true}) {
-      options.computes_training_rows = is_training;
-      if (!is_training || !context_.is_inference_only) {
-        output_layers_[is_training][static_cast<size_t>(form)] = factory_->make_layer(options);
-      }
+  for (const PassKind kind : {PassKind::kInference, PassKind::kFreshTraining, PassKind::kStaleTraining}) {
+    options.computes_training_rows = kind != PassKind::kInference;
+    options.can_exchange_messages = allows_messages(kind) && last_index_ > 0;
+    if (kind == PassKind::kInference || !context_.is_inference_only) {
+      output_layers_[static_cast<size_t>(kind)] = factory_->make_layer(options);
     }
   }
 }
 
-Layer& LayerStack::get_layer(int index, RowForm form) const {
-  return index < last_index_ ? *hidden_layers_[index]
-                             : *output_layers_[training_step_.has_value()][static_cast<size_t>(form)];
+// The optimizer's statistics need the layer's input.
+bool LayerStack::allows_messages(PassKind kind) const {
+  return kind == PassKind::kInference || (kind == PassKind::kFreshTraining && !input_sampler_);
 }
 
-uint32_t LayerStack::get_exchange_width(int point, RowForm form) const {
-  const uint32_t message_width = get_exchanged_message_width(context_.spec, get_layer(point + 1, form), form);
-  return message_width > 0 ? message_width : context_.spec.config.hidden;
+Layer& LayerStack::get_layer(int index) const {
+  return index < last_index_ ? *hidden_layers_[index] : *output_layers_[static_cast<size_t>(pass_kind_)];
 }
 
-ExchangePoint LayerStack::make_exchange_point(int point, Boundary& boundary) {
-  Layer& consumer = get_layer(point + 1, boundary.get_row_form());
-  return {context_, point, interior_begin_, boundary, *hidden_layers_[point], consumer, hidden_rows_[point]};
+std::unique_ptr<ExchangePoint> LayerStack::make_exchange_point(int point, const Boundary& boundary,
+                                                               LargeVector<float>* embeddings) {
+  const PointContext context = {
+      context_,          point,     get_layer(point), get_layer(point + 1), hidden_rows_[point],
+      gradient_buffers_, embeddings};
+  if (point < get_first_cached_point()) {
+    return make_computed_point(context);
+  }
+  if (boundary.stale != nullptr) {
+    return make_stale_point(context, *boundary.stale, point - get_first_cached_point());
+  }
+  const bool precedes_loss = training_step_ && point + 1 == last_index_;
+  return make_fresh_point(context, boundary.fresh, precedes_loss ? rows_.loss_plan : rows_.full_plan,
+                          allows_messages(pass_kind_));
 }
 
 // A source pass of the first layer. It needs no exchange, because every partition has its halo's features.
 template <typename Body>
-void LayerStack::run_feature_pass(RowForm form, const Body& body) {
-  Layer& layer = get_layer(0, form);
+void LayerStack::run_feature_pass(const Body& body) {
+  Layer& layer = get_layer(0);
   if (layer.is_input_precomputed()) {
     return;
   }
@@ -95,36 +104,42 @@ void LayerStack::run_feature_pass(RowForm form, const Body& body) {
 }
 
 Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optional<Step> training_step,
-                                      Boundary& boundary, LargeVector<float>* embeddings) {
+                                      const Boundary& boundary, LargeVector<float>* embeddings) {
   training_step_ = training_step;
+  pass_kind_ = !training_step   ? PassKind::kInference
+               : boundary.stale ? PassKind::kStaleTraining
+                                : PassKind::kFreshTraining;
+  if (training_step && std::exchange(training_kind_, pass_kind_) != pass_kind_) {
+    gradient_buffers_.release_matrices();
+  }
   context_.scheduler.start_model_pass();
   context_.head_embeddings = has_linear_head(context_.spec) ? std::exchange(embeddings, nullptr) : nullptr;
   parameters_.load_weights(weights, training_step.has_value());
-  run_feature_pass(boundary.get_row_form(), [&](Layer& layer, const Tile& tile) {
+  run_feature_pass([&](Layer& layer, const Tile& tile) {
     layer.compute_messages(tile, context_.features.get_rows(tile.get_rows()));
   });
   for (int point = 0; point < last_index_; ++point) {
-    make_exchange_point(point, boundary).run_forward_pass(point + 1 == last_index_ ? embeddings : nullptr);
+    make_exchange_point(point, boundary, point + 1 == last_index_ ? embeddings : nullptr)->run_forward_pass();
   }
-  return get_layer(last_index_, boundary.get_row_form());
+  return get_layer(last_index_);
 }
 
-void LayerStack::sample_inputs(RowForm form, std::span<float> statistics) const {
-  check_invariant(input_sampler_ && form == RowForm::kHidden, "a pass with statistics exchanges hidden rows");
+void LayerStack::sample_inputs(std::span<float> statistics) const {
+  check_invariant(input_sampler_.has_value(), "only the whitened optimizer has statistics");
   for (int index = 0; index <= last_index_; ++index) {
     input_sampler_->sample_layer(
-        index, get_layer(index, form),
+        index, get_layer(index),
         index == 0 ? context_.features : hidden_rows_[index - 1].activations.get_matrix(), statistics);
   }
 }
 
-void LayerStack::run_backward_passes(Boundary& boundary, std::span<float> gradient) {
+void LayerStack::run_backward_passes(const Boundary& boundary, std::span<float> gradient) {
   for (int point = last_index_ - 1; point >= 0; --point) {
-    make_exchange_point(point, boundary).run_backward_pass();
+    get_layer(point + 1).finish_output_gradient();
+    make_exchange_point(point, boundary)->run_backward_pass();
   }
-  get_layer(0, boundary.get_row_form()).finish_output_gradient();
-  run_feature_pass(boundary.get_row_form(),
-                   [](Layer& layer, const Tile& tile) { layer.propagate_gradient(tile, {}); });
+  get_layer(0).finish_output_gradient();
+  run_feature_pass([](Layer& layer, const Tile& tile) { layer.propagate_gradient(tile, {}); });
   parameters_.collect_gradient(gradient);
 }
 

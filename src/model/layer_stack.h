@@ -21,13 +21,17 @@ namespace halograph {
 struct PartitionRows {
   LocalRowId owned_count = 0;
   LocalRowId halo_count = 0;
-  LocalRowId interior_begin = 0;
+  RowGrid grid;
   PartitionPosition position;
   LargeVector<InputNodeId> input_node_ids;
   std::vector<LocalRowId> training_rows;
   PartialMeans partial_means;
   FeatureStore features;
   LargeVector<float> edge_features;
+  // The rows of the last point on which the training loss depends.
+  RowMasks loss_masks;
+  RowPlan loss_plan;
+  RowPlan full_plan;
 };
 
 class LayerStack {
@@ -41,8 +45,7 @@ class LayerStack {
 
   ElementType get_element_type() const { return context_.element_type; }
   bool is_quantized() const { return factory_->has_quantized_inputs(); }
-  int get_first_exchange_point() const { return get_layer(0, RowForm::kHidden).has_halo_outputs() ? 1 : 0; }
-  uint32_t get_exchange_width(int point, RowForm form) const;
+  int get_first_cached_point() const { return get_layer(0).has_halo_outputs() ? 1 : 0; }
 
   // If that changes is_quantized, it replaces the layers and their activations, but keeps the factory.
   void set_int8_enabled(bool is_enabled);
@@ -50,24 +53,28 @@ class LayerStack {
   // Runs everything before the output layer's pass 2 (see Layer), and returns that layer. Without
   // `training_step` this is inference. Unless `embeddings` is null, it receives the last hidden layer.
   Layer& run_forward_passes(std::span<const float> weights, std::optional<Step> training_step,
-                            Boundary& boundary, LargeVector<float>* embeddings);
+                            const Boundary& boundary, LargeVector<float>* embeddings);
 
   // Writes the optimizer's statistics. It follows the output layer's pass 3.
-  void sample_inputs(RowForm form, std::span<float> statistics) const;
+  void sample_inputs(std::span<float> statistics) const;
 
   // Runs everything after the output layer's pass 3.
-  void run_backward_passes(Boundary& boundary, std::span<float> gradient);
+  void run_backward_passes(const Boundary& boundary, std::span<float> gradient);
 
  private:
+  enum class PassKind : uint8_t { kInference, kFreshTraining, kStaleTraining };
+
   void make_layers();
+  bool allows_messages(PassKind kind) const;
   // The variant for the current pass.
-  Layer& get_layer(int index, RowForm form) const;
-  ExchangePoint make_exchange_point(int point, Boundary& boundary);
+  Layer& get_layer(int index) const;
+  std::unique_ptr<ExchangePoint> make_exchange_point(int point, const Boundary& boundary,
+                                                     LargeVector<float>* embeddings = nullptr);
   template <typename Body>
-  void run_feature_pass(RowForm form, const Body& body);
+  void run_feature_pass(const Body& body);
 
   int last_index_;
-  LocalRowId interior_begin_;
+  const PartitionRows& rows_;
   ParameterStore parameters_;
   std::optional<Step> training_step_;
   ModelContext context_;
@@ -75,7 +82,10 @@ class LayerStack {
   std::optional<InputSampler> input_sampler_;
   std::unique_ptr<LayerFactory> factory_;
   std::vector<std::unique_ptr<Layer>> hidden_layers_;
-  std::array<std::array<std::unique_ptr<Layer>, 2>, 2> output_layers_;  // [is_training][RowForm]
+  std::array<std::unique_ptr<Layer>, 3> output_layers_;  // by PassKind
+  PassKind pass_kind_ = PassKind::kInference;
+  PassKind training_kind_ = PassKind::kFreshTraining;  // of the last training pass
+  MatrixPool gradient_buffers_;
 };
 
 }  // namespace halograph

@@ -22,12 +22,19 @@ struct MeanTerm {
   float weight = 1;  // positive
 };
 
+// The rows that a partition shares with one neighbor. Its halo_rows are in the order of that neighbor's
+// boundary_rows, in which partial mean i is the row owned_count + i.
+struct NeighborRows {
+  std::vector<LocalRowId> halo_rows;
+  std::vector<LocalRowId> boundary_rows;
+};
+
 // Rows [0, owned_count) are owned nodes, and the next halo_count rows are copies of other partitions' nodes.
 struct LocalGraph {
   LocalRowId owned_count = 0;
   LocalRowId halo_count = 0;
   // No other partition reads an owned row at or after interior_begin. Computing those rows overlaps with
-  // the exchange of the earlier ones. It equals owned_count where the row order favors locality instead.
+  // the exchange of the earlier ones.
   LocalRowId interior_begin = 0;
 
   LargeVector<InputNodeId> input_node_ids;  // [owned_count + halo_count]; keys of the dropout masks
@@ -40,6 +47,7 @@ struct LocalGraph {
   LargeVector<float> features;  // [owned_count, feature_count]
   NodeTargets targets;          // of the owned rows
 
+  std::vector<NeighborRows> neighbors;
   PartitionPosition position;  // selects the partition's roundings of the weights
 
   // The partial means that this partition sends, and the ascending halo rows that are partial means.

@@ -64,13 +64,16 @@ class TiledModel final : public Model {
         scheduler_(spec, graph.owned_count, pool),
         rows_{graph.owned_count,
               graph.halo_count,
-              graph.interior_begin,
+              RowGrid(graph, scheduler_),
               graph.position,
               std::move(graph.input_node_ids),
               find_training_rows(graph.targets),
-              PartialMeans(spec, graph, scheduler_),
+              PartialMeans(spec, graph, rows_.grid, scheduler_),
               load_features(training_type_, graph, rows_.partial_means, exchange, scheduler_),
-              std::move(graph.edge_features)},
+              std::move(graph.edge_features),
+              agree_on_read_rows(graph, rows_.training_rows, exchange),
+              make_row_plan(graph.neighbors, &rows_.loss_masks, rows_.grid, rows_.partial_means, scheduler_),
+              make_row_plan(graph.neighbors, nullptr, rows_.grid, rows_.partial_means, scheduler_)},
         in_edges_{std::move(graph.edge_offsets), std::move(graph.edge_sources),
                   std::move(graph.edge_weights)},
         target_statistics_(compute_target_statistics(spec, graph.targets)),
@@ -80,7 +83,7 @@ class TiledModel final : public Model {
     if (!spec.config.edge_weights) {
       in_edges_.weights = LargeVector<float>();
     }
-    first_exchange_point_ = select_layers(training_type_, is_int8_enabled_).get_first_exchange_point();
+    first_cached_point_ = select_layers(training_type_, is_int8_enabled_).get_first_cached_point();
     has_int8_layers_ = layers_->is_quantized();
     if (uses_fallback()) {
       spdlog::warn(
@@ -90,16 +93,13 @@ class TiledModel final : public Model {
     }
   }
 
-  int get_first_exchange_point() const override { return first_exchange_point_; }
+  int get_first_cached_point() const override { return first_cached_point_; }
 
-  uint32_t get_exchange_width(int point, RowForm form) const override {
-    return layers_->get_exchange_width(point, form);
-  }
+  const RowMasks& get_loss_masks() const override { return rows_.loss_masks; }
 
-  bool has_int8_layers() const override { return has_int8_layers_; }
   void set_int8_enabled(bool is_enabled) override { is_int8_enabled_ = is_enabled; }
 
-  double compute_gradient(std::span<const float> weights, Step step, Boundary& boundary,
+  double compute_gradient(std::span<const float> weights, Step step, const Boundary& boundary,
                           std::span<float> gradient, std::span<float> statistics) override {
     check_invariant(has_training_passes(spec_.config), "compute_gradient needs config.steps != 0");
     LayerStack& layers = select_layers(training_type_, is_int8_enabled_);
@@ -112,7 +112,7 @@ class TiledModel final : public Model {
       output_layer.accept_output_gradient(tile, scores);
     });
     if (!statistics.empty()) {
-      layers.sample_inputs(boundary.get_row_form(), statistics);
+      layers.sample_inputs(statistics);
       if (step == 0) {
         std::ranges::copy_backward(target_statistics_, statistics.end());
       }
@@ -121,8 +121,8 @@ class TiledModel final : public Model {
     return std::accumulate(chunk_losses_.begin(), chunk_losses_.end(), 0.0);
   }
 
-  std::vector<double> evaluate_nodes(std::span<const float> weights, Boundary& boundary, NodeOutputs* outputs,
-                                     RankedScores* ranked_scores) override {
+  std::vector<double> evaluate_nodes(std::span<const float> weights, FreshBoundary& boundary,
+                                     NodeOutputs* outputs, RankedScores* ranked_scores) override {
     LayerStack& layers = select_layers(outputs != nullptr ? kFloat32 : training_type_);
     const bool includes_embeddings = outputs != nullptr && outputs->include_embeddings;
     check_invariant(!includes_embeddings || is_hidden_layer(spec_, 0),
@@ -131,7 +131,7 @@ class TiledModel final : public Model {
       outputs->scores.resize(size_t{rows_.owned_count} * spec_.output_count);
       outputs->embeddings.resize(includes_embeddings ? size_t{rows_.owned_count} * spec_.config.hidden : 0);
     }
-    Layer& output_layer = layers.run_forward_passes(weights, std::nullopt, boundary,
+    Layer& output_layer = layers.run_forward_passes(weights, std::nullopt, {boundary},
                                                     includes_embeddings ? &outputs->embeddings : nullptr);
     std::vector<std::vector<double>> sums(scheduler_.get_chunk_count(),
                                           std::vector<double>(loss_->get_metric_sum_count()));
@@ -189,7 +189,7 @@ class TiledModel final : public Model {
   std::vector<double> chunk_losses_;
   RecordedExchange exchange_;
   std::optional<LayerStack> layers_;
-  int first_exchange_point_ = 0;
+  int first_cached_point_ = 0;
   bool has_int8_layers_ = false;
   bool is_int8_enabled_ = true;
 };

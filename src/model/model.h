@@ -28,31 +28,28 @@ class Model {
  public:
   virtual ~Model() = default;
 
-  // 1 if the model can compute the first layer's halo rows itself, which it cannot in a pass with
-  // NodeOutputs.
-  virtual int get_first_exchange_point() const = 0;
+  // 1 if the model computes the first layer's halo rows itself, and otherwise 0. All partitions agree on it.
+  virtual int get_first_cached_point() const = 0;
 
-  // The row width at an exchange point.
-  virtual uint32_t get_exchange_width(int point, RowForm form) const = 0;
+  // The rows of the last exchange point on which the training loss depends.
+  virtual const RowMasks& get_loss_masks() const = 0;
 
-  // Whether config.precision is int8 and this partition's features, edges and layers support it.
-  virtual bool has_int8_layers() const = 0;
-
-  // Whether compute_gradient uses those layers, as it does initially. No other pass uses them.
+  // Whether compute_gradient uses int8 layers, as it does initially if config.precision is int8 and this
+  // partition's features, edges and layers support it. No other pass uses them.
   virtual void set_int8_enabled(bool is_enabled) = 0;
 
   // Runs the forward and backward pass with the dropout masks of `step`. Overwrites `gradient` with this
   // partition's share of the gradient and returns its share of the loss. Both are already divided by global
   // counts, so their sums over the partitions are those of the mean training loss. `statistics` is empty or
   // has Optimizer::get_statistic_count(step) values, which are overwritten with this partition's sums.
-  virtual double compute_gradient(std::span<const float> weights, Step step, Boundary& boundary,
+  virtual double compute_gradient(std::span<const float> weights, Step step, const Boundary& boundary,
                                   std::span<float> gradient, std::span<float> statistics = {}) = 0;
 
   // Runs the forward pass without dropout. Returns this partition's share of the sums from which
   // compute_metrics (model/metrics.h) derives the metrics of every split. Fills `outputs` unless it is null.
   // With `outputs` the pass is in fp32 whatever config.precision says, which may rebuild the layers.
   // Unless it is null, `ranked_scores` receives the scores that define ROC-AUC.
-  virtual std::vector<double> evaluate_nodes(std::span<const float> weights, Boundary& boundary,
+  virtual std::vector<double> evaluate_nodes(std::span<const float> weights, FreshBoundary& boundary,
                                              NodeOutputs* outputs, RankedScores* ranked_scores = nullptr) = 0;
 };
 

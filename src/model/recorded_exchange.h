@@ -29,6 +29,12 @@ class RecordedExchange final : public StaticExchange {
     record_or_replay(halo_rows);
   }
 
+  // Only training passes need it, and their layers are made first.
+  std::vector<Bytes> exchange_payloads(std::vector<Bytes> payloads) override {
+    check_invariant(source_ != nullptr, "a replay exchanges no payloads");
+    return source_->exchange_payloads(std::move(payloads));
+  }
+
   void sum_over_partitions(std::span<double> values) override {
     if (source_ != nullptr) {
       source_->sum_over_partitions(values);

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <utility>
 
 #include "common/random.h"
 #include "kernels/quantization.h"
@@ -70,6 +71,15 @@ MatrixView RowStore::store_activations(const Tile& tile, const MatrixView& value
   return rows;
 }
 
+MatrixView RowStore::store_rows(const Tile& tile, const MatrixView& activations) {
+  if (has_scale()) {
+    return store_activations(tile, activations, Dropout(), nullptr, nullptr);
+  }
+  const MatrixView rows = matrix_.get_rows(tile.get_rows());
+  copy_rows(activations, rows);
+  return rows;
+}
+
 void RowStore::store_gradient(const Tile& tile, const MatrixView& gradient, const float* row_scales,
                               uint64_t rounding_key) {
   if (!has_scale()) {
@@ -96,13 +106,13 @@ void RowStore::finish_pass() {
     scale = get_larger_scale(scale, tiles.empty() ? 0 : tiles.back().scale);
   }
   pool_.run_tasks(tiles_.get_chunk_count(), [&](size_t chunk_index, int /*thread_index*/) {
-    for (const StoredTile& tile : tiles_.get_state(chunk_index)) {
+    for (StoredTile& tile : tiles_.get_state(chunk_index)) {
       if (tile.scale == scale) {
         break;
       }
       MatrixView old_rows = matrix_.get_rows(tile.rows);
       MatrixView new_rows = old_rows;
-      old_rows.scale = tile.scale;
+      old_rows.scale = std::exchange(tile.scale, scale);
       new_rows.scale = scale;
       if (old_rows.type == ElementType::kUint8) {
         rescale_activations(old_rows, scale);

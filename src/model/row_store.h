@@ -29,10 +29,14 @@ class RowStore {
   std::optional<MatrixView> store_product(const Tile& tile, const DeferredProduct& product,
                                           ActivationOutput output);
 
+  // store_activations for rows that are already activations.
+  MatrixView store_rows(const Tile& tile, const MatrixView& activations);
+
   // Stores the fp32 `gradient`, multiplied by the optional `row_scales`, in the tile's rows.
   void store_gradient(const Tile& tile, const MatrixView& gradient, const float* row_scales,
                       uint64_t rounding_key);
 
+  // A pass may store further tiles afterwards, and then calls it again.
   void finish_pass();
 
  private:

@@ -53,4 +53,16 @@ TileScheduler::TileScheduler(const ModelSpec& spec, LocalRowId owned_count, Thre
   }
 }
 
+RowRange TileScheduler::align_to_tiles(RowRange grid, RowRange rows) const {
+  if (rows.begin == rows.end) {
+    return {grid.begin, grid.begin};
+  }
+  check_invariant(grid.begin <= rows.begin && rows.begin < rows.end && rows.end <= grid.end,
+                  "grid contains rows");
+  const auto find_tile = [&](LocalRowId row) {
+    return get_tile_rows(grid, tile_row_count_, (row - grid.begin) / tile_row_count_);
+  };
+  return {find_tile(rows.begin).begin, find_tile(rows.end - 1).end};
+}
+
 }  // namespace halograph

@@ -29,6 +29,9 @@ class TileScheduler {
   // Every chunk index is below this count.
   uint32_t get_chunk_count() const { return chunk_count_; }
 
+  // The smallest range of whole tiles of `grid` that contains `rows`.
+  RowRange align_to_tiles(RowRange grid, RowRange rows) const;
+
   // Starts a forward pass of the whole model, with its backward pass if it has one.
   void start_model_pass() { ++model_pass_index_; }
   uint64_t get_model_pass_index() const { return model_pass_index_; }

@@ -19,31 +19,15 @@ ModelScore get_model_score(const ModelSpec& spec, const Metrics& metrics) {
 
 }  // namespace
 
-std::unique_ptr<EvaluationExchange> Evaluator::make_exchange(ExchangePurpose purpose) const {
-  return std::make_unique<EvaluationExchange>(make_exchange_settings(context_.spec, context_.model, purpose),
-                                              context_.layout, context_.all_to_all, context_.pool);
-}
-
-void Evaluator::evaluate_if_due(std::span<const float> weights, BoundaryExchange& training_exchange) {
+void Evaluator::evaluate_if_due(std::span<const float> weights) {
   if (is_evaluation_scheduled(context_.spec.config, context_.state.target_forecast(),
                               context_.state.step())) {
-    record_scheduled_evaluation(context_.spec, evaluate_between_steps(weights, training_exchange),
-                                context_.state);
+    record_scheduled_evaluation(context_.spec, evaluate_weights(weights, nullptr), context_.state);
   }
 }
 
-std::optional<double> Evaluator::compute_validation_loss(std::span<const float> weights,
-                                                         BoundaryExchange& training_exchange) {
-  return find_metric(evaluate_between_steps(weights, training_exchange), "validation_loss");
-}
-
-Metrics Evaluator::evaluate_between_steps(std::span<const float> weights,
-                                          BoundaryExchange& training_exchange) {
-  if (!exchange_) {
-    exchange_ = make_exchange(ExchangePurpose::kEvaluation);
-  }
-  exchange_->start_evaluation_pass(context_.state.step(), &training_exchange);
-  return evaluate_weights(weights, nullptr);
+std::optional<double> Evaluator::compute_validation_loss(std::span<const float> weights) {
+  return find_metric(evaluate_weights(weights, nullptr), "validation_loss");
 }
 
 NodeOutputs Evaluator::evaluate_result() {
@@ -57,34 +41,25 @@ NodeOutputs Evaluator::evaluate_result() {
   if (const auto& unaveraged = state.training_weights();
       !unaveraged.empty() && may_return_unaveraged_model(spec.config)) {
     scores.unaveraged =
-        get_model_score(spec, evaluate_exactly(std::span(unaveraged.data(), unaveraged.size()), outputs));
-    metrics = evaluate_exactly(average, outputs);
+        get_model_score(spec, evaluate_weights(std::span(unaveraged.data(), unaveraged.size()), &outputs));
+    metrics = evaluate_weights(average, &outputs);
     scores.average = get_model_score(spec, *metrics);
   }
   // A job that stopped early, or was restored after an evaluation, has recorded that step's metrics.
   if (!state.history().empty() && state.history().rbegin()->metrics().empty()) {
     if (!metrics) {
-      metrics = evaluate_exactly(average, outputs);
+      metrics = evaluate_weights(average, &outputs);
     }
     record_final_evaluation(spec, *metrics, state);
   }
   record_result_model(spec, state, scores);
   if (const std::vector<float> weights = load_result_weights(spec, state);
       !metrics || view_bytes(weights) != state.weights()) {
-    metrics = evaluate_exactly(weights, outputs);
+    metrics = evaluate_weights(weights, &outputs);
   }
   require_finite_scores(outputs.scores);
   *state.mutable_final_metrics() = {metrics->begin(), metrics->end()};
   return outputs;
-}
-
-Metrics Evaluator::evaluate_exactly(std::span<const float> weights, NodeOutputs& outputs) {
-  exchange_.reset();
-  exchange_ = make_exchange(ExchangePurpose::kExactEvaluation);
-  exchange_->start_evaluation_pass(context_.state.step(), nullptr);
-  Metrics metrics = evaluate_weights(weights, &outputs);
-  exchange_.reset();
-  return metrics;
 }
 
 void Evaluator::require_finite_scores(std::span<const float> scores) {
@@ -104,9 +79,10 @@ Metrics Evaluator::evaluate_weights(std::span<const float> weights, NodeOutputs*
     all_reduce(context_.transport, values, TrafficClass::kEvaluation);
   };
   const bool refines_roc_auc = outputs != nullptr || context_.spec.config.metric == "roc_auc";
+  context_.exchange.start_pass(context_.state.step(), TrafficClass::kEvaluation, nullptr);
   RankedScores ranked_scores;
-  std::vector<double> sums =
-      context_.model.evaluate_nodes(weights, *exchange_, outputs, refines_roc_auc ? &ranked_scores : nullptr);
+  std::vector<double> sums = context_.model.evaluate_nodes(weights, context_.exchange, outputs,
+                                                           refines_roc_auc ? &ranked_scores : nullptr);
   sum_over_partitions(sums);
   Metrics metrics = derive_metrics(sums, context_.state.step());
   ranked_scores.refine_metrics(sum_over_partitions, metrics);

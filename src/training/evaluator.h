@@ -1,14 +1,12 @@
 // Runs one generation's evaluations, and records their metrics in the model state.
 #pragma once
 
-#include <memory>
 #include <optional>
 
-#include "exchange/evaluation_exchange.h"
+#include "exchange/fresh_exchange.h"
 #include "model/metrics.h"
 #include "model/model.h"
 #include "training.pb.h"
-#include "training/exchange_settings.h"
 
 namespace halograph {
 
@@ -16,10 +14,8 @@ namespace halograph {
 struct EvaluatorContext {
   const ModelSpec& spec;
   Model& model;
-  const HaloLayout& layout;
   Transport& transport;
-  AllToAll& all_to_all;
-  ThreadPool& pool;
+  FreshExchange& exchange;
   proto::ModelState& state;
 };
 
@@ -29,27 +25,21 @@ class Evaluator {
   explicit Evaluator(const EvaluatorContext& context) : context_(context) {}
 
   // Follows each update, once the state has its record.
-  void evaluate_if_due(std::span<const float> weights, BoundaryExchange& training_exchange);
+  void evaluate_if_due(std::span<const float> weights);
 
   // Runs between two steps, and records nothing. Absent if the graph has no validation nodes.
-  std::optional<double> compute_validation_loss(std::span<const float> weights,
-                                                BoundaryExchange& training_exchange);
+  std::optional<double> compute_validation_loss(std::span<const float> weights);
 
   // Selects the job's result, and returns the outputs of its exact forward pass. Throws kNumerical if any
   // partition has a non-finite score.
   NodeOutputs evaluate_result();
 
  private:
-  std::unique_ptr<EvaluationExchange> make_exchange(ExchangePurpose purpose) const;
-  Metrics evaluate_between_steps(std::span<const float> weights, BoundaryExchange& training_exchange);
-  Metrics evaluate_exactly(std::span<const float> weights, NodeOutputs& outputs);
   void require_finite_scores(std::span<const float> scores);
-  // Runs the pass that exchange_ has started.
   Metrics evaluate_weights(std::span<const float> weights, NodeOutputs* outputs);
   Metrics derive_metrics(std::span<const double> sums, Step step) const;
 
   EvaluatorContext context_;
-  std::unique_ptr<EvaluationExchange> exchange_;  // kept, because new pages are slow to touch
 };
 
 }  // namespace halograph

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 #include <vector>
 
 #include "collective/all_reduce.h"
@@ -18,12 +19,9 @@ constexpr Step kCheckInterval = 25;
 constexpr Step kInitialCheckInterval = 5;
 
 // Returns the remote rows of the pass that `source` has finished, and discards what the model writes.
-class ReadOnlyBoundary final : public Boundary {
+class ReadOnlyBoundary final : public StaleBoundary {
  public:
-  explicit ReadOnlyBoundary(Boundary& source) : source_(source) {}
-
-  RowForm get_row_form() const override { return source_.get_row_form(); }
-  int get_first_point() const override { return source_.get_first_point(); }
+  explicit ReadOnlyBoundary(StaleBoundary& source) : source_(source) {}
 
   void write_embeddings(int /*point*/, const RowTile& /*owned_tile*/) override {}
   void send_embeddings(int /*point*/) override {}
@@ -41,7 +39,7 @@ class ReadOnlyBoundary final : public Boundary {
   }
 
  private:
-  Boundary& source_;
+  StaleBoundary& source_;
 };
 
 }  // namespace
@@ -77,13 +75,15 @@ Int8Error measure_int8_error(const ModelSpec& spec, Model& model, const Referenc
   const std::span actual = std::span(sums).last(weight_count + 1);
   std::ranges::copy(reference.gradient, expected.begin());
   expected.back() = static_cast<float>(reference.loss);
-  std::ranges::copy(expected, actual.begin());
-  if (model.has_int8_layers()) {
-    ReadOnlyBoundary boundary(reference.boundary);
-    model.set_int8_enabled(true);
-    actual.back() = static_cast<float>(
-        model.compute_gradient(reference.weights, reference.step, boundary, actual.first(weight_count)));
+  // A partition without int8 layers repeats the pass too, because the others need its fresh rows.
+  std::optional<ReadOnlyBoundary> caches;
+  if (reference.boundary.stale != nullptr) {
+    caches.emplace(*reference.boundary.stale);
   }
+  model.set_int8_enabled(true);
+  actual.back() = static_cast<float>(model.compute_gradient(
+      reference.weights, reference.step, {reference.boundary.fresh, caches ? &*caches : nullptr},
+      actual.first(weight_count)));
   all_reduce(transport, sums, TrafficClass::kEvaluation);
 
   const double loss_difference = std::abs(double{actual.back()} - expected.back());

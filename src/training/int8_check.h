@@ -30,13 +30,12 @@ double compute_gradient_error(std::span<const float> actual, std::span<const flo
 struct ReferencePass {
   std::span<const float> weights;
   Step step = 0;
-  Boundary& boundary;
+  Boundary boundary;
   std::span<const float> gradient;
   double loss = 0;
 };
 
-// A collective call. Repeats `reference` in int8 with the remote rows that it received, and changes no state
-// of its boundary.
+// A collective call. Repeats `reference` in int8 with the cached rows that it read, and changes no cache.
 Int8Error measure_int8_error(const ModelSpec& spec, Model& model, const ReferencePass& reference,
                              Transport& transport);
 

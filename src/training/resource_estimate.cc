@@ -19,7 +19,6 @@
 #include "model/roc_auc.h"
 #include "model/tile_scheduler.h"
 #include "model/whitening_layout.h"
-#include "training/exchange_settings.h"
 #include "training/setup_log.h"
 
 namespace halograph {
@@ -58,12 +57,9 @@ struct JobShape {
         halo_rows(static_cast<double>(partition.halo_row_count)),
         boundary_slots(static_cast<double>(partition.boundary_slot_count.value_or(partition.halo_row_count))),
         training_share(layout.training_share),
-        unread_share(
-            !omits_unread_rows(spec.config, has_stale_schedule(spec.config))
-                ? 0
-                : std::pow(1 - training_share,
-                           std::max(static_cast<double>(partition.cut_edge_count) / std::max(halo_rows, 1.0),
-                                    1.0))),
+        unread_share(std::pow(
+            1 - training_share,
+            std::max(static_cast<double>(partition.cut_edge_count) / std::max(halo_rows, 1.0), 1.0))),
         edges(static_cast<double>(partition.edge_count)),
         weights(static_cast<double>(get_weight_count(spec))),
         features(pad_column_count(spec.feature_count)),

@@ -7,13 +7,12 @@
 #include <cmath>
 
 #include "collective/all_reduce.h"
-#include "common/build_info.h"
 #include "exchange/partition_builder.h"
+#include "exchange/stale_exchange.h"
 #include "exchange/static_exchange.h"
 #include "training/cut_edge_share.h"
 #include "training/evaluation_schedule.h"
 #include "training/evaluator.h"
-#include "training/exchange_settings.h"
 #include "training/int8_check.h"
 #include "training/model_state.h"
 #include "training/node_results.h"
@@ -26,7 +25,8 @@
 namespace halograph {
 namespace {
 
-constexpr uint32_t kCacheStateVersion = 1;
+// Caches of another version are rebuilt.
+constexpr uint32_t kCacheStateVersion = 2;
 
 bool are_all_finite(std::span<const float> values) {
   constexpr uint32_t kExponentMask = 0x7f800000;
@@ -67,7 +67,7 @@ class PartitionTrainer final : public Trainer {
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
                         ByteView cache_state) override {
     evaluator_.reset();
-    exchange_.reset();
+    stale_exchange_.reset();
     transport_ = &transport;
     generation_ = generation;
     max_staleness_ = 0;
@@ -77,9 +77,9 @@ class PartitionTrainer final : public Trainer {
       trace_.emplace(write_trace_line_, generation, transport.get_partition(), layout_.neighbors);
     }
     all_to_all_ = std::make_unique<AllToAll>(transport, layout_.neighbors, estimate_round_bytes());
-    evaluator_.emplace(EvaluatorContext{spec_, *model_, layout_, transport, *all_to_all_, pool_, state_});
-    purpose_ = get_training_purpose();
-    exchange_ = make_exchange(purpose_);
+    fresh_exchange_.emplace(*all_to_all_, pool_);
+    evaluator_.emplace(EvaluatorContext{spec_, *model_, transport, *fresh_exchange_, state_});
+    apply_exchange_mode();
     const bool has_restored_caches = restore_caches(cache_state);
     if (!has_restored_caches) {
       state_.clear_partition_map_hash();
@@ -90,14 +90,13 @@ class PartitionTrainer final : public Trainer {
   StepRequests run_step(StepRequests requests) override {
     check_invariant(!is_finished(), "run_step is not called on a finished job");
     const std::optional<double> validation_loss =
-        policy_.needs_validation_loss()
-            ? evaluator_->compute_validation_loss(updater_->get_model_weights(), *exchange_)
-            : std::nullopt;
+        policy_.needs_validation_loss() ? evaluator_->compute_validation_loss(updater_->get_model_weights())
+                                        : std::nullopt;
     const StepTotals totals = compute_gradient(requests);
     const UpdateDecision decision = update_weights(totals, validation_loss);
     record_step(totals, decision);
     const bool has_replay_ended = replay_verifier_->verify_step(state_);
-    evaluator_->evaluate_if_due(updater_->get_model_weights(), *exchange_);
+    evaluator_->evaluate_if_due(updater_->get_model_weights());
     is_finished_ = continue_after_step(spec_, has_replay_ended, state_).is_finished();
     apply_exchange_mode();
     return totals.requests;
@@ -110,15 +109,16 @@ class PartitionTrainer final : public Trainer {
                          .cache_state = std::move(spare_buffer)};
     ByteWriter writer(snapshot.cache_state);
     writer.write_value(get_cache_header());
-    exchange_->save_state(snapshot.cache_state);
+    if (stale_exchange_) {
+      stale_exchange_->save_state(snapshot.cache_state);
+    }
     return snapshot;
   }
 
   Bytes serialize_model_state() const override { return history_.serialize_state(state_); }
 
   Bytes compute_results() override {
-    exchange_->apply_pending_frames();
-    exchange_.reset();
+    release_caches();
     model_->set_int8_enabled(!has_int8_fallback_);
     record_arithmetic_change(arithmetic_hash_, state_);
     record_build(state_.step(), state_);
@@ -163,40 +163,31 @@ class PartitionTrainer final : public Trainer {
     reduction_.emplace(weights.size(), spec_.config);
   }
 
-  ExchangePurpose get_training_purpose() const {
-    const bool is_stale = policy_.get_mode() == ExchangeMode::kStale;
-    return is_stale ? ExchangePurpose::kStaleTraining : ExchangePurpose::kFreshTraining;
+  int count_cached_points() const {
+    return static_cast<int>(spec_.config.layers) - 1 - model_->get_first_cached_point();
   }
 
   uint64_t estimate_round_bytes() const {
     const JobConfig& config = spec_.config;
     const uint64_t channel_bytes =
         uint64_t{layout_.boundary_groups.get_slot_count()} * config.hidden * config.wire_bits / 8;
-    return uses_stale_rows_ ? channel_bytes * (config.layers - 1) / get_phase_count(config) : channel_bytes;
-  }
-
-  std::unique_ptr<BoundaryExchange> make_exchange(ExchangePurpose purpose) {
-    return std::make_unique<BoundaryExchange>(make_exchange_settings(spec_, *model_, purpose), layout_,
-                                              *all_to_all_, pool_);
+    return uses_stale_rows_ ? channel_bytes * count_cached_points() / get_phase_count(config) : channel_bytes;
   }
 
   bool restore_caches(ByteView cache_state) {
-    if (state_.step() == 0 || !exchange_->has_state()) {
+    if (state_.step() == 0 || !stale_exchange_) {
       return true;
     }
     ByteReader reader(cache_state, "cache state");
-    // The quorum of earlier releases sent rows outside the schedule.
-    const bool follows_schedule = !state_.depends_on_timing() || state_.release() == get_version();
-    const bool is_usable =
-        follows_schedule && !cache_state.empty() && reader.read_value<CacheHeader>() == get_cache_header();
+    const bool is_usable = !cache_state.empty() && reader.read_value<CacheHeader>() == get_cache_header();
     std::array<float, 1> unusable_count = {is_usable ? 0.0F : 1.0F};
     all_reduce(*transport_, unusable_count, TrafficClass::kSetup);
     if (unusable_count[0] > 0) {
       return false;
     }
-    exchange_->restore_state(state_.step(), reader);
+    stale_exchange_->restore_state(state_.step(), reader);
     reader.expect_end();
-    exchange_->restore_references();
+    stale_exchange_->restore_references();
     return true;
   }
 
@@ -219,18 +210,26 @@ class PartitionTrainer final : public Trainer {
   // Leaves the whole graph's gradient of the current step in reduction_.
   StepTotals compute_gradient(StepRequests requests) {
     const Step step = state_.step();
-    exchange_->start_pass(step, trace_ ? &*trace_ : nullptr);
+    const RowTrace* trace = trace_ ? &*trace_ : nullptr;
+    fresh_exchange_->start_pass(step, TrafficClass::kBoundary, trace);
+    if (stale_exchange_) {
+      stale_exchange_->start_pass(step, trace);
+    }
+    const Boundary boundary = {*fresh_exchange_, stale_exchange_.get()};
     reduction_->set_statistic_count(optimizer_->get_statistic_count(step));
     const std::span<const float> weights = updater_->get_parameters().weights;
     model_->set_int8_enabled(!has_int8_fallback_ && !is_int8_check_due());
-    const double loss = model_->compute_gradient(weights, step, *exchange_, reduction_->get_gradient(),
+    const double loss = model_->compute_gradient(weights, step, boundary, reduction_->get_gradient(),
                                                  reduction_->get_statistics());
     if (is_int8_check_due()) {
-      check_int8_error({weights, step, *exchange_, reduction_->get_gradient(), loss});
+      fresh_exchange_->start_pass(step, TrafficClass::kEvaluation, nullptr);
+      check_int8_error({weights, step, boundary, reduction_->get_gradient(), loss});
     }
-    max_staleness_ = exchange_->get_max_staleness();
-    return reduction_->reduce_share({loss, max_staleness_, requests, exchange_->take_effects()},
-                                    weights_digest_, *transport_);
+    max_staleness_ = stale_exchange_ ? stale_exchange_->get_max_staleness() : 0;
+    const StalenessEffects effects =
+        stale_exchange_ ? stale_exchange_->take_effects()
+                        : StalenessEffects{.curvatures = std::vector<double>(spec_.config.layers - 1)};
+    return reduction_->reduce_share({loss, max_staleness_, requests, effects}, weights_digest_, *transport_);
   }
 
   // Applies the gradient that compute_gradient has left.
@@ -240,7 +239,7 @@ class PartitionTrainer final : public Trainer {
     }
     UpdateDecision decision = policy_.observe_step({.loss = totals.loss,
                                                     .curvatures = totals.effects.curvatures,
-                                                    .has_stale_rows = !exchange_->is_fresh_pass(),
+                                                    .has_stale_rows = !is_fresh_pass(),
                                                     .validation_loss = validation_loss});
     updater_->apply_update({reduction_->get_gradient(), reduction_->get_statistics(), totals.loss}, decision);
     const Parameters& parameters = updater_->get_parameters();
@@ -251,13 +250,29 @@ class PartitionTrainer final : public Trainer {
     return decision;
   }
 
-  // A new mode starts with empty caches, which its first pass fills.
+  bool is_fresh_pass() const { return !stale_exchange_ || stale_exchange_->is_fresh_pass(); }
+
+  void release_caches() {
+    if (stale_exchange_) {
+      stale_exchange_->apply_pending_frames();
+      stale_exchange_.reset();
+    }
+  }
+
+  // A stale period starts with empty caches, which its first pass fills.
   void apply_exchange_mode() {
-    if (get_training_purpose() != purpose_) {
-      purpose_ = get_training_purpose();
-      exchange_->apply_pending_frames();
-      exchange_.reset();
-      exchange_ = make_exchange(purpose_);
+    if (policy_.get_mode() == ExchangeMode::kFresh) {
+      release_caches();
+    } else if (!stale_exchange_) {
+      const JobConfig& config = spec_.config;
+      const ExchangeSettings settings = {.first_point = model_->get_first_cached_point(),
+                                         .point_count = count_cached_points(),
+                                         .width = static_cast<uint32_t>(config.hidden),
+                                         .wire_bits = static_cast<uint32_t>(config.wire_bits),
+                                         .staleness_bound = config.staleness,
+                                         .corrects_drift = config.correction,
+                                         .last_point_masks = &model_->get_loss_masks()};
+      stale_exchange_ = std::make_unique<StaleExchange>(settings, layout_, *all_to_all_, pool_);
     }
   }
 
@@ -272,7 +287,7 @@ class PartitionTrainer final : public Trainer {
     record.set_generation(generation_);
     record.set_loss(totals.loss);
     record.set_max_staleness(totals.max_staleness);
-    record.set_is_fresh(exchange_->is_fresh_pass());
+    record.set_is_fresh(is_fresh_pass());
     record.set_rate_reduction(static_cast<float>(1 - decision.learning_rate_factor));
     record.set_guard_decision(decision.description);
     record.set_weights_digest(weights_digest_);
@@ -300,8 +315,8 @@ class PartitionTrainer final : public Trainer {
   uint64_t arithmetic_hash_ = 0;
   std::optional<RowTrace> trace_;
   std::unique_ptr<AllToAll> all_to_all_;
-  std::unique_ptr<BoundaryExchange> exchange_;
-  ExchangePurpose purpose_ = ExchangePurpose::kFreshTraining;  // of exchange_
+  std::optional<FreshExchange> fresh_exchange_;
+  std::unique_ptr<StaleExchange> stale_exchange_;  // null in fresh mode
   std::optional<Evaluator> evaluator_;
 
   proto::ModelState state_;

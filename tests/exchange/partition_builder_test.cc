@@ -83,10 +83,10 @@ TEST_P(PartitionBuilderTest, LocalGraphsHoldEveryNodeWithItsEdgesAndValues) {
   EXPECT_EQ(owned_nodes.size(), graph_.get_node_count());
 }
 
-TEST_P(PartitionBuilderTest, OnlyJobsWithoutStalePassesHaveBoundaryRowsFirst) {
+TEST_P(PartitionBuilderTest, BoundaryRowsComeFirst) {
   for (const auto& [local, layout] : partitions_) {
     const std::set rows(layout.boundary_rows.begin(), layout.boundary_rows.end());
-    EXPECT_EQ(local.interior_begin, staleness_ == 0 ? rows.size() : local.owned_count);
+    EXPECT_EQ(local.interior_begin, rows.size());
     EXPECT_THAT(rows, testing::Each(testing::Lt(local.interior_begin)));
   }
 }
@@ -94,7 +94,7 @@ TEST_P(PartitionBuilderTest, OnlyJobsWithoutStalePassesHaveBoundaryRowsFirst) {
 TEST_P(PartitionBuilderTest, PhasesOfOneOwnerDifferByAtMostOneRow) {
   for (const Partition& partition : partitions_) {
     const SlotGroups& groups = partition.layout.halo_groups;
-    EXPECT_EQ(groups.phase_count, std::max<int64_t>(staleness_, 1));
+    EXPECT_EQ(groups.phase_count, 8);
     for (uint32_t neighbor = 0; neighbor < groups.neighbor_count; ++neighbor) {
       const size_t minimum =
           groups.count_neighbor_slots({0, groups.phase_count}, neighbor) / groups.phase_count;

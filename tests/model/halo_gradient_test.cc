@@ -4,6 +4,7 @@
 
 #include "model/architecture.h"
 #include "model/model.h"
+#include "tests/support/idle_boundary.h"
 
 namespace halograph {
 namespace {
@@ -11,12 +12,8 @@ namespace {
 constexpr uint32_t kHiddenWidth = 64;
 
 // Its only halo row is a stale copy in which every ReLU is inactive.
-class InactiveHaloBoundary final : public Boundary, public StaticExchange {
+class InactiveHaloBoundary final : public IdleBoundary {
  public:
-  RowForm get_row_form() const override { return RowForm::kHidden; }
-  void write_embeddings(int /*point*/, const RowTile& /*tile*/) override {}
-  void send_embeddings(int /*point*/) override {}
-  void wait_for_embeddings(int /*point*/) override {}
   void read_halo_embeddings(int /*point*/, const RowTile& tile) override {
     std::fill_n(tile.values, kHiddenWidth, -1.0F);
   }
@@ -24,15 +21,6 @@ class InactiveHaloBoundary final : public Boundary, public StaticExchange {
   void write_halo_gradients(int /*point*/, const RowTile& tile) override {
     halo_gradient.assign(tile.values, tile.values + kHiddenWidth);
   }
-  void send_gradients(int /*point*/) override {}
-  void wait_for_gradients(int /*point*/) override {}
-  void add_remote_gradients(int /*point*/, const RowTile& /*tile*/, const uint8_t* /*active_mask*/) override {
-  }
-  void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
-                       size_t /*row_bytes*/) override {
-    std::ranges::copy(owned_rows, halo_rows.begin());
-  }
-  void sum_over_partitions(std::span<double> /*values*/) override {}
 
   std::vector<float> halo_gradient;
 };
@@ -54,7 +42,7 @@ TEST(HaloGradientTest, IncludesTheDropoutMaskButNotTheStaleReluDerivative) {
   std::vector<float> gradient(get_weight_count(spec));
 
   make_model(spec, std::move(graph), boundary, pool)
-      ->compute_gradient(make_initial_weights(spec), kStep, boundary, gradient);
+      ->compute_gradient(make_initial_weights(spec), kStep, {boundary, &boundary}, gradient);
 
   ASSERT_EQ(boundary.halo_gradient.size(), kHiddenWidth);
   for (uint32_t column = 0; column < kHiddenWidth; ++column) {

@@ -116,11 +116,11 @@ TEST_P(NetworkTest, MatchesReferenceInEveryConfiguration) {
   });
   // Includes an empty partition and one with a single isolated node.
   const std::vector<uint32_t> first_nodes = {0, 16, 17, 17, 130, 320};
-  for (const RowForm form : {RowForm::kHidden, RowForm::kTransformed}) {
-    expect_reference_results("fp32", {.first_nodes = first_nodes, .thread_count = 3, .row_form = form});
-    expect_reference_results("bf16", {.first_nodes = first_nodes, .row_form = form});
+  for (const bool is_fresh : {false, true}) {
+    expect_reference_results("fp32", {.first_nodes = first_nodes, .thread_count = 3, .is_fresh = is_fresh});
+    expect_reference_results("bf16", {.first_nodes = first_nodes, .is_fresh = is_fresh});
     for (const int64_t wire_bits : {4, 32}) {
-      expect_reference_results("int8", {.first_nodes = first_nodes, .row_form = form}, wire_bits);
+      expect_reference_results("int8", {.first_nodes = first_nodes, .is_fresh = is_fresh}, wire_bits);
     }
   }
   expect_reference_results("fp32", {.first_nodes = first_nodes, .gradient_phase_count = 3});
@@ -131,12 +131,14 @@ TEST_P(NetworkTest, AnAbortedPassDoesNotChangeTheNextOne) {
   std::ranges::for_each(other_weights, [](float& weight) { weight *= 3; });
   for (const char* precision : {"fp32", "bf16", "int8"}) {
     spec_.config.precision = precision;
-    PartitionedModel model(spec_, graph_, {.first_nodes = {0, 130}});
-    const std::vector<float> expected = model.compute_gradient(weights_, kStep).gradient;
-    for (int64_t wait_index = 0; wait_index < 2 * (spec_.config.layers - 1); ++wait_index) {
-      model.run_aborted_pass(other_weights, wait_index);
-      EXPECT_TRUE(model.compute_gradient(weights_, kStep).gradient == expected)
-          << precision << ", wait_index=" << wait_index;
+    for (const bool is_fresh : {false, true}) {
+      PartitionedModel model(spec_, graph_, {.first_nodes = {0, 130}, .is_fresh = is_fresh});
+      const std::vector<float> expected = model.compute_gradient(weights_, kStep).gradient;
+      for (int64_t wait_index = 0; wait_index < 2 * model.count_exchanged_points(); ++wait_index) {
+        model.run_aborted_pass(other_weights, wait_index);
+        EXPECT_TRUE(model.compute_gradient(weights_, kStep).gradient == expected)
+            << precision << ", wait_index=" << wait_index;
+      }
     }
   }
 }

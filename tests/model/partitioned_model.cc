@@ -6,6 +6,7 @@
 #include <atomic>
 #include <barrier>
 #include <bit>
+#include <cmath>
 #include <cstring>
 #include <numeric>
 #include <set>
@@ -88,7 +89,7 @@ struct PartitionedModel::SharedState {
   std::vector<std::unique_ptr<Partition>> partitions;
 };
 
-class PartitionedModel::Partition final : public Boundary, public StaticExchange {
+class PartitionedModel::Partition final : public StaleBoundary, public FreshBoundary, public StaticExchange {
  public:
   Partition(SharedState& shared, int point_count, LocalGraph graph)
       : shared_(shared),
@@ -100,14 +101,83 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
         embeddings_(shared.node_count),
         gradients_(point_count, NodeRows(shared.node_count)) {}
 
-  void build_model(const ModelSpec& spec) { model_ = make_model(spec, std::move(graph_), *this, pool_); }
+  void build_model(const ModelSpec& spec) {
+    hidden_width_ = spec.config.hidden;
+    // Every partition is a neighbor, also this one.
+    for (const auto& neighbor : shared_.partitions) {
+      NeighborRows& rows = graph_.neighbors.emplace_back();
+      for (const auto& [halo_row, owner_row] : match_halo_rows(*neighbor)) {
+        rows.halo_rows.push_back(halo_row);
+      }
+      for (const auto& [halo_row, owner_row] : neighbor->match_halo_rows(*this)) {
+        rows.boundary_rows.push_back(owner_row);
+      }
+    }
+    model_ = make_model(spec, std::move(graph_), *this, pool_);
+  }
+  Boundary get_boundary() { return {*this, shared_.options.is_fresh ? nullptr : this}; }
   Model& get_model() { return *model_; }
   std::span<const uint32_t> get_owned_nodes() const { return std::span(nodes_).first(halo_rows_.begin); }
 
-  RowForm get_row_form() const override { return shared_.options.row_form; }
+  void start_round(const FreshRound& round) override {
+    round_ = round;
+    slot_values_.assign(size_t{round.sent_offsets.back()} * round.width, NAN);
+  }
 
-  void write_embeddings(int point, const RowTile& tile) override {
-    store_rows(point, tile, embeddings_);
+  void write_rows(std::span<const uint32_t> slots, const MatrixView& rows) override {
+    for (size_t index = 0; index < slots.size(); ++index) {
+      if (slots[index] != kNoSlot) {
+        std::copy_n(rows.get_row(index), round_.width, &slot_values_.at(size_t{slots[index]} * round_.width));
+      }
+    }
+  }
+
+  void send_rows() override {}
+
+  void wait_for_rows() override {
+    count_wait();
+    std::vector<Bytes> payloads;
+    const size_t row_bytes = round_.width * sizeof(float);
+    for (const uint32_t* offset = round_.sent_offsets.data(); offset < &round_.sent_offsets.back();
+         ++offset) {
+      payloads.emplace_back(
+          view_bytes(slot_values_).substr(offset[0] * row_bytes, (offset[1] - offset[0]) * row_bytes));
+    }
+    Bytes received;
+    for (const Bytes& payload : exchange_payloads(std::move(payloads))) {
+      received += payload;
+    }
+    slot_values_.resize(size_t{round_.received_offsets.back()} * round_.width);
+    ASSERT_EQ(received.size(), view_bytes(slot_values_).size());
+    received.copy(reinterpret_cast<char*>(slot_values_.data()), received.size());
+  }
+
+  void read_rows(std::span<const uint32_t> slots, const MatrixView& rows) override {
+    for (size_t index = 0; index < slots.size(); ++index) {
+      if (slots[index] != kNoSlot) {
+        std::copy_n(&slot_values_.at(size_t{slots[index]} * round_.width), round_.width, rows.get_row(index));
+      }
+    }
+  }
+
+  void finish_round() override { slot_values_.clear(); }
+
+  std::vector<Bytes> exchange_payloads(std::vector<Bytes> payloads) override {
+    payloads_ = std::move(payloads);
+    const size_t own_index = std::ranges::find(shared_.partitions, this, &std::unique_ptr<Partition>::get) -
+                             shared_.partitions.begin();
+    shared_.barrier.arrive_and_wait();
+    std::vector<Bytes> received;
+    received.reserve(shared_.partitions.size());
+    for (const auto& sender : shared_.partitions) {
+      received.push_back(sender->payloads_[own_index]);
+    }
+    shared_.barrier.arrive_and_wait();
+    return received;
+  }
+
+  void write_embeddings(int /*point*/, const RowTile& tile) override {
+    store_rows(tile, embeddings_);
     count_rows(tile, interior_begin_);
   }
 
@@ -144,7 +214,7 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
   }
 
   void write_halo_gradients(int point, const RowTile& tile) override {
-    store_rows(point, tile, gradients_[point]);
+    store_rows(tile, gradients_[point]);
     count_rows(tile, halo_rows_.end);
   }
 
@@ -201,14 +271,26 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
   // Indexed by node. A row that was never written is empty.
   using NodeRows = std::vector<std::vector<float>>;
 
+  // Each halo row that `owner` has, with its row there.
+  std::vector<std::pair<LocalRowId, LocalRowId>> match_halo_rows(const Partition& owner) const {
+    std::vector<std::pair<LocalRowId, LocalRowId>> matches;
+    const std::span owned_nodes = owner.get_owned_nodes();
+    for (LocalRowId row = halo_rows_.begin; row < halo_rows_.end; ++row) {
+      if (const auto found = std::ranges::find(owned_nodes, nodes_[row]); found != owned_nodes.end()) {
+        matches.emplace_back(row, found - owned_nodes.begin());
+      }
+    }
+    return matches;
+  }
+
   void count_wait() {
     if (waits_until_abort_-- == 0) {
       throw std::runtime_error("the generation has ended");
     }
   }
 
-  void store_rows(int point, const RowTile& tile, NodeRows& output) const {
-    const uint32_t width = model_->get_exchange_width(point, get_row_form());
+  void store_rows(const RowTile& tile, NodeRows& output) const {
+    const uint32_t width = hidden_width_;
     EXPECT_TRUE(tile.rows.get_row_count() <= kMaxTileRows && tile.stride % 16 == 0 && tile.stride >= width);
     for (LocalRowId row = tile.rows.begin; row < tile.rows.end; ++row) {
       const float* values = tile.values + (row - tile.rows.begin) * tile.stride;
@@ -241,6 +323,10 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
   NodeRows embeddings_;
   std::vector<NodeRows> gradients_;  // per exchange point
   std::vector<double> summands_;
+  std::vector<Bytes> payloads_;
+  FreshRound round_;
+  std::vector<float> slot_values_;
+  uint32_t hidden_width_ = 0;
   std::atomic<uint32_t> written_row_count_ = 0;
   int64_t waits_until_abort_ = -1;
   std::unique_ptr<Model> model_;
@@ -282,7 +368,7 @@ GradientResult PartitionedModel::compute_gradient(std::span<const float> weights
     shared_->gradient_phase = pass % phase_count;
     run_partitions([&](Partition& partition, size_t index) {
       shares[index].loss = partition.get_model().compute_gradient(
-          weights, step, partition, shares[index].gradient, shares[index].statistics);
+          weights, step, partition.get_boundary(), shares[index].gradient, shares[index].statistics);
     });
   }
   for (const GradientResult& share : shares) {
@@ -293,11 +379,15 @@ GradientResult PartitionedModel::compute_gradient(std::span<const float> weights
   return total;
 }
 
+int64_t PartitionedModel::count_exchanged_points() const {
+  return spec_.config.layers - 1 - shared_->partitions[0]->get_model().get_first_cached_point();
+}
+
 void PartitionedModel::run_aborted_pass(std::span<const float> weights, int64_t wait_index) {
   run_partitions([&](Partition& partition, size_t /*index*/) {
     std::vector<float> gradient(weights.size());
     partition.abort_at_wait(wait_index);
-    EXPECT_THROW(partition.get_model().compute_gradient(weights, 0, partition, gradient, {}),
+    EXPECT_THROW(partition.get_model().compute_gradient(weights, 0, partition.get_boundary(), gradient, {}),
                  std::runtime_error);
   });
 }

@@ -15,7 +15,8 @@ struct PartitioningOptions {
   // Partition p owns the nodes from first_nodes[p] to first_nodes[p + 1], or to the end.
   std::vector<uint32_t> first_nodes = {0};
   int thread_count = 1;
-  RowForm row_form = RowForm::kHidden;
+  // Otherwise training passes read caches, which hold current rows.
+  bool is_fresh = false;
   // Above 1, each pass is repeated this many times and requires only that share of the halo gradients. The
   // others come from earlier repetitions, as in a stale exchange with constant weights.
   uint32_t gradient_phase_count = 1;
@@ -41,6 +42,7 @@ class PartitionedModel {
   ~PartitionedModel();
 
   GradientResult compute_gradient(std::span<const float> weights, Step step, size_t statistic_count = 0);
+  int64_t count_exchanged_points() const;
   // A training pass whose wait for other partitions with index `wait_index` throws.
   void run_aborted_pass(std::span<const float> weights, int64_t wait_index);
   // Without `has_outputs`, only the sums are computed, at the precision of the spec instead of fp32.

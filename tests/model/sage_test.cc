@@ -96,13 +96,14 @@ TEST_P(SageTest, MatchesReferenceAtEachThreadCount) {
   }
 }
 
-TEST_P(SageTest, MatchesReferenceAcrossPartitionsInBothRowForms) {
-  for (const RowForm form : {RowForm::kHidden, RowForm::kTransformed}) {
-    expect_reference_results("fp32", {.first_nodes = get_first_nodes(), .thread_count = 2, .row_form = form});
-    expect_reference_results("bf16", {.first_nodes = get_first_nodes(), .row_form = form});
+TEST_P(SageTest, MatchesReferenceAcrossPartitionsInBothModes) {
+  for (const bool is_fresh : {false, true}) {
+    expect_reference_results("fp32",
+                             {.first_nodes = get_first_nodes(), .thread_count = 2, .is_fresh = is_fresh});
+    expect_reference_results("bf16", {.first_nodes = get_first_nodes(), .is_fresh = is_fresh});
     for (const int64_t wire_bits : {4, 32}) {
       expect_reference_results(
-          "int8", {.first_nodes = get_first_nodes(), .thread_count = 2, .row_form = form}, wire_bits);
+          "int8", {.first_nodes = get_first_nodes(), .thread_count = 2, .is_fresh = is_fresh}, wire_bits);
     }
   }
 }

@@ -1,4 +1,4 @@
-// The Boundary of a partition: it moves rows between the model's tiles, the caches and the neighbors.
+// Moves rows between the model's tiles, the caches and the neighbors.
 #pragma once
 
 #include <deque>
@@ -17,28 +17,22 @@
 namespace halograph {
 
 struct ExchangeSettings {
-  RowForm form = RowForm::kTransformed;
-  std::vector<uint32_t> widths;  // by exchange point, from first_point on
-  uint32_t wire_bits = 32;
-  // With 0, every pass is fresh. Otherwise this is at least the phase count; see schedule.h.
-  int64_t staleness_bound = 0;
-  bool corrects_drift = false;
-  // Without gradients the exchange serves forward passes only, and counts as evaluation traffic.
-  bool has_gradients = true;
   int first_point = 0;
-  // Whether the last point has only the rows that a training node reads.
-  bool omits_unread_rows = false;
-  // Passes before this step are fresh, and the start-up passes follow them.
-  Step warm_up_step_count = 0;
+  int point_count = 1;
+  uint32_t width = 0;
+  uint32_t wire_bits = 32;
+  int64_t staleness_bound = 1;  // at least the phase count; see schedule.h
+  bool corrects_drift = false;
+  // Unless it is null, the last point has only these rows.
+  const RowMasks* last_point_masks = nullptr;
 };
 
 // Every method that sends or waits is a collective call. Destroy an exchange only after
 // apply_pending_frames, or together with its AllToAll.
-class BoundaryExchange : public Boundary {
+class StaleExchange final : public StaleBoundary {
  public:
   // `layout`, `all_to_all` and `pool` must outlive the exchange.
-  BoundaryExchange(ExchangeSettings settings, const HaloLayout& layout, AllToAll& all_to_all,
-                   ThreadPool& pool);
+  StaleExchange(ExchangeSettings settings, const HaloLayout& layout, AllToAll& all_to_all, ThreadPool& pool);
 
   // Precedes each pass of the model. Passes have consecutive steps. `trace` may be null.
   void start_pass(Step step, const RowTrace* trace);
@@ -56,9 +50,6 @@ class BoundaryExchange : public Boundary {
   // so calling this changes no result.
   void apply_pending_frames();
 
-  // Whether a pass depends on earlier ones.
-  bool has_state() const;
-
   // Applies pending frames and appends the caches and predictors. Throws kInternal if the checksum of a cache
   // differs from that of its sender's references.
   void save_state(Bytes& output);
@@ -70,14 +61,9 @@ class BoundaryExchange : public Boundary {
   // Copies every cache to its sender.
   void restore_references();
 
-  const ExchangeSettings& get_settings() const { return settings_; }
-  bool has_rows() const { return has_rows_; }
-  Channel& get_embedding_channel(int point) const { return *channels_[point]; }
-
-  RowForm get_row_form() const override { return settings_.form; }
-  int get_first_point() const override { return settings_.first_point; }
-  // The predictors may sample interior rows.
-  bool needs_all_owned_rows() const override { return !predictors_.empty(); }
+  bool needs_all_owned_rows() const override {
+    return !predictors_.empty() && predictors_.front().samples_interior_rows();
+  }
   void write_embeddings(int point, const RowTile& owned_tile) override;
   void send_embeddings(int point) override;
   void wait_for_embeddings(int point) override;
@@ -88,13 +74,6 @@ class BoundaryExchange : public Boundary {
   void wait_for_gradients(int point) override;
   void add_remote_gradients(int point, const RowTile& owned_tile, const uint8_t* active_mask) override;
 
- protected:
-  const PassPlan& get_plan() const { return plan_; }
-  ThreadPool& get_pool() const { return pool_; }
-
-  // Makes the next pass a first one, of any step.
-  void forget_rows() { has_rows_ = false; }
-
  private:
   // A round that has started and is not applied yet.
   struct Round {
@@ -103,7 +82,8 @@ class BoundaryExchange : public Boundary {
     PassPlan plan;
   };
 
-  Channel& get_gradient_channel(int point) const { return *channels_[settings_.widths.size() + point]; }
+  Channel& get_embedding_channel(int point) const { return *channels_[point]; }
+  Channel& get_gradient_channel(int point) const { return *channels_[settings_.point_count + point]; }
   RowRange get_halo_slots(const RowTile& tile) const {
     return {tile.rows.begin - layout_.owned_count, tile.rows.end - layout_.owned_count};
   }
@@ -113,6 +93,7 @@ class BoundaryExchange : public Boundary {
   bool has_single_round() const { return settings_.first_point > 0 || all_to_all_.is_relayed(); }
 
   void start_round(uint8_t tag, std::span<Channel* const> channels);
+  void trace_frames(std::string_view event, const Round& round, std::span<const Bytes> frames) const;
   void apply_oldest_round();
   void apply_frames(const Round& round, std::span<const Bytes> frames);
   // Applies every round that is due for `channel` and checks the ages of its rows against the bound.
@@ -127,6 +108,9 @@ class BoundaryExchange : public Boundary {
   AllToAll& all_to_all_;
   ThreadPool& pool_;
 
+  // By slot of the last point, or empty; see SlotMask.
+  std::vector<uint8_t> halo_mask_;
+  std::vector<uint8_t> boundary_mask_;
   std::deque<Channel> channel_storage_;
   std::vector<Channel*> channels_;         // the embeddings of every point, then the gradients of every point
   std::deque<DriftPredictor> predictors_;  // by point, or empty

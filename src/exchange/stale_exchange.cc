@@ -1,8 +1,7 @@
-#include "exchange/boundary_exchange.h"
+#include "exchange/stale_exchange.h"
 
 #include <algorithm>
 #include <array>
-#include <limits>
 
 #include "common/checksum.h"
 #include "exchange/frame.h"
@@ -15,31 +14,46 @@ namespace {
 // The first pass has only zeros as references, so its differences are as large as the rows.
 constexpr uint32_t kMinFirstPassBits = 8;
 
+// Converts one mask per neighbor to the order of the slots.
+std::vector<uint8_t> arrange_slot_mask(const SlotGroups& groups, std::span<const Bytes> neighbor_masks) {
+  std::vector<uint8_t> mask(groups.get_slot_count());
+  for (uint32_t neighbor = 0; neighbor < groups.neighbor_count; ++neighbor) {
+    ByteReader reader(neighbor_masks[neighbor], "row mask");
+    for (uint32_t phase = 0; phase < groups.phase_count; ++phase) {
+      const RowRange slots = groups.get_group_slots(phase, neighbor);
+      std::ranges::copy(reader.read_bytes(slots.get_row_count()), mask.begin() + slots.begin);
+    }
+  }
+  return mask;
+}
+
 }  // namespace
 
-BoundaryExchange::BoundaryExchange(ExchangeSettings settings, const HaloLayout& layout, AllToAll& all_to_all,
-                                   ThreadPool& pool)
-    : settings_(std::move(settings)), layout_(layout), all_to_all_(all_to_all), pool_(pool) {
-  const auto add_channels = [&](std::string_view kind, const SlotGroups& sent, SlotMask sent_mask,
+StaleExchange::StaleExchange(ExchangeSettings settings, const HaloLayout& layout, AllToAll& all_to_all,
+                             ThreadPool& pool)
+    : settings_(settings), layout_(layout), all_to_all_(all_to_all), pool_(pool) {
+  if (const RowMasks* masks = settings_.last_point_masks) {
+    halo_mask_ = arrange_slot_mask(layout.halo_groups, masks->halo_masks);
+    boundary_mask_ = arrange_slot_mask(layout.boundary_groups, masks->boundary_masks);
+  }
+  const auto add_channels = [&](bool has_gradients, const SlotGroups& sent, SlotMask sent_mask,
                                 const SlotGroups& received, SlotMask received_mask) {
-    for (size_t point = 0; point < settings_.widths.size(); ++point) {
-      const RowFormat format = {settings_.widths[point], settings_.wire_bits};
-      const bool has_mask = settings_.omits_unread_rows && point + 1 == settings_.widths.size();
-      channels_.push_back(&channel_storage_.emplace_back(
-          fmt::format("{}-{}", kind, settings_.first_point + point),
-          RowSender(sent, format, has_state(), has_mask ? sent_mask : SlotMask()),
-          RowCache(received, format, has_mask ? received_mask : SlotMask())));
+    for (int point = 0; point < settings_.point_count; ++point) {
+      const RowFormat format = {settings_.width, settings_.wire_bits};
+      const bool has_mask = point + 1 == settings_.point_count;
+      channels_.push_back(
+          &channel_storage_.emplace_back(format_channel_name(settings_.first_point + point, has_gradients),
+                                         RowSender(sent, format, has_mask ? sent_mask : SlotMask()),
+                                         RowCache(received, format, has_mask ? received_mask : SlotMask())));
     }
   };
-  add_channels("embeddings", layout.boundary_groups, layout.boundary_training_mask, layout.halo_groups,
-               layout.halo_training_mask);
-  if (settings_.has_gradients) {
-    add_channels("gradients", layout.halo_groups, layout.halo_training_mask, layout.boundary_groups,
-                 layout.boundary_training_mask);
-  }
-  const int point_count = std::ssize(settings_.widths);
+  add_channels(/*has_gradients=*/false, layout.boundary_groups, boundary_mask_, layout.halo_groups,
+               halo_mask_);
+  add_channels(/*has_gradients=*/true, layout.halo_groups, halo_mask_, layout.boundary_groups,
+               boundary_mask_);
+  const int point_count = settings_.point_count;
   effects_.curvatures.resize(settings_.first_point + point_count);
-  for (int point = 0; point < point_count && settings_.staleness_bound > 0; ++point) {
+  for (int point = 0; point < point_count; ++point) {
     Channel& embeddings = get_embedding_channel(point);
     probes_.emplace_back(embeddings.sender.get_references(), get_gradient_channel(point).cache.get_rows());
     if (layout.halo_groups.get_slot_count() > 0) {
@@ -48,24 +62,22 @@ BoundaryExchange::BoundaryExchange(ExchangeSettings settings, const HaloLayout& 
   }
 }
 
-StalenessEffects BoundaryExchange::take_effects() {
+StalenessEffects StaleExchange::take_effects() {
   return std::exchange(effects_, {.curvatures = std::vector<double>(effects_.curvatures.size())});
 }
 
-void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
+void StaleExchange::start_pass(Step step, const RowTrace* trace) {
   check_invariant(!has_rows_ || step == plan_.step + 1, "passes have consecutive steps");
   const uint32_t phase_count = layout_.halo_groups.phase_count;
   if (!has_rows_) {
-    first_stale_step_ = settings_.staleness_bound > 0
-                            ? get_first_stale_step(std::max(step, settings_.warm_up_step_count), phase_count)
-                            : std::numeric_limits<Step>::max();
+    first_stale_step_ = get_first_stale_step(step, phase_count);
   }
   plan_ = {.step = step,
            .is_immediate = step < first_stale_step_,
            .phases = get_sent_phases(step, first_stale_step_, phase_count),
            .wire_bits = has_rows_ ? settings_.wire_bits : std::max(settings_.wire_bits, kMinFirstPassBits)};
   // The threads share the first touch of the pages.
-  for (size_t index = 0; index < channels_.size() && !has_rows_ && settings_.has_gradients; ++index) {
+  for (size_t index = 0; index < channels_.size() && !has_rows_; ++index) {
     channels_[index]->sender.get_references().initialize_rows(pool_);
     channels_[index]->cache.get_rows().initialize_rows(pool_);
   }
@@ -80,7 +92,7 @@ void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
   }
 }
 
-void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile) {
+void StaleExchange::write_embeddings(int point, const RowTile& owned_tile) {
   RowSender& sender = get_embedding_channel(point).sender;
   const auto encode_rows_of = [&](const SlotIndex& index) {
     sender.get_references().prefetch_next_tile(index, owned_tile.rows);
@@ -99,17 +111,17 @@ void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile) {
 }
 
 // Stale rows are not needed before the next step, so the channels of one direction share a round.
-void BoundaryExchange::send_embeddings(int point) {
-  const size_t point_count = settings_.widths.size();
+void StaleExchange::send_embeddings(int point) {
+  const size_t point_count = settings_.point_count;
   if (plan_.is_immediate) {
     start_round(kFreshRowsTag, std::span(channels_).subspan(point, 1));
-  } else if (point + 1 == std::ssize(settings_.widths) && !has_single_round()) {
+  } else if (point + 1 == settings_.point_count && !has_single_round()) {
     start_round(kStaleEmbeddingsTag, std::span(channels_).first(point_count));
   }
 }
 
-void BoundaryExchange::send_gradients(int point) {
-  const size_t point_count = settings_.widths.size();
+void StaleExchange::send_gradients(int point) {
+  const size_t point_count = settings_.point_count;
   if (plan_.is_immediate) {
     start_round(kFreshRowsTag, std::span(channels_).subspan(point_count + point, 1));
   } else if (point == 0) {
@@ -117,16 +129,16 @@ void BoundaryExchange::send_gradients(int point) {
   }
 }
 
-void BoundaryExchange::wait_for_embeddings(int point) {
+void StaleExchange::wait_for_embeddings(int point) {
   prepare_cache(get_embedding_channel(point));
   if (!predictors_.empty()) {
     predictors_[point].fit_maps(plan_);
   }
 }
 
-void BoundaryExchange::wait_for_gradients(int point) { prepare_cache(get_gradient_channel(point)); }
+void StaleExchange::wait_for_gradients(int point) { prepare_cache(get_gradient_channel(point)); }
 
-void BoundaryExchange::read_halo_embeddings(int point, const RowTile& halo_tile) {
+void StaleExchange::read_halo_embeddings(int point, const RowTile& halo_tile) {
   const RowRange slots = get_halo_slots(halo_tile);
   const SlotRows& cache_rows = get_embedding_channel(point).cache.get_rows();
   cache_rows.prefetch_next_slots(slots);
@@ -149,7 +161,7 @@ void BoundaryExchange::read_halo_embeddings(int point, const RowTile& halo_tile)
   }
 }
 
-std::vector<RowRange> BoundaryExchange::get_required_gradient_rows(int point) const {
+std::vector<RowRange> StaleExchange::get_required_gradient_rows(int point) const {
   std::vector<RowRange> ranges;
   for (const RowRange slots : get_gradient_channel(point).sender.get_sent_slots()) {
     ranges.push_back({layout_.owned_count + slots.begin, layout_.owned_count + slots.end});
@@ -157,7 +169,7 @@ std::vector<RowRange> BoundaryExchange::get_required_gradient_rows(int point) co
   return ranges;
 }
 
-void BoundaryExchange::write_halo_gradients(int point, const RowTile& halo_tile) {
+void StaleExchange::write_halo_gradients(int point, const RowTile& halo_tile) {
   RowSender& sender = get_gradient_channel(point).sender;
   const RowRange slots = get_halo_slots(halo_tile);
   check_invariant(
@@ -172,15 +184,14 @@ void BoundaryExchange::write_halo_gradients(int point, const RowTile& halo_tile)
   sender.encode_slots(halo_tile, std::span(entries).first(slots.get_row_count()));
 }
 
-void BoundaryExchange::add_remote_gradients(int point, const RowTile& owned_tile,
-                                            const uint8_t* active_mask) {
+void StaleExchange::add_remote_gradients(int point, const RowTile& owned_tile, const uint8_t* active_mask) {
   const RowCache& cache = get_gradient_channel(point).cache;
   cache.get_rows().prefetch_next_tile(layout_.boundary_index, owned_tile.rows);
   add_slot_rows(cache.get_rows().get_view(), layout_.boundary_index.find_entries(owned_tile.rows), owned_tile,
                 active_mask);
 }
 
-void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channels) {
+void StaleExchange::start_round(uint8_t tag, std::span<Channel* const> channels) {
   std::vector<Bytes> frames(layout_.neighbors.size());
   pool_.run_tasks(frames.size(), [&](size_t neighbor, int /*thread_index*/) {
     frames[neighbor] = write_frame(channels, plan_, neighbor);
@@ -188,31 +199,36 @@ void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channe
   for (Channel* channel : channels) {
     channel->sender.discard_wire_rows();
   }
-  for (size_t neighbor = 0; neighbor < frames.size() && trace_ != nullptr; ++neighbor) {
-    trace_->trace_frame("send", plan_, channels, neighbor, frames[neighbor]);
-  }
+  trace_frames("send", {tag, channels, plan_}, frames);
   const Pairing pairing =
       plan_.is_immediate ? Pairing{} : Pairing{layout_.halo_groups.phase_count, *plan_.phases.begin()};
-  all_to_all_.start_sparse_round(
-      tag, std::move(frames), settings_.has_gradients ? TrafficClass::kBoundary : TrafficClass::kEvaluation,
-      pairing);
+  all_to_all_.start_sparse_round(tag, std::move(frames), TrafficClass::kBoundary, pairing);
   pending_rounds_.push_back({tag, channels, plan_});
-  pending_rounds_.back().plan.wire_bits = channels.front()->sender.get_wire_bits();
 }
 
-void BoundaryExchange::apply_oldest_round() {
+void StaleExchange::apply_oldest_round() {
   const Round round = std::move(pending_rounds_.front());
   pending_rounds_.pop_front();
   const auto has_frame = [&](size_t neighbor) { return expects_frame(round.channels, round.plan, neighbor); };
   const std::vector<Bytes> frames = all_to_all_.finish_sparse_round(round.tag, has_frame);
   apply_frames(round, frames);
-  for (size_t neighbor = 0; neighbor < frames.size() && trace_ != nullptr; ++neighbor) {
-    trace_->trace_frame("receive", round.plan, round.channels, neighbor, frames[neighbor]);
+  trace_frames("receive", round, frames);
+}
+
+void StaleExchange::trace_frames(std::string_view event, const Round& round,
+                                 std::span<const Bytes> frames) const {
+  if (trace_ == nullptr) {
+    return;
+  }
+  std::vector<std::string> names;
+  std::ranges::transform(round.channels, std::back_inserter(names), &Channel::name);
+  for (size_t neighbor = 0; neighbor < frames.size(); ++neighbor) {
+    trace_->trace_frame(event, round.plan.phases, names, neighbor, frames[neighbor]);
   }
 }
 
 // A stale round has the channels of all points in one direction, or in both.
-void BoundaryExchange::apply_frames(const Round& round, std::span<const Bytes> frames) {
+void StaleExchange::apply_frames(const Round& round, std::span<const Bytes> frames) {
   const size_t predictor_count =
       !round.plan.is_immediate && round.channels.front() == channels_.front() ? predictors_.size() : 0;
   const size_t probe_count =
@@ -234,7 +250,7 @@ void BoundaryExchange::apply_frames(const Round& round, std::span<const Bytes> f
   }
 }
 
-void BoundaryExchange::prepare_cache(const Channel& channel) {
+void StaleExchange::prepare_cache(const Channel& channel) {
   const auto is_due = [&](const Round& round) {
     return (round.plan.is_immediate || round.plan.step < plan_.step) &&
            std::ranges::find(round.channels, &channel) != round.channels.end();
@@ -250,22 +266,18 @@ void BoundaryExchange::prepare_cache(const Channel& channel) {
   }
   max_staleness_ = std::max(max_staleness_, age);
   if (trace_ != nullptr) {
-    trace_->trace_use(plan_.step, channel);
+    trace_->trace_use(plan_.step, channel.name, layout_.halo_groups.phase_count,
+                      std::bind_front(&RowCache::get_version, &channel.cache));
   }
 }
 
-void BoundaryExchange::apply_pending_frames() {
+void StaleExchange::apply_pending_frames() {
   while (!pending_rounds_.empty()) {
     apply_oldest_round();
   }
 }
 
-bool BoundaryExchange::has_state() const {
-  return !settings_.widths.empty() &&
-         (settings_.staleness_bound > 0 || RowFormat{.wire_bits = settings_.wire_bits}.is_delta_coded());
-}
-
-std::vector<Bytes> BoundaryExchange::hash_channel_ends(bool hashes_references) {
+std::vector<Bytes> StaleExchange::hash_channel_ends(bool hashes_references) {
   std::vector<uint64_t> hashes(layout_.neighbors.size() * channels_.size());
   pool_.run_tasks(hashes.size(), [&](size_t index, int /*thread_index*/) {
     Channel& channel = *channels_[index % channels_.size()];
@@ -280,7 +292,7 @@ std::vector<Bytes> BoundaryExchange::hash_channel_ends(bool hashes_references) {
   return payloads;
 }
 
-void BoundaryExchange::compare_reference_checksums() {
+void StaleExchange::compare_reference_checksums() {
   const std::vector<Bytes> expected_payloads = hash_channel_ends(/*hashes_references=*/false);
   const std::vector<Bytes> payloads = all_to_all_.finish_round(kCacheStateTag);
   for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
@@ -292,11 +304,11 @@ void BoundaryExchange::compare_reference_checksums() {
   }
 }
 
-void BoundaryExchange::save_state(Bytes& output) {
+void StaleExchange::save_state(Bytes& output) {
   apply_pending_frames();
   ByteWriter writer(output);
-  writer.write_value<uint8_t>(has_rows_ && has_state());
-  if (!has_rows_ || !has_state()) {
+  writer.write_value<uint8_t>(has_rows_);
+  if (!has_rows_) {
     return;
   }
   // The neighbors' checksums travel during the copy.
@@ -319,7 +331,7 @@ void BoundaryExchange::save_state(Bytes& output) {
   compare_reference_checksums();
 }
 
-void BoundaryExchange::restore_state(Step step, ByteReader& reader) {
+void StaleExchange::restore_state(Step step, ByteReader& reader) {
   has_rows_ = reader.read_value<uint8_t>() != 0;
   plan_.step = step - 1;
   if (!has_rows_) {
@@ -342,7 +354,7 @@ void BoundaryExchange::restore_state(Step step, ByteReader& reader) {
 
 // One channel at a time, because its frames are as large as its caches. Relayed frames are small, and their
 // rounds are slow, so they share one.
-void BoundaryExchange::restore_references() {
+void StaleExchange::restore_references() {
   if (!has_rows_) {
     return;
   }

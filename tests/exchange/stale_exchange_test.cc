@@ -1,4 +1,4 @@
-#include "exchange/boundary_exchange.h"
+#include "exchange/stale_exchange.h"
 
 #include <gtest/gtest.h>
 
@@ -29,7 +29,7 @@ class ExchangeDriver {
 
   const LocalGraph& get_graph() const { return partition_.graph; }
   const HaloLayout& get_layout() const { return partition_.layout; }
-  BoundaryExchange& get_exchange() { return exchange_; }
+  StaleExchange& get_exchange() { return exchange_; }
   bool is_relayed() const { return all_to_all_.is_relayed(); }
 
   // Afterwards get_row returns the last point's embedding of a halo row, and the first point's sum of remote
@@ -46,19 +46,19 @@ class ExchangeDriver {
     exchange_.start_pass(step, nullptr);
     outputs_.assign(inputs.size(), 0);
     for (int point = 0; point < kPointCount; ++point) {
-      call_on_tiles(&Boundary::write_embeddings, point, owned, inputs);
+      call_on_tiles(&StaleBoundary::write_embeddings, point, owned, inputs);
       exchange_.send_embeddings(point);
       exchange_.wait_for_embeddings(point);
-      call_on_tiles(&Boundary::read_halo_embeddings, point, halo, outputs_);
+      call_on_tiles(&StaleBoundary::read_halo_embeddings, point, halo, outputs_);
     }
     for (int point = kPointCount - 1; point >= 0; --point) {
       for (const RowRange rows : exchange_.get_required_gradient_rows(point)) {
-        call_on_tiles(&Boundary::write_halo_gradients, point, rows, inputs);
+        call_on_tiles(&StaleBoundary::write_halo_gradients, point, rows, inputs);
       }
       exchange_.send_gradients(point);
       exchange_.wait_for_gradients(point);
       std::fill_n(outputs_.begin(), owned.end * kWidth, 0);
-      call_on_tiles(&Boundary::add_remote_gradients, point, owned, outputs_, nullptr);
+      call_on_tiles(&StaleBoundary::add_remote_gradients, point, owned, outputs_, nullptr);
     }
   }
 
@@ -86,12 +86,12 @@ class ExchangeDriver {
   ThreadPool pool_{1};
   Partition partition_;
   AllToAll all_to_all_;
-  BoundaryExchange exchange_;
+  StaleExchange exchange_;
   std::vector<float> outputs_;
 };
 
 ExchangeSettings make_settings(int64_t staleness_bound, uint32_t wire_bits, bool corrects_drift = false) {
-  return {RowForm::kHidden, {kWidth, kWidth}, wire_bits, staleness_bound, corrects_drift};
+  return {0, kPointCount, kWidth, wire_bits, staleness_bound, corrects_drift};
 }
 
 // Column 0 is the node, column 1 the step, and the others are 1.
@@ -120,9 +120,9 @@ void check_ages(ExchangeDriver& driver, Step step, int64_t bound) {
   }
 }
 
-TEST(BoundaryExchangeTest, RowsHaveEveryAgeUpToTheBoundAndNoOther) {
+TEST(StaleExchangeTest, RowsHaveEveryAgeUpToTheBoundAndNoOther) {
   const MemoryGraph graph = make_memory_graph(600);
-  for (const int64_t bound : {0, 4, 8, 20}) {
+  for (const int64_t bound : {4, 8, 20}) {
     run_partitions_in_memory(4, [&](Transport& transport) {
       ExchangeDriver driver(graph, make_settings(bound, 32), transport);
       for (Step step = 0; step < 45; ++step) {
@@ -134,7 +134,7 @@ TEST(BoundaryExchangeTest, RowsHaveEveryAgeUpToTheBoundAndNoOther) {
 }
 
 // From step 13, passes are fresh up to step 16, and then one more phase ages in each step.
-TEST(BoundaryExchangeTest, ALaterStartNeverRepeatsTheRowsOfOneStep) {
+TEST(StaleExchangeTest, ALaterStartNeverRepeatsTheRowsOfOneStep) {
   const MemoryGraph graph = make_memory_graph(600);
   run_partitions_in_memory(4, [&](Transport& transport) {
     ExchangeDriver driver(graph, make_settings(8, 32), transport);
@@ -156,7 +156,7 @@ TEST(BoundaryExchangeTest, ALaterStartNeverRepeatsTheRowsOfOneStep) {
   });
 }
 
-TEST(BoundaryExchangeTest, RelayedRoundsKeepTheSchedule) {
+TEST(StaleExchangeTest, RelayedRoundsKeepTheSchedule) {
   const MemoryGraph graph = make_memory_graph(2400, 60);
   run_partitions_in_memory(120, [&](Transport& transport) {
     ExchangeDriver driver(graph, make_settings(4, 32), transport);
@@ -169,11 +169,11 @@ TEST(BoundaryExchangeTest, RelayedRoundsKeepTheSchedule) {
   });
 }
 
-TEST(BoundaryExchangeTest, RelayedRoundsRestoreTheReferences) {
+TEST(StaleExchangeTest, RelayedRoundsRestoreTheReferences) {
   const MemoryGraph graph = make_memory_graph(2400, 60);
   run_partitions_in_memory(120, [&](Transport& transport) {
     ExchangeDriver driver(graph, make_settings(4, 4), transport);
-    BoundaryExchange& exchange = driver.get_exchange();
+    StaleExchange& exchange = driver.get_exchange();
     EXPECT_TRUE(driver.is_relayed());
     const auto run_and_save = [&](Step step) {
       driver.run_pass(step, describe_row);
@@ -275,7 +275,7 @@ TEST(CurvatureProbeTest, EstimatesTheSumOverAllSlotsFromASample) {
   });
 }
 
-TEST(BoundaryExchangeTest, CheckpointNoticesReferencesThatDifferFromTheCaches) {
+TEST(StaleExchangeTest, CheckpointNoticesReferencesThatDifferFromTheCaches) {
   const MemoryGraph graph = make_memory_graph(100);
   const auto skip_restore_references = [&](Transport& transport) {
     ExchangeDriver driver(graph, make_settings(8, 4), transport);
@@ -292,7 +292,7 @@ TEST(BoundaryExchangeTest, CheckpointNoticesReferencesThatDifferFromTheCaches) {
               throws_error(ErrorCode::kInternal, "differ from its references"));
 }
 
-TEST(BoundaryExchangeTest, RefusesToUseRowsBeyondTheBound) {
+TEST(StaleExchangeTest, RefusesToUseRowsBeyondTheBound) {
   const MemoryGraph graph = make_memory_graph(100);
   const auto restore_old_caches = [&](Transport& transport) {
     ExchangeDriver driver(graph, make_settings(8, 32), transport);
@@ -309,7 +309,7 @@ TEST(BoundaryExchangeTest, RefusesToUseRowsBeyondTheBound) {
 
 TEST(FrameTest, RefusesEveryTruncationTrailingBytesAndAnotherStep) {
   const SlotGroups groups = {.phase_count = 1, .neighbor_count = 1, .offsets = {0, 3}};
-  Channel channel = {"embeddings-0", RowSender(groups, {kWidth, 4}, true), RowCache(groups, {kWidth, 4})};
+  Channel channel = {"embeddings-0", RowSender(groups, {kWidth, 4}), RowCache(groups, {kWidth, 4})};
   const std::array channels = {&channel};
   PassPlan plan = {.step = 300, .phases = {0, 1}, .wire_bits = 4};
   channel.sender.start_pass(plan);

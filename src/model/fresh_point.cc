@@ -1,0 +1,149 @@
+#include <numeric>
+
+#include "model/exchange_point.h"
+
+namespace halograph {
+namespace {
+
+// For a tile of consecutive slots.
+std::span<const uint32_t> list_slots(Tile& tile) {
+  const std::span slots = tile.allocate_values<uint32_t>(tile.get_row_count());
+  std::iota(slots.begin(), slots.end(), tile.get_rows().begin);
+  return slots;
+}
+
+// The rows travel after ReLU and dropout, so the result is that of one partition up to the order of sums.
+class FreshPoint : public ExchangePoint {
+ public:
+  FreshPoint(const PointContext& context, FreshBoundary& boundary, const RowPlan& plan, bool allows_messages)
+      : ExchangePoint(context),
+        boundary_(boundary),
+        plan_(plan),
+        messages_(allows_messages && consumer_.get_message_width() < hidden_width_ ? consumer_.get_messages()
+                                                                                   : nullptr),
+        width_(messages_ ? consumer_.get_message_width() : hidden_width_) {}
+
+  void run_forward_pass() const override {
+    compute_local_tiles(context_.grid.boundary);
+    if (messages_ == nullptr) {
+      activations_.finish_pass();
+    }
+    boundary_.start_round(
+        {point_, /*has_gradients=*/false, width_, plan_.sent_offsets, plan_.received_offsets});
+    context_.scheduler.run_tiles(get_sent_slots(), [&](Tile tile) {
+      const MatrixView rows =
+          plan_.sent_rows.compute_sums(tile, messages_ ? *messages_ : activations_.get_matrix());
+      boundary_.write_rows(list_slots(tile), rows);
+    });
+    boundary_.send_rows();
+    compute_local_tiles(context_.grid.interior);
+    boundary_.wait_for_rows();
+    context_.scheduler.run_tiles(get_halo_rows(), [&](const Tile& tile) { read_halo_tile(tile); });
+    boundary_.finish_round();
+    activations_.finish_pass();
+  }
+
+  void run_backward_pass() const override {
+    boundary_.start_round(
+        {point_, /*has_gradients=*/true, width_, plan_.received_offsets, plan_.sent_offsets});
+    context_.scheduler.run_tiles(get_halo_rows(), [&](const Tile& tile) { write_halo_gradient(tile); });
+    boundary_.send_rows();
+    propagate_local_tiles(context_.grid.interior);
+    boundary_.wait_for_rows();
+    const Matrix& gradients = gradient_buffers_.get_matrix(get_sent_slots().end, width_);
+    context_.scheduler.run_tiles(get_sent_slots(), [&](Tile tile) {
+      const MatrixView rows = gradients.get_rows(tile.get_rows());
+      if (width_ < rows.column_count) {
+        fill_with_zeros(rows);
+      }
+      boundary_.read_rows(list_slots(tile), rows);
+    });
+    boundary_.finish_round();
+    context_.scheduler.run_tiles(context_.grid.boundary,
+                                 [&](const Tile& tile) { propagate_boundary_tile(tile, gradients); });
+  }
+
+ protected:
+  virtual RowRange get_halo_rows() const {
+    return {context_.owned_count, static_cast<LocalRowId>(context_.owned_count + plan_.halo_slots.size())};
+  }
+
+  std::span<const uint32_t> get_halo_slots(const Tile& tile) const {
+    return std::span(plan_.halo_slots)
+        .subspan(tile.get_rows().begin - context_.owned_count, tile.get_row_count());
+  }
+
+  virtual void read_halo_tile(Tile tile) const {
+    const Matrix& storage = messages_ ? *messages_ : activations_.get_matrix();
+    const MatrixView values = tile.allocate_rows(ElementType::kFloat32, width_);
+    tile.prefetch_next_rows(storage);
+    fill_with_zeros(values);
+    boundary_.read_rows(get_halo_slots(tile), values);
+    if (messages_ != nullptr) {
+      copy_rows(values, storage.get_rows(tile.get_rows()));
+    } else {
+      consumer_.compute_messages(tile, activations_.store_rows(tile, values));
+    }
+  }
+
+  virtual void write_halo_gradient(Tile tile) const {
+    if (messages_ == nullptr) {
+      const MatrixView gradient = compute_activation_gradient(tile);
+      return boundary_.write_rows(get_halo_slots(tile), gradient);
+    }
+    const MatrixView gradient = tile.allocate_rows(ElementType::kFloat32, width_);
+    consumer_.compute_message_gradient(tile, gradient);
+    boundary_.write_rows(get_halo_slots(tile), gradient);
+  }
+
+  FreshBoundary& boundary_;
+
+ private:
+  RowRange get_sent_slots() const { return {0, plan_.sent_offsets.back()}; }
+
+  void propagate_boundary_tile(Tile tile, const Matrix& sent_gradients) const {
+    std::optional<MatrixView> remote_messages;
+    if (messages_ != nullptr) {
+      remote_messages = plan_.sent_rows.compute_gradients(tile, sent_gradients);
+    }
+    const MatrixView gradient = compute_activation_gradient(tile, remote_messages);
+    if (messages_ == nullptr) {
+      plan_.sent_rows.add_gradients(tile, sent_gradients, gradient);
+    }
+    apply_derivative(tile, gradient);
+    producer_.accept_output_gradient(tile, gradient);
+  }
+
+  const RowPlan& plan_;
+  const Matrix* messages_;  // null if activations travel
+  uint32_t width_;
+};
+
+class ComputedPoint final : public ExchangePoint {
+ public:
+  explicit ComputedPoint(const PointContext& context) : ExchangePoint(context) {}
+
+  void run_forward_pass() const override {
+    compute_local_tiles({0, context_.owned_count});
+    compute_local_tiles(context_.grid.halo);
+    activations_.finish_pass();
+  }
+
+  void run_backward_pass() const override {
+    propagate_local_tiles({0, context_.owned_count});
+    propagate_local_tiles(context_.grid.halo);
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<ExchangePoint> make_fresh_point(const PointContext& context, FreshBoundary& boundary,
+                                                const RowPlan& plan, bool allows_messages) {
+  return std::make_unique<FreshPoint>(context, boundary, plan, allows_messages);
+}
+
+std::unique_ptr<ExchangePoint> make_computed_point(const PointContext& context) {
+  return std::make_unique<ComputedPoint>(context);
+}
+
+}  // namespace halograph

@@ -1,0 +1,43 @@
+#include "model/row_sums.h"
+
+#include <algorithm>
+
+namespace halograph {
+
+RowGrid::RowGrid(const LocalGraph& graph, const TileScheduler& scheduler)
+    : boundary(scheduler.align_to_tiles({0, graph.owned_count}, {0, graph.interior_begin})),
+      interior{boundary.end, graph.owned_count},
+      halo{graph.owned_count, graph.owned_count + graph.halo_count} {}
+
+RowSums::RowSums(CsrMatrix terms, const RowGrid& grid, const TileScheduler& scheduler)
+    : sum_count_(terms.get_row_count()) {
+  if (std::ranges::all_of(terms.weights, [](float weight) { return weight == 1; })) {
+    terms.weights.clear();
+  }
+  ThreadPool& pool = scheduler.get_pool();
+  const uint32_t tile_row_count = scheduler.get_tile_row_count();
+  terms_ = SparseMatrix(terms, {0, sum_count_}, grid.halo.end, tile_row_count, pool);
+  transposed_terms_ = SparseMatrix(transpose_matrix(terms, grid.boundary.end, pool), grid.boundary,
+                                   sum_count_, tile_row_count, pool);
+}
+
+MatrixView RowSums::compute_sums(Tile& tile, const Matrix& sources) const {
+  const MatrixView sums = tile.allocate_rows(ElementType::kFloat32, sources.get_view().column_count);
+  terms_.multiply_tile(tile.get_rows(), sources, nullptr, sums);
+  return sums;
+}
+
+MatrixView RowSums::compute_gradients(Tile& tile, const Matrix& sum_gradients) const {
+  const MatrixView gradient =
+      tile.allocate_rows(ElementType::kFloat32, sum_gradients.get_view().column_count);
+  transposed_terms_.multiply_tile(tile.get_rows(), sum_gradients, nullptr, gradient);
+  return gradient;
+}
+
+void RowSums::add_gradients(Tile tile, const Matrix& sum_gradients, const MatrixView& gradient) const {
+  if (sum_count_ > 0) {
+    copy_rows(compute_gradients(tile, sum_gradients), gradient, {.accumulate = true});
+  }
+}
+
+}  // namespace halograph
