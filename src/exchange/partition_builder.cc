@@ -111,7 +111,7 @@ class PartitionBuilder {
 
   Partition build_partition(const JobConfig& config) && {
     const uint32_t phase_count = get_layout_phase_count(config);
-    if (can_split_hubs(config)) {
+    if (is_linear_in_neighbors(config)) {
       detach_hub_edges(config);
     }
     const std::vector<GlobalNodeId> sources = collect_foreign_sources();
@@ -339,11 +339,9 @@ class PartitionBuilder {
   }
 
   void fetch_halo_node_ids() {
-    LargeVector<InputNodeId> sent_node_ids = graph_.input_node_ids;
-    sent_node_ids.resize(layout_.source_row_count, 0);
     graph_.input_node_ids.resize(graph_.owned_count + graph_.halo_count);
     TransportStaticExchange(layout_, transport_)
-        .fetch_halo_rows(std::as_bytes(std::span(sent_node_ids)),
+        .fetch_halo_rows(std::as_bytes(std::span(graph_.input_node_ids).first(graph_.owned_count)),
                          std::as_writable_bytes(std::span(graph_.input_node_ids).last(graph_.halo_count)),
                          sizeof(InputNodeId));
   }

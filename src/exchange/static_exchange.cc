@@ -31,7 +31,11 @@ Bytes write_rows(const HaloLayout& layout, uint32_t neighbor, Round round,
   for (uint32_t phase = 0; phase < groups.phase_count; ++phase) {
     const RowRange slots = round.select_slots(groups.get_group_slots(phase, neighbor));
     for (SlotId slot = slots.begin; slot < slots.end; ++slot) {
-      payload.append(view_bytes(owned_rows.subspan(layout.boundary_rows[slot] * row_bytes, row_bytes)));
+      if (const size_t offset = layout.boundary_rows[slot] * row_bytes; offset < owned_rows.size()) {
+        payload.append(view_bytes(owned_rows.subspan(offset, row_bytes)));
+      } else {
+        payload.append(row_bytes, 0);
+      }
     }
   }
   return payload;
@@ -52,7 +56,8 @@ void read_rows(const SlotGroups& groups, uint32_t neighbor, Round round, ByteVie
 
 void TransportStaticExchange::fetch_halo_rows(std::span<const std::byte> owned_rows,
                                               std::span<std::byte> halo_rows, size_t row_bytes) {
-  check_invariant(owned_rows.size() == layout_.source_row_count * row_bytes &&
+  check_invariant((owned_rows.size() == layout_.source_row_count * row_bytes ||
+                   owned_rows.size() == layout_.owned_count * row_bytes) &&
                       halo_rows.size() == layout_.halo_groups.get_slot_count() * row_bytes,
                   "owned_rows and halo_rows have row_bytes bytes per row");
   RoundSize round_size =

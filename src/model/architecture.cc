@@ -202,7 +202,7 @@ Standardization get_used_standardization(const ModelSpec& spec) {
 bool is_norm_key(std::string_view key) { return key.find("norms.") != std::string_view::npos; }
 
 // The projection of a mean of features is not the mean of their projections.
-bool can_split_hubs(const JobConfig& config) {
+bool is_linear_in_neighbors(const JobConfig& config) {
   return get_architecture({config}).has_linear_aggregation && !config.input_projection;
 }
 

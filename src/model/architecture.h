@@ -119,8 +119,9 @@ Standardization get_used_standardization(const ModelSpec& spec);
 // Whether the tensor belongs to a layer normalization.
 bool is_norm_key(std::string_view key);
 
-// Whether the owners of a hub's in-neighbors send partial means instead of rows.
-bool can_split_hubs(const JobConfig& config);
+// Whether every layer reads its in-neighbors' inputs only through a fixed weighted sum. Hubs can then be
+// split, and the first layer's aggregate is constant.
+bool is_linear_in_neighbors(const JobConfig& config);
 
 // Whether every layer adds a learned linear map of its input to its output.
 bool has_linear_residual(const ModelSpec& spec);

@@ -111,8 +111,8 @@ class StaticExchange {
  public:
   virtual ~StaticExchange() = default;
 
-  // Copies each halo row's `row_bytes` bytes from its owner. `owned_rows` has owned_count + mean_count rows
-  // and `halo_rows` has halo_count rows, both without padding.
+  // Copies each halo row's `row_bytes` bytes from its owner. `owned_rows` has owned_count + mean_count rows,
+  // or owned_count if the partial means are zeros. `halo_rows` has halo_count rows. Neither has padding.
   virtual void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
                                size_t row_bytes) = 0;
 

@@ -66,7 +66,7 @@ std::optional<float> find_max_gain(const CsrMatrix& edges, const LargeVector<flo
 class ConvolutionFactory final : public LayerFactory {
  public:
   ConvolutionFactory(const ModelContext& context, ConvolutionKeys keys, CsrMatrix edges,
-                     LargeVector<float> row_scales, std::optional<float> max_gain, StaticExchange* exchange)
+                     LargeVector<float> row_scales, std::optional<float> max_gain)
       : context_(context),
         layer_context_{context, keys},
         training_aggregation_(make_training_aggregation(context, edges, row_scales)),
@@ -76,19 +76,16 @@ class ConvolutionFactory final : public LayerFactory {
     if (!precomputes_aggregate()) {
       return;
     }
-    layer_context_.has_halo_outputs = exchange != nullptr && agree_on_halo_outputs(context, *exchange);
-    feature_aggregate_ =
-        Matrix(context.element_type,
-               context.owned_count + (layer_context_.has_halo_outputs ? context.halo_count : 0),
-               context.spec.feature_count);
+    feature_aggregate_ = Matrix(context.element_type,
+                                context.owned_count + (context.has_halo_outputs ? context.halo_count : 0),
+                                context.spec.feature_count);
     context.scheduler.run_tiles({0, context.owned_count}, [&](const Tile& tile) {
       aggregation_.aggregate_rows(tile, context.features, feature_aggregate_.get_rows(tile.get_rows()));
     });
-    if (layer_context_.has_halo_outputs) {
-      fetch_halo_inputs(context, *exchange, feature_aggregate_);
-    } else {
-      sparse_inputs_ = compress_convolution_inputs(context, keys, feature_aggregate_);
+    if (context.has_halo_outputs) {
+      fetch_halo_inputs(context, context.setup->exchange, feature_aggregate_);
     }
+    sparse_inputs_ = compress_convolution_inputs(context, keys, feature_aggregate_);
     if (max_gain && !sparse_inputs_) {
       quantize_inputs(*max_gain);
     }
@@ -177,8 +174,7 @@ class ConvolutionFactory final : public LayerFactory {
 }  // namespace
 
 std::unique_ptr<LayerFactory> make_convolution_factory(const ModelContext& context, ConvolutionKeys keys,
-                                                       CsrMatrix edges, LargeVector<float> row_scales,
-                                                       StaticExchange* exchange) {
+                                                       CsrMatrix edges, LargeVector<float> row_scales) {
   if (context.input_sampler != nullptr) {
     context.input_sampler->set_aggregation(edges, row_scales);
   }
@@ -186,7 +182,7 @@ std::unique_ptr<LayerFactory> make_convolution_factory(const ModelContext& conte
                                             ? find_max_gain(edges, row_scales)
                                             : std::nullopt;
   return std::make_unique<ConvolutionFactory>(context, keys, std::move(edges), std::move(row_scales),
-                                              max_gain, exchange);
+                                              max_gain);
 }
 
 }  // namespace halograph

@@ -19,9 +19,8 @@ struct ConvolutionKeys {
 };
 
 // A is diag(row_scales) * edges, with one row per owned row. `row_scales` are nonzero, or empty for 1.
-// With an `exchange`, this is a collective call, and the first layer may have halo outputs.
+// With context.setup, this is a collective call.
 std::unique_ptr<LayerFactory> make_convolution_factory(const ModelContext& context, ConvolutionKeys keys,
-                                                       CsrMatrix edges, LargeVector<float> row_scales,
-                                                       StaticExchange* exchange = nullptr);
+                                                       CsrMatrix edges, LargeVector<float> row_scales);
 
 }  // namespace halograph

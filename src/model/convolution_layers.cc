@@ -111,9 +111,7 @@ class InputConvolution final : public Convolution {
  public:
   InputConvolution(const ConvolutionContext& context, const LayerOptions& options,
                    const Aggregation& aggregation, const Matrix& aggregate)
-      : Convolution(context, options, aggregation),
-        aggregate_(aggregate),
-        has_halo_outputs_(context.has_halo_outputs) {}
+      : Convolution(context, options, aggregation), aggregate_(aggregate) {}
 
   // For quantized inputs. The scales must outlive the layer.
   void set_column_scales(std::span<const float> aggregate_scales, std::span<const float> feature_scales) {
@@ -124,7 +122,6 @@ class InputConvolution final : public Convolution {
   }
 
   bool is_input_precomputed() const override { return true; }
-  bool has_halo_outputs() const override { return has_halo_outputs_; }
 
   void compute_output(Tile tile, const MatrixView& output) override {
     prepare_output(tile).compute_values(output);
@@ -184,7 +181,6 @@ class InputConvolution final : public Convolution {
   }
 
   const Matrix& aggregate_;
-  bool has_halo_outputs_;
   ScalePredictor gradient_scales_{context_.scheduler};
 };
 

@@ -17,7 +17,6 @@ struct ConvolutionContext {
   bool is_quantized = false;
   // If so, the factor by which an aggregate can exceed the largest of its sources.
   float max_gain = 1;
-  bool has_halo_outputs = false;
 };
 
 std::unique_ptr<Layer> make_input_convolution(const ConvolutionContext& context, const LayerOptions& options,

@@ -13,9 +13,14 @@ class Destinations {
   // `are_training_rows` is LayerOptions::computes_training_rows.
   Destinations(const ModelContext& context, bool are_training_rows)
       : context_(context), are_training_rows_(are_training_rows) {}
+  Destinations(const ModelContext& context, const LayerOptions& options)
+      : context_(context),
+        are_training_rows_(options.computes_training_rows),
+        has_halo_rows_(options.computes_halo_rows) {}
 
   uint32_t get_count() const {
-    return are_training_rows_ ? context_.training_rows.size() : context_.owned_count;
+    return are_training_rows_ ? context_.training_rows.size()
+                              : context_.owned_count + (has_halo_rows_ ? context_.halo_count : 0);
   }
   LocalRowId get_owned_row(uint32_t destination) const {
     return are_training_rows_ ? context_.training_rows[destination] : destination;
@@ -35,6 +40,7 @@ class Destinations {
  private:
   const ModelContext& context_;
   bool are_training_rows_;
+  bool has_halo_rows_ = false;
 };
 
 }  // namespace halograph

@@ -103,7 +103,9 @@ std::unique_ptr<ExchangePoint> make_fresh_point(const PointContext& context, Fre
 std::unique_ptr<ExchangePoint> make_stale_point(const PointContext& context, StaleBoundary& boundary,
                                                 int boundary_point);
 
-// The producer computes the halo rows too.
-std::unique_ptr<ExchangePoint> make_computed_point(const PointContext& context);
+// The producer computes the halo rows too. Partial means have no inputs, so they travel within the pass
+// through `mean_plan`, which is null if no partition has any.
+std::unique_ptr<ExchangePoint> make_computed_point(const PointContext& context, FreshBoundary& boundary,
+                                                   const RowPlan* mean_plan);
 
 }  // namespace halograph

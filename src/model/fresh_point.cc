@@ -135,6 +135,38 @@ class ComputedPoint final : public ExchangePoint {
   }
 };
 
+class ComputedPointWithMeans final : public FreshPoint {
+ public:
+  using FreshPoint::FreshPoint;
+
+ protected:
+  RowRange get_halo_rows() const override { return context_.grid.halo; }
+
+  void read_halo_tile(Tile tile) const override {
+    if (context_.partial_means.find_halo_rows(tile.get_rows()).empty()) {
+      return compute_tile(tile);
+    }
+    const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
+    producer_.compute_output(tile, values);
+    boundary_.read_rows(get_halo_slots(tile), values);
+    store_halo_tile(tile, values);
+  }
+
+  void write_halo_gradient(Tile tile) const override {
+    const std::span mean_rows = context_.partial_means.find_halo_rows(tile.get_rows());
+    if (mean_rows.empty()) {
+      return propagate_local_tile(tile);
+    }
+    const MatrixView gradient = compute_activation_gradient(tile);
+    boundary_.write_rows(get_halo_slots(tile), gradient);
+    for (const LocalRowId row : mean_rows) {
+      std::fill_n(gradient.get_row(row - tile.get_rows().begin), gradient.column_count, 0);
+    }
+    apply_derivative(tile, gradient);
+    producer_.accept_output_gradient(tile, gradient);
+  }
+};
+
 }  // namespace
 
 std::unique_ptr<ExchangePoint> make_fresh_point(const PointContext& context, FreshBoundary& boundary,
@@ -142,7 +174,11 @@ std::unique_ptr<ExchangePoint> make_fresh_point(const PointContext& context, Fre
   return std::make_unique<FreshPoint>(context, boundary, plan, allows_messages);
 }
 
-std::unique_ptr<ExchangePoint> make_computed_point(const PointContext& context) {
+std::unique_ptr<ExchangePoint> make_computed_point(const PointContext& context, FreshBoundary& boundary,
+                                                   const RowPlan* mean_plan) {
+  if (mean_plan != nullptr) {
+    return std::make_unique<ComputedPointWithMeans>(context, boundary, *mean_plan, /*allows_messages=*/false);
+  }
   return std::make_unique<ComputedPoint>(context);
 }
 

@@ -1,14 +1,13 @@
 #include "model/halo_inputs.h"
 
-#include <array>
-
-#include "model/partial_means.h"
+#include "model/architecture.h"
 
 namespace halograph {
 namespace {
 
-// The added products grow with the feature count, and the saved bytes do not.
-constexpr uint32_t kMaxFeatureCount = 128;
+// The added products and memory grow with the halo's feature values, and the saved bytes do not. This is
+// their limit per value of the owned rows in one hidden layer.
+constexpr double kMaxHaloInputsPerHiddenValue = 8;
 
 std::span<std::byte> get_row_bytes(const MatrixView& rows) {
   return {static_cast<std::byte*>(rows.data), rows.row_count * rows.get_stride_bytes()};
@@ -16,23 +15,11 @@ std::span<std::byte> get_row_bytes(const MatrixView& rows) {
 
 }  // namespace
 
-// Only 8-bit products are cheap enough, and the checkpoints of other precisions hold the first layer's
-// caches.
-bool can_compute_halo_outputs(const ModelSpec& spec) {
-  const JobConfig& config = spec.config;
-  return config.precision == "int8" && config.model == "sage" && config.layers >= 3 && !config.layer_norm &&
-         spec.feature_count <= kMaxFeatureCount;
-}
-
-bool agree_on_halo_outputs(const ModelContext& context, StaticExchange& exchange) {
-  if (!can_compute_halo_outputs(context.spec)) {
-    return false;
-  }
-  // A partial mean is no node, so it has no inputs.
-  const RowRange halo_rows = {context.owned_count, context.owned_count + context.halo_count};
-  std::array mean_count = {static_cast<double>(context.partial_means.find_halo_rows(halo_rows).size())};
-  exchange.sum_over_partitions(mean_count);
-  return mean_count[0] == 0;
+// The only point of a 2-layer model is its last, where few rows travel anyway.
+bool should_compute_halo_outputs(const ModelSpec& spec, double owned_count, double halo_count) {
+  return is_linear_in_neighbors(spec.config) && spec.config.layers >= 3 &&
+         halo_count * pad_column_count(spec.feature_count) <=
+             kMaxHaloInputsPerHiddenValue * owned_count * pad_column_count(spec.config.hidden);
 }
 
 void fetch_halo_inputs(const ModelContext& context, StaticExchange& exchange, const Matrix& rows) {

@@ -75,10 +75,6 @@ class Layer {
   // Whether passes 1 and 4 do nothing if this is the first layer.
   virtual bool is_input_precomputed() const { return false; }
 
-  // Whether passes 2 and 3 of this first layer also accept halo tiles, so that its output need not be
-  // exchanged. All partitions agree on it.
-  virtual bool has_halo_outputs() const { return false; }
-
   // A layer may offer messages for exchange: rows narrower than its input that are all that its destinations
   // need of a halo row. For halo tiles, the driver then replaces pass 1 by writing get_messages(), and pass 4
   // by compute_message_gradient. The width is 0 for no offer, and otherwise a function of the ModelSpec.
@@ -98,11 +94,20 @@ struct LayerOptions {
   const Matrix* reusable_output = nullptr;
   // If set, destination i is ModelContext::training_rows[i]. Otherwise it is owned row i.
   bool computes_training_rows = false;
+  // If set, the halo rows are destinations too; see halo_inputs.h.
+  bool computes_halo_rows = false;
   // Whether the driver will exchange messages if the layer offers them.
   bool can_exchange_messages = false;
 };
 
 class PartialMeans;
+class StaticExchange;
+
+// What a factory needs to prepare training passes with the other partitions.
+struct TrainingSetup {
+  StaticExchange& exchange;
+  std::span<const NeighborRows> neighbors;
+};
 
 // What the layers of one model share. All of it outlives them.
 struct ModelContext {
@@ -123,6 +128,10 @@ struct ModelContext {
   const std::optional<Step>& training_step;
   TileScheduler& scheduler;
   ParameterStore& parameters;
+  // Whether the first layer has LayerOptions::computes_halo_rows.
+  bool has_halo_outputs = false;
+  // Present only while the factory is made, and never with is_inference_only.
+  const TrainingSetup* setup = nullptr;
   // Unless it is null, receives the input of the linear head in the current inference pass.
   LargeVector<float>* head_embeddings = nullptr;
   InputSampler* input_sampler = nullptr;  // present if the optimizer needs statistics

@@ -12,7 +12,7 @@ namespace halograph {
 class LayerDecorator : public Layer {
  public:
   LayerDecorator(const ModelContext& context, const LayerOptions& options, std::unique_ptr<Layer> inner)
-      : context_(context), destinations_(context, options.computes_training_rows), inner_(std::move(inner)) {}
+      : context_(context), destinations_(context, options), inner_(std::move(inner)) {}
 
   void compute_messages(Tile tile, const MatrixView& input_rows) override {
     inner_->compute_messages(tile, input_rows);

@@ -8,14 +8,14 @@
 namespace halograph {
 
 LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatrix in_edges,
-                       bool is_inference_only, TileScheduler& scheduler, StaticExchange& exchange)
+                       const TrainingSetup* setup, TileScheduler& scheduler, StaticExchange& exchange)
     : last_index_(static_cast<int>(spec.config.layers) - 1),
       rows_(rows),
       parameters_(spec, rows.features.get_matrix().get_view().type, rows.position, rows.owned_count,
                   scheduler),
       context_{.spec = spec,
                .element_type = rows.features.get_matrix().get_view().type,
-               .is_inference_only = is_inference_only,
+               .is_inference_only = setup == nullptr,
                .owned_count = rows.owned_count,
                .halo_count = rows.halo_count,
                .grid = rows.grid,
@@ -26,11 +26,14 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
                .edge_features = rows.edge_features,
                .training_step = training_step_,
                .scheduler = scheduler,
-               .parameters = parameters_} {
-  if (is_whitened(spec.config) && !is_inference_only) {
+               .parameters = parameters_,
+               .has_halo_outputs = rows.has_halo_outputs && setup != nullptr,
+               .setup = setup} {
+  if (is_whitened(spec.config) && setup != nullptr) {
     context_.input_sampler = &input_sampler_.emplace(context_);
   }
   factory_ = make_layer_factory(context_, std::move(in_edges), exchange);
+  context_.setup = nullptr;
   make_layers();
 }
 
@@ -48,11 +51,12 @@ void LayerStack::set_int8_enabled(bool is_enabled) {
 
 void LayerStack::make_layers() {
   hidden_rows_.reserve(last_index_);
-  LayerOptions options{.input = &context_.features};
+  LayerOptions options{.input = &context_.features, .computes_halo_rows = context_.has_halo_outputs};
   for (; options.index < last_index_; ++options.index) {
     const ElementType type = factory_->has_quantized_inputs() ? ElementType::kUint8 : context_.element_type;
     options.reusable_output = &hidden_rows_.emplace_back(context_, type).activations.get_matrix();
     hidden_layers_.push_back(factory_->make_layer(options));
+    options.computes_halo_rows = false;
     options.input = std::exchange(options.reusable_output, nullptr);
   }
   for (const PassKind kind : {PassKind::kInference, PassKind::kFreshTraining, PassKind::kStaleTraining}) {
@@ -79,7 +83,7 @@ std::unique_ptr<ExchangePoint> LayerStack::make_exchange_point(int point, const 
       context_,          point,     get_layer(point), get_layer(point + 1), hidden_rows_[point],
       gradient_buffers_, embeddings};
   if (point < get_first_cached_point()) {
-    return make_computed_point(context);
+    return make_computed_point(context, boundary.fresh, rows_.mean_plan ? &*rows_.mean_plan : nullptr);
   }
   if (boundary.stale != nullptr) {
     return make_stale_point(context, *boundary.stale, point - get_first_cached_point());

@@ -32,20 +32,22 @@ struct PartitionRows {
   RowMasks loss_masks;
   RowPlan loss_plan;
   RowPlan full_plan;
+  bool has_halo_outputs = false;
+  std::optional<RowPlan> mean_plan;  // see make_computed_point
 };
 
 class LayerStack {
  public:
   // A collective call. `spec`, `rows` and `scheduler` must outlive the stack, which computes in the element
-  // type of rows.features.
-  LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatrix in_edges, bool is_inference_only,
+  // type of rows.features. Without `setup`, it runs inference only.
+  LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatrix in_edges, const TrainingSetup* setup,
              TileScheduler& scheduler, StaticExchange& exchange);
   LayerStack(const LayerStack&) = delete;
   LayerStack& operator=(const LayerStack&) = delete;
 
   ElementType get_element_type() const { return context_.element_type; }
   bool is_quantized() const { return factory_->has_quantized_inputs(); }
-  int get_first_cached_point() const { return get_layer(0).has_halo_outputs() ? 1 : 0; }
+  int get_first_cached_point() const { return context_.has_halo_outputs ? 1 : 0; }
 
   // If that changes is_quantized, it replaces the layers and their activations, but keeps the factory.
   void set_int8_enabled(bool is_enabled);

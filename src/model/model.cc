@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 #include <optional>
 #include <utility>
@@ -11,6 +12,7 @@
 #include "common/error.h"
 #include "common/pages.h"
 #include "model/architecture.h"
+#include "model/halo_inputs.h"
 #include "model/layer_stack.h"
 #include "model/loss.h"
 #include "model/metric_sums.h"
@@ -79,11 +81,14 @@ class TiledModel final : public Model {
         target_statistics_(compute_target_statistics(spec, graph.targets)),
         loss_(make_loss(spec_, std::move(graph.targets), rows_.training_rows, exchange)),
         chunk_losses_(scheduler_.get_chunk_count()),
-        exchange_(exchange) {
+        exchange_(exchange, /*is_recording=*/training_type_ != kFloat32) {
     if (!spec.config.edge_weights) {
       in_edges_.weights = LargeVector<float>();
     }
-    first_cached_point_ = select_layers(training_type_, is_int8_enabled_).get_first_cached_point();
+    agree_on_halo_outputs(graph, exchange);
+    neighbors_ = std::move(graph.neighbors);
+    make_layers(training_type_);
+    first_cached_point_ = layers_->get_first_cached_point();
     has_int8_layers_ = layers_->is_quantized();
     if (uses_fallback()) {
       spdlog::warn(
@@ -163,17 +168,32 @@ class TiledModel final : public Model {
            !(has_int8_layers_ && is_int8_enabled_);
   }
 
+  void agree_on_halo_outputs(const LocalGraph& graph, StaticExchange& exchange) {
+    std::array<double, 3> totals = {1.0 * graph.owned_count, 1.0 * graph.halo_count, 1.0 * graph.mean_count};
+    exchange.sum_over_partitions(totals);
+    const auto [owned_count, halo_count, mean_count] = totals;
+    rows_.has_halo_outputs = should_compute_halo_outputs(spec_, owned_count, halo_count);
+    if (rows_.has_halo_outputs && mean_count > 0) {
+      const RowMasks masks = select_partial_means(graph.neighbors, graph.owned_count, rows_.partial_means);
+      rows_.mean_plan = make_row_plan(graph.neighbors, &masks, rows_.grid, rows_.partial_means, scheduler_);
+    }
+  }
+
+  void make_layers(ElementType type) {
+    layers_.reset();
+    rows_.features.convert_values(type, scheduler_);
+    CsrMatrix in_edges = training_type_ == kFloat32 ? CsrMatrix(std::move(in_edges_)) : CsrMatrix(in_edges_);
+    const TrainingSetup setup = {exchange_, neighbors_};
+    const bool is_training = type == training_type_ && has_training_passes(spec_.config);
+    layers_ = std::make_unique<LayerStack>(spec_, rows_, std::move(in_edges), is_training ? &setup : nullptr,
+                                           scheduler_, exchange_);
+    exchange_.start_replay();
+  }
+
   // Only one precision is in memory at a time. A bf16 job switches once, for its final evaluation.
   LayerStack& select_layers(ElementType type, bool is_int8_enabled = false) {
-    if (!layers_ || layers_->get_element_type() != type) {
-      layers_.reset();
-      rows_.features.convert_values(type, scheduler_);
-      CsrMatrix in_edges =
-          training_type_ == kFloat32 ? CsrMatrix(std::move(in_edges_)) : CsrMatrix(in_edges_);
-      layers_.emplace(spec_, rows_, std::move(in_edges),
-                      /*is_inference_only=*/type != training_type_ || !has_training_passes(spec_.config),
-                      scheduler_, exchange_);
-      exchange_.start_replay();
+    if (layers_->get_element_type() != type) {
+      make_layers(type);
     }
     layers_->set_int8_enabled(is_int8_enabled);
     return *layers_;
@@ -188,7 +208,8 @@ class TiledModel final : public Model {
   std::unique_ptr<Loss> loss_;
   std::vector<double> chunk_losses_;
   RecordedExchange exchange_;
-  std::optional<LayerStack> layers_;
+  std::vector<NeighborRows> neighbors_;
+  std::unique_ptr<LayerStack> layers_;
   int first_cached_point_ = 0;
   bool has_int8_layers_ = false;
   bool is_int8_enabled_ = true;

@@ -12,8 +12,9 @@ namespace halograph {
 
 class RecordedExchange final : public StaticExchange {
  public:
-  // Forwards every call to `source` and records the results, until start_replay.
-  explicit RecordedExchange(StaticExchange& source) : source_(&source) {}
+  // Forwards every call to `source` until start_replay. Without `is_recording`, no call may follow that.
+  RecordedExchange(StaticExchange& source, bool is_recording)
+      : source_(&source), is_recording_(is_recording) {}
 
   // The following calls return the recorded results, from the first one on.
   void start_replay() {
@@ -29,10 +30,15 @@ class RecordedExchange final : public StaticExchange {
     record_or_replay(halo_rows);
   }
 
-  // Only training passes need it, and their layers are made first.
   std::vector<Bytes> exchange_payloads(std::vector<Bytes> payloads) override {
-    check_invariant(source_ != nullptr, "a replay exchanges no payloads");
-    return source_->exchange_payloads(std::move(payloads));
+    if (source_ != nullptr) {
+      payloads = source_->exchange_payloads(std::move(payloads));
+    }
+    for (Bytes& payload : payloads) {
+      payload.resize(source_ != nullptr ? payload.size() : results_.at(next_index_).size());
+      record_or_replay(std::as_writable_bytes(std::span(payload)));
+    }
+    return payloads;
   }
 
   void sum_over_partitions(std::span<double> values) override {
@@ -45,7 +51,9 @@ class RecordedExchange final : public StaticExchange {
  private:
   void record_or_replay(std::span<std::byte> result) {
     if (source_ != nullptr) {
-      results_.emplace_back(result.begin(), result.end());
+      if (is_recording_) {
+        results_.emplace_back(result.begin(), result.end());
+      }
       return;
     }
     check_invariant(next_index_ < results_.size() && results_[next_index_].size() == result.size(),
@@ -54,6 +62,7 @@ class RecordedExchange final : public StaticExchange {
   }
 
   StaticExchange* source_;
+  bool is_recording_;
   std::vector<std::vector<std::byte>> results_;
   size_t next_index_ = 0;
 };

@@ -5,6 +5,16 @@
 #include "common/error.h"
 
 namespace halograph {
+namespace {
+
+template <typename Predicate>
+Bytes make_mask(std::span<const LocalRowId> rows, const Predicate& is_selected) {
+  Bytes mask(rows.size(), 0);
+  std::ranges::transform(rows, mask.begin(), is_selected);
+  return mask;
+}
+
+}  // namespace
 
 RowPlanBuilder::RowPlanBuilder(const RowGrid& grid, const PartialMeans& partial_means)
     : grid_(grid), partial_means_(partial_means) {}
@@ -63,6 +73,19 @@ RowPlan make_row_plan(std::span<const NeighborRows> neighbors, const RowMasks* m
   return std::move(builder).finish_plan(scheduler);
 }
 
+RowMasks select_partial_means(std::span<const NeighborRows> neighbors, LocalRowId owned_count,
+                              const PartialMeans& partial_means) {
+  RowMasks masks;
+  for (const NeighborRows& neighbor : neighbors) {
+    masks.halo_masks.push_back(make_mask(neighbor.halo_rows, [&](LocalRowId row) {
+      return !partial_means.find_halo_rows({row, row + 1}).empty();
+    }));
+    masks.boundary_masks.push_back(
+        make_mask(neighbor.boundary_rows, [&](LocalRowId row) { return row >= owned_count; }));
+  }
+  return masks;
+}
+
 RowMasks agree_on_read_rows(const LocalGraph& graph, std::span<const LocalRowId> destinations,
                             StaticExchange& exchange) {
   Bytes is_read(graph.owned_count + graph.halo_count, 0);
@@ -73,8 +96,7 @@ RowMasks agree_on_read_rows(const LocalGraph& graph, std::span<const LocalRowId>
   }
   RowMasks masks;
   for (const NeighborRows& neighbor : graph.neighbors) {
-    std::ranges::transform(neighbor.halo_rows, std::back_inserter(masks.halo_masks.emplace_back()),
-                           [&](LocalRowId row) { return is_read[row]; });
+    masks.halo_masks.push_back(make_mask(neighbor.halo_rows, [&](LocalRowId row) { return is_read[row]; }));
   }
   masks.boundary_masks = exchange.exchange_payloads(masks.halo_masks);
   for (size_t neighbor = 0; neighbor < graph.neighbors.size(); ++neighbor) {

@@ -43,6 +43,10 @@ class RowPlanBuilder {
 RowPlan make_row_plan(std::span<const NeighborRows> neighbors, const RowMasks* masks, const RowGrid& grid,
                       const PartialMeans& partial_means, const TileScheduler& scheduler);
 
+// Selects the partial means. `owned_count` is that of the LocalGraph.
+RowMasks select_partial_means(std::span<const NeighborRows> neighbors, LocalRowId owned_count,
+                              const PartialMeans& partial_means);
+
 // A collective call. Selects the halo rows that the in-edges of `destinations` read.
 RowMasks agree_on_read_rows(const LocalGraph& graph, std::span<const LocalRowId> destinations,
                             StaticExchange& exchange);

@@ -21,14 +21,14 @@ std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {
 }
 
 std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatrix in_edges,
-                                           StaticExchange& exchange) {
+                                           StaticExchange& /*exchange*/) {
   LargeVector<float> row_scales;
   if (in_edges.weights.empty()) {
     row_scales = compute_inverse_degrees(in_edges);
   } else {
     normalize_edge_weights(in_edges);
   }
-  return make_convolution_factory(context, kKeys, std::move(in_edges), std::move(row_scales), &exchange);
+  return make_convolution_factory(context, kKeys, std::move(in_edges), std::move(row_scales));
 }
 
 }  // namespace

@@ -69,8 +69,9 @@ std::optional<SparseConvolutionInputs> compress_convolution_inputs(const ModelCo
     return std::nullopt;
   }
   std::optional<CsrMatrix> features =
-      keys.self_weight.empty() ? CsrMatrix()
-                               : compress_if_sparse(context.features.get_rows({0, context.owned_count}));
+      keys.self_weight.empty()
+          ? CsrMatrix()
+          : compress_if_sparse(context.features.get_rows({0, aggregate.get_view().row_count}));
   if (!features) {
     return std::nullopt;
   }

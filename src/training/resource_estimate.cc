@@ -68,7 +68,10 @@ struct JobShape {
         message_width(get_last_message_width(spec)),
         padded_message_width(pad_column_count(get_last_message_width(spec))),
         points(static_cast<double>(spec.config.layers - 1)),
-        exchanged_points(points - (can_compute_halo_outputs(spec) ? 1 : 0)),
+        exchanged_points(
+            points - (should_compute_halo_outputs(spec, static_cast<double>(partition.node_count), halo_rows)
+                          ? 1
+                          : 0)),
         value_bytes(static_cast<double>(get_element_size(get_floating_point_type(spec.config)))),
         computed_value_bytes(spec.config.precision == "int8" && spec.config.model == "sage" ? 1
                                                                                             : value_bytes),

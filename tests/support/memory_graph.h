@@ -21,7 +21,9 @@ struct MemoryGraph {
   std::vector<Split> splits;
   std::vector<int32_t> classes;
   std::vector<float> features;
-  bool has_edge_weights = false;  // 0, 0.5, 1 or 1.5, by a hash of both nodes
+  bool has_edge_weights = false;  // min_edge_weight plus 0, 0.5, 1 or 1.5, by a hash of both nodes
+  float min_edge_weight = 0;
+  uint32_t edge_feature_count = 0;
 
   uint32_t get_node_count() const { return sources.size(); }
 
@@ -35,6 +37,7 @@ struct MemoryGraph {
         .output_count = kClassCount,
         .train_count = static_cast<uint64_t>(std::ranges::count(splits, Split::kTrain)),
         .validation_count = static_cast<uint64_t>(std::ranges::count(splits, Split::kValidation))};
+    info.edge_feature_count = edge_feature_count;
     info.has_edge_weights = has_edge_weights;
     for (GlobalNodeId node = 0; node < get_node_count(); node += kShardNodes) {
       info.shard_offsets.push_back(node);
@@ -66,7 +69,13 @@ struct MemoryGraph {
       std::sort(data.edge_sources.end() - std::ssize(sources[node]), data.edge_sources.end());
       while (has_edge_weights && data.edge_weights.size() < data.edge_sources.size()) {
         data.edge_weights.push_back(
+            min_edge_weight +
             0.5F * static_cast<float>(hash_keys(5, node, data.edge_sources[data.edge_weights.size()]) % 4));
+      }
+      for (size_t index = data.edge_features.size(); index < data.edge_sources.size() * edge_feature_count;
+           ++index) {
+        data.edge_features.push_back(convert_to_unit_interval(
+            hash_keys(6, node, data.edge_sources[index / edge_feature_count], index % edge_feature_count)));
       }
       data.edge_offsets.push_back(data.edge_sources.size());
       data.features.insert(data.features.end(), &features[node * kFeatureCount],

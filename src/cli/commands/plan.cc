@@ -119,7 +119,7 @@ Json find_column_maximum(const Json& partitions, const char* key) {
 
 Json compute_plan(const PlanOptions& options) {
   const JobConfig requested_config = options.job_flags.read_config();
-  const bool splits_hubs = can_split_hubs(requested_config);
+  const bool splits_hubs = is_linear_in_neighbors(requested_config);
   const PlannedGraph graph = options.dataset_location.empty()
                                  ? divide_sizes(options.sizes, options.worker_count, splits_hubs)
                                  : measure_dataset(options.dataset_location, options.worker_count,

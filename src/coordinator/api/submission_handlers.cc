@@ -223,8 +223,8 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
                 "with its label names, the dataset's description has more than {} bytes; number the labels",
                 kMaxDatasetInfoBytes);
   }
-  const PartitionMap default_map =
-      compute_partition_map(dataset, submission.worker_count, can_split_hubs(submission.predicted_config));
+  const PartitionMap default_map = compute_partition_map(dataset, submission.worker_count,
+                                                         is_linear_in_neighbors(submission.predicted_config));
   if (const auto segments = plan_replay_segments(submission.partition_maps, dataset,
                                                  submission.predicted_config, manifest.step());
       !segments.empty()) {
@@ -376,7 +376,7 @@ Resumption plan_resumption(ApiCall& call, const Resumption& resumption) {
           if (needs_layout && !is_replay(record)) {
             layout = make_layout(
                 dataset, request.predicted_config,
-                compute_partition_map(dataset, request.worker_count, can_split_hubs(request.config)));
+                compute_partition_map(dataset, request.worker_count, is_linear_in_neighbors(request.config)));
           }
         };
         std::string& location = *record.mutable_dataset_location();

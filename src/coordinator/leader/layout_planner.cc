@@ -52,7 +52,8 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
   layout.mutable_partition_map()->mutable_shard_partitions()->Add(map.shard_partitions.begin(),
                                                                   map.shard_partitions.end());
   const ModelSpec spec = make_model_spec(config, dataset.get_info());
-  const std::vector<PartitionSize> sizes = estimate_partition_sizes(dataset, map, can_split_hubs(config));
+  const std::vector<PartitionSize> sizes =
+      estimate_partition_sizes(dataset, map, is_linear_in_neighbors(config));
   for (PartitionId partition = 0; partition < map.partition_count; ++partition) {
     const ResourceEstimate estimate = estimate_resources(
         spec, sizes[partition], {map.partition_count, get_training_share(dataset.get_info())});
@@ -86,7 +87,8 @@ LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const p
       return {make_layout(*dataset, resolve_job_config(config, /*cores_per_worker=*/1), previous)};
     }
     return {make_layout(*dataset, config,
-                        choose_partition_map(*dataset, previous, targets, can_split_hubs(config)), targets)};
+                        choose_partition_map(*dataset, previous, targets, is_linear_in_neighbors(config)),
+                        targets)};
   } catch (const Error& error) {
     return {.error = error.what(), .is_dataset_unreadable = !dataset || is_dataset_read_error(error)};
   } catch (const std::exception& error) {
