@@ -10,6 +10,7 @@
 #include "model/edges.h"
 #include "model/halo_inputs.h"
 #include "model/input_sampler.h"
+#include "model/partial_sums.h"
 #include "model/quantized_features.h"
 #include "model/sparse_convolution.h"
 
@@ -29,14 +30,52 @@ int64_t count_hidden_inputs(const JobConfig& config) {
   return config.layers - (config.input_projection ? 0 : 1);
 }
 
-std::optional<Aggregation> make_training_aggregation(const ModelContext& context, const CsrMatrix& edges,
-                                                     const LargeVector<float>& row_scales) {
-  if (context.is_inference_only) {
-    return std::nullopt;
+// The edges into the owned rows or into the training rows.
+class DestinationEdges {
+ public:
+  DestinationEdges(const ModelContext& context, CsrMatrix edges, LargeVector<float> scales,
+                   bool has_training_rows)
+      : first_exchanged_layer_(context.has_halo_outputs ? 2 : 1) {
+    const int64_t layer_count = context.spec.config.layers;
+    const bool needs_transpose =
+        !context.is_inference_only && count_hidden_inputs(context.spec.config) > (has_training_rows ? 0 : 1);
+    if (auto condensed = context.setup != nullptr && first_exchanged_layer_ < layer_count
+                             ? condense_edges(context, edges)
+                             : std::nullopt) {
+      if (context.input_sampler != nullptr) {
+        context.input_sampler->set_fresh_aggregation(condensed->edges, scales, has_training_rows);
+      }
+      plan_ = std::move(condensed->plan);
+      condensed_.emplace(context, std::move(condensed->edges), scales, has_training_rows,
+                         has_training_rows || first_exchanged_layer_ + 1 < layer_count);
+    }
+    aggregation_ = std::make_unique<Aggregation>(context, std::move(edges), std::move(scales),
+                                                 has_training_rows, needs_transpose);
   }
-  return Aggregation(
-      context, select_rows(edges, context.training_rows), select_scales(row_scales, context.training_rows),
-      /*has_training_rows=*/true, /*needs_transpose=*/count_hidden_inputs(context.spec.config) > 0);
+
+  const Aggregation& get_aggregation() const { return *aggregation_; }
+
+  LayerAggregations get_layer_aggregations(int layer_index) const {
+    return condensed_ && layer_index >= first_exchanged_layer_
+               ? LayerAggregations{*aggregation_, *condensed_, &plan_}
+               : LayerAggregations{*aggregation_, *aggregation_};
+  }
+
+ private:
+  int first_exchanged_layer_;  // The partition computes the halo rows that earlier layers read.
+  std::unique_ptr<Aggregation> aggregation_;
+  std::optional<Aggregation> condensed_;
+  RowPlan plan_;
+};
+
+std::unique_ptr<DestinationEdges> make_training_edges(const ModelContext& context, const CsrMatrix& edges,
+                                                      const LargeVector<float>& row_scales) {
+  if (context.is_inference_only) {
+    return nullptr;
+  }
+  return std::make_unique<DestinationEdges>(context, select_rows(edges, context.training_rows),
+                                            select_scales(row_scales, context.training_rows),
+                                            /*has_training_rows=*/true);
 }
 
 // The largest row sum of A, or nullopt if aggregates would not suit one unsigned scale: if a coefficient is
@@ -69,10 +108,8 @@ class ConvolutionFactory final : public LayerFactory {
                      LargeVector<float> row_scales, std::optional<float> max_gain)
       : context_(context),
         layer_context_{context, keys},
-        training_aggregation_(make_training_aggregation(context, edges, row_scales)),
-        aggregation_(
-            context, std::move(edges), std::move(row_scales), /*has_training_rows=*/false,
-            /*needs_transpose=*/count_hidden_inputs(context.spec.config) > 1 && !context.is_inference_only) {
+        training_edges_(make_training_edges(context, edges, row_scales)),
+        owned_edges_(context, std::move(edges), std::move(row_scales), /*has_training_rows=*/false) {
     if (!precomputes_aggregate()) {
       return;
     }
@@ -80,7 +117,8 @@ class ConvolutionFactory final : public LayerFactory {
                                 context.owned_count + (context.has_halo_outputs ? context.halo_count : 0),
                                 context.spec.feature_count);
     context.scheduler.run_tiles({0, context.owned_count}, [&](const Tile& tile) {
-      aggregation_.aggregate_rows(tile, context.features, feature_aggregate_.get_rows(tile.get_rows()));
+      owned_edges_.get_aggregation().aggregate_rows(tile, context.features,
+                                                    feature_aggregate_.get_rows(tile.get_rows()));
     });
     if (context.has_halo_outputs) {
       fetch_halo_inputs(context, context.setup->exchange, feature_aggregate_);
@@ -99,20 +137,21 @@ class ConvolutionFactory final : public LayerFactory {
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
     layer_context_.is_quantized = has_quantized_inputs();
     layer_context_.max_gain = has_quantized_inputs() ? quantized_max_gain_.value_or(1) : 1;
-    const Aggregation& aggregation = options.computes_training_rows ? *training_aggregation_ : aggregation_;
+    const LayerAggregations aggregations = (options.computes_training_rows ? *training_edges_ : owned_edges_)
+                                               .get_layer_aggregations(options.index);
     if (options.index == 0 && precomputes_aggregate()) {
-      return make_first_layer(options, aggregation);
+      return make_first_layer(options, aggregations);
     }
     const std::vector<int64_t>& shape =
         context_.parameters.find_layout(format_layer_key(options.index, layer_context_.keys.neighbor_weight))
             .shape;
     const bool is_narrowing = shape[0] < shape[1];
     const bool transforms_first = (is_narrowing && options.can_exchange_messages) ||
-                                  is_transforming_first_cheaper(aggregation, shape[1], shape[0]);
+                                  is_transforming_first_cheaper(aggregations.stale, shape[1], shape[0]);
     if (options.computes_training_rows && !transforms_first) {
-      return make_destination_side_convolution(layer_context_, options, aggregation);
+      return make_destination_side_convolution(layer_context_, options, aggregations);
     }
-    return make_source_side_convolution(layer_context_, options, aggregation, transforms_first);
+    return make_source_side_convolution(layer_context_, options, aggregations, transforms_first);
   }
 
  private:
@@ -134,15 +173,15 @@ class ConvolutionFactory final : public LayerFactory {
     }
   }
 
-  std::unique_ptr<Layer> make_first_layer(const LayerOptions& options, const Aggregation& aggregation) {
+  std::unique_ptr<Layer> make_first_layer(const LayerOptions& options, LayerAggregations aggregations) {
     const ConvolutionKeys& keys = layer_context_.keys;
     if (sparse_inputs_) {
       return make_sparse_convolution(context_, keys, options, *sparse_inputs_);
     }
     if (!has_quantized_inputs()) {
-      return make_input_convolution(layer_context_, options, aggregation, feature_aggregate_);
+      return make_input_convolution(layer_context_, options, aggregations, feature_aggregate_);
     }
-    return make_quantized_input_convolution(layer_context_, options, aggregation, quantized_aggregate_,
+    return make_quantized_input_convolution(layer_context_, options, aggregations, quantized_aggregate_,
                                             quantized_features_);
   }
 
@@ -162,8 +201,8 @@ class ConvolutionFactory final : public LayerFactory {
 
   const ModelContext& context_;
   ConvolutionContext layer_context_;
-  std::optional<Aggregation> training_aggregation_;
-  Aggregation aggregation_;
+  std::unique_ptr<DestinationEdges> training_edges_;
+  DestinationEdges owned_edges_;
   Matrix feature_aggregate_;
   std::optional<SparseConvolutionInputs> sparse_inputs_;
   std::optional<float> quantized_max_gain_;  // present if the inputs below are

@@ -18,13 +18,13 @@ enum class RoundedRows : uint8_t { kOutputGradient, kStoredGradient, kStoredOwnG
 
 class Convolution : public Layer {
  public:
-  Convolution(const ConvolutionContext& context, const LayerOptions& options, const Aggregation& aggregation)
+  Convolution(const ConvolutionContext& context, const LayerOptions& options, LayerAggregations aggregations)
       : context_(context.model),
         layer_index_(options.index),
         is_quantized_(context.is_quantized),
         max_gain_(context.max_gain),
         input_(*options.input),
-        aggregation_(aggregation),
+        aggregations_(aggregations),
         neighbor_weight_(get_linear(context.keys.neighbor_weight)),
         self_weight_(context.keys.self_weight.empty() ? nullptr : &get_linear(context.keys.self_weight)),
         bias_(context_.parameters.get_vector(format_layer_key(options.index, context.keys.bias))),
@@ -37,7 +37,13 @@ class Convolution : public Layer {
     }
   }
 
+  const RowPlan* get_row_plan() const override { return aggregations_.plan; }
+
  protected:
+  const Aggregation& get_aggregation() const {
+    return context_.is_stale_pass ? aggregations_.stale : aggregations_.fresh;
+  }
+
   // `own_rows` is unused without a self weight.
   DeferredProduct make_output_product(const Tile& tile, const MatrixView& aggregate,
                                       const MatrixView& own_rows) const {
@@ -49,7 +55,7 @@ class Convolution : public Layer {
   // Writes the tile's aggregate of the input to `output`, and returns that with its scale.
   MatrixView aggregate_input(const Tile& tile, MatrixView output) const {
     output.scale = input_.get_view().scale * max_gain_;
-    aggregation_.aggregate_rows(tile, input_, output);
+    get_aggregation().aggregate_rows(tile, input_, output);
     return output;
   }
 
@@ -90,7 +96,7 @@ class Convolution : public Layer {
   bool is_quantized_;
   float max_gain_;
   const Matrix& input_;
-  const Aggregation& aggregation_;
+  LayerAggregations aggregations_;
   LinearParameter& neighbor_weight_;
   LinearParameter* self_weight_;
   VectorParameter& bias_;
@@ -110,8 +116,8 @@ class Convolution : public Layer {
 class InputConvolution final : public Convolution {
  public:
   InputConvolution(const ConvolutionContext& context, const LayerOptions& options,
-                   const Aggregation& aggregation, const Matrix& aggregate)
-      : Convolution(context, options, aggregation), aggregate_(aggregate) {}
+                   LayerAggregations aggregations, const Matrix& aggregate)
+      : Convolution(context, options, aggregations), aggregate_(aggregate) {}
 
   // For quantized inputs. The scales must outlive the layer.
   void set_column_scales(std::span<const float> aggregate_scales, std::span<const float> feature_scales) {
@@ -168,7 +174,7 @@ class InputConvolution final : public Convolution {
   }
 
   void prefetch_inputs(const Tile& tile) const {
-    if (!aggregation_.has_training_rows()) {
+    if (!get_aggregation().has_training_rows()) {
       tile.prefetch_next_rows(aggregate_);
       if (self_weight_ != nullptr) {
         tile.prefetch_next_rows(input_);
@@ -177,7 +183,7 @@ class InputConvolution final : public Convolution {
   }
 
   MatrixView select_rows(Tile& tile, const Matrix& rows) const {
-    return aggregation_.select_own_rows(tile, rows, tile.allocate_rows(product_type_, input_width_));
+    return get_aggregation().select_own_rows(tile, rows, tile.allocate_rows(product_type_, input_width_));
   }
 
   const Matrix& aggregate_;
@@ -189,13 +195,13 @@ class InputConvolution final : public Convolution {
 class SourceSideConvolution final : public Convolution {
  public:
   SourceSideConvolution(const ConvolutionContext& context, const LayerOptions& options,
-                        const Aggregation& aggregation, bool transforms_first)
-      : Convolution(context, options, aggregation),
+                        LayerAggregations aggregations, bool transforms_first)
+      : Convolution(context, options, aggregations),
         transforms_first_(transforms_first),
         messages_(context_.element_type, transforms_first ? input_.get_view().row_count : 0, output_width_),
         gradients_(options.reusable_output
                        ? options.reusable_output->share_memory(gradient_type_)
-                       : Matrix(gradient_type_, aggregation.get_gradient_row_count(), output_width_),
+                       : Matrix(gradient_type_, aggregations.stale.get_gradient_row_count(), output_width_),
                    context_.scheduler) {}
 
   uint32_t get_message_width() const override { return transforms_first_ ? output_width_ : 0; }
@@ -213,7 +219,7 @@ class SourceSideConvolution final : public Convolution {
     if (!transforms_first_) {
       return prepare_output(tile).compute_values(output);
     }
-    aggregation_.aggregate_rows(tile, messages_, output);
+    get_aggregation().aggregate_rows(tile, messages_, output);
     const ProductTerm term{select_own_rows(tile), self_weight_ ? &self_weight_->get_forward(tile) : nullptr};
     multiply_rows({&term, self_weight_ ? 1U : 0U}, output, {.bias = bias_.values.data(), .accumulate = true});
   }
@@ -224,14 +230,14 @@ class SourceSideConvolution final : public Convolution {
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
     add_column_sums(gradient, bias_.get_gradient(tile));
-    aggregation_.store_gradient(tile, gradient, make_rounding_key(tile, RoundedRows::kStoredGradient),
-                                gradients_);
+    get_aggregation().store_gradient(tile, gradient, make_rounding_key(tile, RoundedRows::kStoredGradient),
+                                     gradients_);
   }
 
   void finish_output_gradient() override { gradients_.finish_pass(); }
 
   void compute_message_gradient(Tile tile, const MatrixView& gradient) override {
-    aggregation_.aggregate_gradient(tile, gradients_.get_matrix(), gradient);
+    get_aggregation().aggregate_gradient(tile, gradients_.get_matrix(), gradient);
   }
 
   void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
@@ -247,9 +253,9 @@ class SourceSideConvolution final : public Convolution {
 
  private:
   MatrixView select_own_rows(Tile& tile) const {
-    return self_weight_
-               ? aggregation_.select_own_rows(tile, input_, tile.allocate_rows(product_type_, input_width_))
-               : MatrixView();
+    return self_weight_ ? get_aggregation().select_own_rows(tile, input_,
+                                                            tile.allocate_rows(product_type_, input_width_))
+                        : MatrixView();
   }
 
   DeferredProduct prepare_output(Tile& tile) const {
@@ -264,7 +270,7 @@ class SourceSideConvolution final : public Convolution {
     MatrixView own_gradient = tile.allocate_rows(message_gradient.type, has_self_term ? output_width_ : 0);
     if (remote_messages || !try_predicted_scale(tile, message_gradient, own_gradient)) {
       compute_operands(tile, remote_messages, message_gradient, own_gradient);
-      if (is_quantized_ && !aggregation_.has_hub(tile)) {
+      if (is_quantized_ && !get_aggregation().has_hub(tile)) {
         operand_scales_.restart_prediction(
             tile, std::max(message_gradient.scale, has_self_term ? own_gradient.scale : 0));
       }
@@ -295,7 +301,7 @@ class SourceSideConvolution final : public Convolution {
     if (own_gradient.column_count == 0) {
       return;
     }
-    aggregation_.load_own_gradient(tile, gradients_.get_matrix(), is_quantized_ ? rows : own_gradient);
+    get_aggregation().load_own_gradient(tile, gradients_.get_matrix(), is_quantized_ ? rows : own_gradient);
     if (is_quantized_) {
       own_gradient = quantize_gradient(tile, rows, RoundedRows::kOutputGradient, own_gradient);
     }
@@ -303,7 +309,7 @@ class SourceSideConvolution final : public Convolution {
 
   // The same without fp32 rows in between, and at one scale. Returns whether the result is valid.
   bool try_predicted_scale(const Tile& tile, MatrixView& message_gradient, MatrixView& own_gradient) {
-    if (!is_quantized_ || aggregation_.has_training_rows() || aggregation_.has_hub(tile)) {
+    if (!is_quantized_ || get_aggregation().has_training_rows() || get_aggregation().has_hub(tile)) {
       return false;
     }
     const Matrix& stored = gradients_.get_matrix();
@@ -314,12 +320,12 @@ class SourceSideConvolution final : public Convolution {
     message_gradient.scale =
         stored.get_view().scale * static_cast<float>(std::bit_ceil(static_cast<uint32_t>(ratio) + 1));
     own_gradient.scale = message_gradient.scale;
-    aggregation_.aggregate_quantized_gradient(
+    get_aggregation().aggregate_quantized_gradient(
         tile, stored, make_rounding_key(tile, RoundedRows::kMessageGradient), message_gradient);
     float max_code = find_max_multiple(message_gradient);
     if (own_gradient.column_count > 0) {
       const uint64_t key = make_rounding_key(tile, RoundedRows::kOutputGradient);
-      aggregation_.load_quantized_own_gradient(tile, stored, key, own_gradient);
+      get_aggregation().load_quantized_own_gradient(tile, stored, key, own_gradient);
       max_code = std::max(max_code, find_max_multiple(own_gradient));
     }
     return operand_scales_.accept_tile(tile, message_gradient.scale, max_code);
@@ -336,10 +342,10 @@ class SourceSideConvolution final : public Convolution {
 class DestinationSideConvolution final : public Convolution {
  public:
   DestinationSideConvolution(const ConvolutionContext& context, const LayerOptions& options,
-                             const Aggregation& aggregation)
-      : Convolution(context, options, aggregation),
-        aggregates_(input_.get_view().type, aggregation.get_gradient_row_count(), input_width_),
-        own_rows_(input_.get_view().type, self_weight_ ? aggregation.get_gradient_row_count() : 0,
+                             LayerAggregations aggregations)
+      : Convolution(context, options, aggregations),
+        aggregates_(input_.get_view().type, aggregations.stale.get_gradient_row_count(), input_width_),
+        own_rows_(input_.get_view().type, self_weight_ ? aggregations.stale.get_gradient_row_count() : 0,
                   input_width_),
         aggregate_gradients_(aggregates_.share_memory(gradient_type_), context_.scheduler),
         own_gradients_(own_rows_.share_memory(gradient_type_), context_.scheduler) {}
@@ -347,9 +353,9 @@ class DestinationSideConvolution final : public Convolution {
   void compute_output(Tile tile, const MatrixView& output) override {
     tile.prefetch_next_rows(aggregates_);
     tile.prefetch_next_rows(own_rows_);
-    aggregation_.aggregate_rows(tile, input_, get_aggregate(tile));
+    get_aggregation().aggregate_rows(tile, input_, get_aggregate(tile));
     if (self_weight_ != nullptr) {
-      aggregation_.copy_own_rows(tile, input_, get_own_rows(tile));
+      get_aggregation().copy_own_rows(tile, input_, get_own_rows(tile));
     }
     make_output_product(tile, get_aggregate(tile), get_own_rows(tile)).compute_values(output);
   }
@@ -361,8 +367,8 @@ class DestinationSideConvolution final : public Convolution {
     add_weight_gradients(tile, converted_gradient, get_aggregate(tile), get_own_rows(tile));
     const MatrixView product = tile.allocate_rows(ElementType::kFloat32, input_width_);
     multiply_rows(converted_gradient, neighbor_weight_.get_backward(tile), product);
-    aggregation_.store_gradient(tile, product, make_rounding_key(tile, RoundedRows::kStoredGradient),
-                                aggregate_gradients_);
+    get_aggregation().store_gradient(tile, product, make_rounding_key(tile, RoundedRows::kStoredGradient),
+                                     aggregate_gradients_);
     if (self_weight_ != nullptr) {
       multiply_rows(converted_gradient, self_weight_->get_backward(tile), product);
       own_gradients_.store_gradient(tile, product, nullptr,
@@ -379,9 +385,9 @@ class DestinationSideConvolution final : public Convolution {
     if (!gradients.input) {
       return;
     }
-    aggregation_.aggregate_gradient(tile, aggregate_gradients_.get_matrix(), *gradients.input);
+    get_aggregation().aggregate_gradient(tile, aggregate_gradients_.get_matrix(), *gradients.input);
     if (self_weight_ != nullptr && tile.get_rows().begin < context_.owned_count) {
-      aggregation_.add_own_rows(tile, own_gradients_.get_matrix(), *gradients.input);
+      get_aggregation().add_own_rows(tile, own_gradients_.get_matrix(), *gradients.input);
     }
   }
 
@@ -405,30 +411,30 @@ class DestinationSideConvolution final : public Convolution {
 }  // namespace
 
 std::unique_ptr<Layer> make_input_convolution(const ConvolutionContext& context, const LayerOptions& options,
-                                              const Aggregation& aggregation, const Matrix& aggregate) {
-  return std::make_unique<InputConvolution>(context, options, aggregation, aggregate);
+                                              LayerAggregations aggregations, const Matrix& aggregate) {
+  return std::make_unique<InputConvolution>(context, options, aggregations, aggregate);
 }
 
 std::unique_ptr<Layer> make_quantized_input_convolution(const ConvolutionContext& context,
-                                                        LayerOptions options, const Aggregation& aggregation,
+                                                        LayerOptions options, LayerAggregations aggregations,
                                                         const QuantizedFeatures& aggregate,
                                                         const QuantizedFeatures& features) {
   options.input = &features.rows;
-  auto layer = std::make_unique<InputConvolution>(context, options, aggregation, aggregate.rows);
+  auto layer = std::make_unique<InputConvolution>(context, options, aggregations, aggregate.rows);
   layer->set_column_scales(aggregate.column_scales, features.column_scales);
   return layer;
 }
 
 std::unique_ptr<Layer> make_source_side_convolution(const ConvolutionContext& context,
                                                     const LayerOptions& options,
-                                                    const Aggregation& aggregation, bool transforms_first) {
-  return std::make_unique<SourceSideConvolution>(context, options, aggregation, transforms_first);
+                                                    LayerAggregations aggregations, bool transforms_first) {
+  return std::make_unique<SourceSideConvolution>(context, options, aggregations, transforms_first);
 }
 
 std::unique_ptr<Layer> make_destination_side_convolution(const ConvolutionContext& context,
                                                          const LayerOptions& options,
-                                                         const Aggregation& aggregation) {
-  return std::make_unique<DestinationSideConvolution>(context, options, aggregation);
+                                                         LayerAggregations aggregations) {
+  return std::make_unique<DestinationSideConvolution>(context, options, aggregations);
 }
 
 }  // namespace halograph

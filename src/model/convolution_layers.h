@@ -19,20 +19,28 @@ struct ConvolutionContext {
   float max_gain = 1;
 };
 
+// A layer's aggregation in stale and in fresh passes. They differ only in their halo columns, and only if
+// there is a `plan`.
+struct LayerAggregations {
+  const Aggregation& stale;
+  const Aggregation& fresh;
+  const RowPlan* plan = nullptr;
+};
+
 std::unique_ptr<Layer> make_input_convolution(const ConvolutionContext& context, const LayerOptions& options,
-                                              const Aggregation& aggregation, const Matrix& aggregate);
+                                              LayerAggregations aggregations, const Matrix& aggregate);
 
 std::unique_ptr<Layer> make_quantized_input_convolution(const ConvolutionContext& context,
-                                                        LayerOptions options, const Aggregation& aggregation,
+                                                        LayerOptions options, LayerAggregations aggregations,
                                                         const QuantizedFeatures& aggregate,
                                                         const QuantizedFeatures& features);
 
 std::unique_ptr<Layer> make_source_side_convolution(const ConvolutionContext& context,
                                                     const LayerOptions& options,
-                                                    const Aggregation& aggregation, bool transforms_first);
+                                                    LayerAggregations aggregations, bool transforms_first);
 
 std::unique_ptr<Layer> make_destination_side_convolution(const ConvolutionContext& context,
                                                          const LayerOptions& options,
-                                                         const Aggregation& aggregation);
+                                                         LayerAggregations aggregations);
 
 }  // namespace halograph

@@ -23,6 +23,19 @@ void append_row(uint32_t column, CsrMatrix& matrix) {
   matrix.offsets.push_back(matrix.columns.size());
 }
 
+// `rows` of diag(row_scales) * edges.
+CsrMatrix select_scaled_rows(const CsrMatrix& edges, std::span<const float> row_scales,
+                             std::span<const uint32_t> rows) {
+  CsrMatrix selected = select_rows(edges, rows);
+  selected.weights.resize(selected.columns.size(), 1);
+  for (size_t index = 0; index < rows.size() && !row_scales.empty(); ++index) {
+    for (EdgeIndex entry = selected.offsets[index]; entry < selected.offsets[index + 1]; ++entry) {
+      selected.weights[entry] *= row_scales[rows[index]];
+    }
+  }
+  return selected;
+}
+
 // `rows` of selection * input.
 DenseMatrix gather_rows(const CsrMatrix& selection, RowRange rows, const Matrix& input, ThreadPool& pool) {
   DenseMatrix result(rows.get_row_count(), input.get_view().column_count);
@@ -92,14 +105,15 @@ InputSampler::InputSampler(const ModelContext& context)
 
 void InputSampler::set_aggregation(const CsrMatrix& edges, std::span<const float> row_scales) {
   for (Sample& sample : samples_) {
-    const LargeVector<uint32_t>& rows = sample.own_rows.columns;
-    CsrMatrix& aggregates = sample.aggregates = select_rows(edges, rows);
-    aggregates.weights.resize(aggregates.columns.size(), 1);
-    for (size_t index = 0; index < rows.size() && !row_scales.empty(); ++index) {
-      for (EdgeIndex entry = aggregates.offsets[index]; entry < aggregates.offsets[index + 1]; ++entry) {
-        aggregates.weights[entry] *= row_scales[rows[index]];
-      }
-    }
+    sample.aggregates = select_scaled_rows(edges, row_scales, sample.own_rows.columns);
+  }
+}
+
+void InputSampler::set_fresh_aggregation(const CsrMatrix& edges, std::span<const float> row_scales,
+                                         bool has_training_rows) {
+  for (Sample& sample :
+       has_training_rows ? std::span(samples_).last(1) : std::span(samples_).first(samples_.size() - 1)) {
+    sample.fresh_aggregates = select_scaled_rows(edges, row_scales, sample.destinations.columns);
   }
 }
 
@@ -118,7 +132,10 @@ void InputSampler::sample_layer(int layer_index, const Layer& layer, const Matri
     } else {
       check_invariant(sample.aggregates.get_row_count() == sample.own_rows.get_row_count(),
                       "the layer factory has called set_aggregation");
-      sample_map(map, std::array{&sample.aggregates, &sample.own_rows, &sample.own_rows},
+      const bool has_plan = !context_.is_stale_pass && layer.get_row_plan() != nullptr;
+      sample_map(map,
+                 std::array{has_plan ? &sample.fresh_aggregates : &sample.aggregates, &sample.own_rows,
+                            &sample.own_rows},
                  *layer.get_aggregated_rows(&input), statistics);
     }
   }

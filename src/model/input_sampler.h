@@ -22,6 +22,10 @@ class InputSampler {
   // * edges, where empty `row_scales` are ones.
   void set_aggregation(const CsrMatrix& edges, std::span<const float> row_scales);
 
+  // The same for fresh passes of the layers that have a RowPlan. `edges` has one row per destination.
+  void set_fresh_aggregation(const CsrMatrix& edges, std::span<const float> row_scales,
+                             bool has_training_rows);
+
   // Follows the forward pass of `layer`, whose input has all halo rows. Writes the sums of those of its maps
   // that are within `statistics`.
   void sample_layer(int layer_index, const Layer& layer, const Matrix& input,
@@ -30,9 +34,10 @@ class InputSampler {
  private:
   // Each matrix has a row per sampled node.
   struct Sample {
-    CsrMatrix aggregates;    // over the layer's input
-    CsrMatrix own_rows;      // likewise
-    CsrMatrix destinations;  // over the layer's destinations
+    CsrMatrix aggregates;        // over the layer's input
+    CsrMatrix fresh_aggregates;  // likewise
+    CsrMatrix own_rows;          // likewise
+    CsrMatrix destinations;      // over the layer's destinations
   };
 
   void sample_map(const AffineMap& map, std::span<const CsrMatrix* const> selections, const Matrix& input,

@@ -19,6 +19,7 @@
 namespace halograph {
 
 class InputSampler;
+struct RowPlan;
 
 // A graph layer without its ReLU and dropout. It reads the rows of its sources (owned and halo rows) and
 // computes those of its destinations. The driver makes these passes, each complete before the next begins:
@@ -82,6 +83,9 @@ class Layer {
   virtual const Matrix* get_messages() const { return nullptr; }
   virtual void compute_message_gradient(Tile /*tile*/, const MatrixView& /*gradient*/) {}
 
+  // Unless it is null, a fresh pass must fill the halo rows through this plan; see partial_sums.h.
+  virtual const RowPlan* get_row_plan() const { return nullptr; }
+
   // The inputs that the dense layers within this layer saved in pass 2, in order, with a row per destination.
   virtual std::vector<const Matrix*> list_dense_inputs() const { return {}; }
 };
@@ -132,6 +136,7 @@ struct ModelContext {
   bool has_halo_outputs = false;
   // Present only while the factory is made, and never with is_inference_only.
   const TrainingSetup* setup = nullptr;
+  bool is_stale_pass = false;  // Whether the current pass has a StaleBoundary.
   // Unless it is null, receives the input of the linear head in the current inference pass.
   LargeVector<float>* head_embeddings = nullptr;
   InputSampler* input_sampler = nullptr;  // present if the optimizer needs statistics

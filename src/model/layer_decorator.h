@@ -27,6 +27,7 @@ class LayerDecorator : public Layer {
   void compute_message_gradient(Tile tile, const MatrixView& gradient) override {
     inner_->compute_message_gradient(tile, gradient);
   }
+  const RowPlan* get_row_plan() const override { return inner_->get_row_plan(); }
   std::vector<const Matrix*> list_dense_inputs() const override { return inner_->list_dense_inputs(); }
 
  protected:

@@ -88,6 +88,9 @@ std::unique_ptr<ExchangePoint> LayerStack::make_exchange_point(int point, const 
   if (boundary.stale != nullptr) {
     return make_stale_point(context, *boundary.stale, point - get_first_cached_point());
   }
+  if (const RowPlan* plan = context.consumer.get_row_plan()) {
+    return make_fresh_point(context, boundary.fresh, *plan, allows_messages(pass_kind_));
+  }
   const bool precedes_loss = training_step_ && point + 1 == last_index_;
   return make_fresh_point(context, boundary.fresh, precedes_loss ? rows_.loss_plan : rows_.full_plan,
                           allows_messages(pass_kind_));
@@ -116,6 +119,7 @@ Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optio
   if (training_step && std::exchange(training_kind_, pass_kind_) != pass_kind_) {
     gradient_buffers_.release_matrices();
   }
+  context_.is_stale_pass = boundary.stale != nullptr;
   context_.scheduler.start_model_pass();
   context_.head_embeddings = has_linear_head(context_.spec) ? std::exchange(embeddings, nullptr) : nullptr;
   parameters_.load_weights(weights, training_step.has_value());

@@ -31,12 +31,14 @@ TEST(HaloGradientTest, IncludesTheDropoutMaskButNotTheStaleReluDerivative) {
   const ModelSpec spec{{.layers = 2, .hidden = kHiddenWidth, .dropout = 0.5}, 1, 2};
   LocalGraph graph{.owned_count = 1,
                    .halo_count = 1,
+                   .interior_begin = 1,
                    .input_node_ids = {0, kHaloNode},
                    .edge_offsets = {0, 1},
                    .edge_sources = {1},
                    .feature_count = 1,
                    .features = {1},
-                   .targets = {{Split::kTrain}, {0}}};
+                   .targets = {{Split::kTrain}, {0}},
+                   .neighbors = {{.halo_rows = {1}, .boundary_rows = {0}}}};
   InactiveHaloBoundary boundary;
   ThreadPool pool(1);
   std::vector<float> gradient(get_weight_count(spec));

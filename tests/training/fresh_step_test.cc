@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <cstring>
+#include <nlohmann/json.hpp>
 #include <random>
 
 #include "dataset/partition/load_model.h"
@@ -96,6 +97,32 @@ TEST_P(FreshStepTest, HasTheLossGradientAndMetricsOfOnePartition) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FreshStepTest, testing::Range(0, 8));
+
+// The bytes of one training step's frames, divided by those of one row of scores in both directions.
+double count_exchanged_rows(const MemoryGraph& graph) {
+  const JobOutcome outcome =
+      run_job(graph, {.hidden = 32, .steps = 1, .staleness = 0, .trace_rows = true}, 2);
+  double byte_count = 0;
+  for (const std::string& line : outcome.trace_lines) {
+    if (const auto event = nlohmann::json::parse(line); event.at("event") == "send") {
+      byte_count += event.at("byte_count").get<double>() - 1;  // without the version
+    }
+  }
+  return byte_count / (2 * MemoryGraph::kClassCount * sizeof(float));
+}
+
+TEST(FreshTrafficTest, EachDirectionSendsTheSmallerSideOfTheEdgesIntoTrainingNodes) {
+  MemoryGraph graph = make_memory_graph(20, /*max_degree=*/0);
+  std::ranges::fill(graph.splits, Split::kTrain);
+  // Partition 0 has the nodes below 10, and needs one mean of four sources.
+  graph.sources[0] = {10, 11, 12, 13};
+  // Partition 1 needs two sources for three destinations.
+  graph.sources[10] = graph.sources[11] = graph.sources[12] = {1, 2};
+  graph.sources[5] = {15, 16};
+  EXPECT_EQ(count_exchanged_rows(graph), 4);
+  graph.splits[5] = Split::kValidation;
+  EXPECT_EQ(count_exchanged_rows(graph), 3);
+}
 
 }  // namespace
 }  // namespace halograph

@@ -200,6 +200,7 @@ TEST(TrainerTest, NoticesAPartitionWithOtherWeights) {
 
 TEST(TrainerTest, TraceMatchesEveryUsedVersionToASentFrame) {
   JobConfig config = kStale;
+  config.layers = 4;
   config.trace_rows = true;
   std::vector<nlohmann::json> events;
   for (const std::string& line : run_job(make_memory_graph(300), config, 3).trace_lines) {
