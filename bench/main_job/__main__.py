@@ -26,13 +26,12 @@ from bench.peers.split_graph import split_graph
 HALOGRAPH_VARIANTS = {
     "main": [],
     "synchronous": ["--staleness", "0", "--precision", "fp32"],
-    "fresh": ["--staleness", "0", "--wire-bits", "4", "--precision", "bf16"],
     "no-checkpoints": [],
     "no-guard": ["--guard", "off"],
 }
 GLOO_VARIANTS = {"gloo-synchronous": [], "gloo-pipelined": ["--pipelined"]}
 KERNEL_STEP_COUNT = 100
-DEFAULT_VARIANTS = ["main", "kernels", "synchronous", "fresh", "no-checkpoints", *GLOO_VARIANTS]
+DEFAULT_VARIANTS = ["main", "kernels", "synchronous", "no-checkpoints", *GLOO_VARIANTS]
 PHASES = ("load", "setup", "restore", "steps", "evaluation", "snapshot", "results")
 MAX_ACCURACY_GAP = 0.01
 

@@ -163,7 +163,7 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
       {"wire_bits", &Config::wire_bits,
-       "Bits per exchanged value: 4, 8, 16 or 32; 0 means 32, or 16 with bf16; fewer can cost accuracy", 0,
+       "Bits per stale value: 4, 8, 16 or 32; 0 means 32, or 16 with bf16; fewer can cost accuracy", 0,
        32},
       {"correction", &Config::correction, "Predict the drift of cached halo rows"},
       {"guard", &Config::guard,
