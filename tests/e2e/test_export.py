@@ -242,6 +242,8 @@ def test_predict_imports_a_graph_with_the_reverse_edges_and_the_feature_count_of
 
 def test_compare_reports_what_its_runs_measured(small_dataset, tmp_path):
     flags = (
+        "--layers",
+        5,
         "--workers",
         2,
         "--steps",
