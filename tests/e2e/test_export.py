@@ -242,8 +242,6 @@ def test_predict_imports_a_graph_with_the_reverse_edges_and_the_feature_count_of
 
 def test_compare_reports_what_its_runs_measured(small_dataset, tmp_path):
     flags = (
-        "--layers",
-        5,
         "--workers",
         2,
         "--steps",
@@ -277,5 +275,8 @@ def test_compare_reports_what_its_runs_measured(small_dataset, tmp_path):
             b["validation_accuracy"] - a["validation_accuracy"] for a, b in zip(jobs, summaries, strict=True)
         ]
         assert (report[key], report[f"worst_{key}"]) == pytest.approx((np.mean(gaps), max(gaps)))
-    assert report["boundary_bytes_reduction"] > 2
+    reference_bytes, job_bytes = (
+        sum(summary["bytes_sent"]["boundary"] for summary in summaries) for summaries in (references, jobs)
+    )
+    assert report["boundary_bytes_reduction"] == pytest.approx(reference_bytes / job_bytes)
     assert "than that of synchronous training" in run_halograph("compare", small_dataset, *flags).stdout
