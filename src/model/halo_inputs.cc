@@ -5,9 +5,9 @@
 namespace halograph {
 namespace {
 
-// The added products and memory grow with the halo's feature values, and the saved bytes do not. This is
-// their limit per value of the owned rows in one hidden layer.
-constexpr double kMaxHaloInputsPerHiddenValue = 8;
+// Up to the hidden width, a halo row's features cost about as much as its exchange would. This limits the
+// halo's further feature values, per value of the owned rows in one hidden layer.
+constexpr double kMaxExcessInputsPerHiddenValue = 8;
 
 std::span<std::byte> get_row_bytes(const MatrixView& rows) {
   return {static_cast<std::byte*>(rows.data), rows.row_count * rows.get_stride_bytes()};
@@ -17,9 +17,10 @@ std::span<std::byte> get_row_bytes(const MatrixView& rows) {
 
 // The only point of a 2-layer model is its last, where few rows travel anyway.
 bool should_compute_halo_outputs(const ModelSpec& spec, double owned_count, double halo_count) {
+  const double hidden_width = pad_column_count(spec.config.hidden);
+  const double excess_input_count = halo_count * (pad_column_count(spec.feature_count) - hidden_width);
   return is_linear_in_neighbors(spec.config) && spec.config.layers >= 3 &&
-         halo_count * pad_column_count(spec.feature_count) <=
-             kMaxHaloInputsPerHiddenValue * owned_count * pad_column_count(spec.config.hidden);
+         excess_input_count <= kMaxExcessInputsPerHiddenValue * owned_count * hidden_width;
 }
 
 void fetch_halo_inputs(const ModelContext& context, StaticExchange& exchange, const Matrix& rows) {

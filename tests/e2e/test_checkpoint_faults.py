@@ -55,7 +55,11 @@ def test_archiving_resumes_after_one_machine_could_not_write(start_cluster, smal
     ("piece_name", "flags"),
     [
         pytest.param("model", ("--staleness", 0, "--hidden", 700), id="model"),
-        pytest.param("cache-1", ("--synchronous-steps", 0, "--guard", "off", "--hidden", 160, "--layers", 4), id="cache"),
+        pytest.param(
+            "cache-1",
+            ("--synchronous-steps", 0, "--guard", "off", "--hidden", 160, "--layers", 4),
+            id="cache",
+        ),
     ],
 )
 def test_a_restore_of_over_two_timeouts_survives_a_short_cut(
