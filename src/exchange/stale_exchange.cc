@@ -207,7 +207,7 @@ void StaleExchange::start_round(uint8_t tag, std::span<Channel* const> channels)
 }
 
 void StaleExchange::apply_oldest_round() {
-  const Round round = std::move(pending_rounds_.front());
+  const Round round = pending_rounds_.front();
   pending_rounds_.pop_front();
   const auto has_frame = [&](size_t neighbor) { return expects_frame(round.channels, round.plan, neighbor); };
   const std::vector<Bytes> frames = all_to_all_.finish_sparse_round(round.tag, has_frame);
