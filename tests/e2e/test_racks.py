@@ -4,7 +4,8 @@ import itertools
 import shutil
 
 import pytest
-from e2e_support import wait_until
+from e2e_support import EndlessJob, wait_until
+from e2e_support.binary import start_halograph
 from e2e_support.store_faults import get_directory, kill_processes, restart_processes
 
 JOB_FLAGS = ("--steps", 4, "--hidden", 8, "--threads", 1)
@@ -111,6 +112,31 @@ def test_job_survives_the_loss_of_its_machines_without_racks(start_cluster, smal
         assert (tmp_path / name / file_name).read_bytes() == (tmp_path / "expected" / file_name).read_bytes()
     resumed_job_id = run_job(cluster, small_dataset, "--resume-from", tmp_path / "lost", "--steps", 6)
     assert cluster.get_progress(resumed_job_id)["saved_step"] == 6
+
+
+@pytest.mark.parametrize("obstacle", ["deleted dataset", "busy workers"])
+def test_export_waits_for_results_that_it_cannot_compute_now(
+    start_cluster, small_dataset, tmp_path, obstacle
+):
+    cluster = start_cluster(machines=4)
+    dataset = shutil.copytree(small_dataset, tmp_path / "dataset")
+    job_id = run_job(cluster, dataset)
+    holders = list_holders(cluster, job_id, "results-0")
+    stop_workers(cluster, holders)
+    if obstacle == "deleted dataset":
+        shutil.rmtree(dataset)
+    else:
+        EndlessJob(cluster, dataset, 2).wait_for_fields(state="running")
+        EndlessJob(cluster, dataset, 2)  # It takes the returning workers.
+
+    log_path = tmp_path / "export.log"
+    arguments = ("export", job_id, "--output", tmp_path / "run", "--cluster", cluster.cluster_file)
+    with start_halograph(*arguments, log_path=log_path) as export:
+        wait_until(lambda: "piece results-0 is unavailable" in log_path.read_text(), "the warning")
+        restart_processes(cluster, holders)
+        wait_until(lambda: export.poll() is not None, "the end of the export")
+    assert export.returncode == 0, log_path.read_text()
+    assert (tmp_path / "run/predictions.npy").exists()
 
 
 @pytest.mark.parametrize("is_removed", [True, False], ids=["removed", "emptied"])

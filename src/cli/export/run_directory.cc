@@ -1,5 +1,7 @@
 #include "cli/export/run_directory.h"
 
+#include <set>
+
 #include "checkpoint/checkpoint_directory.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/piece_writer.h"
@@ -100,45 +102,76 @@ SavedJob run_inference_on_either_dataset(ApiClient& client, InferenceRequest req
   return run_inference(client, request, directory);
 }
 
+int count_workers(ApiClient& client, const std::set<std::string>& states) {
+  const nlohmann::json workers = client.get_json("/v1/workers").at("workers");
+  return static_cast<int>(std::count_if(workers.begin(), workers.end(), [&](const nlohmann::json& worker) {
+    return states.contains(worker.at("state").get<std::string>());
+  }));
+}
+
 // A new job waits for all of its workers, and the cluster may have lost some since `job` ran.
 int select_inference_worker_count(ApiClient& client, const SavedJob& job) {
-  const nlohmann::json workers = client.get_json("/v1/workers").at("workers");
-  const auto usable_count =
-      static_cast<int>(std::count_if(workers.begin(), workers.end(), [](const nlohmann::json& worker) {
-        const nlohmann::json& state = worker.at("state");
-        return state == "idle" || state == "busy";
-      }));
+  const int usable_count = count_workers(client, {"idle", "busy"});
   const auto partition_count = static_cast<int>(job.manifest.partition_map().partition_count());
   return usable_count == 0 ? partition_count : std::min(usable_count, partition_count);
 }
 
-// Returns false if no worker can serve one of the pieces.
-bool try_download_node_results(ApiClient& client, const SavedJob& job,
-                               const std::filesystem::path& directory) {
-  const auto print_warning = [](std::string_view cause) {
-    print_notice("warning: the saved predictions are computed again, because {}", cause);
-  };
+// Empty if a live worker holds each results piece.
+std::string describe_missing_results(ApiClient& client, const SavedJob& job) {
   for (const auto& [name, data_state] : fetch_missing_pieces(client, job)) {
     if (!is_restorable_piece(*find_piece(job.manifest, name))) {
-      print_warning(fmt::format("piece {} is {}", name, data_state));
-      return false;
+      return fmt::format("piece {} is {}", name, data_state);
     }
   }
+  return "";
+}
+
+// Returns the error if a piece is lost or has no holder within the retry timeout.
+std::optional<std::string> try_download_node_results(ApiClient& client, const SavedJob& job,
+                                                     const std::filesystem::path& directory) {
   try {
     download_node_results(client, job, directory);
-    return true;
+    return std::nullopt;
   } catch (const ApiConditionError& error) {
     if (error.get_condition() != kPieceLostCondition) {
       throw;
     }
-    print_warning(error.what());
+    return error.what();
   } catch (const CommandExit& error) {
     if (error.get_exit_status() != kExitUnavailable) {
       throw;
     }
-    print_warning(error.what());
+    return error.what();
   }
-  return false;
+}
+
+// Waits for the holders of missing results only if the job of `compute_results` would be queued, or is
+// refused, as without the dataset.
+void download_or_compute_results(ApiClient& client, const SavedJob& job,
+                                 const std::filesystem::path& directory,
+                                 const std::function<void()>& compute_results) {
+  const auto recompute_results = [&](std::string_view cause) {
+    print_notice("warning: the saved predictions are computed again, because {}", cause);
+    compute_results();
+  };
+  const std::string cause = describe_missing_results(client, job);
+  if (cause.empty() || count_workers(client, {"idle"}) < select_inference_worker_count(client, job)) {
+    if (!cause.empty()) {
+      print_notice("warning: {}, and too few workers are idle to compute it now", cause);
+    }
+    if (const std::optional<std::string> error = try_download_node_results(client, job, directory)) {
+      recompute_results(*error);
+    }
+    return;
+  }
+  try {
+    recompute_results(cause);
+  } catch (const ApiConditionError& error) {
+    print_notice("warning: trying the saved predictions again, because {}", error.what());
+    if (try_download_node_results(client, job, directory).has_value()) {
+      throw;
+    }
+  }
 }
 
 // ModelState::release cannot tell, because it is also empty for a later release's job of no steps.
@@ -165,7 +198,7 @@ nlohmann::json write_node_files(ApiClient& client, SavedJob job, const std::vect
     selection.has_scores = job.spec.config.output_scores;
     selection.has_embeddings = job.spec.config.output_embeddings;
   }
-  if (!has_saved_results || has_outdated_embeddings || !try_download_node_results(client, job, directory)) {
+  const auto compute_results = [&] {
     const InferenceRequest request{job.dataset_location,
                                    job.dataset.checksum,
                                    select_inference_worker_count(client, job),
@@ -174,6 +207,11 @@ nlohmann::json write_node_files(ApiClient& client, SavedJob job, const std::vect
                                    weights,
                                    selection};
     metrics = get_saved_metrics(run_inference_on_either_dataset(client, request, options, directory).state);
+  };
+  if (has_saved_results && !has_outdated_embeddings) {
+    download_or_compute_results(client, job, directory, compute_results);
+  } else {
+    compute_results();
   }
   if (!options.dataset_location.empty()) {
     job.dataset_location = options.dataset_location;
