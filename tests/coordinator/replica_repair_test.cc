@@ -1,6 +1,7 @@
 // The targets of copies, and of repeated attempts.
 #include <gmock/gmock.h>
 
+#include "checkpoint/manifest.h"
 #include "tests/coordinator/replica_fixture.h"
 
 namespace halograph {
@@ -58,6 +59,47 @@ TEST_F(RetainedCheckpointTest, RepairLeavesTheReserveFreeAndContinuesOnceThereIs
   EXPECT_EQ(get_directive("d").copy_orders().at(0).reserved_disk_bytes(), 500);
   execute_orders();
   EXPECT_THAT(list_replicated_steps({"b", "d"}), testing::ElementsAre(10, 20));
+}
+
+TEST_F(RetainedCheckpointTest, FurtherReplicasFollowOnceFullDisksHaveSpace) {
+  for (const uint64_t free_bytes : {0, 2000}) {
+    for (const char* name : {"c", "d"}) {
+      heartbeats_.at(name).mutable_disk_space()->set_capacity_bytes(4000);
+      heartbeats_.at(name).mutable_disk_space()->set_free_bytes(free_bytes);
+    }
+    execute_orders();
+    EXPECT_THAT(state_.replicas.get_piece_holders(kJobId, *find_piece(*get_job().manifest, kModelPieceName)),
+                testing::SizeIs(free_bytes == 0 ? 2 : 4));
+  }
+  EXPECT_THAT(state_.repair_backlog, testing::IsEmpty());
+}
+
+TEST_F(RunningJobTest, RepairOfFinishedJobsDoesNotDelayASave) {
+  for (int index = 0; index < 20; ++index) {
+    const std::string job_id = fmt::format("finished-{}", index);
+    submit_job(2, {.steps = 1}, job_id);
+    finish_job(state_, state_.jobs.at(job_id), proto::JobRecord::CANCELLED, "");
+    state_.jobs.at(job_id).manifest.emplace().set_job_id(job_id);
+  }
+  store_piece("b", take_checkpoint("a", 10));
+  store_piece("a", take_checkpoint("b", 10));
+  advance_seconds(1);
+  EXPECT_THAT(get_directive("a").manifests(),
+              testing::AllOf(testing::SizeIs(8),
+                             testing::Contains(testing::Property(&proto::Manifest::job_id, kJobId))));
+}
+
+TEST_F(RunningJobTest, PartitionZeroMayUseTheReserveForTheHistoryThatItArchives) {
+  save_checkpoint(10);
+  const proto::Piece history =
+      encode_piece(get_history_piece_name(1), 10, get_job().record.generation(), "records").piece;
+  *get_job().manifest->add_pieces() = history;
+  store_piece("b", history);
+  heartbeats_.at("a").mutable_disk_space()->set_capacity_bytes(4000);
+  heartbeats_.at("a").mutable_disk_space()->set_free_bytes(400);
+  advance_seconds(1);
+  EXPECT_THAT(get_directive("a").copy_orders(),
+              testing::ElementsAre(testing::Property(&proto::CopyOrder::reserved_disk_bytes, 0)));
 }
 
 TEST_F(RunningJobTest, RepairLeavesRoomForTheNextSave) {

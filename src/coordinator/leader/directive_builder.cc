@@ -268,8 +268,13 @@ proto::Directive build_directive(const ClusterState& state, const Worker& worker
              state.unfinished_job_ids.contains(job_id)) {
     add_spare_prefetch(state, state.jobs.at(job_id), partition, directive);
   }
-  for (const std::string& job_id : state.repair_job_ids) {
-    add_repairs(state, state.jobs.at(job_id), worker, directive);
+  // Unfinished jobs come first, because the repair of finished ones can fill every directive for minutes.
+  for (const bool is_unfinished : {true, false}) {
+    for (const std::string& job_id : state.repair_job_ids) {
+      if (state.unfinished_job_ids.contains(job_id) == is_unfinished) {
+        add_repairs(state, state.jobs.at(job_id), worker, directive);
+      }
+    }
   }
   add_retentions(state, worker, directive);
   if (std::optional<proto::HolderList> list = make_missing_holder_list(state, worker)) {

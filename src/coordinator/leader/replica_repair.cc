@@ -180,6 +180,14 @@ void repair_piece(ClusterState& state, Job& job, const ReplicaPlacement& placeme
   release_surplus_replicas(state, job, piece, intended_holders);
 }
 
+// Whether the piece would need a further copy if every disk had room for it.
+bool can_improve_placement(const ClusterState& state, const Job& job, const ReplicaPlacement& placement,
+                           const proto::Piece& piece) {
+  const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
+  const HolderRequest request = make_holder_request(state, job, get_replica_policy(piece), holders);
+  return !list_missing_holders(placement.select_holders(request), holders).empty();
+}
+
 // Re-creates the replicas without which `checkpoint` cannot be committed.
 void repair_uncommitted_pieces(ClusterState& state, Job& job, const ReplicaPlacement& placement,
                                const proto::Receipt& checkpoint) {
@@ -254,10 +262,13 @@ void repair_job_replicas(ClusterState& state, Job& job, const ReplicaPlacement& 
   mark_copy_targets_outdated(state, job);
   job.repair.piece_copies.clear();
   job.repair.pieces_to_verify.clear();
+  bool is_complete = true;
   for (proto::Piece& piece : list_needed_pieces(state, job).pieces) {
+    // No event returns a job to the backlog when a disk has room again.
+    is_complete = is_complete && !can_improve_placement(state, job, placement, piece);
     repair_piece(state, job, placement, std::move(piece));
   }
-  bool is_complete = compute_replica_status(state, job).is_safe();
+  is_complete = is_complete && compute_replica_status(state, job).is_safe();
   if (const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job)) {
     is_complete = false;
     repair_uncommitted_pieces(state, job, placement, *checkpoint);

@@ -149,7 +149,10 @@ uint64_t compute_copy_reserve(const ClusterState& state, const Job& job, const p
                               const Worker& worker) {
   const bool is_committed = job.manifest && std::pair(piece.generation(), piece.step()) <=
                                                 std::pair(job.manifest->generation(), job.manifest->step());
-  if (!is_committed) {
+  // Partition 0 omits a history piece that it lacks from the archive.
+  const bool is_awaited_history = is_history_piece(piece) && job.record.is_generation_running() &&
+                                  worker.info.name() == get_member_name(job, 0);
+  if (!is_committed || is_awaited_history) {
     return 0;
   }
   const ReplicaPolicy policy = get_replica_policy(piece);

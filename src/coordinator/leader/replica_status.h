@@ -17,8 +17,8 @@ bool is_file_safe(const ClusterState& state, const Holders& holders);
 // Whether the file is safe, and on as many machines as `policy` asks for and the cluster can use.
 bool is_file_fully_replicated(const ClusterState& state, const ReplicaPolicy& policy, const Holders& holders);
 
-// The space that a copy of `piece` must leave free on the worker's disk. It is 0 if a commit waits for the
-// copy.
+// The space that a copy of `piece` must leave free on the worker's disk. It is 0 if a commit or an archive
+// waits for the copy.
 uint64_t compute_copy_reserve(const ClusterState& state, const Job& job, const proto::Piece& piece,
                               const Worker& worker);
 
