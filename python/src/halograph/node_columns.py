@@ -34,6 +34,8 @@ CODE_PATTERN = re.compile(r"[-+]?\d+|true|false|nan|[-+]?inf(inity)?", re.IGNORE
 NUMBERS_PATTERN = re.compile(
     r"[\s\[({]*+([-+]?(\d++\.?\d*+|\.\d++)(e[-+]?\d++)?([\s,;|\])}]++|$))+", re.IGNORECASE
 )
+# It matches parent_id and parentId, but not amount_paid.
+ID_NAME_PATTERN = re.compile(r"((?<![A-Za-z])(?i:id)|(?<=[a-z])I[dD])$")
 FEATURE_REMEDY = "convert it, leave it out with ignore_columns, or select the features with feature_columns"
 
 
@@ -142,11 +144,11 @@ def read_sample_values(column: Any) -> list[str]:
 
 
 def mark_integer_strings(values: list[str]) -> list[str]:
-    """Strings of digits may be a feature. Codes have one width, or a leading zero or plus sign."""
+    """Strings of digits may be a feature. Only a leading zero or plus sign marks them as codes."""
     integers = {
         value: value.removeprefix("text ") for value in values if re.fullmatch(r"text [-+]?\d+", value)
     }
-    if len(set(map(len, integers))) < 2 or any(str(int(text)) != text for text in integers.values()):
+    if any(str(int(text)) != text for text in integers.values()):
         return values
     return [f"string({integers[value]})" if value in integers else value for value in values]
 
@@ -216,7 +218,9 @@ def write_sample(parts: Sequence[TablePart], headers: Mapping[str, str], path: P
                 values[0] = "text"
             elif is_list_type(column_type) or not any(values):
                 values[0] = "0.5"
-        columns.append([header, *(values if header.lower().endswith("id") else mark_integer_strings(values))])
+        columns.append(
+            [header, *(values if ID_NAME_PATTERN.search(header) else mark_integer_strings(values))]
+        )
     with path.open("w", encoding="utf-8", newline="") as file:
         csv.writer(file).writerows(zip(*columns, strict=True))
 

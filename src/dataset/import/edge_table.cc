@@ -74,6 +74,21 @@ bool has_reversed_names(std::string_view source_name, std::string_view destinati
           matches_name(destination_name, kSourceNames));
 }
 
+// Whether a destination's name is directly followed by its counterpart. The words may be prose, so this is
+// stricter than has_reversed_names.
+bool has_adjacent_reversed_names(std::span<const std::string> words) {
+  static constexpr auto kCounterparts = std::to_array<std::pair<std::string_view, std::string_view>>(
+      {{"(dest|dst|target|tgt).*", "(source|src|orig).*"},
+       {"(to|end)(node)?(id)?", "(from|start)(node)?(id)?"},
+       {"(node|(node|numeric)?id)2|v", "(node|(node|numeric)?id)1|u"}});
+  const auto is_reversed = [](const std::string& first, const std::string& second) {
+    return std::ranges::any_of(kCounterparts, [&](const auto& patterns) {
+      return matches_name(first, patterns.first) && matches_name(second, patterns.second);
+    });
+  };
+  return std::ranges::adjacent_find(words, is_reversed) != words.end();
+}
+
 void check_names_agree_with_positions(const Table& table, size_t source, size_t destination) {
   const std::vector<std::string>& names = table.get_layout().column_names;
   if (table.has_header() && has_reversed_names(names[source], names[destination])) {
@@ -213,7 +228,15 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   const std::vector<size_t> other_columns = select_edge_columns(edges, source, destination, weight, options);
   if (source.selector.empty()) {
     edges.table.set_name_conflict_check([=, columns = edges.endpoint_columns](
-                                            std::span<const std::string> names, bool has_spaces) {
+                                            std::string_view comment, std::span<const std::string> names) {
+      if (names.empty()) {
+        std::vector<std::string> words = split_words(comment);
+        if (columns[0] > columns[1]) {
+          std::ranges::reverse(words);
+        }
+        return has_adjacent_reversed_names(words);
+      }
+      const bool has_spaces = trim_spaces(comment).find(' ') != std::string_view::npos;
       const std::string& source_name = names[columns[0]];
       const std::string& destination_name = names[columns[1]];
       const bool has_moved_endpoints =

@@ -215,23 +215,49 @@ bool Table::is_integer_pair_list() const {
 
 bool Table::is_conflicting_header(std::string_view comment, const Part& part) const {
   const std::vector<std::string> names = split_comment_names(comment, layout_);
-  if (names.empty() || std::ranges::equal(names, layout_.column_names, {}, normalize_name, normalize_name)) {
+  if (has_header() && std::ranges::equal(names, layout_.column_names, {}, normalize_name, normalize_name)) {
     return false;
   }
   // Below a header line, it may describe the columns, and above integer pairs it may be a title. Concatenated
   // files repeat the titles above a commented header.
   const bool is_repeated_title =
       has_header() && std::ranges::count(layout_.preamble_comments, comment.substr(1)) > 0;
-  if (!part.has_header_line && !is_integer_pair_list() && !is_repeated_title) {
-    return true;
+  const bool has_role_conflict = has_name_conflict_ && has_name_conflict_(comment.substr(1), names);
+  if (names.empty()) {
+    return has_role_conflict && !is_repeated_title;
   }
-  const auto changes_comment = [&](const std::string& first_comment) {
-    return has_changed_names(names, split_comment_names(first_comment, layout_));
-  };
-  const bool has_spaces = trim_spaces(comment.substr(1)).find(' ') != std::string_view::npos;
-  return (has_header() ? has_changed_names(names, layout_.column_names)
-                       : std::ranges::any_of(layout_.preamble_comments, changes_comment)) ||
-         (has_name_conflict_ && has_name_conflict_(names, has_spaces));
+  return (!part.has_header_line && !is_integer_pair_list() && !is_repeated_title) ||
+         has_changed_names(names, layout_.column_names) || has_role_conflict;
+}
+
+void Table::throw_header_conflict(const Comment& comment, std::string_view subject) const {
+  throw_error(ErrorCode::kInvalidArgument,
+              "{}: the comment {} may be a header that contradicts the table's {}; give all rows one header "
+              "and column order, or {} if it is no header",
+              describe_line(comment.line_number), quote_text(comment.text), subject,
+              layout_.header_line.empty()
+                  ? fmt::format("pass --no-header {} to use column positions", format_.role)
+                  : "remove the comment");
+}
+
+void Table::check_name_order(const Comment& comment, NameOrders& name_orders) const {
+  // It bounds the memory for a table with a comment on every row.
+  constexpr size_t kMaxNameCount = size_t{1} << 16;
+  // Among text IDs, such comments may be disabled rows.
+  if (format_.has_header == false || layout_.is_number_column.empty()) {
+    return;
+  }
+  std::vector<std::string> names = split_comment_names(comment.text, layout_);
+  std::ranges::transform(names, names.begin(), normalize_name);
+  std::vector<std::string> sorted_names = names;
+  std::ranges::sort(sorted_names);
+  if (const auto entry = name_orders.find(sorted_names); entry != name_orders.end()) {
+    if (const auto& [first_names, line_number] = entry->second; names != first_names) {
+      throw_header_conflict(comment, "column order in " + describe_line(line_number));
+    }
+  } else if (name_orders.size() * names.size() < kMaxNameCount) {
+    name_orders.try_emplace(std::move(sorted_names), std::move(names), comment.line_number);
+  }
 }
 
 bool Table::is_comment(std::string_view line, uint64_t line_number, bool is_preamble) const {
@@ -256,19 +282,13 @@ bool Table::is_comment(std::string_view line, uint64_t line_number, bool is_prea
                 describe_line(line_number), quote_text(line), format_.role);
   }
   if (is_conflicting_header(line, parts_[line_number >> kPartShift])) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{}: the comment {} may be a header that contradicts the table's column order or roles; give "
-                "all rows one header and column order, or {} if it is no header",
-                describe_line(line_number), quote_text(line),
-                layout_.header_line.empty()
-                    ? fmt::format("pass --no-header {} to use column positions", format_.role)
-                    : "remove the comment");
+    throw_header_conflict({line_number, line}, "column order or roles");
   }
   return true;
 }
 
 void Table::parse_block(const std::string& block, uint64_t line_offset, size_t slot,
-                        const RowCallback& parse_row) const {
+                        const RowCallback& parse_row, std::vector<Comment>& comments) const {
   FieldSplitter splitter(layout_.delimiter);
   const uint64_t part = line_offset >> kPartShift;
   const uint64_t first_data_line = (part << kPartShift) + parts_[part].first_data_line;
@@ -278,7 +298,12 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
         const uint64_t line_number = std::exchange(line_offset, line_offset + line_count) + 1;
         const bool is_preamble = part < layout_part_index_ || line_number < first_data_line;
         // In a part without a header, a line such as "#tag,other" may be data even above the first row.
-        if (is_preamble && has_own_header ? line_count == 1 : is_comment(line, line_number, is_preamble)) {
+        if (is_preamble && has_own_header) {
+          if (line_count == 1) {
+            return;
+          }
+        } else if (is_comment(line, line_number, is_preamble)) {
+          comments.push_back({line_number, trim_spaces(line)});
           return;
         }
         if (!splitter.split_line(line) && (!is_preamble || line_count > 1)) {
@@ -305,7 +330,8 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
       });
 }
 
-void Table::read_blocks(size_t part, ImportContext& context, const RowCallback& parse_row,
+void Table::read_blocks(size_t part, ImportContext& context, NameOrders& name_orders,
+                        const RowCallback& parse_row,
                         const std::function<void(size_t slot)>& consume_slot) const {
   const size_t block_count = count_blocks_per_round(context);
   TextFile file(parts_[part].path, layout_.delimiter == kWhitespaceDelimiter);
@@ -336,10 +362,12 @@ void Table::read_blocks(size_t part, ImportContext& context, const RowCallback& 
 
     // Task 0 reads and decompresses the next round while the others parse this one.
     std::vector<std::exception_ptr> errors(block_count + 1);
+    std::vector<std::vector<Comment>> comments(block_count);
     context.pool.run_tasks(block_count + 1, [&](size_t task, int /*thread_index*/) {
       try {
-        task == 0 ? read_next_blocks()
-                  : parse_block(blocks[task - 1], line_offsets[task - 1], task - 1, parse_row);
+        task == 0
+            ? read_next_blocks()
+            : parse_block(blocks[task - 1], line_offsets[task - 1], task - 1, parse_row, comments[task - 1]);
       } catch (...) {
         errors[task] = std::current_exception();
       }
@@ -349,6 +377,9 @@ void Table::read_blocks(size_t part, ImportContext& context, const RowCallback& 
         std::rethrow_exception(errors[task]);
       }
       if (task > 0) {
+        for (const Comment& comment : comments[task - 1]) {
+          check_name_order(comment, name_orders);
+        }
         consume_slot(task - 1);
       }
     }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -35,9 +36,9 @@ struct Row {
   float parse_optional_value(size_t column) const;
 };
 
-// Whether `names`, one for each column, contradict the columns' roles. `has_spaces` marks names from a
-// comment that may be prose. Thread-safe.
-using NameConflictCheck = std::function<bool(std::span<const std::string> names, bool has_spaces)>;
+// Whether `comment`, which has no prefix, contradicts the columns' roles. `names` are those of
+// split_comment_names. Thread-safe.
+using NameConflictCheck = std::function<bool(std::string_view comment, std::span<const std::string> names)>;
 
 class Table {
  public:
@@ -90,9 +91,10 @@ class Table {
       Batch batch;
     };
     std::vector<Slot> slots(count_blocks_per_round(context));
+    NameOrders name_orders;
     for (size_t part = 0; part < parts_.size(); ++part) {
       read_blocks(
-          part, context, [&](const Row& row, size_t slot) { parse_row(row, slots[slot].batch); },
+          part, context, name_orders, [&](const Row& row, size_t slot) { parse_row(row, slots[slot].batch); },
           [&](size_t slot) {
             consume_batch(slots[slot].batch);
             slots[slot].batch = Batch();
@@ -117,16 +119,26 @@ class Table {
     bool has_header_line = false;
   };
 
+  struct Comment {
+    uint64_t line_number = 0;
+    std::string_view text;
+  };
+
+  // By a comment's sorted names, their order and line number in the first comment that has them.
+  using NameOrders = std::map<std::vector<std::string>, std::pair<std::vector<std::string>, uint64_t>>;
   using RowCallback = std::function<void(const Row&, size_t slot)>;
 
   static size_t count_blocks_per_round(const ImportContext& context) {
     return std::clamp<uint64_t>(context.memory_limit_bytes >> 26, 1, 32);
   }
   void add_part(const std::filesystem::path& path);
-  void read_blocks(size_t part, ImportContext& context, const RowCallback& parse_row,
+  void read_blocks(size_t part, ImportContext& context, NameOrders& name_orders, const RowCallback& parse_row,
                    const std::function<void(size_t slot)>& consume_slot) const;
-  void parse_block(const std::string& block, uint64_t line_offset, size_t slot,
-                   const RowCallback& parse_row) const;
+  void parse_block(const std::string& block, uint64_t line_offset, size_t slot, const RowCallback& parse_row,
+                   std::vector<Comment>& comments) const;
+  // Throws if an earlier comment has the names of `comment` in another order.
+  void check_name_order(const Comment& comment, NameOrders& name_orders) const;
+  [[noreturn]] void throw_header_conflict(const Comment& comment, std::string_view subject) const;
   bool is_comment(std::string_view line, uint64_t line_number, bool is_preamble) const;
   // Whether the table is an edge list of two integer columns, as SNAP publishes them.
   bool is_integer_pair_list() const;

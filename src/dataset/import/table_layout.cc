@@ -313,6 +313,14 @@ std::vector<std::string> split_fields(std::string_view line, char delimiter) {
                                    : Fields{std::string(line)};
 }
 
+std::vector<std::string> split_words(std::string_view text) {
+  std::string line(text);
+  std::ranges::replace_if(line, [](char byte) { return byte == ',' || byte == ';' || byte == '|'; }, ' ');
+  Fields words = split_fields(line, kWhitespaceDelimiter);
+  std::erase_if(words, std::not_fn(is_word));
+  return words;
+}
+
 std::vector<std::string> split_comment_names(std::string_view comment, const TableLayout& layout) {
   comment.remove_prefix(std::min(comment.find_first_not_of("#% \t"), comment.size()));
   if (const size_t key_end = std::min(comment.find(": "), comment.find("= ")); key_end < comment.size()) {
@@ -326,10 +334,7 @@ std::vector<std::string> split_comment_names(std::string_view comment, const Tab
     }
   }
   if (names.size() != layout.column_count) {
-    std::string text(comment);
-    std::ranges::replace_if(text, [](char byte) { return byte == ',' || byte == ';' || byte == '|'; }, ' ');
-    names = split_fields(text, kWhitespaceDelimiter);
-    std::erase_if(names, std::not_fn(is_word));
+    names = split_words(comment);
   }
   return names.size() == layout.column_count && !starts_with_number(names) ? names : Fields();
 }

@@ -62,6 +62,9 @@ bool has_data_rows(const std::filesystem::path& path, const TableFormat& format)
 // A line with malformed quotes is one field.
 std::vector<std::string> split_fields(std::string_view line, char delimiter);
 
+// The words of `text`, without symbols and units. Spaces and delimiters separate them.
+std::vector<std::string> split_words(std::string_view text);
+
 // The names that `comment` would give the columns of `layout`: its fields or else its words, after a key such
 // as "Columns: ". Empty unless there is one for each column and the first is no number.
 std::vector<std::string> split_comment_names(std::string_view comment, const TableLayout& layout);

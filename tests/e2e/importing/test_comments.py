@@ -62,6 +62,9 @@ def test_header_with_default_names_needs_no_flag(tmp_path, parts):
         "# Data source",
         "# Roads, north",
         "# types: int,int",
+        "# src dst weight",
+        "# Topology from sensors, with a link to source code",
+        "# Directed edge A->B means a vote from user A to user B\n# FromNodeId ToNodeId Sign",
     ],
 )
 def test_comments_above_integer_pairs_need_no_flag(tmp_path, comment):
@@ -83,6 +86,9 @@ def test_comments_above_integer_pairs_need_no_flag(tmp_path, comment):
                 "# target,regulator",
                 "# target -> source",
                 "# Columns: v u",
+                "# dst src weight",
+                "# weight,target_id,source_id",
+                "# ToNodeId\tFromNodeId\tSign",
             ]
         ),
         ("## destination,source", ROWS.replace(",", " ")),
@@ -174,6 +180,11 @@ def test_syntax_flags_apply_in_python_and_to_predict(tmp_path, monkeypatch):
         [ROWS, HEADER],
         [HEADER, "# part 1\n" + ROWS],
         ["# user item\n" + ROWS, "# item user\n3,1\n"],
+        [ROWS, "# user item\n1,3\n", "# Item,User\n3,1\n"],
+        [ROWS + "# user item\n1,3\n# item user\n3,1\n"],
+        [f"src dst weight\n{WEIGHTED_ROWS}# user item stars\n1 3 2\n# item user stars\n3 1 2\n"],
+        [ROWS + "# dst src weight\n3,1\n"],
+        [HEADER + ROWS, "# src dst weight\n3,1\n"],
     ],
 )
 def test_later_comment_that_may_change_the_edge_columns_is_refused(tmp_path, parts):

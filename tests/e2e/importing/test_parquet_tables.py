@@ -190,6 +190,7 @@ def test_a_partition_key_may_be_null_everywhere_or_be_stored_in_the_files_too():
         pytest.param([*FEATURES[1:, 0], "broken"], id="numbers_and_text"),
         pytest.param(list(map(str, FEATURES[:, 0])), id="numbers_as_strings"),
         pytest.param(list(map(str, NODE_IDS % 90)), id="integers_as_strings"),
+        pytest.param(list(map(str, 1990 + NODE_IDS % 30)), id="years_as_strings"),
         pytest.param(list(map(str, FEATURES.tolist())), id="vectors_as_strings"),
     ],
 )
@@ -199,6 +200,11 @@ def test_a_default_feature_that_cannot_be_read_is_refused(values):
         import_nodes(nodes)
     assert_graph(import_nodes(nodes, ignore_columns="read*"))
     assert_graph(import_nodes(nodes, feature_columns=["speed", "flow"]))
+
+
+def test_a_name_that_merely_ends_in_id_marks_no_codes():
+    with pytest.raises(halograph.InputError, match=r"amount_paid.*ignore.columns"):
+        import_nodes(pa.table(NODE_COLUMNS | {"amount_paid": list(map(str, NODE_IDS % 90))}))
 
 
 def test_degrees_replace_a_column_of_bytes_only_on_request():
@@ -290,7 +296,7 @@ def test_unused_parquet_columns_need_no_python_value():
         "street": pa.array([b"Stra\xdfe"] * NODE_COUNT).view(pa.string()),
         "postal_code": [f"{node_id:05}" for node_id in NODE_IDS],
         "phone": [f"+49{node_id}" for node_id in NODE_IDS],
-        "zip": [str(94000 + node_id) for node_id in NODE_IDS],
+        "ownerId": [str(94000 + node_id) for node_id in NODE_IDS],
         "parent_id": [str(node_id // 2) for node_id in NODE_IDS],
         "opened": [f"{1600 + node_id}-01-02" for node_id in NODE_IDS],
         "address": [f"10.0.{node_id // 256}.{node_id % 256}" for node_id in NODE_IDS],
