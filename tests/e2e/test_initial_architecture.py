@@ -212,21 +212,61 @@ def test_weights_of_0_3_0_get_their_architecture_only_from_their_own_summary(
         assert_equal_scores(start_from_weights(weights, residual="on", edge_weights="on"), trained)
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="No summary has the best weights' digest"
-)
-def test_best_weights_of_0_3_0_ignore_the_summary_of_another_run(
-    get_trained_run, start_from_weights, tmp_path
-):
-    other = shutil.copytree(get_trained_run("edge_weights").path, tmp_path / "other")
-    weights = remove_metadata(
-        get_trained_run("residual").path / "best_model.safetensors",
-        other / "best_model.safetensors",
-        {"halograph_architecture", "halograph_model"},
-    )
+@pytest.fixture
+def best_weights_of_0_3_0(get_trained_run, tmp_path):
+    """One file in its own run directory, where only the history has its digest, and in another."""
+    paths = []
+    for setting in ("residual", "edge_weights"):
+        run = RunDirectory(shutil.copytree(get_trained_run(setting).path, tmp_path / setting))
+        (run.path / "summary.json").write_text(json.dumps(run.read_summary() | {"weights_digest": "0" * 64}))
+        source = get_trained_run("residual").path / "best_model.safetensors"
+        paths.append(
+            remove_metadata(source, run.path / source.name, {"halograph_architecture", "halograph_model"})
+        )
+    return paths
 
+
+def test_best_weights_of_0_3_0_ignore_the_summary_of_another_run(
+    best_weights_of_0_3_0, get_trained_run, start_from_weights
+):
+    own_weights, moved_weights = best_weights_of_0_3_0
+
+    assert_equal_scores(start_from_weights(own_weights), get_trained_run("residual"))
     with pytest.raises(RefusalError, match="do not record residual"):
-        start_from_weights(weights)
+        start_from_weights(moved_weights)
+
+
+def test_predict_refuses_weights_of_0_3_0_in_another_run(
+    best_weights_of_0_3_0, shared_cluster, dataset, tmp_path
+):
+    own, other = (path.parent for path in best_weights_of_0_3_0)
+    flags = (dataset, "--model=best", "--output", tmp_path / "predicted", "--overwrite", "--workers=1")
+
+    assert "does not belong" in shared_cluster.run_command("predict", other, *flags, exit_status=1).stderr
+    shared_cluster.run_command("predict", other, *flags, "--allow-mismatch")
+    shared_cluster.run_command("predict", own, *flags)
+    (own / "history.jsonl").unlink()
+    shared_cluster.run_command("predict", own, *flags)
+
+
+def test_load_model_refuses_weights_of_0_3_0_in_another_run(best_weights_of_0_3_0):
+    torch_models = pytest.importorskip("halograph.torch_models")
+    own, other = (path.parent for path in best_weights_of_0_3_0)
+
+    with pytest.raises(ValueError, match="does not belong"):
+        torch_models.load_model(other, "best")
+    torch_models.load_model(own, "best")
+    (own / "history.jsonl").unlink()
+    torch_models.load_model(own, "best")
+
+
+def test_export_best_refuses_the_weights_of_another_run(get_trained_run, dataset, tmp_path):
+    command = ("train", dataset, "--workers=1", "--threads=1", "--steps=2", "--output", tmp_path)
+    run_halograph(*command)
+    shutil.copy(get_trained_run("residual").path / "best_model.safetensors", tmp_path)
+
+    assert "does not belong" in run_halograph(*command, "--export-best", exit_status=1).stderr
+    assert not (tmp_path / "best/summary.json").exists()
 
 
 @pytest.mark.parametrize("route", ["submit", "api"])

@@ -6,6 +6,7 @@ model does not use, raises ValueError.
 """
 
 import functools
+import hashlib
 import json
 import os
 from collections.abc import Mapping, Sequence
@@ -228,6 +229,30 @@ def check_description(path: Path, recorded: Mapping[str, Any], description: Mapp
             )
 
 
+def check_unrecorded_weights(path: Path) -> None:
+    """Raises ValueError for a file of release 0.3.0 or earlier in the directory of another run."""
+    content = path.read_bytes()
+    data_offset = 8 + int.from_bytes(content[:8], "little")
+    header = json.loads(content[8:data_offset])
+    # Unlike the safetensors library, those releases sorted all keys.
+    is_native = "__metadata__" in header and json.dumps(header) == json.dumps(header, sort_keys=True)
+    summary_path, history_path = path.with_name("summary.json"), path.with_name("history.jsonl")
+    if not is_native or not summary_path.exists():
+        return
+    summary = json.loads(summary_path.read_bytes())
+    digest = hashlib.sha256(content[data_offset:]).hexdigest()
+    if digest == summary["weights_digest"]:
+        return
+    records = map(json.loads, history_path.read_bytes().strip().splitlines() if history_path.exists() else [])
+    best_digests = [record["weights_digest"] for record in records if record["step"] == summary["best_step"]]
+    is_unknown = path.name == WEIGHT_FILE_NAMES["best"] and summary["best_step"] and not best_digests
+    if digest not in best_digests and not is_unknown:
+        raise ValueError(
+            f"{path} does not belong to the summary.json beside it, and does not record its architecture; "
+            "use its own run directory"
+        )
+
+
 def load_model(
     run_directory: str | os.PathLike[str], weights: Literal["final", "best"] = "final"
 ) -> torch.nn.Module:
@@ -243,6 +268,8 @@ def load_model(
         model.halograph_metadata = file.metadata() or {}
     if recorded := model.halograph_metadata.get("halograph_model"):
         check_description(path, json.loads(recorded), description)
+    else:
+        check_unrecorded_weights(path)
     result: torch.nn.Module = model.eval()
     return result
 

@@ -98,6 +98,9 @@ std::vector<float> read_run_weights(const PredictFlags& flags, const JobConfig& 
     throw_error(ErrorCode::kInvalidArgument, "{} does not belong to the {} beside it, because {}",
                 path.native(), kSummaryFileName, conflict);
   }
+  if (!flags.allows_mismatch) {
+    check_unrecorded_weights_are_of_run(path);
+  }
   return weights;
 }
 

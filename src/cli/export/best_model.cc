@@ -4,6 +4,7 @@
 #include "cli/export/inference.h"
 #include "cli/export/job_report.h"
 #include "cli/export/node_results.h"
+#include "cli/export/result_files.h"
 #include "cli/export/staged_results.h"
 #include "cli/json_files.h"
 #include "common/checksum.h"
@@ -69,6 +70,12 @@ void export_best_model(ApiClient& client, const std::filesystem::path& run_direc
   }
   const ModelSpec spec = make_summary_spec(summary);
   const std::vector<float> weights = decode_safetensors(spec, model);
+  if (are_weights_of_run(run_directory / kBestModelFileName, encode_hex(compute_weights_digest(weights))) ==
+      false) {
+    throw_error(ErrorCode::kConflict,
+                "{} does not belong to the {} beside it; restore it, or pass --overwrite to train again",
+                (run_directory / kBestModelFileName).native(), kSummaryFileName);
+  }
   const ResultSelection selection{.has_scores = spec.config.output_scores,
                                   .has_embeddings = spec.config.output_embeddings};
   const SavedJob job = run_inference(client,

@@ -31,17 +31,19 @@ void read_direction_from_summary(const std::filesystem::path& weights_path, Data
   }
 }
 
-// Empty unless the summary beside the file describes it. No summary has the digest of the best weights.
-nlohmann::json read_architecture_from_summary(const std::filesystem::path& weights_path, ByteView data) {
-  if (is_result_file(weights_path)) {
-    const nlohmann::json summary = read_json_file(weights_path.parent_path() / kSummaryFileName);
-    if (weights_path.filename() == kBestModelFileName ||
-        summary.at("weights_digest") == encode_hex(compute_sha256(data))) {
-      return describe_architecture(make_model_spec(parse_job_config(summary.at("config")),
-                                                   parse_dataset_info(summary.at("dataset_info"))));
-    }
+std::string compute_tensor_digest(ByteView file, const WeightsHeader& header) {
+  return encode_hex(compute_sha256(file.substr(header.data_offset)));
+}
+
+// Empty unless the summary beside the file describes it.
+nlohmann::json read_architecture_from_summary(const std::filesystem::path& weights_path,
+                                              const std::string& digest) {
+  if (!is_result_file(weights_path) || are_weights_of_run(weights_path, digest) != true) {
+    return nlohmann::json::object();
   }
-  return nlohmann::json::object();
+  const nlohmann::json summary = read_json_file(weights_path.parent_path() / kSummaryFileName);
+  return describe_architecture(make_model_spec(parse_job_config(summary.at("config")),
+                                               parse_dataset_info(summary.at("dataset_info"))));
 }
 
 void compare_replacements(std::string_view subject, const ReplacementRecord& training,
@@ -122,8 +124,7 @@ nlohmann::json read_architecture(const std::filesystem::path& weights_path) {
     if (!header.architecture.empty()) {
       architecture.update(parse_architecture(header.architecture));
     } else if (header.is_native) {
-      architecture.update(
-          read_architecture_from_summary(weights_path, ByteView(file).substr(header.data_offset)));
+      architecture.update(read_architecture_from_summary(weights_path, compute_tensor_digest(file, header)));
     }
     if (!architecture.contains("model")) {
       throw_error(
@@ -136,6 +137,18 @@ nlohmann::json read_architecture(const std::filesystem::path& weights_path) {
     return architecture;
   } catch (const std::exception& error) {
     throw_error(ErrorCode::kInvalidArgument, "{}: {}", weights_path.native(), error.what());
+  }
+}
+
+void check_unrecorded_weights_are_of_run(const std::filesystem::path& weights_path) {
+  const Bytes file = read_file(weights_path);
+  const WeightsHeader header = decode_weights_header(file);
+  if (header.is_native && header.architecture.empty() &&
+      are_weights_of_run(weights_path, compute_tensor_digest(file, header)) == false) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} does not belong to the {} beside it, and does not record its architecture; use its own "
+                "run directory, or pass --allow-mismatch if both runs have the same architecture",
+                weights_path.native(), kSummaryFileName);
   }
 }
 

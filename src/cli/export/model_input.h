@@ -20,6 +20,9 @@ DatasetInfo read_input_description(const std::filesystem::path& weights_path);
 // from their RUN_DIR's summary. Without either, it has only what the tensors determine.
 nlohmann::json read_architecture(const std::filesystem::path& weights_path);
 
+// Throws kInvalidArgument for a file of release 0.3.0 or earlier in the directory of another run.
+void check_unrecorded_weights_are_of_run(const std::filesystem::path& weights_path);
+
 // Whether each edge of `dataset` is known to have a reverse, possibly with other values.
 bool has_reverse_edges(const DatasetInfo& dataset);
 

@@ -1,10 +1,12 @@
 #include "cli/export/result_files.h"
 
 #include <algorithm>
+#include <fstream>
 
 #include "checkpoint/checkpoint_directory.h"
 #include "cli/export/entry_replacement.h"
 #include "cli/export/node_results.h"
+#include "cli/json_files.h"
 #include "common/files.h"
 #include "dataset/format.h"
 
@@ -59,6 +61,24 @@ ResultFiles find_result_files(const fs::path& directory) {
 
 bool is_result_file(const fs::path& path) {
   return find_result_files(path.parent_path()).recorded_names.contains(path.filename());
+}
+
+std::optional<bool> are_weights_of_run(const fs::path& weights_path, const std::string& digest) {
+  const fs::path directory = weights_path.parent_path();
+  const nlohmann::json summary = read_json_file(directory / kSummaryFileName);
+  if (summary.at("weights_digest") == digest) {
+    return true;
+  }
+  const nlohmann::json best_step = summary.value("best_step", nlohmann::json());
+  std::ifstream history(directory / kHistoryFileName);
+  for (std::string line; std::getline(history, line);) {
+    const auto record = nlohmann::json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (record.contains("weights_digest") && record.value("step", nlohmann::json()) == best_step) {
+      return record.at("weights_digest") == digest;
+    }
+  }
+  return weights_path.filename() == kBestModelFileName && !best_step.is_null() ? std::nullopt
+                                                                               : std::optional(false);
 }
 
 void throw_foreign_result(const fs::path& path) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -34,6 +35,10 @@ ResultFiles find_result_files(const std::filesystem::path& directory);
 
 // Whether the summary.json beside `path` records it as a result.
 bool is_result_file(const std::filesystem::path& path);
+
+// Whether `digest`, of the file at `weights_path`, is that of the exported or the best weights of the summary
+// beside it. Absent for the best weights' file if the history lacks their step, which alone has their digest.
+std::optional<bool> are_weights_of_run(const std::filesystem::path& weights_path, const std::string& digest);
 
 // Throws kConflict, which says that `path` is not a result of this job.
 [[noreturn]] void throw_foreign_result(const std::filesystem::path& path);
