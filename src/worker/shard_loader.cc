@@ -120,6 +120,12 @@ LoadedShards ShardLoader::read_shards(Read& read, int thread_count) const {
     }
     return {info, dataset->read_shards(get_partition_shards(map, assignment.partition()), pool)};
   } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kConflict && assignment.is_dataset_version_assumed()) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "{}; the machines have different versions of it, so update every copy and submit the job "
+                  "again, or select a version with dataset_checksum",
+                  error.what());
+    }
     if (error.get_code() == ErrorCode::kCorruption || error.get_code() == ErrorCode::kConflict) {
       throw DamagedDatasetError(error.what());
     }

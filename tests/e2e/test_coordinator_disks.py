@@ -131,12 +131,7 @@ def mount_outdated_copy(cluster, names, dataset, directory):
         subprocess.run(["nsenter", namespace, "mount", "--bind", outdated_dataset, dataset], check=True)
 
 
-ONLY_WORKERS_DIFFER = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/outdated-leader-copy.md"
-)
-
-
-@pytest.mark.parametrize("outdated", ["leader", "followers", pytest.param("all", marks=ONLY_WORKERS_DIFFER)])
+@pytest.mark.parametrize("outdated", ["leader", "followers"])
 def test_submission_without_a_checksum_is_refused_if_the_copies_differ(
     outdated, cluster, small_dataset, tmp_path
 ):
@@ -144,7 +139,7 @@ def test_submission_without_a_checksum_is_refused_if_the_copies_differ(
         set(cluster.get_process_names("coordinator")),
         {cluster.get_json("/v1/health")["leader"]},
     )
-    names = {"leader": leader, "followers": coordinators - leader, "all": coordinators}[outdated]
+    names = {"leader": leader, "followers": coordinators - leader}[outdated]
     body = {"dataset": str(small_dataset), "workers": 2, "config": {"steps": 1}}
     assert cluster.send_request("POST", "/v1/jobs", body=body).status == 200
     mount_outdated_copy(cluster, names, small_dataset, tmp_path)
@@ -154,6 +149,24 @@ def test_submission_without_a_checksum_is_refused_if_the_copies_differ(
     assert response.status == 409
     assert "different versions of dataset" in response.parse_json()["error"]
     assert len(cluster.get_json("/v1/jobs")["jobs"]) == 1
+
+
+def test_worker_with_another_version_is_replaced_only_if_the_submission_has_a_checksum(
+    cluster, small_dataset, tmp_path
+):
+    updated_worker, *other_workers = cluster.get_process_names("worker")
+    mount_outdated_copy(
+        cluster, [*cluster.get_process_names("coordinator"), *other_workers], small_dataset, tmp_path
+    )
+    body = {"dataset": str(small_dataset), "workers": 1 + len(other_workers), "config": {"steps": 1}}
+
+    job_id = cluster.send_request("POST", "/v1/jobs", body=body).parse_json()["job_id"]
+
+    error = cluster.run_command("wait", job_id, exit_status=3).stderr
+    assert "different versions" in error
+    assert updated_worker in error
+    body["dataset_checksum"] = cluster.get_json(f"/v1/jobs/{job_id}")["dataset_info"]["checksum"]
+    cluster.run_command("wait", cluster.send_request("POST", "/v1/jobs", body=body).parse_json()["job_id"])
 
 
 def test_job_ignores_an_outdated_copy_of_the_dataset_on_the_leader(cluster, small_dataset, tmp_path):

@@ -258,11 +258,15 @@ Submission examine_locations(ApiCall& call, const Submission& request) {
       }));
 }
 
+bool is_dataset_version_assumed(const Submission& submission) {
+  return submission.expected_dataset_checksum.empty() && !is_checkpoint_upload(submission) &&
+         !is_http_url(submission.dataset_location);
+}
+
 // Without a checksum from the client, nothing says which of two versions is meant: a majority may be outdated
 // too.
 void require_unambiguous_dataset(const ApiCall& call, const Submission& submission) {
-  if (submission.expected_dataset_checksum.empty() && !is_checkpoint_upload(submission) &&
-      !is_http_url(submission.dataset_location) &&
+  if (is_dataset_version_assumed(submission) &&
       call.get_environment().has_other_dataset_version(submission.dataset_location,
                                                        submission.dataset_checksum)) {
     throw_error(ErrorCode::kConflict,
@@ -301,6 +305,7 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   record.set_archive_marker_id(submission.archive_marker_id);
   record.set_dataset_location(submission.dataset_location);
   record.set_dataset_checksum(submission.dataset_checksum);
+  record.set_is_dataset_version_assumed(is_dataset_version_assumed(submission));
   record.set_dataset_info_json(submission.dataset_info_json);
   record.set_selection_metric(submission.selection_metric.key);
   record.set_is_higher_metric_better(submission.selection_metric.is_higher_better);

@@ -33,6 +33,9 @@ proto::Assignment make_assignment(const ClusterState& state, const Job& job, Gen
   assignment.mutable_dataset_roots()->Assign(state.config.dataset_roots.begin(),
                                              state.config.dataset_roots.end());
   assignment.set_dataset_checksum(job.record.dataset_checksum());
+  // Later, a copy may have been updated since the submission.
+  assignment.set_is_dataset_version_assumed(job.record.is_dataset_version_assumed() &&
+                                            get_committed_step(job) <= 0);
   *assignment.mutable_partition_map() = layout.partition_map();
   return assignment;
 }
