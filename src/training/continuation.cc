@@ -140,11 +140,14 @@ Continuation plan_continuation(const JobConfig& config, const ContinuationFacts&
   const StopReason stop_reason = find_stop_reason(config, facts);
   const bool overrides_rule =
       stop_reason == StopReason::kNone && apply_stopping_rule(config, facts) != StopReason::kNone;
+  const proto::ResultModel model = select_result_model(config, facts, stop_reason);
+  const bool overrides_model = facts.repeats_averaged_result && model == proto::UNAVERAGED_MODEL;
   return {.refusal = find_refusal(applied, config, facts, stop_reason),
           .stop_reason = stop_reason,
-          .result_model = select_result_model(config, facts, stop_reason),
+          .result_model = overrides_model ? proto::LAST_MODEL : model,
           .keeps_result = stop_reason != StopReason::kNone && config == applied,
-          .is_comparable = facts.step == 0 || (repeats_steps(applied, config) && !overrides_rule)};
+          .is_comparable =
+              facts.step == 0 || (repeats_steps(applied, config) && !overrides_rule && !overrides_model)};
 }
 
 void require_accepted(const Continuation& continuation) {

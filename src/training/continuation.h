@@ -40,9 +40,10 @@ struct ContinuationFacts {
   // The job has its results, so a continuation without a step would produce nothing.
   bool has_succeeded = false;
 
-  // These affect only Continuation::result_model.
+  // These decide Continuation::result_model.
   bool has_best_model = false;
   bool stays_synchronous = false;
+  bool repeats_averaged_result = false;
   std::optional<double> train_loss;
   std::optional<double> best_train_loss;
   FinalScores final_scores;

@@ -60,6 +60,8 @@ ContinuationFacts collect_facts(const ModelSpec& spec, const proto::ModelState& 
       .replay_phase = state.replay_record().empty() ? ReplayPhase::kNone : ReplayPhase::kRunning,
       .has_best_model = !state.best_weights().empty(),
       .stays_synchronous = stays_synchronous(state),
+      .repeats_averaged_result =
+          state.has_averaged_result_step() && state.averaged_result_step() == state.step(),
       .best_train_loss = find_metric(state.best_metrics(), "train_loss")};
   if (state.has_applied_settings()) {
     facts.applied_settings = state.applied_settings();
@@ -192,6 +194,15 @@ proto::ModelState parse_model_state(const ModelSpec& spec, ByteView bytes) {
   return state;
 }
 
+void add_missing_applied_settings(const proto::AppliedSettings& settings, Bytes& model_state) {
+  proto::ModelState state;
+  // parse_model_state reports a malformed state.
+  if (state.ParseFromString(model_state) && state.step() > 0 && !state.has_applied_settings()) {
+    *state.mutable_applied_settings() = settings;
+    model_state = serialize_message(state);
+  }
+}
+
 Parameters load_parameters(const ModelSpec& spec, const proto::ModelState& state) {
   const size_t weight_count = get_weight_count(spec);
   return {
@@ -231,6 +242,10 @@ void record_final_evaluation(const ModelSpec& spec, const Metrics& metrics, prot
 }
 
 Continuation continue_from_checkpoint(const ModelSpec& spec, proto::ModelState& state) {
+  // Releases before 0.4.0 recorded only the metrics of a result, which never had the unaveraged weights.
+  if (!state.final_metrics().empty() && state.result_model() == proto::NO_RESULT) {
+    state.set_averaged_result_step(state.step());
+  }
   if (state.has_final_evaluation_undo() && !state.history().empty() && state.step() < spec.config.steps) {
     undo_final_evaluation(spec, state);
   }
@@ -250,7 +265,9 @@ void record_result_model(const ModelSpec& spec, proto::ModelState& state, const 
   *state.mutable_applied_settings() = make_applied_settings(spec.config);
   ContinuationFacts facts = collect_facts(spec, state);
   facts.final_scores = scores;
-  state.set_result_model(plan_continuation(spec.config, facts).result_model);
+  const Continuation continuation = plan_continuation(spec.config, facts);
+  state.set_result_model(continuation.result_model);
+  state.set_has_numerical_change(state.has_numerical_change() || !continuation.is_comparable);
 }
 
 void promote_result_to_best_model(const ModelSpec& spec, proto::ModelState& state) {

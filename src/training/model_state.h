@@ -22,6 +22,9 @@ struct Parameters {
 // Throws kCorruption unless `bytes` is a proto::ModelState. Empty `bytes` give step 0 of `spec`.
 proto::ModelState parse_model_state(const ModelSpec& spec, ByteView bytes);
 
+// Converts a serialized state of a release before 0.4.0, whose manifest alone had these settings.
+void add_missing_applied_settings(const proto::AppliedSettings& settings, Bytes& model_state);
+
 // Throws kCorruption unless the arrays of `state` have the size that `spec` requires.
 Parameters load_parameters(const ModelSpec& spec, const proto::ModelState& state);
 

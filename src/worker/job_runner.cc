@@ -8,6 +8,7 @@
 
 #include "checkpoint/manifest.h"
 #include "common/scope_exit.h"
+#include "training/model_state.h"
 #include "worker/snapshot_fetcher.h"
 #include "worker/step_loop.h"
 
@@ -172,7 +173,10 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
   SnapshotFetcher fetcher(environment_, store_, run, options_.failure_timeout);
   prepare_graph(run, mesh, config);
   const Instant start_time = environment_.runtime.get_time();
-  const Snapshot snapshot = run.wait_for_input([&] { return fetcher.wait_for_snapshot(); });
+  Snapshot snapshot = run.wait_for_input([&] { return fetcher.wait_for_snapshot(); });
+  if (assignment.has_restored_settings()) {
+    add_missing_applied_settings(assignment.restored_settings(), snapshot.model_state);
+  }
   const bool has_restored_caches = graph_->trainer->start_generation(
       mesh, assignment.generation(), snapshot.model_state, snapshot.cache_state);
   if (const Step step = graph_->trainer->get_model_state().step(); step != snapshot.step) {

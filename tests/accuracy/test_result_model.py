@@ -1,5 +1,8 @@
 """The choice between the weight average and the optimizer's own weights at the end of a job."""
 
+import json
+import shutil
+
 import numpy as np
 import pytest
 from e2e_support import run_halograph, train_graph
@@ -106,6 +109,18 @@ def test_unaveraged_result_is_replayed_and_changes_no_later_step(dataset, short_
         assert read_history_values(extension, key) == read_history_values(long_run, key)
     for key in ("weights_digest", "exported_model", "best_step", "best_metrics"):
         assert extension.read_summary()[key] == long_run.read_summary()[key]
+
+
+def test_replay_of_an_averaged_result_keeps_the_average(dataset, short_run, lagging_record, tmp_path):
+    """Release 0.3.0 writes such a summary, and so does the export of an unfinished job's last step."""
+    original = shutil.copytree(short_run.path, tmp_path / "original")
+    average = {"exported_model": "final", "weights_digest": lagging_record["weights_digest"]}
+    (original / "summary.json").write_text(json.dumps(short_run.read_summary() | average))
+
+    summary = train_graph(dataset, tmp_path / "replay", 2, "--replay", original).read_summary()
+
+    assert average.items() <= summary.items()
+    assert not summary["digest_comparable"]
 
 
 def test_job_that_reaches_its_target_returns_the_better_weights(dataset, lagging_record, tmp_path):

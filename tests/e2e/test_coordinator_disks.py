@@ -155,6 +155,9 @@ def test_worker_with_another_version_is_replaced_only_if_the_submission_has_a_ch
     cluster, small_dataset, tmp_path
 ):
     updated_worker, *other_workers = cluster.get_process_names("worker")
+    unshare_mounts(cluster, other_workers)
+    for name in other_workers:
+        hide_directory(cluster, name, small_dataset, "ro")
     mount_outdated_copy(
         cluster, [*cluster.get_process_names("coordinator"), *other_workers], small_dataset, tmp_path
     )

@@ -95,6 +95,9 @@ Replay read_replay(const std::filesystem::path& run_directory) {
   if (!replay.partition_maps.empty()) {
     replay.partition_maps.back()["end_step"] = step;
   }
+  if (summary.value("exported_model", "final") == "final") {
+    replay.averaged_result_step = step;
+  }
   // The record alone decides where work moves.
   replay.settings.update({{"rebalance", false}, {"archive_directory", ""}});
   return replay;

@@ -3,10 +3,12 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <optional>
 
 #include "checkpoint.pb.h"
 #include "checkpoint/checkpoint_directory.h"
 #include "common/bytes.h"
+#include "common/ids.h"
 #include "training.pb.h"
 
 namespace halograph {
@@ -16,6 +18,8 @@ struct Replay {
   std::string dataset_checksum;
   int worker_count = 0;  // the largest that the job had
   Bytes record;          // see training/replay_record.h
+  // As in ModelState. The exports of unfinished jobs and of releases before 0.4.0 always have the average.
+  std::optional<Step> averaged_result_step;
   // All of them, in the form of a submission's partition_maps.
   nlohmann::json partition_maps = nlohmann::json::array();
 };

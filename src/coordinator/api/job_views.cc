@@ -288,7 +288,8 @@ json format_job_summary(const ClusterState& state, const Job& job) {
           {"recovery_count", totals.recovery_count()},
           {"rebalance_count", totals.rebalance_count()},
           {"cache_rebuild_count", totals.cache_rebuild_count()},
-          {"digest_comparable", !totals.has_numerical_change() && is_digest_comparable(summary)},
+          {"digest_comparable", !totals.has_numerical_change() && is_digest_comparable(summary) &&
+                                    find_job_stop_reason(job) != StopReason::kReplayEnd},
           {"archive_error", job.record.archive_error()},
           {"peak_worker_memory_bytes", statistics.peak_memory_bytes()},
           {"estimated_worker_memory_bytes", job.record.layout().worker_memory_bytes()},

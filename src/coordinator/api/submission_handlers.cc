@@ -324,6 +324,10 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   if (record.has_upload_manifest()) {
     proto::Manifest manifest = record.upload_manifest();
     manifest.set_dataset_checksum(submission.dataset_checksum);
+    if (is_checkpoint_upload(submission)) {
+      *record.mutable_upload_settings() = make_applied_settings(replace_automatic_numbers(
+          parse_job_config(json::parse(manifest.config_json())), submission.config));
+    }
     record.clear_upload_manifest();
     record.clear_upload_architecture_json();
     commit_uploaded_manifest(state, job, std::move(manifest));

@@ -1,6 +1,7 @@
 #include "coordinator/leader/directive_builder.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/retention.h"
@@ -11,6 +12,7 @@
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_status.h"
+#include "training/continuation.h"
 
 namespace halograph {
 namespace {
@@ -47,6 +49,13 @@ void add_restore_manifest(const ClusterState& state, const Job& job, proto::Assi
   manifest.set_step(job.manifest->step());
   manifest.set_generation(job.manifest->generation());
   manifest.set_dataset_checksum(job.record.dataset_checksum());
+  if (job.record.has_upload_settings()) {
+    *assignment.mutable_restored_settings() = job.record.upload_settings();
+  } else if (const std::string& saved = job.manifest->config_json();
+             !saved.empty() && saved != job.record.config_json()) {
+    *assignment.mutable_restored_settings() = make_applied_settings(
+        replace_automatic_numbers(parse_job_config(nlohmann::json::parse(saved)), job.config));
+  }
   std::vector<std::string> names = {std::string(kModelPieceName)};
   if (job.record.restores_caches()) {
     assignment.set_restores_same_partition_map(

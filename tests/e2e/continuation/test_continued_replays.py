@@ -151,6 +151,7 @@ def test_checkpoint_of_a_replay_below_its_target_is_extended(shared_cluster, sma
     original = shared_cluster.export_job(job_id, tmp_path / "original")
     job_id = submit_job(shared_cluster, small_dataset, "--replay", original.path)
     replay = shared_cluster.finish_job(job_id, tmp_path / "replay", "--checkpoint")
+    assert not replay.read_summary()["digest_comparable"], "a job with these settings would train on"
     step_count = replay.read_summary()["config"]["steps"] + 1
 
     job_id = submit_job(shared_cluster, small_dataset, "--resume-from", replay.path, "--steps", step_count)

@@ -63,7 +63,7 @@ def test_header_with_default_names_needs_no_flag(tmp_path, parts):
         "# Roads, north",
         "# types: int,int",
         "# src dst weight",
-        "# Topology from sensors, with a link to source code",
+        "# Topology from sensors with a link to source code",
         "# Directed edge A->B means a vote from user A to user B\n# FromNodeId ToNodeId Sign",
     ],
 )
