@@ -258,11 +258,15 @@ Submission examine_locations(ApiCall& call, const Submission& request) {
       }));
 }
 
+bool is_dataset_version_assumed(const Submission& submission) {
+  return submission.expected_dataset_checksum.empty() && !is_checkpoint_upload(submission) &&
+         !is_http_url(submission.dataset_location);
+}
+
 // Without a checksum from the client, nothing says which of two versions is meant: a majority may be outdated
 // too.
 void require_unambiguous_dataset(const ApiCall& call, const Submission& submission) {
-  if (submission.expected_dataset_checksum.empty() && !is_checkpoint_upload(submission) &&
-      !is_http_url(submission.dataset_location) &&
+  if (is_dataset_version_assumed(submission) &&
       call.get_environment().has_other_dataset_version(submission.dataset_location,
                                                        submission.dataset_checksum)) {
     throw_error(ErrorCode::kConflict,
@@ -301,6 +305,7 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   record.set_archive_marker_id(submission.archive_marker_id);
   record.set_dataset_location(submission.dataset_location);
   record.set_dataset_checksum(submission.dataset_checksum);
+  record.set_is_dataset_version_assumed(is_dataset_version_assumed(submission));
   record.set_dataset_info_json(submission.dataset_info_json);
   record.set_selection_metric(submission.selection_metric.key);
   record.set_is_higher_metric_better(submission.selection_metric.is_higher_better);
@@ -319,6 +324,10 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   if (record.has_upload_manifest()) {
     proto::Manifest manifest = record.upload_manifest();
     manifest.set_dataset_checksum(submission.dataset_checksum);
+    if (is_checkpoint_upload(submission)) {
+      *record.mutable_upload_settings() = make_applied_settings(replace_automatic_numbers(
+          parse_job_config(json::parse(manifest.config_json())), submission.config));
+    }
     record.clear_upload_manifest();
     record.clear_upload_architecture_json();
     commit_uploaded_manifest(state, job, std::move(manifest));

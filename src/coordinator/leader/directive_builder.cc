@@ -1,6 +1,7 @@
 #include "coordinator/leader/directive_builder.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/retention.h"
@@ -11,6 +12,7 @@
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_status.h"
+#include "training/continuation.h"
 
 namespace halograph {
 namespace {
@@ -33,6 +35,9 @@ proto::Assignment make_assignment(const ClusterState& state, const Job& job, Gen
   assignment.mutable_dataset_roots()->Assign(state.config.dataset_roots.begin(),
                                              state.config.dataset_roots.end());
   assignment.set_dataset_checksum(job.record.dataset_checksum());
+  // Later, a copy may have been updated since the submission.
+  assignment.set_is_dataset_version_assumed(job.record.is_dataset_version_assumed() &&
+                                            get_committed_step(job) <= 0);
   *assignment.mutable_partition_map() = layout.partition_map();
   return assignment;
 }
@@ -44,6 +49,13 @@ void add_restore_manifest(const ClusterState& state, const Job& job, proto::Assi
   manifest.set_step(job.manifest->step());
   manifest.set_generation(job.manifest->generation());
   manifest.set_dataset_checksum(job.record.dataset_checksum());
+  if (job.record.has_upload_settings()) {
+    *assignment.mutable_restored_settings() = job.record.upload_settings();
+  } else if (const std::string& saved = job.manifest->config_json();
+             !saved.empty() && saved != job.record.config_json()) {
+    *assignment.mutable_restored_settings() = make_applied_settings(
+        replace_automatic_numbers(parse_job_config(nlohmann::json::parse(saved)), job.config));
+  }
   std::vector<std::string> names = {std::string(kModelPieceName)};
   if (job.record.restores_caches()) {
     assignment.set_restores_same_partition_map(
@@ -268,8 +280,13 @@ proto::Directive build_directive(const ClusterState& state, const Worker& worker
              state.unfinished_job_ids.contains(job_id)) {
     add_spare_prefetch(state, state.jobs.at(job_id), partition, directive);
   }
-  for (const std::string& job_id : state.repair_job_ids) {
-    add_repairs(state, state.jobs.at(job_id), worker, directive);
+  // Unfinished jobs come first, because the repair of finished ones can fill every directive for minutes.
+  for (const bool is_unfinished : {true, false}) {
+    for (const std::string& job_id : state.repair_job_ids) {
+      if (state.unfinished_job_ids.contains(job_id) == is_unfinished) {
+        add_repairs(state, state.jobs.at(job_id), worker, directive);
+      }
+    }
   }
   add_retentions(state, worker, directive);
   if (std::optional<proto::HolderList> list = make_missing_holder_list(state, worker)) {
