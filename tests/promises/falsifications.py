@@ -6,12 +6,11 @@ import re
 from promise_checker.evidence import TraceLog, compress_lines
 from promise_checker.report import Promise
 
-# By the fault of the run. A job that loses a cache has a replay.
-FALSIFICATIONS = {"pause_worker_briefly": [], "lose_cache": []}
+FALSIFICATIONS = []
 
 
-def expect_violation(promise, fault="pause_worker_briefly"):
-    return lambda function: FALSIFICATIONS[fault].append((promise, function))
+def expect_violation(promise):
+    return lambda function: FALSIFICATIONS.append((promise, function))
 
 
 def append_progress(job, **fields):
@@ -183,7 +182,7 @@ def report_metric_that_history_lacks(evidence, job):
     append_progress(job, best_metric=1)
 
 
-@expect_violation(Promise.BEST_MODEL, "lose_cache")
+@expect_violation(Promise.BEST_MODEL)
 def record_metrics_of_other_weights(evidence, job):
     job.best_model_summary["validation_accuracy"] += 0.011
 
@@ -296,11 +295,12 @@ def lose_the_passes_of_one_partition(evidence, job):
     job.result["history"][0]["partition_map"]["partition_count"] -= 1
 
 
-@expect_violation(Promise.SAME_REPLAY, "lose_cache")
+@expect_violation(Promise.SAME_REPLAY)
 def change_one_replayed_digest(evidence, job):
     job.replay["history"][-2]["weights_digest"] = "0"
 
 
-@expect_violation(Promise.SAME_REPLAY, "lose_cache")
+@expect_violation(Promise.SAME_REPLAY)
 def drop_replay(evidence, job):
+    job.result["summary"]["digest_comparable"] = False
     job.replay = None

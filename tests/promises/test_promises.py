@@ -101,9 +101,8 @@ def test_aborted_int8_pass_does_not_change_the_next_generation(tmp_path):
     run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 6, expects_stale_rows=False)
 
 
-@pytest.mark.parametrize("fault", FALSIFICATIONS)
-def test_checker_reports_each_falsified_record(tmp_path, fault):
-    flags = ["--no-namespaces", "--faults", fault]
+def test_checker_reports_each_falsified_record(tmp_path):
+    flags = ["--no-namespaces", "--replay-all", "--faults", "pause_worker_briefly"]
     run_checker(tmp_path / "run", *flags)
     records = list(load_records(tmp_path / "run/records"))
     # One disturbed job and its references are enough, and keep each check short.
@@ -114,7 +113,7 @@ def test_checker_reports_each_falsified_record(tmp_path, fault):
     records = [record for record in records if record.get("job_id", job_ids[0]) in job_ids]
     assert not check_evidence(Evidence(records, 0.001)).violations
 
-    for promise, falsify_evidence in FALSIFICATIONS[fault]:
+    for promise, falsify_evidence in FALSIFICATIONS:
         evidence = Evidence(copy.deepcopy(records), 0.001)
         falsify_evidence(evidence, evidence.jobs[job_ids[-1]])
         assert promise in check_evidence(evidence).violations, falsify_evidence.__name__

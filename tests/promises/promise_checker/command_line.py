@@ -75,7 +75,7 @@ def run_local_cluster(arguments: argparse.Namespace) -> int:
     if arguments.command == "soak":
         scenarios.run_soak(*settings, arguments.config)
     else:
-        scenarios.run_faults(*settings, arguments.workload, arguments.config)
+        scenarios.run_faults(*settings, arguments.workload, arguments.config, arguments.replay_all)
     exit_status = print_report(output_directory / "records", LOCAL_CLOCK_TOLERANCE, {})
     if exit_status == 0:
         for disks_directory in output_directory.glob("*/disks"):
@@ -159,6 +159,11 @@ def build_parser() -> argparse.ArgumentParser:
                 "wide",
             )
             command.add_argument("--workload", choices=workloads, default="small")
+            command.add_argument(
+                "--replay-all",
+                action="store_true",
+                help="also replay disturbed jobs with a comparable digest",
+            )
     return parser
 
 

@@ -45,6 +45,8 @@ class RecorderOptions:
     poll_interval: float = 0.1
     # A job that saves no step for this long is cancelled, and counts as a violation.
     progress_timeout: float = 300
+    # Otherwise a disturbed job is replayed only if its digest is not comparable.
+    replays_all: bool = False
 
 
 def start_thread(function: Callable[..., object], *arguments: object) -> threading.Thread:
@@ -130,7 +132,7 @@ class JobRecorder:
             thread.join()
         self._client.retry_request("GET", f"/v1/jobs/{job_id}/checkpoint")
         self._client.retry_request("GET", f"/v1/jobs/{job_id}/logs")
-        has_result = self._export_job(job_id)
+        has_result = self._export_job(job_id, self._options.replays_all and role == "disturbed")
         state = self._client.retry_request("GET", f"/v1/jobs/{job_id}/progress").body.get("state")
         if has_result and state == "succeeded":
             self._client.retry_request("DELETE", f"/v1/jobs/{job_id}")
@@ -236,13 +238,13 @@ class JobRecorder:
             client.send_request(url, "GET", "/v1/health")
         client.close_connections()
 
-    def _export_job(self, job_id: str) -> bool:
+    def _export_job(self, job_id: str, forces_replay: bool) -> bool:
         with contextlib.ExitStack() as stack:
             run_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()), "run")
             summary = self._record_run(
                 "result", job_id, self._run_export(job_id, run_directory), run_directory
             )
-            if summary and not summary["digest_comparable"]:
+            if summary and (forces_replay or not summary["digest_comparable"]):
                 self._replay_executor.submit(self._replay_job, job_id, run_directory, stack.pop_all())
             return summary is not None
 

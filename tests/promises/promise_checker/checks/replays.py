@@ -21,5 +21,5 @@ def check_replay(job: JobEvidence, result: Record, report: Report) -> None:
 
 def check_replays(evidence: Evidence, report: Report) -> None:
     for job in evidence.jobs.values():
-        if job.result and not job.result["summary"]["digest_comparable"]:
+        if job.result and (job.replay or not job.result["summary"]["digest_comparable"]):
             check_replay(job, job.result, report)

@@ -42,14 +42,16 @@ def run_faults(
     has_namespaces: bool,
     shape_name: str,
     config: dict[str, Any],
+    replays_all: bool,
 ) -> None:
     shape = replace(SHAPES[shape_name], config=SHAPES[shape_name].config | config)
     dataset = prepare_graph(shape.make_graph(seed), directory)
     with contextlib.ExitStack() as stack:
         cluster = start_cluster(directory / "cluster", sum(shape.worker_counts) + 1, has_namespaces, stack)
         cluster.start_auditors()
+        options = RecorderOptions(BINARY, replays_all=replays_all)
         recorders = [
-            JobRecorder(cluster.access, directory / "records", workload, RecorderOptions(BINARY))
+            JobRecorder(cluster.access, directory / "records", workload, options)
             for workload in make_workloads(shape, dataset, cluster.archive_directory, seed, duration > 0)
         ]
         for role in ("undisturbed", "synchronous"):
