@@ -1,4 +1,4 @@
-# Some bf16 jobs exceed their reserved memory (open)
+# Some bf16 jobs exceeded their reserved memory
 
 **Found by** an independent test of the clients, among about 55 random job shapes.
 
@@ -9,6 +9,6 @@
 | 4 layers, 200 classes and a high cut | 1.10 | 121 MiB |
 | `--embeddings`, 300 features and 90% training nodes | 1.05 | 260 MiB |
 
-**Cause.** `estimate_memory_bytes` lacks terms that were not isolated. No fix was tried: that needs a heap profile of each job, and a larger margin would refuse other jobs that fit.
+**Cause.** Both jobs peak in the fp32 final pass, for which the estimate assumed that the drift predictors' memory had returned to the system. The missing bytes match that term, and the estimate now keeps it ([plan.md](plan.md#after-the-exact-savings)). No heap profile confirmed this.
 
-**Test.** `test_bf16_job_stays_within_its_reservation` is expected to fail.
+**Test.** `test_bf16_job_stays_within_its_reservation`.

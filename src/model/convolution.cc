@@ -146,8 +146,10 @@ class ConvolutionFactory final : public LayerFactory {
         context_.parameters.find_layout(format_layer_key(options.index, layer_context_.keys.neighbor_weight))
             .shape;
     const bool is_narrowing = shape[0] < shape[1];
+    const double added_row_count =
+        static_cast<double>(context_.owned_count) + context_.halo_count - aggregations.stale.get_destination_count();
     const bool transforms_first = (is_narrowing && options.can_exchange_messages) ||
-                                  is_transforming_first_cheaper(aggregations.stale, shape[1], shape[0]);
+        is_transforming_first_cheaper(added_row_count, static_cast<double>(aggregations.stale.get_edge_count()), shape[1], shape[0], options.computes_training_rows);
     if (options.computes_training_rows && !transforms_first) {
       return make_destination_side_convolution(layer_context_, options, aggregations);
     }
@@ -185,20 +187,6 @@ class ConvolutionFactory final : public LayerFactory {
                                             quantized_features_);
   }
 
-  // Transforming first shrinks the aggregated rows, but multiplies every source instead of every destination.
-  bool is_transforming_first_cheaper(const Aggregation& aggregation, uint32_t input_width,
-                                     uint32_t output_width) const {
-    // The time to aggregate one value, in units of one multiply-add of a dense product.
-    constexpr double kAggregationCost = 3;
-    const double input_columns = pad_column_count(input_width);
-    const double output_columns = pad_column_count(output_width);
-    const double added_row_count =
-        static_cast<double>(context_.owned_count) + context_.halo_count - aggregation.get_destination_count();
-    return added_row_count * input_columns * output_columns * (aggregation.has_training_rows() ? 2 : 1) <
-           kAggregationCost * static_cast<double>(aggregation.get_edge_count()) *
-               (input_columns - output_columns);
-  }
-
   const ModelContext& context_;
   ConvolutionContext layer_context_;
   std::unique_ptr<DestinationEdges> training_edges_;
@@ -211,6 +199,15 @@ class ConvolutionFactory final : public LayerFactory {
 };
 
 }  // namespace
+
+bool is_transforming_first_cheaper(double added_row_count, double edge_count, uint32_t input_width, uint32_t output_width, bool has_training_rows) {
+  // The time to aggregate one value, in units of one multiply-add of a dense product.
+  constexpr double kAggregationCost = 3;
+  const double input_columns = pad_column_count(input_width);
+  const double output_columns = pad_column_count(output_width);
+  return added_row_count * input_columns * output_columns * (has_training_rows ? 2 : 1) <
+         kAggregationCost * edge_count * (input_columns - output_columns);
+}
 
 std::unique_ptr<LayerFactory> make_convolution_factory(const ModelContext& context, ConvolutionKeys keys,
                                                        CsrMatrix edges, LargeVector<float> row_scales) {

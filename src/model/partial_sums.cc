@@ -125,6 +125,10 @@ void accept_request(ByteView request, const NeighborRows& neighbor, RowPlanBuild
 
 }  // namespace
 
+bool should_condense_edges(double slot_count, double halo_count) {
+  return halo_count > 0 && slot_count <= kMaxSlotsPerHaloRow * halo_count;
+}
+
 std::optional<CondensedEdges> condense_edges(const ModelContext& context, const CsrMatrix& edges) {
   const TrainingSetup& setup = *context.setup;
   std::vector<NeighborSlots> slots = list_cut_edges(context, edges);
@@ -136,7 +140,7 @@ std::optional<CondensedEdges> condense_edges(const ModelContext& context, const 
     slot_count += static_cast<double>(neighbor_slots.slot_ends.size());
   }
   setup.exchange.sum_over_partitions(counts);
-  if (halo_count == 0 || slot_count > kMaxSlotsPerHaloRow * halo_count) {
+  if (!should_condense_edges(slot_count, halo_count)) {
     return std::nullopt;
   }
 

@@ -18,6 +18,9 @@ struct CondensedEdges {
   RowPlan plan;
 };
 
+// Whether partitions with these total or mean counts condense their edges.
+bool should_condense_edges(double slot_count, double halo_count);
+
 // A collective call that needs context.setup. The columns of `edges` are the owned and halo rows. Returns
 // nullopt on every partition if nearly all halo rows would travel anyway.
 std::optional<CondensedEdges> condense_edges(const ModelContext& context, const CsrMatrix& edges);

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <span>
 
-#include "dataset/partition/partition_map.h"
+#include "dataset/partition/partition_statistics.h"
 #include "model/model_spec.h"
 
 namespace halograph {
@@ -12,30 +14,35 @@ namespace halograph {
 struct JobLayout {
   uint32_t partition_count = 1;
   double training_share = 0.2;
-  // Means over the partitions. They decide whether rows are relayed; with 0, none are.
+  // Means over the partitions. They decide which rows travel, and whether they are relayed.
+  double mean_node_count = 0;
   double mean_neighbor_count = 0;
-  double mean_halo_row_count = 0;
+  RowCounts mean_rows;
 };
 
-// The share of the nodes that are training nodes.
-double get_training_share(const DatasetInfo& info);
+// Upper bounds for a partition whose edges were not read, if training nodes are spread evenly.
+ExchangeCounts bound_exchange_counts(const PartitionSize& partition, double training_share);
+
+// `counts` has one element per partition. If it is empty, their bounds apply.
+JobLayout make_job_layout(const DatasetInfo& info, std::span<const PartitionSize> partitions, std::span<const ExchangeCounts> counts = {});
 
 struct ResourceEstimate {
   uint64_t memory_bytes = 0;  // peak resident size, with loading and checkpoints, without connections
-  // What admission requires: memory_bytes with a margin, and the connections.
+  // What admission requires: the memory at the bounds of the counts, a margin, and the connections.
   uint64_t reserved_memory_bytes = 0;
   uint64_t checkpoint_bytes = 0;
   uint64_t result_bytes = 0;                   // what the final checkpoint adds
   uint64_t boundary_bytes_per_step = 0;        // with those relayed for others
   uint64_t boundary_bytes_per_fresh_step = 0;  // as in the synchronous start
+  uint64_t boundary_bytes_per_evaluation = 0;
   uint64_t all_reduce_bytes_per_step = 0;
   uint64_t connection_count = 0;  // to other workers
   // On one nominal core with this host's instruction set. It ranks partitions; `plan` calibrates it.
   double core_seconds_per_step = 0;
 };
 
-// `spec.config` is resolved.
+// `spec.config` is resolved. Without `counts`, their bounds apply.
 ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& partition,
-                                    const JobLayout& layout);
+                                    const JobLayout& layout, const std::optional<ExchangeCounts>& counts = {});
 
 }  // namespace halograph

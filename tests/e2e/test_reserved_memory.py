@@ -174,7 +174,6 @@ def test_plan_includes_the_default_head(tmp_path):
     assert automatic["partitions"] == explicit["partitions"]
 
 
-@pytest.mark.xfail(reason="journal/bf16-jobs-exceed-reserved-memory.md", raises=AssertionError)
 @pytest.mark.parametrize(
     ("labels", "graph_shape", "flags"),
     [
@@ -192,6 +191,30 @@ def test_bf16_job_stays_within_its_reservation(tmp_path, labels, graph_shape, fl
     job += ("--checkpoint-interval", 2)
 
     assert_within_reservation(tmp_path, make_random_arrays(labels, *graph_shape), *job, *flags.split())
+
+
+def test_job_with_many_cut_edges_stays_within_its_reservation(tmp_path):
+    arrays = make_random_arrays(np.arange(15_000) % 4, 300, 16, 15_000, training_share=0.01)
+
+    assert_within_reservation(tmp_path, arrays, "--workers", 3, "--threads", 1, "--hidden", 16, "--steps", 2)
+
+
+def test_plan_and_reservation_hold_when_one_partition_has_the_training_nodes(tmp_path):
+    nodes = np.arange(100_000)
+    arrays = make_random_arrays(nodes % 4, 4, 16, 50, training_share=0)
+    arrays |= {"train_mask": nodes < 35_000, "valid_mask": nodes >= 35_000}
+    np.savez(tmp_path / "graph.npz", **arrays)
+    run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
+    job = (tmp_path / "dataset", "--workers", 6, "--threads", 1, "--model", "gin", "--layer-norm", "--layers", 2)
+    job += ("--hidden", 128, "--staleness", 0, "--steps", 2)
+
+    plan = json.loads(run_halograph("plan", *job, "--loopback", "--skip-timing", "--json").stdout)
+    run_halograph("train", *job, "--output", tmp_path / "run")
+
+    summary = RunDirectory(tmp_path / "run").read_summary()
+    assert summary["peak_worker_memory_bytes"] <= summary["estimated_worker_memory_bytes"]
+    assert plan["memory_bytes"] == pytest.approx(summary["peak_worker_memory_bytes"], rel=0.15)
+    assert plan["reserved_memory_bytes"] == pytest.approx(summary["estimated_worker_memory_bytes"], rel=0.02)
 
 
 @pytest.mark.xfail(reason="journal/worker-retains-memory-of-earlier-jobs.md", raises=AssertionError)

@@ -2,62 +2,116 @@
 
 #include <gtest/gtest.h>
 
-#include <set>
-
+#include "model/architecture.h"
 #include "tests/training/training_job.h"
 
 namespace halograph {
 namespace {
 
-double measure_second_step_bytes(Trainer& trainer, const Transport& transport) {
-  const auto get_boundary_bytes = [&] {
-    return static_cast<double>(
-        transport.get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kBoundary)]);
-  };
-  trainer.run_step({});
-  const double previous_bytes = get_boundary_bytes();
-  trainer.run_step({});
-  return get_boundary_bytes() - previous_bytes;
+// Serves `graph`, which must outlive it.
+class MemoryDataset final : public Dataset {
+ public:
+  MemoryDataset(const MemoryGraph& graph, DatasetInfo info) : graph_(graph), info_(std::move(info)) {}
+
+  const DatasetInfo& get_info() const override { return info_; }
+
+  ShardData read_shards(std::span<const ShardId> shards, ThreadPool& /*pool*/) const override {
+    PartitionMap map = graph_.make_partition_map(1);
+    for (const ShardId shard : shards) {
+      map.shard_partitions[shard] = 1;
+    }
+    return graph_.read_partition(map, 1);
+  }
+
+  std::string read_auxiliary_file(const std::string& /*name*/) const override { return {}; }
+  std::string read_auxiliary_block(const std::string& /*name*/, uint64_t /*block_index*/) const override { return {}; }
+
+ private:
+  const MemoryGraph& graph_;
+  DatasetInfo info_;
+};
+
+// Half of the nodes also read node 0, which is a hub that reads a third of them.
+MemoryGraph make_graph_with_hub() {
+  MemoryGraph graph = make_memory_graph(30'000);
+  for (GlobalNodeId node = 1; node < graph.get_node_count(); ++node) {
+    if (node % 2 == 0) {
+      graph.sources[node].push_back(0);
+    }
+    if (node % 3 == 0) {
+      graph.sources[0].push_back(node);
+    }
+  }
+  return graph;
+}
+
+// The second step is stale in a job without the guard, and an evaluation follows it.
+void expect_estimated_bytes(const MemoryGraph& graph, JobConfig config) {
+  config.hidden = 40;
+  config.steps = 3;
+  config.evaluation_interval = 1;
+  config = resolve_job_config(config, 1);
+  const DatasetInfo info = graph.get_info();
+  const PartitionMap map = graph.make_partition_map(3);
+  ThreadPool pool(1);
+  const PartitionStatistics statistics = measure_partitions(MemoryDataset(graph, info), map, pool, is_linear_in_neighbors(config));
+  const JobLayout layout = make_job_layout(info, statistics.partitions, statistics.exchange_counts);
+  run_job(graph, config, map, [&](Trainer& trainer, Transport& transport) {
+    const PartitionId partition = transport.get_partition();
+    const ResourceEstimate estimate = estimate_resources(make_model_spec(config, info), statistics.partitions[partition], layout, statistics.exchange_counts[partition]);
+    trainer.run_step({});
+    const auto previous_counts = transport.get_sent_byte_counts();
+    trainer.run_step({});
+    const auto get_sent_bytes = [&](TrafficClass traffic) {
+      const auto index = static_cast<size_t>(traffic);
+      return static_cast<double>(transport.get_sent_byte_counts()[index] - previous_counts[index]);
+    };
+    const uint64_t step_bytes = config.guard ? estimate.boundary_bytes_per_fresh_step : estimate.boundary_bytes_per_step;
+    EXPECT_NEAR(get_sent_bytes(TrafficClass::kBoundary) / step_bytes, 1, 0.05);
+    EXPECT_NEAR(get_sent_bytes(TrafficClass::kEvaluation) / estimate.boundary_bytes_per_evaluation, 1, 0.05);
+    if (config.guard) {
+      return;  // A checkpoint of the synchronous start has no caches.
+    }
+    const Snapshot snapshot = trainer.take_snapshot();
+    const auto snapshot_bytes = static_cast<double>(snapshot.model_state.size() + snapshot.cache_state.size());
+    EXPECT_NEAR(snapshot_bytes / estimate.checkpoint_bytes, 1, 0.1);
+  });
 }
 
 // The halo is large, so that frame headers and the predictor's samples are a small part of the bytes.
-TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAndOfACheckpoint) {
-  const MemoryGraph graph = make_memory_graph(40'000);
-  const PartitionMap map = graph.make_partition_map(2);
-  std::set<GlobalNodeId> halo_nodes;
-  uint64_t cut_edge_count = 0;
-  for (const GlobalNodeId source : graph.read_partition(map, 0).edge_sources) {
-    if (map.shard_partitions[source / MemoryGraph::kShardNodes] != 0) {
-      halo_nodes.insert(source);
-      ++cut_edge_count;
-    }
+TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAnEvaluationAndACheckpoint) {
+  const MemoryGraph graph = make_graph_with_hub();
+  const std::vector<JobConfig> configs = {
+      {.staleness = 0, .guard = false},
+      {.staleness = 1, .wire_bits = 4, .guard = false},
+      {.wire_bits = 4, .guard = false},
+      {.wire_bits = 4},
+      {.guard = false},
+      {.layers = 2},
+      {.layers = 5, .guard = false, .precision = "bf16"},
+      {.model = "gcn", .layers = 5},
+      {.model = "gin"},
+      {.model = "gat"},
+      {.input_projection = true},
+      {.optimizer = "whitened", .staleness = 0, .guard = false}};
+  for (size_t index = 0; index < configs.size(); ++index) {
+    SCOPED_TRACE(index);
+    expect_estimated_bytes(graph, configs[index]);
+    ASSERT_FALSE(HasFailure());
   }
-  for (const auto& [staleness, wire_bits] : {std::pair{0, 32}, {1, 4}, {8, 4}, {8, 32}}) {
-    const JobConfig config = resolve_job_config({.hidden = 48,
-                                                 .steps = 3,
-                                                 .staleness = staleness,
-                                                 .wire_bits = wire_bits,
-                                                 .guard = false,
-                                                 .evaluation_interval = 1},
-                                                1);
-    const ResourceEstimate estimate = estimate_resources(
-        make_model_spec(config, graph.get_info()),
-        {.node_count = 20'000, .cut_edge_count = cut_edge_count, .halo_row_count = halo_nodes.size()},
-        {.partition_count = 2, .training_share = get_training_share(graph.get_info())});
-    run_job(graph, config, map, [&](Trainer& trainer, Transport& transport) {
-      EXPECT_NEAR(measure_second_step_bytes(trainer, transport) / estimate.boundary_bytes_per_step, 1, 0.05);
-      const Snapshot snapshot = trainer.take_snapshot();
-      const auto snapshot_bytes =
-          static_cast<double>(snapshot.model_state.size() + snapshot.cache_state.size());
-      EXPECT_NEAR(snapshot_bytes / estimate.checkpoint_bytes, 1, 0.1);
-    });
-    JobConfig guarded_config = config;
-    guarded_config.guard = true;
-    run_job(graph, guarded_config, map, [&](Trainer& trainer, Transport& transport) {
-      EXPECT_NEAR(measure_second_step_bytes(trainer, transport) / estimate.boundary_bytes_per_fresh_step, 1,
-                  0.05);
-    });
-  }
+}
+
+TEST(ResourceEstimateTest, DrawsTheSplitOfADatasetWithTooManyFeaturesToRead) {
+  const MemoryGraph graph = make_memory_graph(30'000);
+  const auto count_loss_rows = [&](uint32_t feature_count) {
+    DatasetInfo info = graph.get_info();
+    info.feature_count = feature_count;
+    ThreadPool pool(1);
+    return measure_partitions(MemoryDataset(graph, info), graph.make_partition_map(2), pool).exchange_counts[0].received.loss;
+  };
+  const double ratio = count_loss_rows(1 << 20) / count_loss_rows(MemoryGraph::kFeatureCount);
+  EXPECT_NE(ratio, 1);
+  EXPECT_NEAR(ratio, 1, 0.05);
 }
 
 TEST(ResourceEstimateTest, StaleJobHasMemoryForTheFramesOfItsStartUpPasses) {
@@ -65,8 +119,8 @@ TEST(ResourceEstimateTest, StaleJobHasMemoryForTheFramesOfItsStartUpPasses) {
     const ModelSpec spec = {.config = resolve_job_config({.hidden = 32, .staleness = staleness}, 1),
                             .feature_count = 32,
                             .output_count = 32};
-    return estimate_resources(spec, {.node_count = 100'000, .halo_row_count = 300'000},
-                              {.partition_count = 4, .training_share = 1});
+    const std::vector partitions(4, PartitionSize{.node_count = 100'000, .halo_row_count = 300'000});
+    return estimate_resources(spec, partitions[0], make_job_layout({.node_count = 400'000, .train_count = 400'000}, partitions));
   };
   const ResourceEstimate stale = estimate_job(64);
   // A start-up pass is a synchronous one, beside the senders' references and the last snapshot.

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 #include <optional>
 
@@ -32,6 +33,9 @@ constexpr double kNetworkCoreSecondsPerByte = 6e-9;
 // The buffers of one connection to another worker. See journal/plan.md.
 constexpr uint64_t kLoopbackConnectionBytes = 24 << 10;
 constexpr uint64_t kTlsConnectionBytes = 192 << 10;
+// The estimates whose maximum over the partitions is reported.
+constexpr std::array kByteCountKeys = {"memory_bytes", "reserved_memory_bytes", "checkpoint_bytes", "result_bytes", "boundary_bytes_per_step", "boundary_bytes_per_fresh_step", "boundary_bytes_per_evaluation", "all_reduce_bytes_per_step"};
+constexpr std::array kTimeKeys = {"compute_seconds_per_step", "step_seconds"};
 
 struct PlanOptions {
   std::string dataset_location;
@@ -54,16 +58,11 @@ struct PlannedJob {
 
 PlannedJob make_planned_job(const JobConfig& config, const PlannedGraph& graph, bool skips_timing) {
   const DatasetInfo& info = graph.info;
-  const auto partition_count = static_cast<uint32_t>(graph.partitions.size());
-  PlannedJob job{make_model_spec(config, info), {partition_count, get_training_share(info)}};
+  PlannedJob job{make_model_spec(config, info), make_job_layout(info, graph.partitions, graph.exchange_counts)};
   validate_model_spec(job.spec);
-  for (const PartitionSize& size : graph.partitions) {
-    job.layout.mean_neighbor_count += static_cast<double>(size.neighbor_count) / partition_count;
-    job.layout.mean_halo_row_count += static_cast<double>(size.halo_row_count) / partition_count;
-  }
   if (!skips_timing) {
     job.calibration = calibrate_step_time(job.spec, info, graph.partitions[graph.typical_index],
-                                          partition_count, graph.make_sample);
+                                          job.layout, graph.make_sample);
   }
   return job;
 }
@@ -79,8 +78,8 @@ double estimate_compute_seconds(const PlannedJob& job, const ResourceEstimate& e
 }
 
 Json describe_partition(const PlanOptions& options, const PlannedJob& job, PartitionId partition,
-                        const PartitionSize& size) {
-  const ResourceEstimate estimate = estimate_resources(job.spec, size, job.layout);
+                        const PartitionSize& size, const ExchangeCounts& counts) {
+  const ResourceEstimate estimate = estimate_resources(job.spec, size, job.layout, counts);
   const double compute_seconds = estimate_compute_seconds(job, estimate);
   const double seconds_per_byte = 8e-6 / options.network_mbit_per_second;
   // Boundary rows travel during the computation; the all-reduce follows it.
@@ -95,10 +94,12 @@ Json describe_partition(const PlanOptions& options, const PlannedJob& job, Parti
           {"neighbor_count", size.neighbor_count},
           {"load", size.load},
           {"memory_bytes", estimate.memory_bytes + estimate.connection_count * connection_bytes},
+          {"reserved_memory_bytes", estimate.reserved_memory_bytes},
           {"checkpoint_bytes", estimate.checkpoint_bytes},
           {"result_bytes", estimate.result_bytes},
           {"boundary_bytes_per_step", estimate.boundary_bytes_per_step},
           {"boundary_bytes_per_fresh_step", estimate.boundary_bytes_per_fresh_step},
+          {"boundary_bytes_per_evaluation", estimate.boundary_bytes_per_evaluation},
           {"all_reduce_bytes_per_step", estimate.all_reduce_bytes_per_step},
           {"compute_seconds_per_step", compute_seconds},
           {"step_seconds", step_seconds}};
@@ -128,8 +129,8 @@ Json compute_plan(const PlanOptions& options) {
   const JobConfig config = add_default_layers(make_model_spec(resolve_job_config(requested_config, 1), info));
   const PlannedJob job = make_planned_job(config, graph, options.skips_timing);
   Json partitions = Json::array();
-  for (const PartitionSize& size : graph.partitions) {
-    partitions.push_back(describe_partition(options, job, partitions.size(), size));
+  for (PartitionId partition = 0; partition < graph.partitions.size(); ++partition) {
+    partitions.push_back(describe_partition(options, job, partition, graph.partitions[partition], graph.exchange_counts[partition]));
   }
   const double node_count = info.node_count;
   Json plan = {
@@ -146,9 +147,10 @@ Json compute_plan(const PlanOptions& options) {
       {"halo_rows_per_node", sum_column(partitions, "halo_row_count") / node_count},
       {"load_imbalance", find_column_maximum(partitions, "load").get<double>() * options.worker_count /
                              sum_column(partitions, "load")}};
-  for (const char* key : {"memory_bytes", "checkpoint_bytes", "result_bytes", "boundary_bytes_per_step",
-                          "boundary_bytes_per_fresh_step", "all_reduce_bytes_per_step",
-                          "compute_seconds_per_step", "step_seconds"}) {
+  for (const char* key : kByteCountKeys) {
+    plan[key] = find_column_maximum(partitions, key);
+  }
+  for (const char* key : kTimeKeys) {
     plan[key] = find_column_maximum(partitions, key);
   }
   plan["partitions"] = std::move(partitions);
@@ -184,11 +186,10 @@ void print_plan(const Json& plan) {
   fmt::print("\nEstimates for the most demanding worker (threads={}, precision={}, {} Mbit/s)\n",
              plan["threads"].dump(), plan["precision"].get<std::string>(),
              plan["network_mbit_per_second"].get<double>());
-  for (const char* key : {"memory_bytes", "checkpoint_bytes", "result_bytes", "boundary_bytes_per_step",
-                          "boundary_bytes_per_fresh_step", "all_reduce_bytes_per_step"}) {
+  for (const char* key : kByteCountKeys) {
     fmt::print("  {:<31}{}\n", key, format_byte_count(plan[key]));
   }
-  for (const char* key : {"compute_seconds_per_step", "step_seconds"}) {
+  for (const char* key : kTimeKeys) {
     fmt::print("  {:<31}{:.3g}\n", key, plan[key].get<double>());
   }
   if (!plan["is_step_time_calibrated"].get<bool>()) {

@@ -55,6 +55,17 @@ PartitionSize estimate_hub_partition(const PartitionSize& typical, uint64_t degr
   return size;
 }
 
+// In a symmetric graph, the destinations of a partition's cut edges are the rows that it sends.
+ExchangeCounts estimate_symmetric_counts(const PartitionSize& partition, double training_share) {
+  ExchangeCounts counts = bound_exchange_counts(partition, training_share);
+  const double row_count = std::min(counts.received.all, counts.sent.all);
+  for (RowCounts* direction : {&counts.received, &counts.sent}) {
+    direction->condensed = row_count;
+    direction->condensed_loss = training_share * row_count;
+  }
+  return counts;
+}
+
 }  // namespace
 
 PlannedGraph measure_dataset(const std::string& location, int worker_count, bool splits_hubs,
@@ -68,7 +79,7 @@ PlannedGraph measure_dataset(const std::string& location, int worker_count, bool
   PartitionStatistics statistics = measure_partitions(*dataset, map, pool, splits_hubs);
   const PartitionId typical_index = find_typical_partition(statistics.partitions);
   return {
-      dataset->get_info(), std::move(statistics.partitions), statistics.boundary_node_count,
+      dataset->get_info(), std::move(statistics.partitions), std::move(statistics.exchange_counts), statistics.boundary_node_count,
       [=](uint32_t node_count) { return read_sample_partition(*dataset, map, typical_index, node_count); },
       typical_index};
 }
@@ -93,7 +104,11 @@ PlannedGraph divide_sizes(const GraphSizes& sizes, int worker_count, bool splits
   if (worker_count > 1 && max_degree > 0) {
     partitions.back() = estimate_hub_partition(size, max_degree, worker_count, splits_hubs);
   }
-  return {info, std::move(partitions), std::nullopt,
+  std::vector<ExchangeCounts> counts(worker_count);
+  std::ranges::transform(partitions, counts.begin(), [&](const PartitionSize& partition) {
+    return estimate_symmetric_counts(partition, sizes.training_share);
+  });
+  return {info, std::move(partitions), std::move(counts), std::nullopt,
           [=](uint32_t node_count) { return generate_sample_partition(info, size, node_count); }};
 }
 

@@ -22,6 +22,7 @@ struct GraphSizes {
 struct PlannedGraph {
   DatasetInfo info;
   std::vector<PartitionSize> partitions;
+  std::vector<ExchangeCounts> exchange_counts;  // by partition
   // Unknown without a dataset.
   std::optional<uint64_t> boundary_node_count;
   // Samples the partition at typical_index, which has the median load.

@@ -6,7 +6,7 @@
 #include <unordered_map>
 
 #include "common/random.h"
-#include "training/resource_estimate.h"
+#include "dataset/partition/partition_statistics.h"
 
 namespace halograph {
 namespace {

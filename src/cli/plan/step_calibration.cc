@@ -5,7 +5,6 @@
 
 #include "common/median.h"
 #include "net/memory_transport.h"
-#include "training/resource_estimate.h"
 #include "training/trainer.h"
 #include "worker/operating_system.h"
 
@@ -77,9 +76,9 @@ StepTimes time_sample(const JobConfig& config, DatasetInfo info, const SamplePar
 }  // namespace
 
 std::optional<StepCalibration> calibrate_step_time(const ModelSpec& spec, const DatasetInfo& info,
-                                                   const PartitionSize& size, uint32_t worker_count,
+                                                   const PartitionSize& size, const JobLayout& layout,
                                                    const SampleSource& make_sample) {
-  const JobLayout layout{worker_count, get_training_share(info)};
+  const uint32_t worker_count = layout.partition_count;
   const auto is_within = [&](const PartitionSize& sample_size, double seconds, uint64_t byte_count) {
     const ResourceEstimate estimate = estimate_resources(spec, sample_size, layout);
     return estimate.core_seconds_per_step <= seconds && estimate.memory_bytes <= byte_count;

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "cli/plan/sample_partition.h"
-#include "model/model_spec.h"
+#include "training/resource_estimate.h"
 
 namespace halograph {
 
@@ -22,7 +22,7 @@ using SampleSource = std::function<SamplePartition(uint32_t node_count)>;
 // busy as the job would, up to 16, and counts processor time, so other programs disturb it little. Returns
 // nothing if the model is too large for even the smallest sample.
 std::optional<StepCalibration> calibrate_step_time(const ModelSpec& spec, const DatasetInfo& info,
-                                                   const PartitionSize& size, uint32_t worker_count,
+                                                   const PartitionSize& size, const JobLayout& layout,
                                                    const SampleSource& make_sample);
 
 }  // namespace halograph

@@ -54,9 +54,9 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
   const ModelSpec spec = make_model_spec(config, dataset.get_info());
   const std::vector<PartitionSize> sizes =
       estimate_partition_sizes(dataset, map, is_linear_in_neighbors(config));
+  const JobLayout job_layout = make_job_layout(dataset.get_info(), sizes);
   for (PartitionId partition = 0; partition < map.partition_count; ++partition) {
-    const ResourceEstimate estimate = estimate_resources(
-        spec, sizes[partition], {map.partition_count, get_training_share(dataset.get_info())});
+    const ResourceEstimate estimate = estimate_resources(spec, sizes[partition], job_layout);
     layout.add_expected_seconds(static_cast<float>(estimate.core_seconds_per_step));
     layout.add_relative_speeds(targets.empty() ? 1 : static_cast<float>(targets[partition].relative_speed));
     layout.set_worker_memory_bytes(std::max(layout.worker_memory_bytes(), estimate.reserved_memory_bytes));

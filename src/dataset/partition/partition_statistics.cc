@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <numeric>
+#include <utility>
 
+#include "common/random.h"
 #include "dataset/npy.h"
 #include "dataset/partition/load_model.h"
 
@@ -11,6 +14,7 @@ namespace halograph {
 namespace {
 
 constexpr uint64_t kNodesPerRead = 1 << 14;
+constexpr uint64_t kMaxReadFeatureBytes = uint64_t{4} << 30;
 
 // Calls visit_batch(batch) for consecutive parts of `shards` of about kNodesPerRead nodes.
 template <typename VisitBatch>
@@ -36,56 +40,136 @@ LargeVector<PartitionId> get_node_partitions(const DatasetInfo& info, const Part
   return partitions;
 }
 
+// One flag for each of the `node_count` nodes of `shards`.
+std::vector<bool> find_training_nodes(const Dataset& dataset, std::span<const ShardId> shards, size_t node_count, ThreadPool& pool) {
+  const DatasetInfo& info = dataset.get_info();
+  const bool reads_split = sizeof(float) * info.node_count * info.feature_count <= kMaxReadFeatureBytes;
+  const NodeTargets targets = reads_split ? dataset.read_shard_targets(shards, pool).targets : NodeTargets{};
+  std::vector<bool> is_training(node_count);
+  for (size_t row = 0; row < node_count; ++row) {
+    is_training[row] = reads_split ? targets.splits[row] == Split::kTrain
+                                   : convert_to_unit_interval(hash_keys(shards[0], row)) < get_training_share(info);
+  }
+  return is_training;
+}
+
+// Counts by owner the distinct sources and destinations of a set of one partition's cut edges.
+class CutCounter {
+ public:
+  CutCounter(std::span<const PartitionId> node_partitions, uint32_t partition_count)
+      : node_partitions_(node_partitions), is_counted_(node_partitions.size()), owners_(partition_count) {}
+
+  // A hub reads one partial mean per owner instead of `remote_sources`.
+  void add_destination(std::span<const GlobalNodeId> remote_sources, bool is_hub) {
+    ++destination_number_;
+    for (const GlobalNodeId source : remote_sources) {
+      Owner& owner = owners_[node_partitions_[source]];
+      if (std::exchange(owner.last_destination_number, destination_number_) != destination_number_) {
+        ++owner.destination_count;
+        owner.mean_count += is_hub ? 1 : 0;
+      }
+      if (!is_hub && !is_counted_[source]) {
+        is_counted_[source] = true;
+        ++owner.source_count;
+      }
+    }
+  }
+
+  double get_destination_count() const { return destination_number_; }
+  double get_mean_count(PartitionId owner) const { return owners_[owner].mean_count; }
+  double get_row_count(PartitionId owner) const { return owners_[owner].source_count + get_mean_count(owner); }
+  double get_condensed_count(PartitionId owner) const {
+    return std::min<double>(get_row_count(owner), owners_[owner].destination_count);
+  }
+
+ private:
+  struct Owner {
+    uint32_t source_count = 0;
+    uint32_t mean_count = 0;
+    uint32_t destination_count = 0;
+    uint32_t last_destination_number = 0;
+  };
+
+  std::span<const PartitionId> node_partitions_;
+  std::vector<bool> is_counted_;
+  std::vector<Owner> owners_;
+  uint32_t destination_number_ = 0;
+};
+
 }  // namespace
+
+void RowCounts::add_counts(const RowCounts& other, double factor) {
+  all += factor * other.all;
+  loss += factor * other.loss;
+  condensed += factor * other.condensed;
+  condensed_loss += factor * other.condensed_loss;
+  partial_means += factor * other.partial_means;
+}
+
+double get_training_share(const DatasetInfo& info) {
+  return static_cast<double>(info.train_count) / std::max(static_cast<double>(info.node_count), 1.0);
+}
 
 PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMap& map, ThreadPool& pool,
                                        bool splits_hubs) {
   const DatasetInfo& info = dataset.get_info();
   const LargeVector<PartitionId> node_partitions = get_node_partitions(info, map);
   LargeVector<uint8_t> is_boundary_node(info.node_count, 0);
-  PartitionStatistics statistics{std::vector<PartitionSize>(map.partition_count)};
+  PartitionStatistics statistics{std::vector<PartitionSize>(map.partition_count), std::vector<ExchangeCounts>(map.partition_count)};
   const uint64_t min_hub_degree =
       splits_hubs ? get_min_hub_degree(info.node_count, map.partition_count) : UINT64_MAX;
-  // By reader, then by owner.
-  std::vector halo_row_counts(map.partition_count, std::vector<uint32_t>(map.partition_count));
+  std::mutex mutex;  // for are_neighbors and statistics.exchange_counts
+  std::vector are_neighbors(map.partition_count, std::vector<bool>(map.partition_count));
   pool.run_tasks(map.partition_count, [&](PartitionId partition, int) {
     PartitionSize size;
-    std::vector<bool> is_halo_row(info.node_count);
-    const auto add_sources = [&](std::span<const GlobalNodeId> sources) {
-      const bool is_hub = sources.size() >= min_hub_degree;
-      std::vector<bool> has_partial_mean(is_hub ? map.partition_count : 0);
+    CutCounter all_edges(node_partitions, map.partition_count);
+    CutCounter loss_edges(node_partitions, map.partition_count);
+    std::vector<GlobalNodeId> remote_sources;
+    const auto add_node = [&](std::span<const GlobalNodeId> sources, bool is_training) {
+      remote_sources.clear();
       for (const GlobalNodeId source : sources) {
-        if (const PartitionId owner = node_partitions[source]; owner != partition) {
-          ++size.cut_edge_count;
-          std::vector<bool>::reference is_counted = is_hub ? has_partial_mean[owner] : is_halo_row[source];
-          halo_row_counts[partition][owner] += is_counted ? 0 : 1;
-          is_counted = true;
+        if (node_partitions[source] != partition) {
+          remote_sources.push_back(source);
           std::atomic_ref(is_boundary_node[source]).store(1, std::memory_order_relaxed);
         }
+      }
+      size.cut_edge_count += remote_sources.size();
+      const bool is_hub = sources.size() >= min_hub_degree;
+      all_edges.add_destination(remote_sources, is_hub);
+      if (is_training) {
+        loss_edges.add_destination(remote_sources, is_hub);
       }
     };
     ThreadPool own_thread(1);
     split_into_batches(info, get_partition_shards(map, partition), [&](std::span<const ShardId> shards) {
       const ShardData data = dataset.read_shard_edges(shards, own_thread);
-      size.node_count += data.edge_offsets.size() - 1;
+      const std::vector<bool> is_training = find_training_nodes(dataset, shards, data.edge_offsets.size() - 1, own_thread);
+      size.node_count += is_training.size();
       size.edge_count += data.edge_sources.size();
-      for (size_t row = 0; row + 1 < data.edge_offsets.size(); ++row) {
-        add_sources({data.edge_sources.data() + data.edge_offsets[row],
-                     data.edge_sources.data() + data.edge_offsets[row + 1]});
+      for (size_t row = 0; row < is_training.size(); ++row) {
+        add_node({data.edge_sources.data() + data.edge_offsets[row],
+                     data.edge_sources.data() + data.edge_offsets[row + 1]}, is_training[row]);
       }
     });
-    size.halo_row_count = std::reduce(halo_row_counts[partition].begin(), halo_row_counts[partition].end());
-    size.load = compute_partition_load(size);
     statistics.partitions[partition] = size;
-  });
-  for (PartitionId owner = 0; owner < map.partition_count; ++owner) {
-    PartitionSize& size = statistics.partitions[owner];
-    uint64_t slot_count = 0;
-    for (PartitionId reader = 0; reader < map.partition_count; ++reader) {
-      slot_count += halo_row_counts[reader][owner];
-      size.neighbor_count += halo_row_counts[reader][owner] + halo_row_counts[owner][reader] > 0 ? 1 : 0;
+    const std::scoped_lock lock(mutex);
+    statistics.exchange_counts[partition].training_share = loss_edges.get_destination_count() / std::max(static_cast<double>(size.node_count), 1.0);
+    for (PartitionId owner = 0; owner < map.partition_count; ++owner) {
+      const RowCounts counts = {all_edges.get_row_count(owner), loss_edges.get_row_count(owner),
+          all_edges.get_condensed_count(owner), loss_edges.get_condensed_count(owner), all_edges.get_mean_count(owner)};
+      if (counts.all > 0) {
+        statistics.exchange_counts[partition].received.add_counts(counts);
+        statistics.exchange_counts[owner].sent.add_counts(counts);
+        are_neighbors[partition][owner] = are_neighbors[owner][partition] = true;
+      }
     }
-    size.boundary_slot_count = slot_count;
+  });
+  for (PartitionId partition = 0; partition < map.partition_count; ++partition) {
+    PartitionSize& size = statistics.partitions[partition];
+    size.halo_row_count = static_cast<uint64_t>(statistics.exchange_counts[partition].received.all);
+    size.boundary_slot_count = static_cast<uint64_t>(statistics.exchange_counts[partition].sent.all);
+    size.neighbor_count = std::ranges::count(are_neighbors[partition], true);
+    size.load = compute_partition_load(size);
   }
   statistics.boundary_node_count = std::ranges::count(is_boundary_node, 1);
   return statistics;

@@ -9,13 +9,36 @@
 
 namespace halograph {
 
+// The rows that travel in one direction at one exchange point of a forward pass, for each kind of exchange.
+struct RowCounts {
+  double all = 0;
+  double loss = 0;  // those that training nodes read
+  // The same two if each pair of partitions exchanges the fewer of its sources and its destinations.
+  double condensed = 0;
+  double condensed_loss = 0;
+  double partial_means = 0;  // of hubs; included in `all`
+
+  void add_counts(const RowCounts& other, double factor = 1);
+};
+
+struct ExchangeCounts {
+  RowCounts received;
+  RowCounts sent;
+  double training_share = 0;  // of the partition's nodes
+};
+
 struct PartitionStatistics {
   std::vector<PartitionSize> partitions;
+  std::vector<ExchangeCounts> exchange_counts;  // by partition
   // Nodes that at least one other partition reads.
   uint64_t boundary_node_count = 0;
 };
 
-// Streams the edges. Needs 5 bytes per node, and one bit per node and thread.
+// The share of the nodes that are training nodes.
+double get_training_share(const DatasetInfo& info);
+
+// Streams the edges. Needs 5 bytes per node, and two bits per node and thread. The split is stored with the
+// features, so above 4 GiB of them it draws training nodes at random instead of reading it.
 PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMap& map, ThreadPool& pool,
                                        bool splits_hubs = false);
 

@@ -1,0 +1,62 @@
+#include "training/job_shape.h"
+
+#include <algorithm>
+
+#include "exchange/drift_predictor.h"
+#include "exchange/schedule.h"
+#include "model/architecture.h"
+#include "model/halo_inputs.h"
+#include "model/optimizer.h"
+#include "model/partial_sums.h"
+#include "model/precision.h"
+
+namespace halograph {
+
+JobShape::JobShape(const ModelSpec& model_spec, const PartitionSize& partition, const JobLayout& layout, const ExchangeCounts& counts)
+    : spec(model_spec),
+      received(counts.received),
+      sent(counts.sent),
+      owned_rows(static_cast<double>(partition.node_count)),
+      rows(owned_rows + received.all),
+      training_share(counts.training_share),
+      edges(static_cast<double>(partition.edge_count)),
+      cut_edges(static_cast<double>(partition.cut_edge_count)),
+      weights(static_cast<double>(get_weight_count(spec))),
+      features(pad_column_count(spec.feature_count)),
+      hidden(pad_column_count(spec.config.hidden)),
+      outputs(pad_column_count(spec.output_count)),
+      is_convolution(get_architecture(spec).has_linear_aggregation),
+      hidden_width(static_cast<double>(spec.config.hidden)),
+      evaluation_width(is_convolution && !has_linear_head(spec) ? std::min<double>(hidden_width, spec.output_count) : hidden_width),
+      loss_width(is_whitened(spec.config) ? hidden_width : evaluation_width),
+      computes_halo_outputs(spec.config.steps != 0 && should_compute_halo_outputs(spec, layout.mean_node_count, layout.mean_rows.all)),
+      condenses_edges(spec.config.steps != 0 && is_convolution && should_condense_edges(layout.mean_rows.condensed, layout.mean_rows.all)),
+      condenses_loss_edges(is_convolution && should_condense_edges(layout.mean_rows.condensed_loss, layout.mean_rows.all)),
+      points(static_cast<double>(spec.config.layers - 1)),
+      exchanged_points(points - (computes_halo_outputs ? 1 : 0)),
+      value_bytes(static_cast<double>(get_element_size(get_floating_point_type(spec.config)))),
+      is_stale(has_stale_schedule(spec.config) && layout.partition_count > 1 && points > 0),
+      phases(is_stale ? get_phase_count(spec.config) : 1),
+      stale_format{static_cast<uint32_t>(spec.config.hidden), static_cast<uint32_t>(spec.config.wire_bits)} {}
+
+double JobShape::get_saved_cache_bytes() const {
+  return is_stale ? sum_over_points(received.all + sent.all, received.loss + sent.loss) *
+                        static_cast<double>(stale_format.get_stored_bytes())
+                  : 0;
+}
+
+// The samples are bf16.
+double JobShape::get_saved_predictor_bytes() const {
+  const double sample_rows = std::min<double>(get_predictor_sample_count(static_cast<uint32_t>(hidden)), owned_rows);
+  return is_stale && spec.config.correction && received.all > 0 ? 2 * exchanged_points * phases * sample_rows * hidden : 0;
+}
+
+double JobShape::get_result_bytes() const {
+  const double prediction_bytes =
+      spec.task == Task::kMulticlass ? 4 : (spec.task == Task::kMultilabel ? 1.0 : 4.0) * spec.output_count;
+  const int64_t value_count = (spec.config.output_scores ? spec.output_count : 0) +
+                              (spec.config.output_embeddings ? spec.config.hidden : 0);
+  return owned_rows * (4 + prediction_bytes + 4 * static_cast<double>(value_count));
+}
+
+}  // namespace halograph

@@ -1,0 +1,58 @@
+// The sizes and choices of one partition's trainer, from which its memory, traffic and time are estimated.
+#pragma once
+
+#include "exchange/row_codec.h"
+#include "training/resource_estimate.h"
+
+namespace halograph {
+
+// Widths are padded unless their name ends in `width`. `spec` must outlive it.
+struct JobShape {
+  JobShape(const ModelSpec& model_spec, const PartitionSize& partition, const JobLayout& layout, const ExchangeCounts& counts);
+
+  // Those of `counts` that a fresh pass exchanges at one point, and at the last point of a step.
+  double get_fresh_rows(const RowCounts& counts) const { return condenses_edges ? counts.condensed : counts.all; }
+  double get_fresh_loss_rows(const RowCounts& counts) const { return condenses_loss_edges ? counts.condensed_loss : counts.loss; }
+
+  // The sum over the exchanged points, of which the last has `last_value` and each other `value`.
+  double sum_over_points(double value, double last_value) const {
+    return exchanged_points > 0 ? (exchanged_points - 1) * value + last_value : 0;
+  }
+
+  // What a checkpoint of a stale period has of the caches of both directions, and of the drift predictors.
+  double get_saved_cache_bytes() const;
+  double get_saved_predictor_bytes() const;
+  // The node IDs, the predictions and the requested outputs of a final checkpoint.
+  double get_result_bytes() const;
+
+  const ModelSpec& spec;
+  RowCounts received;
+  RowCounts sent;
+  double owned_rows;
+  double rows;  // with the halo
+  double training_share;
+  double edges;
+  double cut_edges;
+  double weights;
+  double features;
+  double hidden;
+  double outputs;
+  bool is_convolution;  // whether the layers read their sources through a fixed sparse matrix
+  double hidden_width;
+  // Of the last point's rows in an evaluation, and in a fresh step.
+  double evaluation_width;
+  double loss_width;
+  bool computes_halo_outputs;
+  bool condenses_edges;
+  bool condenses_loss_edges;
+  double points;
+  double exchanged_points;
+  double value_bytes;  // An int8 job needs room to fall back to floating point.
+  bool is_stale;
+  double phases;
+  RowFormat stale_format;
+  // Whether memory that depends on exact counts or on timing takes its larger size.
+  bool is_upper_bound = false;
+};
+
+}  // namespace halograph
