@@ -76,3 +76,37 @@ adjusted afterwards.
 
 From sizes, the 920-machine job now gets 109 MB, and the 64-machine job 434 MB against the measured 472 to 489. Neither
 ran again. The leader's estimate for placement omits connections, because it counts no neighbors.
+
+## After the exact savings
+
+Fresh passes now send the fewer of the sources and the destinations for each pair of partitions, so their traffic
+follows from no total of halo rows. On road-sensor at 64 workers, training nodes read 64% of the halo rows, and 20% travel
+as sums.
+
+| Option | Consequence |
+|---|---|
+| A formula from the halo, the cut and the training share | It sees neither skewed pairs nor clustered labels. With all training nodes in two of eight partitions, the mean share predicted 0.63 of the memory |
+| Reading every split | The split is stored with the features, which are 13 times the edges' bytes at full size |
+| **Counting pairs in the existing pass over the edges** | One more bit per node and thread. The split is read up to 4 GiB of features, and drawn at random above |
+
+Admission has only the halo sample. It reserves for the worst case: both condensed matrices, no saved rows, a third
+copy of the frames, and all training nodes in one partition. Without the last, the clustered job reserved 0.70 of its
+peak. The price at full size is a reservation of 1.4 times the prediction; a training count in the shard table would
+remove part of it.
+
+Memory is now summed layer by layer. Three terms were not obvious from the arrays, and were fitted to peaks without a heap profile:
+
+| Term | Predicted over measured without it |
+|---|---|
+| The frames of the halo's features, which the heap seems to retain | 0.89, on a power-law graph |
+| The lists of cut edges while they are condensed | 0.65, at degree 300 and hidden 16 |
+| The predictors' memory in the final pass | 0.84, in bf16 with 200 classes |
+
+The runs were 60 jobs on loopback, once each with one thread per worker and peaks of 0.1 to 2.6 GB: road-sensor,
+power-law and random graphs, 1% to 95% training nodes, 1 to 5 layers, and every layer type and precision. The
+constants were fitted to 56 of them. The four largest ran afterwards, and gave 0.99 to 1.10.
+
+| Predicted over measured | Range |
+|---|---|
+| Memory | 0.92 to 1.10, and 1.17 for GCN on a random graph of degree 300 |
+| Reserved memory | At least 1.06 |

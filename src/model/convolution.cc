@@ -146,10 +146,13 @@ class ConvolutionFactory final : public LayerFactory {
         context_.parameters.find_layout(format_layer_key(options.index, layer_context_.keys.neighbor_weight))
             .shape;
     const bool is_narrowing = shape[0] < shape[1];
-    const double added_row_count =
-        static_cast<double>(context_.owned_count) + context_.halo_count - aggregations.stale.get_destination_count();
-    const bool transforms_first = (is_narrowing && options.can_exchange_messages) ||
-        is_transforming_first_cheaper(added_row_count, static_cast<double>(aggregations.stale.get_edge_count()), shape[1], shape[0], options.computes_training_rows);
+    const double added_row_count = static_cast<double>(context_.owned_count) + context_.halo_count -
+                                   aggregations.stale.get_destination_count();
+    const bool transforms_first =
+        (is_narrowing && options.can_exchange_messages) ||
+        is_transforming_first_cheaper(added_row_count,
+                                      static_cast<double>(aggregations.stale.get_edge_count()), shape[1],
+                                      shape[0], options.computes_training_rows);
     if (options.computes_training_rows && !transforms_first) {
       return make_destination_side_convolution(layer_context_, options, aggregations);
     }
@@ -200,7 +203,8 @@ class ConvolutionFactory final : public LayerFactory {
 
 }  // namespace
 
-bool is_transforming_first_cheaper(double added_row_count, double edge_count, uint32_t input_width, uint32_t output_width, bool has_training_rows) {
+bool is_transforming_first_cheaper(double added_row_count, double edge_count, uint32_t input_width,
+                                   uint32_t output_width, bool has_training_rows) {
   // The time to aggregate one value, in units of one multiply-add of a dense product.
   constexpr double kAggregationCost = 3;
   const double input_columns = pad_column_count(input_width);

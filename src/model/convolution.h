@@ -25,6 +25,7 @@ std::unique_ptr<LayerFactory> make_convolution_factory(const ModelContext& conte
 
 // Transforming first shrinks the aggregated rows, but multiplies every source instead of every destination,
 // which is `added_row_count` more rows.
-bool is_transforming_first_cheaper(double added_row_count, double edge_count, uint32_t input_width, uint32_t output_width, bool has_training_rows);
+bool is_transforming_first_cheaper(double added_row_count, double edge_count, uint32_t input_width,
+                                   uint32_t output_width, bool has_training_rows);
 
 }  // namespace halograph

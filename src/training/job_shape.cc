@@ -12,7 +12,8 @@
 
 namespace halograph {
 
-JobShape::JobShape(const ModelSpec& model_spec, const PartitionSize& partition, const JobLayout& layout, const ExchangeCounts& counts)
+JobShape::JobShape(const ModelSpec& model_spec, const PartitionSize& partition, const JobLayout& layout,
+                   const ExchangeCounts& counts)
     : spec(model_spec),
       received(counts.received),
       sent(counts.sent),
@@ -27,11 +28,16 @@ JobShape::JobShape(const ModelSpec& model_spec, const PartitionSize& partition, 
       outputs(pad_column_count(spec.output_count)),
       is_convolution(get_architecture(spec).has_linear_aggregation),
       hidden_width(static_cast<double>(spec.config.hidden)),
-      evaluation_width(is_convolution && !has_linear_head(spec) ? std::min<double>(hidden_width, spec.output_count) : hidden_width),
+      evaluation_width(is_convolution && !has_linear_head(spec)
+                           ? std::min<double>(hidden_width, spec.output_count)
+                           : hidden_width),
       loss_width(is_whitened(spec.config) ? hidden_width : evaluation_width),
-      computes_halo_outputs(spec.config.steps != 0 && should_compute_halo_outputs(spec, layout.mean_node_count, layout.mean_rows.all)),
-      condenses_edges(spec.config.steps != 0 && is_convolution && should_condense_edges(layout.mean_rows.condensed, layout.mean_rows.all)),
-      condenses_loss_edges(is_convolution && should_condense_edges(layout.mean_rows.condensed_loss, layout.mean_rows.all)),
+      computes_halo_outputs(spec.config.steps != 0 &&
+                            should_compute_halo_outputs(spec, layout.mean_node_count, layout.mean_rows.all)),
+      condenses_edges(spec.config.steps != 0 && is_convolution &&
+                      should_condense_edges(layout.mean_rows.condensed, layout.mean_rows.all)),
+      condenses_loss_edges(is_convolution &&
+                           should_condense_edges(layout.mean_rows.condensed_loss, layout.mean_rows.all)),
       points(static_cast<double>(spec.config.layers - 1)),
       exchanged_points(points - (computes_halo_outputs ? 1 : 0)),
       value_bytes(static_cast<double>(get_element_size(get_floating_point_type(spec.config)))),
@@ -47,8 +53,11 @@ double JobShape::get_saved_cache_bytes() const {
 
 // The samples are bf16.
 double JobShape::get_saved_predictor_bytes() const {
-  const double sample_rows = std::min<double>(get_predictor_sample_count(static_cast<uint32_t>(hidden)), owned_rows);
-  return is_stale && spec.config.correction && received.all > 0 ? 2 * exchanged_points * phases * sample_rows * hidden : 0;
+  const double sample_rows =
+      std::min<double>(get_predictor_sample_count(static_cast<uint32_t>(hidden)), owned_rows);
+  return is_stale && spec.config.correction && received.all > 0
+             ? 2 * exchanged_points * phases * sample_rows * hidden
+             : 0;
 }
 
 double JobShape::get_result_bytes() const {

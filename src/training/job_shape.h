@@ -8,11 +8,16 @@ namespace halograph {
 
 // Widths are padded unless their name ends in `width`. `spec` must outlive it.
 struct JobShape {
-  JobShape(const ModelSpec& model_spec, const PartitionSize& partition, const JobLayout& layout, const ExchangeCounts& counts);
+  JobShape(const ModelSpec& model_spec, const PartitionSize& partition, const JobLayout& layout,
+           const ExchangeCounts& counts);
 
   // Those of `counts` that a fresh pass exchanges at one point, and at the last point of a step.
-  double get_fresh_rows(const RowCounts& counts) const { return condenses_edges ? counts.condensed : counts.all; }
-  double get_fresh_loss_rows(const RowCounts& counts) const { return condenses_loss_edges ? counts.condensed_loss : counts.loss; }
+  double get_fresh_rows(const RowCounts& counts) const {
+    return condenses_edges ? counts.condensed : counts.all;
+  }
+  double get_fresh_loss_rows(const RowCounts& counts) const {
+    return condenses_loss_edges ? counts.condensed_loss : counts.loss;
+  }
 
   // The sum over the exchanged points, of which the last has `last_value` and each other `value`.
   double sum_over_points(double value, double last_value) const {

@@ -31,7 +31,9 @@ double count_frame_copies(const JobShape& job) { return job.is_upper_bound ? 3 :
 
 double get_max_slot_count(const JobShape& job) { return std::max(job.received.all, job.sent.all); }
 
-bool has_edge_weights(const JobShape& job) { return job.spec.config.model == "gcn" || uses_edge_weights(job.spec); }
+bool has_edge_weights(const JobShape& job) {
+  return job.spec.config.model == "gcn" || uses_edge_weights(job.spec);
+}
 
 double get_edge_feature_bytes(const JobShape& job) {
   return uses_edge_features(job.spec) ? 4 * job.edges * job.spec.edge_feature_count : 0;
@@ -39,14 +41,16 @@ double get_edge_feature_bytes(const JobShape& job) {
 
 // One list of all edges with their values.
 double get_edge_list_bytes(const JobShape& job) {
-  return (kBytesPerListedEdge + (has_edge_weights(job) ? 4 : 0)) * (job.edges + job.owned_rows) + get_edge_feature_bytes(job);
+  return (kBytesPerListedEdge + (has_edge_weights(job) ? 4 : 0)) * (job.edges + job.owned_rows) +
+         get_edge_feature_bytes(job);
 }
 
 bool may_condense_edges(const JobShape& job) {
   return job.is_convolution && job.exchanged_points > 0 && get_max_slot_count(job) > 0;
 }
 
-// The edges into the owned rows and into the training rows, their transposes, and the condensed forms of each.
+// The edges into the owned rows and into the training rows, their transposes, and the condensed forms of
+// each.
 double estimate_edge_bytes(const JobShape& job) {
   const double list_bytes = get_edge_list_bytes(job);
   const bool has_transpose = job.points > (is_linear_in_neighbors(job.spec.config) ? 1 : 0);
@@ -80,19 +84,25 @@ LayerValues count_convolution_values(const JobShape& job, int index, PassKind ki
   const bool is_last = index == job.points;
   const bool has_training_rows = is_last && kind != PassKind::kInference;
   const double share = has_training_rows ? job.training_share : 1;
-  const bool exchanges_messages = is_last && index > 0 && kind != PassKind::kStaleStep &&
+  const bool exchanges_messages =
+      is_last && index > 0 && kind != PassKind::kStaleStep &&
       (kind == PassKind::kInference ? job.evaluation_width : job.loss_width) < job.hidden_width;
   const LayerValues transformed = {outputs, has_training_rows ? outputs : 0};
   const double weight_count = get_architecture(job.spec).keys.self_weight.empty() ? 1 : 2;
   const LayerValues aggregated = {0, has_training_rows ? weight_count * inputs : 0};
   const auto choose_form = [&](double edge_factor) {
-    return exchanges_messages || is_transforming_first_cheaper(job.rows - share * job.owned_rows, edge_factor * share * job.edges,
-                                       input_width, output_width, has_training_rows) ? transformed : aggregated;
+    return exchanges_messages || is_transforming_first_cheaper(job.rows - share * job.owned_rows,
+                                                               edge_factor * share * job.edges, input_width,
+                                                               output_width, has_training_rows)
+               ? transformed
+               : aggregated;
   };
   // The halo is sampled, and training nodes may have other degrees than the rest.
-  return !job.is_upper_bound ? choose_form(1) : std::ranges::max(choose_form(0.5), choose_form(2), {}, [&](const LayerValues& values) {
-    return values.per_source * job.rows + values.per_destination * share * job.owned_rows;
-  });
+  return !job.is_upper_bound
+             ? choose_form(1)
+             : std::ranges::max(choose_form(0.5), choose_form(2), {}, [&](const LayerValues& values) {
+                 return values.per_source * job.rows + values.per_destination * share * job.owned_rows;
+               });
 }
 
 LayerValues count_layer_values(const JobShape& job, int index, PassKind kind) {
@@ -115,8 +125,10 @@ LayerValues count_layer_values(const JobShape& job, int index, PassKind kind) {
   if (!get_architecture(spec).dense_name.empty()) {
     values.per_destination += outputs * (config.layer_norm ? 2 : 1);
   }
-  values.per_destination += (config.layer_norm && is_hidden ? outputs : 0) + (is_last && is_hidden ? outputs : 0) +
-      ((has_linear_residual(spec) || (config.residual && is_hidden)) && has_hidden_input(spec, index) ? inputs : 0);
+  values.per_destination +=
+      (config.layer_norm && is_hidden ? outputs : 0) + (is_last && is_hidden ? outputs : 0) +
+      ((has_linear_residual(spec) || (config.residual && is_hidden)) && has_hidden_input(spec, index) ? inputs
+                                                                                                      : 0);
   values.per_source += index == 0 && config.input_projection ? job.hidden : 0;
   return values;
 }
@@ -124,13 +136,16 @@ LayerValues count_layer_values(const JobShape& job, int index, PassKind kind) {
 // The rows of all hidden layers' outputs. Halo rows that no pass writes stay unmapped.
 double count_activation_rows(const JobShape& job) {
   const double fresh_rows = job.get_fresh_rows(job.received);
-  const double unmapped_rows = job.exchanged_points * job.received.all - job.sum_over_points(fresh_rows, job.loss_width < job.hidden_width ? 0 : fresh_rows);
+  const double unmapped_rows =
+      job.exchanged_points * job.received.all -
+      job.sum_over_points(fresh_rows, job.loss_width < job.hidden_width ? 0 : fresh_rows);
   return job.points * job.rows - (job.is_stale ? 0 : unmapped_rows);
 }
 
 double estimate_training_layer_bytes(const JobShape& job) {
   const double first_layer_rows = job.computes_halo_outputs ? job.rows : job.owned_rows;
-  const double aggregate_values = is_linear_in_neighbors(job.spec.config) ? first_layer_rows * job.features : 0;
+  const double aggregate_values =
+      is_linear_in_neighbors(job.spec.config) ? first_layer_rows * job.features : 0;
   double value_count = aggregate_values + count_activation_rows(job) * job.hidden;
   const auto add_layer = [&](int index, PassKind kind, double destination_count) {
     const LayerValues values = count_layer_values(job, index, kind);
@@ -157,7 +172,8 @@ double estimate_inference_layer_bytes(const JobShape& job) {
   for (int index = 0; index <= job.points; ++index) {
     columns += count_layer_values(job, index, PassKind::kInference).per_source;
   }
-  const double unmapped_rows = job.points > 0 && job.evaluation_width < job.hidden_width ? job.received.all : 0;
+  const double unmapped_rows =
+      job.points > 0 && job.evaluation_width < job.hidden_width ? job.received.all : 0;
   return 4 * (job.rows * columns - unmapped_rows * job.hidden) + get_edge_list_bytes(job);
 }
 
@@ -167,7 +183,9 @@ double estimate_fresh_frame_bytes(const JobShape& job) {
   const auto count_values = [&](const RowCounts& counts) {
     return std::max(job.get_fresh_rows(counts) * width, job.get_fresh_loss_rows(counts) * job.loss_width);
   };
-  return job.exchanged_points > 0 ? 4 * count_frame_copies(job) * std::max(count_values(job.sent), count_values(job.received)) : 0;
+  return job.exchanged_points > 0
+             ? 4 * count_frame_copies(job) * std::max(count_values(job.sent), count_values(job.received))
+             : 0;
 }
 
 // What remains allocated of `byte_count` while the buffer is idle.
@@ -183,19 +201,23 @@ double estimate_saved_state_bytes(const JobShape& job) {
 double estimate_exchange_bytes(const JobShape& job) {
   const double fresh_frame_bytes = estimate_fresh_frame_bytes(job);
   if (!job.is_stale) {
-    const double gradient_values = (job.exchanged_points > 1 ? job.get_fresh_rows(job.sent) * job.hidden : 0) +
+    const double gradient_values =
+        (job.exchanged_points > 1 ? job.get_fresh_rows(job.sent) * job.hidden : 0) +
         (job.exchanged_points > 0 ? job.get_fresh_loss_rows(job.sent) * job.loss_width : 0);
     return 4 * gradient_values + fresh_frame_bytes;
   }
   // Each row has a reference at its sender and a cache at its receiver, and so has its gradient.
-  const double cache_bytes = 2 * job.exchanged_points * (job.received.all + job.sent.all) * static_cast<double>(job.stale_format.get_stored_bytes());
+  const double cache_bytes = 2 * job.exchanged_points * (job.received.all + job.sent.all) *
+                             static_cast<double>(job.stale_format.get_stored_bytes());
   const double mask_bytes = job.exchanged_points * job.owned_rows * job.hidden / 8;
   // A start-up pass encodes every row, with at least 8 bits per value.
   const double row_bytes = std::max(static_cast<double>(job.stale_format.get_wire_bytes()), job.hidden);
   const double max_channel_bytes = row_bytes * get_max_slot_count(job);
-  const double frame_bytes = job.exchanged_points > 1 ? max_channel_bytes : row_bytes * std::max(job.received.loss, job.sent.loss);
-  const double encoder_bytes = job.exchanged_points * (get_retained_bytes(row_bytes * job.received.all) + get_retained_bytes(row_bytes * job.sent.all)) +
-      max_channel_bytes - get_retained_bytes(max_channel_bytes);
+  const double frame_bytes =
+      job.exchanged_points > 1 ? max_channel_bytes : row_bytes * std::max(job.received.loss, job.sent.loss);
+  const double encoder_bytes = job.exchanged_points * (get_retained_bytes(row_bytes * job.received.all) +
+                                                       get_retained_bytes(row_bytes * job.sent.all)) +
+                               max_channel_bytes - get_retained_bytes(max_channel_bytes);
   return cache_bytes + mask_bytes + encoder_bytes + estimate_saved_state_bytes(job) +
          std::max(count_frame_copies(job) * frame_bytes, fresh_frame_bytes);
 }
@@ -203,7 +225,8 @@ double estimate_exchange_bytes(const JobShape& job) {
 // The final pass is always fp32. The caches are released before it.
 double estimate_final_pass_bytes(const JobShape& job) {
   const bool has_steps = job.spec.config.steps != 0;
-  const double score_bytes = job.spec.config.output_scores && !job.is_upper_bound ? 0 : 4 * job.owned_rows * job.outputs;
+  const double score_bytes =
+      job.spec.config.output_scores && !job.is_upper_bound ? 0 : 4 * job.owned_rows * job.outputs;
   const double output_bytes = score_bytes + 2 * job.get_result_bytes();
   const double snapshot_bytes = has_steps ? estimate_saved_state_bytes(job) : 0;
   if (has_steps && job.value_bytes == 4) {
@@ -214,13 +237,16 @@ double estimate_final_pass_bytes(const JobShape& job) {
   const double width = job.points > 1 ? job.hidden_width : job.points * job.evaluation_width;
   const double frame_bytes = 4 * width * count_frame_copies(job) * get_max_slot_count(job);
   const double converted_feature_bytes = 4 * job.rows * job.features;
-  return snapshot_bytes + std::max(converted_feature_bytes, estimate_inference_layer_bytes(job) + frame_bytes + output_bytes);
+  return snapshot_bytes +
+         std::max(converted_feature_bytes, estimate_inference_layer_bytes(job) + frame_bytes + output_bytes);
 }
 
 // Set-up holds a second copy of the features, and later one more list of the edges.
 double estimate_setup_bytes(const JobShape& job) {
-  const double edge_bytes = job.spec.config.steps == 0 ? get_edge_list_bytes(job)
-      : estimate_edge_bytes(job) + (may_condense_edges(job) ? kSetupBytesPerCutEdge * job.cut_edges : 0);
+  const double edge_bytes =
+      job.spec.config.steps == 0
+          ? get_edge_list_bytes(job)
+          : estimate_edge_bytes(job) + (may_condense_edges(job) ? kSetupBytesPerCutEdge * job.cut_edges : 0);
   return get_edge_list_bytes(job) + std::max(4 * job.rows * job.features, edge_bytes);
 }
 
@@ -228,27 +254,37 @@ double estimate_setup_bytes(const JobShape& job) {
 double estimate_permanent_bytes(const JobShape& job) {
   const ModelSpec& spec = job.spec;
   // A bf16 job keeps its edges for the final pass.
-  const double kept_edge_bytes = job.value_bytes == 2 ? (has_edge_weights(job) ? 8 : 4) * job.edges + 8 * job.owned_rows : 0;
+  const double kept_edge_bytes =
+      job.value_bytes == 2 ? (has_edge_weights(job) ? 8 : 4) * job.edges + 8 * job.owned_rows : 0;
   const double input_bytes = 4 * job.rows * job.features + get_edge_feature_bytes(job) + kept_edge_bytes +
-      (spec.task == Task::kMulticlass ? 0 : 4 * job.owned_rows * spec.output_count);
-  const double index_bytes = kIndexBytesPerNode * job.owned_rows + kIndexBytesPerSlot * (job.received.all + job.sent.all);
+                             (spec.task == Task::kMulticlass ? 0 : 4 * job.owned_rows * spec.output_count);
+  const double index_bytes =
+      kIndexBytesPerNode * job.owned_rows + kIndexBytesPerSlot * (job.received.all + job.sent.all);
   // The sums of each thread's chunks, the buffers of their reduction, and the scores that ROC AUC ranks.
   const MetricLayout metrics(spec);
-  const double metric_bytes = static_cast<double>(sizeof(double) * metrics.get_sum_count() * (kChunksPerThread * spec.config.threads + 2)) +
-      RankedScores::kBytesPerScore * job.owned_rows * metrics.get_ranking_count();
-  const double setup_log_bytes = std::min<double>(
-      job.sent.all * (4.0 * spec.feature_count + (job.computes_halo_outputs ? job.value_bytes * job.features : 0)), kMaxSetupLogBytes);
+  const double metric_bytes = static_cast<double>(sizeof(double) * metrics.get_sum_count() *
+                                                  (kChunksPerThread * spec.config.threads + 2)) +
+                              RankedScores::kBytesPerScore * job.owned_rows * metrics.get_ranking_count();
+  const double setup_log_bytes =
+      std::min<double>(job.sent.all * (4.0 * spec.feature_count +
+                                       (job.computes_halo_outputs ? job.value_bytes * job.features : 0)),
+                       kMaxSetupLogBytes);
   // The heap retains the frames that carried the halo's features.
-  const double feature_frame_bytes = count_frame_copies(job) * std::min<double>(4 * get_max_slot_count(job) * job.features, kMaxStaticRoundBytes);
-  return kProcessBytes + feature_frame_bytes + kBytesPerWeight * job.weights + input_bytes + index_bytes + metric_bytes + setup_log_bytes +
-      static_cast<double>(estimate_scheduler_bytes(spec, static_cast<LocalRowId>(job.owned_rows)));
+  const double feature_frame_bytes =
+      count_frame_copies(job) *
+      std::min<double>(4 * get_max_slot_count(job) * job.features, kMaxStaticRoundBytes);
+  return kProcessBytes + feature_frame_bytes + kBytesPerWeight * job.weights + input_bytes + index_bytes +
+         metric_bytes + setup_log_bytes +
+         static_cast<double>(estimate_scheduler_bytes(spec, static_cast<LocalRowId>(job.owned_rows)));
 }
 
 }  // namespace
 
 double estimate_memory_bytes(const JobShape& job) {
-  const double training_bytes = job.spec.config.steps != 0 ? estimate_training_layer_bytes(job) + estimate_exchange_bytes(job) : 0;
-  return estimate_permanent_bytes(job) + std::max({estimate_setup_bytes(job), training_bytes, estimate_final_pass_bytes(job)});
+  const double training_bytes =
+      job.spec.config.steps != 0 ? estimate_training_layer_bytes(job) + estimate_exchange_bytes(job) : 0;
+  return estimate_permanent_bytes(job) +
+         std::max({estimate_setup_bytes(job), training_bytes, estimate_final_pass_bytes(job)});
 }
 
 }  // namespace halograph

@@ -38,8 +38,10 @@ struct PassTraffic {
 
 // Gradients return through the slots of the received rows.
 template <typename CountBytes>
-PassTraffic make_step_traffic(const JobShape& job, const JobLayout& layout, const CountBytes& count_bytes, double round_count, double phases) {
-  return {count_bytes(job.sent) + count_bytes(job.received), 2 * count_bytes(layout.mean_rows), round_count, phases};
+PassTraffic make_step_traffic(const JobShape& job, const JobLayout& layout, const CountBytes& count_bytes,
+                              double round_count, double phases) {
+  return {count_bytes(job.sent) + count_bytes(job.received), 2 * count_bytes(layout.mean_rows), round_count,
+          phases};
 }
 
 // Where the halo rows of point 0 are computed, its partial means still travel in every pass.
@@ -48,7 +50,8 @@ double count_partial_mean_bytes(const JobShape& job, const RowCounts& counts) {
 }
 
 double count_fresh_bytes(const JobShape& job, const RowCounts& counts, double last_value_count) {
-  return 4 * job.sum_over_points(job.get_fresh_rows(counts) * job.hidden_width, last_value_count) + count_partial_mean_bytes(job, counts);
+  return 4 * job.sum_over_points(job.get_fresh_rows(counts) * job.hidden_width, last_value_count) +
+         count_partial_mean_bytes(job, counts);
 }
 
 PassTraffic estimate_evaluation_traffic(const JobShape& job, const JobLayout& layout) {
@@ -66,9 +69,11 @@ PassTraffic estimate_fresh_step_traffic(const JobShape& job, const JobLayout& la
 }
 
 PassTraffic estimate_stale_step_traffic(const JobShape& job, const JobLayout& layout) {
-  const auto row_bytes = static_cast<double>(job.stale_format.get_wire_bytes() + (job.stale_format.is_delta_coded() ? 1 : 0));
+  const auto row_bytes =
+      static_cast<double>(job.stale_format.get_wire_bytes() + (job.stale_format.is_delta_coded() ? 1 : 0));
   const auto count_bytes = [&](const RowCounts& counts) {
-    return row_bytes * job.sum_over_points(counts.all, counts.loss) / job.phases + count_partial_mean_bytes(job, counts);
+    return row_bytes * job.sum_over_points(counts.all, counts.loss) / job.phases +
+           count_partial_mean_bytes(job, counts);
   };
   return make_step_traffic(job, layout, count_bytes, /*round_count=*/1, job.phases);
 }
@@ -76,15 +81,18 @@ PassTraffic estimate_stale_step_traffic(const JobShape& job, const JobLayout& la
 // The size by which the trainer chooses the route of every round.
 RoundSize estimate_round_size(const JobShape& job, const JobLayout& layout) {
   const double channel_bytes = layout.mean_rows.all * static_cast<double>(job.stale_format.get_wire_bytes());
-  return {layout.mean_neighbor_count, job.is_stale ? channel_bytes * job.exchanged_points / job.phases : channel_bytes};
+  return {layout.mean_neighbor_count,
+          job.is_stale ? channel_bytes * job.exchanged_points / job.phases : channel_bytes};
 }
 
 // A worker relays an equal share of the rows of all workers, however many it has itself.
 uint64_t estimate_sent_bytes(const JobShape& job, const JobLayout& layout, const PassTraffic& traffic) {
   const double hop_count = estimate_hops_per_payload(layout.partition_count, estimate_round_size(job, layout),
                                                      static_cast<uint32_t>(traffic.phases));
-  const double header_bytes = kPayloadHeaderBytes * traffic.round_count * layout.mean_neighbor_count / traffic.phases;
-  return static_cast<uint64_t>(traffic.byte_count + (hop_count - 1) * traffic.mean_byte_count + hop_count * header_bytes);
+  const double header_bytes =
+      kPayloadHeaderBytes * traffic.round_count * layout.mean_neighbor_count / traffic.phases;
+  return static_cast<uint64_t>(traffic.byte_count + (hop_count - 1) * traffic.mean_byte_count +
+                               hop_count * header_bytes);
 }
 
 // Reductions have their own connections.
@@ -99,13 +107,15 @@ double estimate_connection_count(const JobShape& job, const JobLayout& layout) {
 // select a smaller form of the last layer, so the shares in between count too.
 double bound_memory_bytes(const ModelSpec& spec, const PartitionSize& partition, const JobLayout& layout) {
   const double training_count = layout.training_share * layout.mean_node_count * layout.partition_count;
-  const double max_share = std::min(training_count / std::max(static_cast<double>(partition.node_count), 1.0), 1.0);
+  const double max_share =
+      std::min(training_count / std::max(static_cast<double>(partition.node_count), 1.0), 1.0);
   double byte_count = 0;
   for (const double node_factor : {1 - kHaloSampleError, 1 + kHaloSampleError}) {
     JobLayout scaled_layout = layout;
     scaled_layout.mean_node_count *= node_factor;
     for (const double fraction : {0.0, 0.25, 0.5, 0.75, 1.0}) {
-      JobShape job(spec, partition, scaled_layout, bound_exchange_counts(partition, std::lerp(layout.training_share, max_share, fraction)));
+      JobShape job(spec, partition, scaled_layout,
+                   bound_exchange_counts(partition, std::lerp(layout.training_share, max_share, fraction)));
       job.is_upper_bound = true;
       byte_count = std::max(byte_count, estimate_memory_bytes(job));
     }
@@ -146,7 +156,8 @@ double estimate_core_seconds(const JobShape& job) {
       job.points * job.hidden * job.hidden * (job.is_stale && job.spec.config.correction ? 2 : 1);
   const double multiply_adds =
       job.owned_rows * (3 * job.weights - input_weights) + job.received.all * halo_products;
-  const double coded_values = job.received.all * job.sum_over_points(job.hidden, job.is_stale ? job.hidden : job.loss_width);
+  const double coded_values =
+      job.received.all * job.sum_over_points(job.hidden, job.is_stale ? job.hidden : job.loss_width);
   // The last layer aggregates into training nodes only.
   const double aggregated_values =
       2 * job.edges * job.hidden * std::max(job.points - 1 + job.training_share, 0.0);
@@ -178,51 +189,58 @@ WhiteningSizes get_whitening_sizes(const ModelSpec& spec) {
 ExchangeCounts bound_exchange_counts(const PartitionSize& partition, double training_share) {
   const auto halo_rows = static_cast<double>(partition.halo_row_count);
   // Training nodes read the most rows if all rows have equally many edges.
-  const double edges_per_row = std::max(static_cast<double>(partition.cut_edge_count) / std::max(halo_rows, 1.0), 1.0);
+  const double edges_per_row =
+      std::max(static_cast<double>(partition.cut_edge_count) / std::max(halo_rows, 1.0), 1.0);
   const double loss_share = 1 - std::pow(1 - training_share, edges_per_row);
   const RowCounts shares = {.all = 1, .loss = loss_share, .condensed = 1, .condensed_loss = loss_share};
   ExchangeCounts counts = {.training_share = training_share};
   counts.received.add_counts(shares, halo_rows);
-  counts.sent.add_counts(shares, static_cast<double>(partition.boundary_slot_count.value_or(partition.halo_row_count)));
+  counts.sent.add_counts(
+      shares, static_cast<double>(partition.boundary_slot_count.value_or(partition.halo_row_count)));
   return counts;
 }
 
-JobLayout make_job_layout(const DatasetInfo& info, std::span<const PartitionSize> partitions, std::span<const ExchangeCounts> counts) {
+JobLayout make_job_layout(const DatasetInfo& info, std::span<const PartitionSize> partitions,
+                          std::span<const ExchangeCounts> counts) {
   JobLayout layout = {static_cast<uint32_t>(partitions.size()), get_training_share(info)};
   const double share = 1.0 / layout.partition_count;
   for (size_t index = 0; index < partitions.size(); ++index) {
     const PartitionSize& size = partitions[index];
     layout.mean_node_count += share * static_cast<double>(size.node_count);
     layout.mean_neighbor_count += share * size.neighbor_count;
-    layout.mean_rows.add_counts((counts.empty() ? bound_exchange_counts(size, layout.training_share) : counts[index]).received, share);
+    layout.mean_rows.add_counts(
+        (counts.empty() ? bound_exchange_counts(size, layout.training_share) : counts[index]).received,
+        share);
   }
   return layout;
 }
 
 ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& partition,
                                     const JobLayout& layout, const std::optional<ExchangeCounts>& counts) {
-  const JobShape job(spec, partition, layout, counts.value_or(bound_exchange_counts(partition, layout.training_share)));
+  const JobShape job(spec, partition, layout,
+                     counts.value_or(bound_exchange_counts(partition, layout.training_share)));
   const WhiteningSizes whitening = get_whitening_sizes(spec);
-  // The weights, both moments, the best weights and the preconditioner.
-  const double model_state_bytes = 16 * job.weights + whitening.state_bytes;
+  // The weights, both moments and the best weights. The whitened optimizer also averages the weights.
+  const double model_state_bytes = (is_whitened(spec.config) ? 20 : 16) * job.weights + whitening.state_bytes;
   const double preconditioner_bytes = kPreconditionerCopyCount * whitening.state_bytes;
   const double connection_count = estimate_connection_count(job, layout);
   const PassTraffic fresh_traffic = estimate_fresh_step_traffic(job, layout);
-  return {
-      .memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(job) + preconditioner_bytes),
-      .reserved_memory_bytes =
-          static_cast<uint64_t>(kMemoryMarginFactor * (bound_memory_bytes(spec, partition, layout) + preconditioner_bytes) + kBytesPerConnection * connection_count),
-      .checkpoint_bytes = static_cast<uint64_t>(
-          model_state_bytes + job.get_saved_predictor_bytes() + job.get_saved_cache_bytes()),
-      .result_bytes = static_cast<uint64_t>(job.get_result_bytes()),
-      .boundary_bytes_per_step = estimate_sent_bytes(job, layout, job.is_stale ? estimate_stale_step_traffic(job, layout) : fresh_traffic),
-      .boundary_bytes_per_fresh_step = estimate_sent_bytes(job, layout, fresh_traffic),
-      .boundary_bytes_per_evaluation = estimate_sent_bytes(job, layout, estimate_evaluation_traffic(job, layout)),
-      .all_reduce_bytes_per_step = 8 * (get_weight_count(spec) + whitening.statistics_per_step) *
-                                   (layout.partition_count - 1) / layout.partition_count,
-      .connection_count = static_cast<uint64_t>(connection_count),
-      .core_seconds_per_step =
-          estimate_core_seconds(job) * get_relative_step_time(spec.config)};
+  return {.memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(job) + preconditioner_bytes),
+          .reserved_memory_bytes = static_cast<uint64_t>(
+              kMemoryMarginFactor * (bound_memory_bytes(spec, partition, layout) + preconditioner_bytes) +
+              kBytesPerConnection * connection_count),
+          .checkpoint_bytes = static_cast<uint64_t>(model_state_bytes + job.get_saved_predictor_bytes() +
+                                                    job.get_saved_cache_bytes()),
+          .result_bytes = static_cast<uint64_t>(job.get_result_bytes()),
+          .boundary_bytes_per_step = estimate_sent_bytes(
+              job, layout, job.is_stale ? estimate_stale_step_traffic(job, layout) : fresh_traffic),
+          .boundary_bytes_per_fresh_step = estimate_sent_bytes(job, layout, fresh_traffic),
+          .boundary_bytes_per_evaluation =
+              estimate_sent_bytes(job, layout, estimate_evaluation_traffic(job, layout)),
+          .all_reduce_bytes_per_step = 8 * (get_weight_count(spec) + whitening.statistics_per_step) *
+                                       (layout.partition_count - 1) / layout.partition_count,
+          .connection_count = static_cast<uint64_t>(connection_count),
+          .core_seconds_per_step = estimate_core_seconds(job) * get_relative_step_time(spec.config)};
 }
 
 }  // namespace halograph

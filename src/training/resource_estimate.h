@@ -24,7 +24,8 @@ struct JobLayout {
 ExchangeCounts bound_exchange_counts(const PartitionSize& partition, double training_share);
 
 // `counts` has one element per partition. If it is empty, their bounds apply.
-JobLayout make_job_layout(const DatasetInfo& info, std::span<const PartitionSize> partitions, std::span<const ExchangeCounts> counts = {});
+JobLayout make_job_layout(const DatasetInfo& info, std::span<const PartitionSize> partitions,
+                          std::span<const ExchangeCounts> counts = {});
 
 struct ResourceEstimate {
   uint64_t memory_bytes = 0;  // peak resident size, with loading and checkpoints, without connections
@@ -43,6 +44,7 @@ struct ResourceEstimate {
 
 // `spec.config` is resolved. Without `counts`, their bounds apply.
 ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& partition,
-                                    const JobLayout& layout, const std::optional<ExchangeCounts>& counts = {});
+                                    const JobLayout& layout,
+                                    const std::optional<ExchangeCounts>& counts = {});
 
 }  // namespace halograph

@@ -205,7 +205,18 @@ def test_plan_and_reservation_hold_when_one_partition_has_the_training_nodes(tmp
     arrays |= {"train_mask": nodes < 35_000, "valid_mask": nodes >= 35_000}
     np.savez(tmp_path / "graph.npz", **arrays)
     run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
-    job = (tmp_path / "dataset", "--workers", 6, "--threads", 1, "--model", "gin", "--layer-norm", "--layers", 2)
+    job = (
+        tmp_path / "dataset",
+        "--workers",
+        6,
+        "--threads",
+        1,
+        "--model",
+        "gin",
+        "--layer-norm",
+        "--layers",
+        2,
+    )
     job += ("--hidden", 128, "--staleness", 0, "--steps", 2)
 
     plan = json.loads(run_halograph("plan", *job, "--loopback", "--skip-timing", "--json").stdout)

@@ -24,7 +24,9 @@ class MemoryDataset final : public Dataset {
   }
 
   std::string read_auxiliary_file(const std::string& /*name*/) const override { return {}; }
-  std::string read_auxiliary_block(const std::string& /*name*/, uint64_t /*block_index*/) const override { return {}; }
+  std::string read_auxiliary_block(const std::string& /*name*/, uint64_t /*block_index*/) const override {
+    return {};
+  }
 
  private:
   const MemoryGraph& graph_;
@@ -54,11 +56,14 @@ void expect_estimated_bytes(const MemoryGraph& graph, JobConfig config) {
   const DatasetInfo info = graph.get_info();
   const PartitionMap map = graph.make_partition_map(3);
   ThreadPool pool(1);
-  const PartitionStatistics statistics = measure_partitions(MemoryDataset(graph, info), map, pool, is_linear_in_neighbors(config));
+  const PartitionStatistics statistics =
+      measure_partitions(MemoryDataset(graph, info), map, pool, is_linear_in_neighbors(config));
   const JobLayout layout = make_job_layout(info, statistics.partitions, statistics.exchange_counts);
   run_job(graph, config, map, [&](Trainer& trainer, Transport& transport) {
     const PartitionId partition = transport.get_partition();
-    const ResourceEstimate estimate = estimate_resources(make_model_spec(config, info), statistics.partitions[partition], layout, statistics.exchange_counts[partition]);
+    const ResourceEstimate estimate =
+        estimate_resources(make_model_spec(config, info), statistics.partitions[partition], layout,
+                           statistics.exchange_counts[partition]);
     trainer.run_step({});
     const auto previous_counts = transport.get_sent_byte_counts();
     trainer.run_step({});
@@ -66,14 +71,16 @@ void expect_estimated_bytes(const MemoryGraph& graph, JobConfig config) {
       const auto index = static_cast<size_t>(traffic);
       return static_cast<double>(transport.get_sent_byte_counts()[index] - previous_counts[index]);
     };
-    const uint64_t step_bytes = config.guard ? estimate.boundary_bytes_per_fresh_step : estimate.boundary_bytes_per_step;
+    const uint64_t step_bytes =
+        config.guard ? estimate.boundary_bytes_per_fresh_step : estimate.boundary_bytes_per_step;
     EXPECT_NEAR(get_sent_bytes(TrafficClass::kBoundary) / step_bytes, 1, 0.05);
     EXPECT_NEAR(get_sent_bytes(TrafficClass::kEvaluation) / estimate.boundary_bytes_per_evaluation, 1, 0.05);
     if (config.guard) {
       return;  // A checkpoint of the synchronous start has no caches.
     }
     const Snapshot snapshot = trainer.take_snapshot();
-    const auto snapshot_bytes = static_cast<double>(snapshot.model_state.size() + snapshot.cache_state.size());
+    const auto snapshot_bytes =
+        static_cast<double>(snapshot.model_state.size() + snapshot.cache_state.size());
     EXPECT_NEAR(snapshot_bytes / estimate.checkpoint_bytes, 1, 0.1);
   });
 }
@@ -81,19 +88,18 @@ void expect_estimated_bytes(const MemoryGraph& graph, JobConfig config) {
 // The halo is large, so that frame headers and the predictor's samples are a small part of the bytes.
 TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAnEvaluationAndACheckpoint) {
   const MemoryGraph graph = make_graph_with_hub();
-  const std::vector<JobConfig> configs = {
-      {.staleness = 0, .guard = false},
-      {.staleness = 1, .wire_bits = 4, .guard = false},
-      {.wire_bits = 4, .guard = false},
-      {.wire_bits = 4},
-      {.guard = false},
-      {.layers = 2},
-      {.layers = 5, .guard = false, .precision = "bf16"},
-      {.model = "gcn", .layers = 5},
-      {.model = "gin"},
-      {.model = "gat"},
-      {.input_projection = true},
-      {.optimizer = "whitened", .staleness = 0, .guard = false}};
+  const std::vector<JobConfig> configs = {{.staleness = 0, .guard = false},
+                                          {.staleness = 1, .wire_bits = 4, .guard = false},
+                                          {.wire_bits = 4, .guard = false},
+                                          {.wire_bits = 4},
+                                          {.guard = false},
+                                          {.layers = 2},
+                                          {.layers = 5, .guard = false, .precision = "bf16"},
+                                          {.model = "gcn", .layers = 5},
+                                          {.model = "gin"},
+                                          {.model = "gat"},
+                                          {.input_projection = true},
+                                          {.optimizer = "whitened", .staleness = 0, .guard = false}};
   for (size_t index = 0; index < configs.size(); ++index) {
     SCOPED_TRACE(index);
     expect_estimated_bytes(graph, configs[index]);
@@ -107,7 +113,9 @@ TEST(ResourceEstimateTest, DrawsTheSplitOfADatasetWithTooManyFeaturesToRead) {
     DatasetInfo info = graph.get_info();
     info.feature_count = feature_count;
     ThreadPool pool(1);
-    return measure_partitions(MemoryDataset(graph, info), graph.make_partition_map(2), pool).exchange_counts[0].received.loss;
+    return measure_partitions(MemoryDataset(graph, info), graph.make_partition_map(2), pool)
+        .exchange_counts[0]
+        .received.loss;
   };
   const double ratio = count_loss_rows(1 << 20) / count_loss_rows(MemoryGraph::kFeatureCount);
   EXPECT_NE(ratio, 1);
@@ -120,7 +128,8 @@ TEST(ResourceEstimateTest, StaleJobHasMemoryForTheFramesOfItsStartUpPasses) {
                             .feature_count = 32,
                             .output_count = 32};
     const std::vector partitions(4, PartitionSize{.node_count = 100'000, .halo_row_count = 300'000});
-    return estimate_resources(spec, partitions[0], make_job_layout({.node_count = 400'000, .train_count = 400'000}, partitions));
+    return estimate_resources(spec, partitions[0],
+                              make_job_layout({.node_count = 400'000, .train_count = 400'000}, partitions));
   };
   const ResourceEstimate stale = estimate_job(64);
   // A start-up pass is a synchronous one, beside the senders' references and the last snapshot.

@@ -34,7 +34,14 @@ constexpr double kNetworkCoreSecondsPerByte = 6e-9;
 constexpr uint64_t kLoopbackConnectionBytes = 24 << 10;
 constexpr uint64_t kTlsConnectionBytes = 192 << 10;
 // The estimates whose maximum over the partitions is reported.
-constexpr std::array kByteCountKeys = {"memory_bytes", "reserved_memory_bytes", "checkpoint_bytes", "result_bytes", "boundary_bytes_per_step", "boundary_bytes_per_fresh_step", "boundary_bytes_per_evaluation", "all_reduce_bytes_per_step"};
+constexpr std::array kByteCountKeys = {"memory_bytes",
+                                       "reserved_memory_bytes",
+                                       "checkpoint_bytes",
+                                       "result_bytes",
+                                       "boundary_bytes_per_step",
+                                       "boundary_bytes_per_fresh_step",
+                                       "boundary_bytes_per_evaluation",
+                                       "all_reduce_bytes_per_step"};
 constexpr std::array kTimeKeys = {"compute_seconds_per_step", "step_seconds"};
 
 struct PlanOptions {
@@ -58,11 +65,12 @@ struct PlannedJob {
 
 PlannedJob make_planned_job(const JobConfig& config, const PlannedGraph& graph, bool skips_timing) {
   const DatasetInfo& info = graph.info;
-  PlannedJob job{make_model_spec(config, info), make_job_layout(info, graph.partitions, graph.exchange_counts)};
+  PlannedJob job{make_model_spec(config, info),
+                 make_job_layout(info, graph.partitions, graph.exchange_counts)};
   validate_model_spec(job.spec);
   if (!skips_timing) {
-    job.calibration = calibrate_step_time(job.spec, info, graph.partitions[graph.typical_index],
-                                          job.layout, graph.make_sample);
+    job.calibration = calibrate_step_time(job.spec, info, graph.partitions[graph.typical_index], job.layout,
+                                          graph.make_sample);
   }
   return job;
 }
@@ -130,7 +138,8 @@ Json compute_plan(const PlanOptions& options) {
   const PlannedJob job = make_planned_job(config, graph, options.skips_timing);
   Json partitions = Json::array();
   for (PartitionId partition = 0; partition < graph.partitions.size(); ++partition) {
-    partitions.push_back(describe_partition(options, job, partition, graph.partitions[partition], graph.exchange_counts[partition]));
+    partitions.push_back(describe_partition(options, job, partition, graph.partitions[partition],
+                                            graph.exchange_counts[partition]));
   }
   const double node_count = info.node_count;
   Json plan = {

@@ -79,7 +79,10 @@ PlannedGraph measure_dataset(const std::string& location, int worker_count, bool
   PartitionStatistics statistics = measure_partitions(*dataset, map, pool, splits_hubs);
   const PartitionId typical_index = find_typical_partition(statistics.partitions);
   return {
-      dataset->get_info(), std::move(statistics.partitions), std::move(statistics.exchange_counts), statistics.boundary_node_count,
+      dataset->get_info(),
+      std::move(statistics.partitions),
+      std::move(statistics.exchange_counts),
+      statistics.boundary_node_count,
       [=](uint32_t node_count) { return read_sample_partition(*dataset, map, typical_index, node_count); },
       typical_index};
 }

@@ -41,14 +41,16 @@ LargeVector<PartitionId> get_node_partitions(const DatasetInfo& info, const Part
 }
 
 // One flag for each of the `node_count` nodes of `shards`.
-std::vector<bool> find_training_nodes(const Dataset& dataset, std::span<const ShardId> shards, size_t node_count, ThreadPool& pool) {
+std::vector<bool> find_training_nodes(const Dataset& dataset, std::span<const ShardId> shards,
+                                      size_t node_count, ThreadPool& pool) {
   const DatasetInfo& info = dataset.get_info();
   const bool reads_split = sizeof(float) * info.node_count * info.feature_count <= kMaxReadFeatureBytes;
   const NodeTargets targets = reads_split ? dataset.read_shard_targets(shards, pool).targets : NodeTargets{};
   std::vector<bool> is_training(node_count);
   for (size_t row = 0; row < node_count; ++row) {
-    is_training[row] = reads_split ? targets.splits[row] == Split::kTrain
-                                   : convert_to_unit_interval(hash_keys(shards[0], row)) < get_training_share(info);
+    is_training[row] = reads_split
+                           ? targets.splits[row] == Split::kTrain
+                           : convert_to_unit_interval(hash_keys(shards[0], row)) < get_training_share(info);
   }
   return is_training;
 }
@@ -77,7 +79,9 @@ class CutCounter {
 
   double get_destination_count() const { return destination_number_; }
   double get_mean_count(PartitionId owner) const { return owners_[owner].mean_count; }
-  double get_row_count(PartitionId owner) const { return owners_[owner].source_count + get_mean_count(owner); }
+  double get_row_count(PartitionId owner) const {
+    return owners_[owner].source_count + get_mean_count(owner);
+  }
   double get_condensed_count(PartitionId owner) const {
     return std::min<double>(get_row_count(owner), owners_[owner].destination_count);
   }
@@ -115,7 +119,8 @@ PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMa
   const DatasetInfo& info = dataset.get_info();
   const LargeVector<PartitionId> node_partitions = get_node_partitions(info, map);
   LargeVector<uint8_t> is_boundary_node(info.node_count, 0);
-  PartitionStatistics statistics{std::vector<PartitionSize>(map.partition_count), std::vector<ExchangeCounts>(map.partition_count)};
+  PartitionStatistics statistics{std::vector<PartitionSize>(map.partition_count),
+                                 std::vector<ExchangeCounts>(map.partition_count)};
   const uint64_t min_hub_degree =
       splits_hubs ? get_min_hub_degree(info.node_count, map.partition_count) : UINT64_MAX;
   std::mutex mutex;  // for are_neighbors and statistics.exchange_counts
@@ -143,20 +148,24 @@ PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMa
     ThreadPool own_thread(1);
     split_into_batches(info, get_partition_shards(map, partition), [&](std::span<const ShardId> shards) {
       const ShardData data = dataset.read_shard_edges(shards, own_thread);
-      const std::vector<bool> is_training = find_training_nodes(dataset, shards, data.edge_offsets.size() - 1, own_thread);
+      const std::vector<bool> is_training =
+          find_training_nodes(dataset, shards, data.edge_offsets.size() - 1, own_thread);
       size.node_count += is_training.size();
       size.edge_count += data.edge_sources.size();
       for (size_t row = 0; row < is_training.size(); ++row) {
         add_node({data.edge_sources.data() + data.edge_offsets[row],
-                     data.edge_sources.data() + data.edge_offsets[row + 1]}, is_training[row]);
+                  data.edge_sources.data() + data.edge_offsets[row + 1]},
+                 is_training[row]);
       }
     });
     statistics.partitions[partition] = size;
     const std::scoped_lock lock(mutex);
-    statistics.exchange_counts[partition].training_share = loss_edges.get_destination_count() / std::max(static_cast<double>(size.node_count), 1.0);
+    statistics.exchange_counts[partition].training_share =
+        loss_edges.get_destination_count() / std::max(static_cast<double>(size.node_count), 1.0);
     for (PartitionId owner = 0; owner < map.partition_count; ++owner) {
       const RowCounts counts = {all_edges.get_row_count(owner), loss_edges.get_row_count(owner),
-          all_edges.get_condensed_count(owner), loss_edges.get_condensed_count(owner), all_edges.get_mean_count(owner)};
+                                all_edges.get_condensed_count(owner), loss_edges.get_condensed_count(owner),
+                                all_edges.get_mean_count(owner)};
       if (counts.all > 0) {
         statistics.exchange_counts[partition].received.add_counts(counts);
         statistics.exchange_counts[owner].sent.add_counts(counts);
