@@ -194,15 +194,15 @@ def test_bf16_job_stays_within_its_reservation(tmp_path, labels, graph_shape, fl
 
 
 def test_job_with_many_cut_edges_stays_within_its_reservation(tmp_path):
-    arrays = make_random_arrays(np.arange(15_000) % 4, 300, 16, 15_000, training_share=0.01)
+    arrays = make_random_arrays(np.arange(30_000) % 4, 300, 16, 30_000, training_share=0.01)
 
-    assert_within_reservation(tmp_path, arrays, "--workers", 3, "--threads", 1, "--hidden", 16, "--steps", 2)
+    assert_within_reservation(tmp_path, arrays, "--workers", 4, "--threads", 1, "--hidden", 16, "--steps", 2)
 
 
 def test_plan_and_reservation_hold_when_one_partition_has_the_training_nodes(tmp_path):
     nodes = np.arange(100_000)
     arrays = make_random_arrays(nodes % 4, 4, 16, 50, training_share=0)
-    arrays |= {"train_mask": nodes < 35_000, "valid_mask": nodes >= 35_000}
+    arrays |= {"train_mask": nodes < 25_000, "valid_mask": nodes >= 25_000}
     np.savez(tmp_path / "graph.npz", **arrays)
     run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
     job = (
@@ -217,7 +217,7 @@ def test_plan_and_reservation_hold_when_one_partition_has_the_training_nodes(tmp
         "--layers",
         2,
     )
-    job += ("--hidden", 128, "--staleness", 0, "--steps", 2)
+    job += ("--hidden", 128, "--synchronous-steps", 8, "--steps", 10)
 
     plan = json.loads(run_halograph("plan", *job, "--loopback", "--skip-timing", "--json").stdout)
     run_halograph("train", *job, "--output", tmp_path / "run")
