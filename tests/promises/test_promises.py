@@ -82,6 +82,11 @@ def test_promises_hold_for_jobs_that_stay_synchronous(tmp_path):
     run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 3, expects_stale_rows=False)
 
 
+def test_promises_hold_for_stale_jobs_with_hubs(tmp_path):
+    flags = ["--no-namespaces", "--workload", "hubs", "--seed", 7]
+    run_checker(tmp_path / "run", *flags, "--faults", "kill_worker", "lose_cache")
+
+
 def test_promises_hold_for_damped_jobs(tmp_path):
     flags = ["--no-namespaces", "--workload", "damped", "--config", json.dumps({"rebalance": False})]
     summaries = run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 3)

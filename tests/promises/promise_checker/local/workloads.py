@@ -2,10 +2,11 @@
 
 import random
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 from e2e_support import Graph, make_community_graph, make_high_cut_graph
 
 from ..recorder import Workload
@@ -20,6 +21,14 @@ SLOW_WORKER_INDEXES = (0, 3)
 
 def make_low_cut_graph(seed: int) -> Graph:
     return make_community_graph(node_count=12_000, seed=seed)
+
+
+def make_hub_graph(seed: int) -> Graph:
+    """Three training nodes have two edges from every node, so they read partial means."""
+    graph = make_low_cut_graph(seed)
+    sources = np.tile(np.arange(len(graph.features)), 2)
+    hub_edges = [np.stack([sources, np.full_like(sources, hub)]) for hub in graph.train_index[:3]]
+    return replace(graph, edge_index=np.hstack([graph.edge_index, *hub_edges]))
 
 
 @dataclass(frozen=True)
@@ -60,6 +69,8 @@ SHAPES = {
         | {"learning_rate": 0.0007, "guard": True, "synchronous_steps": 8},
         slow_worker_indexes=SLOW_WORKER_INDEXES,
     ),
+    # Fresh rounds of partial means within stale steps.
+    "hubs": Shape(make_hub_graph, (400,), config={"model": "sage", "synchronous_steps": 16}),
     # Two history pieces.
     "long": Shape(make_low_cut_graph, (17_000,), config={"checkpoint_interval": 230, "trace_rows": False}),
     # The guard's changes of mode, sliced all-reduces, and pieces of over 4 MiB, which bypass the page cache.
