@@ -37,8 +37,9 @@ def measure_gap(runner, graph, worker_count, settings):
 
 
 def test_guard_and_correction_repair_a_graph_that_plain_staleness_fails(runner):
-    protected = run_cell(runner, Cell("axes", "river-network", {**SHORT_JOB, "synchronous_steps": 0}))
-    unprotected_settings = {**SHORT_JOB, "guard": False, "correction": False}
+    settings = {**SHORT_JOB, "staleness": 20}
+    protected = run_cell(runner, Cell("axes", "river-network", {**settings, "synchronous_steps": 0}))
+    unprotected_settings = {**settings, "guard": False, "correction": False}
     unprotected = run_cell(runner, Cell("axes", "river-network", unprotected_settings))
 
     assert protected.get_worst_gap() > -1
