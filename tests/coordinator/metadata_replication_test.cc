@@ -65,6 +65,21 @@ TEST_F(HolderTest, GenerationStartsOnlyOnceItIsConfirmed) {
   EXPECT_TRUE(get_directive(member).has_assignment());
 }
 
+TEST_F(HolderTest, NewLeaderReportsTheProgressOfAGenerationThatCannotBeConfirmed) {
+  start_machines(2);
+  submit_job(1);
+  const std::string member = get_member_name(get_job(), 0);
+  const std::string other_holder = member == "a" ? "b" : "a";
+  start_term();
+  reconnect_workers({member});
+  lose_worker(other_holder);
+  advance_seconds(1);
+  EXPECT_THAT(get_progress()["reason"].get<std::string>(), HasSubstr("two machines"));
+  start_workers({other_holder});
+  advance_seconds(1);
+  EXPECT_TRUE(get_directive(member).has_assignment());
+}
+
 TEST_F(RunningJobTest, ManifestReachesNoWorkerBeforeItIsConfirmed) {
   blocked_holders_ = {"b"};
   store_piece("b", take_checkpoint("a", 10));
@@ -130,6 +145,69 @@ TEST_F(HolderTest, StoppedHoldersLeaveTheSetAfterTheGracePeriodDownToThree) {
   lose_worker("b");
   start_workers({"c"});
   EXPECT_TRUE(add_user("ada"));
+}
+
+class HolderShutdownTest : public HolderTest {
+ protected:
+  // Each letter of `names` is a worker.
+  void begin_shutdown(std::string_view names) {
+    for (const char name : names) {
+      heartbeats_.at({name}).set_is_shutting_down(true);
+      send_heartbeat({name});
+      stop_released_workers();
+      run_periodic_checks(state_);
+      commit_changes();
+    }
+  }
+
+  // Returns the concatenated names of the live workers.
+  std::string stop_released_workers() {
+    std::string live_names;
+    for (const auto& [name, worker] : state_.workers) {
+      if (get_directive(name).may_exit()) {
+        lose_worker(name);
+      }
+      live_names += worker.status == WorkerStatus::kLive ? name : "";
+    }
+    return live_names;
+  }
+};
+
+TEST_F(HolderShutdownTest, MajorityThatShutsDownIsReplacedBeforeItExits) {
+  start_machines(8);
+  begin_shutdown("cdefgh");
+  EXPECT_EQ(stop_released_workers(), "abfgh");
+  advance_seconds(2);
+  EXPECT_EQ(stop_released_workers(), "ab");
+  EXPECT_TRUE(add_user("ada"));
+}
+
+TEST_F(HolderShutdownTest, ClusterThatShutsDownKeepsItsHoldersAndExitsAtOnce) {
+  start_machines(8);
+  begin_shutdown("abcdefgh");
+  EXPECT_EQ(stop_released_workers(), "");
+  EXPECT_EQ(get_holder_names(), "abcdefgh");
+}
+
+TEST_F(HolderShutdownTest, BlockedReplacementDelaysAnExitOnlyForATimeout) {
+  start_machines(5);
+  blocked_holders_ = {"a"};
+  begin_shutdown("cde");
+  advance_seconds(11);
+  EXPECT_EQ(stop_released_workers(), "ab");
+}
+
+TEST_F(HolderTest, WorkerOfAnEarlierReleaseCountsForNoWriteQuorum) {
+  start_machines(1);
+  proto::WorkerInfo& info = *heartbeats_["b"].mutable_worker() = heartbeats_.at("a").worker();
+  info.set_name("b");
+  info.set_machine("b");
+  send_heartbeat("b");
+  advance_seconds(1);
+  EXPECT_THROW(require_write_quorum(state_), Error);
+  start_workers({"c"});
+  EXPECT_TRUE(add_user("ada"));
+  EXPECT_EQ(get_holder_names(), "ac");
 }
 
 TEST_F(HolderTest, NewMachineReplacesOneOfTwoOnlyOnceThatIsGivenUp) {

@@ -241,6 +241,39 @@ TEST_F(RunningJobTest, FilesOfADeletedJobAreDeletedAfterTheEvictionOfItsTombston
   EXPECT_TRUE(get_directive("b").retentions().at(0).is_deleted());
 }
 
+class UpgradedStoreTest : public RunningJobTest {
+ protected:
+  // Removes what release 0.3.0 did not write.
+  void upgrade_on_store(std::map<std::string, Bytes> store) {
+    store_ = std::move(store);
+    store_.erase("header");
+    store_.erase("versions");
+    store_["machines"] = "";
+    for (auto& [name, heartbeat] : heartbeats_) {
+      heartbeat.clear_metadata_status();
+    }
+    start_term(/*is_store_continuous=*/false);
+    start_workers({"a", "b"});
+    advance_seconds(11);
+  }
+};
+
+TEST_F(UpgradedStoreTest, StoreThatLacksASavedStepOrItsJobIsNotServed) {
+  const auto store_without_step = store_;
+  auto store_without_job = store_;
+  store_without_job.erase("jobs/job");
+  save_checkpoint(10);
+  const auto latest_store = store_;
+  for (const auto& store : {store_without_step, store_without_job}) {
+    upgrade_on_store(store);
+    EXPECT_EQ(get_directive("a").retentions_size(), 0);
+    ASSERT_TRUE(state_.guard.is_active);
+    EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("manifests of jobs [job]"));
+  }
+  upgrade_on_store(latest_store);
+  EXPECT_FALSE(state_.guard.is_active);
+}
+
 TEST_F(RunningJobTest, FilesOfAnAbandonedHistoryAreDeletedAndItsGenerationIsNotReused) {
   save_checkpoint(10);
   start_workers({"c"});

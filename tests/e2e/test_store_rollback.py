@@ -655,6 +655,13 @@ def test_two_of_four_machines_accept_a_job_after_the_others_fail_together(start_
     cluster.submit_job(small_dataset, 2, "--retry-timeout", 10)
 
 
+def test_two_of_six_machines_accept_a_job_after_the_others_get_sigterm(start_cluster, small_dataset):
+    cluster = start_cluster(machines=6)
+    for name in cluster.get_process_names("worker")[2:]:
+        cluster.kill_process(name, signal.SIGTERM)
+    cluster.submit_job(small_dataset, 2, "--retry-timeout", 10)
+
+
 def test_deletion_is_not_confirmed_by_machines_that_are_no_holders(start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
     job_id = run_job(cluster, small_dataset)

@@ -18,9 +18,11 @@ constexpr Duration kChangeIntervalPerWorker = std::chrono::milliseconds(10);
 
 enum HolderRank : uint8_t { kAvailable, kRecentlyStopped, kUnavailable, kDraining, kIneligible };
 
-HolderRank get_holder_rank(const ClusterState& state, const Worker& worker, bool is_holder) {
+HolderRank get_holder_rank(const ClusterState& state, const Worker& worker, bool is_holder,
+                           bool needs_handover = false) {
   const bool is_available = is_holder
-                                ? worker.status != WorkerStatus::kLost && !worker.has_storage_failed
+                                ? worker.status != WorkerStatus::kLost && !worker.has_storage_failed &&
+                                      !(needs_handover && worker.is_shutting_down)
                                 : worker.metadata && worker.storage_error.empty() && !worker.is_shutting_down;
   const bool is_draining = is_machine_draining(state, worker.info.machine());
   if (is_available) {
@@ -30,7 +32,7 @@ HolderRank get_holder_rank(const ClusterState& state, const Worker& worker, bool
     return kIneligible;
   }
   // Otherwise a cluster that is stopped could not restart without the machines that stopped last.
-  return worker.status == WorkerStatus::kLost && worker.has_shut_down &&
+  return !needs_handover && worker.status == WorkerStatus::kLost && worker.has_shut_down &&
                  !has_lasted(state, worker.status_time, get_grace_period(state))
              ? kRecentlyStopped
              : kUnavailable;
@@ -50,6 +52,27 @@ size_t get_max_machine_count(HolderRank rank) {
   }
 }
 
+// Whether the holders that are shutting down would take the write quorum with them, although the workers that
+// stay could form one.
+bool needs_holder_handover(const ClusterState& state) {
+  const Holders holders = decode_holders(state.replication.header.holders());
+  bool has_exiting_holder = false;
+  std::set<std::string_view> staying_machines;
+  std::set<std::string_view> staying_holder_machines;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.is_shutting_down) {
+      has_exiting_holder |= holders.contains(name);
+    } else if (worker.metadata && worker.storage_error.empty()) {
+      staying_machines.insert(worker.info.machine());
+      if (holders.contains(name)) {
+        staying_holder_machines.insert(worker.info.machine());
+      }
+    }
+  }
+  return has_exiting_holder && staying_machines.size() >= 2 &&
+         staying_holder_machines.size() < get_write_quorum_size(list_holder_machines(holders).size());
+}
+
 struct MachineCandidate {
   HolderRank rank = kIneligible;
   std::vector<const Worker*> workers;  // of that rank, the present holders first
@@ -58,10 +81,11 @@ struct MachineCandidate {
 std::vector<MachineCandidate> list_machine_candidates(const ClusterState& state, const Holders& holders) {
   std::map<std::string_view, size_t> indices;
   std::vector<MachineCandidate> machines;
+  const bool needs_handover = needs_holder_handover(state);
   for (const auto& [name, worker] : state.workers) {
     const auto [entry, is_new] = indices.try_emplace(worker.info.machine(), machines.size());
     MachineCandidate& machine = is_new ? machines.emplace_back() : machines[entry->second];
-    const HolderRank rank = get_holder_rank(state, worker, holders.contains(name));
+    const HolderRank rank = get_holder_rank(state, worker, holders.contains(name), needs_handover);
     if (rank < machine.rank) {
       machine = {rank};
     }
@@ -172,6 +196,10 @@ void advance_holder_change(ClusterState& state) {
 }
 
 void plan_holder_change(ClusterState& state) {
+  // A cluster that is stopped as a whole keeps its holders.
+  if (may_further_shutdowns_follow(state) && needs_holder_handover(state)) {
+    return;
+  }
   const Replication& replication = state.replication;
   const Holders holders = decode_holders(replication.header.holders());
   const Holders next_holders = decode_holders(replication.header.next_holders());
@@ -199,6 +227,14 @@ bool is_holder_change_pending(const ClusterState& state) {
          (!replication.header.next_holders().empty() ||
           replication.quorum_index < replication.holders_index ||
           !changes_only_spread(state, decode_holders(replication.header.holders()), propose_holders(state)));
+}
+
+bool is_holder_handover_pending(const ClusterState& state) {
+  return state.now < state.last_shutdown_time + get_failure_timeout(state) && needs_holder_handover(state);
+}
+
+bool may_further_shutdowns_follow(const ClusterState& state) {
+  return state.now < state.last_shutdown_time + get_failure_timeout(state) / 20;
 }
 
 std::string describe_holder_dependency(const ClusterState& state, const std::string& machine) {

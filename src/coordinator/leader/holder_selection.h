@@ -16,6 +16,12 @@ void plan_holder_change(ClusterState& state);
 // Whether a change is under way, or due and possible, other than one that only improves the spread.
 bool is_holder_change_pending(const ClusterState& state);
 
+// Whether workers that are shutting down must wait until those that stay have a write quorum without them.
+bool is_holder_handover_pending(const ClusterState& state);
+
+// Workers that get SIGTERM at once do not report it at once.
+bool may_further_shutdowns_follow(const ClusterState& state);
+
 // Why the metadata does not allow the draining `machine` to be switched off, or empty.
 std::string describe_holder_dependency(const ClusterState& state, const std::string& machine);
 

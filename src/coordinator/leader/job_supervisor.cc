@@ -6,6 +6,7 @@
 
 #include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/fault_diagnosis.h"
+#include "coordinator/leader/holder_selection.h"
 #include "coordinator/leader/job_failures.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
@@ -42,18 +43,23 @@ bool has_unconfirmed_member(const ClusterState& state, const Job& job) {
   });
 }
 
-// A new leader cannot tell the step of a generation that nobody runs any more.
-void abort_unobservable_generation(ClusterState& state, Job& job) {
+// A new leader cannot tell the step of a generation that nobody runs, and that no member can enter because
+// too few holders remain to confirm it.
+bool is_generation_unobservable(const ClusterState& state, const Job& job) {
   if (compute_job_step(job)) {
-    return;
+    return false;
   }
+  const bool can_assign =
+      is_index_confirmed(state, job.generation_index) || describe_missing_quorum(state).empty();
   for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
     const Worker* worker = find_member_process(state, job, partition);
-    if (worker != nullptr && worker->status != WorkerStatus::kLost) {
-      return;
+    if (worker != nullptr && worker->status != WorkerStatus::kLost &&
+        (can_assign || worker->status == WorkerStatus::kUnconfirmed ||
+         worker->current_run == std::pair(job.record.job_id(), job.record.generation()))) {
+      return false;
     }
   }
-  abort_generation(state, job);
+  return true;
 }
 
 // Gives the partition of a failed run to a spare on a machine that has not failed. Without one, it exchanges
@@ -191,7 +197,9 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
 void recover_job(ClusterState& state, Job& job, const Fault& fault) {
   job.generation.outage->grace_period.record_arrivals(state);
   attribute_common_crash(state, job);
-  abort_unobservable_generation(state, job);
+  if (is_generation_unobservable(state, job)) {
+    abort_generation(state, job);
+  }
   if (state.now < job.restart_time || has_unconfirmed_member(state, job)) {
     set_stall_reason(state, job, "");
     return;
@@ -246,7 +254,10 @@ void supervise_job(ClusterState& state, Job& job) {
   if (advance_replay(state, job)) {
     return;
   }
-  const std::optional<Fault> fault = diagnose_fault(state, job);
+  std::optional<Fault> fault = diagnose_fault(state, job);
+  if (!fault && is_generation_unobservable(state, job)) {
+    fault = Fault{fmt::format("generation {} could not start", job.record.generation())};
+  }
   if (!fault) {
     continue_job(state, job);
   } else if (fault->kind == Fault::Kind::kPermanentError) {
@@ -270,16 +281,17 @@ void supervise_job(ClusterState& state, Job& job) {
 void update_shutdown_permission(ClusterState& state) {
   const auto is_shutting_down = [](const auto& item) { return item.second.is_shutting_down; };
   // When every process gets SIGTERM at once, an idle replica target may report it before the members do.
-  const bool may_others_follow = state.now < state.last_shutdown_time + get_failure_timeout(state) / 20;
+  const bool may_others_follow = may_further_shutdowns_follow(state);
   const auto is_saving = [&](const std::string& job_id) {
     const Job& job = state.jobs.at(job_id);
     const bool can_save = job.record.is_generation_running() && !job.generation.outage;
     return (job.manifest && !is_manifest_saved(job)) ||
            (can_save && (may_others_follow || is_shutdown_checkpoint_pending(state, job)));
   };
-  const bool is_pending = std::ranges::any_of(state.workers, is_shutting_down) &&
-                          has_two_live_machines(state) && describe_missing_holders(state).empty() &&
-                          std::ranges::any_of(state.unfinished_job_ids, is_saving);
+  const bool is_pending =
+      std::ranges::any_of(state.workers, is_shutting_down) && has_two_live_machines(state) &&
+      describe_missing_holders(state).empty() &&
+      (std::ranges::any_of(state.unfinished_job_ids, is_saving) || is_holder_handover_pending(state));
   if (std::exchange(state.is_shutdown_checkpoint_pending, is_pending) != is_pending) {
     for (const auto& item : state.workers) {
       if (is_shutting_down(item)) {

@@ -82,6 +82,27 @@ Holders list_diverged_workers(const ClusterState& state) {
   return select_workers(state, [&](const Worker& worker) { return has_diverged_copy(state, worker); });
 }
 
+// Up to release 0.3.0 no worker holds a copy, so only a manifest shows that an upgraded store is an old one.
+// Returns the IDs of the jobs with such a manifest.
+std::set<std::string> list_jobs_ahead_of_upgraded_store(const ClusterState& state) {
+  std::set<std::string> job_ids;
+  if (state.guard.is_store_new || state.guard.is_store_incomplete ||
+      state.replication.header.version().term() > 0) {
+    return job_ids;
+  }
+  for (const auto& [name, worker] : state.workers) {
+    for (const auto& [job_id, stored_job] : state.replicas.get_inventory(name)) {
+      const auto job = state.jobs.find(job_id);
+      if (job != state.jobs.end() ? stored_job.manifest_step() > get_committed_step(job->second)
+                                  : stored_job.manifest_step() >= 0 && !state.tombstones.contains(job_id) &&
+                                        state.record.evicted_sequence_number() == 0) {
+        job_ids.insert(job_id);
+      }
+    }
+  }
+  return job_ids;
+}
+
 // Of the store, the lists of holders and the copies.
 const proto::MetadataHeader& find_latest_header(const ClusterState& state) {
   const proto::MetadataHeader* latest_header = &state.replication.header;
@@ -281,7 +302,7 @@ const Worker* find_later_copy_holder(const ClusterState& state) {
 void update_rollback_guard(ClusterState& state) {
   if (!list_connecting_workers(state).empty() || find_later_copy_holder(state) != nullptr ||
       !list_required_holders(state).empty() || !list_diverged_workers(state).empty() ||
-      is_history_missing(state)) {
+      is_history_missing(state) || !list_jobs_ahead_of_upgraded_store(state).empty()) {
     return;
   }
   spdlog::info("leader of term {} is ready after {:.3f} s", state.record.leader_term(),
@@ -327,6 +348,13 @@ std::string describe_rollback_guard(const ClusterState& state) {
     return "the metadata store is empty although the cluster is not new, so the leader waits for machines "
            "that "
            "hold a copy; start them, or see \"An empty store\" in docs/etcd.md";
+  }
+  if (const auto job_ids = list_jobs_ahead_of_upgraded_store(state); workers.empty() && !job_ids.empty()) {
+    return fmt::format(
+        "the metadata store of the earlier release is older than the workers' manifests of jobs [{}]; "
+        "restore "
+        "the coordinators' latest directories, or see \"An old store of an earlier release\" in docs/etcd.md",
+        fmt::join(job_ids, ", "));
   }
   if (workers.empty()) {
     return fmt::format("the leader gives {} up to {:g} s to connect",
