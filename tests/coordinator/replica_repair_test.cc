@@ -61,6 +61,30 @@ TEST_F(RetainedCheckpointTest, RepairLeavesTheReserveFreeAndContinuesOnceThereIs
   EXPECT_THAT(list_replicated_steps({"b", "d"}), testing::ElementsAre(10, 20));
 }
 
+TEST_F(RetainedCheckpointTest, OnlyTheSecondReplicaOfAnIrreplaceableFileUsesTheWholeReserve) {
+  const proto::Piece history =
+      encode_piece(get_history_piece_name(1), 20, get_job().manifest->generation(), "records").piece;
+  *get_job().manifest->add_pieces() = *pieces_.Add() = history;
+  store_piece("b", history);
+  for (const char* name : {"c", "d"}) {
+    heartbeats_.at(name).mutable_disk_space()->set_capacity_bytes(4000);
+    heartbeats_.at(name).mutable_disk_space()->set_free_bytes(400);
+  }
+  lose_worker("a");
+  advance_seconds(1);
+  for (const char* name : {"c", "d"}) {
+    EXPECT_THAT(get_directive(name).copy_orders(),
+                testing::Each(testing::Property(&proto::CopyOrder::reserved_disk_bytes, 0)));
+  }
+  execute_orders();
+  for (const proto::Piece& piece : pieces_) {
+    EXPECT_THAT(state_.replicas.get_piece_holders(kJobId, piece),
+                testing::SizeIs(is_cache_piece(piece) ? 1 : 2))
+        << piece.name();
+  }
+  EXPECT_GE(state_.replicas.get_manifest_holders(*get_job().manifest).size(), 2);
+}
+
 TEST_F(RetainedCheckpointTest, FurtherReplicasFollowOnceFullDisksHaveSpace) {
   for (const uint64_t free_bytes : {0, 2000}) {
     for (const char* name : {"c", "d"}) {

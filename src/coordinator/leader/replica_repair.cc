@@ -79,10 +79,16 @@ HolderRequest make_piece_request(const ClusterState& state, const Job& job, cons
                                               state.replicas.get_piece_holders(job.record.job_id(), piece));
   request.get_rank = [&state, &job, &piece](const StorageCandidate& candidate) {
     const Worker& worker = state.workers.at(candidate.worker);
-    return has_free_bytes(worker.disk_space,
-                          piece.byte_count() + compute_copy_reserve(state, job, piece, worker))
-               ? get_storage_rank(state, job, worker)
-               : kAbsent;
+    if (!has_free_bytes(worker.disk_space,
+                        piece.byte_count() + compute_copy_reserve(state, job, piece, worker))) {
+      return kAbsent;
+    }
+    // A worker that would use its reserve is chosen last, and only to reach kSavedMachineCount.
+    const uint64_t reserved_bytes =
+        compute_reserved_bytes(get_replica_policy(piece), worker.disk_space.capacity_bytes());
+    return std::max(
+        get_storage_rank(state, job, worker),
+        has_free_bytes(worker.disk_space, piece.byte_count() + reserved_bytes) ? kOwnOrIdle : kExcluded);
   };
   if (!request.policy.is_irreplaceable) {
     request.hash_key += piece.name();

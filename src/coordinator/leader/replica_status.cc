@@ -152,10 +152,13 @@ uint64_t compute_copy_reserve(const ClusterState& state, const Job& job, const p
   // Partition 0 omits a history piece that it lacks from the archive.
   const bool is_awaited_history = is_history_piece(piece) && job.record.is_generation_running() &&
                                   worker.info.name() == get_member_name(job, 0);
-  if (!is_committed || is_awaited_history) {
+  const ReplicaPolicy policy = get_replica_policy(piece);
+  const bool lacks_second_replica =
+      policy.is_irreplaceable &&
+      !spans_machines(state.replicas.get_piece_holders(job.record.job_id(), piece), kSavedMachineCount);
+  if (!is_committed || is_awaited_history || lacks_second_replica) {
     return 0;
   }
-  const ReplicaPolicy policy = get_replica_policy(piece);
   return compute_reserved_bytes(policy, worker.disk_space.capacity_bytes()) +
          (policy.is_irreplaceable ? 0 : estimate_next_save_bytes(state, worker));
 }

@@ -18,7 +18,7 @@ bool is_file_safe(const ClusterState& state, const Holders& holders);
 bool is_file_fully_replicated(const ClusterState& state, const ReplicaPolicy& policy, const Holders& holders);
 
 // The space that a copy of `piece` must leave free on the worker's disk. It is 0 if a commit or an archive
-// waits for the copy.
+// waits for the copy, or if the piece is irreplaceable and on one machine only.
 uint64_t compute_copy_reserve(const ClusterState& state, const Job& job, const proto::Piece& piece,
                               const Worker& worker);
 

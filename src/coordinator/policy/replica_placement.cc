@@ -76,7 +76,7 @@ ReplicaPlacement::Indices ReplicaPlacement::select_indices(const HolderRequest& 
   Indices selected_indices;
   for (const size_t option : select_spread_machines(options, request.policy.machine_count,
                                                     compute_hash(request.hash_key, request.attempt))) {
-    if (options[option].is_holder || candidates_[indices[option]].rank <= kMaxHealthyRank ||
+    if (options[option].is_holder || request.get_rank(candidates_[indices[option]]) <= kMaxHealthyRank ||
         selected_indices.size() < kSavedMachineCount) {
       selected_indices.push_back(indices[option]);
     }
