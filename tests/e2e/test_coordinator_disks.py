@@ -1,31 +1,19 @@
 """One of three coordinators has a full disk, or a faulty copy of a dataset."""
 
 import contextlib
-import json
 import shutil
 import subprocess
 
 import pytest
 from e2e_support import EndlessJob, make_community_graph, prepare_graph, wait_until
 from e2e_support.disks import hide_directory, unshare_mounts
-from e2e_support.store_faults import get_directory, kill_coordinator
+from e2e_support.store_faults import get_directory, kill_coordinator, wait_for_members
 
 pytestmark = pytest.mark.private_namespaces
 
 
 def wait_for_log_message(cluster, name, message):
     wait_until(lambda: message in cluster.get_log_path(name).read_text(), f"'{message}' from {name}", 60)
-
-
-def wait_for_members(cluster, names):
-    def has_recorded_members(name):
-        with contextlib.suppress(FileNotFoundError):
-            return (
-                list(json.loads((get_directory(cluster, name) / "etcd/current/members.json").read_text()))
-                == names
-            )
-
-    wait_until(lambda: all(map(has_recorded_members, names)), f"the members {names}", 60)
 
 
 def test_member_with_a_full_disk_leaves_the_quorum_until_it_has_space(start_cluster):

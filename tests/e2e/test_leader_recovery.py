@@ -6,8 +6,9 @@ import shutil
 import signal
 import time
 
+import pytest
 from e2e_support import EndlessJob, is_process_running, send_request, wait_until
-from e2e_support.store_faults import get_directory, kill_coordinator
+from e2e_support.store_faults import get_directory, kill_coordinator, wait_for_members
 
 FAILURE_TIMEOUT = ("--failure-timeout", 3)
 
@@ -248,3 +249,25 @@ def test_damaged_dataset_fails_the_job_and_excludes_no_worker(start_cluster, sma
     assert "nodes.bin fails its checksum" in progress["reason"]
     assert progress["generation"] == 3
     assert {worker["state"] for worker in cluster.get_json("/v1/workers")["workers"]} == {"idle"}
+
+
+@pytest.mark.xfail(
+    reason="until the third member votes, etcd needs both others", raises=AssertionError, strict=True
+)
+def test_voter_may_fail_before_a_restarted_coordinator_has_rejoined(start_cluster):
+    """A restart of all three coordinators also passes through these two voters, while the API serves."""
+    cluster = start_cluster(coordinators=3)
+    kill_coordinator(cluster, "coordinator-2")
+    wait_for_members(cluster, ["coordinator-0", "coordinator-1"])
+
+    cluster.restart_process("coordinator-2")
+    cluster.pause_process("coordinator-2")
+    kill_coordinator(cluster, "coordinator-1")
+    cluster.resume_process("coordinator-2")
+
+    try:
+        # Two restarted coordinators wait up to 30 s for the third.
+        cluster.run_command("list", "--retry-timeout", 40)
+    finally:
+        cluster.restart_process("coordinator-1")
+        cluster.get_json("/v1/jobs")

@@ -1,6 +1,7 @@
 """Old copies and losses of the directories of a local cluster's processes."""
 
 import contextlib
+import json
 import shutil
 from collections.abc import Iterable
 from pathlib import Path
@@ -59,3 +60,15 @@ def get_first_reply(cluster: LocalCluster, path: str) -> HttpResponse:
         return None
 
     return wait_until(try_request, f"a reply to GET {path}")
+
+
+def wait_for_members(cluster: LocalCluster, names: list[str]) -> None:
+    """Waits until each of these coordinators has recorded them as etcd's only members."""
+
+    def has_recorded_members(name: str) -> bool:
+        path = get_directory(cluster, name) / "etcd/current/members.json"
+        with contextlib.suppress(FileNotFoundError):
+            return list(json.loads(path.read_text())) == names
+        return False
+
+    wait_until(lambda: all(map(has_recorded_members, names)), f"the members {names}", 60)
