@@ -311,7 +311,8 @@ wait_for_job() {
     if { ((stalled_poll_count > 4)) && [[ $progress == *" have no worker"* ]]; } ||
       { ((stalled_poll_count > 4 || ${#hosts[@]} == 2)) && has_lost_node; }; then
       # A requeue deletes the replicas. An uploaded step still has its source.
-      [[ $progress =~ \"archive_error\":\ *\"(\"|step\ [0-9]+\ was\ uploaded) ]] ||
+      [[ $progress =~ \"archive_error\":\ *\"step\ [0-9]+\ was\ uploaded ]] ||
+        is_archived "$progress" ||
         archive_saved_step "$join_timeout_seconds" ||
         { (($? == 5)) && restart_crashed_workers && archive_saved_step 60; } || continue
       kill $!
@@ -321,9 +322,11 @@ wait_for_job() {
   wait $!
 }
 
-# False also if the request fails.
+# $1 is the job's status, which is requested by default. False also if that request fails.
 is_archived() {
-  [[ $(halograph status "$job_id" --json) =~ \"archive_error\":\ *\"\" ]]
+  # No step needs a history piece, and waiting would not restore a lost one.
+  local pattern='"archive_error": *"("|[^"]* is archived without piece )'
+  [[ ${1-$(halograph status "$job_id" --json)} =~ $pattern ]]
 }
 
 # While the replicas are the only copy of the results, a failed export is repeated.

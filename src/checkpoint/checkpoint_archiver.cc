@@ -19,6 +19,8 @@ struct CheckpointArchiver::Session {
   ArchiveDestination destination;
   // Until when the archiver's thread waits for history pieces that this worker lacks.
   Instant history_deadline = kNoDeadline;
+  // The history pieces that the same thread has omitted from the latest checkpoint.
+  std::vector<std::string> omitted_piece_names;
 };
 
 struct CheckpointArchiver::PendingCheckpoint {
@@ -82,7 +84,7 @@ void CheckpointArchiver::set_pieces(PieceList pieces, bool is_complete) {
 void CheckpointArchiver::release_pieces() {
   const std::lock_guard lock(mutex_);
   const std::shared_ptr<PendingCheckpoint> saved = std::exchange(checkpoint_, nullptr);
-  if (!saved || status_.error.empty()) {
+  if (!saved || saved->is_finished || status_.error.empty()) {
     return;
   }
   PendingCheckpoint retry{session_, saved->step, saved->is_final, saved->previous_saved_step};
@@ -191,6 +193,12 @@ Instant CheckpointArchiver::archive_checkpoint() {
   }
   if (checkpoint == checkpoint_) {
     status_ = {failure, is_published ? checkpoint->step : status_.archived_step};
+    if (const auto& names = checkpoint->session->omitted_piece_names; failure.empty() && !names.empty()) {
+      status_.error = fmt::format(
+          "step {} is archived without piece {}, which this worker lacks; a job that resumes from it has an "
+          "incomplete history",
+          checkpoint->step, fmt::join(names, ", "));
+    }
   }
   checkpoint->is_finished = failure.empty();
   const bool is_deadline_changed =
@@ -214,6 +222,7 @@ bool CheckpointArchiver::archive_pieces(const PendingCheckpoint& checkpoint, con
   ArchiveWriter& archive = checkpoint.session->destination.writer;
   // Another partition may have published it after this one's attempt failed in its last sync.
   if (!archive.is_published(checkpoint.step)) {
+    checkpoint.session->omitted_piece_names.clear();
     for (const proto::Piece& piece : checkpoint.stored_pieces) {
       archive_stored_piece(checkpoint, piece);
     }
@@ -264,6 +273,7 @@ void CheckpointArchiver::archive_stored_piece(const PendingCheckpoint& checkpoin
     if (runtime_.get_time() < deadline) {
       throw;
     }
+    checkpoint.session->omitted_piece_names.push_back(piece.name());
   }
 }
 

@@ -1,4 +1,6 @@
 // A damaged or lost history piece spoils no backup.
+#include <gmock/gmock.h>
+
 #include "checkpoint/checkpoint_directory.h"
 #include "checkpoint/checkpoint_writer.h"
 #include "checkpoint/manifest.h"
@@ -51,6 +53,19 @@ TEST_F(ArchivedHistoryTest, CheckpointIsArchivedWithoutALostPieceUntilItReturns)
   EXPECT_FALSE(contains_piece(archive_step(10).manifest, history_.piece));
   local_.store.store_piece(kJobId, history_);
   EXPECT_TRUE(contains_piece(archive_step(20).manifest, history_.piece));
+}
+
+TEST_F(ArchivedHistoryTest, OmittedPieceIsReportedUntilACheckpointHasIt) {
+  const auto get_archive_error = [&] { return writer_.get_status(kJobId, 1).archive_error; };
+  archive_step(10);
+  ASSERT_TRUE(wait_until([&] { return writer_.get_status(kJobId, 1).receipt.has_value(); }));
+  writer_.set_saved_step(kJobId, 10);
+  ASSERT_TRUE(wait_until([&] { return !writer_.is_archiving(); }));
+  EXPECT_THAT(get_archive_error(), testing::HasSubstr("step 10 is archived without piece history-1"));
+
+  local_.store.store_piece(kJobId, history_);
+  archive_step(20);
+  EXPECT_EQ(get_archive_error(), "");
 }
 
 }  // namespace

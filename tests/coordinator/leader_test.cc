@@ -462,6 +462,23 @@ TEST_F(LeaderTest, ReportsASavedStepThatNoWorkerFoundInTheArchive) {
   EXPECT_EQ(get_progress().at("archive_error"), "");
 }
 
+TEST_F(LeaderTest, ArchivedStepDoesNotClearTheArchiveErrorOfPartitionZero) {
+  start_workers({"a", "b"});
+  submit_job(2, {.steps = 100'000, .archive_directory = "/archive"});
+  for (const char* name : {"a", "b"}) {
+    report_step(name, 10);
+    edit_run(name).mutable_archived_checkpoint()->set_step(10);
+  }
+  edit_run("a").set_archive_error("without piece history-1");
+  save_checkpoint(10);
+  advance_seconds(1);
+  EXPECT_EQ(get_progress().at("archive_error"), "worker a: without piece history-1");
+
+  edit_run("a").clear_archive_error();
+  advance_seconds(1);
+  EXPECT_EQ(get_progress().at("archive_error"), "");
+}
+
 TEST_F(LeaderTest, StalledJobWithRebalanceOffGivesItsWorkersToTheQueue) {
   start_workers({"a", "b", "c"});
   submit_job(3, {.rebalance = false});

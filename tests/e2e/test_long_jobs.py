@@ -84,6 +84,32 @@ def test_the_loss_of_a_history_piece_stops_neither_the_job_nor_its_export(
     assert run.read_history()[-1]["step"] == run.read_summary()["steps"]
 
 
+def test_the_job_and_a_restore_report_an_archive_without_a_history_piece(
+    start_cluster, tiny_dataset, tmp_path
+):
+    cluster = start_cluster()
+    archive = tmp_path / "archive"
+    flags = [*JOB_FLAGS, "--checkpoint-interval", 500, "--archive-directory", archive]
+    job = EndlessJob(cluster, tiny_dataset, 2, *flags)
+    piece = wait_for_history_piece(job)
+    cluster.run_command("cancel", job.job_id)
+    cluster.wait_for_progress(job.job_id, lambda progress: progress["state"] == "cancelled")
+    complete_archive = (archive / job.job_id).rename(tmp_path / "complete")
+    for path in list_piece_files(cluster, piece):
+        path.unlink()
+
+    cluster.run_command("resume", job.job_id)
+    message = "is archived without piece history-1"
+    cluster.wait_for_progress(job.job_id, lambda progress: message in progress["archive_error"], 40)
+    cluster.run_command("cancel", job.job_id)
+    progress = cluster.wait_for_progress(job.job_id, lambda progress: progress["state"] == "cancelled")
+    assert message in progress["archive_error"]
+
+    submit = ("submit", tiny_dataset, "--resume-from")
+    assert "lacks the history" not in cluster.run_command(*submit, complete_archive).stderr
+    assert f"lacks the history of {piece['step'] - 1} steps" in cluster.run_command(*submit, archive).stderr
+
+
 def test_the_history_has_no_gap_after_the_holder_of_a_piece_returns(start_cluster, tiny_dataset):
     cluster = start_cluster()
     job = EndlessJob(cluster, tiny_dataset, 2, *JOB_FLAGS, "--checkpoint-interval", 500)

@@ -108,8 +108,8 @@ void wait_for_job(ApiClient& client, const std::string& job_id, const WaitOption
     }
     const std::string archive_error = progress.value("archive_error", "");
     if (!std::exchange(had_archive_error, !archive_error.empty()) && had_archive_error) {
-      progress_bar.print_message(
-          fmt::format("warning: the saved step is not archived: {}", escape_for_terminal(archive_error)));
+      progress_bar.print_message(fmt::format("warning: the saved step is not archived completely: {}",
+                                             escape_for_terminal(archive_error)));
     }
     if (has_job_ended(progress)) {
       throw_unless_succeeded(job_id, progress);

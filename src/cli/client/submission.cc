@@ -108,6 +108,23 @@ void require_valid_continuation(const StoredCheckpoint& checkpoint, const JobCon
   require_accepted(continue_from_checkpoint(spec, state));
 }
 
+// An archive or an export may omit history pieces, also from its manifest.
+void warn_of_missing_history(const StoredCheckpoint& checkpoint) {
+  int64_t missing_step_count = 0;
+  for (const proto::Piece& piece : checkpoint.manifest.pieces()) {
+    proto::ModelState state;
+    if ((piece.name() == kModelPieceName || is_history_piece(piece)) &&
+        state.ParseFromString(read_piece_payload(get_system_file_system(), checkpoint.directory, piece))) {
+      missing_step_count +=
+          is_history_piece(piece) ? -state.history_size() : state.sealed_history().step_count();
+    }
+  }
+  if (missing_step_count > 0) {
+    print_notice("warning: {} lacks the history of {} steps, so the job's history will too",
+                 checkpoint.directory.native(), missing_step_count);
+  }
+}
+
 // Empty for a URL, and for a dataset that only the cluster can read.
 std::string read_local_checksum(const std::string& location) {
   try {
@@ -132,6 +149,7 @@ std::string upload_and_submit(ApiClient& client, const Submission& submission) {
   }
   if (submission.checkpoint) {
     require_valid_continuation(*submission.checkpoint, submission.config);
+    warn_of_missing_history(*submission.checkpoint);
     body["initial_state_upload"] = upload_checkpoint(client, *submission.checkpoint);
   } else if (!submission.initial_model_state.empty()) {
     body["initial_state_upload"] = create_upload(client, "/v1/uploads", submission.initial_model_state);

@@ -59,7 +59,13 @@ void record_storage_errors(ClusterState& state, Job& job, PartitionStatus& statu
     failed_targets.clear();
     job.generation.replica_plan_version = 0;
   }
-  if (!job.record.archive_error().empty() && shows_archived_step(report, get_committed_step(job))) {
+}
+
+// Only partition 0 knows whether the archived checkpoint lacks a history piece.
+void clear_resolved_archive_error(ClusterState& state, Job& job, const proto::RunReport& report) {
+  const auto& first_report = job.generation.partitions.front().report;
+  if (!job.record.archive_error().empty() && shows_archived_step(report, get_committed_step(job)) &&
+      first_report && first_report->archive_error().empty()) {
     set_archive_error(state, job, "");
   }
 }
@@ -119,6 +125,7 @@ void apply_run_report(ClusterState& state, const Worker& worker, proto::RunRepor
   report.set_step(std::max(report.step(), status.report ? status.report->step() : 0));
   status.report = std::move(report);
   status.report_time = state.now;
+  clear_resolved_archive_error(state, job, *status.report);
   if (is_notable) {
     state.pending.outdated_job_ids.insert(job.record.job_id());
   }
