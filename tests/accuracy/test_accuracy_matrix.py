@@ -3,10 +3,12 @@
 import json
 import statistics
 
+import numpy as np
 import pytest
 from e2e_support import BINARY
 
 from bench.accuracy.cells import Cell
+from bench.accuracy.graphs import write_graph
 from bench.accuracy.report import format_report
 from bench.accuracy.results import CellResult, Comparison
 from bench.accuracy.runner import Runner
@@ -83,6 +85,20 @@ def test_job_reads_stale_rows_after_its_start_on_a_graph_that_plain_staleness_fa
 
     assert result.get_worst_gap() > -1
     assert result.get_fresh_share() < 0.9
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=AssertionError,
+    reason="stale rows cost 0.4 points on average; the gap depends on the instruction set",
+)
+def test_job_on_half_of_the_validation_nodes_of_purchases_is_within_the_limit(tmp_path):
+    write_graph("purchases", tmp_path / "purchases-half")
+    index_path = tmp_path / "purchases-half/valid_index.npy"
+    np.save(index_path, np.array_split(np.load(index_path), 2)[0])
+    runner = Runner(BINARY.parent, tmp_path / "output", graph_directory=tmp_path)
+
+    assert measure_gap(runner, "purchases-half", 12, {"seed": 8815}) > -1
 
 
 def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
