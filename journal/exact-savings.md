@@ -53,3 +53,9 @@ Fresh rows always have 32 bits. Coded fresh rows needed references in every chec
 - With 32-bit stale rows, **a stale step can send more than a fresh one**: it sends hidden / S columns of every read row, and a fresh step sends the class count for fewer rows. A 40-step test job with the default width sent 2.7 times the bytes of its synchronous run. Coded stale rows, or a mode chosen by cost, would remove that.
 - On 4 in-process partitions of road-sensor, the profile of a fresh job now has 55% in dense products and 20% in sparse ones. The next gains are in the kernels.
 - Only the last point omits unread rows. A deep model with very few labels could omit some earlier ones.
+
+## The whole job
+
+[On one capped Zen 3 host](../docs/benchmarks.md#the-defaults-on-one-host), the job is 1.68 times faster and sends 5.8 times fewer bytes. The two savings were timed only together. Its 400 steps take 144 of its 154 s, and a synchronous job takes 165 s, so stale rows gain 1.07x there. By `plan`, a stale step of the lab's model sends 273 MiB per worker and a fresh one 40.
+
+For comparison, release 0.3.0 (commit a140517) took 142.0, 147.7 and 146.0 s over uncapped loopback on another AVX2 host with seed 8311, where 0.2.0 took 43.6, 42.3 and 43.5 s.

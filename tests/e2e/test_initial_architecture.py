@@ -11,6 +11,8 @@ import numpy as np
 import pytest
 from e2e_support import RunDirectory, make_community_graph, prepare_graph, run_halograph, train_graph
 
+pytestmark = pytest.mark.usefixtures("python_package_environment")
+
 # By setting: the options of a model with another value than the default, and a conflicting value.
 MODELS = {
     "model": ({"model": "gcn"}, "sage"),

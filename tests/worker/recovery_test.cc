@@ -115,15 +115,24 @@ TEST_F(WorkerRecoveryTest, ARunRestoredAtItsLastStepSendsAFinalReceipt) {
   expect_reference_result();
 }
 
-// The parameters are the sender, the receiver's distance from it, and whether the frames hold gradients.
+// A model that computes its first halo rows sends both directions in one frame.
+enum class HeldFrames : uint8_t { kEmbeddings, kGradients, kBoth };
+
+// The parameters are the sender, the receiver's distance from it, and the frames.
 class HeldFramesTest : public WorkerRecoveryTest,
-                       public testing::WithParamInterface<std::tuple<PartitionId, PartitionId, bool>> {};
+                       public testing::WithParamInterface<std::tuple<PartitionId, PartitionId, HeldFrames>> {
+};
 
 INSTANTIATE_TEST_SUITE_P(EveryStream, HeldFramesTest,
-                         testing::Combine(testing::Values(0, 1, 2), testing::Values(1, 2), testing::Bool()));
+                         testing::Combine(testing::Values(0, 1, 2), testing::Values(1, 2),
+                                          testing::Values(HeldFrames::kEmbeddings, HeldFrames::kGradients,
+                                                          HeldFrames::kBoth)));
 
 TEST_P(HeldFramesTest, AReaderWaitsAndReachesTheSameWeights) {
-  const auto [sender, distance, has_gradients] = GetParam();
+  const auto [sender, distance, frames] = GetParam();
+  const bool has_gradients = frames == HeldFrames::kGradients;
+  config_.input_projection = frames != HeldFrames::kBoth;
+  reference_weights_ = compute_reference_weights();
   run_until_checkpoint(12);
   gate_.close_gate({sender, static_cast<PartitionId>((sender + distance) % kMemberCount), has_gradients});
   update_directives([](proto::Directive& directive) { directive.set_pause_at_checkpoint(false); });
