@@ -29,7 +29,7 @@
 | Rows sent in a stale step | From 32 to 245 MB | From 123 to 980 MB |
 | Stale step | From 0.06 to 0.20 s | From 0.40 to 0.86 s |
 
-On 5 million nodes and 16 workers, a job took 98 to 108 s with bf16 and 4-bit rows, and 148 to 159 s with fp32 and the synchronous start, against 56 to 57 s for 0.2.0. [The final timing](../docs/benchmarks.md#the-cost-of-the-defaults) is a separate run, in which both were faster.
+On 5 million nodes and 16 workers, a job took 98 to 108 s with bf16 and 4-bit rows, and 148 to 159 s with fp32 and the synchronous start, against 56 to 57 s for 0.2.0. [The final timing](../docs/benchmarks.md) is a separate run, in which both were faster.
 
 **Still open** where a user asks for `--precision bf16` or fewer `--wire-bits`. Over 10 seeds of the tree, which now [stays synchronous](damping-costs-generalization.md), the worst gaps are -2.9 with bf16, -2.9 with 4 bits, and -1.5 for fp32 on another worker count.
 

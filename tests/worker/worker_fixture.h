@@ -186,7 +186,7 @@ class WorkerFixture : public NetworkFixture {
 
   // The final weights of the current settings in a separate job without faults.
   Bytes compute_reference_weights() {
-    const std::string job_id = std::exchange(job_id_, "reference");
+    const std::string job_id = std::exchange(job_id_, fmt::format("reference-{}", reference_count_++));
     start_generation();
     Bytes weights = wait_for_final_model().weights();
     job_id_ = job_id;
@@ -201,6 +201,7 @@ class WorkerFixture : public NetworkFixture {
   JobConfig config_;
   WorkerOptions options_;
   std::string job_id_ = "job";
+  int reference_count_ = 0;
   Generation generation_ = 0;
   Step pause_step_ = 0;
   std::vector<size_t> members_ = {0, 1, 2};
