@@ -29,6 +29,8 @@ With it, the six cases pass on three new seeds, and the worst gap is -0.55. The 
 
 GIN had once lost 6.5 points on critical-bridges ([int8.md](int8.md)). That did not repeat: with fresh rows and before this fix, int8 had 96.5 at step 150, against 96.4 in bf16 and 97.3 in fp32. Its gradient error passes the limit at step 15, and a stale job now ends at 99.73 against 99.77 (one seed).
 
+**The norm.** That measure skips the biases and misses an error in a few large elements, so the same limit also applies to the whole gradient's relative norm error. Of 611 random test jobs that passed the first check without it, 4 exceed it: two at 0.25 to 0.27, and two GCN jobs at 0.62 and 0.64, with the error in their biases. A limit on each matrix's norm would have rejected 20 jobs, but not those two.
+
 **A mistake on the way.** The first version left the aggregate's int8 scale in the bf16 layers. GIN then trained another function than it exported: 99.7% in the history and 11% at the end. GraphSAGE's scale is 1, so its cases did not show that.
 
 **Cost.** The limits are cautious: every one of these jobs leaves int8 by step 175, harmed or not. Until then, a check adds a bf16 pass and an all-reduce of two gradients. The features' aggregate stays in bf16 too.

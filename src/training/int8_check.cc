@@ -42,6 +42,17 @@ class ReadOnlyBoundary final : public StaleBoundary {
   StaleBoundary& source_;
 };
 
+// The Euclidean norm of `actual` - `expected`, divided by that of `expected`.
+double compute_relative_norm_error(std::span<const float> actual, std::span<const float> expected) {
+  double squared_error = 0;
+  double squared_norm = 0;
+  for (size_t index = 0; index < expected.size(); ++index) {
+    squared_error += std::pow(double{actual[index]} - expected[index], 2);
+    squared_norm += std::pow(double{expected[index]}, 2);
+  }
+  return squared_error == 0 ? 0 : std::sqrt(squared_error / squared_norm);
+}
+
 }  // namespace
 
 bool Int8Error::is_tolerable() const {
@@ -86,8 +97,9 @@ Int8Error measure_int8_error(const ModelSpec& spec, Model& model, const Referenc
       actual.first(weight_count)));
   all_reduce(transport, sums, TrafficClass::kEvaluation);
 
-  const double loss_difference = std::abs(double{actual.back()} - expected.back());
-  Int8Error error = {.loss_error = loss_difference == 0 ? 0 : loss_difference / expected.back()};
+  Int8Error error = {.loss_error = compute_relative_norm_error(actual.last(1), expected.last(1)),
+                     .gradient_error = compute_relative_norm_error(actual.first(weight_count),
+                                                                   expected.first(weight_count))};
   for (const TensorLayout& layout : get_tensor_layouts(spec)) {
     if (layout.shape.size() < 2) {
       continue;

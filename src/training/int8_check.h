@@ -12,7 +12,8 @@ namespace halograph {
 struct Int8Error {
   // Relative to the loss in floating point.
   double loss_error = 0;
-  // The largest over the weight matrices; see compute_gradient_error.
+  // The maximum of each weight matrix's compute_gradient_error and the whole gradient's relative norm error,
+  // which detects an error in a few large elements, including those of biases.
   double gradient_error = 0;
 
   // False for NaN.
