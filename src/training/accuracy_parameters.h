@@ -16,6 +16,10 @@ struct AccuracyParameters {
   // A rise of the loss above its baseline beyond this limit is damped, and ends a stale period. A job stays
   // synchronous if one update of its synchronous start raises the loss by as much.
   double max_loss_rise = 0.03;
+  // Whether the floor of the loss scale applies to the rise that ends a stale period. It hides an oscillation
+  // of a model that fits its training labels (journal/oscillation-below-loss-floor.md), so a job with an
+  // automatic synchronous start has it only with dropout, whose masks also raise a small loss.
+  bool has_loss_rise_floor = true;
   // A rise within this multiple of the average increase per step is not damped. That covers a sustained
   // oscillation, and Gaussian noise up to 3.4 standard deviations.
   double noise_margin = 6;

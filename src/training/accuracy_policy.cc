@@ -31,9 +31,10 @@ Step get_synchronous_step_count(const JobConfig& config, const OptimizerTraits& 
                                                       parameters.max_synchronous_step_count));
 }
 
-AccuracyParameters select_curvature_limit(const JobConfig& config, AccuracyParameters parameters) {
+AccuracyParameters select_alarm_limits(const JobConfig& config, AccuracyParameters parameters) {
   if (config.synchronous_steps == kAutomatic) {
     parameters.max_curvature = parameters.default_max_curvature;
+    parameters.has_loss_rise_floor = config.dropout > 0;
   }
   return parameters;
 }
@@ -55,7 +56,7 @@ bool stays_synchronous(const proto::ModelState& model_state) {
 AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, bool has_stale_rows,
                                double cut_edge_share, const AccuracyParameters& parameters)
     : traits_(traits),
-      parameters_(select_curvature_limit(spec.config, parameters)),
+      parameters_(select_alarm_limits(spec.config, parameters)),
       has_stale_rows_(has_stale_rows),
       is_enabled_(is_guard_enabled(spec.config)),
       may_stay_synchronous_(may_stay_synchronous(spec.config)),

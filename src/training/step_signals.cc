@@ -164,7 +164,9 @@ std::string StepSignals::describe_excess(Step step, double limit_factor) const {
   if (std::string excess = describe_curvature_excess(step, limit_factor); !excess.empty()) {
     return excess;
   }
-  const double rise = (state_.average_loss() - state_.lowest_loss()) / get_loss_scale();
+  const double rise_scale =
+      parameters_.has_loss_rise_floor ? get_loss_scale() : std::max(state_.baseline_loss(), kMinLossScale);
+  const double rise = (state_.average_loss() - state_.lowest_loss()) / rise_scale;
   const double limit = limit_factor * parameters_.max_loss_rise;
   if (!(rise <= limit)) {
     return fmt::format("the training loss has risen by {:.1f}% of the loss scale (limit {:.1f}%)", 100 * rise,

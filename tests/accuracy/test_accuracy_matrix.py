@@ -87,11 +87,6 @@ def test_job_reads_stale_rows_after_its_start_on_a_graph_that_plain_staleness_fa
     assert result.get_fresh_share() < 0.9
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="stale rows cost 0.4 points on average; the gap depends on the instruction set",
-)
 def test_job_on_half_of_the_validation_nodes_of_purchases_is_within_the_limit(tmp_path):
     write_graph("purchases", tmp_path / "purchases-half")
     index_path = tmp_path / "purchases-half/valid_index.npy"

@@ -107,6 +107,16 @@ TEST(ExchangeModeTest, NoticesCurvatureOrARisingLossLateInALongJob) {
               ElementsAre(Pair(9'900, HasSubstr("training loss has risen by 5.0%"))));
 }
 
+TEST(ExchangeModeTest, ARiseOfASmallLossIsAnAlarmOnlyWithAnAutomaticStartAndNoDropout) {
+  const Scenario scenario = observe_falling_losses([](Step step) { return step >= 200 ? 0.0026 : 0.002; });
+  EXPECT_THAT(run_configured_policy(220, scenario, {}).decisions,
+              ElementsAre(Pair(127, kReturnsToStale), Pair(200, HasSubstr("training loss has risen"))));
+  for (const JobConfig& config : {JobConfig{.dropout = 0.1}, JobConfig{.synchronous_steps = 128}}) {
+    EXPECT_THAT(run_configured_policy(220, scenario, config).decisions,
+                ElementsAre(Pair(127, kReturnsToStale)));
+  }
+}
+
 TEST(ExchangeModeTest, NegativeCurvatureHasItsOwnLimit) {
   EXPECT_THAT(run_policy(400, observe_curvatures([](Step) { return -0.044; })).decisions, IsEmpty());
   EXPECT_THAT(run_policy(50, observe_curvatures([](Step) { return -0.046; })).decisions,
