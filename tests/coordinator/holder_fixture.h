@@ -50,6 +50,7 @@ class HolderTest : public LeaderTest {
   void expect_current_copy(const std::string& name) {
     std::map<std::string, Bytes> contents = store_;
     contents.erase("header");
+    contents.erase("header-checksum");
     EXPECT_TRUE(metadata_copies_[name] == contents) << name;
   }
 };

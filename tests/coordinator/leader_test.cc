@@ -425,9 +425,9 @@ TEST_F(RunningJobTest, StoreAndEventsStayBoundedOverManyCheckpoints) {
     edit_stored_job("b").clear_pieces();
     save_checkpoint(step);
   }
-  // The header, the versions, the cluster, two workers, the job and one manifest; two segments with the
-  // config, and eight of events.
-  EXPECT_THAT(store_, SizeIs(7 + 2 + 8));
+  // The header, its checksum, the versions, the cluster, two workers, the job and one manifest; two segments
+  // with the config, and eight of events.
+  EXPECT_THAT(store_, SizeIs(8 + 2 + 8));
   EXPECT_THAT(get_job().record.events(), SizeIs(200));
 }
 

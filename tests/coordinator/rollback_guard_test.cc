@@ -247,6 +247,7 @@ class UpgradedStoreTest : public RunningJobTest {
   void upgrade_on_store(std::map<std::string, Bytes> store) {
     store_ = std::move(store);
     store_.erase("header");
+    store_.erase("header-checksum");
     store_.erase("versions");
     store_["machines"] = "";
     for (auto& [name, heartbeat] : heartbeats_) {

@@ -100,5 +100,23 @@ TEST_F(StatePersistenceTest, MissingSegmentIsReported) {
   EXPECT_THAT([&] { start_term(); }, throws_error(ErrorCode::kCorruption, "missing key segments/job/"));
 }
 
+class MockStore : public MetadataStore {
+ public:
+  MOCK_METHOD(std::optional<Leadership>, get_leadership, (), (override));
+  MOCK_METHOD(void, resign_leadership, (uint64_t), (override));
+  MOCK_METHOD(void, suspend_campaigns, (Duration), (override));
+  MOCK_METHOD(bool, confirm_leadership, (uint64_t), (override));
+  MOCK_METHOD((std::map<std::string, Bytes>), read_prefix, (const std::string&), (override));
+  MOCK_METHOD(bool, commit_writes, (uint64_t, const std::vector<MetadataWrite>&), (override));
+};
+
+TEST_F(RunningJobTest, DamagedHolderListIsNotCopiedFromTheStore) {
+  MockStore store;
+  EXPECT_CALL(store, read_prefix).WillRepeatedly(testing::ReturnPointee(&store_));
+  EXPECT_EQ(read_metadata_header(store).holders_size(), 2);
+  store_.at("header").back() ^= 1;
+  EXPECT_THROW(read_metadata_header(store), Error);
+}
+
 }  // namespace
 }  // namespace halograph

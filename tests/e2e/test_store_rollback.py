@@ -472,6 +472,19 @@ def test_sole_coordinator_restarts_without_one_of_three_machines(start_cluster):
     wait_for_service(cluster)
 
 
+@pytest.mark.xfail(reason="the adopted copy replaces the removal", strict=True, raises=TimeoutError)
+def test_removal_before_the_adoption_of_a_copy_is_kept(start_cluster):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    back_up_directories(cluster, COORDINATOR)
+    cluster.run_command("user", "add", "ada")
+    kill_processes(cluster, cluster.processes)
+    restore_directories(cluster, COORDINATOR)
+    restart_processes(cluster, COORDINATOR)
+    cluster.run_command("remove-machine", "machine-2")
+    restart_processes(cluster, ["worker-0", "worker-1"])
+    wait_for_service(cluster)
+
+
 @pytest.mark.xfail(reason="the third machine may hold a later step", strict=True, raises=TimeoutError)
 def test_machine_of_a_sole_coordinator_restarts_without_one_of_three_machines(start_cluster):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
@@ -626,6 +639,27 @@ def test_administrator_keeps_the_hidden_one_of_two_histories(cluster, small_data
         restart_processes(cluster, ["worker-0", "worker-1"])
         assert cluster.get_progress(job.job_id)["state"] == "cancelled"
         assert cluster.send_request("GET", "/v1/user", token=token).status == 401
+
+
+def test_late_machine_reveals_a_history_of_one_revocation(cluster):
+    token = cluster.run_command("user", "add", "ada").stdout.strip()
+
+    def count_commits():
+        return (
+            (cluster.directory / "worker-1-replacement/cluster/metadata.log").read_bytes().count(b"cluster")
+        )
+
+    def revoke_token():
+        commit_count = count_commits()
+        cluster.run_command("user", "remove", "ada")
+        wait_until(lambda: count_commits() >= commit_count + 2, "the revocation and its confirmation", 10)
+
+    with hide_change_on_replacement(cluster, revoke_token):
+        cluster.run_command("user", "add", "later-user")
+        reveal_second_history(cluster)
+        assert (
+            send_request(cluster.config["coordinator_urls"][0], "GET", "/v1/user", token=token).status == 503
+        )
 
 
 @pytest.mark.xfail(reason="two outdated disks look like a power cut", strict=True, raises=AssertionError)

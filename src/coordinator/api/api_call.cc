@@ -72,6 +72,10 @@ void ApiCall::wait_for_confirmation() {
               "the change is in effect, but a rollback of the metadata store could still undo it: " +
                   (error.empty() ? "too few workers have stored it yet; retry the request" : error));
         }
+        // A copy learns of a confirmation only with the next commit.
+        state.pending.is_cluster_record_changed |=
+            get_version_key(state.replication.committed_header.confirmed_version()) <
+            std::pair(state.record.leader_term(), index);
       },
       [&](const ClusterState& state) {
         return state.guard.is_active || is_index_confirmed(state, index) ||

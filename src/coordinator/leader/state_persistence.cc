@@ -18,6 +18,7 @@ using Transaction = std::vector<MetadataWrite>;
 const std::string kClusterKey = "cluster";
 const std::string kJobPrefix = "jobs/";
 const std::string kHeaderKey = "header";
+const std::string kHeaderChecksumKey = kHeaderKey + "-checksum";
 const std::string kKnownVersionsKey = "versions";
 const std::string kManifestPrefix = "manifests/";
 const std::string kRequestPrefix = "requests/";
@@ -29,8 +30,8 @@ const std::string kWorkerPrefix = "workers/";
 // Written up to release 0.3.0.
 const std::set<std::string> kRetiredKeys = {"machines", "machines-checksum", "witnesses"};
 
-// The header takes the last of the store's 100 writes.
-constexpr size_t kMaxTransactionWrites = 99;
+// The header and its checksum take the last of the store's 100 writes.
+constexpr size_t kMaxTransactionWrites = 98;
 constexpr int kMaxKnownVersionCount = 1000;
 constexpr size_t kMaxMergedTransactionBytes = size_t{512} << 10;
 constexpr size_t kMaxTombstoneCount = 10'000;
@@ -242,7 +243,9 @@ void add_header_writes(std::vector<Transaction>& transactions, const proto::Head
                        const proto::HeaderRecord& final_record) {
   for (Transaction& transaction : transactions) {
     const bool is_last = &transaction == &transactions.back();
-    transaction.push_back({kHeaderKey, (is_last ? final_record : intermediate_record).SerializeAsString()});
+    const Bytes value = (is_last ? final_record : intermediate_record).SerializeAsString();
+    transaction.push_back({kHeaderKey, value});
+    transaction.push_back({kHeaderChecksumKey, compute_checksum(value)});
   }
 }
 
@@ -282,6 +285,8 @@ void load_replication(const std::map<std::string, Bytes>& contents, ClusterState
   for (const auto& [key, value] : contents) {
     if (key == kHeaderKey) {
       record = parse_record<proto::HeaderRecord>(key, value);
+    }
+    if (key.starts_with(kHeaderKey)) {
       continue;
     }
     replication.log.append_write({key, value});
@@ -473,7 +478,12 @@ proto::HolderList make_holder_list(const std::string& cluster_id, const proto::M
 }
 
 proto::MetadataHeader read_metadata_header(MetadataStore& store) {
-  return parse_record<proto::HeaderRecord>(kHeaderKey, store.read_prefix(kHeaderKey)[kHeaderKey]).header();
+  // The store verifies only reads of all keys.
+  std::map<std::string, Bytes> contents = store.read_prefix(kHeaderKey);
+  if (!contents.empty() && compute_checksum(contents[kHeaderKey]) != contents[kHeaderChecksumKey]) {
+    throw_error(ErrorCode::kCorruption, "metadata key {} fails its checksum", kHeaderKey);
+  }
+  return parse_record<proto::HeaderRecord>(kHeaderKey, contents[kHeaderKey]).header();
 }
 
 Bytes sign_users(const ClusterState& state, const proto::MetadataHeader& header, const Bytes& user_digest) {
