@@ -32,7 +32,6 @@ const std::vector<std::string> kRequiredEvents = {
     "job shrank",
     "shards moved",
     "replica re-created",
-    "resumption survived a rollback",
     "row used at the bound",
     "saved step survived a rollback",
     "stall during a lasting fault",
@@ -184,6 +183,22 @@ TEST(SimulationTest, JobFinishesWhileATrainingThreadHangs) {
     scenario.jobs[0].config.staleness = 4;
   }
   expect_events(expect_no_violation(scenarios), {"success despite a lasting fault", "state recovering"});
+}
+
+// The job is extended after its first step, so the rollbacks follow a confirmed resumption.
+TEST(SimulationTest, ResumptionsSurviveRollbacks) {
+  std::vector<Scenario> scenarios = draw_scenarios_with_spare(24);
+  for (Scenario& scenario : scenarios) {
+    scenario.jobs[0].submitted_step_count = 1;
+    scenario.jobs[0].config.steps = 60;
+    scenario.step_time = 3s;
+    scenario.fault_mix = FaultMix::kAny;
+    scenario.fault_kind = "store rollback";
+    scenario.fault_count = 3;
+    scenario.delays_faults_until_saved = true;
+    scenario.max_fault_interval = 10s;
+  }
+  EXPECT_GE(expect_no_violation(scenarios)["resumption survived a rollback"], scenarios.size() / 2);
 }
 
 TEST(SimulationTest, LostCachesAreRebuilt) {
