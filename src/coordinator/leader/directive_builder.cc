@@ -11,6 +11,7 @@
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/metadata_replication.h"
+#include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/replica_status.h"
 #include "training/continuation.h"
 
@@ -93,6 +94,7 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
   directive.set_saved_step(get_saved_step(job));
   directive.set_requested_checkpoint_step(job.record.requested_checkpoint_step());
   directive.set_checkpoint_cost_seconds(job.checkpoint_cost_seconds);
+  directive.set_faults_per_second(estimate_fault_rate(state, job));
   directive.set_pause_at_checkpoint(is_job_pausing(job));
   directive.set_is_member_shutting_down(
       state.is_shutdown_checkpoint_pending &&

@@ -9,6 +9,7 @@
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/metadata_replication.h"
+#include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
@@ -171,6 +172,9 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
                       proto::Layout layout, bool restores_caches, const std::string& cause) {
   check_invariant(workers.size() == layout.partition_map().partition_count(), "one worker per partition");
   job.generation.is_inherited = false;  // The generation rises below, so the step may fall.
+  if (job.generation.outage) {
+    record_recovery(state, job);
+  }
   drop_excluded_members(state, job);
   end_generation(state, job);
   resolve_automatic_settings(state, job, workers);

@@ -1,0 +1,41 @@
+#include "coordinator/leader/recovery_cost.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "coordinator/leader/job_statistics.h"
+
+namespace halograph {
+
+Duration estimate_recovery_cost(const Job& job, bool changes_partition_map) {
+  const bool do_survivors_save = changes_partition_map || job.record.summary().is_fresh();
+  const Step repeated_step_count =
+      do_survivors_save ? 0 : compute_leading_step(job) - get_committed_step(job);
+  return convert_to_duration(job.record.totals().startup_seconds() +
+                             static_cast<double>(repeated_step_count) *
+                                 compute_job_statistics(job).step_seconds_median());
+}
+
+void record_recovery(const ClusterState& state, Job& job) {
+  constexpr int kMaxRecordedCount = 8;
+  auto& times = *job.record.mutable_recovery_times();
+  times.Add(state.wall_time);
+  if (times.size() > kMaxRecordedCount) {
+    times.erase(times.begin());
+  }
+}
+
+// Faults come in bursts, so the window is the one that gives the highest rate. The estimate then rises with
+// the first fault of a burst, and falls steadily after the last.
+double estimate_fault_rate(const ClusterState& state, const Job& job) {
+  constexpr double kMinWindowSeconds = 1;
+  double rate = 0;
+  int fault_count = job.record.recovery_times_size();
+  for (const double time : job.record.recovery_times()) {
+    rate = std::max(rate, fault_count-- / std::max(state.wall_time - time, kMinWindowSeconds));
+  }
+  // A directive is sent whenever it changes, so the rate is rounded to a power of two.
+  return rate > 0 ? std::exp2(std::round(std::log2(rate))) : 0;
+}
+
+}  // namespace halograph

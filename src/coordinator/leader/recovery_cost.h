@@ -1,0 +1,18 @@
+// What a fault costs a job, and how often the job has one.
+#pragma once
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+// The time that a recovery would lose if it started now: the latest generation's measured start-up, and the
+// steps that it would repeat. Survivors save those if the partition map changes or the job has no caches.
+Duration estimate_recovery_cost(const Job& job, bool changes_partition_map);
+
+// Records that a recovery starts now.
+void record_recovery(const ClusterState& state, Job& job);
+
+// The value of Directive.faults_per_second.
+double estimate_fault_rate(const ClusterState& state, const Job& job);
+
+}  // namespace halograph
