@@ -16,7 +16,7 @@ class RollbackGuardTest : public HolderTest {
     store_ = std::move(store);
     start_term(/*is_store_continuous=*/false);
     state_.record.set_leader_term(term);
-    state_.guard.start_time -= get_failure_timeout(state_);
+    state_.guard.start_time -= get_timeouts(state_).failure;
   }
 
   std::vector<std::vector<MetadataWrite>> make_later_copy_writes() {

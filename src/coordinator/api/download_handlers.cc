@@ -54,7 +54,7 @@ ApiResponse handle_renew_download(ApiCall& call) {
       throw_error(ErrorCode::kNotFound, "download {} does not exist or has expired",
                   call.get_path_parameter(1));
     }
-    duration = get_lease_duration(state);
+    duration = get_timeouts(state).lease;
   });
   return make_json_response({{"lease_seconds", convert_to_seconds(duration)}});
 }

@@ -11,7 +11,7 @@ PieceSources locate_piece(const ClusterState& state, const Job& job, proto::Piec
   const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
   PieceSources sources{.job_id = job.record.job_id(),
                        .piece = std::move(piece),
-                       .response_timeout = get_failure_timeout(state) / 2};
+                       .response_timeout = get_timeouts(state).failure / 2};
   for (const proto::Member& member : list_source_members(state, holders, 0)) {
     sources.holders.push_back(state.workers.at(member.worker()).info);
   }

@@ -187,7 +187,7 @@ bool record_upload_failure(ApiCall& call, const std::string& upload_id, const st
     const auto entry = upload.failed_upload_writes.find(piece_name);
     const bool is_repeated = entry != upload.failed_upload_writes.end() && entry->second.first == offset;
     const Instant start_time = is_repeated ? entry->second.second : upload.queue_time;
-    const Duration timeout = std::min(get_failure_timeout(state), kMaxWriteFailureDuration);
+    const Duration timeout = std::min(get_timeouts(state).failure, kMaxWriteFailureDuration);
     is_lost = is_invalid ? is_repeated : has_lasted(state, start_time, timeout);
     if (!is_invalid) {
       upload.failed_upload_writes[piece_name] = {offset, start_time};

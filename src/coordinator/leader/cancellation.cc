@@ -7,8 +7,6 @@
 namespace halograph {
 namespace {
 
-constexpr int kSaveTimeoutInFailureTimeouts = 30;
-
 Step compute_reached_step(const Job& job) {
   return std::max(job.record.cancellation().reached_step(), compute_job_step(job).value_or(0));
 }
@@ -66,11 +64,11 @@ void advance_cancellation(ClusterState& state, Job& job) {
     return;
   }
   Instant& deadline = job.generation.cancellation_deadline;
-  deadline = std::min(deadline, state.now + kSaveTimeoutInFailureTimeouts * get_failure_timeout(state));
+  deadline = std::min(deadline, state.now + get_timeouts(state).cancellation);
   job.record.mutable_cancellation()->set_reached_step(compute_reached_step(job));
   // A committed checkpoint needs no generation to become saved, and the commit of a final one has ended it.
   const bool is_storing_manifest = job.manifest && !is_manifest_saved(job) && has_two_live_machines(state) &&
-                                   !has_lasted(state, job.repair.start_time, get_failure_timeout(state));
+                                   !has_lasted(state, job.repair.start_time, get_timeouts(state).failure);
   if ((!can_save_steps(state, job) && !is_storing_manifest) || state.now >= deadline) {
     finish_cancellation(state, job, job.record.cancellation().user());
   }

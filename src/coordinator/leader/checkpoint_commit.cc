@@ -98,7 +98,7 @@ bool advance_final_copies(ClusterState& state, Job& job) {
   if (are_irreplaceable_files_placed(state, job)) {
     return true;
   }
-  deadline = std::min(deadline, state.now + get_grace_period(state));
+  deadline = std::min(deadline, state.now + get_timeouts(state).grace_period);
   if (state.now >= deadline) {
     add_job_event(state, job, "further replicas of the final weights are overdue; check the workers' links");
   }
@@ -123,7 +123,7 @@ void advance_checkpoints(ClusterState& state, Job& job) {
   const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job);
   // The only holder of a history piece may be live, but unable to reach any other worker.
   const bool awaits_history =
-      !has_lasted(state, job.generation.receipts_complete_time, get_failure_timeout(state));
+      !has_lasted(state, job.generation.receipts_complete_time, get_timeouts(state).failure);
   if (checkpoint != nullptr && is_checkpoint_replicated(state.replicas, job.record.job_id(), *checkpoint,
                                                         job.manifest, awaits_history)) {
     commit_checkpoint(state, job, *checkpoint);

@@ -16,11 +16,9 @@ constexpr int kMinRoutineEventCount = 20;
 
 }  // namespace
 
-Duration get_failure_timeout(const ClusterState& state) {
-  return convert_to_duration(state.config.failure_timeout_seconds);
+Timeouts get_timeouts(const ClusterState& state) {
+  return {.failure = convert_to_duration(state.config.failure_timeout_seconds)};
 }
-
-Duration get_grace_period(const ClusterState& state) { return 3 * get_failure_timeout(state); }
 
 bool has_lasted(const ClusterState& state, Instant start_time, Duration duration) {
   return start_time != kNoDeadline && state.now - start_time >= duration;

@@ -18,6 +18,7 @@
 #include "coordinator/interfaces/metadata_store.h"
 #include "coordinator/leader/job.h"
 #include "coordinator/leader/metadata_log.h"
+#include "coordinator/leader/timeouts.h"
 #include "coordinator/policy/replica_index.h"
 #include "metadata.pb.h"
 
@@ -169,10 +170,7 @@ struct ClusterState {
   PendingChanges pending;
 };
 
-Duration get_failure_timeout(const ClusterState& state);
-
-// How long a job waits for a lost worker or replica before it continues without it.
-Duration get_grace_period(const ClusterState& state);
+Timeouts get_timeouts(const ClusterState& state);
 
 // False if `start_time` is kNoDeadline.
 bool has_lasted(const ClusterState& state, Instant start_time, Duration duration);

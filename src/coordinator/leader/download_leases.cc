@@ -23,8 +23,6 @@ auto find_lease(const ClusterState& state, const proto::Download& download) {
 
 }  // namespace
 
-Duration get_lease_duration(const ClusterState& state) { return 6 * get_failure_timeout(state); }
-
 void add_download_lease(ClusterState& state, const proto::Download& download) {
   remove_download_lease(state, download);
   std::set<Step> steps = {download.checkpoint().step()};
@@ -71,7 +69,7 @@ void remove_expired_download_leases(ClusterState& state) {
   for (int index = state.record.downloads_size() - 1; index >= 0; --index) {
     const proto::Download& download = state.record.downloads(index);
     const auto entry =
-        state.download_deadlines.try_emplace(get_lease_key(download), state.now + get_lease_duration(state));
+        state.download_deadlines.try_emplace(get_lease_key(download), state.now + get_timeouts(state).lease);
     if (entry.first->second <= state.now) {
       remove_download_lease(state, download);
     }

@@ -6,8 +6,6 @@
 
 namespace halograph {
 
-Duration get_lease_duration(const ClusterState& state);
-
 // A lease is identified by the job_id, download_id and owner of `download`. Adding replaces such a lease, and
 // throws kUnavailable while too many exist. Renewing returns false if there is none.
 void add_download_lease(ClusterState& state, const proto::Download& download);

@@ -55,8 +55,7 @@ std::optional<Fault> find_unreachable_member(const ClusterState& state, const Jo
 
 // No timeout of a member or a link covers this: each member answers probes, and none has work.
 std::optional<Fault> find_deadlock(const ClusterState& state, const Job& job) {
-  constexpr int kDeadlockTimeouts = 3;
-  const double timeout_seconds = kDeadlockTimeouts * state.config.failure_timeout_seconds;
+  const double timeout_seconds = convert_to_seconds(get_timeouts(state).grace_period);
   for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
     const std::optional<proto::RunReport>& report = job.generation.partitions[partition].report;
     if (!has_recent_report(state, job, partition) || report->blocked_seconds() < timeout_seconds ||
@@ -86,7 +85,7 @@ std::optional<Fault> find_excluded_member(const ClusterState& state, const Job& 
 std::optional<Fault> find_lost_uncommitted_piece(const ClusterState& state, const Job& job) {
   const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job);
   if (checkpoint == nullptr ||
-      !has_lasted(state, job.generation.receipts_complete_time, get_grace_period(state))) {
+      !has_lasted(state, job.generation.receipts_complete_time, get_timeouts(state).grace_period)) {
     return std::nullopt;
   }
   for (const proto::Piece& piece : checkpoint->pieces()) {
@@ -112,7 +111,7 @@ void exclude_overdue_members(ClusterState& state, const Job& job) {
   }
   for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
     if (has_lasted(state, job.generation.partitions[partition].unexplained_error_time,
-                   get_grace_period(state)) &&
+                   get_timeouts(state).grace_period) &&
         has_recent_report(state, job, partition)) {
       exclude_member(partition, format_checkpoint_error(job, partition));
     }
@@ -140,12 +139,12 @@ std::string diagnose_storage(const ClusterState& state, const Job& job) {
   for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
     if (job.record.is_generation_running() &&
         has_lasted(state, job.generation.partitions[partition].checkpoint_error_time,
-                   get_failure_timeout(state))) {
+                   get_timeouts(state).failure)) {
       return format_checkpoint_error(job, partition);
     }
   }
   if (job.manifest && !is_manifest_saved(job) &&
-      has_lasted(state, job.repair.start_time, get_failure_timeout(state))) {
+      has_lasted(state, job.repair.start_time, get_timeouts(state).failure)) {
     if (std::string error = describe_missing_holders(state); !error.empty()) {
       return error;
     }

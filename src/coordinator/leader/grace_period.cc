@@ -18,7 +18,7 @@ void GracePeriod::record_arrivals(const ClusterState& state) {
 }
 
 bool GracePeriod::has_expired(const ClusterState& state) const {
-  return has_lasted(state, restart_time_, get_grace_period(state));
+  return has_lasted(state, restart_time_, get_timeouts(state).grace_period);
 }
 
 }  // namespace halograph

@@ -13,9 +13,6 @@
 namespace halograph {
 namespace {
 
-// Every worker syncs each new list of holders, so this bounds the rate of changes that can wait.
-constexpr Duration kChangeIntervalPerWorker = std::chrono::milliseconds(10);
-
 enum HolderRank : uint8_t { kAvailable, kRecentlyStopped, kUnavailable, kDraining, kIneligible };
 
 HolderRank get_holder_rank(const ClusterState& state, const Worker& worker, bool is_holder,
@@ -33,7 +30,7 @@ HolderRank get_holder_rank(const ClusterState& state, const Worker& worker, bool
   }
   // Otherwise a cluster that is stopped could not restart without the machines that stopped last.
   return !needs_handover && worker.status == WorkerStatus::kLost && worker.has_shut_down &&
-                 !has_lasted(state, worker.status_time, get_grace_period(state))
+                 !has_lasted(state, worker.status_time, get_timeouts(state).grace_period)
              ? kRecentlyStopped
              : kUnavailable;
 }
@@ -213,7 +210,7 @@ void plan_holder_change(ClusterState& state) {
   }
   const bool can_wait =
       next_holders.empty() && changes_only_spread(state, holders, proposed_holders) &&
-      state.now < replication.holders_time + kChangeIntervalPerWorker * std::ssize(state.workers);
+      state.now < replication.holders_time + Timeouts::kHolderChangeInterval * std::ssize(state.workers);
   // A lost commit may have completed an inherited change, so both of its quorums must first store this term.
   if (!can_wait && replication.quorum_index >= replication.holders_index) {
     set_next_holders(state, proposed_holders == holders ? Holders() : proposed_holders);
@@ -230,11 +227,11 @@ bool is_holder_change_pending(const ClusterState& state) {
 }
 
 bool is_holder_handover_pending(const ClusterState& state) {
-  return state.now < state.last_shutdown_time + get_failure_timeout(state) && needs_holder_handover(state);
+  return state.now < state.last_shutdown_time + get_timeouts(state).failure && needs_holder_handover(state);
 }
 
 bool may_further_shutdowns_follow(const ClusterState& state) {
-  return state.now < state.last_shutdown_time + get_failure_timeout(state) / 20;
+  return state.now < state.last_shutdown_time + get_timeouts(state).common_event;
 }
 
 std::string describe_holder_dependency(const ClusterState& state, const std::string& machine) {

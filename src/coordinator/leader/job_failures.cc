@@ -11,14 +11,10 @@
 namespace halograph {
 namespace {
 
-// From this many failures on, the job waits in the queue, for half a failure timeout at first.
+// From this many failures on, the job waits in the queue.
 constexpr uint32_t kBackoffFailureCount = 4;
-// About a day with the default failure timeout.
-constexpr int kMaxCrashBackoffTimeouts = 8192;
 constexpr uint32_t kMaxFailedRunCount = 120;
 constexpr size_t kCommonCauseMachineCount = 3;
-// A blocked read of the dataset fails after three.
-constexpr int kInputErrorTimeouts = 4;
 
 bool is_common_cause(const ClusterState& state, const std::set<std::string>& machines) {
   return machines.size() >= kCommonCauseMachineCount ||
@@ -65,9 +61,9 @@ bool has_observed_generation(const ClusterState& state, const Job& job) {
 void begin_backoff(ClusterState& state, Job& job, const Fault& fault) {
   FailureSeries& failures = job.failures;
   const bool is_crash = fault.kind == Fault::Kind::kCrash;
-  const Duration timeout = get_failure_timeout(state);
+  const Timeouts timeouts = get_timeouts(state);
   const Duration backoff =
-      compute_backoff(timeout / 2, is_crash ? kMaxCrashBackoffTimeouts * timeout : get_grace_period(state),
+      compute_backoff(timeouts.min_job_backoff, is_crash ? timeouts.max_crash_backoff : timeouts.grace_period,
                       failures.failure_count - kBackoffFailureCount);
   failures.backoff_deadline = state.now + backoff;
   failures.reason = fmt::format(
@@ -76,7 +72,7 @@ void begin_backoff(ClusterState& state, Job& job, const Fault& fault) {
       convert_to_seconds(backoff),
       is_crash ? ". If the job runs out of memory, cancel it and resume it on more workers" : "");
   failures.blamed_worker = job.generation.outage->blamed_worker;
-  failures.common_crash_deadline = state.now + get_grace_period(state);
+  failures.common_crash_deadline = state.now + get_timeouts(state).grace_period;
   requeue_job(state, job);
 }
 
@@ -85,7 +81,7 @@ void begin_backoff(ClusterState& state, Job& job, const Fault& fault) {
 bool is_awaiting_failed_runs(const ClusterState& state, const Job& job, const Fault& fault) {
   return !job.generation.outage && is_common_cause_unconfirmed(state, job, fault) &&
          !has_lasted(state, job.generation.partitions[fault.partition].failure_time,
-                     kInputErrorTimeouts * get_failure_timeout(state));
+                     get_timeouts(state).slow_evidence);
 }
 
 void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {

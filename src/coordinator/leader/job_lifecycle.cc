@@ -19,8 +19,6 @@
 namespace halograph {
 namespace {
 
-constexpr int kMaxStallEventTimeouts = 360;
-
 // A few of the workers that may return with `piece`.
 std::vector<std::string> list_absent_holders(const ClusterState& state, const Job& job,
                                              const proto::Piece& piece) {
@@ -38,7 +36,7 @@ bool has_recently_lost_holder(const ClusterState& state, const proto::Piece& pie
   return std::ranges::any_of(piece.replicas(), [&](const proto::Replica& replica) {
     const Worker* worker = find_worker(state, replica.worker());
     return worker != nullptr && worker->status != WorkerStatus::kLive &&
-           !has_lasted(state, worker->status_time, get_grace_period(state));
+           !has_lasted(state, worker->status_time, get_timeouts(state).grace_period);
   });
 }
 
@@ -316,10 +314,10 @@ void set_stall_reason(ClusterState& state, Job& job, const std::string& reason) 
   }
   if (reason.empty() ? was_stalled
                      : job.stall_reason != log.logged_reason && state.now >= log.next_event_time) {
-    const Duration timeout = get_failure_timeout(state);
+    const Timeouts timeouts = get_timeouts(state);
     log.logged_reason = job.stall_reason;
     log.next_event_time =
-        state.now + compute_backoff(timeout / 10, kMaxStallEventTimeouts * timeout, log.event_count++);
+        state.now + compute_backoff(timeouts.keep_alive, timeouts.max_backoff, log.event_count++);
     add_job_event(state, job, reason.empty() ? "no longer stalled" : "stalled: " + reason);
   }
 }
@@ -366,7 +364,7 @@ const Worker* find_member_process(const ClusterState& state, const Job& job, Par
 bool has_recent_report(const ClusterState& state, const Job& job, PartitionId partition) {
   const std::vector<PartitionStatus>& partitions = job.generation.partitions;
   return partition < partitions.size() && partitions[partition].report &&
-         !has_lasted(state, partitions[partition].report_time, get_failure_timeout(state) / 4) &&
+         !has_lasted(state, partitions[partition].report_time, get_timeouts(state).report) &&
          find_member_process(state, job, partition) != nullptr;
 }
 

@@ -62,7 +62,7 @@ void cancel_move(ClusterState& state, Job& job);
 // The worker process that was given `partition`, whatever its status, or null if it has been replaced.
 const Worker* find_member_process(const ClusterState& state, const Job& job, PartitionId partition);
 
-// Whether that process has reported within a quarter of the failure timeout.
+// Whether that process has reported within Timeouts::report.
 bool has_recent_report(const ClusterState& state, const Job& job, PartitionId partition);
 
 }  // namespace halograph

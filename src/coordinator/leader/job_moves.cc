@@ -16,14 +16,14 @@ namespace {
 void abandon_move(ClusterState& state, Job& job, const std::string& reason) {
   add_job_event(state, job, "the move is abandoned: " + reason);
   cancel_move(state, job);
-  job.next_move_time = std::max(job.next_move_time, state.now + get_grace_period(state));
+  job.next_move_time = std::max(job.next_move_time, state.now + get_timeouts(state).grace_period);
 }
 
 bool is_move_prepared(const ClusterState& state, const Job& job) {
   const Move& move = *job.generation.move;
   // Preparation only saves time, so the move does not wait long for a worker that fails at it.
   const Duration timeout =
-      get_grace_period(state) + convert_to_duration(4 * job.record.totals().startup_seconds());
+      get_timeouts(state).grace_period + convert_to_duration(4 * job.record.totals().startup_seconds());
   const std::pair upcoming_run(job.record.job_id(), job.record.generation() + 1);
   return move.has_slow_link || state.now - move.phase_start_time > timeout ||
          std::ranges::all_of(move.workers, [&](const std::string& name) {
@@ -52,7 +52,7 @@ void complete_move(ClusterState& state, Job& job) {
 void shrink_queued_job(ClusterState& state, Job& job, const proto::Layout& layout, const std::string& error) {
   const ClusterCapacity capacity(state);
   cancel_move(state, job);
-  job.next_move_time = state.now + get_grace_period(state);
+  job.next_move_time = state.now + get_timeouts(state).grace_period;
   if (job.record.state() == proto::JobRecord::QUEUED && error.empty() &&
       capacity.count_fitting_workers(job.record.layout().worker_memory_bytes()) <
           job.record.layout().partition_map().partition_count() &&
@@ -72,7 +72,7 @@ void apply_new_estimate(ClusterState& state, Job& job, const proto::Layout& layo
   if (error.empty()) {
     *job.record.mutable_layout() = layout;
   } else {
-    job.failures.backoff_deadline = state.now + get_grace_period(state);
+    job.failures.backoff_deadline = state.now + get_timeouts(state).grace_period;
     job.failures.reason = abbreviate_text("cannot estimate the job's memory: " + error, kMaxReasonBytes);
   }
   mark_job_changed(state, job);

@@ -71,7 +71,7 @@ bool advance_replay(ClusterState& state, Job& job) {
   }
   if (segments[0].is_deferred()) {
     if (state.now >= job.generation.next_segment_plan_time && !get_deferred_maps(job).empty()) {
-      job.generation.next_segment_plan_time = state.now + get_failure_timeout(state);
+      job.generation.next_segment_plan_time = state.now + get_timeouts(state).failure;
       state.pending.layout_request_job_ids.push_back(job.record.job_id());
     }
     return false;

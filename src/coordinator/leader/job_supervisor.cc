@@ -26,7 +26,7 @@ void begin_outage(ClusterState& state, Job& job, const Fault& fault) {
   job.generation.outage = Outage{.cause = fault.cause, .grace_period = GracePeriod(state)};
   const bool is_failed_run = fault.kind == Fault::Kind::kFailedRun;
   // The delay lets other members report the same error.
-  job.restart_time = state.now + (is_failed_run ? get_failure_timeout(state) / 100 : Duration{});
+  job.restart_time = state.now + (is_failed_run ? get_timeouts(state).common_event : Duration{});
   job.next_move_time = std::min(job.next_move_time, state.now);
   add_job_event(state, job, fault.cause);
   const bool is_inherited = job.record.has_outage();

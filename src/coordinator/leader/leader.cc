@@ -13,12 +13,6 @@
 #include "coordinator/leader/state_persistence.h"
 
 namespace halograph {
-namespace {
-
-constexpr Duration kMaxCheckInterval = std::chrono::milliseconds(100);
-constexpr Duration kHandoverDuration = std::chrono::seconds(2);
-
-}  // namespace
 
 class Leader::ProbeHandler : public ConnectionHandler {
  public:
@@ -88,7 +82,7 @@ void Leader::stop_term() {
 
 void Leader::hand_over_term(std::string reason) {
   post_event([this, reason = std::move(reason)] {
-    environment_.store.suspend_campaigns(kHandoverDuration);
+    environment_.store.suspend_campaigns(Timeouts::kHandover);
     throw Error(ErrorCode::kUnavailable, reason);
   });
 }
@@ -180,7 +174,7 @@ void Leader::run_iteration() {
   }
   const bool is_check_due = state_.now >= next_check_time_;
   if (is_check_due) {
-    next_check_time_ = state_.now + std::min(kMaxCheckInterval, get_failure_timeout(state_) / 25);
+    next_check_time_ = state_.now + get_timeouts(state_).check_interval;
     sessions_->check_failures(environment_.network.measure_input_delay());
     run_periodic_checks(state_);
   }
@@ -298,7 +292,7 @@ void Leader::resign_for_unreadable_dataset(const Job& job, const std::string& er
   // Each coordinator gives way once, so the leadership settles if none can read the dataset.
   if (state_.config.coordinators.size() > 1 &&
       planners_.record_read_failure(job.record.job_id(), job.record.generation())) {
-    environment_.store.suspend_campaigns(kHandoverDuration);
+    environment_.store.suspend_campaigns(Timeouts::kHandover);
     throw_error(ErrorCode::kUnavailable, "another coordinator may be able to read the dataset of job {}: {}",
                 job.record.job_id(), error);
   }

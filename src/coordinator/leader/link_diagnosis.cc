@@ -13,22 +13,19 @@ namespace {
 
 using Link = std::pair<PartitionId, PartitionId>;
 
-constexpr int kMaxSilenceTimeouts = 4;
-// A link that keeps breaking and reopening hides a silent one for at most this long.
-constexpr int kMaxOpeningTimeouts = 12;
-
 // Whether a link is broken that has been reported as unreachable since `report_time`.
 bool is_link_overdue(const ClusterState& state, const Job& job, Instant report_time) {
-  const Duration timeout = get_failure_timeout(state);
+  const Timeouts timeouts = get_timeouts(state);
   // The delay lets a worker that was paused reconnect.
-  if (!has_lasted(state, report_time, timeout / 4)) {
+  if (!has_lasted(state, report_time, timeouts.report)) {
     return false;
   }
-  const Instant silence_start = report_time - timeout;
-  const Instant progress_time = std::clamp(job.generation.last_connection_time, silence_start,
-                                           silence_start + kMaxOpeningTimeouts * timeout);
-  return has_lasted(state, progress_time,
-                    compute_backoff(timeout, kMaxSilenceTimeouts * timeout, job.failures.link_restart_count));
+  const Instant silence_start = report_time - timeouts.failure;
+  const Instant progress_time =
+      std::clamp(job.generation.last_connection_time, silence_start, silence_start + timeouts.link_opening);
+  return has_lasted(
+      state, progress_time,
+      compute_backoff(timeouts.failure, timeouts.slow_evidence, job.failures.link_restart_count));
 }
 
 // The lower partition of a link comes first.
@@ -42,7 +39,7 @@ std::set<Link> find_overdue_links(const ClusterState& state, const Job& job) {
     }
     for (const PartitionId peer : partitions[partition].report->unreachable_partitions()) {
       if (has_recent_report(state, job, peer) &&
-          state.now >= partitions[peer].mesh_pending_time + get_failure_timeout(state)) {
+          state.now >= partitions[peer].mesh_pending_time + get_timeouts(state).failure) {
         links.insert(std::minmax(partition, peer));
       }
     }

@@ -26,9 +26,6 @@ constexpr double kGainMargin = 2;
 // remaining steps must take this many times as long.
 constexpr double kReturnMargin = 6;
 
-constexpr int kQuietTimeouts = 60;
-constexpr int kMaxBackoffTimeouts = 256;
-
 std::vector<std::string> list_members(const Job& job) {
   std::vector<std::string> workers;
   for (const proto::JobMember& member : job.record.members()) {
@@ -81,12 +78,12 @@ bool does_move_repay_cost(const Job& job, const SpeedEstimate& estimate, std::sp
 
 // Each move doubles the wait for the next one, so a flapping worker causes few. A quiet period resets it.
 void begin_optional_move(ClusterState& state, Job& job, Move move) {
-  const Duration timeout = get_failure_timeout(state);
-  if (state.now > job.next_move_time + kQuietTimeouts * timeout) {
+  const Timeouts timeouts = get_timeouts(state);
+  if (state.now > job.next_move_time + timeouts.expiry) {
     job.recent_move_count = 0;
   }
   job.next_move_time =
-      state.now + compute_backoff(timeout, kMaxBackoffTimeouts * timeout, job.recent_move_count++);
+      state.now + compute_backoff(timeouts.failure, timeouts.max_backoff, job.recent_move_count++);
   begin_move(state, job, std::move(move));
 }
 

@@ -18,9 +18,6 @@
 namespace halograph {
 namespace {
 
-constexpr Duration kUploadExpiry = std::chrono::hours(1);
-constexpr Duration kUploadCheckInterval = std::chrono::minutes(1);
-
 void reconcile_job(ClusterState& state, Job& job) {
   // Whatever marked the job may have changed its files.
   if (!is_job_unfinished(job)) {
@@ -53,10 +50,11 @@ void delete_expired_uploads(ClusterState& state) {
   if (state.now < state.next_upload_check_time) {
     return;
   }
-  state.next_upload_check_time = state.now + kUploadCheckInterval;
+  state.next_upload_check_time = state.now + get_timeouts(state).lease;
   std::vector<std::string> upload_ids;
   for (const auto& [job_id, job] : state.jobs) {
-    if (job.record.state() == proto::JobRecord::UPLOADING && state.now - job.queue_time > kUploadExpiry) {
+    if (job.record.state() == proto::JobRecord::UPLOADING &&
+        state.now - job.queue_time > Timeouts::kUploadExpiry) {
       upload_ids.push_back(job_id);
     }
   }

@@ -106,7 +106,7 @@ std::vector<std::string> list_missing_holders(const Holders& intended_holders, c
 
 Duration get_copy_timeout(const ClusterState& state, uint64_t byte_count) {
   constexpr double kMinBytesPerSecond = 16 << 20;
-  return std::max<Duration>(get_failure_timeout(state),
+  return std::max<Duration>(get_timeouts(state).failure,
                             convert_to_duration(static_cast<double>(byte_count) / kMinBytesPerSecond));
 }
 
@@ -198,7 +198,7 @@ bool can_improve_placement(const ClusterState& state, const Job& job, const Repl
 void repair_uncommitted_pieces(ClusterState& state, Job& job, const ReplicaPlacement& placement,
                                const proto::Receipt& checkpoint) {
   // A holder's inventory may trail the receipt briefly. After that, the replica was lost.
-  if (state.now - job.generation.receipts_complete_time <= get_failure_timeout(state) / 10) {
+  if (state.now - job.generation.receipts_complete_time <= get_timeouts(state).keep_alive) {
     return;
   }
   for (const proto::Piece& piece : checkpoint.pieces()) {

@@ -184,7 +184,7 @@ Holders list_required_holders(const ClusterState& state) {
 // Safety does not depend on these workers. The leader gives them time to connect, so that it neither reports
 // nor repairs a loss that is none.
 Holders list_connecting_workers(const ClusterState& state) {
-  if (has_lasted(state, state.guard.start_time, get_failure_timeout(state))) {
+  if (has_lasted(state, state.guard.start_time, get_timeouts(state).failure)) {
     return {};
   }
   const bool is_failover = state.guard.is_store_continuous;
@@ -389,7 +389,7 @@ bool give_up_awaited_holders(ClusterState& state, const std::string& machine) {
 bool is_new_store_awaiting_workers(const ClusterState& state) {
   // Simulated machines share one disk.
   return state.guard.is_store_new && !state.config.is_simulated &&
-         !has_lasted(state, state.guard.start_time, get_failure_timeout(state) / 4);
+         !has_lasted(state, state.guard.start_time, get_timeouts(state).report);
 }
 
 void require_initialized_store(const ClusterState& state) {

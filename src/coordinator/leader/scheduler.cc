@@ -43,7 +43,7 @@ std::string find_start_error(const ClusterState& state, const Job& job, const Cl
     return job.failures.reason;
   }
   if (has_outdated_estimate(job) && job.generation.move &&
-      has_lasted(state, job.generation.move->phase_start_time, get_grace_period(state))) {
+      has_lasted(state, job.generation.move->phase_start_time, get_timeouts(state).grace_period)) {
     return "the leader is still reading the dataset to estimate the job's memory";
   }
   const size_t partition_count = get_planned_partition_count(job);

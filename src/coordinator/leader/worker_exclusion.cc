@@ -12,13 +12,10 @@ namespace {
 
 constexpr uint32_t kExcludingFaultCount = 3;
 constexpr uint32_t kExtensionFaultCount = 3;
-constexpr int kMaxBackoffTimeouts = 256;
-// Faults are forgotten this long after the end of their backoff.
-constexpr int kFaultExpiryTimeouts = 60;
 
 Instant get_backoff_deadline(const ClusterState& state, const WorkerFaults& faults) {
-  const Duration timeout = get_failure_timeout(state);
-  return faults.last_fault_time + compute_backoff(timeout, kMaxBackoffTimeouts * timeout,
+  const Timeouts timeouts = get_timeouts(state);
+  return faults.last_fault_time + compute_backoff(timeouts.failure, timeouts.max_backoff,
                                                   int64_t{faults.fault_count} - kExcludingFaultCount);
 }
 
@@ -84,7 +81,7 @@ void clear_worker_faults(ClusterState& state, Worker& worker) {
 }
 
 bool has_recent_fault(const ClusterState& state, const Worker& worker) {
-  return state.now < worker.faults.last_fault_time + get_failure_timeout(state);
+  return state.now < worker.faults.last_fault_time + get_timeouts(state).failure;
 }
 
 void readmit_workers(ClusterState& state, const Job& job, size_t worker_count) {
@@ -114,7 +111,7 @@ void update_exclusions(ClusterState& state) {
       exclude_worker(state, worker, describe_storage_error(worker));
     } else if (!worker.hang_reason.empty()) {
       exclude_worker(state, worker, fmt::format("worker {} hangs: {}", name, worker.hang_reason));
-    } else if (state.now >= deadline + kFaultExpiryTimeouts * get_failure_timeout(state)) {
+    } else if (state.now >= deadline + get_timeouts(state).expiry) {
       clear_worker_faults(state, worker);
     } else if (state.now >= deadline) {
       set_excluded(state, worker, false);

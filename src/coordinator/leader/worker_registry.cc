@@ -12,8 +12,6 @@
 namespace halograph {
 namespace {
 
-constexpr int kLostWorkerExpiryTimeouts = 60;
-
 void mark_files_changed(ClusterState& state, const std::vector<std::string>& job_ids) {
   state.pending.outdated_job_ids.insert(job_ids.begin(), job_ids.end());
 }
@@ -132,7 +130,7 @@ void forget_expired_workers(ClusterState& state) {
   std::vector<std::string> names;
   for (const auto& [name, worker] : state.workers) {
     if (worker.status == WorkerStatus::kLost && worker.job_id.empty() && !metadata_holders.contains(name) &&
-        state.now - worker.status_time > kLostWorkerExpiryTimeouts * get_failure_timeout(state)) {
+        state.now - worker.status_time > get_timeouts(state).expiry) {
       names.push_back(name);
     }
   }

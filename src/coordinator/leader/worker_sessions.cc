@@ -15,12 +15,8 @@ namespace halograph {
 namespace {
 
 constexpr size_t kMaxReplacedIncarnationCount = 16;
-// Longer than the heartbeat interval of the largest job.
-constexpr Duration kMemberSilenceDelay = std::chrono::milliseconds(450);
 // The assignments of a wide job take seconds in all, during which heartbeats and requests must be handled.
 constexpr size_t kMaxDirectiveBatchBytes = size_t{4} << 20;
-// The retransmission interval doubles, so a cut delays the delivery by up to twice its duration.
-constexpr int kDeliveryTimeouts = 2;
 
 void close_and_reset(std::shared_ptr<Connection>& connection) {
   if (connection) {
@@ -33,7 +29,7 @@ void close_and_reset(std::shared_ptr<Connection>& connection) {
 WorkerSessions::WorkerSessions(ClusterState& state, OpenProbe open_probe)
     : state_(state),
       open_probe_(std::move(open_probe)),
-      failure_detector_(get_failure_timeout(state), state.now) {
+      failure_detector_(get_timeouts(state).failure, state.now) {
   for (const auto& [name, worker] : state.workers) {
     if (worker.status == WorkerStatus::kUnconfirmed) {
       failure_detector_.add_worker(name, state.now);
@@ -76,7 +72,6 @@ void WorkerSessions::handle_heartbeat(const std::shared_ptr<Connection>& connect
   const std::string name = heartbeat.worker().name();
   Session& session = sessions_.at(name);
   failure_detector_.record_heartbeat(name, state_.now);
-  session.heartbeat_time = state_.now;
   apply_heartbeat(state_, std::move(heartbeat));
   if (Worker* worker = find_worker(state_, name)) {
     check_directive_delivery(*worker, session);
@@ -88,7 +83,7 @@ void WorkerSessions::handle_heartbeat(const std::shared_ptr<Connection>& connect
 void WorkerSessions::check_directive_delivery(Worker& worker, Session& session) {
   Instant& start_time = session.retransmission_start_time;
   start_time = session.connection->is_retransmitting() ? std::min(start_time, state_.now) : kNoDeadline;
-  if (has_lasted(state_, start_time, kDeliveryTimeouts * get_failure_timeout(state_))) {
+  if (has_lasted(state_, start_time, get_timeouts(state_).delivery)) {
     exclude_worker(state_, worker,
                    fmt::format("worker {} does not receive the leader's packets; check the MTU of its link",
                                worker.info.name()));
@@ -144,9 +139,10 @@ void WorkerSessions::handle_close(const std::shared_ptr<Connection>& connection)
 }
 
 void WorkerSessions::probe_worker(const Worker& worker, Session& session) {
-  const Duration timeout = get_failure_timeout(state_);
+  const Timeouts timeouts = get_timeouts(state_);
   session.probe = open_probe_(worker.info);
-  session.next_probe_time = state_.now + compute_backoff(timeout / 200, timeout / 5, session.probe_count++);
+  session.next_probe_time =
+      state_.now + compute_backoff(timeouts.check_interval, timeouts.report, session.probe_count++);
 }
 
 void WorkerSessions::handle_probe_close(const std::string& worker, const std::shared_ptr<Connection>& probe,
@@ -163,7 +159,7 @@ void WorkerSessions::handle_probe_close(const std::string& worker, const std::sh
 
 void WorkerSessions::check_failures(Duration input_delay) {
   // A join takes over ten rounds of the network's event loop.
-  if (input_delay > get_failure_timeout(state_) / 10) {
+  if (input_delay > get_timeouts(state_).keep_alive) {
     for (const auto& [name, session] : sessions_) {
       if (!session.connection) {
         failure_detector_.extend_join_deadline(name, state_.now);
@@ -179,10 +175,8 @@ void WorkerSessions::check_failures(Duration input_delay) {
   size_t blocked_count = 0;
   for (const auto& [name, session] : sessions_) {
     connected_count += session.connection ? 1 : 0;
-    blocked_count += has_lasted(state_, session.retransmission_start_time,
-                                (kDeliveryTimeouts + 1) * get_failure_timeout(state_))
-                         ? 1
-                         : 0;
+    blocked_count +=
+        has_lasted(state_, session.retransmission_start_time, get_timeouts(state_).grace_period) ? 1 : 0;
   }
   if (2 * blocked_count > connected_count && state_.config.coordinators.size() > 1) {
     throw_error(ErrorCode::kUnavailable,
@@ -193,13 +187,13 @@ void WorkerSessions::check_failures(Duration input_delay) {
     evict_worker(name, fmt::format("it was silent for {} s", state_.config.failure_timeout_seconds));
   }
   std::erase_if(inventory_request_times_,
-                [&](const auto& item) { return state_.now - item.second > get_failure_timeout(state_); });
+                [&](const auto& item) { return state_.now - item.second > get_timeouts(state_).failure; });
   std::erase_if(sessions_, [&](const auto& item) { return !state_.workers.contains(item.first); });
   for (auto& [name, session] : sessions_) {
     const Worker& worker = state_.workers.at(name);
     // Most workers reach a new leader by themselves within moments.
     const bool is_overdue = worker.status == WorkerStatus::kLive ||
-                            state_.now - worker.status_time > get_failure_timeout(state_) / 20;
+                            state_.now - worker.status_time > get_timeouts(state_).common_event;
     if (!session.connection && !session.probe && worker.status != WorkerStatus::kLost && is_overdue &&
         state_.now - input_delay >= session.next_probe_time) {
       probe_worker(worker, session);
@@ -264,14 +258,7 @@ void WorkerSessions::send_metadata_directive(const Worker& worker) {
 void WorkerSessions::send_periodic_directives() {
   for (auto& [name, session] : sessions_) {
     Worker* worker = session.connection ? find_worker(state_, name) : nullptr;
-    if (worker == nullptr) {
-      continue;
-    }
-    // A machine that has rebooted resets the connection as soon as it receives anything.
-    const bool is_silent_member =
-        worker->partition &&
-        state_.now - std::max(session.heartbeat_time, session.directive_time) > kMemberSilenceDelay;
-    if (is_silent_member || state_.now - session.directive_time >= get_failure_timeout(state_) / 12) {
+    if (worker != nullptr && has_lasted(state_, session.directive_time, get_timeouts(state_).keep_alive)) {
       send_directive(*worker, session, /*needs_keep_alive=*/true);
     }
   }

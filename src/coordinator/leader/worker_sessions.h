@@ -58,7 +58,6 @@ class WorkerSessions {
     // The leader's term and the parts of the MetadataStatus that the latest metadata directive answered.
     Bytes answered_metadata_status;
     Instant directive_time;
-    Instant heartbeat_time;
     Instant retransmission_start_time = kNoDeadline;
     // Earlier processes with this name. One that wakes up must not displace its live successor.
     std::set<uint64_t> replaced_incarnations;
