@@ -19,7 +19,7 @@ from bench.binary import add_binary_flag
 from bench.main_job.accuracy import AccuracyChecker
 from bench.main_job.cluster import Cluster, start_cluster
 from bench.main_job.gloo_peer import run_gloo_peer
-from bench.main_job.graph import prepare_road_sensor, run_halograph
+from bench.main_job.graph import prepare_graph, prepare_road_sensor, run_halograph
 from bench.main_job.namespaces import Topology, create_topology
 from bench.peers.split_graph import split_graph
 
@@ -30,6 +30,7 @@ HALOGRAPH_VARIANTS = {
     "no-guard": ["--guard", "off"],
 }
 GLOO_VARIANTS = {"gloo-synchronous": [], "gloo-pipelined": ["--pipelined"]}
+DEEP_FLAGS = ["--layers", "5", "--residual", "--layer-norm"]
 KERNEL_STEP_COUNT = 100
 DEFAULT_VARIANTS = ["main", "kernels", "synchronous", "no-checkpoints", *GLOO_VARIANTS]
 PHASES = ("load", "setup", "restore", "steps", "evaluation", "snapshot", "results")
@@ -50,6 +51,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--features", type=int, default=32, help="features per node")
     parser.add_argument("--seed", type=int, default=0, help="seed of the graph and of the jobs")
     parser.add_argument("--hidden", type=int, default=32, help="hidden width")
+    parser.add_argument(
+        "--deep", action="store_true", help="5 layers with residual connections and layer normalization"
+    )
+    parser.add_argument(
+        "--graph", type=Path, help="a graph in the NumPy layout, without edge weights, instead of road-sensor"
+    )
     parser.add_argument("--steps", type=int, default=400, help="steps per job")
     parser.add_argument(
         "--workers", type=int, default=16, help="one-thread workers, each in its own namespace"
@@ -73,6 +80,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if "synchronous" not in arguments.variants and arguments.reference_accuracy is None:
         parser.error("--variants lacks synchronous, so --reference-accuracy is required")
+    if arguments.deep and not set(arguments.variants) <= set(HALOGRAPH_VARIANTS):
+        parser.error(f"--deep supports only the --variants {', '.join(HALOGRAPH_VARIANTS)}")
     arguments.binary, arguments.directory = arguments.binary.resolve(), arguments.directory.resolve()
     return arguments
 
@@ -80,8 +89,12 @@ def parse_arguments() -> argparse.Namespace:
 class Benchmark:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
-        directory = prepare_road_sensor(
-            arguments.binary, arguments.directory, arguments.nodes, arguments.features, arguments.seed
+        directory = (
+            prepare_graph(arguments.binary, arguments.directory, arguments.graph.resolve())
+            if arguments.graph
+            else prepare_road_sensor(
+                arguments.binary, arguments.directory, arguments.nodes, arguments.features, arguments.seed
+            )
         )
         self.graph, self.dataset = directory / "graph", directory / "dataset"
         self.peer_partitions = directory / f"peer-{arguments.workers}"
@@ -142,10 +155,12 @@ class Benchmark:
                 topology, self.peer_partitions, flags + GLOO_VARIANTS[variant], output_directory
             )
         else:
-            flags += ["--threads", 1, *HALOGRAPH_VARIANTS[variant]]
+            flags += ["--threads", 1, *HALOGRAPH_VARIANTS[variant], *(DEEP_FLAGS if arguments.deep else [])]
             summary = cluster.run_job(self.dataset, flags, output_directory)
         summary["link_bytes"] = topology.count_sent_bytes() - initial_byte_count
-        summary["checked_accuracy"] = self.checker.compute_accuracy(output_directory / "model.safetensors")
+        summary["checked_accuracy"] = self.checker.compute_accuracy(
+            output_directory / "model.safetensors", has_residuals=arguments.deep
+        )
         return summary
 
     def run_variants(self) -> dict[str, list[Summary]]:

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from safetensors.numpy import load_file
 
 Matrix = NDArray[np.float32]
+LAYER_NORM_EPSILON = 1e-5
 
 
 class AccuracyChecker:
@@ -40,13 +41,19 @@ class AccuracyChecker:
         with ThreadPoolExecutor() as executor:
             return np.concatenate(list(executor.map(lambda block: block @ rows, self.blocks)))
 
-    def compute_accuracy(self, model_file: Path) -> float:
+    def compute_accuracy(self, model_file: Path, has_residuals: bool = False) -> float:
         weights = load_file(model_file)
-        layer_count = len(weights) // 3
+        layer_count = sum(key.endswith("lin_r.weight") for key in weights)
         rows = self.features
         for layer in range(layer_count):
             prefix = f"convs.{layer}."
             output = self.average_neighbors(rows @ weights[prefix + "lin_l.weight"].T)
             output += rows @ weights[prefix + "lin_r.weight"].T + weights[prefix + "lin_l.bias"]
+            if has_residuals and 0 < layer < layer_count - 1:
+                output += rows
+            if f"norms.{layer}.weight" in weights:
+                output -= output.mean(axis=1, keepdims=True)
+                output /= np.sqrt(output.var(axis=1, keepdims=True) + LAYER_NORM_EPSILON)
+                output = output * weights[f"norms.{layer}.weight"] + weights[f"norms.{layer}.bias"]
             rows = output.clip(min=0) if layer + 1 < layer_count else output
         return float(np.mean(rows[self.validation_index].argmax(axis=1) == self.validation_labels))
