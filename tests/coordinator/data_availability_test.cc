@@ -29,6 +29,15 @@ TEST_F(FinalCopiesTest, SuccessWaitsForFurtherReplicasButSavingDoesNot) {
   EXPECT_EQ(get_progress()["state"], "succeeded");
 }
 
+TEST_F(FinalCopiesTest, NewLeaderListsThePartitions) {
+  start_term();
+  start_workers({"a", "b", "c"});
+  ASSERT_EQ(get_progress()["state"], "running");
+  const nlohmann::json partitions = format_partitions(state_, get_job());
+  ASSERT_EQ(partitions.size(), 2);
+  EXPECT_EQ(partitions[1]["step"], 10);
+}
+
 TEST_F(FinalCopiesTest, CopyThatNeverEndsDelaysSuccessByTheGracePeriod) {
   store_ordered_manifest("c");
   advance_seconds(25);

@@ -131,12 +131,15 @@ void initialize_job_from_record(const ClusterState& state, Job& job) {
     job.config = parse_job_config(nlohmann::json::parse(job.record.config_json()));
     job.queue_time -= convert_to_duration(std::max(0.0, state.wall_time - job.record.queue_time()));
   }
+  // The progress lists the partitions also between the final commit and the job's end.
+  if (job.record.state() == proto::JobRecord::ACTIVE) {
+    job.generation.start_time = state.now;
+    job.generation.partitions.resize(job.record.members_size());
+  }
 }
 
 void link_members(ClusterState& state, Job& job) {
   job.generation.is_inherited = true;
-  job.generation.start_time = state.now;
-  job.generation.partitions.resize(job.record.members_size());
   job.generation.commit_tracker = CommitTracker(job.record.members_size());
   for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
     // If a leader failed between two transactions, two jobs may list one worker. The second one recovers.
