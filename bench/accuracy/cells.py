@@ -1,20 +1,24 @@
 """The cells of the accuracy matrix, cheapest and most important first."""
 
+import itertools
 import random
 from dataclasses import dataclass, field
 
 from bench.accuracy.graphs import GENERATORS
+from bench.accuracy.large_graphs import LARGE_GENERATORS
 from bench.accuracy.raw_data_graphs import RAW_DATA_GENERATORS
 
 Settings = dict[str, int | float | bool | str]
+Moves = tuple[tuple[int, int], ...]
 
 STAND_IN = "road-sensor-1m"
 WIDE_STAND_IN = "road-sensor-wide"
-LAST_STEP_SEEDS = {f"road-sensor-{seed}": seed for seed in range(5201, 5211)}
+LAST_STEP_SEEDS = {f"road-sensor-{seed}": seed for seed in range(8301, 8311)}
 # The flags of `halograph generate road-sensor`.
 ROAD_SENSOR_FLAGS: dict[str, tuple[object, ...]] = {
     STAND_IN: ("--nodes", 1_000_000),
     WIDE_STAND_IN: ("--nodes", 100_000, "--features", 256),
+    "road-sensor-200k": ("--nodes", 200_000, "--seed", 8300),
     **{name: ("--nodes", 1_000_000, "--seed", seed) for name, seed in LAST_STEP_SEEDS.items()},
 }
 MAIN_JOB: Settings = {"hidden": 32, "dropout": 0.1}
@@ -36,7 +40,9 @@ COMBINATION_VALUES: dict[str, tuple[float, ...]] = {
 # The largest product of hidden width, hidden layers and steps.
 MAX_COMBINATION_WORK = 80_000
 # The settings that the synchronous runs of a job do not share.
-EXCHANGE_SETTINGS = frozenset({"staleness", "wire_bits", "correction", "guard", "precision"})
+EXCHANGE_SETTINGS = frozenset(
+    {"staleness", "wire_bits", "correction", "guard", "precision", "synchronous_steps"}
+)
 
 
 @dataclass(frozen=True)
@@ -47,14 +53,25 @@ class Cell:
     # 0 is the partition count of the graph's own assignment.
     worker_count: int = 0
     # After each of these steps, the job continues on that many partitions with rebuilt caches.
-    moves: tuple[tuple[int, int], ...] = ()
-    # If positive, every evaluated step from this one on counts as a possible last step.
-    first_compared_step: int = 0
+    moves: Moves = ()
+    # Every evaluated step from this one on counts as a last step. With None, only the job's own does.
+    first_compared_step: int | None = 100
+    # A cell with a miss gets more.
+    seed_count: int = 3
 
-    def list_synchronous_settings(self) -> list[Settings]:
-        """Returns those of plain synchronous training, and those with the guard's damping and averaging."""
-        shared = {name: value for name, value in self.settings.items() if name not in EXCHANGE_SETTINGS}
-        return [{**shared, "staleness": bound, "precision": "fp32", "wire_bits": 32} for bound in (0, 1)]
+    def is_judged(self) -> bool:
+        return self.section != "ablations"
+
+    def describe_variant(self) -> str:
+        changes = [
+            f"{name} {value}" for name, value in self.settings.items() if (name, value) != ("hidden", 32)
+        ]
+        changes += [f"{self.worker_count} partitions"] if self.worker_count else []
+        changes += [f"{len(self.moves)} moves to {self.moves[-1][1]}"] if self.moves else []
+        return ", ".join(changes).replace("False", "off").replace("True", "on") or "none"
+
+    def describe_cell(self) -> str:
+        return f"{self.section} {self.graph} {self.describe_variant()}"
 
 
 def list_axis_cells() -> list[Cell]:
@@ -64,11 +81,10 @@ def list_axis_cells() -> list[Cell]:
         "dropout": (0.2, 0.5),
         "learning_rate": (0.003, 0.03),
         "layers": (2, 4),
-        "steps": (150,),
     }
     variants: list[Settings] = [{name: value} for name, values in axes.items() for value in values]
-    variants = [{}, *variants, {"steps": 150, "dropout": 0.5}, {"staleness": 5, "dropout": 0.1}]
-    variants += [{"precision": "int8"}, {"optimizer": "whitened"}, {"optimizer": "whitened", "steps": 150}]
+    variants = [{}, *variants, {"staleness": 5, "dropout": 0.1}]
+    variants += [{"optimizer": "whitened"}, {"optimizer": "whitened", "steps": 300}]
     cells = [Cell("axes", graph, {"hidden": 32, **variant}) for variant in variants for graph in AXIS_GRAPHS]
     cells += [Cell("axes", graph, {"hidden": 32}, count) for count in (4, 64) for graph in AXIS_GRAPHS]
     # A lone partition has no other to cancel its rounding errors, which matter most at a low rate.
@@ -78,10 +94,36 @@ def list_axis_cells() -> list[Cell]:
 def list_raw_data_cells() -> list[Cell]:
     variants: list[Settings] = [
         {"learning_rate": 0.002},
-        {"precision": "int8"},
         {"learning_rate": 0.002, "dropout": 0.3},
+        {"hidden": 32, "dropout": 0.3},
+        {"hidden": 32, "optimizer": "whitened", "steps": 300},
     ]
     return [Cell("raw-data", graph, variant) for variant in variants for graph in RAW_DATA_GENERATORS]
+
+
+def list_model_cells() -> list[Cell]:
+    deep_gcn: Settings = {"model": "gcn", "layers": 5, "input_projection": True, "linear_head": "on"}
+    variants: list[Settings] = [
+        {"model": "gcn"},
+        {"model": "gin"},
+        {"model": "gat"},
+        {"layers": 5, "residual": True, "layer_norm": True},
+        deep_gcn,
+    ]
+    graphs = ("uncentered-tree", "heavy-tailed-counts", "critical-bridges", "road-small")
+    cells = [Cell("models", graph, {"hidden": 32, **variant}) for variant in variants for graph in graphs]
+    return [*cells, Cell("models", "uncentered-tree", {"hidden": 32, **deep_gcn, "dropout": 0.3})]
+
+
+def list_large_graph_cells() -> list[Cell]:
+    """Jobs that may end their synchronous start early, or send rows without dropout noise."""
+    variants: list[Settings] = [{"hidden": 32}, {"hidden": 32, "dropout": 0.05}]
+    cells = [Cell("large", graph, variant) for variant in variants for graph in LARGE_GENERATORS]
+    variants = [{"dropout": 0.5}, {"dropout": 0.4, "model": "gcn"}, {"dropout": 0.4, "layer_norm": True}]
+    graphs = ("road-sensor-200k", "heat-mesh-large", "gaussian-weights-large")
+    return cells + [
+        Cell("large", graph, {"hidden": 32, **variant}, 32) for variant in variants for graph in graphs
+    ]
 
 
 def list_cluster_event_cells() -> list[Cell]:
@@ -99,11 +141,17 @@ def list_cluster_event_cells() -> list[Cell]:
 
 def list_last_step_cells() -> list[Cell]:
     """A job that stops at a step has the model that a longer job evaluates there."""
-    settings = {**MAIN_JOB, "steps": 1000, "evaluation_interval": 1}
+    settings = {**MAIN_JOB, "evaluation_interval": 4}
+    worker_counts = itertools.cycle((64, 16, 64, 1000, 16))
     return [
-        Cell("last-steps", graph, settings, worker_count, first_compared_step=100)
-        for worker_count in (16, 64, 1000)
-        for graph in LAST_STEP_SEEDS
+        Cell(
+            "last-steps",
+            graph,
+            {**settings, "steps": 400 if index else 1000},
+            next(worker_counts),
+            seed_count=1,
+        )
+        for index, graph in enumerate(LAST_STEP_SEEDS)
     ]
 
 
@@ -132,7 +180,6 @@ def list_ablation_cells() -> list[Cell]:
     variants: list[Settings] = [
         {"guard": False},
         uncorrected,
-        {**uncorrected, "steps": 150},
         {"guard": False, "layers": 4},
         {"guard": False, "precision": "fp32"},
         {"guard": False, "wire_bits": 32},
@@ -146,6 +193,8 @@ def list_cells() -> list[Cell]:
         *(Cell("defaults", graph) for graph in (*GENERATORS, *RAW_DATA_GENERATORS, *EXTERNAL_GRAPHS)),
         Cell("defaults", STAND_IN, MAIN_JOB, 64),
         *list_raw_data_cells(),
+        *list_model_cells(),
+        *list_large_graph_cells(),
         *list_axis_cells(),
         *list_cluster_event_cells(),
         *list_ablation_cells(),

@@ -4,18 +4,17 @@ Run it from the repository's root as `python -m bench.accuracy.optimizers`. Exit
 misses a limit.
 """
 
-import json
 import math
 import statistics
 import sys
 from dataclasses import dataclass, replace
 
-from bench.accuracy.__main__ import make_parser, run_jobs, select_cells
+from bench.accuracy.__main__ import make_parser, select_cells
 from bench.accuracy.cells import EXCHANGE_SETTINGS, Cell, Settings, list_cells
+from bench.accuracy.datasets import PreparedGraph
 from bench.accuracy.feature_graphs import FEATURE_GENERATORS
 from bench.accuracy.held_out_graphs import HELD_OUT_GENERATORS
-from bench.accuracy.report import describe_variant
-from bench.accuracy.runner import SYNCHRONOUS_PARTITION_COUNT, Outcome, PreparedGraph, Runner
+from bench.accuracy.runner import Job, Outcome, Runner, map_on_cores
 from bench.accuracy.sensor_graphs import SENSOR_GENERATORS
 from bench.accuracy.task_graphs import TASK_GENERATORS
 
@@ -61,19 +60,16 @@ def list_optimizer_cells() -> list[Cell]:
     return cells
 
 
-def list_jobs(runner: Runner, cell: Cell, seed: int) -> list[str]:
+def list_jobs(runner: Runner, cell: Cell, seed: int) -> list[Job]:
     """Returns synchronous Adam, the synchronous whitened job, and the cell's own whitened job."""
     settings = {**cell.settings, "seed": seed}
     synchronous = {**omit_settings(settings, EXCHANGE_SETTINGS), "staleness": 0}
-    worker_count = (
-        cell.worker_count or runner.graphs[cell.graph].partition_count or SYNCHRONOUS_PARTITION_COUNT
-    )
-    jobs = [
-        (1, {**synchronous, "evaluation_interval": ADAM_EVALUATION_INTERVAL}, ()),
-        (1, {**synchronous, "optimizer": "whitened"}, ()),
-        (worker_count, {**settings, "optimizer": "whitened"}, cell.moves),
+    worker_count = cell.worker_count or runner.graphs[cell.graph].partition_count
+    return [
+        Job(cell.graph, 1, {**synchronous, "evaluation_interval": ADAM_EVALUATION_INTERVAL}),
+        Job(cell.graph, 1, {**synchronous, "optimizer": "whitened"}),
+        Job(cell.graph, worker_count, {**settings, "optimizer": "whitened"}, cell.moves),
     ]
-    return [json.dumps([cell.graph, *job], sort_keys=True) for job in jobs]
 
 
 def list_scores_by_step(graph: PreparedGraph, outcome: Outcome) -> dict[int, float]:
@@ -101,7 +97,7 @@ def report_cell(cell: Cell, runs: list[Comparison]) -> bool:
     gap_to_synchronous = min(run.gap_to_synchronous for run in runs)
     meets_limits = gap_to_adam >= -MAX_GAP_TO_ADAM and gap_to_synchronous >= -MAX_GAP_TO_SYNCHRONOUS
     print(
-        f"| {cell.section} {cell.graph} {describe_variant(cell)}",
+        f"| {cell.describe_cell()}",
         f"{statistics.mean(run.adam_score for run in runs):.1f}",
         f"{statistics.mean(run.gap_to_adam for run in runs):+.1f}",
         f"{gap_to_adam:+.1f} | {gap_to_synchronous:+.1f}",
@@ -119,11 +115,9 @@ def main() -> int:
     runner = Runner(arguments.build, arguments.output, arguments.graphs)
     cells = select_cells(runner, list_optimizer_cells(), arguments.cells)
     seeds = range(arguments.seeds)
-    run_jobs(
-        runner,
-        list(dict.fromkeys(job for seed in seeds for cell in cells for job in list_jobs(runner, cell, seed))),
+    results = list(
+        map_on_cores(lambda cell: [compare_optimizers(runner, cell, seed) for seed in seeds], cells)
     )
-    results = [[compare_optimizers(runner, cell, seed) for seed in seeds] for cell in cells]
     print("| Cell | Adam | Mean gap | Worst gap | Worst gap to synchronous | Adam's steps | Steps | |")
     print("|---" * 8 + "|")
     miss_count = sum(not report_cell(cell, runs) for cell, runs in zip(cells, results, strict=True))

@@ -31,15 +31,15 @@ def draw_scores(
     )
 
 
-def generate_gaussian_weights(random: np.random.Generator) -> Graph:
+def generate_gaussian_weights(random: np.random.Generator, node_count: int = NODE_COUNT) -> Graph:
     """Edge weights from a Gaussian kernel, whose sums per node span over 30 orders of magnitude."""
-    sources = link_nearby_nodes(random, NODE_COUNT, DEGREE)
-    distances = random.lognormal(0.3, 0.6, (NODE_COUNT, 1)).clip(max=8.5) + random.random(sources.shape)
+    sources = link_nearby_nodes(random, node_count, DEGREE)
+    distances = random.lognormal(0.3, 0.6, (node_count, 1)).clip(max=8.5) + random.random(sources.shape)
     weights = np.exp(-(distances**2))
-    features = random.standard_normal((NODE_COUNT, 16))
+    features = random.standard_normal((node_count, 16))
     labels = draw_scores(random, features, sources, weights).argmax(axis=1)
     return replace(
-        make_ring_graph(random, sources, features, labels, NODE_COUNT), edge_weights=weights.ravel()
+        make_ring_graph(random, sources, features, labels, node_count), edge_weights=weights.ravel()
     )
 
 
@@ -86,13 +86,27 @@ def generate_uncentered_columns(random: np.random.Generator) -> Graph:
     return make_ring_graph(random, sources, features, targets.astype(np.float32), NODE_COUNT)
 
 
-def generate_rare_labels(random: np.random.Generator) -> Graph:
+def generate_rare_labels(random: np.random.Generator, node_count: int = NODE_COUNT) -> Graph:
     """Count features, and labels that 3% of the nodes have. F1 shows whether those are found."""
-    sources = link_nearby_nodes(random, NODE_COUNT, DEGREE)
-    counts = random.poisson(random.uniform(0.5, 4, 24), (NODE_COUNT, 24)).astype(np.float64)
+    sources = link_nearby_nodes(random, node_count, DEGREE)
+    counts = random.poisson(random.uniform(0.5, 4, 24), (node_count, 24)).astype(np.float64)
     scores = draw_scores(random, counts, sources)
     labels = (scores > np.quantile(scores, 0.97, axis=0)).astype(np.int64)
-    return make_ring_graph(random, sources, counts, labels, NODE_COUNT)
+    return make_ring_graph(random, sources, counts, labels, node_count)
+
+
+def generate_uncentered_tree(random: np.random.Generator) -> Graph:
+    """A randomly partitioned tree with uncentered features, whose classes depend on their 2-hop mean."""
+    children = np.arange(1, NODE_COUNT)
+    parents = (children * random.random(children.size)).astype(np.int64)
+    sources, destinations = np.concatenate([parents, children]), np.concatenate([children, parents])
+    means = features = random.standard_normal((NODE_COUNT, 4))
+    for _ in range(2):
+        sums = np.stack([np.bincount(destinations, column[sources]) for column in means.T], axis=1)
+        means = sums / np.bincount(destinations)[:, None]
+    labels = (means @ random.standard_normal((4, CLASS_COUNT))).argmax(axis=1)
+    partition = random.integers(0, 4, NODE_COUNT)
+    return Graph(sources, destinations, features + 5, labels, np.arange(NODE_COUNT), partition)
 
 
 RAW_DATA_GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
@@ -103,4 +117,5 @@ RAW_DATA_GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     "correlated-columns": generate_correlated_columns,
     "uncentered-columns": generate_uncentered_columns,
     "rare-labels": generate_rare_labels,
+    "uncentered-tree": generate_uncentered_tree,
 }

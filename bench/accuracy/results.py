@@ -1,4 +1,4 @@
-"""Decides whether a cell of the matrix is within the limit."""
+"""Decides whether a cell of the matrix passes. docs/accuracy.md states the rule."""
 
 import math
 import statistics
@@ -7,15 +7,25 @@ from dataclasses import dataclass
 from bench.accuracy.cells import Cell
 
 MAX_GAP_POINTS = 1.0
+MIN_PAIRED_SEED_COUNT = 10
+# The 97.5% quantile of Student's t for that many seeds.
+MAX_STANDARD_ERRORS = 2.26
 
 
 @dataclass(frozen=True)
 class Comparison:
-    """One seed. The lists follow Cell.list_synchronous_settings."""
+    """One job against its reference. Gaps are in points, and negative is behind."""
 
-    gaps: list[float]  # in points; negative is behind
-    synchronous_scores: list[float]
+    seed: int
+    final_gaps: dict[str, float]  # by split
+    # The minimum over the splits and the compared last steps.
+    worst_gap: float
+    worst_step: int
+    worst_split: str
+    synchronous_score: float
     fresh_share: float
+    # For a miss, how far the reference moves with its worker count. A lower bound if it exceeds the limit.
+    reference_spread: float
 
 
 @dataclass(frozen=True)
@@ -23,40 +33,31 @@ class CellResult:
     cell: Cell
     comparisons: list[Comparison]
 
-    def list_gaps(self) -> list[tuple[float, ...]]:
-        """Returns the gaps of all seeds for each kind of synchronous run."""
-        return list(zip(*(comparison.gaps for comparison in self.comparisons), strict=True))
+    def list_final_gaps(self) -> dict[str, list[float]]:
+        """Returns the gaps of all seeds, by split."""
+        splits = self.comparisons[0].final_gaps
+        return {split: [comparison.final_gaps[split] for comparison in self.comparisons] for split in splits}
 
     def get_worst_gap(self) -> float:
-        return min(min(gaps) for gaps in self.list_gaps())
-
-    def get_mean_gap(self) -> float:
-        """Returns the mean over the seeds, against the better kind of synchronous run."""
-        return min(statistics.mean(gaps) for gaps in self.list_gaps())
+        return min(comparison.worst_gap for comparison in self.comparisons)
 
     def get_fresh_share(self) -> float:
         return statistics.mean(comparison.fresh_share for comparison in self.comparisons)
 
-    def get_synchronous_range(self) -> tuple[float, float]:
-        scores = [score for comparison in self.comparisons for score in comparison.synchronous_scores]
-        return min(scores), max(scores)
+    def list_misses(self) -> list[Comparison]:
+        return [run for run in self.comparisons if self.cell.is_judged() and run.worst_gap < -MAX_GAP_POINTS]
 
-    def is_judged_by_run(self) -> bool:
-        """Where synchronous runs differ by more than the limit, it applies to the mean instead."""
-        lowest_score, highest_score = self.get_synchronous_range()
-        return highest_score - lowest_score <= MAX_GAP_POINTS
-
-    def get_judged_gap(self) -> float:
-        return self.get_worst_gap() if self.is_judged_by_run() else self.get_mean_gap()
-
-    def is_miss(self) -> bool:
-        return self.cell.section != "ablations" and self.get_judged_gap() < -MAX_GAP_POINTS
-
-    def needs_more_seeds(self) -> bool:
-        """Whether the limit applies to a mean that is within two standard errors of it, on either side."""
-        if self.cell.section == "ablations" or self.is_judged_by_run():
-            return False
+    def is_significantly_behind(self) -> bool:
         return any(
-            abs(statistics.mean(gaps) + MAX_GAP_POINTS) < 2 * statistics.stdev(gaps) / math.sqrt(len(gaps))
-            for gaps in self.list_gaps()
+            statistics.mean(gaps) < -MAX_STANDARD_ERRORS * statistics.stdev(gaps) / math.sqrt(len(gaps))
+            for gaps in self.list_final_gaps().values()
+        )
+
+    def is_failure(self) -> bool:
+        """A miss is tolerated only if its reference is as unstable, and enough seeds show no bias."""
+        misses = self.list_misses()
+        return bool(misses) and (
+            any(miss.reference_spread <= MAX_GAP_POINTS for miss in misses)
+            or len(self.comparisons) < MIN_PAIRED_SEED_COUNT
+            or self.is_significantly_behind()
         )

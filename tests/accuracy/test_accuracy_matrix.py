@@ -1,17 +1,18 @@
 """A quick part of the accuracy matrix, on the project's own graphs."""
 
-import json
 import statistics
+from dataclasses import replace
 
 import numpy as np
 import pytest
 from e2e_support import BINARY
 
 from bench.accuracy.cells import Cell
+from bench.accuracy.comparison import compare_cells, equals_reference, make_reference
 from bench.accuracy.graphs import write_graph
 from bench.accuracy.report import format_report
 from bench.accuracy.results import CellResult, Comparison
-from bench.accuracy.runner import Runner
+from bench.accuracy.runner import Job, Runner
 
 SHORT_JOB = {"hidden": 32, "steps": 150}
 
@@ -23,37 +24,34 @@ def runner(tmp_path_factory):
 
 def run_cell(runner, cell):
     assert runner.prepare_graph(cell.graph)
-    while jobs := runner.list_pending_jobs([cell]):
-        for job in jobs:
-            runner.run_job(job)
-    return runner.summarize_cell(cell)
+    return compare_cells(runner, [cell])[0]
 
 
 def measure_gap(runner, graph, worker_count, settings):
     assert runner.prepare_graph(graph)
+    job = Job(graph, worker_count, settings)
     score, expected = (
-        runner.graphs[graph].get_score(runner.run_job(json.dumps([graph, worker_count, job, []]))["metrics"])
-        for job in (settings, {**settings, "staleness": 0})
+        runner.graphs[graph].get_score(runner.run_job(run)["metrics"]) for run in (job, make_reference(job))
     )
     return score - expected
 
 
 def test_guard_and_correction_repair_a_graph_that_plain_staleness_fails(runner):
     settings = {**SHORT_JOB, "staleness": 20}
-    protected = run_cell(runner, Cell("axes", "river-network", {**settings, "synchronous_steps": 0}))
+    cell = Cell("axes", "river-network", {**settings, "synchronous_steps": 0}, first_compared_step=None)
+    protected = run_cell(runner, cell)
     unprotected_settings = {**settings, "guard": False, "correction": False}
-    unprotected = run_cell(runner, Cell("axes", "river-network", unprotected_settings))
+    unprotected = run_cell(runner, replace(cell, section="ablations", settings=unprotected_settings))
 
     assert protected.get_worst_gap() > -1
     assert protected.get_fresh_share() < 0.5
-    assert statistics.median(unprotected.list_gaps()[0]) < -5
-    assert unprotected.is_miss() and not protected.is_miss()
-    assert format_report([protected, unprotected]).count("**") == 2
+    assert statistics.median(unprotected.list_final_gaps()["validation"]) < -5
+    assert format_report([protected, unprotected, replace(unprotected, cell=cell)]).count("fails") == 1
 
 
 def test_job_that_staleness_does_not_harm_stays_stale(runner):
     settings = {"hidden": 32, "learning_rate": 0.003, "synchronous_steps": 0}
-    result = run_cell(runner, Cell("axes", "critical-bridges", settings))
+    result = run_cell(runner, Cell("axes", "critical-bridges", settings, first_compared_step=None))
 
     assert result.get_worst_gap() > -1
     assert result.get_fresh_share() < 0.01
@@ -63,7 +61,9 @@ def test_job_that_staleness_does_not_harm_stays_stale(runner):
 def test_short_job_with_a_low_cut_is_within_the_limit(runner, variant):
     """The last steps include those around the end of the synchronous start."""
     settings = {"hidden": 32, "steps": 170, "evaluation_interval": 10, **variant}
-    result = run_cell(runner, Cell("last-steps", "critical-bridges", settings, 16, first_compared_step=10))
+    result = run_cell(
+        runner, Cell("last-steps", "critical-bridges", settings, 16, first_compared_step=10, seed_count=1)
+    )
 
     assert result.get_worst_gap() > -1
     assert result.get_fresh_share() < 1
@@ -71,7 +71,9 @@ def test_short_job_with_a_low_cut_is_within_the_limit(runner, variant):
 
 def test_job_whose_stale_rows_slowly_destabilize_it_is_within_the_limit_at_any_last_step(runner):
     settings = {"hidden": 16, "steps": 350, "evaluation_interval": 5}
-    result = run_cell(runner, Cell("last-steps", "critical-bridges", settings, first_compared_step=5))
+    result = run_cell(
+        runner, Cell("last-steps", "critical-bridges", settings, first_compared_step=5, seed_count=1)
+    )
 
     assert result.get_worst_gap() > -1
     assert result.get_fresh_share() < 0.9
@@ -81,7 +83,9 @@ def test_job_whose_stale_rows_slowly_destabilize_it_is_within_the_limit_at_any_l
     ("graph", "variant"), [("payments", {}), ("river-network", {"synchronous_steps": 128})]
 )
 def test_job_reads_stale_rows_after_its_start_on_a_graph_that_plain_staleness_fails(runner, graph, variant):
-    result = run_cell(runner, Cell("last-steps", graph, {"hidden": 32, "steps": 300, **variant}))
+    result = run_cell(
+        runner, Cell("last-steps", graph, {"hidden": 32, "steps": 300, **variant}, seed_count=1)
+    )
 
     assert result.get_worst_gap() > -1
     assert result.get_fresh_share() < 0.9
@@ -98,7 +102,7 @@ def test_job_on_half_of_the_validation_nodes_of_purchases_is_within_the_limit(tm
 
 def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
     settings = {"hidden": 128, "layers": 2, "dropout": 0.1, "learning_rate": 0.03, "steps": 150}
-    result = run_cell(runner, Cell("last-steps", "keyword-links", settings, 4))
+    result = run_cell(runner, Cell("last-steps", "keyword-links", settings, 4, seed_count=1))
 
     assert result.get_worst_gap() > -1
     assert result.get_fresh_share() < 1
@@ -129,17 +133,33 @@ def test_job_that_becomes_unstable_after_its_synchronous_start_is_within_the_lim
 
 def test_int8_job_that_logs_its_fallback_is_within_the_limit(runner):
     settings = {"hidden": 32, "steps": 10, "precision": "int8"}
-    assert run_cell(runner, Cell("last-steps", "heavy-tailed-counts", settings, 2)).get_worst_gap() > -1
+    assert (
+        run_cell(runner, Cell("last-steps", "heavy-tailed-counts", settings, 2, seed_count=1)).get_worst_gap()
+        > -1
+    )
 
 
-def test_limit_applies_to_each_run_against_both_references_unless_they_disagree():
-    def make_result(guarded_gaps, synchronous_scores):
-        pairs = zip(guarded_gaps, synchronous_scores, strict=True)
-        return CellResult(
-            Cell("axes", "graph"), [Comparison([2, gap], [90, score], 0) for gap, score in pairs]
-        )
+def test_job_whose_reference_is_skipped_has_its_bits(runner):
+    assert runner.prepare_graph("supply-tiers")
+    job = Job("supply-tiers", 12, SHORT_JOB)
+    outcome = runner.run_job(job)
+    stale_job = replace(job, graph="payments")
 
-    assert not make_result([0, 0, -0.9], [90, 90, 90.5]).is_miss()
-    assert make_result([0, 0, -1.1], [90, 90, 90.5]).is_miss()
-    assert not make_result([0, 0, -1.1], [90, 90, 92]).is_miss()
-    assert make_result([-1, -1, -1.1], [90, 90, 92]).is_miss()
+    assert equals_reference(job, outcome)
+    assert outcome["evaluations"] == runner.run_job(make_reference(job))["evaluations"]
+    assert runner.prepare_graph("payments")
+    assert not equals_reference(stale_job, runner.run_job(stale_job))
+
+
+def test_miss_is_tolerated_only_with_an_unstable_reference_and_ten_seeds_without_a_bias():
+    def make_result(gaps, spread):
+        runs = [
+            Comparison(0, {"validation": 0, "test": gap}, gap, 400, "test", 90, 0, spread) for gap in gaps
+        ]
+        return CellResult(Cell("axes", "graph"), runs)
+
+    assert not make_result([0, 0, -0.9], spread=0).is_failure()
+    assert not make_result([1, -1.1] * 5, spread=1.1).is_failure()
+    assert make_result([1, -1.1] * 5, spread=0.9).is_failure()
+    assert make_result([1, -1.1] * 4, spread=1.1).is_failure()
+    assert make_result([-0.3, -1.1] * 5, spread=1.1).is_failure()
