@@ -72,7 +72,7 @@ void add_mirror_neighbor(LocalGraph& graph) {
 
 struct BenchmarkOptions {
   SyntheticOptions graph;
-  JobConfig config = {.hidden = 32, .dropout = 0.1, .steps = 20, .precision = "int8", .threads = 1};
+  JobConfig config = {.hidden = 32, .dropout = 0.1, .steps = 20, .precision = "fp32", .threads = 1};
   bool is_fresh = false;
   std::string dataset_location;
   uint32_t partition_count = 1;
@@ -118,8 +118,7 @@ LocalGraph read_first_partition(const Dataset& dataset, uint32_t partition_count
                    .edge_sources = std::move(data.edge_sources),
                    .feature_count = dataset.get_info().feature_count,
                    .features = std::move(data.features),
-                   .targets = std::move(data.targets),
-                   .position = {0, partition_count}};
+                   .targets = std::move(data.targets)};
   assign_local_rows(dataset.get_info(), shards, graph);
   return graph;
 }
@@ -212,7 +211,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--heads", options.config.heads)->check(CLI::PositiveNumber);
   app.add_option("--dropout", options.config.dropout);
   app.add_option("--steps", options.config.steps)->check(CLI::PositiveNumber);
-  app.add_option("--precision", options.config.precision)->check(CLI::IsMember({"fp32", "bf16", "int8"}));
+  app.add_option("--precision", options.config.precision)->check(CLI::IsMember({"fp32", "auto"}));
   app.add_option("--threads", options.config.threads);
   app.add_flag("--fresh", options.is_fresh, "Time fresh passes instead of stale ones");
   CLI11_PARSE(app, argument_count, arguments);

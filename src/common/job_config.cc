@@ -163,7 +163,7 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
       {"wire_bits", &Config::wire_bits,
-       "Bits per stale value: 4, 8, 16 or 32; 0 means 32, or 16 with bf16; fewer can cost accuracy", 0, 32},
+       "Bits per stale value: 4, 8, 16 or 32; 0 means 32; fewer can cost accuracy", 0, 32},
       {"correction", &Config::correction, "Predict the drift of cached halo rows"},
       {"guard", &Config::guard,
        "Switch to fresh exchange when staleness costs accuracy, and damp loss spikes"},
@@ -175,7 +175,7 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"rebalance", &Config::rebalance, "Move work away from slow or lost workers"},
       {"precision",
        &Config::precision,
-       "Precision of activations; auto is fp32, and the others can cost accuracy",
+       "Lowest precision of activations that the job accepts",
        0,
        0,
        {"auto", "fp32", "bf16", "int8"}},
@@ -258,7 +258,7 @@ JobConfig resolve_job_config(JobConfig config, int cores_per_worker) {
     config.precision = "fp32";
   }
   if (config.wire_bits == 0) {
-    config.wire_bits = config.precision == "bf16" ? 16 : 32;
+    config.wire_bits = 32;
   }
   if (config.threads == 0) {
     config.threads = std::max(cores_per_worker, 1);

@@ -97,7 +97,6 @@ class PartitionBuilder {
     check_invariant(shard_rows_.back() == shards.input_node_ids.size(),
                     "shards holds the nodes of its shards");
     graph_.owned_count = graph_.interior_begin = layout_.owned_count = shard_rows_.back();
-    graph_.position = {transport.get_partition(), transport.get_partition_count()};
     graph_.input_node_ids = std::move(shards.input_node_ids);
     graph_.edge_offsets = std::move(shards.edge_offsets);
     graph_.edge_offsets.resize(graph_.owned_count + 1, 0);

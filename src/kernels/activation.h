@@ -1,7 +1,6 @@
 // ReLU and dropout, with their derivatives.
 //
-// The output doubles as the mask of the backward pass: an element is zero only if it is inactive or dropped,
-// so in kUint8 any other has at least code 1. There, a value up to 1/256 of the scale counts as inactive.
+// The output doubles as the mask of the backward pass: an element is zero only if it is inactive or dropped.
 #pragma once
 
 #include <cstdint>
@@ -22,7 +21,7 @@ struct Dropout {
 // The scalar definition of the mask.
 bool is_dropped(const Dropout& dropout, InputNodeId node, uint32_t column);
 
-// Writes the fp32 `values` to `output`, of any type but kInt8, after ReLU and dropout. `nodes` has one entry
+// Writes the fp32 `values` to the fp32 `output` after ReLU and dropout. `nodes` has one entry
 // per row; it may be null if dropout.probability is 0. Unless it is null, the bit mask `active_mask` receives
 // where the ReLU is active, which the output does not show for a dropped element.
 void apply_relu_and_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
@@ -30,13 +29,6 @@ void apply_relu_and_dropout(const MatrixView& values, const Dropout& dropout, co
 
 // Dropout alone, which is also its own derivative, on the fp32 `values`.
 void apply_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes);
-
-// Completes apply_relu_and_dropout on a kUint8 `output` that has the ReLU and dropout.get_scale() applied.
-void apply_dropout_to_codes(const MatrixView& output, const Dropout& dropout, const InputNodeId* nodes,
-                            uint8_t* active_mask);
-
-// Converts a kUint8 `output` of apply_relu_and_dropout to the larger scale `new_scale`, and keeps its mask.
-void rescale_activations(const MatrixView& output, float new_scale);
 
 // Multiplies the fp32 `gradient` by the derivative of apply_relu_and_dropout at its `output`.
 void apply_activation_derivative(const Dropout& dropout, const MatrixView& output,

@@ -47,7 +47,7 @@ HWY_INLINE uint32_t read_mask_key(const float* terms) {
 }
 
 // Aggregates the columns of up to kLaneCount heads. They start at a whole vector.
-template <typename Format, Pass kPass>
+template <Pass kPass>
 class HeadGroup {
  public:
   HeadGroup(const AttentionOperands& operands, uint32_t first_head)
@@ -255,7 +255,7 @@ class HeadGroup {
         const FloatVector coefficients = hn::LoadU(kFloats, sloped_coefficients_ + edge * slot_count_);
         terms[edge] =
             hn::Mul(hn::TableLookupLanes(coefficients, load_lane_heads(column)),
-                    Format::load_values(values_.get_row<Element>(neighbors_[first_entry + edge]) + column));
+                    Float32Format::load_values(values_.get_row(neighbors_[first_entry + edge]) + column));
       }
       add_terms(hn::LoadU(kFloats, message + column), edge_terms_.column_sums, column);
     }
@@ -323,11 +323,11 @@ class HeadGroup {
     for (size_t edge = 0; edge < edge_count; ++edge) {
       const uint32_t later_neighbor = neighbors[edge + distance];
       __builtin_prefetch(neighbor_terms_.get_row(later_neighbor));
-      for (size_t offset = 0; offset < kCount * kLaneCount; offset += kCacheLineBytes / sizeof(Element)) {
-        __builtin_prefetch(values_.get_row<Element>(later_neighbor) + column + offset);
+      for (size_t offset = 0; offset < kCount * kLaneCount; offset += kCacheLineBytes / sizeof(float)) {
+        __builtin_prefetch(values_.get_row(later_neighbor) + column + offset);
       }
       const Vectors<kCount> values =
-          load_vectors<Format, kCount>(values_.get_row<Element>(neighbors[edge]) + column);
+          load_vectors<Float32Format, kCount>(values_.get_row(neighbors[edge]) + column);
       const auto add_products = [&](const float* coefficients, Vectors<kCount>& totals) HALOGRAPH_INLINE {
         HALOGRAPH_UNROLL
         for (uint32_t part = 0; part < kCount; ++part) {
@@ -366,8 +366,6 @@ class HeadGroup {
     }
   }
 
-  using Element = typename Format::Element;
-
   uint32_t first_head_;
   uint32_t head_count_;
   uint32_t slot_count_;  // the lanes of one edge
@@ -397,15 +395,13 @@ class HeadGroup {
 
 template <Pass kPass>
 void aggregate_rows(const AttentionOperands& operands, RowRange rows, const Outputs& outputs) {
-  visit_format(operands.values.type, [&]<typename Format>(Format) {
-    const EdgeIndex* offsets = operands.edges.offsets.data();
-    for (uint32_t first_head = 0; first_head < operands.heads.count; first_head += kLaneCount) {
-      HeadGroup<Format, kPass> group(operands, first_head);
-      for (uint32_t row = rows.begin; row < rows.end; ++row) {
-        group.aggregate_row(row, offsets[row], offsets[row + 1], outputs, row - rows.begin);
-      }
+  const EdgeIndex* offsets = operands.edges.offsets.data();
+  for (uint32_t first_head = 0; first_head < operands.heads.count; first_head += kLaneCount) {
+    HeadGroup<kPass> group(operands, first_head);
+    for (uint32_t row = rows.begin; row < rows.end; ++row) {
+      group.aggregate_row(row, offsets[row], offsets[row + 1], outputs, row - rows.begin);
     }
-  });
+  }
 }
 
 }  // namespace

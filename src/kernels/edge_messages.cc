@@ -35,23 +35,22 @@ HWY_INLINE Vectors<kCount> add_edge_term(const EdgeMessageOperands& operands, co
 }
 
 // Calls visit_edge(features, values) for the edges of `row`, with the neighbor's values from `column` on.
-template <typename Format, uint32_t kCount, typename VisitEdge>
+template <uint32_t kCount, typename VisitEdge>
 HWY_INLINE void visit_edges(const EdgeMessageOperands& operands, uint32_t row, const MatrixView& neighbors,
                             size_t column, const VisitEdge& visit_edge) {
   const uint32_t* indices = operands.edges.columns.data();
   const EdgeIndex last_entry = operands.edges.columns.size() - 1;
-  const auto get_values = [&](EdgeIndex entry) HALOGRAPH_INLINE {
-    return neighbors.get_row<typename Format::Element>(indices[entry]) + column;
-  };
+  const auto get_values = [&](EdgeIndex entry)
+                              HALOGRAPH_INLINE { return neighbors.get_row(indices[entry]) + column; };
   const EdgeIndex end = operands.edges.offsets[row + 1];
   for (EdgeIndex entry = operands.edges.offsets[row]; entry < end; ++entry) {
     __builtin_prefetch(get_values(std::min(entry + kPrefetchEdgeCount, last_entry)));
     visit_edge(operands.edge_features + entry * operands.weight.row_count,
-               load_vectors<Format, kCount>(get_values(entry)));
+               load_vectors<Float32Format, kCount>(get_values(entry)));
   }
 }
 
-template <typename Format, uint32_t kCount>
+template <uint32_t kCount>
 HWY_INLINE void add_row_messages(const EdgeMessageOperands& operands, uint32_t row, const MatrixView& sources,
                                  size_t column, float* sum_row) {
   Vectors<kCount> sums = load_vectors<Float32Format, kCount>(sum_row + column);
@@ -62,12 +61,12 @@ HWY_INLINE void add_row_messages(const EdgeMessageOperands& operands, uint32_t r
       sums.parts[part] = hn::Add(sums.parts[part], hn::Max(hn::Zero(kFloats), message.parts[part]));
     }
   };
-  visit_edges<Format, kCount>(operands, row, sources, column, add_message);
+  visit_edges<kCount>(operands, row, sources, column, add_message);
   store_vectors<Float32Format>(sums, sum_row + column);
 }
 
 // Returns the gradient of `source`, the values of `row` from `column` on.
-template <typename Format, uint32_t kCount>
+template <uint32_t kCount>
 HWY_INLINE Vectors<kCount> sum_row_gradients(const EdgeMessageOperands& operands, uint32_t row,
                                              const Vectors<kCount>& source, size_t column,
                                              const EdgeMessageGradients& gradients) {
@@ -93,7 +92,7 @@ HWY_INLINE Vectors<kCount> sum_row_gradients(const EdgeMessageOperands& operands
       }
     }
   };
-  visit_edges<Format, kCount>(operands, row, gradients.sums, column, add_gradient);
+  visit_edges<kCount>(operands, row, gradients.sums, column, add_gradient);
   return sums;
 }
 
@@ -101,27 +100,22 @@ HWY_INLINE Vectors<kCount> sum_row_gradients(const EdgeMessageOperands& operands
 
 // The operands are copies, which no store of a vector can alias.
 void sum_messages(EdgeMessageOperands operands, RowRange rows, MatrixView sources, MatrixView sums) {
-  visit_format(sources.type, [&]<typename Format>(Format) HALOGRAPH_INLINE {
-    for (uint32_t row = rows.begin; row < rows.end; ++row) {
-      visit_column_groups(sums.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
-        add_row_messages<Format, kCount>(operands, row, sources, column, sums.get_row(row - rows.begin));
-      });
-    }
-  });
+  for (uint32_t row = rows.begin; row < rows.end; ++row) {
+    visit_column_groups(sums.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+      add_row_messages<kCount>(operands, row, sources, column, sums.get_row(row - rows.begin));
+    });
+  }
 }
 
 void sum_gradients(EdgeMessageOperands operands, RowRange rows, MatrixView source_rows,
                    EdgeMessageGradients gradients) {
-  visit_format(gradients.sums.type, [&]<typename Format>(Format) HALOGRAPH_INLINE {
-    for (uint32_t row = 0; row < rows.get_row_count(); ++row) {
-      visit_column_groups(source_rows.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
-        const auto source = load_vectors<Float32Format, kCount>(source_rows.get_row(row) + column);
-        store_vectors<Float32Format>(
-            sum_row_gradients<Format>(operands, rows.begin + row, source, column, gradients),
-            gradients.sources.get_row(row) + column);
-      });
-    }
-  });
+  for (uint32_t row = 0; row < rows.get_row_count(); ++row) {
+    visit_column_groups(source_rows.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+      const auto source = load_vectors<Float32Format, kCount>(source_rows.get_row(row) + column);
+      store_vectors<Float32Format>(sum_row_gradients(operands, rows.begin + row, source, column, gradients),
+                                   gradients.sources.get_row(row) + column);
+    });
+  }
 }
 
 }  // namespace halograph::HWY_NAMESPACE

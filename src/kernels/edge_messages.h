@@ -19,13 +19,13 @@ struct EdgeMessageOperands {
   const float* bias;           // padded
 };
 
-// `rows` are destinations, and the columns of the edges are rows of the fp32 or bf16 `sources`. Adds each
+// `rows` are destinations, and the columns of the edges are rows of the fp32 `sources`. Adds each
 // destination's messages to its row of the fp32 `sums`.
 void add_edge_messages(const EdgeMessageOperands& operands, RowRange rows, const MatrixView& sources,
                        const MatrixView& sums);
 
 struct EdgeMessageGradients {
-  MatrixView sums;     // input: fp32 or bf16, one row per destination
+  MatrixView sums;     // input: fp32, one row per destination
   MatrixView sources;  // overwritten: fp32. Its column sums are the gradient of b.
   MatrixView weight;   // added to: fp32, with the shape of EdgeMessageOperands::weight
 };

@@ -38,12 +38,12 @@ struct Accumulators {
   // Word k of row i of the left operand is left[i * row_step + k * depth_step].
   HWY_INLINE void add_product(const uint32_t* left, size_t row_step, size_t depth_step, const uint32_t* panel,
                               size_t depth) {
-    if constexpr (!kIsQuantized<Format>) {
-      // AVX-512 has the fewest blocks per byte of fp32 rows.
-      get_prefetch_queue()
-          .prefetch_lines<(kHas32Registers && std::is_same_v<Format, Float32Format> ? 32 : 16)>();
-    }
-    const auto add_word = [&]() HALOGRAPH_INLINE {
+    // AVX-512 has the fewest blocks per byte of fp32 rows.
+    get_prefetch_queue()
+        .prefetch_lines<(kHas32Registers && std::is_same_v<Format, Float32Format> ? 32 : 16)>();
+    const uint32_t* panel_end = panel + depth * kPanelWidth;
+    // A loop that may run zero times makes GCC keep two copies of the sums.
+    do {
       WordVector right[kVectorCount];
       HALOGRAPH_UNROLL
       for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
@@ -59,15 +59,6 @@ struct Accumulators {
       }
       left += depth_step;
       panel += kPanelWidth;
-    };
-    // A loop that may run zero times makes GCC keep two copies of the sums.
-    constexpr size_t kUnrollCount = kIsQuantized<Format> ? PackedMatrix::kQuantizedDepthAlignment : 1;
-    const uint32_t* panel_end = panel + depth * kPanelWidth;
-    do {
-      HALOGRAPH_UNROLL
-      for (size_t index = 0; index < kUnrollCount; ++index) {
-        add_word();
-      }
     } while (panel != panel_end);
   }
 
@@ -108,15 +99,14 @@ HWY_NOINLINE void compute_column_blocks(const Product& shared_product, uint32_t 
   }
   if constexpr (kRowCount > 1) {
     if (row < product.output.row_count) {
-      compute_column_blocks<Format, (kIsQuantized<Format> ? 1 : std::bit_floor(kRowCount - 1)), kVectorCount>(
-          product, row, column);
+      compute_column_blocks<Format, std::bit_floor(kRowCount - 1), kVectorCount>(product, row, column);
     }
   }
 }
 
 template <typename Format, typename Product>
 void compute_blocks(const Product& product) {
-  constexpr uint32_t kRowCount = kHas32Registers ? 8 : kIsQuantized<Format> ? 4 : 6;
+  constexpr uint32_t kRowCount = kHas32Registers ? 8 : 6;
   visit_column_groups(product.output.column_count, [&]<uint32_t kVectorCount>(size_t column) {
     compute_column_blocks<Format, kRowCount, kVectorCount>(product, 0, column);
   });

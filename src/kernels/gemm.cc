@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "common/error.h"
-#include "kernels/quantized_product.h"
 #include "kernels/rows.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -134,15 +133,12 @@ namespace {
 constexpr uint32_t kPanelWidth = PackedMatrix::kPanelWidth;
 
 uint32_t get_depth(ElementType type, uint32_t row_count) {
-  const size_t alignment = is_quantized(type) ? PackedMatrix::kQuantizedDepthAlignment : 1;
-  return divide_rounding_up(row_count * get_element_size(type), alignment * sizeof(uint32_t)) * alignment;
+  return divide_rounding_up(row_count * get_element_size(type), sizeof(uint32_t));
 }
 
 // Writes the rows of at most kPanelWidth columns to a panel.
-void pack_panel(const MatrixView& rows, OperandSide side, uint32_t* panel) {
-  if (is_quantized(rows.type)) {
-    internal::pack_quantized_panel(rows, side, panel);
-  } else if (get_product_type(rows.type) == ElementType::kBfloat16) {
+void pack_panel(const MatrixView& rows, uint32_t* panel) {
+  if (get_product_type(rows.type) == ElementType::kBfloat16) {
     HALOGRAPH_DISPATCH(interleave_row_pairs)(rows, panel);
   } else {
     copy_rows(rows, {panel, ElementType::kFloat32, rows.row_count, rows.column_count, kPanelWidth});
@@ -172,8 +168,7 @@ std::span<const ProductTerm> convert_terms(std::span<const ProductTerm> terms) {
 }  // namespace
 
 ElementType get_product_type(ElementType type) {
-  return is_quantized(type) || get_instruction_set() == InstructionSet::kAvx512Bf16 ? type
-                                                                                    : ElementType::kFloat32;
+  return get_instruction_set() == InstructionSet::kAvx512Bf16 ? type : ElementType::kFloat32;
 }
 
 size_t get_packed_word_count(ElementType type, uint32_t row_count, uint32_t column_count) {
@@ -181,9 +176,9 @@ size_t get_packed_word_count(ElementType type, uint32_t row_count, uint32_t colu
          get_depth(get_product_type(type), row_count);
 }
 
-PackedMatrix pack_rows(const MatrixView& rows, std::span<uint32_t> buffer, OperandSide side) {
+PackedMatrix pack_rows(const MatrixView& rows, std::span<uint32_t> buffer) {
   const ElementType type = get_product_type(rows.type);
-  PackedMatrix packed{buffer.data(), type, get_depth(type, rows.row_count), rows.column_count, rows.scale};
+  PackedMatrix packed{buffer.data(), type, get_depth(type, rows.row_count), rows.column_count};
   if (rows.type == ElementType::kFloat32 && rows.stride == kPanelWidth) {
     packed.words = static_cast<const uint32_t*>(rows.data);
     return packed;
@@ -191,7 +186,7 @@ PackedMatrix pack_rows(const MatrixView& rows, std::span<uint32_t> buffer, Opera
   check_invariant(buffer.size() >= get_packed_word_count(rows.type, rows.row_count, rows.column_count),
                   "the buffer of pack_rows has get_packed_word_count words");
   for (uint32_t column = 0; column < rows.column_count; column += kPanelWidth) {
-    pack_panel(rows.get_columns(column, std::min(kPanelWidth, rows.column_count - column)), side,
+    pack_panel(rows.get_columns(column, std::min(kPanelWidth, rows.column_count - column)),
                buffer.data() + packed.get_column_offset(column));
   }
   return packed;
@@ -203,8 +198,7 @@ PackedWeights::PackedWeights(ElementType type, uint32_t input_count, uint32_t ou
       words_(get_packed_word_count(type, pad_column_count(input_count), output_count), 0),
       matrix_{words_.data(), get_product_type(type),
               get_depth(get_product_type(type), pad_column_count(input_count)),
-              pad_column_count(output_count)},
-      zero_code_sums_(is_quantized(type) ? matrix_.column_count : 0) {}
+              pad_column_count(output_count)} {}
 
 void PackedWeights::assign_values(const float* values, size_t input_stride, size_t output_stride) {
   constexpr uint32_t kBlockRowCount = kColumnAlignment;
@@ -223,7 +217,7 @@ void PackedWeights::assign_values(const float* values, size_t input_stride, size
         }
       }
       copy_rows(view_matrix(block.data(), kBlockRowCount, kPanelWidth), converted_rows);
-      pack_panel(converted_rows, OperandSide::kRight,
+      pack_panel(converted_rows,
                  &words_[matrix_.get_column_offset(output) + get_depth(matrix_.type, input) * kPanelWidth]);
     }
   }
@@ -241,20 +235,15 @@ void multiply_rows(std::span<const ProductTerm> terms, const MatrixView& output,
                     "the operands of multiply_rows have matching types and shapes");
     needs_conversion |= term.rows.type != weights.type;
   }
-  if (!terms.empty() && is_quantized(terms[0].weights->get_matrix().type)) {
-    return internal::multiply_quantized_rows(terms, output, options);
-  }
   HALOGRAPH_DISPATCH(multiply_terms)(needs_conversion ? convert_terms(terms) : terms, output, options);
 }
 
 void add_transposed_product(const PackedMatrix& left, const PackedMatrix& right, const MatrixView& sums) {
-  check_invariant(right.type == (is_quantized(left.type) ? ElementType::kInt8 : left.type) &&
-                      left.depth == right.depth && sums.row_count == left.column_count &&
-                      sums.column_count == right.column_count && sums.type == ElementType::kFloat32,
+  check_invariant(right.type == left.type && left.depth == right.depth &&
+                      sums.row_count == left.column_count && sums.column_count == right.column_count &&
+                      sums.type == ElementType::kFloat32,
                   "the operands of add_transposed_product have matching types and shapes");
-  if (left.depth > 0 && is_quantized(left.type)) {
-    internal::add_quantized_transposed_product(left, right, sums);
-  } else if (left.depth > 0) {
+  if (left.depth > 0) {
     HALOGRAPH_DISPATCH(multiply_transposed)(left, right, sums);
   }
 }

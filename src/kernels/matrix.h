@@ -1,4 +1,4 @@
-// Row-major matrices of fp32, bf16 or 8-bit values, the operands of all kernels.
+// Row-major matrices of fp32 or bf16 values, the operands of all kernels.
 #pragma once
 
 #include <algorithm>
@@ -12,17 +12,10 @@
 
 namespace halograph {
 
-// An element of the last two types is a code from 0 to 255. Its value is (code - get_zero_code(type)) *
-// scale, with the scale of its MatrixView.
-enum class ElementType : uint8_t { kFloat32, kBfloat16, kUint8, kInt8 };
+// bf16 is the type of the boundary exchange's caches and samples.
+enum class ElementType : uint8_t { kFloat32, kBfloat16 };
 
-constexpr bool is_quantized(ElementType type) { return type >= ElementType::kUint8; }
-
-constexpr uint8_t get_zero_code(ElementType type) { return type == ElementType::kInt8 ? 128 : 0; }
-
-constexpr size_t get_element_size(ElementType type) {
-  return is_quantized(type) ? 1 : type == ElementType::kFloat32 ? 4 : 2;
-}
+constexpr size_t get_element_size(ElementType type) { return type == ElementType::kFloat32 ? 4 : 2; }
 
 // Tile `tile_index` of `rows`. Only the last tile has fewer than `tile_row_count` rows.
 constexpr RowRange get_tile_rows(RowRange rows, uint32_t tile_row_count, size_t tile_index) {
@@ -49,7 +42,6 @@ struct MatrixView {
   uint32_t row_count = 0;
   uint32_t column_count = 0;  // a multiple of kColumnAlignment
   uint32_t stride = 0;        // in elements
-  float scale = 1;            // always 1 unless the type is quantized
 
   size_t get_stride_bytes() const { return stride * get_element_size(type); }
 
@@ -57,35 +49,27 @@ struct MatrixView {
     return {static_cast<std::byte*>(data), row_count * get_stride_bytes()};
   }
 
-  // `Element` is float, uint16_t or uint8_t, according to `type`.
+  // `Element` is float or uint16_t, according to `type`.
   template <typename Element = float>
   Element* get_row(size_t row) const {
     return static_cast<Element*>(data) + row * stride;
   }
 
   MatrixView get_rows(RowRange rows) const {
-    return {static_cast<std::byte*>(data) + rows.begin * get_stride_bytes(),
-            type,
-            rows.get_row_count(),
-            column_count,
-            stride,
-            scale};
+    return {static_cast<std::byte*>(data) + rows.begin * get_stride_bytes(), type, rows.get_row_count(),
+            column_count, stride};
   }
 
   bool is_contiguous() const { return stride == column_count; }
 
   // All values of a contiguous matrix as one row, which saves an elementwise kernel its cost per row.
   MatrixView get_flattened() const {
-    return {data, type, 1, row_count * column_count, row_count * column_count, scale};
+    return {data, type, 1, row_count * column_count, row_count * column_count};
   }
 
   MatrixView get_columns(uint32_t first_column, uint32_t count) const {
-    return {static_cast<std::byte*>(data) + first_column * get_element_size(type),
-            type,
-            row_count,
-            count,
-            stride,
-            scale};
+    return {static_cast<std::byte*>(data) + first_column * get_element_size(type), type, row_count, count,
+            stride};
   }
 };
 
@@ -107,11 +91,8 @@ class Matrix {
   Matrix(Matrix&&) = default;
   Matrix& operator=(Matrix&&) = default;
 
-  // A matrix of `type`, which has the same element size, in the memory of this one. It must not outlive it.
-  Matrix share_memory(ElementType type) const;
-
-  // Sets the scale of a quantized matrix, and restores its row of zeros if the memory is shared.
-  void set_scale(float scale);
+  // A matrix in the memory of this one, which it must not outlive.
+  Matrix share_memory() const;
 
   const MatrixView& get_view() const { return view_; }
   MatrixView get_rows(RowRange rows) const { return view_.get_rows(rows); }

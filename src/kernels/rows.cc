@@ -21,8 +21,7 @@ HWY_NOINLINE void copy_typed_rows(MatrixView source, MatrixView destination, Cop
           source.get_row<typename Source::Element>(options.source_rows ? options.source_rows[row] : row);
       auto* output = destination.get_row<typename Destination::Element>(
           options.destination_rows ? options.destination_rows[row] - options.first_destination_row : row);
-      const FloatVector scale =
-          hn::Set(kFloats, options.row_scales ? options.row_scales[row] * source.scale : source.scale);
+      const FloatVector scale = hn::Set(kFloats, options.row_scales ? options.row_scales[row] : 1);
       visit_column_groups(column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
         Vectors<kCount> values = load_vectors<Source, kCount>(input + column);
         const Vectors<kCount> previous =
@@ -38,28 +37,14 @@ HWY_NOINLINE void copy_typed_rows(MatrixView source, MatrixView destination, Cop
   });
 }
 
-HWY_NOINLINE void gather_codes(MatrixView source, MatrixView destination, const uint32_t* source_rows) {
-  visit_column_count(source.column_count, [&](size_t column_count) HALOGRAPH_INLINE {
-    for (uint32_t row = 0; row < destination.row_count; ++row) {
-      std::memcpy(destination.get_row<uint8_t>(row), source.get_row<uint8_t>(source_rows[row]), column_count);
-    }
-  });
-}
-
 }  // namespace
 
 void convert_rows(const MatrixView& source, const MatrixView& destination, const CopyOptions& options) {
-  if (is_quantized(destination.type)) {
-    check_invariant(source.type == destination.type && options.source_rows != nullptr &&
-                        options.row_scales == nullptr && !options.accumulate,
-                    "copy_rows writes quantized rows only by gathering them");
-    return gather_codes(source, destination, options.source_rows);
-  }
-  visit_any_format(source.type, [&]<typename Source>(Source) {
+  visit_format(source.type, [&]<typename Source>(Source) {
     visit_format(destination.type, [&]<typename Destination>(Destination) {
       if (options.accumulate) {
         copy_typed_rows<Source, Destination, true, true>(source, destination, options);
-      } else if (options.row_scales != nullptr || kIsQuantized<Source>) {
+      } else if (options.row_scales != nullptr) {
         copy_typed_rows<Source, Destination, true, false>(source, destination, options);
       } else {
         copy_typed_rows<Source, Destination, false, false>(source, destination, options);

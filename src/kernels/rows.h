@@ -20,8 +20,7 @@ struct CopyOptions {
 };
 
 // Converts between the element types of two matrices with equal column counts, which may be the same matrix.
-// Conversion to bf16 rounds to nearest even and flushes subnormal values to zero. A quantized `destination`
-// receives the unchanged codes of options.source_rows.
+// Conversion to bf16 rounds to nearest even and flushes subnormal values to zero.
 void copy_rows(const MatrixView& source, const MatrixView& destination, const CopyOptions& options = {});
 
 void fill_with_zeros(const MatrixView& rows);

@@ -169,11 +169,6 @@ SparseMatrix::SparseMatrix(const CsrMatrix& matrix, RowRange rows, uint32_t colu
                            uint32_t tile_row_count, ThreadPool& pool)
     : rows_(rows), column_count_(column_count), tile_row_count_(tile_row_count) {
   check_invariant(tile_row_count <= kMaxTileRowCount, "tile_row_count <= 256");
-  if (column_count > UINT32_MAX / kEntriesPerColumn) {
-    throw_error(ErrorCode::kResourceExhausted,
-                "a partition has {} rows, expected at most {}; use more workers", column_count,
-                UINT32_MAX / kEntriesPerColumn);
-  }
   const size_t tile_count = divide_rounding_up(rows.get_row_count(), tile_row_count);
   tile_offsets_.resize(tile_count + 1);
   pool.run_tasks(tile_count, [&](size_t tile_index, int /*thread_index*/) {
@@ -212,7 +207,6 @@ std::vector<uint32_t> SparseMatrix::find_uncached_columns(const CsrMatrix& matri
                                                           size_t end_tile) {
   // The last tile that read each column, plus kCachedTileCount. A wrapped value only costs a prefetch.
   LargeVector<uint16_t> expiry_tiles(std::min(column_count_, kMaxTrackedColumnCount), 0);
-  LargeVector<uint16_t> pair_expiry_tiles(std::min(column_count_ / 2 + 1, kMaxTrackedColumnCount), 0);
   std::vector<uint32_t> uncached_columns;
   std::vector<uint32_t> columns;
   for (size_t tile_index = first_tile; tile_index < end_tile; ++tile_index) {
@@ -228,17 +222,10 @@ std::vector<uint32_t> SparseMatrix::find_uncached_columns(const CsrMatrix& matri
     };
     size_t count = 0;
     for (EdgeIndex entry = matrix.offsets[rows.begin]; entry < end; ++entry) {
-      columns[count] = matrix.columns[entry] * kEntriesPerColumn;
+      columns[count] = matrix.columns[entry];
       count += record_use(expiry_tiles, matrix.columns[entry]) ? 1 : 0;
     }
     if (count * kSlotCount <= entry_count * kMaxListedPrefetchRate) {
-      size_t unpaired_count = 0;
-      for (size_t index = 0; index < count; ++index) {
-        const bool is_unpaired = record_use(pair_expiry_tiles, columns[index] / (2 * kEntriesPerColumn));
-        std::swap(columns[index], columns[unpaired_count]);
-        unpaired_count += is_unpaired ? 1 : 0;
-      }
-      tile_offsets_[tile_index].paired_column_count = count - unpaired_count;
       uncached_columns.insert(uncached_columns.end(), columns.data(), columns.data() + count);
       tile_offsets_[tile_index + 1].uncached_column = count;
     }
@@ -251,22 +238,12 @@ void SparseMatrix::fill_tile(const CsrMatrix& matrix, size_t tile_index) {
   TileOffsets position = tile_offsets_[tile_index];
   plan_slices(matrix, rows, [&](const Slice& slice) {
     slices_[position.slice++] = slice;
-    const std::span entries = std::span(columns_).subspan(position.entry, size_t{slice.length} * kSlotCount);
-    fill_slice(matrix, matrix.columns, rows.begin, slice, column_count_, entries.data());
-#pragma omp simd
-    for (size_t index = 0; index < entries.size(); ++index) {
-      entries[index] *= kEntriesPerColumn;
-    }
+    fill_slice(matrix, matrix.columns, rows.begin, slice, column_count_, columns_.data() + position.entry);
     if (!weights_.empty()) {
       fill_slice(matrix, matrix.weights, rows.begin, slice, 0.0F, weights_.data() + position.entry);
     }
     position.entry += EdgeIndex{slice.length} * kSlotCount;
   });
-}
-
-bool SparseMatrix::has_long_row(RowRange tile_rows) const {
-  const Slice& longest = slices_[tile_offsets_[get_tile_index(tile_rows) + 1].slice - 1];
-  return longest.is_single_row && longest.length > kMaxSharedLength / kSlotCount;
 }
 
 SparseMatrix::TileEntries SparseMatrix::get_tile_entries(RowRange tile_rows, const MatrixView& source,
@@ -297,10 +274,8 @@ SparseMatrix::TileEntries SparseMatrix::get_tile_entries(RowRange tile_rows, con
     tile.prefetches_every_entry = true;
   } else {
     const size_t row_bytes = source.get_stride_bytes();
-    const size_t skipped_count = 2 * row_bytes <= kCacheLineBytes ? end.paired_column_count : 0;
-    const std::span rows =
-        std::span(uncached_columns_)
-            .subspan(end.uncached_column, next_end.uncached_column - end.uncached_column - skipped_count);
+    const std::span rows = std::span(uncached_columns_)
+                               .subspan(end.uncached_column, next_end.uncached_column - end.uncached_column);
     // The aggregation of narrow rows is too short for more than one cache miss per output row.
     tile.prefetch_rows =
         row_bytes <= kCacheLineBytes ? rows.first(std::min<size_t>(rows.size(), tile_row_count_)) : rows;

@@ -33,14 +33,9 @@ CsrMatrix select_rows(const CsrMatrix& matrix, std::span<const uint32_t> rows);
 class SparseMatrix {
  public:
   static constexpr uint32_t kSlotCount = 8;
-  // The sum of this many 8-bit codes fits in 16 bits. Only a slice with is_single_row can be longer.
+  // Only a slice with is_single_row can be longer. Its partial sums have this many terms.
   static constexpr uint32_t kMaxSharedLength = 128;
   static constexpr uint32_t kMaxTileRowCount = 256;
-  // An entry is its column times this, so that x86 addressing reaches a row of 32 bytes without a
-  // multiplication.
-  static constexpr uint32_t kEntriesPerColumn = 4;
-  // The largest ratio of the output's scale to the source's in multiply_gradient_tile.
-  static constexpr uint32_t kMaxScaleRatio = 64;
 
   // Has `length` entries for each slot, interleaved. Shorter slots are padded with the zero row.
   struct Slice {
@@ -70,26 +65,16 @@ class SparseMatrix {
   SparseMatrix(const CsrMatrix& matrix, RowRange rows, uint32_t column_count, uint32_t tile_row_count,
                ThreadPool& pool);
 
-  // Writes the product of one tile and `source` to `output`, which is fp32 or has the type of
-  // `source`. Row i is multiplied by row_scales[i] unless that is null. Sums are fp32 or exact.
+  // Writes the product of one tile and `source` to `output`, both fp32. Row i is multiplied by row_scales[i]
+  // unless that is null.
   void multiply_tile(RowRange tile_rows, const Matrix& source, const float* row_scales,
                      const MatrixView& output) const;
-
-  // The same from a kInt8 `source` to a kInt8 `output`, with the rounding of quantize_rows.
-  // The ratio of their scales is a power of two from 1 to kMaxScaleRatio.
-  void multiply_gradient_tile(RowRange tile_rows, const Matrix& source, uint64_t rounding_key,
-                              const MatrixView& output) const;
-
-  // Whether a row of the tile has more than kMaxSharedLength entries.
-  bool has_long_row(RowRange tile_rows) const;
 
  private:
   struct TileOffsets {
     size_t slice = 0;
     EdgeIndex entry = 0;
     size_t uncached_column = 0;
-    // The tile's last this many uncached columns share a cache line with another, if rows have 32 bytes.
-    size_t paired_column_count = 0;
   };
 
   size_t get_tile_index(RowRange tile_rows) const {

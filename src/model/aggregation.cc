@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "kernels/quantization.h"
 #include "kernels/rows.h"
 
 namespace halograph {
@@ -54,35 +53,24 @@ MatrixView Aggregation::select_own_rows(const Tile& tile, const Matrix& sources,
   if (destination_count_ == context_.owned_count) {
     return sources.get_rows(tile.get_rows());
   }
-  return copy_own_rows(tile, sources, buffer);
+  copy_own_rows(tile, sources, buffer);
+  return buffer;
 }
 
-MatrixView Aggregation::copy_own_rows(const Tile& tile, const Matrix& sources, MatrixView output) const {
+void Aggregation::copy_own_rows(const Tile& tile, const Matrix& sources, const MatrixView& output) const {
   tile.prefetch_next_values(context_.training_rows);
   copy_rows(sources.get_view(), output, {.source_rows = &context_.training_rows[tile.get_rows().begin]});
-  output.scale = sources.get_view().scale;
-  return output;
 }
 
-void Aggregation::store_gradient(const Tile& tile, const MatrixView& gradient, uint64_t rounding_key,
-                                 RowStore& scaled_gradients) const {
-  scaled_gradients.store_gradient(tile, gradient, get_scales(scales_, tile.get_rows()), rounding_key);
+void Aggregation::store_gradient(const Tile& tile, const MatrixView& gradient,
+                                 const Matrix& scaled_gradients) const {
+  copy_rows(gradient, scaled_gradients.get_rows(tile.get_rows()),
+            {.row_scales = get_scales(scales_, tile.get_rows())});
 }
 
 void Aggregation::aggregate_gradient(const Tile& tile, const Matrix& scaled_gradients,
                                      const MatrixView& output) const {
   get_transpose(tile).multiply_tile(tile.get_rows(), scaled_gradients, nullptr, output);
-}
-
-void Aggregation::aggregate_quantized_gradient(const Tile& tile, const Matrix& scaled_gradients,
-                                               uint64_t rounding_key, const MatrixView& output) const {
-  get_transpose(tile).multiply_gradient_tile(tile.get_rows(), scaled_gradients, rounding_key, output);
-}
-
-void Aggregation::load_quantized_own_gradient(const Tile& tile, const Matrix& scaled_gradients,
-                                              uint64_t rounding_key, const MatrixView& output) const {
-  quantize_rows(scaled_gradients.get_rows(tile.get_rows()), get_scales(inverse_scales_, tile.get_rows()),
-                rounding_key, output);
 }
 
 void Aggregation::scatter_own_rows(const Tile& tile, const Matrix& values, const MatrixView& output,

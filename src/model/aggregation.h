@@ -8,7 +8,6 @@
 
 #include "kernels/sparse_matrix.h"
 #include "model/layer.h"
-#include "model/row_store.h"
 
 namespace halograph {
 
@@ -31,12 +30,11 @@ class Aggregation {
   // For a destination tile: the destinations' own rows of `sources`. `buffer` receives them unless they are
   // consecutive.
   MatrixView select_own_rows(const Tile& tile, const Matrix& sources, const MatrixView& buffer) const;
-  // The same for training rows, always into `output`, which it returns with the scale of `sources`.
-  MatrixView copy_own_rows(const Tile& tile, const Matrix& sources, MatrixView output) const;
+  // The same for training rows, always into `output`.
+  void copy_own_rows(const Tile& tile, const Matrix& sources, const MatrixView& output) const;
 
   // For a destination tile: stores `gradient`, multiplied by the scales, in `scaled_gradients`.
-  void store_gradient(const Tile& tile, const MatrixView& gradient, uint64_t rounding_key,
-                      RowStore& scaled_gradients) const;
+  void store_gradient(const Tile& tile, const MatrixView& gradient, const Matrix& scaled_gradients) const;
   // For a source tile: output = transpose(A) * gradients.
   void aggregate_gradient(const Tile& tile, const Matrix& scaled_gradients, const MatrixView& output) const;
   // For an owned source tile: writes each row's own gradient, which is zero unless it is a destination.
@@ -47,16 +45,6 @@ class Aggregation {
   void add_own_rows(const Tile& tile, const Matrix& values, const MatrixView& output) const {
     scatter_own_rows(tile, values, output, /*accumulate=*/true);
   }
-
-  // Whether a source of the tile has so many destinations that its gradient may be far larger than the
-  // others.
-  bool has_hub(const Tile& tile) const { return get_transpose(tile).has_long_row(tile.get_rows()); }
-  // aggregate_gradient and load_own_gradient for a kInt8 `output`; see SparseMatrix::multiply_gradient_tile.
-  // Every owned row must be a destination.
-  void aggregate_quantized_gradient(const Tile& tile, const Matrix& scaled_gradients, uint64_t rounding_key,
-                                    const MatrixView& output) const;
-  void load_quantized_own_gradient(const Tile& tile, const Matrix& scaled_gradients, uint64_t rounding_key,
-                                   const MatrixView& output) const;
 
  private:
   void scatter_own_rows(const Tile& tile, const Matrix& values, const MatrixView& output,

@@ -7,11 +7,9 @@
 #include "model/aggregation.h"
 #include "model/architecture.h"
 #include "model/convolution_layers.h"
-#include "model/edges.h"
 #include "model/halo_inputs.h"
 #include "model/input_sampler.h"
 #include "model/partial_sums.h"
-#include "model/quantized_features.h"
 #include "model/sparse_convolution.h"
 
 namespace halograph {
@@ -78,34 +76,10 @@ std::unique_ptr<DestinationEdges> make_training_edges(const ModelContext& contex
                                             /*has_training_rows=*/true);
 }
 
-// The largest row sum of A, or nullopt if aggregates would not suit one unsigned scale: if a coefficient is
-// negative, or a few rows, such as hubs under sum aggregation, are much larger than the others.
-std::optional<float> find_max_gain(const CsrMatrix& edges, const LargeVector<float>& row_scales) {
-  constexpr double kMaxRelativeGain = 2;
-  if (std::ranges::any_of(edges.weights, [](float weight) { return weight < 0; })) {
-    return std::nullopt;
-  }
-  float max_gain = 0;
-  double total_gain = 0;
-  double row_count = 0;
-  for (uint32_t row = 0; row < edges.get_row_count(); ++row) {
-    const auto gain =
-        static_cast<float>(compute_weighted_degree(edges, row) * (row_scales.empty() ? 1 : row_scales[row]));
-    max_gain = std::max(max_gain, gain);
-    total_gain += gain;
-    row_count += gain > 0 ? 1 : 0;
-  }
-  if (max_gain * row_count > kMaxRelativeGain * total_gain) {
-    return std::nullopt;
-  }
-  // A mean keeps the scale of its sources despite the rounding of its coefficients.
-  return max_gain > 1.001F ? max_gain : 1;
-}
-
 class ConvolutionFactory final : public LayerFactory {
  public:
   ConvolutionFactory(const ModelContext& context, ConvolutionKeys keys, CsrMatrix edges,
-                     LargeVector<float> row_scales, std::optional<float> max_gain)
+                     LargeVector<float> row_scales)
       : context_(context),
         layer_context_{context, keys},
         training_edges_(make_training_edges(context, edges, row_scales)),
@@ -113,7 +87,7 @@ class ConvolutionFactory final : public LayerFactory {
     if (!precomputes_aggregate()) {
       return;
     }
-    feature_aggregate_ = Matrix(context.element_type,
+    feature_aggregate_ = Matrix(ElementType::kFloat32,
                                 context.owned_count + (context.has_halo_outputs ? context.halo_count : 0),
                                 context.spec.feature_count);
     context.scheduler.run_tiles({0, context.owned_count}, [&](const Tile& tile) {
@@ -124,19 +98,12 @@ class ConvolutionFactory final : public LayerFactory {
       fetch_halo_inputs(context, context.setup->exchange, feature_aggregate_);
     }
     sparse_inputs_ = compress_convolution_inputs(context, keys, feature_aggregate_);
-    if (max_gain && !sparse_inputs_) {
-      quantize_inputs(*max_gain);
-    }
     if (sparse_inputs_) {
       feature_aggregate_ = Matrix();
     }
   }
 
-  bool has_quantized_inputs() const override { return quantized_max_gain_ && context_.is_int8_enabled; }
-
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
-    layer_context_.is_quantized = has_quantized_inputs();
-    layer_context_.max_gain = has_quantized_inputs() ? quantized_max_gain_.value_or(1) : 1;
     const LayerAggregations aggregations = (options.computes_training_rows ? *training_edges_ : owned_edges_)
                                                .get_layer_aggregations(options.index);
     if (options.index == 0 && precomputes_aggregate()) {
@@ -164,30 +131,12 @@ class ConvolutionFactory final : public LayerFactory {
     return !context_.is_inference_only && !has_hidden_input(context_.spec, 0);
   }
 
-  // Outliers among the features would also be outliers among the activations, so they exclude every layer.
-  void quantize_inputs(float max_gain) {
-    const LocalRowId own_row_count =
-        layer_context_.keys.self_weight.empty() ? 0 : feature_aggregate_.get_view().row_count;
-    auto features = quantize_features(context_.features.get_rows({0, own_row_count}), context_.scheduler);
-    auto aggregate =
-        features ? quantize_features(feature_aggregate_.get_view(), context_.scheduler) : std::nullopt;
-    if (features && aggregate) {
-      quantized_features_ = std::move(*features);
-      quantized_aggregate_ = std::move(*aggregate);
-      quantized_max_gain_ = max_gain;
-    }
-  }
-
   std::unique_ptr<Layer> make_first_layer(const LayerOptions& options, LayerAggregations aggregations) {
     const ConvolutionKeys& keys = layer_context_.keys;
     if (sparse_inputs_) {
       return make_sparse_convolution(context_, keys, options, *sparse_inputs_);
     }
-    if (!has_quantized_inputs()) {
-      return make_input_convolution(layer_context_, options, aggregations, feature_aggregate_);
-    }
-    return make_quantized_input_convolution(layer_context_, options, aggregations, quantized_aggregate_,
-                                            quantized_features_);
+    return make_input_convolution(layer_context_, options, aggregations, feature_aggregate_);
   }
 
   const ModelContext& context_;
@@ -196,9 +145,6 @@ class ConvolutionFactory final : public LayerFactory {
   DestinationEdges owned_edges_;
   Matrix feature_aggregate_;
   std::optional<SparseConvolutionInputs> sparse_inputs_;
-  std::optional<float> quantized_max_gain_;  // present if the inputs below are
-  QuantizedFeatures quantized_features_;
-  QuantizedFeatures quantized_aggregate_;
 };
 
 }  // namespace
@@ -218,11 +164,7 @@ std::unique_ptr<LayerFactory> make_convolution_factory(const ModelContext& conte
   if (context.input_sampler != nullptr) {
     context.input_sampler->set_aggregation(edges, row_scales);
   }
-  const std::optional<float> max_gain = context.spec.config.precision == "int8" && !context.is_inference_only
-                                            ? find_max_gain(edges, row_scales)
-                                            : std::nullopt;
-  return std::make_unique<ConvolutionFactory>(context, keys, std::move(edges), std::move(row_scales),
-                                              max_gain);
+  return std::make_unique<ConvolutionFactory>(context, keys, std::move(edges), std::move(row_scales));
 }
 
 }  // namespace halograph

@@ -6,7 +6,6 @@
 
 #include "model/aggregation.h"
 #include "model/convolution.h"
-#include "model/quantized_features.h"
 
 namespace halograph {
 
@@ -14,9 +13,6 @@ namespace halograph {
 struct ConvolutionContext {
   const ModelContext& model;
   ConvolutionKeys keys;
-  bool is_quantized = false;
-  // If so, the factor by which an aggregate can exceed the largest of its sources.
-  float max_gain = 1;
 };
 
 // A layer's aggregation in stale and in fresh passes. They differ only in their halo columns, and only if
@@ -29,11 +25,6 @@ struct LayerAggregations {
 
 std::unique_ptr<Layer> make_input_convolution(const ConvolutionContext& context, const LayerOptions& options,
                                               LayerAggregations aggregations, const Matrix& aggregate);
-
-std::unique_ptr<Layer> make_quantized_input_convolution(const ConvolutionContext& context,
-                                                        LayerOptions options, LayerAggregations aggregations,
-                                                        const QuantizedFeatures& aggregate,
-                                                        const QuantizedFeatures& features);
 
 std::unique_ptr<Layer> make_source_side_convolution(const ConvolutionContext& context,
                                                     const LayerOptions& options,

@@ -18,7 +18,7 @@ class DenseLayer final : public LayerDecorator {
         weight_(context.parameters.get_linear(fmt::format("{}.weight", name), /*needs_input_gradient=*/true)),
         bias_(context.parameters.get_vector(fmt::format("{}.bias", name))),
         input_width_(weight_.layout.shape[1]),
-        activations_(context.element_type, destinations_.get_count(), input_width_) {}
+        activations_(ElementType::kFloat32, destinations_.get_count(), input_width_) {}
 
   void compute_output(Tile tile, const MatrixView& output) override {
     const MatrixView values = tile.allocate_rows(ElementType::kFloat32, input_width_);
@@ -28,7 +28,7 @@ class DenseLayer final : public LayerDecorator {
     if (is_head_ && context_.head_embeddings != nullptr) {
       export_rows(activations, tile.get_rows().begin, input_width_, *context_.head_embeddings);
     }
-    multiply_rows(activations, weight_.get_forward(tile), output, {.bias = bias_.values.data()});
+    multiply_rows(activations, weight_.get_forward(), output, {.bias = bias_.values.data()});
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
@@ -54,10 +54,9 @@ class DenseLayer final : public LayerDecorator {
     tile.prefetch_next_rows(activations_);
     add_column_sums(gradient, bias_.get_gradient(tile));
     const MatrixView activations = activations_.get_rows(tile.get_rows());
-    const MatrixView converted_gradient = tile.convert_rows(gradient, context_.element_type);
-    const PackedMatrix packed_gradient = tile.pack_operand(converted_gradient);
+    const PackedMatrix packed_gradient = tile.pack_operand(gradient);
     weight_.add_gradient(tile, packed_gradient, Tile(tile).pack_operand(activations));
-    multiply_rows(converted_gradient, weight_.get_backward(tile), input_gradient);
+    multiply_rows(gradient, weight_.get_backward(), input_gradient);
     apply_activation_derivative(make_dropout(), activations, input_gradient);
   }
 

@@ -21,8 +21,7 @@ MatrixView Destinations::select_rows(Tile& tile, const Matrix& sources) const {
   if (!are_training_rows_) {
     return sources.get_rows(tile.get_rows());
   }
-  MatrixView rows = tile.allocate_rows(sources.get_view().type, sources.get_view().column_count);
-  rows.scale = sources.get_view().scale;
+  const MatrixView rows = tile.allocate_rows(sources.get_view().type, sources.get_view().column_count);
   copy_rows(sources.get_view(), rows, {.source_rows = &context_.training_rows[tile.get_rows().begin]});
   return rows;
 }

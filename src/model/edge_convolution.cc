@@ -33,10 +33,10 @@ class EdgeConvolution final : public Layer {
                                               /*needs_input_gradient=*/true)),
         bias_(context.parameters.get_vector(format_layer_key(options.index, keys.output_linear) + ".bias")),
         input_width_(get_input_width(context.spec, options.index)),
-        aggregates_(context.element_type, destinations_.get_count(), input_width_),
+        aggregates_(kFloat32, destinations_.get_count(), input_width_),
         aggregate_gradients_(context.input_sampler != nullptr && options.computes_training_rows
-                                 ? Matrix(context.element_type, destinations_.get_count(), input_width_)
-                                 : aggregates_.share_memory(context.element_type)) {}
+                                 ? Matrix(kFloat32, destinations_.get_count(), input_width_)
+                                 : aggregates_.share_memory()) {}
 
   std::vector<const Matrix*> list_dense_inputs() const override { return {&aggregates_}; }
 
@@ -47,18 +47,17 @@ class EdgeConvolution final : public Layer {
                       input_.get_view(), sums);
     const MatrixView aggregates = destinations_.get_saved_rows(tile, aggregates_);
     copy_rows(sums, aggregates);
-    multiply_rows(aggregates, weight_.get_forward(tile), output, {.bias = bias_.values.data()});
+    multiply_rows(aggregates, weight_.get_forward(), output, {.bias = bias_.values.data()});
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
     tile.prefetch_next_rows(aggregates_);
     add_column_sums(gradient, bias_.get_gradient(tile));
     const MatrixView aggregates = aggregates_.get_rows(tile.get_rows());
-    const MatrixView converted_gradient = tile.convert_rows(gradient, context_.element_type);
-    const PackedMatrix packed_gradient = tile.pack_operand(converted_gradient);
+    const PackedMatrix packed_gradient = tile.pack_operand(gradient);
     weight_.add_gradient(tile, packed_gradient, Tile(tile).pack_operand(aggregates));
     const MatrixView aggregate_gradient = tile.allocate_rows(kFloat32, input_width_);
-    multiply_rows(converted_gradient, weight_.get_backward(tile), aggregate_gradient);
+    multiply_rows(gradient, weight_.get_backward(), aggregate_gradient);
     copy_rows(aggregate_gradient, aggregate_gradients_.get_rows(tile.get_rows()));
   }
 
@@ -74,7 +73,7 @@ class EdgeConvolution final : public Layer {
     fill_with_zeros(weight_gradient);
     propagate_edge_gradients(
         get_operands(edges_.out_edges.edges, edges_.out_edges.features), tile.get_rows(),
-        tile.convert_rows(input_.get_rows(tile.get_rows()), kFloat32),
+        input_.get_rows(tile.get_rows()),
         {.sums = aggregate_gradients_.get_view(), .sources = input_gradient, .weight = weight_gradient});
     copy_rows(weight_gradient,
               edge_weight_.gradient.get_sums(tile.get_chunk_index()).get_rows({0, feature_count}),

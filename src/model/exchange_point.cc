@@ -12,9 +12,9 @@ void export_rows(const MatrixView& rows, LocalRowId first_row, size_t width, Lar
   }
 }
 
-HiddenRows::HiddenRows(const ModelContext& context, ElementType type)
-    : activations(Matrix(type, context.owned_count + context.halo_count, context.spec.config.hidden),
-                  context.scheduler),
+HiddenRows::HiddenRows(const ModelContext& context)
+    : activations(ElementType::kFloat32, context.owned_count + context.halo_count,
+                  context.spec.config.hidden),
       active_mask(context.owned_count *
                   (pad_column_count(context.spec.config.hidden) / kMaskColumnsPerByte)) {}
 
@@ -42,30 +42,21 @@ void ExchangePoint::compute_tile(Tile tile, const MatrixView* values, uint8_t* a
   const RowRange rows = tile.get_rows();
   Tile scratch = tile;
   const MatrixView buffer = values ? *values : scratch.allocate_rows(ElementType::kFloat32, hidden_width_);
-  const ActivationOutput output{.dropout = dropout_,
-                                .nodes = &context_.input_node_ids[rows.begin],
-                                .active_mask = active_mask,
-                                .values = values ? values->get_row(0) : nullptr};
-  tile.prefetch_next_rows(activations_.get_matrix());
+  tile.prefetch_next_rows(activations_);
   tile.prefetch_next_values(context_.input_node_ids);
-  const std::optional<DeferredProduct> product = producer_.defer_output(scratch);
-  std::optional<MatrixView> activations =
-      product ? activations_.store_product(scratch, *product, output) : std::nullopt;
-  if (!activations) {
-    product ? product->compute_values(buffer) : producer_.compute_output(scratch, buffer);
-    activations = activations_.store_activations(tile, buffer, dropout_, output.nodes, active_mask);
-  }
+  producer_.compute_output(scratch, buffer);
+  const MatrixView activations = activations_.get_rows(rows);
+  apply_relu_and_dropout(buffer, dropout_, &context_.input_node_ids[rows.begin], activations, active_mask);
   if (embeddings_ != nullptr) {
-    export_rows(tile.convert_rows(*activations, ElementType::kFloat32), rows.begin, hidden_width_,
-                *embeddings_);
+    export_rows(activations, rows.begin, hidden_width_, *embeddings_);
   }
-  consumer_.compute_messages(tile, *activations);
+  consumer_.compute_messages(tile, activations);
 }
 
 void ExchangePoint::store_halo_tile(const Tile& tile, const MatrixView& values) const {
   const RowRange rows = tile.get_rows();
-  const MatrixView activations =
-      activations_.store_activations(tile, values, dropout_, &context_.input_node_ids[rows.begin], nullptr);
+  const MatrixView activations = activations_.get_rows(rows);
+  apply_relu_and_dropout(values, dropout_, &context_.input_node_ids[rows.begin], activations);
   for (const LocalRowId row : context_.partial_means.find_halo_rows(rows)) {
     const RowRange mean{row - rows.begin, row - rows.begin + 1};
     apply_relu_and_dropout(values.get_rows(mean), Dropout(), nullptr, activations.get_rows(mean));
@@ -76,24 +67,17 @@ void ExchangePoint::store_halo_tile(const Tile& tile, const MatrixView& values) 
 MatrixView ExchangePoint::compute_activation_gradient(
     Tile& tile, const std::optional<MatrixView>& remote_messages) const {
   const MatrixView gradient = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
-  tile.prefetch_next_rows(activations_.get_matrix());
+  tile.prefetch_next_rows(activations_);
   consumer_.propagate_gradient(tile, {gradient, remote_messages});
   return gradient;
 }
 
 void ExchangePoint::apply_derivative(const Tile& tile, const MatrixView& gradient) const {
-  apply_activation_derivative(dropout_, activations_.get_matrix().get_rows(tile.get_rows()), gradient);
+  apply_activation_derivative(dropout_, activations_.get_rows(tile.get_rows()), gradient);
 }
 
 void ExchangePoint::propagate_local_tile(Tile tile) const {
-  const MatrixView gradient = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
-  tile.prefetch_next_rows(activations_.get_matrix());
-  const std::optional<DeferredProduct> product = consumer_.defer_input_gradient(tile);
-  if (product && producer_.accept_deferred_gradient(tile, *product, dropout_,
-                                                    activations_.get_matrix().get_rows(tile.get_rows()))) {
-    return;
-  }
-  product ? product->compute_values(gradient) : consumer_.propagate_gradient(tile, {.input = gradient});
+  const MatrixView gradient = compute_activation_gradient(tile);
   apply_derivative(tile, gradient);
   producer_.accept_output_gradient(tile, gradient);
 }

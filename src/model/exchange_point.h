@@ -10,7 +10,6 @@
 #include "model/boundary.h"
 #include "model/layer.h"
 #include "model/row_plan.h"
-#include "model/row_store.h"
 
 namespace halograph {
 
@@ -19,9 +18,9 @@ void export_rows(const MatrixView& rows, LocalRowId first_row, size_t width, Lar
 
 // What a hidden layer keeps from the forward pass.
 struct HiddenRows {
-  HiddenRows(const ModelContext& context, ElementType type);
+  explicit HiddenRows(const ModelContext& context);
 
-  RowStore activations;  // after dropout
+  Matrix activations;  // after dropout
   // In a stale pass, where the ReLU is active in the owned rows that other partitions read.
   LargeVector<uint8_t> active_mask;
 };
@@ -85,7 +84,7 @@ class ExchangePoint {
   int point_;
   Layer& producer_;
   Layer& consumer_;
-  RowStore& activations_;
+  const Matrix& activations_;
   MatrixPool& gradient_buffers_;
   Dropout dropout_;
   uint32_t hidden_width_;

@@ -25,14 +25,10 @@ class FreshPoint : public ExchangePoint {
 
   void run_forward_pass() const override {
     compute_local_tiles(context_.grid.boundary);
-    if (messages_ == nullptr) {
-      activations_.finish_pass();
-    }
     boundary_.start_round(
         {point_, /*has_gradients=*/false, width_, plan_.sent_offsets, plan_.received_offsets});
     context_.scheduler.run_tiles(get_sent_slots(), [&](Tile tile) {
-      const MatrixView rows =
-          plan_.sent_rows.compute_sums(tile, messages_ ? *messages_ : activations_.get_matrix());
+      const MatrixView rows = plan_.sent_rows.compute_sums(tile, messages_ ? *messages_ : activations_);
       boundary_.write_rows(list_slots(tile), rows);
     });
     boundary_.send_rows();
@@ -40,7 +36,6 @@ class FreshPoint : public ExchangePoint {
     boundary_.wait_for_rows();
     context_.scheduler.run_tiles(get_halo_rows(), [&](const Tile& tile) { read_halo_tile(tile); });
     boundary_.finish_round();
-    activations_.finish_pass();
   }
 
   void run_backward_pass() const override {
@@ -74,15 +69,13 @@ class FreshPoint : public ExchangePoint {
   }
 
   virtual void read_halo_tile(Tile tile) const {
-    const Matrix& storage = messages_ ? *messages_ : activations_.get_matrix();
-    const MatrixView values = tile.allocate_rows(ElementType::kFloat32, width_);
+    const Matrix& storage = messages_ ? *messages_ : activations_;
+    const MatrixView values = storage.get_rows(tile.get_rows());
     tile.prefetch_next_rows(storage);
     fill_with_zeros(values);
     boundary_.read_rows(get_halo_slots(tile), values);
-    if (messages_ != nullptr) {
-      copy_rows(values, storage.get_rows(tile.get_rows()));
-    } else {
-      consumer_.compute_messages(tile, activations_.store_rows(tile, values));
+    if (messages_ == nullptr) {
+      consumer_.compute_messages(tile, values);
     }
   }
 
@@ -126,7 +119,6 @@ class ComputedPoint final : public ExchangePoint {
   void run_forward_pass() const override {
     compute_local_tiles({0, context_.owned_count});
     compute_local_tiles(context_.grid.halo);
-    activations_.finish_pass();
   }
 
   void run_backward_pass() const override {

@@ -99,12 +99,12 @@ class AttentionLayer final : public Layer {
         edge_attention_(context, options.index, heads_),
         head_sums_(heads_),
         averages_heads_(bias_.layout.element_count != width_),
-        messages_(context.element_type, context.owned_count + context.halo_count, width_),
+        messages_(kFloat32, context.owned_count + context.halo_count, width_),
         source_terms_(context.owned_count + context.halo_count, heads_.count,
                       AttentionTerms::kSourceTermCount),
         destination_terms_(destinations_.get_count(), heads_.count, AttentionTerms::kDestinationTermCount),
-        aggregates_(context.element_type, destinations_.get_count(), width_),
-        derivatives_(context.element_type, destinations_.get_count(), width_),
+        aggregates_(kFloat32, destinations_.get_count(), width_),
+        derivatives_(kFloat32, destinations_.get_count(), width_),
         score_gradients_(kFloat32, destinations_.get_count(), heads_.count) {}
 
   void compute_messages(Tile tile, const MatrixView& /*input_rows*/) override {
@@ -152,7 +152,7 @@ class AttentionLayer final : public Layer {
       average_heads(heads_, output_gradient, gradient, /*is_transposed=*/true);
     }
     const auto multiply_by_gradient = [&](const Matrix& saved) {
-      return multiply_heads(tile, gradient, tile.convert_rows(saved.get_rows(rows), kFloat32));
+      return multiply_heads(tile, gradient, saved.get_rows(rows));
     };
     destination_terms_.store_term(AttentionTerms::kAlignment, rows.begin, multiply_by_gradient(aggregates_));
     copy_rows(multiply_by_gradient(derivatives_), score_gradients_.get_rows(rows));
@@ -192,7 +192,7 @@ class AttentionLayer final : public Layer {
   }
 
   void store_destination_terms(Tile tile) {
-    const MatrixView messages = tile.convert_rows(destinations_.select_rows(tile, messages_), kFloat32);
+    const MatrixView messages = destinations_.select_rows(tile, messages_);
     const MatrixView scores = multiply_heads(tile, messages, repeat_row(destination_vector_.values));
     destination_terms_.store_term(AttentionTerms::kScore, tile.get_rows().begin, scores);
     destination_terms_.store_mask_keys(tile.get_rows(), destinations_.select_nodes(tile),
@@ -204,7 +204,7 @@ class AttentionLayer final : public Layer {
     tile.prefetch_next_rows(messages_);
     const MatrixView sloped_gradient = tile.allocate_rows(kFloat32, width_);
     const MatrixView offsets = tile.allocate_rows(kFloat32, heads_.count);
-    const MatrixView messages = tile.convert_rows(messages_.get_rows(tile.get_rows()), kFloat32);
+    const MatrixView messages = messages_.get_rows(tile.get_rows());
     const AttentionEdgeTerms edge_terms =
         edge_attention_.make_backward_terms(tile, edges_.destinations.features, messages);
     aggregate_attention_gradient(get_operands(edges_.destinations.edges, aggregates_, edge_terms),

@@ -34,8 +34,6 @@ class InputProjection final : public Layer {
     inner_->accept_output_gradient(tile, gradient);
   }
 
-  void finish_output_gradient() override { inner_->finish_output_gradient(); }
-
   void propagate_gradient(Tile tile, const SourceGradients& /*gradients*/) override {
     const MatrixView gradient = tile.allocate_rows(ElementType::kFloat32, context_.spec.config.hidden);
     inner_->propagate_gradient(tile, {.input = gradient});
@@ -76,7 +74,7 @@ class InputProjectionFactory final : public LayerFactory {
   InputProjectionFactory(const ModelContext& context, std::unique_ptr<LayerFactory> inner)
       : context_(context),
         sparse_features_(compress_if_sparse(context.features.get_view())),
-        activations_(context.element_type, context.owned_count + context.halo_count,
+        activations_(ElementType::kFloat32, context.owned_count + context.halo_count,
                      context.spec.config.hidden),
         inner_(std::move(inner)) {}
 

@@ -36,17 +36,13 @@ class Layer {
  public:
   virtual ~Layer() = default;
 
-  // Called once the tile's rows of LayerOptions::input are stored, while they are in the cache. Until pass 2,
-  // only `input_rows` has their scale.
+  // Called once the tile's rows of LayerOptions::input are stored, while they are in the cache.
   virtual void compute_messages(Tile /*tile*/, const MatrixView& /*input_rows*/) {}
 
   virtual void compute_output(Tile tile, const MatrixView& output) = 0;
 
   // May overwrite `gradient`.
   virtual void accept_output_gradient(Tile tile, const MatrixView& gradient) = 0;
-
-  // Called by one thread between passes 3 and 4.
-  virtual void finish_output_gradient() {}
 
   struct SourceGradients {
     // To be overwritten with the gradient of the tile's input rows. If absent, only the weights' gradients
@@ -61,17 +57,6 @@ class Layer {
 
   // The rows that the edges read, given LayerOptions::input.
   virtual const Matrix* get_aggregated_rows(const Matrix* input) const { return input; }
-
-  // If pass 2, or pass 4 without remote messages, ends with a quantized product, a layer may do all before
-  // that and return the product, with its operands in the tile's memory. With nullopt it does nothing.
-  virtual std::optional<DeferredProduct> defer_output(Tile& /*tile*/) { return std::nullopt; }
-  virtual std::optional<DeferredProduct> defer_input_gradient(Tile& /*tile*/) { return std::nullopt; }
-
-  // Pass 3 for the gradient that apply_activation_derivative makes of `product`. With false it does nothing.
-  virtual bool accept_deferred_gradient(Tile /*tile*/, const DeferredProduct& /*product*/,
-                                        const Dropout& /*dropout*/, const MatrixView& /*activations*/) {
-    return false;
-  }
 
   // Whether passes 1 and 4 do nothing if this is the first layer.
   virtual bool is_input_precomputed() const { return false; }
@@ -116,8 +101,6 @@ struct TrainingSetup {
 // What the layers of one model share. All of it outlives them.
 struct ModelContext {
   const ModelSpec& spec;
-  // Of stored rows and of the operands of matrix products, unless they are quantized: fp32 or bf16.
-  ElementType element_type;
   // If set, no training pass will run and no layer has computes_training_rows.
   bool is_inference_only;
   LocalRowId owned_count;
@@ -140,8 +123,6 @@ struct ModelContext {
   // Unless it is null, receives the input of the linear head in the current inference pass.
   LargeVector<float>* head_embeddings = nullptr;
   InputSampler* input_sampler = nullptr;  // present if the optimizer needs statistics
-  // If false, a factory makes no quantized layers. The driver replaces all layers when it changes this.
-  bool is_int8_enabled = true;
 };
 
 // Holds what depends on the graph alone. The driver makes each hidden layer once, and the output layer once
@@ -150,10 +131,6 @@ struct ModelContext {
 class LayerFactory {
  public:
   virtual ~LayerFactory() = default;
-
-  // Whether LayerOptions::input of the layers after the first is kUint8 instead of
-  // ModelContext::element_type.
-  virtual bool has_quantized_inputs() const { return false; }
 
   virtual std::unique_ptr<Layer> make_layer(const LayerOptions& options) = 0;
 };

@@ -9,8 +9,6 @@ class DecoratingFactory final : public LayerFactory {
                     DecorateLayer decorate_layer)
       : context_(context), inner_(std::move(inner)), decorate_layer_(decorate_layer) {}
 
-  bool has_quantized_inputs() const override { return inner_->has_quantized_inputs(); }
-
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
     return decorate_layer_(context_, options, inner_->make_layer(options));
   }

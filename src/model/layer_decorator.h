@@ -17,7 +17,6 @@ class LayerDecorator : public Layer {
   void compute_messages(Tile tile, const MatrixView& input_rows) override {
     inner_->compute_messages(tile, input_rows);
   }
-  void finish_output_gradient() override { inner_->finish_output_gradient(); }
   void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
     inner_->propagate_gradient(tile, gradients);
   }

@@ -16,7 +16,7 @@ class LayerNorm final : public LayerDecorator {
         weight_(context.parameters.get_vector(fmt::format("{}.weight", name))),
         bias_(context.parameters.get_vector(fmt::format("{}.bias", name))),
         width_(weight_.layout.element_count),
-        normalized_(context.element_type, destinations_.get_count(), width_),
+        normalized_(ElementType::kFloat32, destinations_.get_count(), width_),
         inverse_deviations_(destinations_.get_count()) {}
 
   void compute_output(Tile tile, const MatrixView& output) override {
@@ -36,8 +36,7 @@ class LayerNorm final : public LayerDecorator {
  private:
   void apply_derivative(Tile tile, const MatrixView& gradient) {
     tile.prefetch_next_rows(normalized_);
-    const MatrixView normalized =
-        tile.convert_rows(normalized_.get_rows(tile.get_rows()), ElementType::kFloat32);
+    const MatrixView normalized = normalized_.get_rows(tile.get_rows());
     add_column_sums(gradient, bias_.get_gradient(tile));
     add_column_products(gradient, normalized, weight_.get_gradient(tile));
     multiply_elements(gradient, repeat_row(weight_.values), gradient);

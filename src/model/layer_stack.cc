@@ -11,17 +11,15 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
                        const TrainingSetup* setup, TileScheduler& scheduler, StaticExchange& exchange)
     : last_index_(static_cast<int>(spec.config.layers) - 1),
       rows_(rows),
-      parameters_(spec, rows.features.get_matrix().get_view().type, rows.position, rows.owned_count,
-                  scheduler),
+      parameters_(spec, scheduler),
       context_{.spec = spec,
-               .element_type = rows.features.get_matrix().get_view().type,
                .is_inference_only = setup == nullptr,
                .owned_count = rows.owned_count,
                .halo_count = rows.halo_count,
                .grid = rows.grid,
                .input_node_ids = rows.input_node_ids,
                .training_rows = rows.training_rows,
-               .features = rows.features.get_matrix(),
+               .features = rows.features,
                .partial_means = rows.partial_means,
                .edge_features = rows.edge_features,
                .training_step = training_step_,
@@ -37,24 +35,11 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
   make_layers();
 }
 
-void LayerStack::set_int8_enabled(bool is_enabled) {
-  const bool was_quantized = is_quantized();
-  context_.is_int8_enabled = is_enabled;
-  if (is_quantized() != was_quantized) {
-    output_layers_ = {};
-    hidden_layers_.clear();
-    hidden_rows_.clear();
-    parameters_.clear_parameters();
-    make_layers();
-  }
-}
-
 void LayerStack::make_layers() {
   hidden_rows_.reserve(last_index_);
   LayerOptions options{.input = &context_.features, .computes_halo_rows = context_.has_halo_outputs};
   for (; options.index < last_index_; ++options.index) {
-    const ElementType type = factory_->has_quantized_inputs() ? ElementType::kUint8 : context_.element_type;
-    options.reusable_output = &hidden_rows_.emplace_back(context_, type).activations.get_matrix();
+    options.reusable_output = &hidden_rows_.emplace_back(context_).activations;
     hidden_layers_.push_back(factory_->make_layer(options));
     options.computes_halo_rows = false;
     options.input = std::exchange(options.reusable_output, nullptr);
@@ -120,7 +105,6 @@ Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optio
     gradient_buffers_.release_matrices();
   }
   context_.is_stale_pass = boundary.stale != nullptr;
-  context_.scheduler.start_model_pass();
   context_.head_embeddings = has_linear_head(context_.spec) ? std::exchange(embeddings, nullptr) : nullptr;
   parameters_.load_weights(weights, training_step.has_value());
   run_feature_pass([&](Layer& layer, const Tile& tile) {
@@ -135,18 +119,16 @@ Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optio
 void LayerStack::sample_inputs(std::span<float> statistics) const {
   check_invariant(input_sampler_.has_value(), "only the whitened optimizer has statistics");
   for (int index = 0; index <= last_index_; ++index) {
-    input_sampler_->sample_layer(
-        index, get_layer(index),
-        index == 0 ? context_.features : hidden_rows_[index - 1].activations.get_matrix(), statistics);
+    input_sampler_->sample_layer(index, get_layer(index),
+                                 index == 0 ? context_.features : hidden_rows_[index - 1].activations,
+                                 statistics);
   }
 }
 
 void LayerStack::run_backward_passes(const Boundary& boundary, std::span<float> gradient) {
   for (int point = last_index_ - 1; point >= 0; --point) {
-    get_layer(point + 1).finish_output_gradient();
     make_exchange_point(point, boundary)->run_backward_pass();
   }
-  get_layer(0).finish_output_gradient();
   run_feature_pass([](Layer& layer, const Tile& tile) { layer.propagate_gradient(tile, {}); });
   parameters_.collect_gradient(gradient);
 }

@@ -1,4 +1,4 @@
-// The layers of a model at one precision, with their activations.
+// The layers of a model, with their activations.
 #pragma once
 
 #include <array>
@@ -10,23 +10,21 @@
 #include "kernels/sparse_matrix.h"
 #include "model/boundary.h"
 #include "model/exchange_point.h"
-#include "model/feature_store.h"
 #include "model/input_sampler.h"
 #include "model/layer.h"
 #include "model/partial_means.h"
 
 namespace halograph {
 
-// The rows of a partition, independent of the precision.
+// The rows of a partition.
 struct PartitionRows {
   LocalRowId owned_count = 0;
   LocalRowId halo_count = 0;
   RowGrid grid;
-  PartitionPosition position;
   LargeVector<InputNodeId> input_node_ids;
   std::vector<LocalRowId> training_rows;
   PartialMeans partial_means;
-  FeatureStore features;
+  Matrix features;
   LargeVector<float> edge_features;
   // The rows of the last point on which the training loss depends.
   RowMasks loss_masks;
@@ -38,19 +36,14 @@ struct PartitionRows {
 
 class LayerStack {
  public:
-  // A collective call. `spec`, `rows` and `scheduler` must outlive the stack, which computes in the element
-  // type of rows.features. Without `setup`, it runs inference only.
+  // A collective call. `spec`, `rows` and `scheduler` must outlive the stack.
+  // Without `setup`, it runs inference only.
   LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatrix in_edges, const TrainingSetup* setup,
              TileScheduler& scheduler, StaticExchange& exchange);
   LayerStack(const LayerStack&) = delete;
   LayerStack& operator=(const LayerStack&) = delete;
 
-  ElementType get_element_type() const { return context_.element_type; }
-  bool is_quantized() const { return factory_->has_quantized_inputs(); }
   int get_first_cached_point() const { return context_.has_halo_outputs ? 1 : 0; }
-
-  // If that changes is_quantized, it replaces the layers and their activations, but keeps the factory.
-  void set_int8_enabled(bool is_enabled);
 
   // Runs everything before the output layer's pass 2 (see Layer), and returns that layer. Without
   // `training_step` this is inference. Unless `embeddings` is null, it receives the last hidden layer.

@@ -10,11 +10,6 @@
 
 namespace halograph {
 
-struct PartitionPosition {
-  PartitionId partition = 0;
-  uint32_t partition_count = 1;
-};
-
 // An edge from an owned row to a hub of another partition; see partial_means.h.
 struct MeanTerm {
   uint32_t mean = 0;
@@ -48,7 +43,6 @@ struct LocalGraph {
   NodeTargets targets;          // of the owned rows
 
   std::vector<NeighborRows> neighbors;
-  PartitionPosition position;  // selects the partition's roundings of the weights
 
   // The partial means that this partition sends, and the ascending halo rows that are partial means.
   uint32_t mean_count = 0;

@@ -24,9 +24,7 @@ class MetricLayout {
 
   explicit MetricLayout(const ModelSpec& spec);
 
-  size_t get_sum_count() const { return get_fallback_offset() + 1; }
-  // Of the value of kFallbackCountKey, after the splits.
-  size_t get_fallback_offset() const { return 3 * sums_per_split_; }
+  size_t get_sum_count() const { return 3 * sums_per_split_; }
   uint32_t get_class_count() const { return class_count_; }
   // The number of outputs for which ROC-AUC is computed. Two classes are one ranking, that of class 1.
   uint32_t get_ranking_count() const { return ranking_count_; }

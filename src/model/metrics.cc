@@ -152,9 +152,6 @@ Metrics compute_metrics(const ModelSpec& spec, std::span<const double> sums) {
     }
   }
   add_constant_metric(spec, layout, sums, metrics);
-  if (const double count = sums[layout.get_fallback_offset()]; count > 0) {
-    metrics[kFallbackCountKey] = count;
-  }
   return metrics;
 }
 

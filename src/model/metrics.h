@@ -24,10 +24,6 @@ constexpr std::array<std::pair<Split, const char*>, 3> kSplitPrefixes = {
 // gives every node the validation nodes' most frequent class or labels, or their mean targets.
 constexpr std::string_view kConstantMetricPrefix = "constant_";
 
-// The number of an int8 job's partitions that have left int8. Only the final evaluation has it, unless it is
-// 0.
-constexpr const char* kFallbackCountKey = "bf16_partition_count";
-
 // `sums` is the result of Model::evaluate_nodes, added over all partitions. ROC-AUC is an estimate from fixed
 // bins; see model/roc_auc.h.
 Metrics compute_metrics(const ModelSpec& spec, std::span<const double> sums);

@@ -1,7 +1,5 @@
-// The driver: it prepares a partition's rows, selects the precision, and connects the layers to the loss.
+// The driver: it prepares a partition's rows and connects the layers to the loss.
 #include "model/model.h"
-
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
@@ -16,8 +14,6 @@
 #include "model/layer_stack.h"
 #include "model/loss.h"
 #include "model/metric_sums.h"
-#include "model/precision.h"
-#include "model/recorded_exchange.h"
 
 namespace halograph {
 namespace {
@@ -26,10 +22,6 @@ constexpr ElementType kFloat32 = ElementType::kFloat32;
 
 // A job without steps, such as that of `predict`, has only its final evaluation.
 bool has_training_passes(const JobConfig& config) { return config.steps != 0; }
-
-ElementType choose_training_type(const JobConfig& config) {
-  return has_training_passes(config) ? get_floating_point_type(config) : kFloat32;
-}
 
 std::vector<LocalRowId> find_training_rows(const NodeTargets& targets) {
   std::vector<LocalRowId> rows;
@@ -42,8 +34,8 @@ std::vector<LocalRowId> find_training_rows(const NodeTargets& targets) {
 }
 
 // Takes the owned rows' features from `graph` and fetches the halo rows'.
-FeatureStore load_features(ElementType type, LocalGraph& graph, const PartialMeans& partial_means,
-                           StaticExchange& exchange, TileScheduler& scheduler) {
+Matrix load_features(LocalGraph& graph, const PartialMeans& partial_means, StaticExchange& exchange,
+                     TileScheduler& scheduler) {
   LargeVector<float> owned_values = std::move(graph.features);
   partial_means.append_means(owned_values, graph.feature_count);
   LargeVector<float> halo_values(size_t{graph.halo_count} * graph.feature_count);
@@ -54,60 +46,58 @@ FeatureStore load_features(ElementType type, LocalGraph& graph, const PartialMea
   });
   exchange.fetch_halo_rows(std::as_bytes(std::span(owned_values)), halo_bytes,
                            graph.feature_count * sizeof(float));
-  owned_values.resize(size_t{graph.owned_count} * graph.feature_count);
-  return {type, graph.feature_count, owned_values, halo_values, scheduler};
+  Matrix features(kFloat32, graph.owned_count + graph.halo_count, graph.feature_count);
+  const MatrixView view = features.get_view();
+  scheduler.run_tiles({0, view.row_count}, [&](const Tile& tile) {
+    for (size_t row = tile.get_rows().begin; row < tile.get_rows().end; ++row) {
+      const float* values = row < graph.owned_count
+                                ? &owned_values[row * graph.feature_count]
+                                : &halo_values[(row - graph.owned_count) * graph.feature_count];
+      std::fill(std::copy_n(values, graph.feature_count, view.get_row(row)), view.get_row(row + 1), 0);
+    }
+  });
+  return features;
 }
 
 class TiledModel final : public Model {
  public:
   TiledModel(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool)
       : spec_(spec),
-        training_type_(choose_training_type(spec.config)),
         scheduler_(spec, graph.owned_count, pool),
         rows_{graph.owned_count,
               graph.halo_count,
               RowGrid(graph, scheduler_),
-              graph.position,
               std::move(graph.input_node_ids),
               find_training_rows(graph.targets),
               PartialMeans(spec, graph, rows_.grid, scheduler_),
-              load_features(training_type_, graph, rows_.partial_means, exchange, scheduler_),
+              load_features(graph, rows_.partial_means, exchange, scheduler_),
               std::move(graph.edge_features),
               agree_on_read_rows(graph, rows_.training_rows, exchange),
               make_row_plan(graph.neighbors, &rows_.loss_masks, rows_.grid, rows_.partial_means, scheduler_),
               make_row_plan(graph.neighbors, nullptr, rows_.grid, rows_.partial_means, scheduler_)},
-        in_edges_{std::move(graph.edge_offsets), std::move(graph.edge_sources),
-                  std::move(graph.edge_weights)},
         target_statistics_(compute_target_statistics(spec, graph.targets)),
         loss_(make_loss(spec_, std::move(graph.targets), rows_.training_rows, exchange)),
-        chunk_losses_(scheduler_.get_chunk_count()),
-        exchange_(exchange, /*is_recording=*/training_type_ != kFloat32) {
+        chunk_losses_(scheduler_.get_chunk_count()) {
+    CsrMatrix in_edges{std::move(graph.edge_offsets), std::move(graph.edge_sources),
+                       std::move(graph.edge_weights)};
     if (!spec.config.edge_weights) {
-      in_edges_.weights = LargeVector<float>();
+      in_edges.weights = LargeVector<float>();
     }
     agree_on_halo_outputs(graph, exchange);
-    neighbors_ = std::move(graph.neighbors);
-    make_layers(training_type_);
-    first_cached_point_ = layers_->get_first_cached_point();
-    has_int8_layers_ = layers_->is_quantized();
-    if (uses_fallback()) {
-      spdlog::warn(
-          "partition {} computes in floating point, because precision int8 does not suit its features, its "
-          "edges or the model",
-          rows_.position.partition);
-    }
+    const TrainingSetup setup = {exchange, graph.neighbors};
+    layers_ = std::make_unique<LayerStack>(spec_, rows_, std::move(in_edges),
+                                           has_training_passes(spec_.config) ? &setup : nullptr, scheduler_,
+                                           exchange);
   }
 
-  int get_first_cached_point() const override { return first_cached_point_; }
+  int get_first_cached_point() const override { return layers_->get_first_cached_point(); }
 
   const RowMasks& get_loss_masks() const override { return rows_.loss_masks; }
-
-  void set_int8_enabled(bool is_enabled) override { is_int8_enabled_ = is_enabled; }
 
   double compute_gradient(std::span<const float> weights, Step step, const Boundary& boundary,
                           std::span<float> gradient, std::span<float> statistics) override {
     check_invariant(has_training_passes(spec_.config), "compute_gradient needs config.steps != 0");
-    LayerStack& layers = select_layers(training_type_, is_int8_enabled_);
+    LayerStack& layers = *layers_;
     Layer& output_layer = layers.run_forward_passes(weights, step, boundary, nullptr);
     std::ranges::fill(chunk_losses_, 0);
     scheduler_.run_tiles({0, static_cast<LocalRowId>(rows_.training_rows.size())}, [&](Tile tile) {
@@ -128,7 +118,7 @@ class TiledModel final : public Model {
 
   std::vector<double> evaluate_nodes(std::span<const float> weights, FreshBoundary& boundary,
                                      NodeOutputs* outputs, RankedScores* ranked_scores) override {
-    LayerStack& layers = select_layers(outputs != nullptr ? kFloat32 : training_type_);
+    LayerStack& layers = *layers_;
     const bool includes_embeddings = outputs != nullptr && outputs->include_embeddings;
     check_invariant(!includes_embeddings || is_hidden_layer(spec_, 0),
                     "only a model with a hidden layer has embeddings");
@@ -158,16 +148,10 @@ class TiledModel final : public Model {
     for (size_t chunk_index = 1; chunk_index < sums.size(); ++chunk_index) {
       std::ranges::transform(sums[0], sums[chunk_index], sums[0].begin(), std::plus());
     }
-    sums[0][MetricLayout(spec_).get_fallback_offset()] = uses_fallback() && outputs != nullptr ? 1 : 0;
     return std::move(sums[0]);
   }
 
  private:
-  bool uses_fallback() const {
-    return has_training_passes(spec_.config) && spec_.config.precision == "int8" &&
-           !(has_int8_layers_ && is_int8_enabled_);
-  }
-
   void agree_on_halo_outputs(const LocalGraph& graph, StaticExchange& exchange) {
     std::array<double, 3> totals = {1.0 * graph.owned_count, 1.0 * graph.halo_count, 1.0 * graph.mean_count};
     exchange.sum_over_partitions(totals);
@@ -179,40 +163,13 @@ class TiledModel final : public Model {
     }
   }
 
-  void make_layers(ElementType type) {
-    layers_.reset();
-    rows_.features.convert_values(type, scheduler_);
-    CsrMatrix in_edges = training_type_ == kFloat32 ? CsrMatrix(std::move(in_edges_)) : CsrMatrix(in_edges_);
-    const TrainingSetup setup = {exchange_, neighbors_};
-    const bool is_training = type == training_type_ && has_training_passes(spec_.config);
-    layers_ = std::make_unique<LayerStack>(spec_, rows_, std::move(in_edges), is_training ? &setup : nullptr,
-                                           scheduler_, exchange_);
-    exchange_.start_replay();
-  }
-
-  // Only one precision is in memory at a time. A bf16 job switches once, for its final evaluation.
-  LayerStack& select_layers(ElementType type, bool is_int8_enabled = false) {
-    if (layers_->get_element_type() != type) {
-      make_layers(type);
-    }
-    layers_->set_int8_enabled(is_int8_enabled);
-    return *layers_;
-  }
-
   ModelSpec spec_;
-  ElementType training_type_;
   TileScheduler scheduler_;
   PartitionRows rows_;
-  CsrMatrix in_edges_;
   std::vector<float> target_statistics_;
   std::unique_ptr<Loss> loss_;
   std::vector<double> chunk_losses_;
-  RecordedExchange exchange_;
-  std::vector<NeighborRows> neighbors_;
   std::unique_ptr<LayerStack> layers_;
-  int first_cached_point_ = 0;
-  bool has_int8_layers_ = false;
-  bool is_int8_enabled_ = true;
 };
 
 }  // namespace

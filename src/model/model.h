@@ -34,10 +34,6 @@ class Model {
   // The rows of the last exchange point on which the training loss depends.
   virtual const RowMasks& get_loss_masks() const = 0;
 
-  // Whether compute_gradient uses int8 layers, as it does initially if config.precision is int8 and this
-  // partition's features, edges and layers support it. No other pass uses them.
-  virtual void set_int8_enabled(bool is_enabled) = 0;
-
   // Runs the forward and backward pass with the dropout masks of `step`. Overwrites `gradient` with this
   // partition's share of the gradient and returns its share of the loss. Both are already divided by global
   // counts, so their sums over the partitions are those of the mean training loss. `statistics` is empty or
@@ -47,7 +43,6 @@ class Model {
 
   // Runs the forward pass without dropout. Returns this partition's share of the sums from which
   // compute_metrics (model/metrics.h) derives the metrics of every split. Fills `outputs` unless it is null.
-  // With `outputs` the pass is in fp32 whatever config.precision says, which may rebuild the layers.
   // Unless it is null, `ranked_scores` receives the scores that define ROC-AUC.
   virtual std::vector<double> evaluate_nodes(std::span<const float> weights, FreshBoundary& boundary,
                                              NodeOutputs* outputs, RankedScores* ranked_scores = nullptr) = 0;

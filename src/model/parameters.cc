@@ -1,7 +1,6 @@
 #include "model/parameters.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "common/error.h"
 #include "kernels/rows.h"
@@ -11,9 +10,6 @@ namespace {
 
 // The number of rows of a tensor that one task adds up or transposes.
 constexpr uint32_t kRowsPerTask = 16;
-// Enough turns of the weights' copies that each sees every part of the graph, and so few that a copy stays in
-// the processor's cache for many tiles.
-constexpr uint32_t kCopyTurnCount = 128;
 
 template <typename Value>
 struct StridedValues {
@@ -40,15 +36,6 @@ void load_transposed(std::span<const float> weights, const TransposedParameter& 
                                     parameter.layout.shape[0], rows.get_row_count(),
                                     {values.get_row(rows.begin), values.stride});
                  });
-}
-
-// `values` are the weights of `linear` or their gradients.
-void apply_input_scales(const LinearParameter& linear, float* values) {
-  const size_t input_count = linear.layout.shape[1];
-  for (int64_t row = 0; row < linear.layout.shape[0] && !linear.input_scales.empty();
-       ++row, values += input_count) {
-    std::transform(values, values + input_count, linear.input_scales.begin(), values, std::multiplies());
-  }
 }
 
 }  // namespace
@@ -87,25 +74,8 @@ void GradientSums::collect_gradient(std::span<float> gradient, ThreadPool& pool)
   });
 }
 
-ParameterStore::ParameterStore(const ModelSpec& spec, ElementType element_type, PartitionPosition position,
-                               LocalRowId owned_count, const TileScheduler& scheduler)
-    : layouts_(get_tensor_layouts(spec)),
-      weight_count_(get_weight_count(spec)),
-      element_type_(element_type),
-      position_(position),
-      scheduler_(scheduler),
-      rows_per_copy_(std::max(owned_count / kCopyTurnCount, scheduler.get_tile_row_count())) {
-  if (get_product_type(element_type) == ElementType::kBfloat16) {
-    roundings_ = make_weight_roundings(weight_count_, position);
-  }
-}
-
-void ParameterStore::fill_copies(std::vector<PackedWeights>& copies, ElementType type, uint32_t input_count,
-                                 uint32_t output_count) const {
-  while (copies.size() < count_partition_roundings(get_product_type(type), position_)) {
-    copies.emplace_back(type, input_count, output_count);
-  }
-}
+ParameterStore::ParameterStore(const ModelSpec& spec, const TileScheduler& scheduler)
+    : layouts_(get_tensor_layouts(spec)), weight_count_(get_weight_count(spec)), scheduler_(scheduler) {}
 
 const TensorLayout& ParameterStore::find_layout(const std::string& key) const {
   const auto layout = std::ranges::find(layouts_, key, &TensorLayout::key);
@@ -113,24 +83,18 @@ const TensorLayout& ParameterStore::find_layout(const std::string& key) const {
   return *layout;
 }
 
-LinearParameter& ParameterStore::get_linear(const std::string& key, bool needs_input_gradient,
-                                            bool has_quantized_operands) {
+LinearParameter& ParameterStore::get_linear(const std::string& key, bool needs_input_gradient) {
   const TensorLayout& layout = find_layout(key);
+  const uint32_t output_count = layout.shape.at(0);
+  const uint32_t input_count = layout.shape.at(1);
   if (!linears_.contains(key)) {
-    linears_.emplace(key,
-                     LinearParameter{layout,
-                                     {},
-                                     {},
-                                     rows_per_copy_,
-                                     GradientSums(layout, layout.shape.at(has_quantized_operands ? 1 : 0),
-                                                  scheduler_.get_chunk_count(),
-                                                  /*is_transposed=*/has_quantized_operands),
-                                     has_quantized_operands ? ElementType::kInt8 : element_type_});
+    linears_.emplace(
+        key, LinearParameter{layout, PackedWeights(ElementType::kFloat32, input_count, output_count), nullptr,
+                             GradientSums(layout, output_count, scheduler_.get_chunk_count())});
   }
   LinearParameter& linear = linears_.at(key);
-  fill_copies(linear.forward_copies, linear.type, layout.shape.at(1), layout.shape.at(0));
-  if (needs_input_gradient) {
-    fill_copies(linear.backward_copies, linear.type, layout.shape.at(0), layout.shape.at(1));
+  if (needs_input_gradient && linear.backward == nullptr) {
+    linear.backward = std::make_unique<PackedWeights>(ElementType::kFloat32, output_count, input_count);
   }
   return linear;
 }
@@ -159,38 +123,6 @@ VectorParameter& ParameterStore::get_vector(const std::string& key) {
   return vectors_.at(key);
 }
 
-void ParameterStore::load_copy(std::span<const float> weights, bool is_training, size_t copy_index,
-                               LinearParameter& linear) {
-  const float* values = is_training && !roundings_.empty()
-                            ? roundings_[copy_index].round_tensor(weights, linear.layout)
-                            : &weights[linear.layout.offset];
-  linear.forward_copies[copy_index].assign_values(values, 1, linear.layout.shape[1]);
-  if (is_training && !linear.backward_copies.empty()) {
-    linear.backward_copies[copy_index].assign_values(values, linear.layout.shape[1], 1);
-  }
-}
-
-void ParameterStore::load_quantized_copies(std::span<const float> weights, bool is_backward,
-                                           const LinearParameter& first_term) {
-  const uint32_t output_count = first_term.layout.shape[0];
-  const uint32_t input_count = first_term.layout.shape[1];
-  std::vector<WeightCopies> terms;
-  for (auto& [key, linear] : linears_) {
-    if (&linear != &first_term && linear.first_term != &first_term) {
-      continue;
-    }
-    const std::span tensor = weights.subspan(linear.layout.offset, linear.layout.element_count);
-    std::vector<float> values(tensor.begin(), tensor.end());
-    apply_input_scales(linear, values.data());
-    PackedWeights source(ElementType::kFloat32, is_backward ? output_count : input_count,
-                         is_backward ? input_count : output_count);
-    source.assign_values(values.data(), is_backward ? input_count : 1, is_backward ? 1 : input_count);
-    terms.push_back({std::move(source), is_backward ? linear.backward_copies : linear.forward_copies});
-  }
-  const auto rounding_count = static_cast<uint32_t>(position_.partition_count * terms[0].copies.size());
-  PackedWeights::quantize_weights(terms, {position_.partition, position_.partition_count, rounding_count});
-}
-
 void ParameterStore::load_weights(std::span<const float> weights, bool is_training) {
   check_invariant(weights.size() == weight_count_, "weights has get_weight_count values");
   for (auto& [key, vector] : vectors_) {
@@ -200,24 +132,14 @@ void ParameterStore::load_weights(std::span<const float> weights, bool is_traini
   for (const auto& [key, parameter] : transposed_) {
     load_transposed(weights, parameter, pool);
   }
-  std::vector<std::function<void()>> tasks;
-  for (auto& item : linears_) {
-    LinearParameter& linear = item.second;
-    if (linear.first_term != nullptr) {
-      continue;
+  pool.run_tasks(linears_.size(), [&](size_t index, int /*thread_index*/) {
+    LinearParameter& linear = std::next(linears_.begin(), static_cast<ptrdiff_t>(index))->second;
+    const float* values = &weights[linear.layout.offset];
+    linear.forward.assign_values(values, 1, linear.layout.shape[1]);
+    if (is_training && linear.backward != nullptr) {
+      linear.backward->assign_values(values, linear.layout.shape[1], 1);
     }
-    if (is_quantized(linear.type)) {
-      tasks.emplace_back([&] { load_quantized_copies(weights, /*is_backward=*/false, linear); });
-      if (is_training && !linear.backward_copies.empty()) {
-        tasks.emplace_back([&] { load_quantized_copies(weights, /*is_backward=*/true, linear); });
-      }
-    } else {
-      for (size_t index = 0; index < linear.forward_copies.size(); ++index) {
-        tasks.emplace_back([&, index] { load_copy(weights, is_training, index, linear); });
-      }
-    }
-  }
-  pool.run_tasks(tasks.size(), [&](size_t task_index, int /*thread_index*/) { tasks[task_index](); });
+  });
   pool.run_tasks(is_training ? scheduler_.get_chunk_count() : 0,
                  [&](size_t chunk_index, int /*thread_index*/) {
                    for (auto& [key, linear] : linears_) {
@@ -237,7 +159,6 @@ void ParameterStore::collect_gradient(std::span<float> gradient) {
   std::ranges::fill(gradient, 0);
   for (auto& [key, linear] : linears_) {
     linear.gradient.collect_gradient(gradient, scheduler_.get_pool());
-    apply_input_scales(linear, &gradient[linear.layout.offset]);
   }
   for (auto& [key, parameter] : transposed_) {
     parameter.gradient.collect_gradient(gradient, scheduler_.get_pool());

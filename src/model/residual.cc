@@ -16,15 +16,14 @@ class Residual final : public LayerDecorator {
         has_input_gradient_(has_hidden_input(context.spec, options.index)),
         weight_(weight_key.empty() ? nullptr
                                    : &context.parameters.get_linear(weight_key, has_input_gradient_)),
-        input_gradients_(context.element_type, has_input_gradient_ ? destinations_.get_count() : 0,
+        input_gradients_(ElementType::kFloat32, has_input_gradient_ ? destinations_.get_count() : 0,
                          input_.get_view().column_count) {}
 
   void compute_output(Tile tile, const MatrixView& output) override {
     inner_->compute_output(tile, output);
     const MatrixView own_rows = destinations_.select_rows(tile, input_);
     if (weight_ != nullptr) {
-      multiply_rows(tile.convert_rows(own_rows, context_.element_type), weight_->get_forward(tile), output,
-                    {.accumulate = true});
+      multiply_rows(own_rows, weight_->get_forward(), output, {.accumulate = true});
     } else {
       copy_rows(own_rows, output, {.accumulate = true});
     }
@@ -48,14 +47,12 @@ class Residual final : public LayerDecorator {
 
  private:
   void apply_weight_derivative(Tile tile, const MatrixView& gradient) {
-    const MatrixView converted_gradient = tile.convert_rows(gradient, context_.element_type);
-    const MatrixView own_rows =
-        tile.convert_rows(destinations_.select_rows(tile, input_), context_.element_type);
-    const PackedMatrix packed_gradient = tile.pack_operand(converted_gradient);
+    const MatrixView own_rows = destinations_.select_rows(tile, input_);
+    const PackedMatrix packed_gradient = tile.pack_operand(gradient);
     weight_->add_gradient(tile, packed_gradient, Tile(tile).pack_operand(own_rows));
     if (has_input_gradient_) {
       const MatrixView input_gradient = tile.allocate_rows(ElementType::kFloat32, own_rows.column_count);
-      multiply_rows(converted_gradient, weight_->get_backward(tile), input_gradient);
+      multiply_rows(gradient, weight_->get_backward(), input_gradient);
       copy_rows(input_gradient, input_gradients_.get_rows(tile.get_rows()));
     }
   }

@@ -21,7 +21,7 @@ void SourceTransform::compute_product(const Tile& tile, const MatrixView& produc
     fill_with_zeros(product);
     add_sparse_product(*sparse_input_, tile.get_rows().begin, sparse_weight_->values.get_view(), product);
   } else {
-    multiply_rows(input_.get_rows(tile.get_rows()), weight_->get_forward(tile), product);
+    multiply_rows(input_.get_rows(tile.get_rows()), weight_->get_forward(), product);
   }
 }
 
@@ -32,11 +32,10 @@ void SourceTransform::propagate_gradient(Tile tile, const MatrixView& gradient,
                                   sparse_weight_->gradient.get_sums(tile.get_chunk_index()));
     return;
   }
-  const MatrixView converted_gradient = tile.convert_rows(gradient, input_.get_view().type);
   const PackedMatrix input = tile.pack_operand(input_.get_rows(tile.get_rows()));
-  weight_->add_gradient(tile, Tile(tile).pack_operand(converted_gradient), input);
+  weight_->add_gradient(tile, Tile(tile).pack_operand(gradient), input);
   if (input_gradient) {
-    multiply_rows(converted_gradient, weight_->get_backward(tile), *input_gradient);
+    multiply_rows(gradient, weight_->get_backward(), *input_gradient);
   }
 }
 

@@ -24,9 +24,8 @@ class StalePoint final : public ExchangePoint {
         boundary_.needs_all_owned_rows() ? context_.owned_count : context_.grid.boundary.end;
     scheduler.run_tiles({0, written_end}, [&](const Tile& tile) { write_owned_tile(tile); });
     if (means_.get_sum_count() > 0) {
-      activations_.finish_pass();
       scheduler.run_tiles({0, means_.get_sum_count()}, [&](Tile tile) {
-        const MatrixView means = means_.compute_sums(tile, activations_.get_matrix());
+        const MatrixView means = means_.compute_sums(tile, activations_);
         boundary_.write_embeddings(boundary_point_, make_mean_tile(tile, means));
       });
     }
@@ -34,7 +33,6 @@ class StalePoint final : public ExchangePoint {
     compute_local_tiles({written_end, context_.owned_count});
     boundary_.wait_for_embeddings(boundary_point_);
     scheduler.run_tiles(context_.grid.halo, [&](const Tile& tile) { read_halo_tile(tile); });
-    activations_.finish_pass();
   }
 
   void run_backward_pass() const override {
@@ -82,7 +80,7 @@ class StalePoint final : public ExchangePoint {
   void read_halo_tile(Tile tile) const {
     const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
     tile.prefetch_next_values(context_.input_node_ids);
-    tile.prefetch_next_rows(activations_.get_matrix());
+    tile.prefetch_next_rows(activations_);
     boundary_.read_halo_embeddings(boundary_point_, make_row_tile(tile.get_rows(), values));
     store_halo_tile(tile, values);
   }
@@ -102,7 +100,7 @@ class StalePoint final : public ExchangePoint {
     // The other halo rows still contribute to the consumer's weight gradients.
     for (const RowRange tiles : other_tiles) {
       scheduler.run_tiles(tiles, [&](const Tile& tile) {
-        tile.prefetch_next_rows(activations_.get_matrix());
+        tile.prefetch_next_rows(activations_);
         consumer_.propagate_gradient(tile, {});
       });
     }

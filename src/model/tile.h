@@ -58,20 +58,9 @@ class Tile {
   }
 
   // pack_rows into scratch memory.
-  PackedMatrix pack_operand(const MatrixView& rows, OperandSide side = OperandSide::kLeft) {
+  PackedMatrix pack_operand(const MatrixView& rows) {
     return pack_rows(
-        rows, allocate_values<uint32_t>(get_packed_word_count(rows.type, rows.row_count, rows.column_count)),
-        side);
-  }
-
-  // Returns `rows` if they have `type`, and otherwise a converted copy in scratch memory.
-  MatrixView convert_rows(const MatrixView& rows, ElementType type) {
-    if (rows.type == type) {
-      return rows;
-    }
-    const MatrixView converted = allocate_rows(type, rows.column_count);
-    copy_rows(rows, converted);
-    return converted;
+        rows, allocate_values<uint32_t>(get_packed_word_count(rows.type, rows.row_count, rows.column_count)));
   }
 
  private:

@@ -5,23 +5,13 @@ namespace {
 
 // A tile's scratch memory holds this many fp32 tiles of the widest rows.
 constexpr size_t kScratchTileCount = 16;
+constexpr uint32_t kTileRowCount = 128;
 constexpr size_t kMinTilesPerChunk = 8;
 constexpr size_t kMaxGradientSumBytes = size_t{256} << 20;
 
 uint32_t get_max_width(const ModelSpec& spec) {
   return pad_column_count(std::max<int64_t>(
       {spec.feature_count, spec.config.hidden, spec.config.heads * pad_column_count(spec.output_count)}));
-}
-
-// A tile's fixed cost matters for narrow 8-bit rows. A small partition needs many tiles for the turns of the
-// weights' roundings.
-uint32_t choose_tile_row_count(const ModelSpec& spec, LocalRowId owned_count) {
-  constexpr uint32_t kMaxNarrowWidth = 128;
-  constexpr LocalRowId kMinLargeRowCount = 1 << 15;
-  return spec.config.precision == "int8" && get_max_width(spec) <= kMaxNarrowWidth &&
-                 owned_count >= kMinLargeRowCount
-             ? 256
-             : 128;
 }
 
 uint32_t choose_chunk_count(const ModelSpec& spec, size_t tile_count, size_t thread_count) {
@@ -37,7 +27,7 @@ uint32_t choose_chunk_count(const ModelSpec& spec, size_t tile_count, size_t thr
 
 size_t estimate_scheduler_bytes(const ModelSpec& spec, LocalRowId owned_count) {
   const size_t thread_count = std::max<int64_t>(spec.config.threads, 1);
-  const size_t tile_row_count = choose_tile_row_count(spec, owned_count);
+  const size_t tile_row_count = kTileRowCount;
   const size_t chunk_count = choose_chunk_count(spec, owned_count / tile_row_count, thread_count);
   return sizeof(float) *
          (chunk_count * get_weight_count(spec) + thread_count * tile_row_count * get_max_width(spec));
@@ -45,7 +35,7 @@ size_t estimate_scheduler_bytes(const ModelSpec& spec, LocalRowId owned_count) {
 
 TileScheduler::TileScheduler(const ModelSpec& spec, LocalRowId owned_count, ThreadPool& pool)
     : pool_(pool),
-      tile_row_count_(choose_tile_row_count(spec, owned_count)),
+      tile_row_count_(kTileRowCount),
       chunk_count_(choose_chunk_count(spec, owned_count / tile_row_count_, pool.get_thread_count())),
       scratch_(pool.get_thread_count()) {
   for (LargeVector<std::byte>& scratch : scratch_) {

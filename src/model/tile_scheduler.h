@@ -32,10 +32,6 @@ class TileScheduler {
   // The smallest range of whole tiles of `grid` that contains `rows`.
   RowRange align_to_tiles(RowRange grid, RowRange rows) const;
 
-  // Starts a forward pass of the whole model, with its backward pass if it has one.
-  void start_model_pass() { ++model_pass_index_; }
-  uint64_t get_model_pass_index() const { return model_pass_index_; }
-
   // Calls body(Tile) for the tiles of `rows`, the first of which starts at rows.begin.
   template <typename Body>
   void run_tiles(RowRange rows, const Body& body) {
@@ -54,7 +50,6 @@ class TileScheduler {
   ThreadPool& pool_;
   uint32_t tile_row_count_;
   uint32_t chunk_count_;
-  uint64_t model_pass_index_ = 0;
   std::vector<LargeVector<std::byte>> scratch_;  // per thread
 };
 

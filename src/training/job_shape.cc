@@ -8,7 +8,6 @@
 #include "model/halo_inputs.h"
 #include "model/optimizer.h"
 #include "model/partial_sums.h"
-#include "model/precision.h"
 
 namespace halograph {
 
@@ -40,7 +39,6 @@ JobShape::JobShape(const ModelSpec& model_spec, const PartitionSize& partition, 
                            should_condense_edges(layout.mean_rows.condensed_loss, layout.mean_rows.all)),
       points(static_cast<double>(spec.config.layers - 1)),
       exchanged_points(points - (computes_halo_outputs ? 1 : 0)),
-      value_bytes(static_cast<double>(get_element_size(get_floating_point_type(spec.config)))),
       is_stale(has_stale_schedule(spec.config) && layout.partition_count > 1 && points > 0),
       phases(is_stale ? get_phase_count(spec.config) : 1),
       stale_format{static_cast<uint32_t>(spec.config.hidden), static_cast<uint32_t>(spec.config.wire_bits)} {}

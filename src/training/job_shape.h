@@ -52,7 +52,6 @@ struct JobShape {
   bool condenses_loss_edges;
   double points;
   double exchanged_points;
-  double value_bytes;  // An int8 job needs room to fall back to floating point.
   bool is_stale;
   double phases;
   RowFormat stale_format;

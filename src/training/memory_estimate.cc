@@ -117,7 +117,7 @@ LayerValues count_layer_values(const JobShape& job, int index, PassKind kind) {
     values = count_convolution_values(job, index, kind);
   } else if (config.model == "gat") {
     const double messages = is_hidden ? outputs : pad_column_count(config.heads * spec.output_count);
-    const double terms = (8 * static_cast<double>(config.heads) + 20) / job.value_bytes;
+    const double terms = (8 * static_cast<double>(config.heads) + 20) / 4;
     values = {messages + 2 * terms, 2 * messages + 2 * terms};
   } else {
     values.per_destination = inputs * (is_last && is_whitened(config) ? 2 : 1);
@@ -161,12 +161,10 @@ double estimate_training_layer_bytes(const JobShape& job) {
   if (job.is_stale) {
     add_layer(last_index, PassKind::kStaleStep, job.training_share * job.owned_rows);
   }
-  // An int8 job keeps its 8-bit features and their aggregate during its floating-point passes.
-  const double quantized_bytes = job.spec.config.precision == "int8" ? 2 * aggregate_values : 0;
-  return job.value_bytes * value_count + quantized_bytes + estimate_edge_bytes(job);
+  return 4 * value_count + estimate_edge_bytes(job);
 }
 
-// The fp32 layers that replace those of another precision for the final pass.
+// The layers of a job without steps.
 double estimate_inference_layer_bytes(const JobShape& job) {
   double columns = job.points * job.hidden;
   for (int index = 0; index <= job.points; ++index) {
@@ -222,23 +220,20 @@ double estimate_exchange_bytes(const JobShape& job) {
          std::max(count_frame_copies(job) * frame_bytes, fresh_frame_bytes);
 }
 
-// The final pass is always fp32. The caches are released before it.
+// The caches are released before the final pass.
 double estimate_final_pass_bytes(const JobShape& job) {
   const bool has_steps = job.spec.config.steps != 0;
   const double score_bytes =
       job.spec.config.output_scores && !job.is_upper_bound ? 0 : 4 * job.owned_rows * job.outputs;
   const double output_bytes = score_bytes + 2 * job.get_result_bytes();
-  const double snapshot_bytes = has_steps ? estimate_saved_state_bytes(job) : 0;
-  if (has_steps && job.value_bytes == 4) {
-    return estimate_training_layer_bytes(job) + output_bytes + snapshot_bytes +
+  if (has_steps) {
+    return estimate_training_layer_bytes(job) + output_bytes + estimate_saved_state_bytes(job) +
            estimate_fresh_frame_bytes(job);
   }
   // Layers for inference alone exchange all halo rows at every point.
   const double width = job.points > 1 ? job.hidden_width : job.points * job.evaluation_width;
   const double frame_bytes = 4 * width * count_frame_copies(job) * get_max_slot_count(job);
-  const double converted_feature_bytes = 4 * job.rows * job.features;
-  return snapshot_bytes +
-         std::max(converted_feature_bytes, estimate_inference_layer_bytes(job) + frame_bytes + output_bytes);
+  return estimate_inference_layer_bytes(job) + frame_bytes + output_bytes;
 }
 
 // Set-up holds a second copy of the features, and later one more list of the edges.
@@ -253,10 +248,7 @@ double estimate_setup_bytes(const JobShape& job) {
 // What a worker holds from set-up to the end.
 double estimate_permanent_bytes(const JobShape& job) {
   const ModelSpec& spec = job.spec;
-  // A bf16 job keeps its edges for the final pass.
-  const double kept_edge_bytes =
-      job.value_bytes == 2 ? (has_edge_weights(job) ? 8 : 4) * job.edges + 8 * job.owned_rows : 0;
-  const double input_bytes = 4 * job.rows * job.features + get_edge_feature_bytes(job) + kept_edge_bytes +
+  const double input_bytes = 4 * job.rows * job.features + get_edge_feature_bytes(job) +
                              (spec.task == Task::kMulticlass ? 0 : 4 * job.owned_rows * spec.output_count);
   const double index_bytes =
       kIndexBytesPerNode * job.owned_rows + kIndexBytesPerSlot * (job.received.all + job.sent.all);
@@ -265,10 +257,9 @@ double estimate_permanent_bytes(const JobShape& job) {
   const double metric_bytes = static_cast<double>(sizeof(double) * metrics.get_sum_count() *
                                                   (kChunksPerThread * spec.config.threads + 2)) +
                               RankedScores::kBytesPerScore * job.owned_rows * metrics.get_ranking_count();
-  const double setup_log_bytes =
-      std::min<double>(job.sent.all * (4.0 * spec.feature_count +
-                                       (job.computes_halo_outputs ? job.value_bytes * job.features : 0)),
-                       kMaxSetupLogBytes);
+  const double setup_log_bytes = std::min<double>(
+      job.sent.all * (4.0 * spec.feature_count + (job.computes_halo_outputs ? 4 * job.features : 0)),
+      kMaxSetupLogBytes);
   // The heap retains the frames that carried the halo's features.
   const double feature_frame_bytes =
       count_frame_copies(job) *

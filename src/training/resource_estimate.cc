@@ -16,7 +16,7 @@ namespace halograph {
 namespace {
 
 // For GraphSAGE on one core of an AMD Zen 5 with AVX-512, after the step times in journal/kernels.md.
-constexpr double kSecondsPerBf16MultiplyAdd = 4.8e-12;
+constexpr double kSecondsPerMultiplyAdd = 9.6e-12;
 constexpr double kSecondsPerAggregatedByte = 1.6e-11;
 constexpr double kSecondsPerActivationByte = 2.2e-10;
 constexpr double kSecondsPerCodedValue = 3.5e-10;
@@ -123,31 +123,17 @@ double bound_memory_bytes(const ModelSpec& spec, const PartitionSize& partition,
   return byte_count;
 }
 
-double get_computed_value_bytes(const JobShape& job) {
-  return job.spec.config.precision == "int8" && job.spec.config.model == "sage" ? 1 : job.value_bytes;
-}
-
 // The step time relative to GraphSAGE's.
 double get_relative_step_time(const JobConfig& config) {
   static const std::map<std::string, double> times = {{"gat", 5.5}, {"gcn", 0.8}, {"gin", 1.4}, {"gine", 4}};
   return times.contains(config.model) ? times.at(config.model) : 1;
 }
 
-// The time of a multiply-add on this host, relative to that of AVX-512's bf16 instruction.
-double get_relative_product_time(const JobShape& job) {
-  const bool is_int8 = get_computed_value_bytes(job) == 1;
-  switch (get_instruction_set()) {
-    case InstructionSet::kAvx512Bf16:
-      return get_computed_value_bytes(job) / 2;
-    case InstructionSet::kAvx512Vnni:
-      return is_int8 ? 0.5 : 2;
-    case InstructionSet::kAvx512:
-      return is_int8 ? 1 : 2;
-    case InstructionSet::kAvx2:
-      return is_int8 ? 2 : 4;
-    default:
-      return 16;
-  }
+// The time of a multiply-add on this host, relative to that with AVX-512.
+double get_relative_product_time() {
+  return get_instruction_set() >= InstructionSet::kAvx512 ? 1
+         : get_instruction_set() == InstructionSet::kAvx2 ? 2
+                                                          : 8;
 }
 
 double estimate_core_seconds(const JobShape& job) {
@@ -161,9 +147,9 @@ double estimate_core_seconds(const JobShape& job) {
   // The last layer aggregates into training nodes only.
   const double aggregated_values =
       2 * job.edges * job.hidden * std::max(job.points - 1 + job.training_share, 0.0);
-  return kSecondsPerBf16MultiplyAdd * multiply_adds * get_relative_product_time(job) +
-         kSecondsPerAggregatedByte * aggregated_values * get_computed_value_bytes(job) +
-         kSecondsPerActivationByte * job.rows * job.hidden * job.points * get_computed_value_bytes(job) +
+  return kSecondsPerMultiplyAdd * multiply_adds * get_relative_product_time() +
+         kSecondsPerAggregatedByte * aggregated_values * sizeof(float) +
+         kSecondsPerActivationByte * job.rows * job.hidden * job.points * sizeof(float) +
          kSecondsPerCodedValue * coded_values * (1 + 4 / job.phases);
 }
 

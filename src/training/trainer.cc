@@ -13,7 +13,6 @@
 #include "training/cut_edge_share.h"
 #include "training/evaluation_schedule.h"
 #include "training/evaluator.h"
-#include "training/int8_check.h"
 #include "training/model_state.h"
 #include "training/node_results.h"
 #include "training/non_finite_error.h"
@@ -119,7 +118,6 @@ class PartitionTrainer final : public Trainer {
 
   Bytes compute_results() override {
     release_caches();
-    model_->set_int8_enabled(!has_int8_fallback_);
     record_arithmetic_change(arithmetic_hash_, state_);
     record_build(state_.step(), state_);
     return encode_node_results(spec_, input_node_ids_, evaluator_->evaluate_result());
@@ -154,7 +152,6 @@ class PartitionTrainer final : public Trainer {
     require_accepted(continuation);
     is_finished_ = continuation.is_finished();
     replay_verifier_.emplace(state_.replay_record());
-    has_int8_fallback_ = state_.has_int8_fallback();
     updater_.emplace(spec_, *optimizer_, state_);
     const std::vector<float>& weights = updater_->get_parameters().weights;
     policy_.restore_state(state_,
@@ -191,22 +188,6 @@ class PartitionTrainer final : public Trainer {
     return true;
   }
 
-  bool is_int8_check_due() const {
-    return spec_.config.precision == "int8" && !has_int8_fallback_ && is_int8_check_scheduled(state_.step());
-  }
-
-  // A collective call.
-  void check_int8_error(const ReferencePass& reference) {
-    const Int8Error error = measure_int8_error(spec_, *model_, reference, *transport_);
-    has_int8_fallback_ = !error.is_tolerable();
-    if (has_int8_fallback_) {
-      spdlog::warn(
-          "the job computes in floating point from step {} on, because int8 has relative errors of "
-          "{:.3g} in the loss and {:.3g} in the gradient",
-          state_.step() + 1, error.loss_error, error.gradient_error);
-    }
-  }
-
   // Leaves the whole graph's gradient of the current step in reduction_.
   StepTotals compute_gradient(StepRequests requests) {
     const Step step = state_.step();
@@ -218,13 +199,8 @@ class PartitionTrainer final : public Trainer {
     const Boundary boundary = {*fresh_exchange_, stale_exchange_.get()};
     reduction_->set_statistic_count(optimizer_->get_statistic_count(step));
     const std::span<const float> weights = updater_->get_parameters().weights;
-    model_->set_int8_enabled(!has_int8_fallback_ && !is_int8_check_due());
     const double loss = model_->compute_gradient(weights, step, boundary, reduction_->get_gradient(),
                                                  reduction_->get_statistics());
-    if (is_int8_check_due()) {
-      fresh_exchange_->start_pass(step, TrafficClass::kEvaluation, nullptr);
-      check_int8_error({weights, step, boundary, reduction_->get_gradient(), loss});
-    }
     max_staleness_ = stale_exchange_ ? stale_exchange_->get_max_staleness() : 0;
     const StalenessEffects effects =
         stale_exchange_ ? stale_exchange_->take_effects()
@@ -280,7 +256,6 @@ class PartitionTrainer final : public Trainer {
     state_.set_step(state_.step() + 1);
     updater_->store_state(state_);
     policy_.store_state(state_);
-    state_.set_has_int8_fallback(has_int8_fallback_);
     history_.take_records(state_);
     proto::StepRecord& record = *state_.add_history();
     record.set_step(state_.step());
@@ -326,7 +301,6 @@ class PartitionTrainer final : public Trainer {
   Bytes weights_digest_;
   std::optional<StepReduction> reduction_;
   std::optional<ReplayVerifier> replay_verifier_;
-  bool has_int8_fallback_ = false;  // state_ has it after the update
   int64_t max_staleness_ = 0;
 };
 

@@ -264,9 +264,8 @@ void JobRunner::report_failure(RunState& run, const std::exception& error) {
   }
   graph_.reset();
   const bool is_out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
-  const std::string message = is_out_of_memory
-                                  ? "out of memory; use more workers, a smaller model or --precision bf16"
-                                  : error.what();
+  const std::string message =
+      is_out_of_memory ? "out of memory; use more workers or a smaller model" : error.what();
   spdlog::error("job {}: generation {} failed: {}", run.get_assignment().job_id(),
                 run.get_assignment().generation(), message);
   run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {

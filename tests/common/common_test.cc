@@ -77,7 +77,7 @@ TEST(JobConfigTest, JobsDefaultToFp32AndUnroundedRows) {
     EXPECT_EQ(config.wire_bits, 32);
     EXPECT_EQ(config.threads, 4);
   }
-  EXPECT_EQ(resolve_job_config({.precision = "bf16"}, 1).wire_bits, 16);
+  EXPECT_EQ(resolve_job_config({.precision = "bf16"}, 1).wire_bits, 32);
 }
 
 TEST(JobConfigTest, StartedJobKeepsItsPrecisionAndWireBits) {

@@ -74,20 +74,6 @@ def test_thousands_of_badly_scaled_columns_share_a_bounded_number_of_entries(tmp
     assert scalings == [[begin, begin + 4, 100, 100] for begin in range(0, 2048, 4)]
 
 
-def test_partitions_that_fall_back_from_int8_are_reported(tmp_path):
-    graph = tmp_path / "graph"
-    run_halograph("generate", "road-sensor", "--nodes", 1000, "--output", graph)
-    train = ("train", graph, "--workers", 2, "--steps", 2, "--precision", "int8", "--standardize", "off")
-    assert "floating point" not in run_halograph(*train, "--output", tmp_path / "plain").stderr
-    assert "bf16_partition_count" not in RunDirectory(tmp_path / "plain").read_summary()
-
-    features = np.load(graph / "features.npy")
-    features[::20, 1] = 1000
-    np.save(graph / "features.npy", features)
-    assert "2 of 2 partitions" in run_halograph(*train, "--output", tmp_path / "outliers").stderr
-    assert RunDirectory(tmp_path / "outliers").read_summary()["bf16_partition_count"] == 2
-
-
 def test_coordinates_cost_no_accuracy_and_a_constant_model_is_reported(tmp_path):
     graph = write_tables(tmp_path / "graph", northing=NORTHING)
     train = ("train", graph, "--workers", 1, *SMALL_JOB, "--overwrite", "--output", tmp_path / "run")

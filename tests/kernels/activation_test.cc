@@ -16,10 +16,10 @@ constexpr uint32_t kWidth = 80;
 constexpr InputNodeId kFirstNode = 4'000'000'000;
 constexpr Dropout kDropout = {.key = 9, .probability = 0.5F};
 
-void expect_activation(ElementType type, uint32_t width) {
+void expect_activation(uint32_t width) {
   std::vector<InputNodeId> nodes(kRowCount);
   std::iota(nodes.begin(), nodes.end(), kFirstNode);
-  const Matrix output(type, kRowCount, width);
+  const Matrix output(ElementType::kFloat32, kRowCount, width);
   std::vector<uint8_t> active_mask(size_t{kRowCount} * width / kMaskColumnsPerByte, 0x55);
   const Matrix gradient = make_integer_matrix(ElementType::kFloat32, kRowCount, width, 2);
   const Matrix dropped = make_integer_matrix(ElementType::kFloat32, kRowCount, width, 1);
@@ -44,22 +44,8 @@ void expect_activation(ElementType type, uint32_t width) {
 
 TEST(ActivationTest, AppliesTheSameMaskAndItsDerivativesOnEachInstructionSet) {
   run_on_each_instruction_set([] {
-    for (const ElementType type : {ElementType::kFloat32, ElementType::kBfloat16, ElementType::kUint8}) {
-      expect_activation(type, 32);
-      expect_activation(type, kWidth);
-    }
-  });
-}
-
-TEST(ActivationTest, KeepsActiveElementsNonzeroFarBelowTheScale) {
-  run_on_each_instruction_set([] {
-    const std::array<float, 16> values = {-1, 0, 0.005F, 3, 200};
-    std::array<uint8_t, 16> codes = {};
-    const MatrixView output{codes.data(), ElementType::kUint8, 1, 16, 16};
-    apply_relu_and_dropout(view_matrix(values.data(), 1, 16), {}, nullptr, output);
-    EXPECT_EQ(codes, (std::array<uint8_t, 16>{0, 0, 1, 3, 200}));
-    rescale_activations(output, 8);
-    EXPECT_EQ(codes, (std::array<uint8_t, 16>{0, 0, 1, 1, 25}));
+    expect_activation(32);
+    expect_activation(kWidth);
   });
 }
 

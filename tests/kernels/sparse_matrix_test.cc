@@ -2,9 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <cmath>
-
-#include "kernels/quantization.h"
 #include "tests/kernels/test_matrices.h"
 #include "tests/support/instruction_sets.h"
 
@@ -34,12 +31,12 @@ CsrMatrix make_skewed_matrix(bool has_weights) {
   return matrix;
 }
 
-void expect_exact_product(const CsrMatrix& matrix, ElementType type, uint32_t width) {
+void expect_exact_product(const CsrMatrix& matrix, uint32_t width) {
   constexpr uint32_t kTileRowCount = 64;
   constexpr RowRange kRows = {3, kRowCount};
   ThreadPool pool(2);
   const SparseMatrix sliced(matrix, kRows, kColumnCount, kTileRowCount, pool);
-  const Matrix source = make_integer_matrix(type, kColumnCount, width, 4);
+  const Matrix source = make_integer_matrix(ElementType::kFloat32, kColumnCount, width, 4);
   const Matrix output = make_integer_matrix(ElementType::kFloat32, kRowCount, width, 5);
   std::vector<float> scales(kRowCount);
   for (uint32_t row = 0; row < kRowCount; ++row) {
@@ -65,64 +62,9 @@ void expect_exact_product(const CsrMatrix& matrix, ElementType type, uint32_t wi
 
 TEST(SparseMatrixTest, MultipliesRowsOfAnyDegree) {
   run_on_each_instruction_set([] {
-    for (const ElementType type :
-         {ElementType::kFloat32, ElementType::kBfloat16, ElementType::kUint8, ElementType::kInt8}) {
-      expect_exact_product(make_skewed_matrix(false), type, 32);
-      expect_exact_product(make_skewed_matrix(false), type, 368);
-      expect_exact_product(make_skewed_matrix(true), type, 47);
-    }
-  });
-}
-
-// Returns the product of one tile, with rows of `degree` entries, and a matrix of equal codes.
-template <typename Multiply>
-Matrix multiply_equal_codes(ElementType type, uint8_t code, uint32_t degree, float output_scale,
-                            const Multiply& multiply) {
-  constexpr RowRange kRows = {0, 256};
-  CsrMatrix matrix{.columns = LargeVector<uint32_t>(size_t{kRows.end} * degree, 0)};
-  for (uint32_t row = 1; row <= kRows.end; ++row) {
-    matrix.offsets.push_back(EdgeIndex{row} * degree);
-  }
-  ThreadPool pool(1);
-  const Matrix source(type, 1, 48);
-  std::ranges::fill(source.get_view().get_bytes(), std::byte{code});
-  Matrix output(type, kRows.end, 48);
-  output.set_scale(output_scale);
-  multiply(SparseMatrix(matrix, kRows, 1, kRows.end, pool), kRows, source, output.get_view());
-  return output;
-}
-
-TEST(SparseMatrixTest, AveragesTheLargestCodeWithoutOverflow) {
-  run_on_each_instruction_set([] {
-    for (const uint32_t degree : {1, 3, 128, 129, 5000}) {
-      const std::vector<float> scales(256, 1 / static_cast<float>(degree));
-      const Matrix means = multiply_equal_codes(
-          ElementType::kUint8, 255, degree, 1,
-          [&](const SparseMatrix& matrix, RowRange rows, const Matrix& source, const MatrixView& output) {
-            matrix.multiply_tile(rows, source, scales.data(), output);
-          });
-      EXPECT_EQ(std::ranges::count(means.get_view().get_bytes(), std::byte{255}), 256 * 48) << degree;
-    }
-  });
-}
-
-TEST(SparseMatrixTest, RoundsGradientSumsWithoutBiasAndReportsSaturation) {
-  run_on_each_instruction_set([] {
-    for (const uint32_t degree : {1, 5, 128, 200}) {
-      for (const float scale : {1.0F, 8.0F, 64.0F}) {
-        const float expected = -3 * static_cast<float>(degree);
-        const Matrix sums = multiply_equal_codes(
-            ElementType::kInt8, 125, degree, scale,
-            [&](const SparseMatrix& matrix, RowRange rows, const Matrix& source, const MatrixView& output) {
-              matrix.multiply_gradient_tile(rows, source, hash_keys(degree), output);
-              EXPECT_EQ(find_max_multiple(output), std::min(std::ceil(-expected / scale), 128.0F));
-            });
-        for (uint32_t column = 0; column < 48; ++column) {
-          EXPECT_NEAR(compute_column_mean(sums.get_view(), column), std::max(expected, -128 * scale),
-                      0.03 * scale);
-        }
-      }
-    }
+    expect_exact_product(make_skewed_matrix(false), 32);
+    expect_exact_product(make_skewed_matrix(false), 368);
+    expect_exact_product(make_skewed_matrix(true), 47);
   });
 }
 

@@ -12,21 +12,9 @@ namespace halograph {
 constexpr std::array<ElementType, 2> kElementTypes = {ElementType::kFloat32, ElementType::kBfloat16};
 
 inline float get_element(const MatrixView& matrix, size_t row, size_t column) {
-  if (is_quantized(matrix.type)) {
-    return static_cast<float>(matrix.get_row<uint8_t>(row)[column] - get_zero_code(matrix.type)) *
-           matrix.scale;
-  }
   return matrix.type == ElementType::kFloat32
              ? matrix.get_row(row)[column]
              : std::bit_cast<float>(uint32_t{matrix.get_row<uint16_t>(row)[column]} << 16);
-}
-
-inline double compute_column_mean(const MatrixView& matrix, size_t column) {
-  double sum = 0;
-  for (size_t row = 0; row < matrix.row_count; ++row) {
-    sum += get_element(matrix, row, column);
-  }
-  return sum / matrix.row_count;
 }
 
 // An integer from -4 to 4. Sums of products of such values are exact, so tests can compare for equality.
@@ -34,7 +22,7 @@ inline float draw_small_integer(uint64_t seed, size_t row, size_t column) {
   return static_cast<float>(convert_to_index(hash_keys(seed, row, column), 9)) - 4;
 }
 
-// The padding columns hold zeros. A kUint8 matrix has the magnitudes.
+// The padding columns hold zeros.
 inline Matrix make_integer_matrix(ElementType type, uint32_t row_count, uint32_t width, uint64_t seed) {
   Matrix matrix(type, row_count, width);
   const MatrixView& view = matrix.get_view();
@@ -43,8 +31,6 @@ inline Matrix make_integer_matrix(ElementType type, uint32_t row_count, uint32_t
       const float value = column < width ? draw_small_integer(seed, row, column) : 0;
       if (type == ElementType::kFloat32) {
         view.get_row(row)[column] = value;
-      } else if (is_quantized(type)) {
-        view.get_row<uint8_t>(row)[column] = std::abs(static_cast<int>(value) + get_zero_code(type));
       } else {
         view.get_row<uint16_t>(row)[column] = std::bit_cast<uint32_t>(value) >> 16;
       }

@@ -112,19 +112,6 @@ TEST_P(SageTest, MatchesReferenceWhenOnlySomeHaloGradientsAreRequired) {
   expect_reference_results("fp32", {.first_nodes = get_first_nodes(), .gradient_phase_count = 3});
 }
 
-TEST_P(SageTest, NoiseOfInt8AveragesOutOverSteps) {
-  constexpr Step kStepCount = 32;
-  ModelSpec spec = make_spec(GetParam(), "int8");
-  spec.config.dropout = 0;
-  PartitionedModel model(spec, graph_, {});
-  std::vector<float> mean(weights_.size());
-  for (Step step = 0; step < kStepCount; ++step) {
-    std::ranges::transform(mean, model.compute_gradient(weights_, step).gradient, mean.begin(),
-                           [](float sum, float value) { return sum + value / kStepCount; });
-  }
-  EXPECT_LT(compute_relative_error(mean, compute_sage_reference(spec, graph_, weights_, 0).gradient), 0.15);
-}
-
 INSTANTIATE_TEST_SUITE_P(
     Shapes, SageTest,
     testing::Values(
@@ -190,15 +177,6 @@ TEST_F(SageTrainingTest, PropagatesNanFromAHiddenLayerToTheLoss) {
     EXPECT_TRUE(std::isnan(compute_gradient("bf16").loss));
     EXPECT_TRUE(std::isnan(compute_gradient("int8").loss));
   });
-}
-
-TEST_F(SageTrainingTest, Int8ScalesEachFeatureColumnButUsesBf16ForOutliers) {
-  for (size_t index = 0; index < graph_.features.size(); index += graph_.feature_count) {
-    graph_.features[index] *= 1000;
-  }
-  EXPECT_NE(compute_gradient("int8").gradient, compute_gradient("bf16").gradient);
-  graph_.features[1] = 100;
-  EXPECT_EQ(compute_gradient("int8").gradient, compute_gradient("bf16").gradient);
 }
 
 TEST_F(SageTrainingTest, Int8ResultsDoNotDependOnEarlierPasses) {

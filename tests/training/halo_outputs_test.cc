@@ -11,7 +11,7 @@ std::vector<float> get_first_moments(const JobOutcome& outcome) {
   return moments;
 }
 
-// A tenth of the gradients of the first two passes. An int8 job computes the first in bf16.
+// A tenth of the gradients of the first two passes.
 std::array<std::vector<float>, 2> compute_gradients(const MemoryGraph& graph, JobConfig config,
                                                     uint32_t partition_count) {
   config.learning_rate = 1e-30;
@@ -19,7 +19,6 @@ std::array<std::vector<float>, 2> compute_gradients(const MemoryGraph& graph, Jo
   const std::vector<float> previous_moments = get_first_moments(run_job(graph, config, partition_count));
   config.steps = 2;
   const JobOutcome outcome = run_job(graph, config, partition_count);
-  EXPECT_FALSE(outcome.state.has_int8_fallback());
   std::vector<float> moments = get_first_moments(outcome);
   std::ranges::transform(moments, previous_moments, moments.begin(),
                          [](float moment, float previous) { return moment - 0.9F * previous; });

@@ -332,23 +332,6 @@ TEST_P(RandomJobTest, RecoveryAfterTheFinalEvaluationIsBitIdentical) {
   });
 }
 
-// In these GCN jobs the biases dominate the gradient, and int8 changes their gradients by over 60%. The
-// errors of the loss and of the weight matrices are within their limits.
-TEST(RandomInt8JobTest, FallsBackIfTheErrorIsConcentratedInTheBiases) {
-  for (const uint64_t seed : {141, 485}) {
-    SCOPED_TRACE(seed);
-    RandomJob job = JobGenerator(seed).draw_job();
-    job.config.steps = 5;
-    job.config.learning_rate = kZeroLearningRate;
-    job.config.staleness = 0;
-    const JobOutcome expected = run_on_one_partition(job);
-    job.config.precision = "int8";
-    const JobOutcome outcome = run_on_one_partition(job);
-    EXPECT_TRUE(outcome.state.has_int8_fallback());
-    EXPECT_LT(compute_relative_error(outcome.state.first_moments(), expected.state.first_moments()), 1e-3);
-  }
-}
-
 TEST(RelayedJobTest, HasTheFreshLossesOfOnePartitionAndRecoversBitIdentically) {
   RandomJob job = {.graph = make_memory_graph(2200, /*max_degree=*/60),
                    .config = {.layers = 4, .hidden = 8, .steps = 7, .staleness = 4, .synchronous_steps = 4}};

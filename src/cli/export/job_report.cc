@@ -116,9 +116,6 @@ nlohmann::json make_summary(const SavedJob& job) {
       {"dataset_info", job.description.at("dataset_info")},
   });
   summary.update(get_saved_metrics(state));
-  if (summary.contains(kFallbackCountKey)) {
-    summary[kFallbackCountKey] = summary[kFallbackCountKey].get<int64_t>();
-  }
   return summary;
 }
 
@@ -159,12 +156,6 @@ void print_model_warnings(const nlohmann::json& summary) {
   constexpr double kMinErrorReduction = 0.02;
   if (summary.at("is_finished") != true || summary.at("steps") == 0) {
     return;
-  }
-  if (const int count = summary.value(kFallbackCountKey, 0); count > 0) {
-    print_notice(
-        "note: {} of {} partitions trained in floating point from some step on, because int8 was too "
-        "inaccurate or does not support the data or the model; see docs/kernels.md",
-        count, summary.at("workers").get<int>());
   }
   const std::string selection_metric = summary.at("selection_metric");
   if (!summary.value(selection_metric, nlohmann::json()).is_number()) {
