@@ -131,7 +131,7 @@ def test_job_that_becomes_unstable_after_its_synchronous_start_is_within_the_lim
     assert measure_gap(runner, "rare-labels", 8, {"seed": 2, "steps": 175}) > -1
 
 
-def test_int8_job_that_logs_its_fallback_is_within_the_limit(runner):
+def test_reduced_precision_on_heavy_tailed_counts_is_within_the_limit(runner):
     settings = {"hidden": 32, "steps": 10, "precision": "int8"}
     assert (
         run_cell(runner, Cell("last-steps", "heavy-tailed-counts", settings, 2, seed_count=1)).get_worst_gap()

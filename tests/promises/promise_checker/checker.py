@@ -18,10 +18,6 @@ from .records import Record, correct_clock
 from .report import Promise, Report
 
 
-def has_kept_int8(summary: Record) -> bool:
-    return summary["config"]["precision"] == "int8" and "bf16_partition_count" not in summary
-
-
 def describe_features(jobs: list[JobEvidence]) -> str:
     """Shows which of the features that only some workloads reach were in use."""
     manifests = [reply["body"] for job in jobs for reply in job.get_replies("checkpoint")]
@@ -30,11 +26,6 @@ def describe_features(jobs: list[JobEvidence]) -> str:
     decisions = [entry["guard_decision"] for entry in entries if entry.get("guard_decision")]
     counts = {
         "stale steps": sum(entry["max_staleness"] > 0 for entry in entries),
-        "steps of int8 jobs that never fell back": sum(
-            job.result["summary"]["steps"]
-            for job in jobs
-            if job.result and has_kept_int8(job.result["summary"])
-        ),
         "switches to fresh": sum(decision.startswith("switches to fresh") for decision in decisions),
         "returns to stale": sum(decision.startswith("returns to stale") for decision in decisions),
         "damped steps": sum("learning_rate_factor" in entry for entry in entries),
