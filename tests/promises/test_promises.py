@@ -12,7 +12,6 @@ import pytest
 from e2e_support import LocalCluster, make_community_graph, prepare_graph, wait_until
 from falsifications import FALSIFICATIONS
 from promise_checker.checker import check_evidence
-
 from promise_checker.evidence import Evidence, load_records
 from promise_checker.local.faults import FAULTS, REPEATED_JOB_FAULTS
 from promise_checker.local.network import can_create_namespaces

@@ -14,7 +14,7 @@ from .checks.resources import check_resources
 from .checks.results import check_results
 from .checks.traces import check_traces
 from .evidence import Evidence, JobEvidence, load_records
-from .records import Record, correct_clock
+from .records import correct_clock
 from .report import Promise, Report
 
 
