@@ -9,7 +9,7 @@ foreach(source ${sources})
   target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${program} PRIVATE halograph_${module} benchmark::benchmark CLI11::CLI11)
 endforeach()
-target_link_libraries(model_step PRIVATE halograph_dataset)
+target_link_libraries(model_step PRIVATE halograph_exchange)
 target_compile_definitions(training_accuracy PRIVATE HALOGRAPH_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 
 add_executable(shard_server lab_job/generated_shards.cc lab_job/shard_server.cc)

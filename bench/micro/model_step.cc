@@ -5,14 +5,13 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <ctime>
-#include <limits>
 #include <map>
 
+#include "bench/micro/dataset_partition.h"
 #include "bench/micro/synthetic_partition.h"
 #include "common/median.h"
 #include "common/runtime.h"
 #include "dataset/dataset.h"
-#include "dataset/partition/partition_map.h"
 #include "kernels/instruction_set.h"
 #include "model/model.h"
 #include "model/optimizer.h"
@@ -22,8 +21,9 @@ namespace halograph {
 namespace {
 
 double get_seconds() { return convert_to_seconds(get_system_runtime().get_time().time_since_epoch()); }
+double get_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
-// Supplies constant halo rows, and records the time at which each pass ends.
+// Supplies constant halo rows, and records the CPU time at which each pass ends.
 class TimingBoundary final : public IdleBoundary {
  public:
   explicit TimingBoundary(RowRange halo_rows) : halo_rows_(halo_rows) {}
@@ -34,11 +34,11 @@ class TimingBoundary final : public IdleBoundary {
                                      halo_rows_.get_row_count() * phase / kSyntheticPhaseCount);
     };
     required_rows = {get_begin(step % kSyntheticPhaseCount), get_begin(step % kSyntheticPhaseCount + 1)};
-    last_seconds_ = get_seconds();
+    last_seconds_ = get_cpu_seconds();
   }
 
   void finish_pass(const std::string& name) {
-    const double seconds = get_seconds();
+    const double seconds = get_cpu_seconds();
     if (!pass_seconds_.contains(name)) {
       pass_names_.push_back(name);
     }
@@ -78,51 +78,6 @@ struct BenchmarkOptions {
   uint32_t partition_count = 1;
 };
 
-// Renumbers the sources of `graph`, whose owned rows are `shards`.
-void assign_local_rows(const DatasetInfo& info, std::span<const ShardId> shards, LocalGraph& graph) {
-  // Among 64 partitions, the halo rows of an owner alternate between two phases.
-  constexpr size_t kPhaseCount = 2;
-  constexpr LocalRowId kNoRow = std::numeric_limits<LocalRowId>::max();
-  std::vector<LocalRowId> node_rows(info.node_count, kNoRow);
-  LocalRowId row_count = 0;
-  for (const ShardId shard : shards) {
-    for (size_t node = info.shard_offsets[shard]; node < info.shard_offsets[shard + 1]; ++node) {
-      node_rows[node] = row_count++;
-    }
-  }
-  std::vector<GlobalNodeId> halo_nodes;
-  std::ranges::copy_if(graph.edge_sources, std::back_inserter(halo_nodes),
-                       [&](GlobalNodeId node) { return node_rows[node] == kNoRow; });
-  std::ranges::sort(halo_nodes);
-  graph.halo_count = std::ranges::unique(halo_nodes).begin() - halo_nodes.begin();
-  for (size_t phase = 0; phase < kPhaseCount; ++phase) {
-    for (size_t index = phase; index < graph.halo_count; index += kPhaseCount) {
-      node_rows[halo_nodes[index]] = row_count++;
-      graph.input_node_ids.push_back(halo_nodes[index]);
-    }
-  }
-  for (LocalRowId& source : graph.edge_sources) {
-    source = node_rows[source];
-  }
-}
-
-LocalGraph read_first_partition(const Dataset& dataset, uint32_t partition_count, ThreadPool& pool) {
-  const std::vector<ShardId> shards =
-      get_partition_shards(compute_partition_map(dataset, partition_count), 0);
-  ShardData data = dataset.read_shards(shards, pool);
-  const auto owned_count = static_cast<LocalRowId>(data.input_node_ids.size());
-  LocalGraph graph{.owned_count = owned_count,
-                   .interior_begin = partition_count > 1 ? owned_count : 0,
-                   .input_node_ids = std::move(data.input_node_ids),
-                   .edge_offsets = std::move(data.edge_offsets),
-                   .edge_sources = std::move(data.edge_sources),
-                   .feature_count = dataset.get_info().feature_count,
-                   .features = std::move(data.features),
-                   .targets = std::move(data.targets)};
-  assign_local_rows(dataset.get_info(), shards, graph);
-  return graph;
-}
-
 void run_benchmark(const BenchmarkOptions& options) {
   const JobConfig& config = options.config;
   ModelSpec spec{config, options.graph.feature_count, options.graph.class_count};
@@ -130,6 +85,7 @@ void run_benchmark(const BenchmarkOptions& options) {
   LocalGraph graph;
   if (options.dataset_location.empty()) {
     graph = make_synthetic_partition(options.graph);
+    add_mirror_neighbor(graph);
   } else {
     const std::unique_ptr<Dataset> dataset = open_dataset(options.dataset_location);
     spec = {config, dataset->get_info().feature_count, dataset->get_info().output_count,
@@ -141,7 +97,6 @@ void run_benchmark(const BenchmarkOptions& options) {
              format_instruction_set(get_instruction_set()), graph.owned_count, graph.halo_count,
              graph.edge_sources.size());
   TimingBoundary boundary({graph.owned_count, graph.owned_count + graph.halo_count});
-  add_mirror_neighbor(graph);
 
   const double setup_start = get_seconds();
   const std::unique_ptr<Model> model = make_model(spec, std::move(graph), boundary, pool);
@@ -156,28 +111,28 @@ void run_benchmark(const BenchmarkOptions& options) {
   std::vector<double> step_cpu_seconds;
   for (Step step = 0; step < config.steps; ++step) {
     const double start = get_seconds();
-    const std::clock_t cpu_start = std::clock();
+    const double cpu_start = get_cpu_seconds();
     boundary.start_step(step);
     loss =
         model->compute_gradient(weights, step, {boundary, options.is_fresh ? nullptr : &boundary}, gradient);
     optimizer->apply_update({gradient}, 1, state, weights);
     boundary.finish_pass("rest");
     step_seconds.push_back(get_seconds() - start);
-    step_cpu_seconds.push_back(static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC);
+    step_cpu_seconds.push_back(get_cpu_seconds() - cpu_start);
   }
   for (const std::string& name : boundary.get_pass_names()) {
-    fmt::print("{}={:.1f} ", name, std::ranges::min(boundary.get_pass_seconds(name)) * to_ns_per_node);
+    fmt::print("{}={:.1f} ", name, compute_median(boundary.get_pass_seconds(name)) * to_ns_per_node);
   }
   std::vector<double> evaluation_seconds;
   for (int repetition = 0; repetition < 3; ++repetition) {
-    const double start = get_seconds();
+    const double start = get_cpu_seconds();
     model->evaluate_nodes(weights, boundary, nullptr);
-    evaluation_seconds.push_back(get_seconds() - start);
+    evaluation_seconds.push_back(get_cpu_seconds() - start);
   }
-  const double final_start = get_seconds();
+  const double final_start = get_cpu_seconds();
   NodeOutputs outputs;
   model->evaluate_nodes(weights, boundary, &outputs);
-  const double final_seconds = get_seconds() - final_start;
+  const double final_seconds = get_cpu_seconds() - final_start;
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   fmt::print(
@@ -194,7 +149,8 @@ void run_benchmark(const BenchmarkOptions& options) {
 int main(int argument_count, char** arguments) {
   halograph::BenchmarkOptions options;
   CLI::App app(
-      "Times the model's step on one partition. Times are nanoseconds per owned node; passes show minima.");
+      "Times the model's step on one partition. Times are nanoseconds per owned node; passes and evaluations "
+      "show CPU time.");
   app.option_defaults()->always_capture_default();
   app.add_option("--dataset", options.dataset_location, "A prepared dataset instead of a synthetic graph");
   app.add_option("--workers", options.partition_count, "Time the first of this many partitions of --dataset")
@@ -210,6 +166,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--hidden", options.config.hidden)->check(CLI::PositiveNumber);
   app.add_option("--heads", options.config.heads)->check(CLI::PositiveNumber);
   app.add_option("--dropout", options.config.dropout);
+  app.add_flag("--residual", options.config.residual);
+  app.add_flag("--layer-norm", options.config.layer_norm);
+  app.add_flag("--input-projection", options.config.input_projection);
   app.add_option("--steps", options.config.steps)->check(CLI::PositiveNumber);
   app.add_option("--precision", options.config.precision)->check(CLI::IsMember({"fp32", "auto"}));
   app.add_option("--threads", options.config.threads);
