@@ -82,6 +82,7 @@ HWY_NOINLINE void transform_rows(MatrixView values, Dropout dropout, const Input
   visit_column_count(values.column_count, [&](size_t column_count) HALOGRAPH_INLINE {
     const size_t pair_end = column_count / kHashBlockWidth * kHashBlockWidth;
     for (uint32_t row = 0; row < values.row_count; ++row) {
+      prefetch_during_row(row, column_count, kHasDropout ? 4 : 1);
       float* address = output.get_row(row);
       const auto activate_vector = [&, hash = hashes[row]](size_t block, size_t offset) HALOGRAPH_INLINE {
         FloatVector result = hn::LoadU(kFloats, values.get_row(row) + block + offset);

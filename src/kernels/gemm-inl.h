@@ -38,11 +38,19 @@ struct Accumulators {
   // Word k of row i of the left operand is left[i * row_step + k * depth_step].
   HWY_INLINE void add_product(const uint32_t* left, size_t row_step, size_t depth_step, const uint32_t* panel,
                               size_t depth) {
-    // AVX-512 has the fewest blocks per byte of fp32 rows.
-    get_prefetch_queue()
-        .prefetch_lines<(kHas32Registers && std::is_same_v<Format, Float32Format> ? 32 : 16)>();
-    const uint32_t* panel_end = panel + depth * kPanelWidth;
+    constexpr size_t kSegmentDepth = 32;
     // A loop that may run zero times makes GCC keep two copies of the sums.
+    do {
+      const size_t segment_depth = std::min(depth, kSegmentDepth);
+      get_prefetch_queue().prefetch_lines(segment_depth * kRowCount * kVectorCount / 2);
+      add_segment(left, row_step, depth_step, panel, segment_depth);
+      depth -= segment_depth;
+    } while (depth > 0);
+  }
+
+  HWY_INLINE void add_segment(const uint32_t*& left, size_t row_step, size_t depth_step,
+                              const uint32_t*& panel, size_t depth) {
+    const uint32_t* panel_end = panel + depth * kPanelWidth;
     do {
       WordVector right[kVectorCount];
       HALOGRAPH_UNROLL

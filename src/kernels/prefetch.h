@@ -1,6 +1,7 @@
-// Overlaps memory traffic with arithmetic. A caller names the rows that it will need next, and the kernels
-// prefetch a few cache lines of them in each iteration, at about the rate at which the memory delivers them.
-// A faster burst would stall the processor. This never affects a result.
+// Overlaps memory traffic with arithmetic. During a tile, callers queue the memory that the next tile will
+// use, and every kernel prefetches a few cache lines of the queue in each iteration. The rate spreads one
+// tile's lines evenly over one tile's arithmetic, because a burst stalls the processor and a pause leaves the
+// memory idle. This never affects a result.
 #pragma once
 
 #include <algorithm>
@@ -14,6 +15,12 @@ namespace halograph {
 
 constexpr size_t kCacheLineBytes = 64;
 
+[[gnu::always_inline]] inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address, 0, 3);
+  // GCC deletes a loop whose only effect is a prefetch.
+  asm volatile("");
+}
+
 // Prefetches at once those of `count` values from `begin` on that exist. A tile reads too few lines of an
 // array with one value per row for the processor to see a stream.
 template <typename Value>
@@ -22,15 +29,13 @@ void prefetch_values(std::span<Value> values, size_t begin, size_t count) {
   const size_t end_offset = std::min(begin + count, values.size()) * sizeof(Value);
   for (size_t offset = begin * sizeof(Value) & -kCacheLineBytes; offset < end_offset;
        offset += kCacheLineBytes) {
-    __builtin_prefetch(bytes + offset);
-    // GCC deletes a loop whose only effect is a prefetch.
-    asm volatile("");
+    prefetch_line(bytes + offset);
   }
 }
 
 class PrefetchQueue {
  public:
-  // Each of these drops the oldest range if the queue is full. The memory may be freed while it is queued.
+  // These do nothing outside a tile or if the queue is full. The memory may be freed while it is queued.
   void add_rows(const MatrixView& rows) { add_bytes(rows.get_bytes()); }
 
   // Those of `count` values from `begin` on that exist.
@@ -41,73 +46,114 @@ class PrefetchQueue {
     }
   }
 
-  // The cache lines at base + index * unit_bytes. The queue holds the first kMaxIndexCount indices of one
-  // call.
-  void add_lines(const void* base, std::span<const uint32_t> indices, size_t unit_bytes) {
-    const size_t count = std::min(indices.size(), kMaxIndexCount);
-    std::copy_n(indices.begin(), count, indices_.begin());
-    const std::span bytes = std::as_bytes(std::span(indices_).first(count));
-    add_range({bytes.data(), bytes.data() + bytes.size(), static_cast<const std::byte*>(base), unit_bytes});
+  // The rows at first_row + index * row_bytes. `indices` must stay valid until finish_tiles.
+  void add_indexed_rows(const void* first_row, std::span<const uint32_t> indices, size_t row_bytes) {
+    add_range({static_cast<const std::byte*>(first_row), indices.data(), indices.size(), row_bytes});
   }
 
-  void clear_rows() {
-    begin_index_ = end_index_;
-    current_.begin = current_.end;
+  // Derives the rate from the preceding tile, and drops what was queued for that tile.
+  void start_tile() {
+    if (is_in_tile_) {
+      lines_per_cycle_ = added_line_count_ * kRateMargin / (cycle_count_ + 1);
+    }
+    if (begin_index_ <= tile_end_index_) {
+      begin_index_ = tile_end_index_;
+      current_.row_count = 0;
+    }
+    tile_end_index_ = end_index_;
+    added_line_count_ = cycle_count_ = due_lines_ = 0;
+    is_in_tile_ = true;
   }
 
-  template <size_t kLineCount>
-  [[gnu::always_inline]] void prefetch_lines() {
-    static_assert(kLineCount <= kMaxLineCount);
-    const std::byte* begin = current_.begin;
-    if (begin >= current_.end) {
-      if (begin_index_ == end_index_) {
-        return;
+  void finish_tiles() {
+    begin_index_ = tile_end_index_ = end_index_;
+    current_.row_count = 0;
+    is_in_tile_ = false;
+  }
+
+  // A kernel calls this every few hundred cycles, with an estimate of the cycles until its next call.
+  [[gnu::always_inline]] void prefetch_lines(size_t cycle_count) {
+    cycle_count_ += cycle_count;
+    due_lines_ += static_cast<int64_t>(cycle_count * lines_per_cycle_);
+    while (due_lines_ > 0) {
+      if (current_.row_count == 0) [[unlikely]] {
+        if (begin_index_ == end_index_) {
+          due_lines_ = 0;
+          return;
+        }
+        current_ = ranges_[begin_index_++ % kCapacity];
       }
-      current_ = ranges_[begin_index_++ % kCapacity];
-      begin = current_.begin;
+      prefetch_current_range();
     }
-    if (current_.base != nullptr) {
-#pragma GCC unroll 32
-      for (size_t line = 0; line < kLineCount; ++line) {
-        __builtin_prefetch(current_.base +
-                           reinterpret_cast<const uint32_t*>(begin)[line] * current_.unit_bytes);
-      }
-      current_.begin = begin + kLineCount * sizeof(uint32_t);
-      return;
-    }
-#pragma GCC unroll 32
-    for (size_t line = 0; line < kLineCount; ++line) {
-      __builtin_prefetch(begin + line * kCacheLineBytes);
-    }
-    current_.begin = begin + kLineCount * kCacheLineBytes;
   }
 
  private:
-  static constexpr size_t kCapacity = 16;
-  static constexpr size_t kMaxIndexCount = 1024;
-  static constexpr size_t kMaxLineCount = 32;
+  static constexpr size_t kCapacity = 64;
+  // One cache line in the fixed-point format of lines_per_cycle_ and due_lines_.
+  static constexpr int64_t kOneLine = 1 << 16;
+  static constexpr size_t kRateMargin = kOneLine * 9 / 8;
+  // A contiguous range has rows of this many lines.
+  static constexpr size_t kLinesPerStep = 2;
 
   struct Range {
-    const std::byte* begin = nullptr;
-    const std::byte* end = nullptr;
-    const std::byte* base = nullptr;  // Unless it is null, the range is a part of indices_.
-    size_t unit_bytes = 0;
+    const std::byte* first_row = nullptr;
+    const uint32_t* indices = nullptr;  // null if the rows are consecutive
+    size_t row_count = 0;
+    size_t row_bytes = 0;
   };
 
-  void add_bytes(std::span<const std::byte> bytes) { add_range({bytes.data(), bytes.data() + bytes.size()}); }
+  [[gnu::always_inline]] void prefetch_current_range() {
+    Range range = current_;
+    int64_t due_lines = due_lines_;
+    if (range.indices == nullptr) {
+      do {
+#pragma GCC unroll 4
+        for (size_t line = 0; line < kLinesPerStep; ++line) {
+          prefetch_line(range.first_row + line * kCacheLineBytes);
+        }
+        range.first_row += kLinesPerStep * kCacheLineBytes;
+        due_lines -= kOneLine * int64_t{kLinesPerStep};
+      } while (--range.row_count > 0 && due_lines > 0);
+      current_.first_row = range.first_row;
+    } else {
+      do {
+        const std::byte* line = range.first_row + *range.indices++ * range.row_bytes;
+        const std::byte* row_end = line + range.row_bytes;
+        do {
+          prefetch_line(line);
+          due_lines -= kOneLine;
+          line += kCacheLineBytes;
+        } while (line < row_end);
+      } while (--range.row_count > 0 && due_lines > 0);
+      current_.indices = range.indices;
+    }
+    current_.row_count = range.row_count;
+    due_lines_ = due_lines;
+  }
+
+  void add_bytes(std::span<const std::byte> bytes) {
+    constexpr size_t kStepBytes = kLinesPerStep * kCacheLineBytes;
+    const size_t offset = bytes.empty() ? 0 : reinterpret_cast<uintptr_t>(bytes.data()) % kCacheLineBytes;
+    add_range({bytes.data(), nullptr, divide_rounding_up(offset + bytes.size(), kStepBytes), kStepBytes});
+  }
 
   void add_range(const Range& range) {
-    if (range.begin != range.end) {
+    if (is_in_tile_ && range.row_count > 0 && end_index_ - begin_index_ < kCapacity) {
       ranges_[end_index_++ % kCapacity] = range;
-      begin_index_ += end_index_ - begin_index_ > kCapacity ? 1 : 0;
+      added_line_count_ += range.row_count * divide_rounding_up(range.row_bytes, kCacheLineBytes);
     }
   }
 
-  Range current_;
+  Range current_;  // the rest of the range before begin_index_
+  int64_t due_lines_ = 0;
+  size_t lines_per_cycle_ = 0;
+  size_t cycle_count_ = 0;  // in this tile
+  size_t added_line_count_ = 0;
   size_t begin_index_ = 0;
   size_t end_index_ = 0;
+  size_t tile_end_index_ = 0;  // end_index_ at the start of this tile
+  bool is_in_tile_ = false;
   std::array<Range, kCapacity> ranges_ = {};
-  std::array<uint32_t, kMaxIndexCount + kMaxLineCount> indices_ = {};
 };
 
 // The calling thread's queue.

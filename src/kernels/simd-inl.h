@@ -124,6 +124,14 @@ HWY_INLINE void visit_column_count(size_t column_count, const Body& body) {
   }
 }
 
+// For a loop over rows that spends about `cycles_per_vector` on each kLaneCount values.
+HWY_INLINE void prefetch_during_row(size_t row, size_t column_count, size_t cycles_per_vector) {
+  constexpr size_t kRowInterval = 8;
+  if (row % kRowInterval == 0) {
+    get_prefetch_queue().prefetch_lines(kRowInterval * cycles_per_vector * column_count / kLaneCount);
+  }
+}
+
 // A format loads and stores kLaneCount elements as fp32. That of a product type also adds the dot products of
 // words to sums.
 struct Float32Format {

@@ -40,7 +40,7 @@ class LogitGroup {
         row_count_(std::min(kLaneCount, logits.row_count - first_row)),
         class_count_(class_count),
         maxima_(maxima) {
-    get_prefetch_queue().prefetch_lines<16>();
+    get_prefetch_queue().prefetch_lines(size_t{row_count_} * class_count_);
     const auto get_logits = [](FloatVector row_logits, size_t /*row*/, size_t /*column*/)
                                 HALOGRAPH_INLINE { return row_logits; };
     hn::StoreU(reduce_logits(get_logits, [](FloatVector first, FloatVector second)
@@ -64,7 +64,7 @@ class LogitGroup {
     float logarithms[kLaneCount];
     hn::StoreU(hn::Div(hn::Set(kFloats, 1), totals), kFloats, inverses);
     hn::StoreU(hn::IfThenElse(hn::IsNaN(totals), totals, hn::Log(kFloats, totals)), kFloats, logarithms);
-    get_prefetch_queue().prefetch_lines<16>();
+    get_prefetch_queue().prefetch_lines(size_t{row_count_} * class_count_);
     for (size_t column = 0; column < class_count_; column += kLaneCount) {
       const WordVector columns = hn::Add(get_lane_indices(), hn::Set(kWords, column));
       for (size_t row = 0; row < row_count_; ++row) {

@@ -19,9 +19,10 @@ constexpr uint32_t kMaxTileRowCount = SparseMatrix::kMaxTileRowCount;
 constexpr EdgeIndex kSliceCost = 32;
 // A source row is assumed to stay in the cache for this many tiles.
 constexpr uint32_t kCachedTileCount = 8;
-// Tiles with more uncached rows per kSlotCount entries prefetch every entry, this many entries ahead.
+// Tiles with more uncached rows per kSlotCount entries prefetch the row of every entry.
 constexpr uint32_t kMaxListedPrefetchRate = 5;
-constexpr size_t kPrefetchDistance = 384;
+// More source rows than this would evict each other from the level 2 cache before their use.
+constexpr size_t kMaxQueuedBytes = size_t{128} << 10;
 
 // The table of recently read columns has this many entries at most. A collision only costs a prefetch.
 constexpr uint32_t kMaxTrackedColumnCount = 1 << 20;
@@ -226,6 +227,7 @@ std::vector<uint32_t> SparseMatrix::find_uncached_columns(const CsrMatrix& matri
       count += record_use(expiry_tiles, matrix.columns[entry]) ? 1 : 0;
     }
     if (count * kSlotCount <= entry_count * kMaxListedPrefetchRate) {
+      tile_offsets_[tile_index].has_locality = true;
       uncached_columns.insert(uncached_columns.end(), columns.data(), columns.data() + count);
       tile_offsets_[tile_index + 1].uncached_column = count;
     }
@@ -246,43 +248,52 @@ void SparseMatrix::fill_tile(const CsrMatrix& matrix, size_t tile_index) {
   });
 }
 
-SparseMatrix::TileEntries SparseMatrix::get_tile_entries(RowRange tile_rows, const MatrixView& source,
-                                                         const MatrixView& output) const {
+std::span<const uint32_t> SparseMatrix::get_uncached_columns(size_t tile_index) const {
+  const TileOffsets& begin = tile_offsets_[tile_index];
+  const TileOffsets& end = tile_offsets_[tile_index + 1];
+  return begin.has_locality ? std::span(uncached_columns_)
+                                  .subspan(begin.uncached_column, end.uncached_column - begin.uncached_column)
+                            : std::span(columns_).subspan(begin.entry, end.entry - begin.entry);
+}
+
+void SparseMatrix::prefetch_tile(RowRange tile_rows, const MatrixView& source) const {
+  if (tile_rows.get_row_count() == 0 || tile_rows.begin < rows_.begin || tile_rows.begin >= rows_.end) {
+    return;
+  }
+  const size_t tile_index = get_tile_index(tile_rows);
+  PrefetchQueue& queue = get_prefetch_queue();
+  const std::span rows = get_uncached_columns(tile_index);
+  const size_t row_bytes = source.get_stride_bytes();
+  const std::span entries = std::span(columns_).subspan(tile_offsets_[tile_index].entry);
+  queue.add_indexed_rows(source.data,
+                         rows.size() * row_bytes <= kMaxQueuedBytes
+                             ? rows
+                             : entries.first(std::min(entries.size(), kPrefetchDistanceBytes / row_bytes)),
+                         row_bytes);
+  // The queue reads the entries of a tile, so they come one tile before its source rows.
+  const TileOffsets& begin = tile_offsets_[tile_index + 1];
+  const TileOffsets& end = tile_offsets_[std::min(tile_index + 2, tile_offsets_.size() - 1)];
+  prefetch_values(std::span(tile_offsets_), tile_index + 4, 1);
+  queue.add_values(std::span(uncached_columns_), begin.uncached_column,
+                   end.uncached_column - begin.uncached_column);
+  queue.add_values(std::span(slices_), begin.slice, end.slice - begin.slice);
+  const size_t entry_count = std::min(end.entry - begin.entry, kMaxQueuedBytes / kSlotCount);
+  queue.add_values(std::span(columns_), begin.entry, entry_count);
+  queue.add_values(std::span(weights_), begin.entry, entry_count);
+}
+
+SparseMatrix::TileEntries SparseMatrix::get_tile_entries(RowRange tile_rows, size_t row_bytes) const {
   const size_t tile_index = get_tile_index(tile_rows);
   const RowRange expected_rows = get_tile_rows(rows_, tile_row_count_, tile_index);
   check_invariant(tile_index + 1 < tile_offsets_.size() && tile_rows.begin == expected_rows.begin &&
-                      output.row_count == expected_rows.get_row_count() &&
-                      source.row_count == column_count_ &&
-                      (output.type == ElementType::kFloat32 || output.type == source.type) &&
-                      source.column_count == output.column_count,
-                  "the operands of multiply_tile match a tile of the sparse matrix");
+                      tile_rows.end == expected_rows.end,
+                  "tile_rows are a tile of the sparse matrix");
   const TileOffsets& begin = tile_offsets_[tile_index];
   const TileOffsets& end = tile_offsets_[tile_index + 1];
-  const TileOffsets& next_end = tile_offsets_[std::min(tile_index + 2, tile_offsets_.size() - 1)];
-  const TileOffsets& later_end = tile_offsets_[std::min(tile_index + 3, tile_offsets_.size() - 1)];
-  prefetch_values(std::span(tile_offsets_), tile_index + 6, 1);
-  get_prefetch_queue().add_values(std::span(slices_), end.slice, next_end.slice - end.slice);
-  get_prefetch_queue().add_values(std::span(uncached_columns_), next_end.uncached_column,
-                                  later_end.uncached_column - next_end.uncached_column);
-  TileEntries tile{std::span(slices_).subspan(begin.slice, end.slice - begin.slice),
-                   columns_.data() + begin.entry, weights_.empty() ? nullptr : weights_.data() + begin.entry};
-  if (begin.uncached_column == end.uncached_column) {
-    const size_t distance = kPrefetchDistance;
-    const size_t first_entry = std::min(begin.entry + distance, columns_.size());
-    tile.prefetch_rows = std::span(columns_).subspan(
-        first_entry, std::min(end.entry - begin.entry, columns_.size() - first_entry));
-    tile.prefetches_every_entry = true;
-  } else {
-    const size_t row_bytes = source.get_stride_bytes();
-    const std::span rows = std::span(uncached_columns_)
-                               .subspan(end.uncached_column, next_end.uncached_column - end.uncached_column);
-    // The aggregation of narrow rows is too short for more than one cache miss per output row.
-    tile.prefetch_rows =
-        row_bytes <= kCacheLineBytes ? rows.first(std::min<size_t>(rows.size(), tile_row_count_)) : rows;
-    tile.queued_rows = rows.subspan(tile.prefetch_rows.size());
-  }
-  tile.next_columns = std::span(columns_).subspan(end.entry, next_end.entry - end.entry);
-  return tile;
+  const bool is_queued = get_uncached_columns(tile_index).size() * row_bytes <= kMaxQueuedBytes;
+  return {std::span(slices_).subspan(begin.slice, end.slice - begin.slice), columns_.data() + begin.entry,
+          weights_.empty() ? nullptr : weights_.data() + begin.entry,
+          std::span(columns_).subspan(begin.entry, is_queued ? 0 : end.entry - begin.entry)};
 }
 
 }  // namespace halograph

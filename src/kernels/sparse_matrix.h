@@ -36,6 +36,8 @@ class SparseMatrix {
   // Only a slice with is_single_row can be longer. Its partial sums have this many terms.
   static constexpr uint32_t kMaxSharedLength = 128;
   static constexpr uint32_t kMaxTileRowCount = 256;
+  // A kernel prefetches the rows of TileEntries::prefetched_columns this many bytes of rows ahead.
+  static constexpr size_t kPrefetchDistanceBytes = size_t{48} << 10;
 
   // Has `length` entries for each slot, interleaved. Shorter slots are padded with the zero row.
   struct Slice {
@@ -49,14 +51,9 @@ class SparseMatrix {
     std::span<const Slice> slices;
     const uint32_t* columns;
     const float* weights;  // null if every weight is 1
-    // The source rows that later entries read.
-    std::span<const uint32_t> prefetch_rows;
-    // Whether prefetch_rows are the columns of all entries, some distance ahead. Their count is then a
-    // multiple of kSlotCount.
-    bool prefetches_every_entry = false;
-    // For the prefetch queue: the other source rows of the following tile, and its entries.
-    std::span<const uint32_t> queued_rows;
-    std::span<const uint32_t> next_columns;
+    // The entries whose source rows the kernel should prefetch itself because
+    // prefetch_tile queues too few of them. It is usually empty.
+    std::span<const uint32_t> prefetched_columns;
   };
 
   SparseMatrix() = default;
@@ -70,17 +67,24 @@ class SparseMatrix {
   void multiply_tile(RowRange tile_rows, const Matrix& source, const float* row_scales,
                      const MatrixView& output) const;
 
+  // Queues what a product of that tile will read. It does nothing for rows outside the matrix.
+  void prefetch_tile(RowRange tile_rows, const MatrixView& source) const;
+
+  // For a kernel whose source rows have `row_bytes` bytes.
+  TileEntries get_tile_entries(RowRange tile_rows, size_t row_bytes) const;
+
  private:
   struct TileOffsets {
     size_t slice = 0;
     EdgeIndex entry = 0;
     size_t uncached_column = 0;
+    bool has_locality = false;
   };
 
   size_t get_tile_index(RowRange tile_rows) const {
     return (tile_rows.begin - rows_.begin) / tile_row_count_;
   }
-  TileEntries get_tile_entries(RowRange tile_rows, const MatrixView& source, const MatrixView& output) const;
+  std::span<const uint32_t> get_uncached_columns(size_t tile_index) const;
   // Stores the count of each tile in the next entry of tile_offsets_.
   std::vector<uint32_t> find_uncached_columns(const CsrMatrix& matrix, size_t first_tile, size_t end_tile);
   void fill_tile(const CsrMatrix& matrix, size_t tile_index);
@@ -92,7 +96,7 @@ class SparseMatrix {
   LargeVector<Slice> slices_;
   LargeVector<uint32_t> columns_;
   LargeVector<float> weights_;
-  // For each tile, the columns that the preceding tiles did not read, or none if it has too little locality.
+  // For each tile with has_locality, the columns that the preceding tiles did not read.
   LargeVector<uint32_t> uncached_columns_;
 };
 

@@ -1,5 +1,4 @@
 // SparseMatrix::multiply_tile, the neighbor aggregation kernel.
-
 #include "common/error.h"
 #include "kernels/prefetch.h"
 #include "kernels/sparse_matrix.h"
@@ -33,96 +32,16 @@ using Slice = SparseMatrix::Slice;
 constexpr uint32_t kSlotCount = SparseMatrix::kSlotCount;
 // The number of registers that hold sums.
 constexpr uint32_t kSumCount = kHas32Registers ? 16 : 8;
-// The pairs of vectors per row and pass.
-constexpr uint32_t kMaxPairCount = kLaneCount == 8 ? 2 : 1;
-// The portable kernels have only RowShape::kAny, which shortens the compile time.
-constexpr bool kSpecializesShapes = kLaneCount >= 8;
-// Covers the latency of the level 2 cache, which has the entries that the preceding tile queued.
+// Covers the latency of the level 2 cache, which has the entries that an earlier tile queued.
 constexpr size_t kEntryPrefetchDistance = 256;
 
-// Sums kCount * kLaneCount consecutive columns of source rows.
-template <bool kIsWeighted, uint32_t kCount>
-struct ColumnSums {
-  HWY_INLINE void start_sum() { sums.parts[0] = sums.parts[kCount - 1] = hn::Zero(kFloats); }
-
-  HWY_INLINE void add_row(const char* address, const float* weight) {
-    const Vectors<kCount> values =
-        load_vectors<Float32Format, kCount>(reinterpret_cast<const float*>(address));
-    HALOGRAPH_UNROLL
-    for (uint32_t part = 0; part < kCount; ++part) {
-      sums.parts[part] = kIsWeighted
-                             ? hn::MulAdd(values.parts[part], hn::Set(kFloats, *weight), sums.parts[part])
-                             : hn::Add(values.parts[part], sums.parts[part]);
-    }
-  }
-
-  Vectors<kCount> sums;
-};
-
-// Spreads a tile's prefetch_rows over its slices, or over its entries if there is one row for each.
-template <size_t kRowBytes, uint32_t kActiveSlotCount>
-class SourcePrefetcher {
- public:
-  HWY_INLINE SourcePrefetcher(const SparseMatrix::TileEntries& tile, const char* first_row,
-                              size_t stride_bytes, bool is_enabled)
-      : first_row_(first_row),
-        stride_bytes_(stride_bytes),
-        next_(tile.prefetch_rows.data()),
-        end_(next_ + (is_enabled ? tile.prefetch_rows.size() : 0)),
-        entries_end_(tile.prefetches_every_entry ? end_ : next_),
-        burst_size_(tile.prefetches_every_entry
-                        ? 0
-                        : divide_rounding_up(tile.prefetch_rows.size() * kActiveSlotCount,
-                                             tile.slices.size() * kSlotCount)) {}
-
-  // Precedes each kActiveSlotCount slots of a slice.
-  HWY_INLINE void start_slots() {
-    for (size_t count = std::min<size_t>(burst_size_, end_ - next_); count > 0; --count) {
-      prefetch_next_row();
-    }
-  }
-
-  // Precedes each kActiveSlotCount entries.
-  HWY_INLINE void start_entries() {
-    if (next_ < entries_end_) {
-      HALOGRAPH_UNROLL
-      for (uint32_t slot = 0; slot < kActiveSlotCount; ++slot) {
-        prefetch_next_row();
-      }
-    }
-  }
-
- private:
-  HWY_INLINE void prefetch_next_row() {
-    const char* address = first_row_ + *next_++ * stride_bytes_;
-    HALOGRAPH_UNROLL
-    for (size_t offset = 0; offset < kRowBytes; offset += kCacheLineBytes) {
-      __builtin_prefetch(address + offset);
-    }
-  }
-
-  const char* first_row_;
-  size_t stride_bytes_;
-  const uint32_t* next_;
-  const uint32_t* end_;
-  const uint32_t* entries_end_;
-  size_t burst_size_;
-};
-
-// What a kernel knows about the rows of its source and output.
-enum class RowShape : uint8_t {
-  kAny,
-  kContinued,  // Another cache line follows its columns, which it prefetches into level 1.
-};
-
-// Computes kGroupCount groups of kCount * kLaneCount columns of one tile, from `column` on.
-template <bool kIsWeighted, uint32_t kCount, uint32_t kGroupCount, RowShape kShape>
+// Computes kVectorCount * kLaneCount columns of one tile, from `column` on.
+template <bool kIsWeighted, uint32_t kVectorCount>
 class ColumnProduct {
  public:
   static HWY_NOINLINE void multiply_columns(const TileProduct& operands, size_t column) {
     ColumnProduct product(operands, column);
     for (const Slice& slice : operands.tile.slices) {
-      get_prefetch_queue().prefetch_lines<8>();
       if (slice.is_single_row) [[unlikely]] {
         product.multiply_single_row(slice);
       } else {
@@ -134,138 +53,132 @@ class ColumnProduct {
   }
 
  private:
-  using Sums = ColumnSums<kIsWeighted, kCount>;
-  static constexpr uint32_t kActiveSlotCount = std::min(kSlotCount, kSumCount / (2 * kGroupCount));
-  static constexpr size_t kGroupWidth = size_t{kCount} * kLaneCount;
-  static constexpr size_t kGroupBytes = kGroupWidth * sizeof(float);
-  static constexpr size_t kRowBytes = kGroupCount * kGroupBytes;
-  using SlotSums = Sums[kActiveSlotCount * kGroupCount];
+  static constexpr uint32_t kActiveSlotCount = std::min(kSlotCount, kSumCount / kVectorCount);
+  static constexpr uint32_t kActiveSumCount = kActiveSlotCount * kVectorCount;
+  using SlotSums = FloatVector[kActiveSumCount];
 
   HWY_INLINE ColumnProduct(const TileProduct& operands, size_t column)
       : first_row_(reinterpret_cast<const char*>(operands.source.get_row(0) + column)),
         stride_bytes_(operands.source.get_stride_bytes()),
         entries_(operands.tile.columns),
         weights_(operands.tile.weights),
+        prefetched_entries_(operands.tile.prefetched_columns),
         output_(operands.output.get_row(0) + column),
         output_stride_(operands.output.stride),
-        row_scales_(operands.row_scales),
-        // Columns that begin inside a cache line were prefetched with the preceding ones.
-        prefetcher_(operands.tile, first_row_, stride_bytes_, column * sizeof(float) % kCacheLineBytes == 0) {
+        row_scales_(operands.row_scales) {}
+
+  HWY_INLINE const float* get_source_row(uint32_t row) const {
+    return reinterpret_cast<const float*>(first_row_ + row * stride_bytes_);
+  }
+
+  HWY_INLINE void prefetch_sources(const uint32_t* entries) const {
+    entries += SparseMatrix::kPrefetchDistanceBytes / (sizeof(float) * kVectorCount * kLaneCount);
+    if (static_cast<size_t>(entries - prefetched_entries_.data()) < prefetched_entries_.size()) [[unlikely]] {
+      HALOGRAPH_UNROLL
+      for (uint32_t slot = 0; slot < kActiveSlotCount; ++slot) {
+        HALOGRAPH_UNROLL
+        for (uint32_t column = 0; column < kVectorCount * kLaneCount; column += kColumnAlignment) {
+          __builtin_prefetch(get_source_row(entries[slot]) + column);
+        }
+      }
+    }
   }
 
   // Sums the entries from `begin` to `end` of the current slice's kActiveSlotCount slots from `first_slot`
   // on.
-  HWY_INLINE void sum_entries(uint32_t first_slot, size_t begin, size_t end, SlotSums& sums) {
-    prefetcher_.start_slots();
+  HWY_INLINE void sum_entries(uint32_t first_slot, size_t begin, size_t end, SlotSums& sums) const {
     HALOGRAPH_UNROLL
-    for (Sums& group_sums : sums) {
-      group_sums.start_sum();
+    for (FloatVector& sum : sums) {
+      sum = hn::Zero(kFloats);
     }
     for (size_t entry = begin * kSlotCount + first_slot; entry < end * kSlotCount; entry += kSlotCount) {
       __builtin_prefetch(entries_ + entry + kEntryPrefetchDistance);
-      prefetcher_.start_entries();
+      prefetch_sources(entries_ + entry);
       HALOGRAPH_UNROLL
-      for (uint32_t slot = 0; slot < kActiveSlotCount; ++slot) {
-        const char* address = first_row_ + entries_[entry + slot] * stride_bytes_;
-        HALOGRAPH_UNROLL
-        for (size_t offset = 0; offset < (kShape == RowShape::kContinued ? kRowBytes : 0);
-             offset += kCacheLineBytes) {
-          __builtin_prefetch(address + std::max(kRowBytes, kCacheLineBytes) + offset);
-        }
-        HALOGRAPH_UNROLL
-        for (uint32_t group = 0; group < kGroupCount; ++group) {
-          sums[slot * kGroupCount + group].add_row(address + group * kGroupBytes,
-                                                   kIsWeighted ? weights_ + entry + slot : nullptr);
-        }
+      for (uint32_t index = 0; index < kActiveSumCount; ++index) {
+        const size_t slot_entry = entry + index / kVectorCount;
+        const FloatVector values =
+            hn::LoadU(kFloats, get_source_row(entries_[slot_entry]) + index % kVectorCount * kLaneCount);
+        sums[index] = kIsWeighted ? hn::MulAdd(values, hn::Set(kFloats, weights_[slot_entry]), sums[index])
+                                  : hn::Add(values, sums[index]);
       }
     }
   }
 
-  HWY_INLINE void store_sums(Vectors<kCount> values, size_t row, size_t group) const {
-    const FloatVector factor = hn::Set(kFloats, row_scales_ != nullptr ? row_scales_[row] : 1);
-    HALOGRAPH_UNROLL
-    for (FloatVector& part : values.parts) {
-      part = hn::Mul(part, factor);
-    }
-    store_vectors<Float32Format>(values, output_ + row * output_stride_ + group * kGroupWidth);
+  static HWY_INLINE void prefetch_queued_lines(size_t slice_length) {
+    get_prefetch_queue().prefetch_lines((slice_length + 2) * kSlotCount * kVectorCount);
   }
 
-  HWY_INLINE void multiply_shared_slice(const Slice& slice) {
+  HWY_INLINE void store_sums(const FloatVector* sums, size_t row) const {
+    const FloatVector factor = hn::Set(kFloats, row_scales_ != nullptr ? row_scales_[row] : 1);
+    HALOGRAPH_UNROLL
+    for (size_t vector = 0; vector < kVectorCount; ++vector) {
+      hn::StoreU(hn::Mul(sums[vector], factor), kFloats,
+                 output_ + row * output_stride_ + vector * kLaneCount);
+    }
+  }
+
+  HWY_INLINE void multiply_shared_slice(const Slice& slice) const {
+    prefetch_queued_lines(slice.length);
     for (uint32_t first_slot = 0; first_slot < kSlotCount; first_slot += kActiveSlotCount) {
       SlotSums sums;
       sum_entries(first_slot, 0, slice.length, sums);
       HALOGRAPH_UNROLL
-      for (size_t index = 0; index < size_t{kActiveSlotCount} * kGroupCount; ++index) {
-        store_sums(sums[index].sums, slice.rows[first_slot + index / kGroupCount], index % kGroupCount);
+      for (size_t slot = 0; slot < kActiveSlotCount; ++slot) {
+        store_sums(sums + slot * kVectorCount, slice.rows[first_slot + slot]);
       }
     }
   }
 
-  HWY_INLINE void multiply_single_row(const Slice& slice) {
-    Vectors<kCount> totals[kGroupCount];
+  HWY_INLINE void multiply_single_row(const Slice& slice) const {
+    FloatVector totals[kVectorCount];
     HALOGRAPH_UNROLL
-    for (Vectors<kCount>& total : totals) {
-      total.parts[0] = total.parts[kCount - 1] = hn::Zero(kFloats);
+    for (FloatVector& total : totals) {
+      total = hn::Zero(kFloats);
     }
     for (size_t begin = 0; begin < slice.length; begin += SparseMatrix::kMaxSharedLength) {
       const size_t end = std::min<size_t>(begin + SparseMatrix::kMaxSharedLength, slice.length);
+      prefetch_queued_lines(end - begin);
       for (uint32_t first_slot = 0; first_slot < kSlotCount; first_slot += kActiveSlotCount) {
         SlotSums sums;
         sum_entries(first_slot, begin, end, sums);
         HALOGRAPH_UNROLL
-        for (uint32_t index = 0; index < kActiveSlotCount * kGroupCount * kCount; ++index) {
-          FloatVector& part = totals[index / kCount % kGroupCount].parts[index % kCount];
-          part = hn::Add(part, sums[index / kCount].sums.parts[index % kCount]);
+        for (uint32_t index = 0; index < kActiveSumCount; ++index) {
+          totals[index % kVectorCount] = hn::Add(totals[index % kVectorCount], sums[index]);
         }
       }
     }
-    HALOGRAPH_UNROLL
-    for (uint32_t group = 0; group < kGroupCount; ++group) {
-      store_sums(totals[group], slice.rows[0], group);
-    }
+    store_sums(totals, slice.rows[0]);
   }
 
   const char* first_row_;
   size_t stride_bytes_;
   const uint32_t* entries_;  // of the current slice
   const float* weights_;
+  std::span<const uint32_t> prefetched_entries_;
   float* output_;
   size_t output_stride_;
   const float* row_scales_;
-  SourcePrefetcher<kRowBytes, kActiveSlotCount> prefetcher_;
 };
 
-template <bool kIsWeighted>
-void multiply_column_groups(const TileProduct& operands) {
-  constexpr size_t kLineWidth = kCacheLineBytes / sizeof(float);
-  const size_t column_count = operands.output.column_count;
-  size_t column = 0;
-  const auto multiply_groups = [&]<uint32_t kCount, uint32_t kGroupCount>() {
-    constexpr size_t kWidth = size_t{kGroupCount} * kCount * kLaneCount;
-    constexpr RowShape kShape = !kSpecializesShapes || kCount != 2 || kGroupCount != kMaxPairCount
-                                    ? RowShape::kAny
-                                    : RowShape::kContinued;
-    for (; column + kWidth <= column_count; column += kWidth) {
-      const bool has_shape = column % kLineWidth == 0 && column + std::max(kLineWidth, kWidth) < column_count;
-      const auto multiply =
-          has_shape ? ColumnProduct<kIsWeighted, kCount, kGroupCount, kShape>::multiply_columns
-                    : ColumnProduct<kIsWeighted, kCount, kGroupCount, RowShape::kAny>::multiply_columns;
-      multiply(operands, column);
-    }
-  };
-  multiply_groups.template operator()<2, kMaxPairCount>();
-  // Covers the remaining multiple of kColumnAlignment.
-  multiply_groups.template operator()<kLaneCount == kColumnAlignment ? 1 : 2, 1>();
+// Covers the columns from `column` on. Wide groups read whole rows, which avoids conflicts in the cache's
+// sets.
+template <bool kIsWeighted, uint32_t kVectorCount = kSumCount>
+void multiply_column_groups(const TileProduct& operands, size_t column) {
+  constexpr size_t kWidth = size_t{kVectorCount} * kLaneCount;
+  for (; column + kWidth <= operands.output.column_count; column += kWidth) {
+    ColumnProduct<kIsWeighted, kVectorCount>::multiply_columns(operands, column);
+  }
+  if constexpr (kWidth > kColumnAlignment) {
+    multiply_column_groups<kIsWeighted, kVectorCount / 2>(operands, column);
+  }
 }
 
 }  // namespace
 
 void multiply_entries(const TileProduct& operands) {
-  operands.tile.weights != nullptr ? multiply_column_groups<true>(operands)
-                                   : multiply_column_groups<false>(operands);
-  get_prefetch_queue().add_lines(operands.source.data, operands.tile.queued_rows,
-                                 operands.source.get_stride_bytes());
-  get_prefetch_queue().add_values(operands.tile.next_columns, 0, SIZE_MAX);
+  operands.tile.weights != nullptr ? multiply_column_groups<true>(operands, 0)
+                                   : multiply_column_groups<false>(operands, 0);
 }
 
 }  // namespace halograph::HWY_NAMESPACE
@@ -279,7 +192,12 @@ HWY_EXPORT(multiply_entries);
 void SparseMatrix::multiply_tile(RowRange tile_rows, const Matrix& source, const float* row_scales,
                                  const MatrixView& output) const {
   const MatrixView& rows = source.get_view();
-  HALOGRAPH_DISPATCH(multiply_entries)({get_tile_entries(tile_rows, rows, output), rows, row_scales, output});
+  check_invariant(output.row_count == tile_rows.get_row_count() && rows.row_count == column_count_ &&
+                      rows.type == ElementType::kFloat32 && output.type == ElementType::kFloat32 &&
+                      rows.column_count == output.column_count,
+                  "the operands of multiply_tile match a tile of the sparse matrix");
+  HALOGRAPH_DISPATCH(multiply_entries)(
+      {get_tile_entries(tile_rows, rows.get_stride_bytes()), rows, row_scales, output});
 }
 
 }  // namespace halograph

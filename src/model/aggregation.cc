@@ -45,6 +45,7 @@ Aggregation::Aggregation(const ModelContext& context, CsrMatrix edges, LargeVect
 }
 
 void Aggregation::aggregate_rows(const Tile& tile, const Matrix& sources, const MatrixView& output) const {
+  edges_.prefetch_tile(tile.get_next_rows(), sources.get_view());
   edges_.multiply_tile(tile.get_rows(), sources, get_scales(scales_, tile.get_rows()), output);
 }
 
@@ -70,6 +71,7 @@ void Aggregation::store_gradient(const Tile& tile, const MatrixView& gradient,
 
 void Aggregation::aggregate_gradient(const Tile& tile, const Matrix& scaled_gradients,
                                      const MatrixView& output) const {
+  get_transpose(tile).prefetch_tile(tile.get_next_rows(), scaled_gradients.get_view());
   get_transpose(tile).multiply_tile(tile.get_rows(), scaled_gradients, nullptr, output);
 }
 

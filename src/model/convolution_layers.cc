@@ -127,6 +127,7 @@ class SourceSideConvolution final : public Convolution {
 
   void compute_messages(Tile tile, const MatrixView& input_rows) override {
     if (transforms_first_) {
+      tile.prefetch_next_rows(messages_);
       multiply_rows(input_rows, neighbor_weight_.get_forward(), messages_.get_rows(tile.get_rows()));
     }
   }

@@ -23,6 +23,7 @@ RowSums::RowSums(CsrMatrix terms, const RowGrid& grid, const TileScheduler& sche
 
 MatrixView RowSums::compute_sums(Tile& tile, const Matrix& sources) const {
   const MatrixView sums = tile.allocate_rows(ElementType::kFloat32, sources.get_view().column_count);
+  terms_.prefetch_tile(tile.get_next_rows(), sources.get_view());
   terms_.multiply_tile(tile.get_rows(), sources, nullptr, sums);
   return sums;
 }
@@ -30,6 +31,7 @@ MatrixView RowSums::compute_sums(Tile& tile, const Matrix& sources) const {
 MatrixView RowSums::compute_gradients(Tile& tile, const Matrix& sum_gradients) const {
   const MatrixView gradient =
       tile.allocate_rows(ElementType::kFloat32, sum_gradients.get_view().column_count);
+  transposed_terms_.prefetch_tile(tile.get_next_rows(), sum_gradients.get_view());
   transposed_terms_.multiply_tile(tile.get_rows(), sum_gradients, nullptr, gradient);
   return gradient;
 }

@@ -18,26 +18,27 @@ namespace halograph {
 // return.
 class Tile {
  public:
-  Tile(RowRange rows, uint32_t chunk_index, std::span<std::byte> scratch)
-      : rows_(rows), chunk_index_(chunk_index), scratch_(scratch) {}
+  Tile(RowRange rows, RowRange next_rows, uint32_t chunk_index, std::span<std::byte> scratch)
+      : rows_(rows), next_rows_(next_rows), chunk_index_(chunk_index), scratch_(scratch) {}
 
   RowRange get_rows() const { return rows_; }
+  // The tile that this thread runs next, which is empty after the last one of a chunk.
+  RowRange get_next_rows() const { return next_rows_; }
   uint32_t get_row_count() const { return rows_.get_row_count(); }
   // The tiles of one chunk run in order on one thread, so sums per chunk are deterministic.
   uint32_t get_chunk_index() const { return chunk_index_; }
 
   // Queues the rows of `matrix` that the following tile will use.
   void prefetch_next_rows(const Matrix& matrix) const {
-    const LocalRowId end = std::min<size_t>(size_t{rows_.end} + get_row_count(), matrix.get_view().row_count);
-    if (rows_.end < end) {
-      get_prefetch_queue().add_rows(matrix.get_rows({rows_.end, end}));
+    if (next_rows_.end <= matrix.get_view().row_count) {
+      get_prefetch_queue().add_rows(matrix.get_rows(next_rows_));
     }
   }
 
   // The same for an array with one value per row.
   template <typename Values>
   void prefetch_next_values(const Values& values) const {
-    get_prefetch_queue().add_values(std::span(values), rows_.end, get_row_count());
+    get_prefetch_queue().add_values(std::span(values), next_rows_.begin, next_rows_.get_row_count());
   }
 
   // Uninitialized and aligned to a cache line.
@@ -65,6 +66,7 @@ class Tile {
 
  private:
   RowRange rows_;
+  RowRange next_rows_;
   uint32_t chunk_index_;
   std::span<std::byte> scratch_;
 };

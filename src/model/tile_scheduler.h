@@ -7,6 +7,7 @@
 
 #include "common/large_vector.h"
 #include "common/numa.h"
+#include "common/scope_exit.h"
 #include "model/model_spec.h"
 #include "model/tile.h"
 
@@ -39,9 +40,13 @@ class TileScheduler {
     const size_t chunk_count = std::min<size_t>(chunk_count_, tile_count);
     run_tasks_by_numa_node(pool_, chunk_count, [&](size_t chunk_index, int thread_index) {
       const size_t end = (chunk_index + 1) * tile_count / chunk_count;
+      PrefetchQueue& queue = get_prefetch_queue();
+      const ScopeExit finish_tiles([&] { queue.finish_tiles(); });
       for (size_t tile_index = chunk_index * tile_count / chunk_count; tile_index < end; ++tile_index) {
-        get_prefetch_queue().clear_rows();
-        body(Tile(get_tile_rows(rows, tile_row_count_, tile_index), chunk_index, scratch_[thread_index]));
+        queue.start_tile();
+        body(Tile(get_tile_rows(rows, tile_row_count_, tile_index),
+                  tile_index + 1 < end ? get_tile_rows(rows, tile_row_count_, tile_index + 1) : RowRange(),
+                  chunk_index, scratch_[thread_index]));
       }
     });
   }
