@@ -66,6 +66,7 @@ inline void reorder_owned_rows(LocalGraph& graph, ThreadPool& pool) {
   }
   move_boundary_rows_first(graph, rows, pool);
   graph.input_node_ids.insert(graph.input_node_ids.end(), halo_nodes.begin(), halo_nodes.end());
+  graph.dataset_positions.insert(graph.dataset_positions.end(), halo_nodes.begin(), halo_nodes.end());
   auto next_row = rows.begin();
   for (NeighborRows& neighbor : graph.neighbors) {
     std::ranges::generate(neighbor.boundary_rows, [&] { return *next_row++; });

@@ -134,6 +134,7 @@ class PartitionBuilder {
     hub_splitter_.attach_edges(halo_nodes, graph_);
     layout_.mean_halo_rows = graph_.mean_halo_rows;
     find_boundary_rows(boundary_nodes);
+    graph_.dataset_positions.insert(graph_.dataset_positions.end(), halo_nodes.begin(), halo_nodes.end());
     index_boundary_rows();
     list_neighbor_rows();
     fetch_halo_node_ids();

@@ -65,6 +65,9 @@ void permute_edges(LocalGraph& graph, std::span<const LocalRowId> old_rows,
 }  // namespace
 
 void move_boundary_rows_first(LocalGraph& graph, std::span<LocalRowId> boundary_rows, ThreadPool& pool) {
+  LargeVector<LocalRowId>& old_rows = graph.dataset_positions;
+  old_rows.resize(graph.owned_count);
+  std::iota(old_rows.begin(), old_rows.end(), 0);
   if (boundary_rows.empty()) {
     graph.interior_begin = 0;
     return;
@@ -73,8 +76,6 @@ void move_boundary_rows_first(LocalGraph& graph, std::span<LocalRowId> boundary_
   for (const LocalRowId row : boundary_rows) {
     is_boundary[row] = true;
   }
-  std::vector<LocalRowId> old_rows(graph.owned_count);
-  std::iota(old_rows.begin(), old_rows.end(), 0);
   graph.interior_begin = std::stable_partition(old_rows.begin(), old_rows.end(),
                                                [&](LocalRowId row) { return is_boundary[row]; }) -
                          old_rows.begin();

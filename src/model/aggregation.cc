@@ -7,10 +7,10 @@
 namespace halograph {
 namespace {
 
-// Also prefetches those of the following destinations.
-const float* get_scales(const LargeVector<float>& scales, RowRange destinations) {
-  get_prefetch_queue().add_values(std::span(scales), destinations.end, destinations.get_row_count());
-  return scales.empty() ? nullptr : scales.data() + destinations.begin;
+// Those of a destination tile. It also prefetches the next tile's.
+const float* get_scales(const LargeVector<float>& scales, const Tile& tile) {
+  tile.prefetch_next_values(scales);
+  return scales.empty() ? nullptr : scales.data() + tile.get_rows().begin;
 }
 
 }  // namespace
@@ -46,7 +46,7 @@ Aggregation::Aggregation(const ModelContext& context, CsrMatrix edges, LargeVect
 
 void Aggregation::aggregate_rows(const Tile& tile, const Matrix& sources, const MatrixView& output) const {
   edges_.prefetch_tile(tile.get_next_rows(), sources.get_view());
-  edges_.multiply_tile(tile.get_rows(), sources, get_scales(scales_, tile.get_rows()), output);
+  edges_.multiply_tile(tile.get_rows(), sources, get_scales(scales_, tile), output);
 }
 
 MatrixView Aggregation::select_own_rows(const Tile& tile, const Matrix& sources,
@@ -65,8 +65,7 @@ void Aggregation::copy_own_rows(const Tile& tile, const Matrix& sources, const M
 
 void Aggregation::store_gradient(const Tile& tile, const MatrixView& gradient,
                                  const Matrix& scaled_gradients) const {
-  copy_rows(gradient, scaled_gradients.get_rows(tile.get_rows()),
-            {.row_scales = get_scales(scales_, tile.get_rows())});
+  copy_rows(gradient, scaled_gradients.get_rows(tile.get_rows()), {.row_scales = get_scales(scales_, tile)});
 }
 
 void Aggregation::aggregate_gradient(const Tile& tile, const Matrix& scaled_gradients,
@@ -75,27 +74,34 @@ void Aggregation::aggregate_gradient(const Tile& tile, const Matrix& scaled_grad
   get_transpose(tile).multiply_tile(tile.get_rows(), scaled_gradients, nullptr, output);
 }
 
-void Aggregation::scatter_own_rows(const Tile& tile, const Matrix& values, const MatrixView& output,
-                                   bool accumulate) const {
-  RowRange destinations = tile.get_rows();
-  CopyOptions options{.accumulate = accumulate};
-  if (destination_count_ != context_.owned_count) {
-    const size_t tile_index = tile.get_rows().begin / context_.scheduler.get_tile_row_count();
-    destinations = {tile_destinations_[tile_index], tile_destinations_[tile_index + 1]};
-    options.destination_rows = context_.training_rows.data() + destinations.begin;
-    options.first_destination_row = tile.get_rows().begin;
-    const RowRange next{destinations.end,
-                        tile_destinations_[std::min(tile_index + 2, tile_destinations_.size() - 1)]};
-    const MatrixView next_rows = values.get_rows(next);
-    get_prefetch_queue().add_values(context_.training_rows, next.begin, next.get_row_count());
-    get_prefetch_queue().add_values(next_rows.get_bytes(), 0, next_rows.get_bytes().size());
-    if (!accumulate) {
-      fill_with_zeros(output);
-    }
+RowRange Aggregation::find_destinations(RowRange tile_rows) const {
+  if (destination_count_ == context_.owned_count || tile_rows.get_row_count() == 0) {
+    return tile_rows;
   }
-  options.row_scales = accumulate ? nullptr : get_scales(inverse_scales_, destinations);
-  if (destinations.get_row_count() > 0) {
-    copy_rows(values.get_rows(destinations), output, options);
+  const size_t tile_index = tile_rows.begin / context_.scheduler.get_tile_row_count();
+  return {tile_destinations_[tile_index], tile_destinations_[tile_index + 1]};
+}
+
+Tile Aggregation::select_destinations(const Tile& tile) const {
+  return tile.replace_rows(find_destinations(tile.get_rows()), find_destinations(tile.get_next_rows()));
+}
+
+void Aggregation::load_gradient(const Tile& destinations, const Matrix& scaled_gradients,
+                                const MatrixView& output) const {
+  copy_rows(scaled_gradients.get_rows(destinations.get_rows()), output,
+            {.row_scales = get_scales(inverse_scales_, destinations)});
+}
+
+void Aggregation::add_own_rows(const Tile& tile, const MatrixView& values, const MatrixView& output) const {
+  CopyOptions options{.accumulate = true};
+  if (destination_count_ != context_.owned_count) {
+    const Tile destinations = select_destinations(tile);
+    destinations.prefetch_next_values(context_.training_rows);
+    options.destination_rows = context_.training_rows.data() + destinations.get_rows().begin;
+    options.first_destination_row = tile.get_rows().begin;
+  }
+  if (values.row_count > 0) {
+    copy_rows(values, output, options);
   }
 }
 

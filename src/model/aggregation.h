@@ -37,18 +37,16 @@ class Aggregation {
   void store_gradient(const Tile& tile, const MatrixView& gradient, const Matrix& scaled_gradients) const;
   // For a source tile: output = transpose(A) * gradients.
   void aggregate_gradient(const Tile& tile, const Matrix& scaled_gradients, const MatrixView& output) const;
-  // For an owned source tile: writes each row's own gradient, which is zero unless it is a destination.
-  void load_own_gradient(const Tile& tile, const Matrix& scaled_gradients, const MatrixView& output) const {
-    scatter_own_rows(tile, scaled_gradients, output, /*accumulate=*/false);
-  }
-  // For an owned source tile: adds to each destination its row of `values`, which are not scaled.
-  void add_own_rows(const Tile& tile, const Matrix& values, const MatrixView& output) const {
-    scatter_own_rows(tile, values, output, /*accumulate=*/true);
-  }
+  // For an owned source tile: the destinations among its rows, which need not be a whole destination tile.
+  Tile select_destinations(const Tile& tile) const;
+  // Undoes store_gradient for any range of destinations.
+  void load_gradient(const Tile& destinations, const Matrix& scaled_gradients,
+                     const MatrixView& output) const;
+  // For an owned source tile: adds `values`, with one row for each of select_destinations, to their own rows.
+  void add_own_rows(const Tile& tile, const MatrixView& values, const MatrixView& output) const;
 
  private:
-  void scatter_own_rows(const Tile& tile, const Matrix& values, const MatrixView& output,
-                        bool accumulate) const;
+  RowRange find_destinations(RowRange tile_rows) const;
   const SparseMatrix& get_transpose(const Tile& tile) const {
     return tile.get_rows().begin < context_.owned_count ? owned_transpose_ : halo_transpose_;
   }

@@ -58,12 +58,12 @@ class FreshBoundary {
 // The argument `point` counts from Model::get_first_cached_point. In a pass the model calls, for each point
 // in ascending order:
 //
-//   write_embeddings (owned rows below interior_begin), send_embeddings, <interior rows>,
+//   write_embeddings (owned rows below interior_begin), send_embeddings,
 //   wait_for_embeddings, read_halo_embeddings (all halo rows)
 //
 // and then, for each point in descending order:
 //
-//   write_halo_gradients (the rows of get_required_gradient_rows), send_gradients, <interior rows>,
+//   write_halo_gradients (the rows of get_required_gradient_rows), send_gradients,
 //   wait_for_gradients, add_remote_gradients (owned rows below interior_begin)
 //
 // Methods that take a tile see each row once per pass, in any order. They run concurrently on disjoint rows,

@@ -90,7 +90,7 @@ class ConvolutionFactory final : public LayerFactory {
     feature_aggregate_ = Matrix(ElementType::kFloat32,
                                 context.owned_count + (context.has_halo_outputs ? context.halo_count : 0),
                                 context.spec.feature_count);
-    context.scheduler.run_tiles({0, context.owned_count}, [&](const Tile& tile) {
+    context.scheduler.run_tiles(context.grid.owned_tiles, [&](const Tile& tile) {
       owned_edges_.get_aggregation().aggregate_rows(tile, context.features,
                                                     feature_aggregate_.get_rows(tile.get_rows()));
     });

@@ -146,6 +146,11 @@ class SourceSideConvolution final : public Convolution {
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
     add_column_sums(gradient, bias_.get_gradient(tile));
     get_aggregation().store_gradient(tile, gradient, gradients_);
+    if (has_sparse_self_term()) {
+      tile.prefetch_next_rows(gradients_);
+      const PackedMatrix own_rows = tile.pack_operand(select_own_rows(tile));
+      self_weight_->add_gradient(tile, Tile(tile).pack_operand(gradient), own_rows);
+    }
   }
 
   void compute_message_gradient(Tile tile, const MatrixView& gradient) override {
@@ -153,7 +158,8 @@ class SourceSideConvolution final : public Convolution {
   }
 
   void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
-    const bool has_self_term = self_weight_ != nullptr && tile.get_rows().begin < context_.owned_count;
+    const bool is_owned = tile.get_rows().begin < context_.owned_count;
+    const bool has_self_term = self_weight_ != nullptr && is_owned && !has_sparse_self_term();
     const MatrixView message_gradient = tile.allocate_rows(kFloat32, output_width_);
     const MatrixView own_gradient = tile.allocate_rows(kFloat32, has_self_term ? output_width_ : 0);
     compute_message_gradient(tile, message_gradient);
@@ -163,7 +169,7 @@ class SourceSideConvolution final : public Convolution {
     const PackedMatrix input = tile.pack_operand(input_.get_rows(tile.get_rows()));
     neighbor_weight_.add_gradient(tile, Tile(tile).pack_operand(message_gradient), input);
     if (has_self_term) {
-      get_aggregation().load_own_gradient(tile, gradients_, own_gradient);
+      get_aggregation().load_gradient(tile, gradients_, own_gradient);
       self_weight_->add_gradient(tile, Tile(tile).pack_operand(own_gradient), input);
     }
     if (gradients.input) {
@@ -171,10 +177,27 @@ class SourceSideConvolution final : public Convolution {
           {{message_gradient, &neighbor_weight_.get_backward()},
            {own_gradient, has_self_term ? &self_weight_->get_backward() : nullptr}}};
       multiply_rows(std::span(terms).first(has_self_term ? 2 : 1), *gradients.input);
+      if (is_owned && has_sparse_self_term()) {
+        add_sparse_self_term(tile, *gradients.input);
+      }
     }
   }
 
  private:
+  // Whether only some owned rows are destinations. The products of the self weight then skip the others.
+  bool has_sparse_self_term() const {
+    return self_weight_ != nullptr && get_aggregation().get_destination_count() != context_.owned_count;
+  }
+
+  void add_sparse_self_term(const Tile& tile, const MatrixView& input_gradient) const {
+    Tile destinations = get_aggregation().select_destinations(tile);
+    const MatrixView gradient = destinations.allocate_rows(kFloat32, output_width_);
+    const MatrixView product = destinations.allocate_rows(kFloat32, input_width_);
+    get_aggregation().load_gradient(destinations, gradients_, gradient);
+    multiply_rows(gradient, self_weight_->get_backward(), product);
+    get_aggregation().add_own_rows(tile, product, input_gradient);
+  }
+
   MatrixView select_own_rows(Tile& tile) const {
     return self_weight_
                ? get_aggregation().select_own_rows(tile, input_, tile.allocate_rows(kFloat32, input_width_))
@@ -223,7 +246,9 @@ class DestinationSideConvolution final : public Convolution {
     }
     get_aggregation().aggregate_gradient(tile, aggregates_, *gradients.input);
     if (self_weight_ != nullptr && tile.get_rows().begin < context_.owned_count) {
-      get_aggregation().add_own_rows(tile, own_rows_, *gradients.input);
+      const Tile destinations = get_aggregation().select_destinations(tile);
+      destinations.prefetch_next_rows(own_rows_);
+      get_aggregation().add_own_rows(tile, get_own_rows(destinations), *gradients.input);
     }
   }
 

@@ -122,8 +122,9 @@ class ComputedPoint final : public ExchangePoint {
   }
 
   void run_backward_pass() const override {
-    propagate_local_tiles({0, context_.owned_count});
-    propagate_local_tiles(context_.grid.halo);
+    for (const TileOrder* tiles : {&context_.grid.owned_tiles, &context_.grid.halo_tiles}) {
+      context_.scheduler.run_tiles(*tiles, [&](const Tile& tile) { propagate_local_tile(tile); });
+    }
   }
 };
 

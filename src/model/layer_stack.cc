@@ -88,10 +88,8 @@ void LayerStack::run_feature_pass(const Body& body) {
   if (layer.is_input_precomputed()) {
     return;
   }
-  const LocalRowId owned_count = context_.owned_count;
-  for (const RowRange rows :
-       {RowRange{0, owned_count}, RowRange{owned_count, owned_count + context_.halo_count}}) {
-    context_.scheduler.run_tiles(rows, [&](const Tile& tile) { body(layer, tile); });
+  for (const TileOrder* tiles : {&context_.grid.owned_tiles, &context_.grid.halo_tiles}) {
+    context_.scheduler.run_tiles(*tiles, [&](const Tile& tile) { body(layer, tile); });
   }
 }
 

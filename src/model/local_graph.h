@@ -38,6 +38,10 @@ struct LocalGraph {
   LargeVector<float> edge_weights;          // [edge_count], or empty
   LargeVector<float> edge_features;         // [edge_count, edge_feature_count]
 
+  // [owned_count + halo_count], or empty. Among the owned and among the halo rows, these ascend in the
+  // dataset's order, in which nodes with common neighbors are close.
+  LargeVector<uint32_t> dataset_positions;
+
   uint32_t feature_count = 0;
   LargeVector<float> features;  // [owned_count, feature_count]
   NodeTargets targets;          // of the owned rows

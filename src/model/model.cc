@@ -33,6 +33,15 @@ std::vector<LocalRowId> find_training_rows(const NodeTargets& targets) {
   return rows;
 }
 
+TileOrder sort_training_tiles(const LocalGraph& graph, std::span<const LocalRowId> training_rows,
+                              const TileScheduler& scheduler) {
+  std::vector<uint32_t> positions(graph.dataset_positions.empty() ? 0 : training_rows.size());
+  for (size_t index = 0; index < positions.size(); ++index) {
+    positions[index] = graph.dataset_positions[training_rows[index]];
+  }
+  return scheduler.sort_tiles({0, static_cast<LocalRowId>(training_rows.size())}, positions);
+}
+
 // Takes the owned rows' features from `graph` and fetches the halo rows'.
 Matrix load_features(LocalGraph& graph, const PartialMeans& partial_means, StaticExchange& exchange,
                      TileScheduler& scheduler) {
@@ -75,6 +84,7 @@ class TiledModel final : public Model {
               agree_on_read_rows(graph, rows_.training_rows, exchange),
               make_row_plan(graph.neighbors, &rows_.loss_masks, rows_.grid, rows_.partial_means, scheduler_),
               make_row_plan(graph.neighbors, nullptr, rows_.grid, rows_.partial_means, scheduler_)},
+        training_tiles_(sort_training_tiles(graph, rows_.training_rows, scheduler_)),
         target_statistics_(compute_target_statistics(spec, graph.targets)),
         loss_(make_loss(spec_, std::move(graph.targets), rows_.training_rows, exchange)),
         chunk_losses_(scheduler_.get_chunk_count()) {
@@ -100,7 +110,7 @@ class TiledModel final : public Model {
     LayerStack& layers = *layers_;
     Layer& output_layer = layers.run_forward_passes(weights, step, boundary, nullptr);
     std::ranges::fill(chunk_losses_, 0);
-    scheduler_.run_tiles({0, static_cast<LocalRowId>(rows_.training_rows.size())}, [&](Tile tile) {
+    scheduler_.run_tiles(training_tiles_, [&](Tile tile) {
       const MatrixView scores = tile.allocate_rows(kFloat32, spec_.output_count);
       output_layer.compute_output(tile, scores);
       chunk_losses_[tile.get_chunk_index()] += loss_->compute_gradient(tile, scores);
@@ -133,7 +143,7 @@ class TiledModel final : public Model {
     if (ranked_scores != nullptr) {
       *ranked_scores = RankedScores(rows_.owned_count, MetricLayout(spec_).get_ranking_count());
     }
-    scheduler_.run_tiles({0, rows_.owned_count}, [&](Tile tile) {
+    scheduler_.run_tiles(rows_.grid.owned_tiles, [&](Tile tile) {
       const MatrixView scores = tile.allocate_rows(kFloat32, spec_.output_count);
       output_layer.compute_output(tile, scores);
       if (outputs != nullptr) {
@@ -166,6 +176,7 @@ class TiledModel final : public Model {
   ModelSpec spec_;
   TileScheduler scheduler_;
   PartitionRows rows_;
+  TileOrder training_tiles_;
   std::vector<float> target_statistics_;
   std::unique_ptr<Loss> loss_;
   std::vector<double> chunk_losses_;

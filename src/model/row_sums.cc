@@ -7,7 +7,9 @@ namespace halograph {
 RowGrid::RowGrid(const LocalGraph& graph, const TileScheduler& scheduler)
     : boundary(scheduler.align_to_tiles({0, graph.owned_count}, {0, graph.interior_begin})),
       interior{boundary.end, graph.owned_count},
-      halo{graph.owned_count, graph.owned_count + graph.halo_count} {}
+      halo{graph.owned_count, graph.owned_count + graph.halo_count},
+      owned_tiles(scheduler.sort_tiles({0, graph.owned_count}, graph.dataset_positions)),
+      halo_tiles(scheduler.sort_tiles(halo, graph.dataset_positions)) {}
 
 RowSums::RowSums(CsrMatrix terms, const RowGrid& grid, const TileScheduler& scheduler)
     : sum_count_(terms.get_row_count()) {

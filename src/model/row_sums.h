@@ -14,6 +14,9 @@ struct RowGrid {
   RowRange boundary;  // the owned tiles that other partitions may read
   RowRange interior;
   RowRange halo;
+  // The orders with the best locality; see TileScheduler::sort_tiles.
+  TileOrder owned_tiles;
+  TileOrder halo_tiles;
 };
 
 class RowSums {

@@ -22,7 +22,9 @@ class StalePoint final : public ExchangePoint {
     TileScheduler& scheduler = context_.scheduler;
     const LocalRowId written_end =
         boundary_.needs_all_owned_rows() ? context_.owned_count : context_.grid.boundary.end;
-    scheduler.run_tiles({0, written_end}, [&](const Tile& tile) { write_owned_tile(tile); });
+    scheduler.run_tiles(context_.grid.owned_tiles, [&](const Tile& tile) {
+      tile.get_rows().begin < written_end ? write_owned_tile(tile) : compute_tile(tile);
+    });
     if (means_.get_sum_count() > 0) {
       scheduler.run_tiles({0, means_.get_sum_count()}, [&](Tile tile) {
         const MatrixView means = means_.compute_sums(tile, activations_);
@@ -30,7 +32,6 @@ class StalePoint final : public ExchangePoint {
       });
     }
     boundary_.send_embeddings(boundary_point_);
-    compute_local_tiles({written_end, context_.owned_count});
     boundary_.wait_for_embeddings(boundary_point_);
     scheduler.run_tiles(context_.grid.halo, [&](const Tile& tile) { read_halo_tile(tile); });
   }
@@ -38,7 +39,6 @@ class StalePoint final : public ExchangePoint {
   void run_backward_pass() const override {
     TileScheduler& scheduler = context_.scheduler;
     propagate_halo_tiles();
-    propagate_local_tiles(context_.grid.interior);
     boundary_.wait_for_gradients(boundary_point_);
     const Matrix& mean_gradients = gradient_buffers_.get_matrix(means_.get_sum_count(), hidden_width_);
     scheduler.run_tiles({0, means_.get_sum_count()}, [&](const Tile& tile) {
@@ -46,7 +46,10 @@ class StalePoint final : public ExchangePoint {
       fill_with_zeros(gradient);
       boundary_.add_remote_gradients(boundary_point_, make_mean_tile(tile, gradient), nullptr);
     });
-    scheduler.run_tiles(context_.grid.boundary, [&](Tile tile) {
+    scheduler.run_tiles(context_.grid.owned_tiles, [&](Tile tile) {
+      if (tile.get_rows().begin >= context_.grid.interior.begin) {
+        return propagate_local_tile(tile);
+      }
       const MatrixView gradient = compute_activation_gradient(tile);
       means_.add_gradients(tile, mean_gradients, gradient);
       apply_derivative(tile, gradient);

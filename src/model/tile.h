@@ -28,6 +28,11 @@ class Tile {
   // The tiles of one chunk run in order on one thread, so sums per chunk are deterministic.
   uint32_t get_chunk_index() const { return chunk_index_; }
 
+  // Other rows with this tile's chunk and free scratch memory.
+  Tile replace_rows(RowRange rows, RowRange next_rows) const {
+    return {rows, next_rows, chunk_index_, scratch_};
+  }
+
   // Queues the rows of `matrix` that the following tile will use.
   void prefetch_next_rows(const Matrix& matrix) const {
     if (next_rows_.end <= matrix.get_view().row_count) {

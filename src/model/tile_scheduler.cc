@@ -1,5 +1,7 @@
 #include "model/tile_scheduler.h"
 
+#include <numeric>
+
 namespace halograph {
 namespace {
 
@@ -41,6 +43,18 @@ TileScheduler::TileScheduler(const ModelSpec& spec, LocalRowId owned_count, Thre
   for (LargeVector<std::byte>& scratch : scratch_) {
     scratch.resize(kScratchTileCount * tile_row_count_ * std::max(get_max_width(spec), 32U) * sizeof(float));
   }
+}
+
+TileOrder TileScheduler::sort_tiles(RowRange rows, std::span<const uint32_t> positions) const {
+  TileOrder order(rows);
+  order.tile_indices.resize(positions.empty() ? 0
+                                              : divide_rounding_up(rows.get_row_count(), tile_row_count_));
+  std::iota(order.tile_indices.begin(), order.tile_indices.end(), 0);
+  std::ranges::stable_sort(order.tile_indices, {}, [&](uint32_t tile_index) {
+    const RowRange tile = get_tile_rows(rows, tile_row_count_, tile_index);
+    return positions[std::midpoint(tile.begin, tile.end)];
+  });
+  return order;
 }
 
 RowRange TileScheduler::align_to_tiles(RowRange grid, RowRange rows) const {

@@ -19,6 +19,14 @@ constexpr size_t kChunksPerThread = 8;
 // The chunks' gradient sums, and the part of the threads' scratch memory that every pass touches.
 size_t estimate_scheduler_bytes(const ModelSpec& spec, LocalRowId owned_count);
 
+// The tiles of a range of rows, in the order in which a pass visits them.
+struct TileOrder {
+  explicit TileOrder(RowRange all_rows) : rows(all_rows) {}
+
+  RowRange rows;
+  std::vector<uint32_t> tile_indices;  // empty for the ascending order
+};
+
 // A pass is divided into fixed chunks of consecutive tiles, which threads take dynamically. Each chunk index
 // has its own sums, so the result depends on the thread count but not on timing.
 class TileScheduler {
@@ -33,20 +41,33 @@ class TileScheduler {
   // The smallest range of whole tiles of `grid` that contains `rows`.
   RowRange align_to_tiles(RowRange grid, RowRange rows) const;
 
+  // Orders the tiles of `rows` by the position of their middle rows. `positions` is indexed by row, or is
+  // empty for the ascending order. Rows are stored in classes, such as boundary and interior rows, that read
+  // the same sources. In this order, a pass reads those from the memory once instead of once per class.
+  TileOrder sort_tiles(RowRange rows, std::span<const uint32_t> positions) const;
+
   // Calls body(Tile) for the tiles of `rows`, the first of which starts at rows.begin.
   template <typename Body>
   void run_tiles(RowRange rows, const Body& body) {
-    const size_t tile_count = divide_rounding_up(rows.get_row_count(), tile_row_count_);
+    run_tiles(TileOrder(rows), body);
+  }
+
+  template <typename Body>
+  void run_tiles(const TileOrder& order, const Body& body) {
+    const size_t tile_count = divide_rounding_up(order.rows.get_row_count(), tile_row_count_);
     const size_t chunk_count = std::min<size_t>(chunk_count_, tile_count);
+    const auto get_rows = [&](size_t index) {
+      return get_tile_rows(order.rows, tile_row_count_,
+                           order.tile_indices.empty() ? index : order.tile_indices[index]);
+    };
     run_tasks_by_numa_node(pool_, chunk_count, [&](size_t chunk_index, int thread_index) {
       const size_t end = (chunk_index + 1) * tile_count / chunk_count;
       PrefetchQueue& queue = get_prefetch_queue();
       const ScopeExit finish_tiles([&] { queue.finish_tiles(); });
-      for (size_t tile_index = chunk_index * tile_count / chunk_count; tile_index < end; ++tile_index) {
+      for (size_t index = chunk_index * tile_count / chunk_count; index < end; ++index) {
         queue.start_tile();
-        body(Tile(get_tile_rows(rows, tile_row_count_, tile_index),
-                  tile_index + 1 < end ? get_tile_rows(rows, tile_row_count_, tile_index + 1) : RowRange(),
-                  chunk_index, scratch_[thread_index]));
+        body(Tile(get_rows(index), index + 1 < end ? get_rows(index + 1) : RowRange(), chunk_index,
+                  scratch_[thread_index]));
       }
     });
   }
