@@ -31,24 +31,45 @@ class Convolution : public Layer {
     return context_.is_stale_pass ? aggregations_.stale : aggregations_.fresh;
   }
 
+  bool has_rectified_own_rows() const {
+    return self_weight_ != nullptr && self_weight_->gradient.is_transposed();
+  }
+
   // `own_rows` is unused without a self weight.
   void multiply_by_weights(const MatrixView& aggregate, const MatrixView& own_rows,
                            const MatrixView& output) const {
     const std::array<ProductTerm, 2> terms = {
         {{aggregate, &neighbor_weight_.get_forward()},
          {own_rows, self_weight_ ? &self_weight_->get_forward() : nullptr}}};
-    multiply_rows(std::span(terms).first(self_weight_ ? 2 : 1), output, {.bias = bias_.values.data()});
+    const ProductOptions options{.bias = bias_.values.data()};
+    has_rectified_own_rows() ? multiply_rectified_rows(terms, output, options)
+                             : multiply_rows(std::span(terms).first(self_weight_ ? 2 : 1), output, options);
   }
 
   // The derivative of multiply_by_weights with respect to the weights and the bias.
   void add_weight_gradients(Tile tile, const MatrixView& gradient, const MatrixView& aggregate,
                             const MatrixView& own_rows) {
     add_column_sums(gradient, bias_.get_gradient(tile));
+    if (!neighbor_weight_.gradient.is_transposed()) {
+      return add_gradient_products(tile, gradient, aggregate, self_weight_ ? &own_rows : nullptr);
+    }
     const PackedMatrix packed_gradient = tile.pack_operand(gradient);
     neighbor_weight_.add_gradient(tile, packed_gradient, Tile(tile).pack_operand(aggregate));
     if (self_weight_ != nullptr) {
       self_weight_->add_gradient(tile, packed_gradient, Tile(tile).pack_operand(own_rows));
     }
+  }
+
+  // The gradients of both weights from one `left` operand; see LinearParameter::make_gradient_term. Without
+  // `self_rows`, the self weight has none.
+  void add_gradient_products(Tile tile, const MatrixView& left, const MatrixView& neighbor_rows,
+                             const MatrixView* self_rows) {
+    std::array<TransposedTerm, 2> terms = {
+        neighbor_weight_.make_gradient_term(tile, tile.pack_operand(neighbor_rows))};
+    if (self_rows != nullptr) {
+      terms[1] = self_weight_->make_gradient_term(tile, tile.pack_operand(*self_rows));
+    }
+    add_transposed_products(tile.pack_operand(left), std::span(terms).first(self_rows != nullptr ? 2 : 1));
   }
 
   const ModelContext& context_;
@@ -166,17 +187,17 @@ class SourceSideConvolution final : public Convolution {
     if (gradients.remote_messages) {
       copy_rows(*gradients.remote_messages, message_gradient, {.accumulate = true});
     }
-    const PackedMatrix input = tile.pack_operand(input_.get_rows(tile.get_rows()));
-    neighbor_weight_.add_gradient(tile, Tile(tile).pack_operand(message_gradient), input);
     if (has_self_term) {
       get_aggregation().load_gradient(tile, gradients_, own_gradient);
-      self_weight_->add_gradient(tile, Tile(tile).pack_operand(own_gradient), input);
     }
+    add_gradient_products(tile, input_.get_rows(tile.get_rows()), message_gradient,
+                          has_self_term ? &own_gradient : nullptr);
     if (gradients.input) {
       const std::array<ProductTerm, 2> terms = {
           {{message_gradient, &neighbor_weight_.get_backward()},
            {own_gradient, has_self_term ? &self_weight_->get_backward() : nullptr}}};
-      multiply_rows(std::span(terms).first(has_self_term ? 2 : 1), *gradients.input);
+      has_self_term ? multiply_rectified_rows(terms, *gradients.input)
+                    : multiply_rows(std::span(terms).first(1), *gradients.input);
       if (is_owned && has_sparse_self_term()) {
         add_sparse_self_term(tile, *gradients.input);
       }

@@ -89,8 +89,10 @@ LinearParameter& ParameterStore::get_linear(const std::string& key, bool needs_i
   const uint32_t input_count = layout.shape.at(1);
   if (!linears_.contains(key)) {
     linears_.emplace(
-        key, LinearParameter{layout, PackedWeights(ElementType::kFloat32, input_count, output_count), nullptr,
-                             GradientSums(layout, output_count, scheduler_.get_chunk_count())});
+        key,
+        LinearParameter{layout, PackedWeights(ElementType::kFloat32, input_count, output_count), nullptr,
+                        GradientSums(layout, needs_input_gradient ? input_count : output_count,
+                                     scheduler_.get_chunk_count(), /*is_transposed=*/needs_input_gradient)});
   }
   LinearParameter& linear = linears_.at(key);
   if (needs_input_gradient && linear.backward == nullptr) {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "kernels/gemm.h"
+#include "kernels/rectified_product.h"
 #include "model/model_spec.h"
 #include "model/tile_scheduler.h"
 
@@ -21,6 +21,7 @@ class GradientSums {
   GradientSums(const TensorLayout& layout, uint32_t row_count, uint32_t chunk_count,
                bool is_transposed = false);
 
+  bool is_transposed() const { return is_transposed_; }
   MatrixView get_sums(uint32_t chunk_index);
   // Adds the chunks in order and writes the tensor's part of `gradient`.
   void collect_gradient(std::span<float> gradient, ThreadPool& pool);
@@ -39,7 +40,15 @@ class GradientSums {
 struct LinearParameter {
   // Adds transpose(output_gradient) * input. Both come from Tile::pack_operand.
   void add_gradient(const Tile& tile, const PackedMatrix& output_gradient, const PackedMatrix& input) {
-    add_transposed_product(output_gradient, input, gradient.get_sums(tile.get_chunk_index()));
+    const bool is_transposed = gradient.is_transposed();
+    add_transposed_products(is_transposed ? input : output_gradient,
+                            std::array{make_gradient_term(tile, is_transposed ? output_gradient : input)});
+  }
+
+  // The left operand of the gradient's product is the one that a ReLU makes sparse: the input if it is
+  // hidden, which transposes the sums, and otherwise the output gradient. `right` is the other one.
+  TransposedTerm make_gradient_term(const Tile& tile, const PackedMatrix& right) {
+    return {right, gradient.get_sums(tile.get_chunk_index())};
   }
 
   const PackedWeights& get_forward() const { return forward; }
