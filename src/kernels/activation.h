@@ -21,11 +21,28 @@ struct Dropout {
 // The scalar definition of the mask.
 bool is_dropped(const Dropout& dropout, InputNodeId node, uint32_t column);
 
-// Writes the fp32 `values` to the fp32 `output` after ReLU and dropout. `nodes` has one entry
-// per row; it may be null if dropout.probability is 0. Unless it is null, the bit mask `active_mask` receives
-// where the ReLU is active, which the output does not show for a dropped element.
-void apply_relu_and_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
-                            const MatrixView& output, uint8_t* active_mask = nullptr);
+// The fp32 operands of ReLU and dropout, with equal shapes.
+struct ActivationOutput {
+  // Before the ReLU. A kernel that computes them in registers writes them only with `keeps_values`.
+  MatrixView values;
+  Dropout dropout;
+  const InputNodeId* nodes = nullptr;  // by row; may be null if dropout.probability is 0
+  MatrixView rows;                     // the result
+  bool keeps_values = false;
+  bool bypasses_cache = false;  // for `rows`; see TileScheduler::should_bypass_cache
+  // Unless it is null, receives a copy of `rows` with the same stride.
+  float* cached_rows = nullptr;
+  // Unless it is null, a bit mask of where the ReLU is active, which `rows` do not show for a dropped
+  // element.
+  uint8_t* active_mask = nullptr;
+};
+
+void write_activations(const ActivationOutput& output);
+
+inline void apply_relu_and_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
+                                   const MatrixView& output) {
+  write_activations({values, dropout, nodes, output});
+}
 
 // Dropout alone, which is also its own derivative, on the fp32 `values`.
 void apply_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes);

@@ -52,22 +52,28 @@ struct Accumulators {
                               const uint32_t*& panel, size_t depth) {
     const uint32_t* panel_end = panel + depth * kPanelWidth;
     do {
-      WordVector right[kVectorCount];
+      // The operand with fewer vectors stays in registers.
+      constexpr bool kKeepsLeft = kRowCount < kVectorCount;
+      asm("" : "+r"(panel));
       HALOGRAPH_UNROLL
-      for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
-        right[vector] = load_words(panel + vector * kLaneCount);
-      }
-      HALOGRAPH_UNROLL
-      for (uint32_t row = 0; row < kRowCount; ++row) {
-        const WordVector word = broadcast_word(left + row * row_step);
-        HALOGRAPH_UNROLL
-        for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
-          sums[row][vector] = Format::add_products(word, right[vector], sums[row][vector]);
-        }
+      for (uint32_t index = 0; index < kRowCount * kVectorCount; ++index) {
+        const size_t row = kKeepsLeft ? index % kRowCount : index / kVectorCount;
+        const size_t vector = kKeepsLeft ? index / kRowCount : index % kVectorCount;
+        sums[row][vector] = Format::add_products(broadcast_word(left + row * row_step),
+                                                 load_words(panel + vector * kLaneCount), sums[row][vector]);
       }
       left += depth_step;
       panel += kPanelWidth;
     } while (panel != panel_end);
+  }
+
+  HWY_INLINE void add_terms(std::span<const ProductTerm> terms, size_t first_row, uint32_t column) {
+    for (const ProductTerm& term : terms) {
+      const PackedMatrix& weights = term.weights->get_matrix();
+      const size_t row_step = term.rows.stride * sizeof(typename Format::Element) / sizeof(uint32_t);
+      add_product(static_cast<const uint32_t*>(term.rows.data) + first_row * row_step, row_step, 1,
+                  weights.words + weights.get_column_offset(column), weights.depth);
+    }
   }
 
   template <typename RowFormat>

@@ -25,12 +25,7 @@ struct RowProduct {
   template <typename Format, uint32_t kRowCount, uint32_t kVectorCount>
   HWY_INLINE void compute_block(uint32_t row, uint32_t column) const {
     Accumulators<Format, kRowCount, kVectorCount> block(options.bias ? options.bias + column : nullptr);
-    for (const ProductTerm& term : terms) {
-      const PackedMatrix& weights = term.weights->get_matrix();
-      const size_t row_step = term.rows.stride * sizeof(typename Format::Element) / sizeof(uint32_t);
-      block.add_product(static_cast<const uint32_t*>(term.rows.data) + row * row_step, row_step, 1,
-                        weights.words + weights.get_column_offset(column), weights.depth);
-    }
+    block.add_terms(terms, row, column);
     if (options.accumulate) {
       block.template add_rows<Float32Format>(output, row, column);
     } else if (options.adds_input) {

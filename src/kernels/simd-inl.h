@@ -124,6 +124,22 @@ HWY_INLINE void visit_column_count(size_t column_count, const Body& body) {
   }
 }
 
+// With `bypasses_cache`, `address` is aligned to a vector; see should_bypass_cache.
+template <uint32_t kCount>
+HWY_INLINE void store_block(const FloatVector (&values)[kCount], float* address, bool bypasses_cache) {
+  if (bypasses_cache) {
+    HALOGRAPH_UNROLL
+    for (size_t part = 0; part < kCount; ++part) {
+      hn::Stream(values[part], kFloats, address + part * kLaneCount);
+    }
+  } else {
+    HALOGRAPH_UNROLL
+    for (size_t part = 0; part < kCount; ++part) {
+      hn::StoreU(values[part], kFloats, address + part * kLaneCount);
+    }
+  }
+}
+
 // For a loop over rows that spends about `cycles_per_vector` on each kLaneCount values.
 HWY_INLINE void prefetch_during_row(size_t row, size_t column_count, size_t cycles_per_vector) {
   constexpr size_t kRowInterval = 8;

@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "kernels/activated_product.h"
 #include "kernels/rows.h"
 #include "model/architecture.h"
 
@@ -35,15 +36,25 @@ class Convolution : public Layer {
     return self_weight_ != nullptr && self_weight_->gradient.is_transposed();
   }
 
-  // `own_rows` is unused without a self weight.
-  void multiply_by_weights(const MatrixView& aggregate, const MatrixView& own_rows,
-                           const MatrixView& output) const {
-    const std::array<ProductTerm, 2> terms = {
+  // `own_rows` is unused without a self weight. With `activations`, whose values are `output`, it also writes
+  // those.
+  void multiply_by_weights(const MatrixView& aggregate, const MatrixView& own_rows, const MatrixView& output,
+                           const ActivationOutput* activations = nullptr) const {
+    const std::array<ProductTerm, 2> all_terms = {
         {{aggregate, &neighbor_weight_.get_forward()},
          {own_rows, self_weight_ ? &self_weight_->get_forward() : nullptr}}};
-    const ProductOptions options{.bias = bias_.values.data()};
-    has_rectified_own_rows() ? multiply_rectified_rows(terms, output, options)
-                             : multiply_rows(std::span(terms).first(self_weight_ ? 2 : 1), output, options);
+    const std::span terms = std::span(all_terms).first(self_weight_ ? 2 : 1);
+    const float* bias = bias_.values.data();
+    if (has_rectified_own_rows() && can_skip_zeros(output.column_count)) {
+      multiply_rectified_rows(terms, output, {.bias = bias});
+      if (activations != nullptr) {
+        write_activations(*activations);
+      }
+    } else if (activations != nullptr) {
+      multiply_and_activate(terms, bias, *activations);
+    } else {
+      multiply_rows(terms, output, {.bias = bias});
+    }
   }
 
   // The derivative of multiply_by_weights with respect to the weights and the bias.
@@ -99,9 +110,11 @@ class InputConvolution final : public Convolution {
   bool is_input_precomputed() const override { return true; }
 
   void compute_output(Tile tile, const MatrixView& output) override {
-    prefetch_inputs(tile);
-    const MatrixView aggregate = select_rows(tile, aggregate_);
-    multiply_by_weights(aggregate, select_rows(tile, input_), output);
+    multiply_inputs(tile, output, nullptr);
+  }
+
+  void compute_activations(Tile tile, const ActivationOutput& output) override {
+    multiply_inputs(tile, output.values, &output);
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
@@ -114,6 +127,12 @@ class InputConvolution final : public Convolution {
   void propagate_gradient(Tile /*tile*/, const SourceGradients& /*gradients*/) override {}
 
  private:
+  void multiply_inputs(Tile tile, const MatrixView& output, const ActivationOutput* activations) const {
+    prefetch_inputs(tile);
+    const MatrixView aggregate = select_rows(tile, aggregate_);
+    multiply_by_weights(aggregate, select_rows(tile, input_), output, activations);
+  }
+
   void prefetch_inputs(const Tile& tile) const {
     if (!get_aggregation().has_training_rows()) {
       tile.prefetch_next_rows(aggregate_);
@@ -143,6 +162,7 @@ class SourceSideConvolution final : public Convolution {
                        ? options.reusable_output->share_memory()
                        : Matrix(kFloat32, aggregations.stale.get_gradient_row_count(), output_width_)) {}
 
+  bool has_message_pass() const override { return transforms_first_; }
   uint32_t get_message_width() const override { return transforms_first_ ? output_width_ : 0; }
   const Matrix* get_messages() const override { return transforms_first_ ? &messages_ : nullptr; }
 
@@ -155,13 +175,16 @@ class SourceSideConvolution final : public Convolution {
 
   void compute_output(Tile tile, const MatrixView& output) override {
     if (!transforms_first_) {
-      const MatrixView aggregate = tile.allocate_rows(kFloat32, input_width_);
-      get_aggregation().aggregate_rows(tile, input_, aggregate);
-      return multiply_by_weights(aggregate, select_own_rows(tile), output);
+      return aggregate_and_multiply(tile, output, nullptr);
     }
     get_aggregation().aggregate_rows(tile, messages_, output);
     const ProductTerm term{select_own_rows(tile), self_weight_ ? &self_weight_->get_forward() : nullptr};
     multiply_rows({&term, self_weight_ ? 1U : 0U}, output, {.bias = bias_.values.data(), .accumulate = true});
+  }
+
+  void compute_activations(Tile tile, const ActivationOutput& output) override {
+    transforms_first_ ? Layer::compute_activations(tile, output)
+                      : aggregate_and_multiply(tile, output.values, &output);
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
@@ -205,6 +228,13 @@ class SourceSideConvolution final : public Convolution {
   }
 
  private:
+  void aggregate_and_multiply(Tile tile, const MatrixView& output,
+                              const ActivationOutput* activations) const {
+    const MatrixView aggregate = tile.allocate_rows(kFloat32, input_width_);
+    get_aggregation().aggregate_rows(tile, input_, aggregate);
+    multiply_by_weights(aggregate, select_own_rows(tile), output, activations);
+  }
+
   // Whether only some owned rows are destinations. The products of the self weight then skip the others.
   bool has_sparse_self_term() const {
     return self_weight_ != nullptr && get_aggregation().get_destination_count() != context_.owned_count;

@@ -40,13 +40,23 @@ void ExchangePoint::propagate_local_tiles(RowRange rows) const {
 
 void ExchangePoint::compute_tile(Tile tile, const MatrixView* values, uint8_t* active_mask) const {
   const RowRange rows = tile.get_rows();
-  Tile scratch = tile;
-  const MatrixView buffer = values ? *values : scratch.allocate_rows(ElementType::kFloat32, hidden_width_);
-  tile.prefetch_next_rows(activations_);
+  ActivationOutput output{
+      .values = values ? *values : tile.allocate_rows(ElementType::kFloat32, hidden_width_),
+      .dropout = dropout_,
+      .nodes = &context_.input_node_ids[rows.begin],
+      .rows = activations_.get_rows(rows),
+      .keeps_values = values != nullptr,
+      .bypasses_cache = context_.scheduler.should_bypass_cache(activations_),
+      .active_mask = active_mask};
+  MatrixView activations = output.rows;
+  if (!output.bypasses_cache) {
+    tile.prefetch_next_rows(activations_);
+  } else if (embeddings_ != nullptr || consumer_.has_message_pass()) {
+    activations = values ? tile.allocate_rows(ElementType::kFloat32, hidden_width_) : output.values;
+    output.cached_rows = activations.get_row(0);
+  }
   tile.prefetch_next_values(context_.input_node_ids);
-  producer_.compute_output(scratch, buffer);
-  const MatrixView activations = activations_.get_rows(rows);
-  apply_relu_and_dropout(buffer, dropout_, &context_.input_node_ids[rows.begin], activations, active_mask);
+  producer_.compute_activations(tile, output);
   if (embeddings_ != nullptr) {
     export_rows(activations, rows.begin, hidden_width_, *embeddings_);
   }

@@ -36,10 +36,19 @@ class Layer {
  public:
   virtual ~Layer() = default;
 
-  // Called once the tile's rows of LayerOptions::input are stored, while they are in the cache.
+  // Called once the tile's rows of LayerOptions::input are stored. `input_rows` has them in the cache.
   virtual void compute_messages(Tile /*tile*/, const MatrixView& /*input_rows*/) {}
 
+  // If not, pass 1 does nothing.
+  virtual bool has_message_pass() const { return true; }
+
   virtual void compute_output(Tile tile, const MatrixView& output) = 0;
+
+  // Pass 2 of a hidden layer together with its ReLU and dropout, which a layer may fuse with its last kernel.
+  virtual void compute_activations(Tile tile, const ActivationOutput& output) {
+    compute_output(tile, output.values);
+    write_activations(output);
+  }
 
   // May overwrite `gradient`.
   virtual void accept_output_gradient(Tile tile, const MatrixView& gradient) = 0;

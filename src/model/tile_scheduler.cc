@@ -1,5 +1,7 @@
 #include "model/tile_scheduler.h"
 
+#include <hwy/cache_control.h>
+
 #include <numeric>
 
 namespace halograph {
@@ -43,6 +45,18 @@ TileScheduler::TileScheduler(const ModelSpec& spec, LocalRowId owned_count, Thre
   for (LargeVector<std::byte>& scratch : scratch_) {
     scratch.resize(kScratchTileCount * tile_row_count_ * std::max(get_max_width(spec), 32U) * sizeof(float));
   }
+}
+
+bool TileScheduler::should_bypass_cache(const Matrix& matrix) const {
+  // Twice a core's share of the level 3 cache.
+  constexpr size_t kMaxCachedBytesPerThread = size_t{8} << 20;
+  return matrix.get_view().get_bytes().size() > kMaxCachedBytesPerThread * pool_.get_thread_count();
+}
+
+void TileScheduler::finish_chunk() {
+  get_prefetch_queue().finish_tiles();
+  // Makes non-temporal stores visible to the other threads.
+  hwy::FlushStream();
 }
 
 TileOrder TileScheduler::sort_tiles(RowRange rows, std::span<const uint32_t> positions) const {

@@ -41,6 +41,10 @@ class TileScheduler {
   // The smallest range of whole tiles of `grid` that contains `rows`.
   RowRange align_to_tiles(RowRange grid, RowRange rows) const;
 
+  // Whether a pass should write `matrix` with non-temporal stores, because it would leave the cache before
+  // its next use anyway. An ordinary store first reads its cache line from the memory.
+  bool should_bypass_cache(const Matrix& matrix) const;
+
   // Orders the tiles of `rows` by the position of their middle rows. `positions` is indexed by row, or is
   // empty for the ascending order. Rows are stored in classes, such as boundary and interior rows, that read
   // the same sources. In this order, a pass reads those from the memory once instead of once per class.
@@ -62,10 +66,9 @@ class TileScheduler {
     };
     run_tasks_by_numa_node(pool_, chunk_count, [&](size_t chunk_index, int thread_index) {
       const size_t end = (chunk_index + 1) * tile_count / chunk_count;
-      PrefetchQueue& queue = get_prefetch_queue();
-      const ScopeExit finish_tiles([&] { queue.finish_tiles(); });
+      const ScopeExit chunk_guard([] { finish_chunk(); });
       for (size_t index = chunk_index * tile_count / chunk_count; index < end; ++index) {
-        queue.start_tile();
+        get_prefetch_queue().start_tile();
         body(Tile(get_rows(index), index + 1 < end ? get_rows(index + 1) : RowRange(), chunk_index,
                   scratch_[thread_index]));
       }
@@ -73,6 +76,8 @@ class TileScheduler {
   }
 
  private:
+  static void finish_chunk();
+
   ThreadPool& pool_;
   uint32_t tile_row_count_;
   uint32_t chunk_count_;
