@@ -32,9 +32,7 @@ class Convolution : public Layer {
     return context_.is_stale_pass ? aggregations_.stale : aggregations_.fresh;
   }
 
-  bool has_rectified_own_rows() const {
-    return self_weight_ != nullptr && self_weight_->gradient.is_transposed();
-  }
+  bool has_rectified_own_rows() const { return self_weight_ != nullptr && self_weight_->has_hidden_input(); }
 
   // `own_rows` is unused without a self weight. With `activations`, whose values are `output`, it also writes
   // those.
@@ -61,7 +59,7 @@ class Convolution : public Layer {
   void add_weight_gradients(Tile tile, const MatrixView& gradient, const MatrixView& aggregate,
                             const MatrixView& own_rows) {
     add_column_sums(gradient, bias_.get_gradient(tile));
-    if (!neighbor_weight_.gradient.is_transposed()) {
+    if (!neighbor_weight_.has_hidden_input()) {
       return add_gradient_products(tile, gradient, aggregate, self_weight_ ? &own_rows : nullptr);
     }
     const PackedMatrix packed_gradient = tile.pack_operand(gradient);

@@ -107,11 +107,11 @@ class AttentionLayer final : public Layer {
         derivatives_(kFloat32, destinations_.get_count(), width_),
         score_gradients_(kFloat32, destinations_.get_count(), heads_.count) {}
 
-  void compute_messages(Tile tile, const MatrixView& /*input_rows*/) override {
+  void compute_messages(Tile tile, const MatrixView& input_rows) override {
     const RowRange rows = tile.get_rows();
     const MatrixView messages = tile.allocate_rows(kFloat32, width_);
     tile.prefetch_next_rows(messages_);
-    transform_.compute_product(tile, messages);
+    transform_.compute_product(tile, input_rows, messages);
     copy_rows(messages, messages_.get_rows(rows));
     const MatrixView scores = multiply_heads(tile, messages, repeat_row(source_vector_.values));
     source_terms_.store_term(AttentionTerms::kScore, rows.begin, scores);

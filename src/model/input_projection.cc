@@ -23,8 +23,8 @@ class InputProjection final : public Layer {
         activations_(activations),
         inner_(std::move(inner)) {}
 
-  void compute_messages(Tile tile, const MatrixView& /*input_rows*/) override {
-    project_features(tile);
+  void compute_messages(Tile tile, const MatrixView& input_rows) override {
+    project_features(tile, input_rows);
     inner_->compute_messages(tile, activations_.get_rows(tile.get_rows()));
   }
 
@@ -52,11 +52,11 @@ class InputProjection final : public Layer {
                : Dropout();
   }
 
-  void project_features(Tile tile) const {
+  void project_features(Tile tile, const MatrixView& features) const {
     const RowRange rows = tile.get_rows();
     const MatrixView values = tile.allocate_rows(ElementType::kFloat32, context_.spec.config.hidden);
     tile.prefetch_next_rows(activations_);
-    transform_.compute_product(tile, values);
+    transform_.compute_product(tile, features, values);
     multiply_rows({}, values, {.bias = bias_.values.data(), .accumulate = true});
     apply_relu_and_dropout(values, make_dropout(), &context_.input_node_ids[rows.begin],
                            activations_.get_rows(rows));

@@ -40,9 +40,9 @@ class GradientSums {
 struct LinearParameter {
   // Adds transpose(output_gradient) * input. Both come from Tile::pack_operand.
   void add_gradient(const Tile& tile, const PackedMatrix& output_gradient, const PackedMatrix& input) {
-    const bool is_transposed = gradient.is_transposed();
-    add_transposed_products(is_transposed ? input : output_gradient,
-                            std::array{make_gradient_term(tile, is_transposed ? output_gradient : input)});
+    add_transposed_products(
+        has_hidden_input() ? input : output_gradient,
+        std::array{make_gradient_term(tile, has_hidden_input() ? output_gradient : input)});
   }
 
   // The left operand of the gradient's product is the one that a ReLU makes sparse: the input if it is
@@ -51,6 +51,7 @@ struct LinearParameter {
     return {right, gradient.get_sums(tile.get_chunk_index())};
   }
 
+  bool has_hidden_input() const { return gradient.is_transposed(); }
   const PackedWeights& get_forward() const { return forward; }
   // Maps an output gradient to an input gradient. A caller of get_linear must have asked for it.
   const PackedWeights& get_backward() const { return *backward; }
@@ -83,6 +84,7 @@ class ParameterStore {
  public:
   ParameterStore(const ModelSpec& spec, const TileScheduler& scheduler);
 
+  // `needs_input_gradient` says that the input is hidden, and is equal in all calls with one key.
   LinearParameter& get_linear(const std::string& key, bool needs_input_gradient);
   // Excludes get_linear for the same key.
   TransposedParameter& get_transposed(const std::string& key);

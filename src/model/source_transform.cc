@@ -16,12 +16,16 @@ SourceTransform::SourceTransform(const ModelContext& context, const std::string&
   }
 }
 
-void SourceTransform::compute_product(const Tile& tile, const MatrixView& product) const {
+void SourceTransform::compute_product(const Tile& tile, const MatrixView& input_rows,
+                                      const MatrixView& product) const {
   if (sparse_input_ != nullptr) {
     fill_with_zeros(product);
     add_sparse_product(*sparse_input_, tile.get_rows().begin, sparse_weight_->values.get_view(), product);
+  } else if (weight_->has_hidden_input()) {
+    multiply_rectified_rows(std::array{ProductTerm{input_rows, &weight_->get_forward()}}, product);
   } else {
-    multiply_rows(input_.get_rows(tile.get_rows()), weight_->get_forward(), product);
+    tile.prefetch_next_rows(input_);
+    multiply_rows(input_rows, weight_->get_forward(), product);
   }
 }
 
@@ -31,6 +35,9 @@ void SourceTransform::propagate_gradient(Tile tile, const MatrixView& gradient,
     add_transposed_sparse_product(*sparse_input_, tile.get_rows().begin, gradient,
                                   sparse_weight_->gradient.get_sums(tile.get_chunk_index()));
     return;
+  }
+  if (!weight_->has_hidden_input()) {
+    tile.prefetch_next_rows(input_);
   }
   const PackedMatrix input = tile.pack_operand(input_.get_rows(tile.get_rows()));
   weight_->add_gradient(tile, Tile(tile).pack_operand(gradient), input);

@@ -16,7 +16,8 @@ class SourceTransform {
   SourceTransform(const ModelContext& context, const std::string& weight_key, const Matrix& input,
                   const CsrMatrix* sparse_features);
 
-  void compute_product(const Tile& tile, const MatrixView& product) const;
+  // `input_rows` are those of Layer::compute_messages.
+  void compute_product(const Tile& tile, const MatrixView& input_rows, const MatrixView& product) const;
 
   // Adds to the weight's gradient, and overwrites `input_gradient` if it is present.
   void propagate_gradient(Tile tile, const MatrixView& gradient,

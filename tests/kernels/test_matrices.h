@@ -3,6 +3,7 @@
 
 #include <array>
 #include <bit>
+#include <vector>
 
 #include "common/random.h"
 #include "kernels/matrix.h"
@@ -15,6 +16,11 @@ inline float get_element(const MatrixView& matrix, size_t row, size_t column) {
   return matrix.type == ElementType::kFloat32
              ? matrix.get_row(row)[column]
              : std::bit_cast<float>(uint32_t{matrix.get_row<uint16_t>(row)[column]} << 16);
+}
+
+// Of a contiguous fp32 matrix.
+inline std::vector<float> list_elements(const MatrixView& matrix) {
+  return {matrix.get_row(0), matrix.get_row(matrix.row_count)};
 }
 
 // An integer from -4 to 4. Sums of products of such values are exact, so tests can compare for equality.

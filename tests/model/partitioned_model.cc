@@ -48,6 +48,7 @@ LocalGraph make_local_graph(const TestGraph& graph, RowRange owned) {
   LocalGraph local{.edge_offsets = {0}, .feature_count = graph.feature_count};
   const std::vector<uint32_t> nodes = order_rows(graph, owned, local);
   local.input_node_ids.assign(nodes.begin(), nodes.end());
+  local.dataset_positions.assign(nodes.begin(), nodes.end());
   std::vector<LocalRowId> node_rows(graph.node_count);
   for (LocalRowId row = 0; row < nodes.size(); ++row) {
     node_rows[nodes[row]] = row;
