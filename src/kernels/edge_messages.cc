@@ -43,8 +43,14 @@ HWY_INLINE void visit_edges(const EdgeMessageOperands& operands, uint32_t row, c
   const auto get_values = [&](EdgeIndex entry)
                               HALOGRAPH_INLINE { return neighbors.get_row(indices[entry]) + column; };
   const EdgeIndex end = operands.edges.offsets[row + 1];
+  get_prefetch_queue().prefetch_lines(std::min(operands.edges.get_degree(row), kPrefetchEdgeCount) * kCount *
+                                      (operands.weight.row_count + 1));
   for (EdgeIndex entry = operands.edges.offsets[row]; entry < end; ++entry) {
-    __builtin_prefetch(get_values(std::min(entry + kPrefetchEdgeCount, last_entry)));
+    const float* later_values = get_values(std::min(entry + kPrefetchEdgeCount, last_entry));
+    HALOGRAPH_UNROLL
+    for (uint32_t offset = 0; offset < kCount * kLaneCount; offset += kColumnAlignment) {
+      __builtin_prefetch(later_values + offset);
+    }
     visit_edge(operands.edge_features + entry * operands.weight.row_count,
                load_vectors<Float32Format, kCount>(get_values(entry)));
   }
@@ -96,12 +102,25 @@ HWY_INLINE Vectors<kCount> sum_row_gradients(const EdgeMessageOperands& operands
   return sums;
 }
 
+// As visit_column_groups. Wider groups share each edge's index and features among more columns.
+template <typename Body>
+HWY_INLINE void visit_wide_column_groups(size_t column_count, const Body& body) {
+  constexpr size_t kWideCount = 4;
+  size_t first_column = 0;
+  for (; first_column + kWideCount * kLaneCount <= column_count; first_column += kWideCount * kLaneCount) {
+    body.template operator()<kWideCount>(first_column);
+  }
+  visit_column_groups(column_count - first_column, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+    body.template operator()<kCount>(first_column + column);
+  });
+}
+
 }  // namespace
 
 // The operands are copies, which no store of a vector can alias.
 void sum_messages(EdgeMessageOperands operands, RowRange rows, MatrixView sources, MatrixView sums) {
   for (uint32_t row = rows.begin; row < rows.end; ++row) {
-    visit_column_groups(sums.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+    visit_wide_column_groups(sums.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
       add_row_messages<kCount>(operands, row, sources, column, sums.get_row(row - rows.begin));
     });
   }
@@ -110,7 +129,7 @@ void sum_messages(EdgeMessageOperands operands, RowRange rows, MatrixView source
 void sum_gradients(EdgeMessageOperands operands, RowRange rows, MatrixView source_rows,
                    EdgeMessageGradients gradients) {
   for (uint32_t row = 0; row < rows.get_row_count(); ++row) {
-    visit_column_groups(source_rows.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+    visit_wide_column_groups(source_rows.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
       const auto source = load_vectors<Float32Format, kCount>(source_rows.get_row(row) + column);
       store_vectors<Float32Format>(sum_row_gradients(operands, rows.begin + row, source, column, gradients),
                                    gradients.sources.get_row(row) + column);

@@ -1,7 +1,5 @@
 #include "kernels/normalization.h"
 
-#include <cmath>
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/normalization.cc"
 #include <hwy/foreach_target.h>
@@ -14,66 +12,196 @@ namespace {
 
 constexpr float kVarianceEpsilon = 1e-5F;
 
-// Every lane has the mean of get_values(column) over the row. Padding columns must give zero.
-template <typename GetValues>
-HWY_INLINE FloatVector compute_mean(uint32_t width, const GetValues& get_values) {
-  FloatVector sum = hn::Zero(kFloats);
-  for (uint32_t column = 0; column < width; column += kLaneCount) {
-    sum = hn::Add(sum, get_values(column));
+// One vector of partial sums for each lane of the result.
+struct LaneSums {
+  HWY_INLINE LaneSums() {
+    HALOGRAPH_UNROLL
+    for (FloatVector& sum : sums) {
+      sum = hn::Zero(kFloats);
+    }
   }
-  return hn::Mul(hn::SumOfLanes(kFloats, sum), hn::Set(kFloats, 1 / static_cast<float>(width)));
+
+  HWY_INLINE FloatVector compute_means(uint32_t width) const {
+    const FloatVector totals = reduce_rows([&](uint32_t index) HALOGRAPH_INLINE { return sums[index]; },
+                                           [](FloatVector first, FloatVector second)
+                                               HALOGRAPH_INLINE { return hn::Add(first, second); });
+    return hn::Mul(totals, hn::Set(kFloats, 1 / static_cast<float>(width)));
+  }
+
+  FloatVector sums[kLaneCount];
+};
+
+HWY_INLINE FloatMask find_used_columns(size_t column, size_t width) {
+  return hn::FirstN(kFloats, std::clamp(width, column, column + kLaneCount) - column);
 }
 
-HWY_INLINE FloatVector zero_padding(FloatVector values, uint32_t column, uint32_t width) {
-  return hn::IfThenElseZero(hn::FirstN(kFloats, HWY_MIN(width - column, kLaneCount)), values);
+HWY_INLINE FloatVector load_or_fill(const float* values, size_t column, float default_value) {
+  return values != nullptr ? hn::LoadU(kFloats, values + column) : hn::Set(kFloats, default_value);
+}
+
+// Calls body(first_row, row_count) for groups of kLaneCount rows, with a constant count for whole groups. A
+// group shares the instructions that add across lanes.
+template <typename Body>
+HWY_INLINE void visit_row_groups(const MatrixView& rows, const Body& body) {
+  size_t row = 0;
+  for (; row + kLaneCount <= rows.row_count; row += kLaneCount) {
+    get_prefetch_queue().prefetch_lines(size_t{4} * rows.column_count);
+    body(row, kLaneCount);
+  }
+  if (row < rows.row_count) {
+    body(row, rows.row_count - row);
+  }
+}
+
+// Calls body(row), unrolled so that arrays which `row` indexes stay in registers.
+template <typename Body>
+HWY_INLINE void visit_group_rows(size_t row_count, const Body& body) {
+  HALOGRAPH_UNROLL
+  for (size_t row = 0; row < kLaneCount; ++row) {
+    if (row < row_count) {
+      body(row);
+    }
+  }
+}
+
+// One fp32 sum over all rows of a chunk would lose precision, so each call has its own.
+HWY_INLINE void add_affine_gradients(const MatrixView& normalized, uint32_t width, const MatrixView& gradient,
+                                     const NormalizationWeights& weights) {
+  for (size_t column = 0; column < width; column += kLaneCount) {
+    get_prefetch_queue().prefetch_lines(gradient.row_count);
+    constexpr size_t kSumCount = 4;
+    FloatVector weight_sums[kSumCount];
+    FloatVector bias_sums[kSumCount];
+    HALOGRAPH_UNROLL
+    for (size_t index = 0; index < kSumCount; ++index) {
+      weight_sums[index] = bias_sums[index] = hn::Zero(kFloats);
+    }
+    const auto add_row = [&](size_t row, size_t index) HALOGRAPH_INLINE {
+      const FloatVector values = hn::LoadU(kFloats, gradient.get_row(row) + column);
+      weight_sums[index] =
+          hn::MulAdd(values, hn::LoadU(kFloats, normalized.get_row(row) + column), weight_sums[index]);
+      bias_sums[index] = hn::Add(values, bias_sums[index]);
+    };
+    size_t row = 0;
+    for (; row + kSumCount <= gradient.row_count; row += kSumCount) {
+      HALOGRAPH_UNROLL
+      for (size_t index = 0; index < kSumCount; ++index) {
+        add_row(row + index, index);
+      }
+    }
+    for (; row < gradient.row_count; ++row) {
+      add_row(row, 0);
+    }
+    const auto add_total = [&](const FloatVector(&sums)[kSumCount], float* totals) HALOGRAPH_INLINE {
+      const FloatVector sum = hn::Add(hn::Add(sums[0], sums[1]), hn::Add(sums[2], sums[3]));
+      hn::StoreU(hn::Add(sum, hn::LoadU(kFloats, totals + column)), kFloats, totals + column);
+    };
+    add_total(weight_sums, weights.weight_gradient);
+    add_total(bias_sums, weights.bias_gradient);
+  }
 }
 
 }  // namespace
 
-// Each stage covers all rows, so that their latencies overlap.
-void standardize_rows(MatrixView rows, uint32_t width, float* inverse_deviations) {
-  for (uint32_t row = 0; row < rows.row_count; ++row) {
-    float* values = rows.get_row(row);
-    const FloatVector mean = compute_mean(
-        width, [&](uint32_t column) HALOGRAPH_INLINE { return hn::LoadU(kFloats, values + column); });
-    inverse_deviations[row] = hn::GetLane(compute_mean(width, [&](uint32_t column) HALOGRAPH_INLINE {
-      const FloatVector centered =
-          zero_padding(hn::Sub(hn::LoadU(kFloats, values + column), mean), column, width);
-      hn::StoreU(centered, kFloats, values + column);
-      return hn::Mul(centered, centered);
-    }));
-  }
-  for (uint32_t row = 0; row < rows.row_count; ++row) {
-    float* values = rows.get_row(row);
-    inverse_deviations[row] = 1 / std::sqrt(inverse_deviations[row] + kVarianceEpsilon);
-    const FloatVector scale = hn::Set(kFloats, inverse_deviations[row]);
-    for (uint32_t column = 0; column < width; column += kLaneCount) {
-      hn::StoreU(hn::Mul(hn::LoadU(kFloats, values + column), scale), kFloats, values + column);
+void standardize_rows(MatrixView rows, uint32_t width, float* inverse_deviations,
+                      NormalizationWeights weights, NormalizedRows normalized) {
+  visit_row_groups(rows, [&](size_t first_row, size_t row_count) HALOGRAPH_INLINE {
+    const auto load_values = [&](size_t row, size_t column) HALOGRAPH_INLINE {
+      return hn::LoadU(kFloats, rows.get_row(first_row + row) + column);
+    };
+    LaneSums values;
+    for (size_t column = 0; column < width; column += kLaneCount) {
+      visit_group_rows(row_count, [&](size_t row) HALOGRAPH_INLINE {
+        values.sums[row] = hn::Add(values.sums[row], load_values(row, column));
+      });
     }
-  }
+    float means[kLaneCount];
+    hn::StoreU(values.compute_means(width), kFloats, means);
+    const auto center_values = [&](size_t row, size_t column, FloatMask is_used) HALOGRAPH_INLINE {
+      return hn::IfThenElseZero(is_used, hn::Sub(load_values(row, column), hn::Set(kFloats, means[row])));
+    };
+    LaneSums squares;
+    for (size_t column = 0; column < width; column += kLaneCount) {
+      const FloatMask is_used = find_used_columns(column, width);
+      visit_group_rows(row_count, [&](size_t row) HALOGRAPH_INLINE {
+        const FloatVector centered = center_values(row, column, is_used);
+        squares.sums[row] = hn::MulAdd(centered, centered, squares.sums[row]);
+      });
+    }
+    float scales[kLaneCount];
+    const FloatVector variances = hn::Add(squares.compute_means(width), hn::Set(kFloats, kVarianceEpsilon));
+    hn::StoreU(hn::Div(hn::Set(kFloats, 1), hn::Sqrt(variances)), kFloats, scales);
+    std::copy_n(scales, row_count, inverse_deviations + first_row);
+    // A non-temporal store needs whole cache lines.
+    constexpr uint32_t kPartCount = kColumnAlignment / kLaneCount;
+    for (size_t line = 0; line < rows.column_count; line += kColumnAlignment) {
+      FloatMask is_used[kPartCount];
+      FloatVector weight[kPartCount];
+      FloatVector bias[kPartCount];
+      HALOGRAPH_UNROLL
+      for (size_t part = 0; part < kPartCount; ++part) {
+        is_used[part] = find_used_columns(line + part * kLaneCount, width);
+        weight[part] = load_or_fill(weights.weight, line + part * kLaneCount, 1);
+        bias[part] = load_or_fill(weights.bias, line + part * kLaneCount, 0);
+      }
+      for (size_t row = 0; row < row_count; ++row) {
+        FloatVector results[kPartCount];
+        HALOGRAPH_UNROLL
+        for (size_t part = 0; part < kPartCount; ++part) {
+          const size_t column = line + part * kLaneCount;
+          results[part] = hn::Mul(center_values(row, column, is_used[part]), hn::Set(kFloats, scales[row]));
+          hn::StoreU(hn::MulAdd(results[part], weight[part], bias[part]), kFloats,
+                     rows.get_row(first_row + row) + column);
+        }
+        if (normalized.values != nullptr) {
+          store_block(results, normalized.values + (first_row + row) * rows.stride + line,
+                      normalized.bypasses_cache);
+        }
+      }
+    }
+  });
 }
 
 void project_gradient(MatrixView normalized, uint32_t width, const float* inverse_deviations,
-                      MatrixView gradient) {
-  for (uint32_t row = 0; row < gradient.row_count; ++row) {
-    const auto load_output = [&](uint32_t column) HALOGRAPH_INLINE {
-      return hn::LoadU(kFloats, normalized.get_row(row) + column);
-    };
-    const auto load_gradient = [&](uint32_t column) HALOGRAPH_INLINE {
-      return hn::LoadU(kFloats, gradient.get_row(row) + column);
-    };
-    const FloatVector mean = compute_mean(width, load_gradient);
-    const FloatVector covariance = compute_mean(width, [&](uint32_t column) HALOGRAPH_INLINE {
-      return hn::Mul(load_output(column), load_gradient(column));
-    });
-    const FloatVector scale = hn::Set(kFloats, inverse_deviations[row]);
-    for (uint32_t column = 0; column < width; column += kLaneCount) {
-      const FloatVector projected =
-          hn::NegMulAdd(load_output(column), covariance, hn::Sub(load_gradient(column), mean));
-      hn::StoreU(zero_padding(hn::Mul(projected, scale), column, width), kFloats,
-                 gradient.get_row(row) + column);
-    }
+                      MatrixView gradient, NormalizationWeights weights) {
+  if (weights.weight != nullptr) {
+    add_affine_gradients(normalized, width, gradient, weights);
   }
+  visit_row_groups(gradient, [&](size_t first_row, size_t row_count) HALOGRAPH_INLINE {
+    const auto load_values = [&](const MatrixView& rows, size_t row, size_t column) HALOGRAPH_INLINE {
+      return hn::LoadU(kFloats, rows.get_row(first_row + row) + column);
+    };
+    // By row, the mean of get_values(row, column) times the weight.
+    const auto store_means = [&](float* means, const auto& get_values) HALOGRAPH_INLINE {
+      LaneSums products;
+      for (size_t column = 0; column < width; column += kLaneCount) {
+        const FloatVector weight = load_or_fill(weights.weight, column, 1);
+        visit_group_rows(row_count, [&](size_t row) HALOGRAPH_INLINE {
+          products.sums[row] = hn::MulAdd(get_values(row, column), weight, products.sums[row]);
+        });
+      }
+      hn::StoreU(products.compute_means(width), kFloats, means);
+    };
+    float means[kLaneCount];
+    float covariances[kLaneCount];
+    store_means(means, [&](size_t row, size_t column)
+                           HALOGRAPH_INLINE { return load_values(gradient, row, column); });
+    store_means(covariances, [&](size_t row, size_t column) HALOGRAPH_INLINE {
+      return hn::Mul(load_values(gradient, row, column), load_values(normalized, row, column));
+    });
+    for (size_t column = 0; column < width; column += kLaneCount) {
+      const FloatVector weight = load_or_fill(weights.weight, column, 1);
+      const FloatMask is_used = find_used_columns(column, width);
+      for (size_t row = 0; row < row_count; ++row) {
+        const FloatVector centered =
+            hn::MulSub(load_values(gradient, row, column), weight, hn::Set(kFloats, means[row]));
+        const FloatVector projected =
+            hn::NegMulAdd(load_values(normalized, row, column), hn::Set(kFloats, covariances[row]), centered);
+        const FloatVector result = hn::Mul(projected, hn::Set(kFloats, inverse_deviations[first_row + row]));
+        hn::StoreU(hn::IfThenElseZero(is_used, result), kFloats, gradient.get_row(first_row + row) + column);
+      }
+    }
+  });
 }
 
 }  // namespace halograph::HWY_NAMESPACE
@@ -85,13 +213,15 @@ namespace halograph {
 HWY_EXPORT(standardize_rows);
 HWY_EXPORT(project_gradient);
 
-void normalize_rows(const MatrixView& rows, uint32_t width, float* inverse_deviations) {
-  HALOGRAPH_DISPATCH(standardize_rows)(rows, width, inverse_deviations);
+void normalize_rows(const MatrixView& rows, uint32_t width, float* inverse_deviations,
+                    const NormalizationWeights& weights, NormalizedRows normalized) {
+  HALOGRAPH_DISPATCH(standardize_rows)(rows, width, inverse_deviations, weights, normalized);
 }
 
 void apply_normalization_derivative(const MatrixView& normalized, uint32_t width,
-                                    const float* inverse_deviations, const MatrixView& gradient) {
-  HALOGRAPH_DISPATCH(project_gradient)(normalized, width, inverse_deviations, gradient);
+                                    const float* inverse_deviations, const MatrixView& gradient,
+                                    const NormalizationWeights& weights) {
+  HALOGRAPH_DISPATCH(project_gradient)(normalized, width, inverse_deviations, gradient, weights);
 }
 
 }  // namespace halograph

@@ -1,4 +1,4 @@
-// Normalization of the first `width` columns of each fp32 row, as torch.nn.LayerNorm without its weights.
+// Normalization of the first `width` columns of each fp32 row, as torch.nn.LayerNorm.
 #pragma once
 
 #include <cstdint>
@@ -7,11 +7,28 @@
 
 namespace halograph {
 
-// Replaces each row with (row - mean) * inverse_deviations[row], and writes that factor.
-void normalize_rows(const MatrixView& rows, uint32_t width, float* inverse_deviations);
+// The affine map that follows the normalization, as padded rows. All are null for the identity.
+struct NormalizationWeights {
+  const float* weight = nullptr;
+  const float* bias = nullptr;
+  // The derivative adds to these.
+  float* weight_gradient = nullptr;
+  float* bias_gradient = nullptr;
+};
 
-// Replaces the gradient of the `normalized` rows with that of the original rows.
+// Receives the rows before the affine map, with the stride of the input, unless `values` is null.
+struct NormalizedRows {
+  float* values = nullptr;
+  bool bypasses_cache = false;  // see TileScheduler::should_bypass_cache
+};
+
+// Replaces each row with the affine map of (row - mean) * inverse_deviations[row], and writes that factor.
+void normalize_rows(const MatrixView& rows, uint32_t width, float* inverse_deviations,
+                    const NormalizationWeights& weights = {}, NormalizedRows normalized = {});
+
+// Replaces the gradient of the result with that of the original rows. `normalized` precedes the affine map.
 void apply_normalization_derivative(const MatrixView& normalized, uint32_t width,
-                                    const float* inverse_deviations, const MatrixView& gradient);
+                                    const float* inverse_deviations, const MatrixView& gradient,
+                                    const NormalizationWeights& weights = {});
 
 }  // namespace halograph

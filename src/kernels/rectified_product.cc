@@ -91,18 +91,28 @@ std::span<const uint64_t> make_column_masks(const PackedMatrix& matrix) {
   return masks;
 }
 
+// Bit i is set if values[i] is zero. There are at most kBlockDepth values.
+HWY_INLINE uint64_t find_zero_columns(const float* values, size_t count) {
+  uint64_t zero_bits = 0;
+#pragma GCC unroll 8
+  for (size_t column = 0; column < count; column += kLaneCount) {
+    uint8_t bytes[sizeof(uint64_t)];
+    hn::StoreMaskBits(kWords, find_zeros(values + column), bytes);
+    std::conditional_t<(kLaneCount > 8), uint16_t, uint8_t> bits = 0;
+    std::memcpy(&bits, bytes, sizeof(bits));
+    zero_bits |= uint64_t{bits} << column;
+  }
+  return zero_bits;
+}
+
 std::span<const uint64_t> make_row_masks(const MatrixView rows) {
   const std::span masks = allocate_masks(rows.column_count, rows.row_count);
   for (size_t row = 0; row < rows.row_count; ++row) {
     for (size_t block = 0; block < rows.column_count; block += kBlockDepth) {
       const size_t column_count = std::min<size_t>(rows.column_count - block, kBlockDepth);
-      uint64_t zero_bits = 0;
-      for (size_t column = 0; column < column_count; column += kLaneCount) {
-        uint64_t bits = 0;
-        hn::StoreMaskBits(kWords, find_zeros(rows.get_row(row) + block + column),
-                          reinterpret_cast<uint8_t*>(&bits));
-        zero_bits |= bits << column;
-      }
+      const float* values = rows.get_row(row) + block;
+      const uint64_t zero_bits = column_count == kBlockDepth ? find_zero_columns(values, kBlockDepth)
+                                                             : find_zero_columns(values, column_count);
       masks[block / kBlockDepth * rows.row_count + row] =
           ~zero_bits & UINT64_MAX >> (kBlockDepth - column_count);
     }

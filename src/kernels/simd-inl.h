@@ -124,6 +124,21 @@ HWY_INLINE void visit_column_count(size_t column_count, const Body& body) {
   }
 }
 
+// Lane i of the result combines all lanes of get_vector(first_row + i). Reducing the rows together takes a
+// third of the instructions of reducing each alone.
+template <uint32_t kRowCount = kLaneCount, typename GetVector, typename Combine>
+HWY_INLINE FloatVector reduce_rows(const GetVector& get_vector, [[maybe_unused]] const Combine& combine,
+                                   uint32_t first_row = 0) {
+#if HWY_TARGET != HWY_SCALAR
+  if constexpr (kRowCount > 1) {
+    const FloatVector lower = reduce_rows<kRowCount / 2>(get_vector, combine, first_row);
+    const FloatVector upper = reduce_rows<kRowCount / 2>(get_vector, combine, first_row + kRowCount / 2);
+    return combine(hn::ConcatEven(kFloats, upper, lower), hn::ConcatOdd(kFloats, upper, lower));
+  }
+#endif
+  return get_vector(first_row);
+}
+
 // With `bypasses_cache`, `address` is aligned to a vector; see should_bypass_cache.
 template <uint32_t kCount>
 HWY_INLINE void store_block(const FloatVector (&values)[kCount], float* address, bool bypasses_cache) {
@@ -233,12 +248,15 @@ HWY_INLINE auto is_positive_or_nan(FloatVector values) {
 
 template <typename Format, uint32_t kCount>
 HWY_INLINE Vectors<kCount> load_vectors(const typename Format::Element* address) {
-  if constexpr (kCount == 1) {
-    return {{Format::load_values(address)}};
-  } else if constexpr (kIsNativeBfloat16<Format>) {
+  if constexpr (kCount == 2 && kIsNativeBfloat16<Format>) {
     return Format::load_pair(address);
   } else {
-    return {{Format::load_values(address), Format::load_values(address + kLaneCount)}};
+    Vectors<kCount> values;
+    HALOGRAPH_UNROLL
+    for (size_t part = 0; part < kCount; ++part) {
+      values.parts[part] = Format::load_values(address + part * kLaneCount);
+    }
+    return values;
   }
 }
 

@@ -15,21 +15,6 @@ HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
 namespace {
 
-// Lane i of the result combines all lanes of get_vector(first_row + i). Reducing the rows together takes a
-// third of the instructions of reducing each alone.
-template <uint32_t kRowCount = kLaneCount, typename GetVector, typename Combine>
-HWY_INLINE FloatVector reduce_rows(const GetVector& get_vector, [[maybe_unused]] const Combine& combine,
-                                   uint32_t first_row = 0) {
-#if HWY_TARGET != HWY_SCALAR
-  if constexpr (kRowCount > 1) {
-    const FloatVector lower = reduce_rows<kRowCount / 2>(get_vector, combine, first_row);
-    const FloatVector upper = reduce_rows<kRowCount / 2>(get_vector, combine, first_row + kRowCount / 2);
-    return combine(hn::ConcatEven(kFloats, upper, lower), hn::ConcatOdd(kFloats, upper, lower));
-  }
-#endif
-  return get_vector(first_row);
-}
-
 // At most kLaneCount rows of logits. Each stage covers all of them, so that their latencies overlap.
 class LogitGroup {
  public:

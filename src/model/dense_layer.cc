@@ -22,13 +22,14 @@ class DenseLayer final : public LayerDecorator {
 
   void compute_output(Tile tile, const MatrixView& output) override {
     const MatrixView values = tile.allocate_rows(ElementType::kFloat32, input_width_);
-    inner_->compute_output(tile, values);
     const MatrixView activations = destinations_.get_saved_rows(tile, activations_);
-    apply_relu_and_dropout(values, make_dropout(), destinations_.select_nodes(tile), activations);
+    const InputNodeId* nodes = destinations_.select_nodes(tile);
+    inner_->compute_activations(tile, {values, make_dropout(), nodes, activations});
     if (is_head_ && context_.head_embeddings != nullptr) {
       export_rows(activations, tile.get_rows().begin, input_width_, *context_.head_embeddings);
     }
-    multiply_rows(activations, weight_.get_forward(), output, {.bias = bias_.values.data()});
+    multiply_rectified_rows(std::array{ProductTerm{activations, &weight_.get_forward()}}, output,
+                            {.bias = bias_.values.data()});
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {

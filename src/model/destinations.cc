@@ -27,9 +27,11 @@ MatrixView Destinations::select_rows(Tile& tile, const Matrix& sources) const {
 }
 
 MatrixView Destinations::get_saved_rows(Tile& tile, const Matrix& storage) const {
-  return context_.training_step
-             ? storage.get_rows(tile.get_rows())
-             : tile.allocate_rows(storage.get_view().type, storage.get_view().column_count);
+  if (!context_.training_step) {
+    return tile.allocate_rows(storage.get_view().type, storage.get_view().column_count);
+  }
+  tile.prefetch_next_rows(storage);
+  return storage.get_rows(tile.get_rows());
 }
 
 void Destinations::add_rows_to_sources(const Tile& tile, const Matrix& values,
@@ -39,6 +41,7 @@ void Destinations::add_rows_to_sources(const Tile& tile, const Matrix& values,
     return;
   }
   if (!are_training_rows_) {
+    tile.prefetch_next_rows(values);
     copy_rows(values.get_rows(rows), output, {.accumulate = true});
     return;
   }

@@ -109,10 +109,9 @@ class AttentionLayer final : public Layer {
 
   void compute_messages(Tile tile, const MatrixView& input_rows) override {
     const RowRange rows = tile.get_rows();
-    const MatrixView messages = tile.allocate_rows(kFloat32, width_);
+    const MatrixView messages = messages_.get_rows(rows);
     tile.prefetch_next_rows(messages_);
     transform_.compute_product(tile, input_rows, messages);
-    copy_rows(messages, messages_.get_rows(rows));
     const MatrixView scores = multiply_heads(tile, messages, repeat_row(source_vector_.values));
     source_terms_.store_term(AttentionTerms::kScore, rows.begin, scores);
     source_terms_.store_mask_keys(rows, &context_.input_node_ids[rows.begin],
@@ -125,14 +124,13 @@ class AttentionLayer final : public Layer {
     const MatrixView aggregates = averages_heads_ ? tile.allocate_rows(kFloat32, width_) : output;
     std::optional<MatrixView> derivatives;
     if (context_.training_step) {
-      derivatives = tile.allocate_rows(kFloat32, width_);
+      derivatives = destinations_.get_saved_rows(tile, derivatives_);
     }
     const AttentionEdgeTerms edge_terms = edge_attention_.make_forward_terms(tile, edges_.sources.features);
     aggregate_attention(get_operands(edges_.sources.edges, messages_, edge_terms), rows, aggregates,
                         derivatives);
     if (derivatives) {
-      copy_rows(aggregates, aggregates_.get_rows(rows));
-      copy_rows(*derivatives, derivatives_.get_rows(rows));
+      copy_rows(aggregates, destinations_.get_saved_rows(tile, aggregates_));
     }
     if (averages_heads_) {
       average_heads(heads_, aggregates, output, /*is_transposed=*/false);

@@ -1,8 +1,6 @@
 #include "model/layer_norm.h"
 
-#include "kernels/elementwise.h"
 #include "kernels/normalization.h"
-#include "kernels/rows.h"
 #include "model/layer_decorator.h"
 
 namespace halograph {
@@ -21,11 +19,14 @@ class LayerNorm final : public LayerDecorator {
 
   void compute_output(Tile tile, const MatrixView& output) override {
     inner_->compute_output(tile, output);
-    normalize_rows(output, width_, &inverse_deviations_[tile.get_rows().begin]);
+    NormalizedRows normalized;
     if (context_.training_step) {
-      copy_rows(output, normalized_.get_rows(tile.get_rows()));
+      normalized = {normalized_.get_view().get_row(tile.get_rows().begin),
+                    context_.scheduler.should_bypass_cache(normalized_)};
     }
-    multiply_and_add_elements(output, repeat_row(weight_.values), repeat_row(bias_.values), output);
+    tile.prefetch_next_values(inverse_deviations_);
+    normalize_rows(output, width_, &inverse_deviations_[tile.get_rows().begin],
+                   {weight_.values.data(), bias_.values.data()}, normalized);
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
@@ -36,11 +37,10 @@ class LayerNorm final : public LayerDecorator {
  private:
   void apply_derivative(Tile tile, const MatrixView& gradient) {
     tile.prefetch_next_rows(normalized_);
-    const MatrixView normalized = normalized_.get_rows(tile.get_rows());
-    add_column_sums(gradient, bias_.get_gradient(tile));
-    add_column_products(gradient, normalized, weight_.get_gradient(tile));
-    multiply_elements(gradient, repeat_row(weight_.values), gradient);
-    apply_normalization_derivative(normalized, width_, &inverse_deviations_[tile.get_rows().begin], gradient);
+    tile.prefetch_next_values(inverse_deviations_);
+    apply_normalization_derivative(
+        normalized_.get_rows(tile.get_rows()), width_, &inverse_deviations_[tile.get_rows().begin], gradient,
+        {weight_.values.data(), bias_.values.data(), weight_.get_gradient(tile), bias_.get_gradient(tile)});
   }
 
   VectorParameter& weight_;

@@ -30,6 +30,7 @@ class Residual final : public LayerDecorator {
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
+    tile.prefetch_next_rows(input_gradients_);
     if (weight_ != nullptr) {
       apply_weight_derivative(tile, gradient);
     } else if (has_input_gradient_) {
