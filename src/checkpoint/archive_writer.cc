@@ -118,10 +118,10 @@ bool ArchiveWriter::sync_published_checkpoint(Step step) {
   return true;
 }
 
-std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, bool is_final) const {
+std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, CheckpointKind kind) const {
   const std::filesystem::path directory = get_partial_directory(step);
   const size_t expected_count =
-      1 + size_t{job_manifest_.partition_map().partition_count()} * (is_final ? 2 : 1);
+      1 + size_t{job_manifest_.partition_map().partition_count()} * static_cast<size_t>(kind);
   // Spares the size lookups, which would be quadratic in the partition count.
   const std::vector<std::string> file_names = file_system_.list_directory(directory);
   if (file_names.size() < expected_count + std::ranges::count_if(file_names, is_history_piece_name)) {
@@ -129,7 +129,7 @@ std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, bool is_f
   }
   proto::Manifest manifest = job_manifest_;
   manifest.set_step(step);
-  manifest.set_is_final(is_final);
+  manifest.set_is_final(kind == CheckpointKind::kFinal);
   for (proto::Piece& piece : list_piece_files(file_system_, directory)) {
     if (piece.name() != kManifestPieceName) {
       *manifest.add_pieces() = std::move(piece);
@@ -139,8 +139,8 @@ std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, bool is_f
   return manifest.pieces_size() - history_count == expected_count ? std::optional(manifest) : std::nullopt;
 }
 
-bool ArchiveWriter::publish_if_complete(Step step, bool is_final, Step saved_step) {
-  const std::optional<proto::Manifest> manifest = make_manifest(step, is_final);
+bool ArchiveWriter::publish_if_complete(Step step, CheckpointKind kind, Step saved_step) {
+  const std::optional<proto::Manifest> manifest = make_manifest(step, kind);
   if (!manifest) {
     return false;
   }

@@ -10,6 +10,13 @@
 
 namespace halograph {
 
+// The value is the number of pieces that each partition adds to the model and its history.
+enum class CheckpointKind : uint8_t {
+  kModelOnly = 0,
+  kWithCaches = 1,
+  kFinal = 2,  // with caches and results
+};
+
 class ArchiveWriter {
  public:
   // `job_manifest` has the fields that all checkpoints of the generation share. `file_system` must outlive
@@ -30,7 +37,7 @@ class ArchiveWriter {
 
   // Call it after this partition's last piece of `step`. If all partitions have written theirs, publishes the
   // checkpoint, calls delete_old_entries and returns true.
-  bool publish_if_complete(Step step, bool is_final, Step saved_step = INT64_MAX);
+  bool publish_if_complete(Step step, CheckpointKind kind, Step saved_step = INT64_MAX);
 
   // Of the checkpoints up to `saved_step`, deletes all but the latest keep_count, so that one that is never
   // saved replaces none of them. Also deletes the unsaved ones of earlier generations. Spares later
@@ -54,7 +61,7 @@ class ArchiveWriter {
   std::filesystem::path get_partial_directory(Step step) const;
   bool link_archived_piece(const proto::Piece& piece, const std::filesystem::path& directory);
   // Returns nothing while a piece is missing.
-  std::optional<proto::Manifest> make_manifest(Step step, bool is_final) const;
+  std::optional<proto::Manifest> make_manifest(Step step, CheckpointKind kind) const;
   void write_piece(Step step, const proto::Piece& piece,
                    const std::function<void(PieceWriter&)>& write_contents);
   // Deletes the incomplete checkpoints that precede `step`, except the latest `spared_count`.

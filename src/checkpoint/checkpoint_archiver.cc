@@ -26,7 +26,7 @@ struct CheckpointArchiver::Session {
 struct CheckpointArchiver::PendingCheckpoint {
   std::shared_ptr<Session> session;
   Step step = 0;
-  bool is_final = false;
+  CheckpointKind kind = CheckpointKind::kWithCaches;
   Step previous_saved_step = -1;  // when this checkpoint began
   // The pieces that are read from the store: the history of earlier checkpoints and, once this one is saved,
   // its own.
@@ -63,12 +63,12 @@ void CheckpointArchiver::set_destination(std::optional<ArchiveDestination> desti
   session_ = destination ? std::make_shared<Session>(Session{std::move(*destination)}) : nullptr;
 }
 
-void CheckpointArchiver::begin_checkpoint(Step step, bool is_final, Step previous_saved_step,
+void CheckpointArchiver::begin_checkpoint(Step step, CheckpointKind kind, Step previous_saved_step,
                                           std::vector<proto::Piece> history_pieces) {
   const std::lock_guard lock(mutex_);
   if (session_) {
     checkpoint_ = std::make_shared<PendingCheckpoint>(
-        PendingCheckpoint{session_, step, is_final, previous_saved_step, std::move(history_pieces)});
+        PendingCheckpoint{session_, step, kind, previous_saved_step, std::move(history_pieces)});
   }
 }
 
@@ -87,7 +87,7 @@ void CheckpointArchiver::release_pieces() {
   if (!saved || saved->is_finished || status_.error.empty()) {
     return;
   }
-  PendingCheckpoint retry{session_, saved->step, saved->is_final, saved->previous_saved_step};
+  PendingCheckpoint retry{session_, saved->step, saved->kind, saved->previous_saved_step};
   retry.stored_pieces = saved->stored_pieces;
   for (const auto& encoded : saved->pieces) {
     retry.stored_pieces.push_back(encoded->piece);
@@ -116,7 +116,7 @@ Instant CheckpointArchiver::get_receipt_deadline() const {
     return kNoDeadline;
   }
   // The commit of a final checkpoint ends the generation, and with it the retries.
-  return checkpoint_->is_final ? checkpoint_->retry_deadline : Instant::min();
+  return checkpoint_->kind == CheckpointKind::kFinal ? checkpoint_->retry_deadline : Instant::min();
 }
 
 void CheckpointArchiver::report_pending_attempt() {
@@ -279,10 +279,10 @@ void CheckpointArchiver::archive_stored_piece(const PendingCheckpoint& checkpoin
 
 void CheckpointArchiver::publish_checkpoint(const PendingCheckpoint& checkpoint) {
   // A final checkpoint holds the job's result, and the workers may be gone as soon as it is saved.
-  const bool replaces_saved_step = checkpoint.is_final || checkpoint.is_saved;
+  const bool replaces_saved_step = checkpoint.kind == CheckpointKind::kFinal || checkpoint.is_saved;
   const Step saved_step = replaces_saved_step ? checkpoint.step : checkpoint.previous_saved_step;
   ArchiveWriter& archive = checkpoint.session->destination.writer;
-  if (archive.publish_if_complete(checkpoint.step, checkpoint.is_final, saved_step) && !replaces_saved_step) {
+  if (archive.publish_if_complete(checkpoint.step, checkpoint.kind, saved_step) && !replaces_saved_step) {
     const std::lock_guard lock(mutex_);
     unsaved_publication_ = Publication{checkpoint.session, checkpoint.step};
   }

@@ -38,7 +38,7 @@ class CheckpointArchiver {
   void set_destination(std::optional<ArchiveDestination> destination);
 
   // Abandons the current checkpoint. `history_pieces` are read from the store.
-  void begin_checkpoint(Step step, bool is_final, Step previous_saved_step,
+  void begin_checkpoint(Step step, CheckpointKind kind, Step previous_saved_step,
                         std::vector<proto::Piece> history_pieces);
   // Sets the current checkpoint's other pieces, which are all of them if `is_complete`.
   void set_pieces(PieceList pieces, bool is_complete);

@@ -16,8 +16,6 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 2s;
 // While a checkpoint waits for its commit, its copies are confirmed at this interval.
 constexpr Duration kConfirmationInterval = 2s;
-// To write and send a piece and to receive a replica of its size. See journal/checkpoint-replication.md.
-constexpr double kCoreSecondsPerByte = 6e-9;
 // The retry of a large piece can take longer than the leader tolerates an error. So an interrupted transfer
 // stops being an error once its retry continues it. A retry from offset 0 must send this much, and
 // counts only a few times.
@@ -57,12 +55,11 @@ struct CheckpointWriter::PendingPiece {
 struct CheckpointWriter::PendingCheckpoint {
   std::shared_ptr<Session> session;
   Step step = 0;
-  bool is_final = false;
+  CheckpointKind kind = CheckpointKind::kWithCaches;
   std::vector<proto::Piece> saved_pieces;  // the history of earlier checkpoints
 
   // Guarded by mutex_.
   PieceList pieces;
-  Instant start_time;
   bool is_complete = false;
   bool is_urgent = false;
   double max_bytes_per_second = std::numeric_limits<double>::infinity();
@@ -97,7 +94,7 @@ struct CheckpointWriter::PendingCheckpoint {
   proto::Receipt make_receipt(const PieceList& stored_pieces) const {
     proto::Receipt receipt;
     receipt.set_step(step);
-    receipt.set_is_final(is_final);
+    receipt.set_is_final(kind == CheckpointKind::kFinal);
     for (const auto& pending : stored_pieces) {
       proto::Piece& piece = *receipt.add_pieces() = pending->encoded->piece;
       add_replica(piece, session->destination.local_member);
@@ -146,31 +143,25 @@ void CheckpointWriter::end_generation() {
   session_.reset();
 }
 
-void CheckpointWriter::begin_checkpoint(Step step, bool is_final) {
+void CheckpointWriter::begin_checkpoint(Step step, CheckpointKind kind) {
   const std::lock_guard lock(mutex_);
-  PendingCheckpoint checkpoint{session_, step, is_final, session_->destination.history_pieces};
+  PendingCheckpoint checkpoint{session_, step, kind, session_->destination.history_pieces};
   if (checkpoint_) {
     std::ranges::copy_if(checkpoint_->pieces, std::back_inserter(checkpoint.pieces),
                          [](const auto& pending) { return is_history_piece_name(pending->input.name); });
   }
   checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(checkpoint));
-  checkpoint_->start_time = runtime_.get_time();
-  archiver_.begin_checkpoint(step, is_final, saved_step_, checkpoint_->saved_pieces);
+  archiver_.begin_checkpoint(step, kind, saved_step_, checkpoint_->saved_pieces);
   session_->status.begun_step = step;
 }
 
 void CheckpointWriter::add_pieces(std::vector<PiecePayload> payloads, bool is_last) {
   const std::lock_guard lock(mutex_);
-  double cost_seconds = convert_to_seconds(runtime_.get_time() - checkpoint_->start_time);
   for (PiecePayload& payload : payloads) {
-    cost_seconds += kCoreSecondsPerByte * static_cast<double>(payload.payload.size()) /
-                    session_->destination.thread_count;
     const Duration duration =
         convert_to_duration(static_cast<double>(payload.payload.size()) / checkpoint_->max_bytes_per_second);
     checkpoint_->pieces.push_back(std::make_shared<PendingPiece>(PendingPiece{std::move(payload), duration}));
   }
-  session_->status.cost_seconds =
-      std::min(cost_seconds, session_->status.cost_seconds.value_or(cost_seconds));
   checkpoint_->is_complete = is_last;
   loop_.wake_loop();
 }
@@ -205,7 +196,7 @@ void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step
   const std::lock_guard lock(mutex_);
   saved_step_ = saved_step;
   // A final checkpoint may repeat the step of a saved one, so it stays until the generation ends.
-  if (!checkpoint_ || session_->destination.job_id != job_id || checkpoint_->is_final ||
+  if (!checkpoint_ || session_->destination.job_id != job_id || checkpoint_->kind == CheckpointKind::kFinal ||
       checkpoint_->step > saved_step) {
     return;
   }

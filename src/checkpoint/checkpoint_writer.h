@@ -19,7 +19,6 @@ struct CheckpointDestination {
   std::optional<ArchiveWriter> archive;
   // On partition 0, those of the restored checkpoint. The writer adds later ones as they are saved.
   std::vector<proto::Piece> history_pieces;
-  int thread_count = 1;                             // of the trainer
   std::shared_ptr<FileSystem> archive_file_system;  // keeps that of `archive` alive
 };
 
@@ -40,9 +39,6 @@ struct CheckpointStatus {
   std::string archive_error;
   Step archived_step = -1;
   uint64_t transferred_byte_count = 0;
-  // By how much a checkpoint delays the steps. It is the lowest measurement, since a snapshot may wait for a
-  // paused peer.
-  std::optional<double> cost_seconds;
 };
 
 // Thread-safe; no method blocks. It holds at most one checkpoint, and retries, follows changes of the replica
@@ -60,7 +56,7 @@ class CheckpointWriter {
   void end_generation();
 
   // Abandons the current checkpoint and starts one that has only its history pieces.
-  void begin_checkpoint(Step step, bool is_final);
+  void begin_checkpoint(Step step, CheckpointKind kind);
   // The receipt follows the call with `is_last`.
   void add_pieces(std::vector<PiecePayload> payloads, bool is_last);
   // Limits the rate at which the pieces that are added later travel to the replica target.

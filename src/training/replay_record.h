@@ -21,6 +21,8 @@ class ReplayVerifier {
   // weights. After the last recorded step, it removes the replay from `state` and returns true.
   bool verify_step(proto::ModelState& state) const;
 
+  bool has_record() const { return !digest_prefixes_.empty(); }
+
  private:
   std::vector<Bytes> digest_prefixes_;  // by step
 };

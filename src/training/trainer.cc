@@ -94,12 +94,24 @@ class PartitionTrainer final : public Trainer {
     const StepTotals totals = compute_gradient(requests);
     const UpdateDecision decision = update_weights(totals, validation_loss);
     record_step(totals, decision);
-    const bool has_replay_ended = replay_verifier_->verify_step(state_);
-    evaluator_->evaluate_if_due(updater_->get_model_weights());
-    is_finished_ = continue_after_step(spec_, has_replay_ended, state_).is_finished();
-    apply_exchange_mode();
+    complete_step(/*has_replay_ended=*/replay_verifier_->verify_step(state_));
     return totals.requests;
   }
+
+  // No wait lies between the start of update_weights and the end of record_step, so state_ and policy_ agree.
+  std::optional<SurvivorState> get_survivor_state() const override {
+    if (state_.history().empty() || state_.history().rbegin()->generation() != generation_ ||
+        replay_verifier_->has_record()) {
+      return std::nullopt;
+    }
+    proto::ModelState state = state_;
+    *state.mutable_applied_settings() = make_applied_settings(spec_.config);
+    return SurvivorState{.step = state.step(),
+                         .model_state = history_.serialize_state(state),
+                         .has_caches = policy_.get_mode() != ExchangeMode::kFresh};
+  }
+
+  void complete_survivor_step() override { complete_step(/*has_replay_ended=*/false); }
 
   Snapshot take_snapshot(Bytes spare_buffer) override {
     spare_buffer.clear();
@@ -224,6 +236,12 @@ class PartitionTrainer final : public Trainer {
     }
     weights_digest_ = compute_weights_digest(updater_->get_model_weights());
     return decision;
+  }
+
+  void complete_step(bool has_replay_ended) {
+    evaluator_->evaluate_if_due(updater_->get_model_weights());
+    is_finished_ = continue_after_step(spec_, has_replay_ended, state_).is_finished();
+    apply_exchange_mode();
   }
 
   bool is_fresh_pass() const { return !stale_exchange_ || stale_exchange_->is_fresh_pass(); }

@@ -16,6 +16,7 @@
 #include "net/transport.h"
 #include "training.pb.h"
 #include "training/step_history.h"
+#include "training/survivor_state.h"
 
 namespace halograph {
 
@@ -45,7 +46,8 @@ struct TrainerOptions {
 
 // Every method that is not const is a collective call: all partitions make the same calls in the same order.
 // They throw kAborted if the transport is aborted and kNumerical, on every partition and before the weights
-// change, if the loss or the gradient is not finite. After an exception, only start_generation is valid.
+// change, if the loss or the gradient is not finite. After an exception, only start_generation and
+// get_survivor_state are valid.
 class Trainer {
  public:
   virtual ~Trainer() = default;
@@ -63,6 +65,13 @@ class Trainer {
   // inside the call, except the last step's evaluation, which compute_results adds. Returns the union of all
   // partitions' requests.
   virtual StepRequests run_step(StepRequests requests) = 0;
+
+  // The state after this generation's last update, also if kAborted ended a later call or the evaluation of
+  // that update. Returns nothing without an update, and in a replay.
+  virtual std::optional<SurvivorState> get_survivor_state() const = 0;
+
+  // Follows start_generation with a SurvivorState, and runs the evaluation that its step still lacks.
+  virtual void complete_survivor_step() = 0;
 
   // Waits for the frames in flight and copies the state. It does not change any later step. cache_state
   // reuses the memory of `spare_buffer`.

@@ -90,9 +90,10 @@ Instant JobRunner::run_latest_assignment() {
   });
   if (job_id != job_id_) {
     graph_.reset();
+    last_update_.reset();
     environment_.release_memory();
     job_id_ = job_id;
-    last_snapshot_time_ = kNoDeadline;
+    checkpoint_timer_ = {};
   }
   if (run) {
     execute_run(*run);
@@ -159,34 +160,66 @@ void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
   }
   restore_trainer(run, mesh, config);
   checkpoint_writer_.start_generation(make_destination(assignment, config));
-  // The first period starts with the job's first step on this worker, because a long set-up leaves nothing to
-  // save.
-  last_snapshot_time_ = std::min(last_snapshot_time_, environment_.runtime.get_time());
   StepLoop({environment_.runtime, run, *graph_->trainer, mesh, checkpoint_writer_,
-            graph_->pool->get_thread_count(), config.checkpoint_interval, options_.history_piece_record_count,
-            last_snapshot_time_, notify_change_, environment_.get_thread_times})
+            graph_->pool->get_thread_count(), config.checkpoint_interval, options_.checkpoint_period,
+            options_.history_piece_record_count, checkpoint_timer_, notify_change_,
+            environment_.get_thread_times})
       .run_to_completion();
 }
 
 void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& config) {
   const proto::Assignment& assignment = run.get_assignment();
   SnapshotFetcher fetcher(environment_, store_, run, options_.failure_timeout);
+  keep_last_update();
   prepare_graph(run, mesh, config);
   const Instant start_time = environment_.runtime.get_time();
   Snapshot snapshot = run.wait_for_input([&] { return fetcher.wait_for_snapshot(); });
   if (assignment.has_restored_settings()) {
     add_missing_applied_settings(assignment.restored_settings(), snapshot.model_state);
   }
-  const bool has_restored_caches = graph_->trainer->start_generation(
-      mesh, assignment.generation(), snapshot.model_state, snapshot.cache_state);
-  if (const Step step = graph_->trainer->get_model_state().step(); step != snapshot.step) {
+  const std::optional<Bytes> survivor_state =
+      assignment.generation() == 1
+          ? std::nullopt
+          : agree_on_survivor_state(mesh, select_survivor_offer(assignment, config, snapshot.model_state));
+  Trainer& trainer = *graph_->trainer;
+  const bool has_restored_caches = trainer.start_generation(
+      mesh, assignment.generation(), survivor_state ? *survivor_state : snapshot.model_state,
+      survivor_state ? ByteView() : snapshot.cache_state);
+  const Step step = trainer.get_model_state().step();
+  if (survivor_state) {
+    spdlog::info("job {}: continuing from the survivors' step {}", assignment.job_id(), step);
+    trainer.complete_survivor_step();
+  } else if (step != snapshot.step) {
     throw_error(ErrorCode::kConflict, "the restored model has step={}, expected the manifest's step={}", step,
                 snapshot.step);
   }
   run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
-    report.set_rebuilt_caches(snapshot.step > 0 && !has_restored_caches);
+    report.set_rebuilt_caches(step > 0 && !has_restored_caches);
   });
   record_phase(run, "restore", start_time);
+}
+
+void JobRunner::keep_last_update() {
+  if (!graph_) {
+    return;
+  }
+  if (std::optional<SurvivorState> state = graph_->trainer->get_survivor_state()) {
+    last_update_ = {graph_->config, graph_->partition_map, std::move(*state)};
+  }
+}
+
+const SurvivorState* JobRunner::select_survivor_offer(const proto::Assignment& assignment,
+                                                      const JobConfig& config,
+                                                      ByteView restored_state) const {
+  if (!last_update_ || last_update_->config != config) {
+    return nullptr;
+  }
+  // Only the saved step has every partition's caches, without which the job would not stay bit-identical.
+  const bool needs_saved_caches =
+      last_update_->state.has_caches && last_update_->partition_map == get_partition_map(assignment);
+  return !needs_saved_caches && is_descendant_state(last_update_->state, restored_state)
+             ? &last_update_->state
+             : nullptr;
 }
 
 void JobRunner::prepare_graph(RunState& run, PeerMesh& mesh, const JobConfig& config) {
@@ -236,7 +269,6 @@ void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& confi
 CheckpointDestination JobRunner::make_destination(const proto::Assignment& assignment,
                                                   const JobConfig& config) const {
   CheckpointDestination destination{assignment.job_id(), assignment.generation()};
-  destination.thread_count = graph_->pool->get_thread_count();
   destination.local_member.set_worker(options_.info.name());
   destination.local_member.set_machine(options_.info.machine());
   destination.history_pieces = list_history_pieces(assignment.restore_manifest().pieces());

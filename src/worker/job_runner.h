@@ -6,6 +6,7 @@
 #include "checkpoint/archive_file_systems.h"
 #include "checkpoint/checkpoint_writer.h"
 #include "training/setup_log.h"
+#include "worker/checkpoint_period.h"
 #include "worker/hang_detector.h"
 #include "worker/run_state.h"
 #include "worker/shard_loader.h"
@@ -43,11 +44,22 @@ class JobRunner {
     std::string input_description;
   };
 
+  // This worker's last update of the job, and what it was computed with.
+  struct LastUpdate {
+    JobConfig config;
+    PartitionMap partition_map;
+    SurvivorState state;
+  };
+
   Instant run_latest_assignment();
   void execute_run(RunState& run);
   void accept_assignment(const proto::Assignment& assignment);
   void train_partition(RunState& run, PeerMesh& mesh);
   void restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& config);
+  void keep_last_update();
+  // The state that this worker offers instead of `restored_state`, or null.
+  const SurvivorState* select_survivor_offer(const proto::Assignment& assignment, const JobConfig& config,
+                                             ByteView restored_state) const;
   // A collective call. Keeps the trainer if it fits the assignment, and otherwise builds one.
   void prepare_graph(RunState& run, PeerMesh& mesh, const JobConfig& config);
   void load_graph(RunState& run, PeerMesh& mesh, const JobConfig& config,
@@ -76,10 +88,12 @@ class JobRunner {
 
   // Only the training thread uses these.
   std::string job_id_;
-  Instant last_snapshot_time_{};
+  CheckpointTimer checkpoint_timer_;
   TraceWriter trace_writer_;
   ConnectionPool connection_pool_;
   std::optional<LoadedGraph> graph_;
+  // It outlives its trainer, so that a fault during a recovery does not lose it.
+  std::optional<LastUpdate> last_update_;
 
   BackgroundLoop loop_;
 };

@@ -21,7 +21,8 @@ struct RunControls {
   bool pause_at_checkpoint = false;
   bool has_leader = false;
   bool is_shutting_down = false;
-  Duration checkpoint_period = Duration::max();
+  double checkpoint_cost_seconds = 0;
+  double faults_per_second = 0;
 
   bool operator==(const RunControls&) const = default;
 };

@@ -90,10 +90,18 @@ StepLoop::StepLoop(StepLoopContext context) : context_(std::move(context)), firs
 void StepLoop::run_to_completion() {
   const proto::StepSummary summary = summarize_restored_state(context_.trainer);
   context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
-    report.set_phase(proto::RunReport::TRAINING);
+    report.set_step(first_step_);
     if (report.partition() == 0) {
       *report.mutable_summary() = summary;
     }
+  });
+  if (first_step_ > context_.run.get_assignment().restore_manifest().step() &&
+      !context_.trainer.is_finished()) {
+    save_survivor_checkpoint();
+  }
+  context_.checkpoint_timer.reset_baseline();
+  context_.run.update_report([](proto::RunReport& report, StepStatistics& /*statistics*/) {
+    report.set_phase(proto::RunReport::TRAINING);
   });
   context_.notify_change();
   while (!context_.trainer.is_finished()) {
@@ -160,11 +168,28 @@ void StepLoop::run_step() {
   // The report shows the step before a receipt can, so a saved step is never ahead of it.
   context_.run.update_report(
       [&](proto::RunReport& report, StepStatistics& /*statistics*/) { report.set_step(state.step()); });
-  if (requests.checkpoint && !requests.checkpoint_pending && !context_.trainer.is_finished()) {
-    save_checkpoint(controls);
+  CheckpointTimer& timer = context_.checkpoint_timer;
+  const bool takes_snapshot =
+      requests.checkpoint && !requests.checkpoint_pending && !context_.trainer.is_finished();
+  if (takes_snapshot) {
+    save_checkpoint(controls, timer.get_elapsed_time() + measurement.step_time);
   }
   measurement.snapshot_time = runtime.get_time() - start_time - measurement.step_time;
+  timer.add_step(measurement, /*is_saving=*/takes_snapshot || requests.checkpoint_pending);
+  if (takes_snapshot) {
+    timer.restart_period();
+  }
   report_step(measurement);
+}
+
+// Any partition's request starts a checkpoint, so the lowest of several noisy measurements would decide.
+Duration StepLoop::get_checkpoint_period(const RunControls& controls) const {
+  const CheckpointPeriodInputs inputs{
+      context_.checkpoint_interval == 0 ? std::optional(context_.checkpoint_period) : std::nullopt,
+      controls.checkpoint_cost_seconds, controls.faults_per_second};
+  return context_.mesh.get_partition() == 0
+             ? compute_checkpoint_period(inputs, context_.checkpoint_timer.get_measured_cost_seconds())
+             : compute_max_checkpoint_period(inputs);
 }
 
 bool StepLoop::is_checkpoint_due(const RunControls& controls) const {
@@ -172,8 +197,8 @@ bool StepLoop::is_checkpoint_due(const RunControls& controls) const {
   const Step covered_step = snapshot_step_.value_or(first_step_);
   const Step interval = context_.checkpoint_interval;
   const bool is_periodic_due =
-      interval > 0 ? next_step / interval > covered_step / interval
-                   : context_.runtime.get_time() - context_.last_snapshot_time >= controls.checkpoint_period;
+      (interval > 0 && next_step / interval > covered_step / interval) ||
+      context_.checkpoint_timer.get_elapsed_time() >= get_checkpoint_period(controls);
   const Step requested_step = controls.requested_checkpoint_step;
   const bool is_requested = controls.saved_step < requested_step &&
                             snapshot_step_.value_or(0) < requested_step && next_step >= requested_step;
@@ -204,10 +229,11 @@ PiecePayload StepLoop::make_model_payload(Bytes model_state) const {
   return {std::string(kModelPieceName), std::move(model_state), context_.mesh.get_partition() == 0};
 }
 
-void StepLoop::save_checkpoint(const RunControls& controls) {
-  CheckpointWriter& writer = context_.checkpoint_writer;
+std::vector<PiecePayload> StepLoop::begin_checkpoint(CheckpointKind kind) {
   // It comes first, so that a checkpoint that it replaces is freed before the copy.
-  writer.begin_checkpoint(get_step(), /*is_final=*/false);
+  context_.checkpoint_writer.begin_checkpoint(get_step(), kind);
+  snapshot_step_ = get_step();
+  has_waited_for_commit_ = false;
   context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
     if (report.partition() == 0) {
       update_summary(*report.mutable_summary(), context_.trainer.get_model_state());
@@ -216,20 +242,34 @@ void StepLoop::save_checkpoint(const RunControls& controls) {
     }
   });
   std::optional<HistorySegment> segment = context_.trainer.seal_history(context_.history_piece_record_count);
+  if (!segment || context_.mesh.get_partition() != 0) {
+    return {};
+  }
+  return make_payload_list({get_history_piece_name(segment->first_step), std::move(segment->records)});
+}
+
+void StepLoop::save_survivor_checkpoint() {
+  std::vector<PiecePayload> payloads = begin_checkpoint(CheckpointKind::kModelOnly);
+  payloads.push_back(make_model_payload(context_.trainer.serialize_model_state()));
+  context_.checkpoint_writer.expedite_checkpoint();
+  context_.checkpoint_writer.add_pieces(std::move(payloads), /*is_last=*/true);
+  context_.run.wait_for_controls(
+      kNoDeadline, [&](const RunControls& controls) { return controls.saved_step >= first_step_; });
+}
+
+void StepLoop::save_checkpoint(const RunControls& controls, Duration time_since_snapshot) {
+  CheckpointWriter& writer = context_.checkpoint_writer;
+  const Instant start_time = context_.runtime.get_time();
+  std::vector<PiecePayload> payloads = begin_checkpoint(CheckpointKind::kWithCaches);
   Snapshot snapshot = context_.trainer.take_snapshot(writer.take_spare_buffer());
-  snapshot_step_ = snapshot.step;
-  const Instant now = context_.runtime.get_time();
-  const double interval_seconds = convert_to_seconds(now - std::exchange(context_.last_snapshot_time, now));
-  has_waited_for_commit_ = false;
+  report_checkpoint_cost(estimate_checkpoint_cost_seconds(
+      context_.runtime.get_time() - start_time, snapshot.model_state.size() + snapshot.cache_state.size(),
+      context_.thread_count));
+  const double interval_seconds = convert_to_seconds(time_since_snapshot);
   if (controls.requested_checkpoint_step <= controls.saved_step && interval_seconds > 0) {
     writer.limit_transfer_rate(
         std::max(kTransferBytesPerThreadSecond * context_.thread_count,
                  static_cast<double>(snapshot.cache_state.size()) / (kMaxTransferShare * interval_seconds)));
-  }
-
-  std::vector<PiecePayload> payloads;
-  if (segment && context_.mesh.get_partition() == 0) {
-    payloads.push_back({get_history_piece_name(segment->first_step), std::move(segment->records)});
   }
   payloads.push_back(make_model_payload(std::move(snapshot.model_state)));
   payloads.push_back({get_cache_piece_name(context_.mesh.get_partition()), std::move(snapshot.cache_state)});
@@ -239,13 +279,22 @@ void StepLoop::save_checkpoint(const RunControls& controls) {
   }
 }
 
+// The report has the lowest measurement, since a snapshot may wait for a paused peer.
+void StepLoop::report_checkpoint_cost(double cost_seconds) {
+  context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
+    if (report.checkpoint_cost_seconds() == 0 || cost_seconds < report.checkpoint_cost_seconds()) {
+      report.set_checkpoint_cost_seconds(cost_seconds);
+    }
+  });
+}
+
 // The caches travel while the results are computed. See journal/checkpoint-schedule.md.
 void StepLoop::save_final_checkpoint() {
   const Instant start_time = context_.runtime.get_time();
   const PartitionId partition = context_.mesh.get_partition();
   CheckpointWriter& writer = context_.checkpoint_writer;
   wait_for_commit();
-  writer.begin_checkpoint(get_step(), /*is_final=*/true);
+  writer.begin_checkpoint(get_step(), CheckpointKind::kFinal);
   writer.expedite_checkpoint();
   Bytes cache_state = context_.trainer.take_snapshot(writer.take_spare_buffer()).cache_state;
   writer.add_pieces(make_payload_list({get_cache_piece_name(partition), std::move(cache_state)}),

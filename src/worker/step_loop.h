@@ -10,6 +10,7 @@
 
 #include "checkpoint/checkpoint_writer.h"
 #include "training/trainer.h"
+#include "worker/checkpoint_period.h"
 #include "worker/run_state.h"
 
 namespace halograph {
@@ -22,11 +23,11 @@ struct StepLoopContext {
   PeerMesh& mesh;
   CheckpointWriter& checkpoint_writer;
   int thread_count;
-  // In steps. With 0, RunControls::checkpoint_period applies.
+  // In steps. With 0, checkpoint_period applies.
   Step checkpoint_interval;
+  Duration checkpoint_period;
   int64_t history_piece_record_count;
-  // It spans generations, so that frequent recoveries cannot postpone every checkpoint.
-  Instant& last_snapshot_time;
+  CheckpointTimer& checkpoint_timer;
   // Called after a change that the leader waits for.
   std::function<void()> notify_change;
   std::function<ThreadTimes()> get_thread_times;
@@ -43,14 +44,20 @@ class StepLoop {
   void run_step();
   void wait_while_paused();
   bool is_stop_step(Step step) const { return step > 0 && step == context_.run.get_assignment().stop_step(); }
+  Duration get_checkpoint_period(const RunControls& controls) const;
   bool is_checkpoint_due(const RunControls& controls) const;
   bool is_checkpoint_pending(const RunControls& controls) const;
   // Waits, once per checkpoint and for a bounded time, until the pending checkpoint is saved.
   void wait_for_commit();
-  void save_checkpoint(const RunControls& controls);
+  // Returns the history piece that the checkpoint adds, if any. `kind` is not kFinal.
+  std::vector<PiecePayload> begin_checkpoint(CheckpointKind kind);
+  // Returns once the first step is saved, so that no generation continues from a step that can be lost.
+  void save_survivor_checkpoint();
+  void save_checkpoint(const RunControls& controls, Duration time_since_snapshot);
   void save_final_checkpoint();
   void report_step(const StepMeasurement& measurement);
   PiecePayload make_model_payload(Bytes model_state) const;
+  void report_checkpoint_cost(double cost_seconds);
   Step get_step() const { return context_.trainer.get_model_state().step(); }
 
   StepLoopContext context_;

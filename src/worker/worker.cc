@@ -26,8 +26,6 @@ constexpr Duration kArchiveExitDelay = 1s;
 // How long a shutdown waits for a leader without an answer, and twice as long as it delays the commit for the
 // archive. Slurm sends SIGKILL 30 s after SIGTERM by default.
 constexpr Duration kShutdownStallTimeout = 25s;
-// Of the time of a job without a checkpoint_interval.
-constexpr double kMaxCheckpointTimeShare = 0.02;
 
 WorkerOptions complete_options(WorkerOptions options, const WorkerEnvironment& environment) {
   options.info.set_address(environment.network.get_address());
@@ -107,7 +105,7 @@ class Worker::Implementation {
     if (run_) {
       run_->set_controls({directive_.saved_step(), directive_.requested_checkpoint_step(),
                           directive_.pause_at_checkpoint(), link_.has_leader(), shutdown_deadline.has_value(),
-                          get_checkpoint_period()});
+                          directive_.checkpoint_cost_seconds(), directive_.faults_per_second()});
     }
     update_prefetch();
     update_archive_wait(shutdown_deadline || directive_.is_member_shutting_down());
@@ -173,11 +171,6 @@ class Worker::Implementation {
     }
   }
 
-  Duration get_checkpoint_period() const {
-    return std::max(options_.checkpoint_period,
-                    convert_to_duration(directive_.checkpoint_cost_seconds() / kMaxCheckpointTimeShare));
-  }
-
   Duration get_heartbeat_interval() const {
     // A silent leader may be overloaded, and a new one asks for a heartbeat itself.
     const Duration interval =
@@ -221,7 +214,6 @@ class Worker::Implementation {
       *report.mutable_receipt() = *status.receipt;
     }
     report.set_begun_checkpoint_step(status.begun_step);
-    report.set_checkpoint_cost_seconds(status.cost_seconds.value_or(0));
     if (link_.has_leader() &&
         std::exchange(history_term_, directive_.leader_term()) != directive_.leader_term()) {
       const HistorySample history = run_->get_history();

@@ -29,8 +29,8 @@ struct WorkerOptions {
   Duration failure_timeout = std::chrono::seconds(10);
   // From request_shutdown to the exit at the latest.
   Duration shutdown_timeout = kDefaultShutdownTimeout;
-  // Between the checkpoints of a job that has no checkpoint_interval, unless they cost too much for that.
-  // With the time to save one, a crash then repeats at most 30 s of work.
+  // Before the first checkpoint of a job that has no checkpoint_interval, and at most between later ones,
+  // unless they cost too much for that.
   Duration checkpoint_period = std::chrono::seconds(20);
   // A checkpoint moves the step records to a history piece once there are this many, which bounds the model
   // piece and the memory. It must be the same on all workers. See journal/step-history.md.

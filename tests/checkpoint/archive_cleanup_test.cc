@@ -29,7 +29,7 @@ class ArchiveCleanupTest : public testing::Test {
       archive.add_piece(step, encoded.piece,
                         [&](PieceWriter& writer) { writer.append_bytes(get_file_contents(encoded)); });
     }
-    archive.publish_if_complete(step, /*is_final=*/false, /*saved_step=*/step);
+    archive.publish_if_complete(step, CheckpointKind::kWithCaches, /*saved_step=*/step);
     return archive.is_published(step);
   }
 

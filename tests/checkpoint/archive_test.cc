@@ -32,7 +32,7 @@ void archive_partition(FileSystem& file_system, const std::filesystem::path& dir
     add_piece(writer, step, make_piece(kModelPieceName, step));
   }
   add_piece(writer, step, make_piece(get_cache_piece_name(partition), step));
-  writer.publish_if_complete(step, /*is_final=*/false);
+  writer.publish_if_complete(step, CheckpointKind::kWithCaches);
 }
 
 class ArchiveTest : public testing::Test {

@@ -22,7 +22,7 @@ class ArchivedHistoryTest : public StorageFixture {
   }
 
   StoredCheckpoint archive_step(Step step) {
-    writer_.begin_checkpoint(step, /*is_final=*/false);
+    writer_.begin_checkpoint(step, CheckpointKind::kWithCaches);
     writer_.add_pieces({{"model", "weights"}, {"cache-0", "rows"}}, /*is_last=*/true);
     EXPECT_TRUE(wait_until([&] { return writer_.get_status(kJobId, 1).archived_step == step; }));
     return find_stored_checkpoint(file_system_, "archive");

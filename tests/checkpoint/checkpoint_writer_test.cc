@@ -17,7 +17,7 @@ class CheckpointWriterTest : public StorageFixture {
   CheckpointWriterTest() { writer_.start_generation({kJobId, 1, local_.member}); }
 
   void submit_checkpoint() {
-    writer_.begin_checkpoint(10, /*is_final=*/false);
+    writer_.begin_checkpoint(10, CheckpointKind::kWithCaches);
     writer_.add_pieces({{"model", "weights", /*is_sent_to_others=*/true}, {"cache-0", cache_.payload}}, true);
   }
 
@@ -97,7 +97,7 @@ TEST_F(CheckpointWriterTest, ClearsAConnectionErrorWhileTheRetryOfALargePiecePro
   };
   remote_.network->set_service_handler(Service::kReplica, nullptr);
   writer_.set_replica_target(remote_.member);
-  writer_.begin_checkpoint(10, /*is_final=*/false);
+  writer_.begin_checkpoint(10, CheckpointKind::kWithCaches);
   writer_.add_pieces({{"cache-0", Bytes(size_t{16} << 20, 'c')}}, true);
   expect_error_without_receipt("the connection to the worker", "remote");
   remote_.network->set_service_handler(Service::kReplica, std::make_shared<PartialTarget>());
@@ -128,7 +128,7 @@ TEST_F(CheckpointWriterTest, ReturnsTheMemoryOfACheckpointOnlyOnceItIsSaved) {
 
 TEST_F(CheckpointWriterTest, KeepsToItsTransferRateUntilItIsExpedited) {
   writer_.set_replica_target(remote_.member);
-  writer_.begin_checkpoint(10, /*is_final=*/false);
+  writer_.begin_checkpoint(10, CheckpointKind::kWithCaches);
   writer_.limit_transfer_rate(/*bytes_per_second=*/100);
   writer_.add_pieces({{"model", "weights", /*is_sent_to_others=*/false}, {"cache-0", cache_.payload}}, true);
   ASSERT_TRUE(wait_until([&] { return remote_.file_system.get_used_byte_count() > kPieceHeaderBytes; }));
@@ -140,7 +140,7 @@ TEST_F(CheckpointWriterTest, KeepsToItsTransferRateUntilItIsExpedited) {
 
 TEST_F(CheckpointWriterTest, WaitsForTheLastPiecesOfAFinalCheckpoint) {
   writer_.set_replica_target(remote_.member);
-  writer_.begin_checkpoint(10, /*is_final=*/true);
+  writer_.begin_checkpoint(10, CheckpointKind::kFinal);
   writer_.add_pieces({{"cache-0", cache_.payload}}, /*is_last=*/false);
   ASSERT_TRUE(wait_until([&] { return remote_.store.has_piece(kJobId, cache_.piece); }));
   EXPECT_FALSE(get_status().receipt);
@@ -164,7 +164,7 @@ TEST_F(CheckpointWriterTest, RepeatsAHistoryPieceInLaterReceipts) {
     return steps;
   };
   const auto submit_with_history = [&](Step step) {
-    writer_.begin_checkpoint(step, /*is_final=*/false);
+    writer_.begin_checkpoint(step, CheckpointKind::kWithCaches);
     writer_.add_pieces({{get_history_piece_name(step - 10), "records"}, {"model", "weights"}}, true);
   };
   writer_.set_replica_target(remote_.member);
@@ -209,7 +209,7 @@ TEST_F(FailedArchiveTest, SavesTheStepAndArchivesItLater) {
 }
 
 TEST_F(FailedArchiveTest, TheFinalReceiptWaitsForARetry) {
-  writer_.begin_checkpoint(10, /*is_final=*/true);
+  writer_.begin_checkpoint(10, CheckpointKind::kFinal);
   writer_.add_pieces({{"model", "weights"}, {"cache-0", cache_.payload}, {"results-0", "classes"}}, true);
   ASSERT_TRUE(wait_until([&] { return get_status().attempted_step == 10; }));
   EXPECT_FALSE(get_status().receipt);

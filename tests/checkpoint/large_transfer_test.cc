@@ -20,7 +20,7 @@ TEST_F(LargeTransferTest, ReplicationContinuesAfterResets) {
   CheckpointWriter writer(*local_.network, runtime_, local_.store, kResponseTimeout, [] {});
   writer.start_generation({kJobId, 1, local_.member});
   writer.set_replica_target(remote_.member);
-  writer.begin_checkpoint(10, /*is_final=*/false);
+  writer.begin_checkpoint(10, CheckpointKind::kWithCaches);
   writer.add_pieces({{"cache-0", large_cache_.payload}}, /*is_last=*/true);
   ASSERT_TRUE(wait_until([&] {
     const CheckpointStatus status = writer.get_status(kJobId, 1);
@@ -35,7 +35,7 @@ TEST_F(LargeTransferTest, ShutdownEndsTheRateLimitOfThePendingAndTheNextCheckpoi
   writer.start_generation({kJobId, 1, local_.member});
   writer.set_replica_target(remote_.member);
   for (const Step step : {10, 11}) {
-    writer.begin_checkpoint(step, /*is_final=*/false);
+    writer.begin_checkpoint(step, CheckpointKind::kWithCaches);
     writer.limit_transfer_rate(/*bytes_per_second=*/100);
     writer.add_pieces({{"cache-0", cache_.payload}}, /*is_last=*/true);
     if (step == 10) {

@@ -64,6 +64,13 @@ def mix_steps_in_manifest(evidence, job):
         reply["body"]["pieces"][0]["step"] -= 1
 
 
+@expect_violation(Promise.SURVIVOR_CHECKPOINT)
+def omit_caches_without_recovery(evidence, job):
+    for reply in job.get_replies("checkpoint"):
+        pieces = reply["body"]["pieces"]
+        pieces[:] = [piece for piece in pieces if not piece["name"].startswith("cache-")]
+
+
 @expect_violation(Promise.TWO_REPLICAS)
 def store_replicas_after_report(evidence, job):
     for _, piece in list_audited_pieces(evidence, job, "cache-1"):

@@ -54,10 +54,11 @@ std::set<std::string> DurabilityChecker::list_holding_machines(const StoredPiece
   return machines;
 }
 
-std::set<std::string> DurabilityChecker::list_manifest_machines(const PieceFilter& is_selected) {
+std::set<std::string> DurabilityChecker::list_selected_machines(std::string_view piece_name,
+                                                                const PieceFilter& is_selected) {
   std::set<std::string> machines;
   for (Node* worker : cluster_.get_workers()) {
-    if (std::ranges::any_of(worker->disk.list_durable_pieces(kManifestPieceName), is_selected)) {
+    if (std::ranges::any_of(worker->disk.list_durable_pieces(piece_name), is_selected)) {
       machines.insert(worker->machine);
     }
   }
@@ -97,7 +98,7 @@ void DurabilityChecker::check_saved_checkpoint(const std::string& job_id, const 
       return stored.job_id == job_id && stored.piece.name() == kManifestPieceName &&
              get_version(stored) >= minimum_version;
     };
-    return count_with_destroyed(list_manifest_machines(is_selected), is_selected) >= 2;
+    return count_with_destroyed(list_selected_machines(kManifestPieceName, is_selected), is_selected) >= 2;
   };
   const Version version(checkpoint.at("step"), checkpoint.at("generation"));
   if (!is_manifest_replicated(version)) {
@@ -112,6 +113,18 @@ void DurabilityChecker::check_saved_checkpoint(const std::string& job_id, const 
       report_violation("durability", "saved piece {} is durable only on [{}]",
                        get_piece_file_name(stored.piece), fmt::join(machines, ", "));
     }
+  }
+}
+
+void DurabilityChecker::check_first_step(const std::string& job_id, Step step) {
+  const AtomicSection atomic_section;
+  // A replaced worker may start its first step after the job has saved later ones.
+  const auto is_selected = [&](const StoredPiece& stored) {
+    return stored.job_id == job_id && stored.piece.name() == kModelPieceName && stored.piece.step() >= step;
+  };
+  if (count_with_destroyed(list_selected_machines(kModelPieceName, is_selected), is_selected) < 2) {
+    report_violation("durability", "a generation trains from step {}, whose model is not on two machines",
+                     step);
   }
 }
 
@@ -138,7 +151,8 @@ bool DurabilityChecker::are_manifests_replicated() {
     const auto is_as_new = [&](const StoredPiece& stored) {
       return stored.job_id == destroyed.job_id && get_version(stored) >= get_version(destroyed);
     };
-    return destroyed.piece.name() == kManifestPieceName && list_manifest_machines(is_as_new).size() < 2;
+    return destroyed.piece.name() == kManifestPieceName &&
+           list_selected_machines(kManifestPieceName, is_as_new).size() < 2;
   });
 }
 

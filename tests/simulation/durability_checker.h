@@ -18,6 +18,9 @@ class DurabilityChecker {
   // `checkpoint` is a response of /checkpoint.
   void check_saved_checkpoint(const std::string& job_id, const nlohmann::json& checkpoint);
 
+  // A generation trains only from a step whose model is on two machines.
+  void check_first_step(const std::string& job_id, Step step);
+
   // Whether every listed replica exists, so that each piece that has survived is on two machines again.
   bool is_repaired(const std::string& job_id, const nlohmann::json& checkpoint);
 
@@ -47,7 +50,7 @@ class DurabilityChecker {
  private:
   using PieceFilter = std::function<bool(const StoredPiece&)>;
 
-  std::set<std::string> list_manifest_machines(const PieceFilter& is_selected);
+  std::set<std::string> list_selected_machines(std::string_view piece_name, const PieceFilter& is_selected);
   // Adds the machines on which a selected file was destroyed, and returns the total.
   size_t count_with_destroyed(std::set<std::string> machines, const PieceFilter& is_selected) const;
 

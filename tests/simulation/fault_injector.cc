@@ -136,7 +136,24 @@ void FaultInjector::start_straggler() {
   awaited_event_ = kMovePreparationEvent;
 }
 
+void FaultInjector::inject_survivor_fault() {
+  const auto& kinds = get_fault_kinds();
+  const auto kind = std::ranges::find(kinds, scenario_.survivor_fault_kind, &FaultKind::name);
+  if (remaining_fault_count_ > 0 && (this->*kind->inject)(*random_.draw_element(cluster_.get_workers()))) {
+    spdlog::warn("FAULT DURING A SURVIVOR CHECKPOINT: {}", kind->name);
+    record_event(fmt::format("{} during a {}", kind->name, kSurvivorCheckpointEvent));
+  }
+}
+
 void FaultInjector::handle_event(const std::string& name) {
+  if (name == kSurvivorCheckpointEvent && !scenario_.survivor_fault_kind.empty() &&
+      random_.draw_chance(0.5)) {
+    // The pieces, their replicas, the commit and the manifests follow each other.
+    const Duration save_time =
+        4 * (scenario_.max_sync_time + scenario_.max_network_latency) + scenario_.max_store_latency;
+    scheduler_.schedule_action(random_.draw_duration(1us, save_time), nullptr,
+                               [this] { inject_survivor_fault(); });
+  }
   if (name == "step" && scenario_.straggler != Straggler::kNone &&
       ++step_count_ == kStragglerOnsetStep * scenario_.jobs[0].worker_count) {
     start_straggler();

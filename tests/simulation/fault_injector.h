@@ -44,6 +44,7 @@ class FaultInjector {
 
   void schedule_next_fault();
   void start_straggler();
+  void inject_survivor_fault();
   void impair_worker_links();
   void delay_reports(Node& worker);
   void handle_event(const std::string& name);

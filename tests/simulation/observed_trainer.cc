@@ -64,6 +64,9 @@ class ObservedTrainer final : public Trainer {
   StepRequests run_step(StepRequests requests) override {
     record_event("step");
     check_step_interval();
+    if (first_step_ > 0 && get_model_state().step() == first_step_) {
+      observers_.durability_checker.check_first_step(job_id_, first_step_);
+    }
     has_pass_ = false;
     spend_step_times(1);
     const StepRequests result = trainer_->run_step(requests);
@@ -71,6 +74,23 @@ class ObservedTrainer final : public Trainer {
       observers_.update_checker.record_generation(job_id_, *state.history().rbegin(), start_);
     }
     return result;
+  }
+
+  std::optional<SurvivorState> get_survivor_state() const override { return trainer_->get_survivor_state(); }
+
+  void complete_survivor_step() override {
+    record_event(start_.has_restored_caches ? "survivors' step without caches"
+                                            : "survivors' step on a new map");
+    observers_.update_checker.record_survivor_step(job_id_, first_step_, start_.partition_map);
+    const auto count_metrics = [&] { return get_model_state().history().rbegin()->metrics_size(); };
+    const int metric_count = count_metrics();
+    trainer_->complete_survivor_step();
+    if (count_metrics() > metric_count) {
+      record_event("survivors' step evaluated");
+    }
+    if (partition_ == 0) {
+      record_event(kSurvivorCheckpointEvent);
+    }
   }
 
   Snapshot take_snapshot(Bytes spare_buffer) override {

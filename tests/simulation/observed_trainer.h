@@ -1,6 +1,7 @@
 // Gives the real trainer a cost in virtual time, and shows its work to the checkers.
 #pragma once
 
+#include "tests/simulation/durability_checker.h"
 #include "tests/simulation/simulated_cluster.h"
 #include "tests/simulation/staleness_checker.h"
 #include "tests/simulation/update_checker.h"
@@ -11,6 +12,7 @@ struct TrainingObservers {
   const Scenario& scenario;
   StalenessChecker& staleness_checker;
   UpdateChecker& update_checker;
+  DurabilityChecker& durability_checker;
 };
 
 // Wraps the datasets, trainers and meshes of a worker that is starting on `node`.

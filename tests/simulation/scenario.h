@@ -23,6 +23,9 @@ enum class Defect : uint8_t {
 // What jobs call the dataset. Its real path differs between runs, and would change the manifests.
 constexpr const char* kDatasetLocation = "/simulated-datasets/graph";
 
+// The members of a new generation begin to save the step of the previous one's survivors.
+constexpr const char* kSurvivorCheckpointEvent = "survivor checkpoint";
+
 enum class FaultMix : uint8_t {
   // Any faults, overlapping, for any time.
   kAny,
@@ -85,6 +88,8 @@ struct Scenario {
   FaultMix fault_mix = FaultMix::kAny;
   // Unless it is empty, the name of the only kind of fault.
   std::string fault_kind;
+  // Unless it is empty, the kind of an additional fault during about every second kSurvivorCheckpointEvent.
+  std::string survivor_fault_kind;
   int fault_count = 0;
   bool delays_faults_until_saved = false;
   Duration max_fault_interval{};

@@ -83,7 +83,8 @@ void run_simulation(const Scenario& scenario) {
   cluster.start_all_nodes(
       {.prepare_worker =
            [&](Node& node, WorkerEnvironment& environment) {
-             observe_training({scenario, staleness_checker, update_checker}, node, environment);
+             observe_training({scenario, staleness_checker, update_checker, durability_checker}, node,
+                              environment);
            },
        .run_client = [&](Process& process,
                          Coordinator& coordinator) { workload.run_client(process, coordinator); }});

@@ -37,6 +37,8 @@ const std::vector<std::string> kRequiredEvents = {
     "stall during a lasting fault",
     "success despite a lasting fault",
     "surplus replica deleted",
+    "survivors' step on a new map",
+    "survivors' step without caches",
     "cancelled job resumed",
     "state recovering",
     "state stalled",
@@ -225,6 +227,37 @@ TEST(SimulationTest, LostCachesAreRebuilt) {
     scenario.max_fault_interval = 10s;
   }
   EXPECT_EQ(expect_no_violation(scenarios)["lost caches were rebuilt"], scenarios.size());
+}
+
+TEST(SimulationTest, SurvivorCheckpointsTolerateASecondFault) {
+  const std::vector<std::string> kinds = {"SIGKILL of a worker",         "SIGKILL of a coordinator",
+                                          "minority with the leader",    "SIGTERM of a worker",
+                                          "power loss of all machines",  "full disk",
+                                          "cancellation and resumption", "store rollback"};
+  std::vector<Scenario> scenarios = draw_scenarios_with_spare(6 * kinds.size());
+  for (size_t index = 0; index < scenarios.size(); ++index) {
+    Scenario& scenario = scenarios[index];
+    JobScenario& job = scenario.jobs[0];
+    job.worker_count = scenario.worker_count;
+    job.config.rebalance = true;
+    job.config.hidden = 8;
+    // Without caches, every recovery has a survivor checkpoint.
+    job.config.staleness = index < scenarios.size() / 2 ? 0 : 4;
+    job.config.evaluation_interval = 1;
+    job.config.steps = job.submitted_step_count = 60;
+    scenario.step_time = 3s;
+    scenario.fault_mix = FaultMix::kAny;
+    scenario.fault_kind = "SIGKILL of a worker";
+    scenario.survivor_fault_kind = kinds[index % kinds.size()];
+    scenario.fault_count = 8;
+    scenario.max_fault_interval = 20s;
+  }
+  const EventCounts seed_counts = expect_no_violation(scenarios);
+  expect_events(seed_counts, {"survivors' step on a new map", "survivors' step without caches",
+                              "survivors' step evaluated", "digest of the undisturbed run"});
+  for (const std::string& kind : kinds) {
+    expect_events(seed_counts, {kind + " during a survivor checkpoint"});
+  }
 }
 
 TEST(SimulationTest, StepsOfTenFailureTimeoutsExcludeNoWorker) {

@@ -72,6 +72,13 @@ void UpdateChecker::record_pass(const std::string& job_id, Generation generation
   computed_passes_[{job_id, generation, step}].insert(partition);
 }
 
+bool UpdateChecker::has_survivor_step_on_other_map(const std::string& job_id, Step step,
+                                                   const PartitionMap& map) const {
+  const auto entry = survivor_maps_.find({job_id, step});
+  return entry != survivor_maps_.end() &&
+         std::ranges::any_of(entry->second, [&](const PartitionMap& other) { return other != map; });
+}
+
 void UpdateChecker::check_passes(const std::string& job_id, const proto::ModelState& state) const {
   std::vector<std::multiset<PartitionId>> joined_passes(state.step());
   uint32_t partition_count = 0;
@@ -114,7 +121,12 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
       if (segments.empty() || !start.has_restored_caches ||
           start.partition_map != segments.back().start.partition_map) {
         if (!segments.empty()) {
-          record_event(describe_change(segments.back().start.partition_map, start.partition_map));
+          const PartitionMap& previous_map = segments.back().start.partition_map;
+          const bool has_map_returned =
+              previous_map == start.partition_map &&
+              has_survivor_step_on_other_map(job_id, record.step() - 1, previous_map);
+          record_event(has_map_returned ? "map changed twice at one step"
+                                        : describe_change(previous_map, start.partition_map));
         }
         segments.push_back({start});
         segments.back().start.config.steps = step_count;

@@ -25,6 +25,11 @@ class UpdateChecker {
   void record_generation(const std::string& job_id, const proto::StepRecord& first_record,
                          GenerationStart start);
 
+  // A generation on `map` has taken the survivors' state of `step`.
+  void record_survivor_step(const std::string& job_id, Step step, const PartitionMap& map) {
+    survivor_maps_[{job_id, step}].push_back(map);
+  }
+
   void count_start(const std::string& job_id, Generation generation) {
     ++start_counts_[{job_id, generation}];
   }
@@ -41,6 +46,10 @@ class UpdateChecker {
   // Each pass that was computed for a step of the surviving history has joined exactly one update.
   void check_passes(const std::string& job_id, const proto::ModelState& state) const;
 
+  // Whether survivors may have saved `step` without its caches, for another map than `map`.
+  bool has_survivor_step_on_other_map(const std::string& job_id, Step step, const PartitionMap& map) const;
+
+  std::map<std::pair<std::string, Step>, std::vector<PartitionMap>> survivor_maps_;
   std::map<std::pair<std::string, Generation>, int> start_counts_;
   // By job, generation and step.
   std::map<std::tuple<std::string, Generation, Step>, std::multiset<PartitionId>> computed_passes_;

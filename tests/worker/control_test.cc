@@ -100,6 +100,14 @@ TEST_F(WorkerControlTest, CostlyCheckpointsLengthenThePeriod) {
   EXPECT_EQ(get_heartbeat(0).run().begun_checkpoint_step(), first_step);
 }
 
+TEST_F(WorkerControlTest, FaultsAddCheckpointsWithinAnInterval) {
+  config_.steps = config_.checkpoint_interval = kUnreachableStepCount;
+  start_workers();
+  start_generation();
+  update_directives([](proto::Directive& directive) { directive.set_faults_per_second(1); });
+  EXPECT_FALSE(wait_for_manifest(wait_for_receipt_after(0)).is_final());
+}
+
 TEST_F(WorkerControlTest, ReportsAFullDiskKeepsSteppingAndRetries) {
   config_.steps = kUnreachableStepCount;
   config_.checkpoint_interval = 10;

@@ -51,10 +51,14 @@ void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& chec
   manifest.set_dataset_checksum(job.record.dataset_checksum());
   commit_summary(job, checkpoint);
   job.failures = {};
-  job.checkpoint_cost_seconds = 0;
-  for (const PartitionStatus& partition : job.generation.partitions) {
-    job.checkpoint_cost_seconds =
-        std::max(job.checkpoint_cost_seconds, partition.report->checkpoint_cost_seconds());
+  if (std::ranges::any_of(checkpoint.pieces(), is_cache_piece)) {
+    job.checkpoint_cost_seconds = 0;
+    for (const PartitionStatus& partition : job.generation.partitions) {
+      job.checkpoint_cost_seconds =
+          std::max(job.checkpoint_cost_seconds, partition.report->checkpoint_cost_seconds());
+    }
+  } else {
+    add_job_event(state, job, fmt::format("continuing from the survivors' step {}", checkpoint.step()));
   }
   set_archive_error(state, job, find_archive_error(job, checkpoint.step()));
   if (manifest.is_final()) {

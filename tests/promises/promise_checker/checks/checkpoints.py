@@ -72,6 +72,25 @@ def check_manifests(checkpoint: SavedCheckpoint, report: Report) -> None:
     )
 
 
+def check_survivor_checkpoint(job: JobEvidence, checkpoint: SavedCheckpoint, report: Report) -> None:
+    manifest = checkpoint.manifests[0]
+    if not job.result or any(piece["name"].startswith("cache-") for piece in manifest["pieces"]):
+        return
+    history = job.result["history"]
+    saved_entries = history[checkpoint.step - 1 : checkpoint.step]
+    next_entries = history[checkpoint.step : checkpoint.step + 1]
+    report.check_promise(
+        Promise.SURVIVOR_CHECKPOINT,
+        any(entry["generation"] < manifest["generation"] for entry in saved_entries)
+        and all(
+            entry["generation"] >= manifest["generation"] and entry["max_staleness"] == 0
+            for entry in next_entries
+        ),
+        f"{job.job_id} saved step {checkpoint.step} without caches in generation {manifest['generation']},",
+        f"and its history has {saved_entries + next_entries}",
+    )
+
+
 def select_copies(
     holdings: dict[tuple[str, int], list[Holding]], job_id: str, piece: Record
 ) -> list[Holding]:
@@ -179,6 +198,7 @@ def check_checkpoints(evidence: Evidence, holdings: Holdings, report: Report) ->
     for job in evidence.jobs.values():
         for checkpoint in find_checkpoints(job, evidence.clock_tolerance):
             check_manifests(checkpoint, report)
+            check_survivor_checkpoint(job, checkpoint, report)
             if job.submission["role"] == "disturbed":
                 replica_checker.check_checkpoint(checkpoint)
     for audit, piece in holdings.damaged_pieces:

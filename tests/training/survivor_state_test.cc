@@ -1,0 +1,149 @@
+#include "training/survivor_state.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/training/training_job.h"
+#include "training/model_state.h"
+
+namespace halograph {
+namespace {
+
+constexpr uint32_t kPartitionCount = 3;
+
+// Throws kAborted instead of sending more than `message_count` messages.
+class CrashingTransport final : public Transport {
+ public:
+  CrashingTransport(Transport& base, int message_count) : base_(base), message_count_(message_count) {}
+
+  void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
+    if (message_count_-- <= 0) {
+      throw_error(ErrorCode::kAborted, "partition {} has crashed", get_partition());
+    }
+    base_.send_message(peer, lane, tag, std::move(message), traffic);
+  }
+
+  PartitionId get_partition() const override { return base_.get_partition(); }
+  uint32_t get_partition_count() const override { return base_.get_partition_count(); }
+  void post_receive(QueueId queue, ReceiveHandler handler) override {
+    base_.post_receive(queue, std::move(handler));
+  }
+  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
+    base_.wait_for_receives(queue, is_done);
+  }
+  void abort_transport() override { base_.abort_transport(); }
+  TrafficCounts get_sent_byte_counts() const override { return base_.get_sent_byte_counts(); }
+
+ private:
+  Transport& base_;
+  int message_count_;
+};
+
+class SurvivorStateTest : public testing::Test {
+ protected:
+  std::unique_ptr<Trainer> build_trainer(Transport& transport, ThreadPool& pool) const {
+    return make_trainer({resolve_job_config(config_, 1), map_}, graph_.get_info(),
+                        graph_.read_partition(map_, transport.get_partition()), transport, pool);
+  }
+
+  // Sets states_. Returns false if the job ends before partition 0 has sent `message_count` messages.
+  bool run_until_crash(int message_count) {
+    states_ = {};
+    try {
+      run_partitions_in_memory(kPartitionCount, [&](Transport& transport) {
+        const PartitionId partition = transport.get_partition();
+        ThreadPool pool(1);
+        CrashingTransport crashing_transport(transport, partition == 0 ? message_count : INT32_MAX);
+        const auto trainer = build_trainer(transport, pool);
+        try {
+          trainer->start_generation(crashing_transport, 1, {}, {});
+          finish_job(*trainer);
+        } catch (const Error&) {
+          states_.at(partition) = partition == 0 ? std::nullopt : trainer->get_survivor_state();
+          throw;
+        }
+      });
+    } catch (const Error& error) {
+      EXPECT_EQ(error.get_code(), ErrorCode::kAborted) << error.what();
+      return true;
+    }
+    return false;
+  }
+
+  // The generation stays 1, so that the history is that of an undisturbed job.
+  Bytes finish_from_survivors() {
+    Bytes final_state;
+    run_partitions_in_memory(kPartitionCount, [&](Transport& transport) {
+      ThreadPool pool(1);
+      const auto trainer = build_trainer(transport, pool);
+      const std::optional<SurvivorState>& offer = states_.at(transport.get_partition());
+      const std::optional<Bytes> model_state = agree_on_survivor_state(transport, offer ? &*offer : nullptr);
+      trainer->start_generation(transport, 1, model_state.value_or(""), {});
+      EXPECT_GE(trainer->get_model_state().step(), offer ? offer->step : 0);
+      if (model_state) {
+        trainer->complete_survivor_step();
+      }
+      finish_job(*trainer);
+      if (transport.get_partition() == 0) {
+        final_state = trainer->serialize_model_state();
+      }
+    });
+    return final_state;
+  }
+
+  static void finish_job(Trainer& trainer) {
+    while (!trainer.is_finished()) {
+      trainer.run_step({});
+    }
+    trainer.compute_results();
+  }
+
+  void expect_same_state_after_each_crash() {
+    const Bytes expected = serialize_message(run_job(graph_, config_, map_).state);
+    int message_count = 0;
+    for (; run_until_crash(message_count) && !HasFailure(); ++message_count) {
+      EXPECT_TRUE(finish_from_survivors() == expected) << "message_count=" << message_count;
+    }
+    EXPECT_GT(message_count, 10);
+  }
+
+  SurvivorState train_state(int64_t step_count) {
+    config_.steps = step_count;
+    return {step_count, serialize_message(run_job(graph_, config_, map_).state)};
+  }
+
+  const MemoryGraph graph_ = make_memory_graph(120);
+  const PartitionMap map_ = graph_.make_partition_map(kPartitionCount);
+  JobConfig config_ = {.hidden = 8, .dropout = 0.1, .steps = 4, .staleness = 0};
+  std::array<std::optional<SurvivorState>, kPartitionCount> states_;
+};
+
+TEST_F(SurvivorStateTest, ACrashAtAnyMessageChangesNoWeightOrMetric) {
+  config_.evaluation_interval = 2;
+  expect_same_state_after_each_crash();
+}
+
+TEST_F(SurvivorStateTest, AnInterruptedEvaluationStillStopsTheJob) {
+  config_.evaluation_interval = 2;
+  config_.target_metric = 1e-6;
+  ASSERT_EQ(run_job(graph_, config_, map_).state.step(), 2);
+  expect_same_state_after_each_crash();
+}
+
+TEST_F(SurvivorStateTest, OnlyLaterStepsOfTheRestoredHistoryAreDescendants) {
+  const SurvivorState survivor = train_state(4);
+  const Bytes restored_state = train_state(2).model_state;
+  EXPECT_TRUE(is_descendant_state(survivor, {}));
+  EXPECT_TRUE(is_descendant_state(survivor, restored_state));
+  EXPECT_FALSE(is_descendant_state(survivor, survivor.model_state));
+
+  proto::ModelState sealed_fields;
+  sealed_fields.mutable_sealed_history()->set_step_count(1);
+  EXPECT_FALSE(
+      is_descendant_state({4, survivor.model_state + serialize_message(sealed_fields)}, restored_state));
+
+  ++config_.seed;
+  EXPECT_FALSE(is_descendant_state(survivor, train_state(2).model_state));
+}
+
+}  // namespace
+}  // namespace halograph
