@@ -175,10 +175,10 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"rebalance", &Config::rebalance, "Move work away from slow or lost workers"},
       {"precision",
        &Config::precision,
-       "Lowest precision of activations that the job accepts",
+       "Lowest precision of training steps; auto is int16 in stale steps, and bf16 and int8 mean int16",
        0,
        0,
-       {"auto", "fp32", "bf16", "int8"}},
+       {"auto", "fp32", "int16", "bf16", "int8"}},
       {"threads", &Config::threads, "Threads per worker; 0 is the worker's share of its machine's cores", 0,
        1024},
       make_automatic({"evaluation_interval", &Config::evaluation_interval,
@@ -255,9 +255,6 @@ JobConfig replace_automatic_numbers(JobConfig config, const JobConfig& values) {
 
 // Nothing is rounded by default: on some models that costs points of accuracy (journal/default-rounding.md).
 JobConfig resolve_job_config(JobConfig config, int cores_per_worker) {
-  if (config.precision == "auto") {
-    config.precision = "fp32";
-  }
   if (config.wire_bits == 0) {
     config.wire_bits = 32;
   }

@@ -53,7 +53,7 @@ struct JobConfig {
   bool guard = true;
   int64_t synchronous_steps = kAutomatic;  // stays automatic; the guard derives it from the optimizer
   bool rebalance = true;
-  std::string precision = "auto";
+  std::string precision = "fp32";
   int64_t threads = 0;
 
   int64_t evaluation_interval = 25;
@@ -93,7 +93,7 @@ nlohmann::json format_job_config(const JobConfig& config);
 // Replaces every kAutomatic in `config` by the same member of `values`.
 JobConfig replace_automatic_numbers(JobConfig config, const JobConfig& values);
 
-// Replaces the automatic values of wire_bits, precision and threads. A job does this once, at its first
+// Replaces the automatic values of wire_bits and threads. A job does this once, at its first
 // start.
 JobConfig resolve_job_config(JobConfig config, int cores_per_worker);
 

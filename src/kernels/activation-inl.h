@@ -32,6 +32,28 @@ HWY_INLINE uint32_t hash_node(const Dropout& dropout, InputNodeId node) {
   return mix_bits(dropout.key + node);
 }
 
+// Hashing the nodes in a loop of their own halves the dependency chain of a row.
+HWY_INLINE const uint32_t* hash_nodes(const ActivationOutput output) {
+  static thread_local std::vector<uint32_t> node_hashes;
+  node_hashes.resize(output.rows.row_count);
+  uint32_t* hashes = node_hashes.data();
+#pragma omp simd
+  for (uint32_t row = 0; row < output.rows.row_count; ++row) {
+    hashes[row] = hash_node(output.dropout, output.nodes[row]);
+  }
+  return hashes;
+}
+
+// The hashes of kLaneCount columns from `first_column` on, in the first half of a block.
+HWY_INLINE WordVector hash_columns(uint32_t node_hash, size_t first_column) {
+  const WordVector keys = hn::Add(hn::Mul(get_lane_indices(), hn::Set(kWords, kColumnMultiplier)),
+                                  hn::Set(kWords, first_column * kColumnMultiplier));
+  WordVector bits = hn::Add(keys, hn::Set(kWords, node_hash));
+  bits = hn::Mul(hn::Xor(bits, hn::ShiftRight<16>(bits)), hn::Set(kWords, kFirstMultiplier));
+  bits = hn::Mul(hn::Xor(bits, hn::ShiftRight<15>(bits)), hn::Set(kWords, kSecondMultiplier));
+  return hn::Xor(bits, hn::ShiftRight<15>(bits));
+}
+
 // Writes an ActivationOutput, except for its `values`. A thread may use only its latest object.
 class ActivationWriter {
  public:
@@ -66,28 +88,11 @@ class ActivationWriter {
   }
 
  private:
-  // Hashing the nodes in a loop of their own halves the dependency chain of a row.
-  static HWY_INLINE const uint32_t* hash_nodes(const ActivationOutput output) {
-    static thread_local std::vector<uint32_t> node_hashes;
-    node_hashes.resize(output.rows.row_count);
-    uint32_t* hashes = node_hashes.data();
-#pragma omp simd
-    for (uint32_t row = 0; row < output.rows.row_count; ++row) {
-      hashes[row] = hash_node(output.dropout, output.nodes[row]);
-    }
-    return hashes;
-  }
-
   template <uint32_t kCount>
   HWY_INLINE void drop_columns(FloatVector (&values)[kCount], uint32_t block_key) const {
     HALOGRAPH_UNROLL
     for (uint32_t index = 0; index < kHashVectorCount; ++index) {
-      const WordVector columns = hn::Add(get_lane_indices(), hn::Set(kWords, index * kLaneCount));
-      WordVector bits =
-          hn::Add(hn::Mul(columns, hn::Set(kWords, kColumnMultiplier)), hn::Set(kWords, block_key));
-      bits = hn::Mul(hn::Xor(bits, hn::ShiftRight<16>(bits)), hn::Set(kWords, kFirstMultiplier));
-      bits = hn::Mul(hn::Xor(bits, hn::ShiftRight<15>(bits)), hn::Set(kWords, kSecondMultiplier));
-      bits = hn::Xor(bits, hn::ShiftRight<15>(bits));
+      const WordVector bits = hash_columns(block_key, size_t{index} * kLaneCount);
       HALOGRAPH_UNROLL
       for (uint32_t part = index; part < kCount; part += kHashVectorCount) {
         const auto is_removed =

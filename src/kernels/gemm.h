@@ -1,5 +1,5 @@
-// Dense matrix products over row tiles. Sums are fp32. Results may differ in rounding between instruction
-// sets.
+// Dense matrix products over row tiles. Sums are fp32, or exact with kInt16 weights. Results may differ in
+// rounding between instruction sets.
 #pragma once
 
 #include <cstdint>
@@ -10,12 +10,12 @@
 
 namespace halograph {
 
-// The type in which values of `type` are multiplied: bf16 becomes fp32 unless the processor has bf16
-// instructions.
+// The type in which values of `type` are multiplied in floating point: fp32, or bf16 if both the values and
+// the processor have it.
 ElementType get_product_type(ElementType type);
 
 // A view of a matrix as panels of kPanelWidth columns, one after the other. A panel has `depth` rows of
-// 32-bit words. A word is one fp32 value, or the values of two consecutive bf16 rows.
+// 32-bit words. A word is one fp32 value, or the values of two consecutive bf16 rows, or two kInt16 codes.
 struct PackedMatrix {
   static constexpr uint32_t kPanelWidth = 32;
 
@@ -47,12 +47,15 @@ class PackedWeights {
   void assign_values(const float* values, size_t input_stride, size_t output_stride);
 
   const PackedMatrix& get_matrix() const { return matrix_; }
+  // Of kInt16 weights, by padded output.
+  const float* get_output_scales() const { return output_scales_.data(); }
 
  private:
   uint32_t input_count_;
   uint32_t output_count_;
-  LargeVector<uint32_t> words_;
   PackedMatrix matrix_;
+  LargeVector<uint32_t> words_;
+  LargeVector<float> output_scales_;
 };
 
 struct ProductTerm {

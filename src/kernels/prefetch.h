@@ -36,7 +36,10 @@ void prefetch_values(std::span<Value> values, size_t begin, size_t count) {
 class PrefetchQueue {
  public:
   // These do nothing outside a tile or if the queue is full. The memory may be freed while it is queued.
-  void add_rows(const MatrixView& rows) { add_bytes(rows.get_bytes()); }
+  void add_rows(const MatrixView& rows) {
+    add_bytes(std::as_bytes(std::span(rows.row_scales, rows.row_scales != nullptr ? rows.row_count : 0)));
+    add_bytes(rows.get_bytes());
+  }
 
   // Those of `count` values from `begin` on that exist.
   template <typename Value>

@@ -270,6 +270,10 @@ void SparseMatrix::prefetch_tile(RowRange tile_rows, const MatrixView& source) c
                              ? rows
                              : entries.first(std::min(entries.size(), kPrefetchDistanceBytes / row_bytes)),
                          row_bytes);
+  if (source.row_scales != nullptr) {
+    queue.add_indexed_rows(source.row_scales, rows.first(std::min(rows.size(), kMaxQueuedBytes / row_bytes)),
+                           sizeof(float));
+  }
   // The queue reads the entries of a tile, so they come one tile before its source rows.
   const TileOffsets& begin = tile_offsets_[tile_index + 1];
   const TileOffsets& end = tile_offsets_[std::min(tile_index + 2, tile_offsets_.size() - 1)];

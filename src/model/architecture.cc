@@ -17,8 +17,6 @@ namespace {
 
 constexpr std::string_view kHeadName = "lin";
 
-std::string format_norm_name(int layer_index) { return fmt::format("norms.{}", layer_index); }
-
 bool has_layer_norm(const ModelSpec& spec, int layer_index) {
   return spec.config.layer_norm && is_hidden_layer(spec, layer_index);
 }
@@ -243,6 +241,8 @@ uint32_t get_output_width(const ModelSpec& spec, int layer_index) {
 Dropout make_hidden_dropout(const ModelSpec& spec, Step step, int layer_index) {
   return {hash_keys(spec.config.seed, step, layer_index), static_cast<float>(spec.config.dropout)};
 }
+
+std::string format_norm_name(int layer_index) { return fmt::format("norms.{}", layer_index); }
 
 std::string format_layer_key(int layer_index, std::string_view name) {
   return fmt::format("convs.{}.{}", layer_index, name);

@@ -63,6 +63,8 @@ struct Architecture {
   // Whether a layer reads its in-neighbors only through a sum of their rows, each multiplied by its edge's
   // weight and by a scale of the source. Hubs are then split; see partial_means.h.
   bool has_linear_aggregation = false;
+  // Whether its layers accept kInt16 inputs, and have passed the accuracy check with them.
+  bool supports_int16 = false;
   // That scale of each owned row. Null means 1.
   LargeVector<float> (*compute_source_scales)(CsrMatrix in_edges) = nullptr;
 };
@@ -148,6 +150,8 @@ Dropout make_hidden_dropout(const ModelSpec& spec, Step step, int layer_index);
 
 // "convs.<layer_index>.<name>"
 std::string format_layer_key(int layer_index, std::string_view name);
+// Of the normalization that follows the layer.
+std::string format_norm_name(int layer_index);
 
 // A weight or bias with the default initialization of torch.nn.Linear.
 TensorSpec make_linear_tensor(std::string key, std::vector<int64_t> shape, uint32_t input_width);

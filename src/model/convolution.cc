@@ -6,6 +6,7 @@
 
 #include "model/aggregation.h"
 #include "model/architecture.h"
+#include "model/centered_linear.h"
 #include "model/convolution_layers.h"
 #include "model/halo_inputs.h"
 #include "model/input_sampler.h"
@@ -136,7 +137,22 @@ class ConvolutionFactory final : public LayerFactory {
     if (sparse_inputs_) {
       return make_sparse_convolution(context_, keys, options, *sparse_inputs_);
     }
-    return make_input_convolution(layer_context_, options, aggregations, feature_aggregate_);
+    auto layer = make_input_convolution(layer_context_, options, aggregations, feature_aggregate_);
+    if (context_.centered_inputs == nullptr || context_.spec.config.layers == 1) {
+      return layer;
+    }
+    ParameterStore& parameters = context_.parameters;
+    const auto make_term = [&](std::string_view name, const Matrix& input) {
+      return &parameters.get_centered(
+          format_layer_key(0, name),
+          context_.centered_inputs->add_input(input.get_rows({0, feature_aggregate_.get_view().row_count})),
+          parameters.get_vector(format_layer_key(0, keys.bias)));
+    };
+    std::vector terms = {make_term(keys.neighbor_weight, feature_aggregate_)};
+    if (!keys.self_weight.empty()) {
+      terms.push_back(make_term(keys.self_weight, context_.features));
+    }
+    return make_centered_linear(context_, std::move(terms), std::move(layer));
   }
 
   const ModelContext& context_;

@@ -34,6 +34,14 @@ class Convolution : public Layer {
 
   bool has_rectified_own_rows() const { return self_weight_ != nullptr && self_weight_->has_hidden_input(); }
 
+  bool is_int16() const { return input_.get_view().type == ElementType::kInt16; }
+
+  // The last of `terms` has rectified rows.
+  void multiply_hidden_rows(std::span<const ProductTerm> terms, const MatrixView& output,
+                            const ProductOptions& options = {}) const {
+    is_int16() ? multiply_rows(terms, output, options) : multiply_rectified_rows(terms, output, options);
+  }
+
   // `own_rows` is unused without a self weight. With `activations`, whose values are `output`, it also writes
   // those.
   void multiply_by_weights(const MatrixView& aggregate, const MatrixView& own_rows, const MatrixView& output,
@@ -43,8 +51,8 @@ class Convolution : public Layer {
          {own_rows, self_weight_ ? &self_weight_->get_forward() : nullptr}}};
     const std::span terms = std::span(all_terms).first(self_weight_ ? 2 : 1);
     const float* bias = bias_.values.data();
-    if (has_rectified_own_rows() && can_skip_zeros(output.column_count)) {
-      multiply_rectified_rows(terms, output, {.bias = bias});
+    if (is_int16() || (has_rectified_own_rows() && can_skip_zeros(output.column_count))) {
+      multiply_hidden_rows(terms, output, {.bias = bias});
       if (activations != nullptr) {
         write_activations(*activations);
       }
@@ -59,6 +67,13 @@ class Convolution : public Layer {
   void add_weight_gradients(Tile tile, const MatrixView& gradient, const MatrixView& aggregate,
                             const MatrixView& own_rows) {
     add_column_sums(gradient, bias_.get_gradient(tile));
+    if (is_int16()) {
+      neighbor_weight_.add_gradient(tile, gradient, Tile(tile).pack_int16_operand(aggregate));
+      if (self_weight_ != nullptr) {
+        self_weight_->add_gradient(tile, gradient, Tile(tile).pack_int16_operand(own_rows));
+      }
+      return;
+    }
     if (!neighbor_weight_.has_hidden_input()) {
       return add_gradient_products(tile, gradient, aggregate, self_weight_ ? &own_rows : nullptr);
     }
@@ -73,6 +88,14 @@ class Convolution : public Layer {
   // `self_rows`, the self weight has none.
   void add_gradient_products(Tile tile, const MatrixView& left, const MatrixView& neighbor_rows,
                              const MatrixView* self_rows) {
+    if (is_int16()) {
+      const Int16Operand input = tile.pack_int16_operand(left);
+      neighbor_weight_.add_gradient(tile, neighbor_rows, input);
+      if (self_rows != nullptr) {
+        self_weight_->add_gradient(tile, *self_rows, input);
+      }
+      return;
+    }
     std::array<TransposedTerm, 2> terms = {
         neighbor_weight_.make_gradient_term(tile, tile.pack_operand(neighbor_rows))};
     if (self_rows != nullptr) {
@@ -93,8 +116,10 @@ class Convolution : public Layer {
 
  private:
   LinearParameter& get_linear(std::string_view name) const {
-    return context_.parameters.get_linear(format_layer_key(layer_index_, name),
-                                          has_hidden_input(context_.spec, layer_index_));
+    const bool is_hidden = has_hidden_input(context_.spec, layer_index_);
+    LinearParameter& linear = context_.parameters.get_linear(format_layer_key(layer_index_, name), is_hidden);
+    linear.has_pass_type = is_hidden;
+    return linear;
   }
 };
 
@@ -217,7 +242,7 @@ class SourceSideConvolution final : public Convolution {
       const std::array<ProductTerm, 2> terms = {
           {{message_gradient, &neighbor_weight_.get_backward()},
            {own_gradient, has_self_term ? &self_weight_->get_backward() : nullptr}}};
-      has_self_term ? multiply_rectified_rows(terms, *gradients.input)
+      has_self_term ? multiply_hidden_rows(terms, *gradients.input)
                     : multiply_rows(std::span(terms).first(1), *gradients.input);
       if (is_owned && has_sparse_self_term()) {
         add_sparse_self_term(tile, *gradients.input);
@@ -265,13 +290,16 @@ class DestinationSideConvolution final : public Convolution {
   DestinationSideConvolution(const ConvolutionContext& context, const LayerOptions& options,
                              LayerAggregations aggregations)
       : Convolution(context, options, aggregations),
-        aggregates_(kFloat32, aggregations.stale.get_gradient_row_count(), input_width_),
-        own_rows_(kFloat32, self_weight_ ? aggregations.stale.get_gradient_row_count() : 0, input_width_) {}
+        aggregates_(context_.make_pass_matrix(aggregations.stale.get_gradient_row_count(), input_width_)),
+        own_rows_(context_.make_pass_matrix(self_weight_ ? aggregations.stale.get_gradient_row_count() : 0,
+                                            input_width_)) {}
 
   void compute_output(Tile tile, const MatrixView& output) override {
     tile.prefetch_next_rows(aggregates_);
     tile.prefetch_next_rows(own_rows_);
-    get_aggregation().aggregate_rows(tile, input_, get_aggregate(tile));
+    const MatrixView aggregate = tile.select_fp32_buffer(get_aggregate(tile));
+    get_aggregation().aggregate_rows(tile, input_, aggregate);
+    store_buffer(aggregate, get_aggregate(tile));
     if (self_weight_ != nullptr) {
       get_aggregation().copy_own_rows(tile, input_, get_own_rows(tile));
     }
@@ -285,7 +313,9 @@ class DestinationSideConvolution final : public Convolution {
     multiply_rows(gradient, neighbor_weight_.get_backward(), product);
     get_aggregation().store_gradient(tile, product, aggregates_);
     if (self_weight_ != nullptr) {
-      multiply_rows(gradient, self_weight_->get_backward(), get_own_rows(tile));
+      const MatrixView own_gradient = is_int16() ? product : get_own_rows(tile);
+      multiply_rows(gradient, self_weight_->get_backward(), own_gradient);
+      store_buffer(own_gradient, get_own_rows(tile));
     }
   }
 

@@ -13,8 +13,8 @@ void export_rows(const MatrixView& rows, LocalRowId first_row, size_t width, Lar
 }
 
 HiddenRows::HiddenRows(const ModelContext& context)
-    : activations(ElementType::kFloat32, context.owned_count + context.halo_count,
-                  context.spec.config.hidden),
+    : activations(
+          context.make_pass_matrix(context.owned_count + context.halo_count, context.spec.config.hidden)),
       active_mask(context.owned_count *
                   (pad_column_count(context.spec.config.hidden) / kMaskColumnsPerByte)) {}
 
@@ -46,7 +46,7 @@ void ExchangePoint::compute_tile(Tile tile, const MatrixView* values, uint8_t* a
       .nodes = &context_.input_node_ids[rows.begin],
       .rows = activations_.get_rows(rows),
       .keeps_values = values != nullptr,
-      .bypasses_cache = context_.scheduler.should_bypass_cache(activations_),
+      .bypasses_cache = !context_.is_int16_pass() && context_.scheduler.should_bypass_cache(activations_),
       .active_mask = active_mask};
   MatrixView activations = output.rows;
   if (!output.bypasses_cache) {

@@ -73,6 +73,7 @@ const Architecture kGcnArchitecture = {.name = "gcn",
                                        .keys = kKeys,
                                        .edge_weights = EdgeWeightSupport::kNative,
                                        .has_linear_aggregation = true,
+                                       .supports_int16 = true,
                                        .compute_source_scales = compute_source_scales};
 
 }  // namespace halograph

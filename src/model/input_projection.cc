@@ -74,8 +74,8 @@ class InputProjectionFactory final : public LayerFactory {
   InputProjectionFactory(const ModelContext& context, std::unique_ptr<LayerFactory> inner)
       : context_(context),
         sparse_features_(compress_if_sparse(context.features.get_view())),
-        activations_(ElementType::kFloat32, context.owned_count + context.halo_count,
-                     context.spec.config.hidden),
+        activations_(
+            context.make_pass_matrix(context.owned_count + context.halo_count, context.spec.config.hidden)),
         inner_(std::move(inner)) {}
 
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {

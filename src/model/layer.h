@@ -109,6 +109,12 @@ struct TrainingSetup {
 
 // What the layers of one model share. All of it outlives them.
 struct ModelContext {
+  bool is_int16_pass() const { return pass_type == ElementType::kInt16; }
+  // Rows that have the type of the current pass.
+  Matrix make_pass_matrix(uint32_t row_count, uint32_t width) const {
+    return Matrix::make_switchable(pass_type, row_count, width);
+  }
+
   const ModelSpec& spec;
   // If set, no training pass will run and no layer has computes_training_rows.
   bool is_inference_only;
@@ -132,6 +138,9 @@ struct ModelContext {
   // Unless it is null, receives the input of the linear head in the current inference pass.
   LargeVector<float>* head_embeddings = nullptr;
   InputSampler* input_sampler = nullptr;  // present if the optimizer needs statistics
+  // Of the hidden layers' inputs in the current pass. It is kFloat32 without Architecture::supports_int16.
+  ElementType pass_type = ElementType::kFloat32;
+  CenteredInputs* centered_inputs = nullptr;  // present if a pass may have kInt16
 };
 
 // Holds what depends on the graph alone. The driver makes each hidden layer once, and the output layer once

@@ -11,6 +11,7 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
                        const TrainingSetup* setup, TileScheduler& scheduler, StaticExchange& exchange)
     : last_index_(static_cast<int>(spec.config.layers) - 1),
       rows_(rows),
+      precision_(spec),
       parameters_(spec, scheduler),
       context_{.spec = spec,
                .is_inference_only = setup == nullptr,
@@ -30,6 +31,9 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
   if (is_whitened(spec.config) && setup != nullptr) {
     context_.input_sampler = &input_sampler_.emplace(context_);
   }
+  if (setup != nullptr && accepts_int16(spec, /*is_stale_pass=*/true)) {
+    context_.centered_inputs = &centered_inputs_;
+  }
   factory_ = make_layer_factory(context_, std::move(in_edges), exchange);
   context_.setup = nullptr;
   make_layers();
@@ -40,6 +44,7 @@ void LayerStack::make_layers() {
   LayerOptions options{.input = &context_.features, .computes_halo_rows = context_.has_halo_outputs};
   for (; options.index < last_index_; ++options.index) {
     options.reusable_output = &hidden_rows_.emplace_back(context_).activations;
+    centered_inputs_.add_spare_memory(options.reusable_output->get_spare_bytes());
     hidden_layers_.push_back(factory_->make_layer(options));
     options.computes_halo_rows = false;
     options.input = std::exchange(options.reusable_output, nullptr);
@@ -104,7 +109,10 @@ Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optio
   }
   context_.is_stale_pass = boundary.stale != nullptr;
   context_.head_embeddings = has_linear_head(context_.spec) ? std::exchange(embeddings, nullptr) : nullptr;
-  parameters_.load_weights(weights, training_step.has_value());
+  context_.pass_type =
+      training_step ? precision_.select_type(weights, context_.is_stale_pass) : ElementType::kFloat32;
+  centered_inputs_.start_pass(context_.pass_type, context_.scheduler);
+  parameters_.load_weights(weights, training_step.has_value(), context_.pass_type);
   run_feature_pass([&](Layer& layer, const Tile& tile) {
     layer.compute_messages(tile, context_.features.get_rows(tile.get_rows()));
   });

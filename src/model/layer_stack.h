@@ -13,6 +13,7 @@
 #include "model/input_sampler.h"
 #include "model/layer.h"
 #include "model/partial_means.h"
+#include "model/precision.h"
 
 namespace halograph {
 
@@ -70,6 +71,8 @@ class LayerStack {
 
   int last_index_;
   const PartitionRows& rows_;
+  PrecisionSelector precision_;
+  CenteredInputs centered_inputs_;
   ParameterStore parameters_;
   std::optional<Step> training_step_;
   ModelContext context_;

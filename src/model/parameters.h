@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "kernels/rectified_product.h"
+#include "model/centered_inputs.h"
 #include "model/model_spec.h"
 #include "model/tile_scheduler.h"
 
@@ -52,6 +53,11 @@ struct LinearParameter {
   }
 
   bool has_hidden_input() const { return gradient.is_transposed(); }
+  // add_gradient for a hidden kInt16 input and the fp32 `output_gradient`.
+  void add_gradient(const Tile& tile, const MatrixView& output_gradient, const Int16Operand& input) {
+    add_int16_transposed_product(input, output_gradient, gradient.get_sums(tile.get_chunk_index()));
+  }
+
   const PackedWeights& get_forward() const { return forward; }
   // Maps an output gradient to an input gradient. A caller of get_linear must have asked for it.
   const PackedWeights& get_backward() const { return *backward; }
@@ -60,6 +66,8 @@ struct LinearParameter {
   PackedWeights forward;
   std::unique_ptr<PackedWeights> backward;
   GradientSums gradient;
+  // If set, `forward` and `backward` have the type of the current pass.
+  bool has_pass_type = false;
 };
 
 // The weight of a product with a sparse input (kernels/sparse_features.h): fp32, with one row per input.
@@ -78,6 +86,15 @@ struct VectorParameter {
   GradientSums gradient;
 };
 
+// In int16 passes, the weight of a product with a CenteredInput. Its gradient then replaces that of any other
+// parameter with the same key, and the values of `bias` include the product of the input's centers.
+struct CenteredParameter {
+  const CenteredInput& input;
+  VectorParameter& bias;
+  TransposedParameter weight;
+  PackedWeights scaled_weights;  // for the input's codes
+};
+
 // Layers request their tensors by key when they are constructed. Equal keys give the same object.
 // A tensor that no layer requests has a gradient of zero.
 class ParameterStore {
@@ -89,20 +106,26 @@ class ParameterStore {
   // Excludes get_linear for the same key.
   TransposedParameter& get_transposed(const std::string& key);
   VectorParameter& get_vector(const std::string& key);
+  CenteredParameter& get_centered(const std::string& key, const CenteredInput& input, VectorParameter& bias);
 
   // With `is_training`, also prepares the backward pass and zeroes the gradient sums.
-  void load_weights(std::span<const float> weights, bool is_training);
+  void load_weights(std::span<const float> weights, bool is_training,
+                    ElementType pass_type = ElementType::kFloat32);
   void collect_gradient(std::span<float> gradient);
 
   const TensorLayout& find_layout(const std::string& key) const;
 
  private:
+  TransposedParameter make_transposed(const std::string& key) const;
+
   std::vector<TensorLayout> layouts_;
   size_t weight_count_;
   const TileScheduler& scheduler_;
   std::map<std::string, LinearParameter> linears_;
   std::map<std::string, TransposedParameter> transposed_;
   std::map<std::string, VectorParameter> vectors_;
+  std::map<std::string, CenteredParameter> centered_;
+  std::vector<CenteredParameter*> active_centered_;  // of the current pass
 };
 
 }  // namespace halograph

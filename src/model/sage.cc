@@ -38,6 +38,7 @@ const Architecture kSageArchitecture = {.name = "sage",
                                         .list_tensors = list_tensors,
                                         .make_factory = make_factory,
                                         .keys = kKeys,
-                                        .has_linear_aggregation = true};
+                                        .has_linear_aggregation = true,
+                                        .supports_int16 = true};
 
 }  // namespace halograph

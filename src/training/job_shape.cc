@@ -8,6 +8,7 @@
 #include "model/halo_inputs.h"
 #include "model/optimizer.h"
 #include "model/partial_sums.h"
+#include "model/precision.h"
 
 namespace halograph {
 
@@ -40,6 +41,7 @@ JobShape::JobShape(const ModelSpec& model_spec, const PartitionSize& partition, 
       points(static_cast<double>(spec.config.layers - 1)),
       exchanged_points(points - (computes_halo_outputs ? 1 : 0)),
       is_stale(has_stale_schedule(spec.config) && layout.partition_count > 1 && points > 0),
+      uses_int16(accepts_int16(spec, is_stale)),
       phases(is_stale ? get_phase_count(spec.config) : 1),
       stale_format{static_cast<uint32_t>(spec.config.hidden), static_cast<uint32_t>(spec.config.wire_bits)} {}
 

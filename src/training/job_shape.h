@@ -53,6 +53,7 @@ struct JobShape {
   double points;
   double exchanged_points;
   bool is_stale;
+  bool uses_int16;  // in the steps that it estimates
   double phases;
   RowFormat stale_format;
   // Whether memory that depends on exact counts or on timing takes its larger size.

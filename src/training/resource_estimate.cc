@@ -20,6 +20,8 @@ constexpr double kSecondsPerMultiplyAdd = 9.6e-12;
 constexpr double kSecondsPerAggregatedByte = 1.6e-11;
 constexpr double kSecondsPerActivationByte = 2.2e-10;
 constexpr double kSecondsPerCodedValue = 3.5e-10;
+// Of the products, the aggregation and the activations (docs/kernels.md).
+constexpr double kRelativeInt16Time = 0.65;
 // The step, the source, the destination and the size, or the framing of a message.
 constexpr double kPayloadHeaderBytes = 10;
 // These were fitted to the runs in journal/plan.md.
@@ -147,9 +149,10 @@ double estimate_core_seconds(const JobShape& job) {
   // The last layer aggregates into training nodes only.
   const double aggregated_values =
       2 * job.edges * job.hidden * std::max(job.points - 1 + job.training_share, 0.0);
-  return kSecondsPerMultiplyAdd * multiply_adds * get_relative_product_time() +
-         kSecondsPerAggregatedByte * aggregated_values * sizeof(float) +
-         kSecondsPerActivationByte * job.rows * job.hidden * job.points * sizeof(float) +
+  const double model_seconds = kSecondsPerMultiplyAdd * multiply_adds * get_relative_product_time() +
+                               kSecondsPerAggregatedByte * aggregated_values * sizeof(float) +
+                               kSecondsPerActivationByte * job.rows * job.hidden * job.points * sizeof(float);
+  return model_seconds * (job.uses_int16 ? kRelativeInt16Time : 1) +
          kSecondsPerCodedValue * coded_values * (1 + 4 / job.phases);
 }
 

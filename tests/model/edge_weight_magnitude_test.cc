@@ -31,7 +31,7 @@ TEST(EdgeWeightMagnitudeTest, SubnormalAndHugeWeightsChangeNoScoreOrGradient) {
   const PartitioningOptions partitioning = {.first_nodes = {0, 150}};
   const TestGraph graph = make_weighted_graph(0);
   for (const char* model_name : {"sage", "gcn"}) {
-    for (const char* precision : {"fp32", "bf16", "int8"}) {
+    for (const char* precision : {"fp32", "int16"}) {
       const ModelSpec spec = {{.model = model_name, .hidden = 24, .precision = precision},
                               graph.feature_count,
                               TestGraphOptions{}.class_count,

@@ -76,18 +76,16 @@ class NetworkTest : public testing::TestWithParam<NetworkCase> {
     }
   }
 
-  void expect_reference_results(const std::string& precision, const PartitioningOptions& options,
-                                int64_t wire_bits = 32) {
+  void expect_reference_results(const std::string& precision, const PartitioningOptions& options) {
     SCOPED_TRACE(precision);
     ModelSpec spec = spec_;
     spec.config.precision = precision;
-    spec.config.wire_bits = wire_bits;
-    const double loss_tolerance = (precision == "fp32" ? 1e-5 : 0.02) * training_.loss;
+    const double loss_tolerance = (precision == "fp32" ? 1e-5 : 2e-4) * training_.loss;
     PartitionedModel model(spec, graph_, options);
 
     const GradientResult result = model.compute_gradient(weights_, kStep);
     EXPECT_NEAR(result.loss, training_.loss, loss_tolerance);
-    expect_derivatives(result.gradient, precision == "fp32" ? 1e-3 : precision == "bf16" ? 0.25 : 0.5);
+    expect_derivatives(result.gradient, precision == "fp32" ? 1e-3 : 0.04);
 
     // The final evaluation is in fp32 at either precision.
     const EvaluationResult evaluation = model.evaluate_nodes(weights_);
@@ -110,18 +108,13 @@ class NetworkTest : public testing::TestWithParam<NetworkCase> {
 TEST_P(NetworkTest, MatchesReferenceInEveryConfiguration) {
   run_on_each_instruction_set([&] {
     expect_reference_results("fp32", {});
-    expect_reference_results("bf16", {});
-    expect_reference_results("int8", {});
-    expect_reference_results("int8", {}, /*wire_bits=*/4);
+    expect_reference_results("int16", {});
   });
   // Includes an empty partition and one with a single isolated node.
   const std::vector<uint32_t> first_nodes = {0, 16, 17, 17, 130, 320};
   for (const bool is_fresh : {false, true}) {
     expect_reference_results("fp32", {.first_nodes = first_nodes, .thread_count = 3, .is_fresh = is_fresh});
-    expect_reference_results("bf16", {.first_nodes = first_nodes, .is_fresh = is_fresh});
-    for (const int64_t wire_bits : {4, 32}) {
-      expect_reference_results("int8", {.first_nodes = first_nodes, .is_fresh = is_fresh}, wire_bits);
-    }
+    expect_reference_results("int16", {.first_nodes = first_nodes, .is_fresh = is_fresh});
   }
   expect_reference_results("fp32", {.first_nodes = first_nodes, .gradient_phase_count = 3});
 }
@@ -129,7 +122,7 @@ TEST_P(NetworkTest, MatchesReferenceInEveryConfiguration) {
 TEST_P(NetworkTest, AnAbortedPassDoesNotChangeTheNextOne) {
   std::vector<float> other_weights = weights_;
   std::ranges::for_each(other_weights, [](float& weight) { weight *= 3; });
-  for (const char* precision : {"fp32", "bf16", "int8"}) {
+  for (const char* precision : {"fp32", "int16"}) {
     spec_.config.precision = precision;
     for (const bool is_fresh : {false, true}) {
       PartitionedModel model(spec_, graph_, {.first_nodes = {0, 130}, .is_fresh = is_fresh});

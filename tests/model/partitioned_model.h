@@ -45,7 +45,7 @@ class PartitionedModel {
   int64_t count_exchanged_points() const;
   // A training pass whose wait for other partitions with index `wait_index` throws.
   void run_aborted_pass(std::span<const float> weights, int64_t wait_index);
-  // Without `has_outputs`, only the sums are computed, at the precision of the spec instead of fp32.
+  // Without `has_outputs`, only the sums are computed.
   EvaluationResult evaluate_nodes(std::span<const float> weights, bool has_outputs = true);
 
  private:

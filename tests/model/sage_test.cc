@@ -38,14 +38,12 @@ class SageTest : public testing::TestWithParam<SageCase> {
   static constexpr Step kStep = 7;
   static constexpr double kFloat32Tolerance = 2e-6;
 
-  // bf16 changes the sign of a few values near 0, and ReLU turns each into a large error of the gradient. The
-  // noise of int8 is larger still on so few nodes.
-  void expect_reference_results(const std::string& precision, const PartitioningOptions& options,
-                                int64_t wire_bits = 32) {
-    ModelSpec spec = make_spec(GetParam(), precision);
-    spec.config.wire_bits = wire_bits;
-    const double value_tolerance = precision == "fp32" ? kFloat32Tolerance : 0.01;
-    const double gradient_tolerance = precision == "fp32" ? 1e-5 : precision == "bf16" ? 0.15 : 0.5;
+  // int16 changes the sign of a few values near 0, and on so few nodes ReLU turns each into a large error of
+  // the gradient.
+  void expect_reference_results(const std::string& precision, const PartitioningOptions& options) {
+    const ModelSpec spec = make_spec(GetParam(), precision);
+    const double value_tolerance = precision == "fp32" ? kFloat32Tolerance : 1e-4;
+    const double gradient_tolerance = precision == "fp32" ? 1e-5 : 0.04;
     PartitionedModel model(spec, graph_, options);
 
     const GradientResult result = model.compute_gradient(weights_, kStep);
@@ -59,7 +57,7 @@ class SageTest : public testing::TestWithParam<SageCase> {
     }
 
     const std::vector<double> sums = model.evaluate_nodes(weights_, /*has_outputs=*/false).sums;
-    EXPECT_NEAR(compute_metrics(spec, sums).at("train_loss"), inference_.loss, value_tolerance);
+    EXPECT_NEAR(compute_metrics(spec, sums).at("train_loss"), inference_.loss, kFloat32Tolerance);
 
     const EvaluationResult exact = model.evaluate_nodes(weights_);
     EXPECT_LT(compute_relative_error(exact.scores, inference_.scores), kFloat32Tolerance);
@@ -84,9 +82,7 @@ class SageTest : public testing::TestWithParam<SageCase> {
 TEST_P(SageTest, MatchesReferenceOnEachInstructionSet) {
   run_on_each_instruction_set([&] {
     expect_reference_results("fp32", {});
-    expect_reference_results("bf16", {});
-    expect_reference_results("int8", {});
-    expect_reference_results("int8", {}, /*wire_bits=*/4);
+    expect_reference_results("int16", {});
   });
 }
 
@@ -100,11 +96,8 @@ TEST_P(SageTest, MatchesReferenceAcrossPartitionsInBothModes) {
   for (const bool is_fresh : {false, true}) {
     expect_reference_results("fp32",
                              {.first_nodes = get_first_nodes(), .thread_count = 2, .is_fresh = is_fresh});
-    expect_reference_results("bf16", {.first_nodes = get_first_nodes(), .is_fresh = is_fresh});
-    for (const int64_t wire_bits : {4, 32}) {
-      expect_reference_results(
-          "int8", {.first_nodes = get_first_nodes(), .thread_count = 2, .is_fresh = is_fresh}, wire_bits);
-    }
+    expect_reference_results("int16",
+                             {.first_nodes = get_first_nodes(), .thread_count = 2, .is_fresh = is_fresh});
   }
 }
 
@@ -131,8 +124,7 @@ INSTANTIATE_TEST_SUITE_P(
                  .graph = {.class_count = 40, .training_fraction = 1}}),
     [](const auto& info) { return info.param.name; });
 
-// A large int8 partition has larger tiles.
-TEST(LargeSageTest, Int8MatchesFloat32OnEachInstructionSet) {
+TEST(LargeSageTest, Int16MatchesFloat32OnEachInstructionSet) {
   const SageCase test_case{.graph = {.node_count = 35'001, .feature_count = 32, .class_count = 16}};
   const TestGraph graph = make_test_graph(test_case.graph);
   const std::vector<float> weights = make_initial_weights(make_spec(test_case, "fp32"));
@@ -145,7 +137,7 @@ TEST(LargeSageTest, Int8MatchesFloat32OnEachInstructionSet) {
   const std::vector<float> exact_gradient = compute_gradient("fp32");
   const std::vector<double> expected(exact_gradient.begin(), exact_gradient.end());
   run_on_each_instruction_set(
-      [&] { EXPECT_LT(compute_relative_error(compute_gradient("int8"), expected), 0.1); });
+      [&] { EXPECT_LT(compute_relative_error(compute_gradient("int16"), expected), 0.01); });
 }
 
 class SageTrainingTest : public testing::Test {
@@ -155,7 +147,7 @@ class SageTrainingTest : public testing::Test {
   }
 
   TestGraph graph_ = make_test_graph({});
-  ModelSpec spec_ = make_spec({}, "bf16");
+  ModelSpec spec_ = make_spec({}, "int16");
   std::vector<float> weights_ = make_initial_weights(spec_);
 };
 
@@ -174,18 +166,18 @@ TEST_F(SageTrainingTest, MemorizesRandomLabels) {
 TEST_F(SageTrainingTest, PropagatesNanFromAHiddenLayerToTheLoss) {
   weights_[0] = std::numeric_limits<float>::quiet_NaN();
   run_on_each_instruction_set([&] {
-    EXPECT_TRUE(std::isnan(compute_gradient("bf16").loss));
-    EXPECT_TRUE(std::isnan(compute_gradient("int8").loss));
+    EXPECT_TRUE(std::isnan(compute_gradient("fp32").loss));
+    EXPECT_TRUE(std::isnan(compute_gradient("int16").loss));
   });
 }
 
-TEST_F(SageTrainingTest, Int8ResultsDoNotDependOnEarlierPasses) {
-  PartitionedModel model(make_spec({}, "int8"), graph_, {});
+TEST_F(SageTrainingTest, Int16ResultsDoNotDependOnEarlierPasses) {
+  PartitionedModel model(make_spec({}, "int16"), graph_, {});
   std::vector<float> large_weights = weights_;
   std::ranges::for_each(large_weights, [](float& weight) { weight *= 30; });
   model.compute_gradient(large_weights, 5);
   model.evaluate_nodes(large_weights, /*has_outputs=*/false);
-  EXPECT_EQ(model.compute_gradient(weights_, 0).gradient, compute_gradient("int8").gradient);
+  EXPECT_EQ(model.compute_gradient(weights_, 0).gradient, compute_gradient("int16").gradient);
 }
 
 TEST_F(SageTrainingTest, HasZeroGradientWithoutTrainingNodes) {

@@ -123,7 +123,7 @@ TEST_P(WhitenedModelTest, StatisticsDoNotDependOnThePartitionMap) {
                                  .compute_sums()
                                  .statistics,
                              std::vector<double>(expected.begin(), expected.end())),
-      spec.config.precision == "fp32" ? 1e-5 : 0.02);
+      spec.config.precision == "fp32" ? 1e-5 : 1e-3);
 }
 
 TEST_P(WhitenedModelTest, FitsEveryTask) {
@@ -156,8 +156,8 @@ TEST_P(WhitenedModelTest, UpdatesAreBitIdenticalOnEveryInstructionSetAndThreadCo
 INSTANTIATE_TEST_SUITE_P(
     Models, WhitenedModelTest,
     testing::Values(JobConfig{.hidden = 40}, JobConfig{.layers = 1},
-                    JobConfig{.hidden = 32, .dropout = 0.1, .precision = "int8"},
-                    JobConfig{.hidden = 24, .dropout = 0.1, .precision = "bf16"},
+                    JobConfig{.hidden = 32, .dropout = 0.1, .precision = "int16"},
+                    JobConfig{.hidden = 24, .dropout = 0.1, .precision = "int16"},
                     JobConfig{
                         .layers = 4, .hidden = 24, .layer_norm = true, .residual = true, .linear_head = "on"},
                     JobConfig{.model = "gcn", .layers = 2, .hidden = 24},

@@ -127,7 +127,7 @@ JobConfig merge_checkpoint_config(const JobConfig& requested, const JobConfig& s
   JobConfig config = replace_automatic_numbers(requested, saved);
   config.steps = requested.steps;
   config.early_stopping_evaluations = requested.early_stopping_evaluations;
-  config.precision = config.precision == "auto" ? saved.precision : config.precision;
+  config.precision = config.precision == JobConfig().precision ? saved.precision : config.precision;
   config.wire_bits = config.wire_bits == 0 ? saved.wire_bits : config.wire_bits;
   config.threads = config.threads == 0 ? saved.threads : config.threads;
   const nlohmann::json new_values = format_job_config(config);

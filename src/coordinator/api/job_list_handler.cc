@@ -59,8 +59,8 @@ std::span<const ListEntry> select_page(std::span<const ListEntry> entries, uint6
 // A setting that the job's first start will choose is left out.
 json format_settings(const Job& job) {
   json settings = format_job_config(job.config);
-  for (const char* key : {"precision", "threads", "wire_bits"}) {
-    if (settings.at(key) == 0 || settings.at(key) == "auto") {
+  for (const char* key : {"threads", "wire_bits"}) {
+    if (settings.at(key) == 0) {
       settings.erase(key);
     }
   }

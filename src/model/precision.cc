@@ -1,0 +1,86 @@
+#include "model/precision.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "kernels/int16_rows.h"
+#include "model/architecture.h"
+
+namespace halograph {
+namespace {
+
+// Up to this factor, the gradient's error stays below that of TF32 (journal/int16.md).
+constexpr double kMaxErrorFactor = 3;
+
+}  // namespace
+
+bool accepts_int16(const ModelSpec& spec, bool is_stale_pass) {
+  const JobConfig& config = spec.config;
+  return config.precision != "fp32" && (is_stale_pass || config.precision != "auto") && has_int16_kernels() &&
+         get_architecture(spec).supports_int16 &&
+         std::max<int64_t>({spec.feature_count, config.hidden, spec.output_count}) <= kMaxInt16ColumnCount;
+}
+
+PrecisionSelector::PrecisionSelector(const ModelSpec& spec) : spec_(spec) {
+  if (!accepts_int16(spec, /*is_stale_pass=*/true)) {
+    return;
+  }
+  const std::vector<TensorLayout> layouts = get_tensor_layouts(spec);
+  const auto select_layouts = [&](const auto& is_selected) {
+    std::vector<TensorLayout> selected;
+    std::ranges::copy_if(layouts, std::back_inserter(selected), is_selected, &TensorLayout::key);
+    return selected;
+  };
+  std::vector<TensorLayout> producers;
+  for (int index = 0; index < spec.config.layers; ++index) {
+    std::vector<TensorLayout> norms = select_layouts(
+        [&](const std::string& key) { return key.starts_with(format_norm_name(index) + "."); });
+    for (const AffineKeys& map : list_affine_keys(spec, index)) {
+      const auto is_weight = [&](const std::string& key) { return std::ranges::count(map.weights, key) > 0; };
+      const bool is_convolution = map.input == AffineInput::kAggregate;
+      if (is_convolution && !producers.empty()) {
+        hidden_units_.push_back({producers, select_layouts(is_weight)});
+      }
+      producers = is_convolution && !norms.empty() ? norms : select_layouts([&](const std::string& key) {
+        return is_weight(key) || key == map.bias;
+      });
+    }
+  }
+}
+
+// The units of a row share one scale, so a small unit has the rounding error of the large ones, and its
+// weights in the next layer amplify that. Returns the error relative to that with units of equal magnitude.
+double PrecisionSelector::estimate_error_factor(const HiddenUnits& units,
+                                                std::span<const float> weights) const {
+  const auto width = static_cast<size_t>(spec_.config.hidden);
+  std::vector<double> magnitudes(width);
+  std::vector<double> gains(width);
+  for (const TensorLayout& layout : units.producers) {
+    const size_t input_count = layout.element_count / width;
+    for (size_t unit = 0; unit < width; ++unit) {
+      const float* row = &weights[layout.offset + unit * input_count];
+      magnitudes[unit] += std::transform_reduce(row, row + input_count, row, 0.0);
+    }
+  }
+  for (const TensorLayout& layout : units.consumers) {
+    for (size_t offset = layout.offset; offset < layout.offset + layout.element_count; offset += width) {
+      std::ranges::transform(gains, weights.subspan(offset, width), gains.begin(),
+                             [](double sum, double weight) { return sum + weight * weight; });
+    }
+  }
+  const double signal = std::transform_reduce(magnitudes.begin(), magnitudes.end(), gains.begin(), 0.0);
+  return std::sqrt(std::reduce(magnitudes.begin(), magnitudes.end()) *
+                   std::reduce(gains.begin(), gains.end()) / (static_cast<double>(width) * signal));
+}
+
+ElementType PrecisionSelector::select_type(std::span<const float> weights, bool is_stale_pass) const {
+  const auto is_unbalanced = [&](const HiddenUnits& units) {
+    return estimate_error_factor(units, weights) > kMaxErrorFactor;
+  };
+  return accepts_int16(spec_, is_stale_pass) && std::ranges::none_of(hidden_units_, is_unbalanced)
+             ? ElementType::kInt16
+             : ElementType::kFloat32;
+}
+
+}  // namespace halograph
