@@ -220,6 +220,12 @@ class SourceSideConvolution final : public Convolution {
     }
   }
 
+  bool keeps_output_gradient() const override { return !aggregations_.stale.has_training_rows(); }
+
+  void load_output_gradient(const Tile& tile, const MatrixView& gradient) const override {
+    get_aggregation().load_gradient(tile, gradients_, gradient);
+  }
+
   void compute_message_gradient(Tile tile, const MatrixView& gradient) override {
     get_aggregation().aggregate_gradient(tile, gradients_, gradient);
   }

@@ -64,6 +64,10 @@ class Layer {
   // The last use of the tile's input rows in this step.
   virtual void propagate_gradient(Tile tile, const SourceGradients& gradients) = 0;
 
+  // Whether, during pass 4, load_output_gradient can repeat for an owned tile what pass 3 received.
+  virtual bool keeps_output_gradient() const { return false; }
+  virtual void load_output_gradient(const Tile& /*tile*/, const MatrixView& /*gradient*/) const {}
+
   // The rows that the edges read, given LayerOptions::input.
   virtual const Matrix* get_aggregated_rows(const Matrix* input) const { return input; }
 

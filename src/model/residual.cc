@@ -16,7 +16,8 @@ class Residual final : public LayerDecorator {
         has_input_gradient_(has_hidden_input(context.spec, options.index)),
         weight_(weight_key.empty() ? nullptr
                                    : &context.parameters.get_linear(weight_key, has_input_gradient_)),
-        input_gradients_(ElementType::kFloat32, has_input_gradient_ ? destinations_.get_count() : 0,
+        stores_input_gradient_(has_input_gradient_ && !inner_->keeps_output_gradient()),
+        input_gradients_(ElementType::kFloat32, stores_input_gradient_ ? destinations_.get_count() : 0,
                          input_.get_view().column_count) {}
 
   void compute_output(Tile tile, const MatrixView& output) override {
@@ -30,37 +31,50 @@ class Residual final : public LayerDecorator {
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
-    tile.prefetch_next_rows(input_gradients_);
     if (weight_ != nullptr) {
-      apply_weight_derivative(tile, gradient);
-    } else if (has_input_gradient_) {
-      copy_rows(gradient, input_gradients_.get_rows(tile.get_rows()));
+      add_weight_gradient(tile, gradient);
+    }
+    if (stores_input_gradient_) {
+      tile.prefetch_next_rows(input_gradients_);
+      compute_input_gradient(gradient, input_gradients_.get_rows(tile.get_rows()), /*accumulate=*/false);
     }
     inner_->accept_output_gradient(tile, gradient);
   }
 
   void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
     inner_->propagate_gradient(tile, gradients);
-    if (gradients.input) {
+    if (!gradients.input) {
+      return;
+    }
+    if (stores_input_gradient_) {
       destinations_.add_rows_to_sources(tile, input_gradients_, *gradients.input);
+    } else if (tile.get_rows().begin < context_.owned_count) {
+      const MatrixView gradient = tile.allocate_rows(
+          ElementType::kFloat32, weight_ ? weight_->layout.shape[0] : gradients.input->column_count);
+      inner_->load_output_gradient(tile, gradient);
+      compute_input_gradient(gradient, *gradients.input, /*accumulate=*/true);
     }
   }
 
  private:
-  void apply_weight_derivative(Tile tile, const MatrixView& gradient) {
+  void add_weight_gradient(Tile tile, const MatrixView& gradient) {
     const MatrixView own_rows = destinations_.select_rows(tile, input_);
     const PackedMatrix packed_gradient = tile.pack_operand(gradient);
     weight_->add_gradient(tile, packed_gradient, Tile(tile).pack_operand(own_rows));
-    if (has_input_gradient_) {
-      const MatrixView input_gradient = tile.allocate_rows(ElementType::kFloat32, own_rows.column_count);
-      multiply_rows(gradient, weight_->get_backward(), input_gradient);
-      copy_rows(input_gradient, input_gradients_.get_rows(tile.get_rows()));
+  }
+
+  void compute_input_gradient(const MatrixView& gradient, const MatrixView& output, bool accumulate) const {
+    if (weight_ != nullptr) {
+      multiply_rows(gradient, weight_->get_backward(), output, {.accumulate = accumulate});
+    } else {
+      copy_rows(gradient, output, {.accumulate = accumulate});
     }
   }
 
   const Matrix& input_;
   bool has_input_gradient_;
   LinearParameter* weight_;
+  bool stores_input_gradient_;
   Matrix input_gradients_;  // per destination
 };
 

@@ -126,10 +126,12 @@ LayerValues count_layer_values(const JobShape& job, int index, PassKind kind) {
   if (!get_architecture(spec).dense_name.empty()) {
     values.per_destination += outputs * (config.layer_norm ? 2 : 1);
   }
+  const bool keeps_output_gradient =
+      job.is_convolution && get_architecture(spec).dense_name.empty() && !is_last;
+  const bool has_residual = has_linear_residual(spec) || (config.residual && is_hidden);
   values.per_destination +=
       (config.layer_norm && is_hidden ? outputs : 0) + (is_last && is_hidden ? outputs : 0) +
-      ((has_linear_residual(spec) || (config.residual && is_hidden)) && has_hidden_input(spec, index) ? inputs
-                                                                                                      : 0);
+      (has_residual && has_hidden_input(spec, index) && !keeps_output_gradient ? inputs : 0);
   values.per_source += index == 0 && config.input_projection ? job.hidden : 0;
   return values;
 }
