@@ -24,6 +24,9 @@ void summarize_model_state(const auto& state, proto::StepSummary& summary) {
     summary.set_has_ended_synchronous_start(state.step() >= suspension.end_step() ||
                                             suspension.backoff() > 0);
   }
+  if constexpr (requires { state.accuracy_policy(); }) {
+    summary.set_fresh_mode_end_step(state.accuracy_policy().stale_rows().end_step());
+  }
   summary.clear_applied_settings();
   if (state.has_applied_settings()) {
     *summary.mutable_applied_settings() = state.applied_settings();

@@ -1,0 +1,51 @@
+#include "training/exchange_reason.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <string_view>
+
+#include "exchange/schedule.h"
+
+namespace halograph {
+namespace {
+
+// A decision has the form "action: cause".
+std::string_view get_decision_cause(std::string_view decision) {
+  const size_t separator_index = decision.find(": ");
+  return separator_index == std::string_view::npos ? decision : decision.substr(separator_index + 2);
+}
+
+}  // namespace
+
+std::string describe_exchange_reason(const JobConfig& config, size_t partition_count, Step step,
+                                     const proto::StepSummary& summary) {
+  if (!has_stale_schedule(config)) {
+    return fmt::format("fresh until the last step: staleness is {}, and stale rows need at least {}",
+                       config.staleness, kMinStaleBound);
+  }
+  if (partition_count == 1 || config.layers == 1) {
+    return fmt::format("fresh until the last step: a job with one {} exchanges no hidden rows",
+                       partition_count == 1 ? "worker" : "layer");
+  }
+  if (step == 0) {
+    return "fresh: no step has filled the caches yet";
+  }
+  // The first step of a stale period fills the caches.
+  const Step last_fresh_step = std::min(summary.fresh_mode_end_step(), config.steps) + 1;
+  if (step > last_fresh_step) {
+    if (summary.is_fresh()) {
+      return fmt::format("fresh until step {}: the caches are being rebuilt", step);
+    }
+    return config.guard ? "stale until the guard raises an alarm: its signals are within their limits"
+                        : "stale until the last step: the guard is off";
+  }
+  const std::string& decision = summary.guard_decision();
+  const std::string_view cause = step >= summary.fresh_mode_end_step() ? "that step fills the caches"
+                                 : decision.empty()                    ? "the job is in its synchronous start"
+                                                                       : get_decision_cause(decision);
+  return last_fresh_step >= config.steps ? fmt::format("fresh until the last step: {}", cause)
+                                         : fmt::format("fresh until step {}: {}", last_fresh_step, cause);
+}
+
+}  // namespace halograph
