@@ -49,9 +49,10 @@ struct CodeGroup {
     }
   }
 
-  HWY_INLINE void store_codes(CodeVector codes, uint16_t* row) const {
+  HWY_INLINE void store_codes(CodeVector codes, uint16_t* row, bool bypasses_cache) const {
     if constexpr (kCount == 2) {
-      hn::StoreU(codes, kCodes, reinterpret_cast<int16_t*>(row + block + 2 * offset));
+      store_block({hn::BitCast(kFloats, codes)}, reinterpret_cast<float*>(row + block + 2 * offset),
+                  bypasses_cache);
     } else {
       hn::StoreU(hn::TruncateTo(kHalfWords, hn::BitCast(kWords, codes)), kHalfWords, row + block + offset);
     }
@@ -141,7 +142,7 @@ HWY_INLINE FloatVector sum_lanes(const FloatVector* rows) {
 // Quantizes the fp32 `values` into `output`. A row's scale follows from the norm of select_values(vector)
 // over its vectors, and is stored multiplied by `scale_factor`. encode_group(group, row, row_values, factor)
 // returns the codes of row_values * factor.
-template <typename SelectValues, typename EncodeGroup>
+template <bool kBypassesCache = false, typename SelectValues, typename EncodeGroup>
 HWY_INLINE void encode_rows(const MatrixView& values, const MatrixView& output, float scale_factor,
                             const SelectValues& select_values, const EncodeGroup& encode_group) {
   // Enough rows to hide the latency of their square roots, and few enough for the level 1 cache.
@@ -190,7 +191,7 @@ HWY_INLINE void encode_rows(const MatrixView& values, const MatrixView& output, 
           const FloatVector factor = hn::Set(kFloats, factors[row - begin]);
           visit_code_groups(column_count, [&](auto group) HALOGRAPH_INLINE {
             group.store_codes(encode_group(group, row, values.get_row(row), factor),
-                              output.get_row<uint16_t>(row));
+                              output.get_row<uint16_t>(row), kBypassesCache);
           });
         }
       }

@@ -23,11 +23,11 @@ HWY_INLINE CodeVector round_positive_values(FloatVector first, FloatVector secon
 }
 
 // The scale is that of the row before dropout.
-template <bool kHasDropout>
+template <bool kHasDropout, bool kBypassesCache>
 HWY_NOINLINE void encode_activations(const ActivationOutput output) {
   const uint32_t* node_hashes = kHasDropout ? hash_nodes(output) : nullptr;
   const auto threshold = static_cast<int16_t>(get_threshold(output.dropout) >> 16 ^ 0x8000);
-  encode_rows(
+  encode_rows<kBypassesCache>(
       output.values, output.rows, output.dropout.get_scale(),
       // The x86 maximum returns its second operand if that is NaN.
       [](FloatVector values) HALOGRAPH_INLINE { return hn::Max(hn::Zero(kFloats), values); },
@@ -52,13 +52,20 @@ void activate_and_quantize(const ActivationOutput& output) {
       store_mask(is_positive_or_nan(hn::LoadU(kFloats, values.get_row(0) + column)), mask, column);
     }
   }
-  output.dropout.probability > 0 ? encode_activations<true>(output) : encode_activations<false>(output);
+  const auto encode = [&]<bool kBypassesCache>() {
+    output.dropout.probability > 0 ? encode_activations<true, kBypassesCache>(output)
+                                   : encode_activations<false, kBypassesCache>(output);
+  };
+  // Only rows of whole blocks are aligned to cache lines.
+  output.bypasses_cache&& output.rows.column_count % kCodeBlockWidth == 0 ? encode.operator()<true>()
+                                                                          : encode.operator()<false>();
 }
 
 void mask_by_codes(MatrixView output, float scale, MatrixView gradient) {
+  get_prefetch_queue().prefetch_lines(size_t{gradient.row_count} * gradient.column_count / kLaneCount);
   visit_column_count(gradient.column_count, [&](size_t column_count) HALOGRAPH_INLINE {
+#pragma GCC unroll 4
     for (size_t row = 0; row < gradient.row_count; ++row) {
-      prefetch_during_row(row, column_count, /*cycles_per_vector=*/1);
       float* values = gradient.get_row(row);
       visit_code_groups(column_count, [&](auto group) HALOGRAPH_INLINE {
         const WordVector words = group.load_codes(output.get_row<uint16_t>(row));

@@ -15,6 +15,11 @@ constexpr size_t kMaxRowCount = 256;
 // Leaves a margin below 2^31 for the rounding of 256 codes.
 constexpr float kMaxDotProduct = 2.13e9F;
 constexpr std::array<float, kPanelWidth> kZeros = {};
+constexpr std::array<float, kPanelWidth> kOnes = [] {
+  std::array<float, kPanelWidth> ones = {};
+  ones.fill(1);
+  return ones;
+}();
 
 // output = addend + diag(row_scales) * left * right * diag(column_scales), for at most kPanelWidth columns.
 struct PanelProduct {
@@ -23,7 +28,7 @@ struct PanelProduct {
   size_t left_stride;
   const uint32_t* right;  // a panel
   size_t depth;
-  const float* row_scales;  // null for 1
+  const float* row_scales;
   const float* column_scales;
   const float* addend;
   size_t addend_stride;
@@ -53,6 +58,13 @@ HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
 namespace {
 
+// Unlike vpbroadcastd, this instruction is only a load on every processor.
+HWY_INLINE WordVector broadcast_codes(const uint32_t* address) {
+  WordVector word;
+  asm("vbroadcastss %1, %0" : "=v"(word.raw) : "m"(*address));
+  return word;
+}
+
 // Adds the dot product of each pair of words. Highway 1.0 has no VNNI target, and with intrinsics GCC
 // reorders the additions and spills the sums.
 template <bool kHasVnni>
@@ -67,90 +79,145 @@ HWY_INLINE void add_dot_products(WordVector left, WordVector right, WordVector& 
   }
 }
 
-template <bool kHasVnni, bool kIsTransposed, size_t kRowCount, size_t kVectorCount>
-HWY_INLINE void multiply_block(const PanelProduct& product, size_t first_row, size_t column) {
-  WordVector sums[kRowCount * kVectorCount];
-  HALOGRAPH_UNROLL
-  for (WordVector& sum : sums) {
-    sum = hn::Zero(kWords);
+// The strides that a kernel knows at compile time. With unknown ones, address arithmetic takes a tenth of the
+// time of a narrow product.
+enum class ProductShape : uint8_t {
+  kAny,
+  kNarrow,  // The left operand and the output have contiguous rows of kPanelWidth columns.
+  kTransposed,
+};
+
+// A block of the output in registers.
+template <bool kHasVnni, ProductShape kShape, size_t kRowCount, size_t kVectorCount>
+class BlockProduct {
+ public:
+  static HWY_INLINE void compute_block(const PanelProduct& product, size_t first_row, size_t column) {
+    const size_t row_step = kIsNarrow ? kPanelWidth / 2 : kIsTransposed ? 1 : product.left_stride;
+    BlockProduct block(product.left + first_row * row_step, row_step, product.right + column);
+    block.add_words</*kIsFirst=*/true>();
+    if constexpr (kIsNarrow) {
+      block.add_words<false>();
+    } else {
+      for (size_t depth = kDepthAlignment; depth < product.depth; depth += kDepthAlignment) {
+        block.add_words<false>();
+      }
+    }
+    block.store_sums(product, first_row, column);
   }
-  const size_t row_step = kIsTransposed ? 1 : product.left_stride;
-  constexpr size_t kDepthStep = kIsTransposed ? kPanelWidth : 1;
-  const uint32_t* left = product.left + first_row * row_step;
-  const uint32_t* right = product.right + column;
-  const uint32_t* right_end = right + product.depth * kPanelWidth;
-  do {
+
+ private:
+  static constexpr bool kIsNarrow = kShape == ProductShape::kNarrow;
+  static constexpr bool kIsTransposed = kShape == ProductShape::kTransposed;
+  static constexpr size_t kDepthStep = kIsTransposed ? kPanelWidth : 1;
+  static constexpr size_t kPointerCount = kShape == ProductShape::kAny ? kRowCount : 1;
+
+  HWY_INLINE BlockProduct(const uint32_t* left, size_t row_step, const uint32_t* right)
+      : row_step_(row_step), right_(right) {
+    HALOGRAPH_UNROLL
+    for (size_t row = 0; row < kPointerCount; ++row) {
+      left_[row] = left + row * row_step;
+    }
+  }
+
+  // Advances by kDepthAlignment words.
+  template <bool kIsFirst>
+  HWY_INLINE void add_words() {
+    // Otherwise GCC hoists an address for every word, or the right operand, and spills them.
+    asm volatile("" : "+r"(right_));
+    HALOGRAPH_UNROLL
+    for (const uint32_t*& left : left_) {
+      asm volatile("" : "+r"(left));
+    }
     HALOGRAPH_UNROLL
     for (size_t depth = 0; depth < kDepthAlignment; ++depth) {
       WordVector columns[kVectorCount];
       HALOGRAPH_UNROLL
       for (size_t vector = 0; vector < kVectorCount; ++vector) {
-        columns[vector] = load_words(right + depth * kPanelWidth + vector * kLaneCount);
+        columns[vector] = load_words(right_ + depth * kPanelWidth + vector * kLaneCount);
       }
       HALOGRAPH_UNROLL
       for (size_t row = 0; row < kRowCount; ++row) {
-        WordVector word;
-        // Unlike vpbroadcastd, this needs no vector unit on any processor.
-        asm("vbroadcastss %1, %0" : "=v"(word.raw) : "m"(left[row * row_step + depth * kDepthStep]));
+        const WordVector word = broadcast_codes(
+            (kPointerCount > 1 ? left_[row] : left_[0] + row * row_step_) + depth * kDepthStep);
         HALOGRAPH_UNROLL
         for (size_t vector = 0; vector < kVectorCount; ++vector) {
-          add_dot_products<kHasVnni>(word, columns[vector], sums[row * kVectorCount + vector]);
+          if (kIsFirst && depth == 0) {
+            sums_[row][vector] = WordVector{HALOGRAPH_X86(madd_epi16)(word.raw, columns[vector].raw)};
+          } else {
+            add_dot_products<kHasVnni>(word, columns[vector], sums_[row][vector]);
+          }
         }
       }
     }
-    left += kDepthAlignment * kDepthStep;
-    right += kDepthAlignment * kPanelWidth;
-  } while (right != right_end);
-  const Vectors<kVectorCount> column_scales =
-      load_vectors<Float32Format, kVectorCount>(product.column_scales + column);
-  const float* addend = product.addend + first_row * product.addend_stride + column;
-  float* output = product.output.get_row(first_row) + column;
-  HALOGRAPH_UNROLL
-  for (size_t row = 0; row < kRowCount;
-       ++row, addend += product.addend_stride, output += product.output.stride) {
-    const FloatVector row_scale = hn::Set(
-        kFloats, !kIsTransposed || product.row_scales != nullptr ? product.row_scales[first_row + row] : 1);
+    right_ += kDepthAlignment * kPanelWidth;
     HALOGRAPH_UNROLL
-    for (size_t vector = 0; vector < kVectorCount; ++vector) {
-      const FloatVector sum =
-          hn::ConvertTo(kFloats, hn::BitCast(kIntegers, sums[row * kVectorCount + vector]));
-      hn::StoreU(hn::MulAdd(hn::Mul(sum, row_scale), column_scales.parts[vector],
-                            hn::LoadU(kFloats, addend + vector * kLaneCount)),
-                 kFloats, output + vector * kLaneCount);
+    for (const uint32_t*& left : left_) {
+      left += kDepthAlignment * kDepthStep;
     }
-    // Otherwise GCC keeps a pointer for each row, on the stack.
-    asm("" : "+r"(addend), "+r"(output));
   }
+
+  HWY_INLINE void store_sums(const PanelProduct& product, size_t first_row, size_t column) const {
+    const auto column_scales = load_vectors<Float32Format, kVectorCount>(product.column_scales + column);
+    const size_t output_stride = kIsNarrow ? kPanelWidth : product.output.stride;
+    const float* addend = product.addend + first_row * product.addend_stride + column;
+    float* output = product.output.get_row(0) + first_row * output_stride + column;
+    HALOGRAPH_UNROLL
+    for (size_t row = 0; row < kRowCount; ++row, addend += product.addend_stride, output += output_stride) {
+      const FloatVector row_scale = hn::Set(kFloats, product.row_scales[first_row + row]);
+      HALOGRAPH_UNROLL
+      for (size_t vector = 0; vector < kVectorCount; ++vector) {
+        const FloatVector sum = hn::ConvertTo(kFloats, hn::BitCast(kIntegers, sums_[row][vector]));
+        hn::StoreU(hn::MulAdd(hn::Mul(sum, row_scale), column_scales.parts[vector],
+                              hn::LoadU(kFloats, addend + vector * kLaneCount)),
+                   kFloats, output + vector * kLaneCount);
+      }
+    }
+  }
+
+  size_t row_step_;
+  const uint32_t* left_[kPointerCount];
+  const uint32_t* right_;
+  WordVector sums_[kRowCount][kVectorCount];
+};
+
+// A call keeps the queue's state out of the registers of a product.
+HWY_NOINLINE void prefetch_queued_lines(size_t cycle_count) {
+  get_prefetch_queue().prefetch_lines(cycle_count);
 }
 
-template <bool kHasVnni, bool kIsTransposed>
+template <bool kHasVnni, ProductShape kShape>
 HWY_NOINLINE void multiply_blocks(const PanelProduct& shared_product) {
   const PanelProduct product = shared_product;  // Stores to the output cannot alias a local copy.
   const size_t row_count = product.output.row_count;
-  visit_column_groups(
-      product.output.column_count, [&]<uint32_t kVectorCount>(size_t column) HALOGRAPH_INLINE {
-        constexpr size_t kRowCount = kHas32Registers ? 8 : 4;
-        constexpr size_t kRowsPerPrefetch = 16;
-        size_t row = 0;
-        for (; row + kRowCount <= row_count; row += kRowCount) {
-          if (row % kRowsPerPrefetch == 0) {
-            get_prefetch_queue().prefetch_lines((product.depth + 2) * kRowsPerPrefetch * kVectorCount / 2);
-          }
-          multiply_block<kHasVnni, kIsTransposed, kRowCount, kVectorCount>(product, row, column);
-        }
-        for (; row < row_count; ++row) {
-          multiply_block<kHasVnni, kIsTransposed, 1, kVectorCount>(product, row, column);
-        }
-      });
+  const size_t column_count = kShape == ProductShape::kNarrow ? kPanelWidth : product.output.column_count;
+  visit_column_groups(column_count, [&]<uint32_t kVectorCount>(size_t column) HALOGRAPH_INLINE {
+    constexpr size_t kRowCount = kHas32Registers ? 8 : 4;
+    constexpr size_t kRowsPerPrefetch = kShape == ProductShape::kNarrow ? 32 : 8;
+    size_t row = 0;
+    for (; row + kRowCount <= row_count; row += kRowCount) {
+      if (row % kRowsPerPrefetch == 0) {
+        prefetch_queued_lines((product.depth + 2) * kRowsPerPrefetch * kVectorCount / 2);
+      }
+      BlockProduct<kHasVnni, kShape, kRowCount, kVectorCount>::compute_block(product, row, column);
+    }
+    for (; row < row_count; ++row) {
+      BlockProduct<kHasVnni, kShape, 1, kVectorCount>::compute_block(product, row, column);
+    }
+  });
 }
 
-template <bool kIsTransposed>
 void multiply_panel(const PanelProduct& product) {
-  if (kHas32Registers && get_instruction_set() >= InstructionSet::kAvx512Vnni) {
-    multiply_blocks<kHas32Registers, kIsTransposed>(product);
-  } else {
-    multiply_blocks<false, kIsTransposed>(product);
-  }
+  const auto select_shape = [&]<bool kHasVnni>() {
+    if (product.left_stride == 0) {
+      return multiply_blocks<kHasVnni, ProductShape::kTransposed>;
+    }
+    const bool is_narrow = 2 * product.left_stride == kPanelWidth && product.depth == product.left_stride &&
+                           product.output.stride == kPanelWidth && product.output.is_contiguous();
+    return is_narrow ? multiply_blocks<kHasVnni, ProductShape::kNarrow>
+                     : multiply_blocks<kHasVnni, ProductShape::kAny>;
+  };
+  const bool has_vnni = get_instruction_set() >= InstructionSet::kAvx512Vnni;
+  (has_vnni ? select_shape.operator()<kHas32Registers>() : select_shape.operator()<false>())(product);
 }
 
 // Calls body(pair, first, second) for each of the pair_count pairs of consecutive rows, with load_row(row)
@@ -292,12 +359,12 @@ void add_int16_transposed_product(const Int16Operand& left, const MatrixView& ri
     for (uint32_t row = 0; row < sums.row_count; row += kPanelWidth) {
       const MatrixView output =
           select_panel(sums, column).get_rows({row, std::min<uint32_t>(row + kPanelWidth, sums.row_count)});
-      HALOGRAPH_DISPATCH_INT16(multiply_panel<true>)(
+      HALOGRAPH_DISPATCH_INT16(multiply_panel)(
           {.left = codes.words + codes.get_column_offset(row),
            .left_stride = 0,
            .right = buffer.data(),
            .depth = codes.depth,
-           .row_scales = left_column_scales != nullptr ? left_column_scales + row : nullptr,
+           .row_scales = left_column_scales != nullptr ? left_column_scales + row : kOnes.data(),
            .column_scales = scales.data(),
            .addend = output.get_row(0),
            .addend_stride = output.stride,
@@ -353,16 +420,15 @@ void internal::multiply_int16_rows(std::span<const ProductTerm> terms, const Mat
     for (uint32_t column = 0; column < output.column_count; column += kPanelWidth) {
       const MatrixView panel = select_panel(output, column);
       const float* bias = options.bias != nullptr ? options.bias + column : kZeros.data();
-      HALOGRAPH_DISPATCH_INT16(multiply_panel<false>)(
-          {.left = static_cast<const uint32_t*>(term.rows.data),
-           .left_stride = term.rows.stride / 2,
-           .right = weights.words + weights.get_column_offset(column),
-           .depth = weights.depth,
-           .row_scales = term.rows.row_scales,
-           .column_scales = term.weights->get_output_scales() + column,
-           .addend = accumulate ? panel.get_row(0) : bias,
-           .addend_stride = accumulate ? panel.stride : 0,
-           .output = panel});
+      HALOGRAPH_DISPATCH_INT16(multiply_panel)({.left = static_cast<const uint32_t*>(term.rows.data),
+                                                .left_stride = term.rows.stride / 2,
+                                                .right = weights.words + weights.get_column_offset(column),
+                                                .depth = weights.depth,
+                                                .row_scales = term.rows.row_scales,
+                                                .column_scales = term.weights->get_output_scales() + column,
+                                                .addend = accumulate ? panel.get_row(0) : bias,
+                                                .addend_stride = accumulate ? panel.stride : 0,
+                                                .output = panel});
     }
     accumulate = true;
   }

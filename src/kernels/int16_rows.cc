@@ -11,6 +11,13 @@ HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
 namespace {
 
+void multiply_scales(MatrixView rows, const float* factors, float* products) {
+#pragma omp simd
+  for (size_t row = 0; row < rows.row_count; ++row) {
+    products[row] = rows.row_scales[row] * factors[row];
+  }
+}
+
 void quantize_rows(MatrixView values, MatrixView output, const float* row_scales) {
   encode_rows(
       values, output, 1, [](FloatVector vector) HALOGRAPH_INLINE { return vector; },
@@ -19,10 +26,7 @@ void quantize_rows(MatrixView values, MatrixView output, const float* row_scales
                                round_products(group.load_values(row_values, 1), factor));
       });
   if (row_scales != nullptr) {
-#pragma omp simd
-    for (size_t row = 0; row < output.row_count; ++row) {
-      output.row_scales[row] *= row_scales[row];
-    }
+    multiply_scales(output, row_scales, output.row_scales);
   }
 }
 
@@ -104,6 +108,10 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace halograph {
+
+void multiply_row_scales(const MatrixView& rows, const float* factors, float* products) {
+  HALOGRAPH_DISPATCH_INT16(multiply_scales)(rows, factors, products);
+}
 
 void center_columns(const MatrixView& values, const float* centers, const float* factors, float max_magnitude,
                     const MatrixView& output) {

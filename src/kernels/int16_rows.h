@@ -33,6 +33,9 @@ constexpr size_t get_code_index(size_t column, size_t column_count) {
              : block + 2 * (column % kColumnAlignment) + column % kCodeBlockWidth / kColumnAlignment;
 }
 
+// Writes the scale of each of `rows` times its factor to `products`.
+void multiply_row_scales(const MatrixView& rows, const float* factors, float* products);
+
 // Writes (values - centers) * factors to `output`, or 0 where that is not within `max_magnitude`. Both
 // matrices are fp32, and both arrays have a value per column.
 void center_columns(const MatrixView& values, const float* centers, const float* factors, float max_magnitude,

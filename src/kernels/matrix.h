@@ -98,7 +98,8 @@ class Matrix {
  public:
   Matrix() = default;
   // Pads `column_count`.
-  Matrix(ElementType type, uint32_t row_count, uint32_t column_count);
+  Matrix(ElementType type, uint32_t row_count, uint32_t column_count)
+      : Matrix(type, row_count, column_count, 0) {}
   Matrix(Matrix&&) = default;
   Matrix& operator=(Matrix&&) = default;
 
@@ -121,11 +122,12 @@ class Matrix {
   MatrixView get_rows(RowRange rows) const { return get_view().get_rows(rows); }
 
  private:
+  Matrix(ElementType type, uint32_t row_count, uint32_t column_count, size_t prefix_bytes);
+
   LargeVector<std::byte> bytes_;
   MatrixView view_;
   // These are empty unless the matrix is switchable.
   const ElementType* current_type_ = nullptr;
-  LargeVector<float> row_scales_;
   MatrixView int16_view_;
 };
 

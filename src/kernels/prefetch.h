@@ -49,9 +49,10 @@ class PrefetchQueue {
     }
   }
 
-  // The rows at first_row + index * row_bytes. `indices` must stay valid until finish_tiles.
-  void add_indexed_rows(const void* first_row, std::span<const uint32_t> indices, size_t row_bytes) {
-    add_range({static_cast<const std::byte*>(first_row), indices.data(), indices.size(), row_bytes});
+  // `indices` must stay valid until finish_tiles.
+  void add_indexed_rows(const MatrixView& matrix, std::span<const uint32_t> indices) {
+    add_range({static_cast<const std::byte*>(matrix.data), indices.data(), indices.size(),
+               matrix.get_stride_bytes(), matrix.row_scales});
   }
 
   // Derives the rate from the preceding tile, and drops what was queued for that tile.
@@ -103,6 +104,8 @@ class PrefetchQueue {
     const uint32_t* indices = nullptr;  // null if the rows are consecutive
     size_t row_count = 0;
     size_t row_bytes = 0;
+    const float* row_scales =
+        nullptr;  // Those of indexed rows are mostly in the cache, and do not count as lines.
   };
 
   [[gnu::always_inline]] void prefetch_current_range() {
@@ -119,15 +122,28 @@ class PrefetchQueue {
       } while (--range.row_count > 0 && due_lines > 0);
       current_.first_row = range.first_row;
     } else {
-      do {
-        const std::byte* line = range.first_row + *range.indices++ * range.row_bytes;
-        const std::byte* row_end = line + range.row_bytes;
+      const auto prefetch_rows = [&](size_t row_bytes,
+                                     const float* row_scales) __attribute__((always_inline)) {
         do {
-          prefetch_line(line);
-          due_lines -= kOneLine;
-          line += kCacheLineBytes;
-        } while (line < row_end);
-      } while (--range.row_count > 0 && due_lines > 0);
+          const size_t row = *range.indices++;
+          if (row_scales != nullptr) {
+            prefetch_line(row_scales + row);
+          }
+#pragma GCC unroll 2
+          for (size_t offset = 0; offset < row_bytes; offset += kCacheLineBytes) {
+            prefetch_line(range.first_row + row * row_bytes + offset);
+          }
+          due_lines -= kOneLine * static_cast<int64_t>(divide_rounding_up(row_bytes, kCacheLineBytes));
+        } while (--range.row_count > 0 && due_lines > 0);
+      };
+      // For the narrowest rows, constants save two thirds of the instructions.
+      if (range.row_bytes == kCacheLineBytes) {
+        prefetch_rows(kCacheLineBytes, range.row_scales);
+      } else if (range.row_bytes == 2 * kCacheLineBytes) {
+        prefetch_rows(2 * kCacheLineBytes, range.row_scales);
+      } else {
+        prefetch_rows(range.row_bytes, range.row_scales);
+      }
       current_.indices = range.indices;
     }
     current_.row_count = range.row_count;

@@ -265,15 +265,10 @@ void SparseMatrix::prefetch_tile(RowRange tile_rows, const MatrixView& source) c
   const std::span rows = get_uncached_columns(tile_index);
   const size_t row_bytes = source.get_stride_bytes();
   const std::span entries = std::span(columns_).subspan(tile_offsets_[tile_index].entry);
-  queue.add_indexed_rows(source.data,
+  queue.add_indexed_rows(source,
                          rows.size() * row_bytes <= kMaxQueuedBytes
                              ? rows
-                             : entries.first(std::min(entries.size(), kPrefetchDistanceBytes / row_bytes)),
-                         row_bytes);
-  if (source.row_scales != nullptr) {
-    queue.add_indexed_rows(source.row_scales, rows.first(std::min(rows.size(), kMaxQueuedBytes / row_bytes)),
-                           sizeof(float));
-  }
+                             : entries.first(std::min(entries.size(), kPrefetchDistanceBytes / row_bytes)));
   // The queue reads the entries of a tile, so they come one tile before its source rows.
   const TileOffsets& begin = tile_offsets_[tile_index + 1];
   const TileOffsets& end = tile_offsets_[std::min(tile_index + 2, tile_offsets_.size() - 1)];

@@ -64,7 +64,7 @@ class ColumnProduct {
         stride_bytes_(operands.source.get_stride_bytes()),
         entries_(operands.tile.columns),
         weights_(operands.tile.weights),
-        prefetched_entries_(operands.tile.prefetched_columns),
+        prefetched_end_(std::to_address(operands.tile.prefetched_columns.end())),
         output_(operands.output.get_row(0) + column),
         output_stride_(operands.output.stride),
         row_scales_(operands.row_scales) {}
@@ -74,8 +74,8 @@ class ColumnProduct {
   }
 
   HWY_INLINE void prefetch_sources(const uint32_t* entries) const {
-    entries += SparseMatrix::kPrefetchDistanceBytes / (sizeof(float) * kVectorCount * kLaneCount);
-    if (static_cast<size_t>(entries - prefetched_entries_.data()) < prefetched_entries_.size()) [[unlikely]] {
+    entries += SparseMatrix::kPrefetchDistanceBytes / (sizeof(Element) * kVectorCount * kLaneCount);
+    if (entries < prefetched_end_) [[unlikely]] {
       HALOGRAPH_UNROLL
       for (uint32_t slot = 0; slot < kActiveSlotCount; ++slot) {
         HALOGRAPH_UNROLL
@@ -171,7 +171,7 @@ class ColumnProduct {
   size_t stride_bytes_;
   const uint32_t* entries_;  // of the current slice
   const float* weights_;
-  std::span<const uint32_t> prefetched_entries_;
+  const uint32_t* prefetched_end_;
   float* output_;
   size_t output_stride_;
   const float* row_scales_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "kernels/int16_rows.h"
 #include "kernels/rows.h"
 
 namespace halograph {
@@ -90,6 +91,16 @@ void Aggregation::load_gradient(const Tile& destinations, const Matrix& scaled_g
                                 const MatrixView& output) const {
   copy_rows(scaled_gradients.get_rows(destinations.get_rows()), output,
             {.row_scales = get_scales(inverse_scales_, destinations)});
+}
+
+MatrixView Aggregation::select_gradient_codes(Tile& destinations, const Matrix& scaled_gradients) const {
+  MatrixView rows = scaled_gradients.get_rows(destinations.get_rows());
+  if (!inverse_scales_.empty()) {
+    float* row_scales = destinations.allocate_values<float>(rows.row_count).data();
+    multiply_row_scales(rows, &inverse_scales_[destinations.get_rows().begin], row_scales);
+    rows.row_scales = row_scales;
+  }
+  return rows;
 }
 
 void Aggregation::add_own_rows(const Tile& tile, const MatrixView& values, const MatrixView& output) const {

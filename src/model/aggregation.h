@@ -42,6 +42,8 @@ class Aggregation {
   // Undoes store_gradient for any range of destinations.
   void load_gradient(const Tile& destinations, const Matrix& scaled_gradients,
                      const MatrixView& output) const;
+  // The same for kInt16 gradients, which keep their codes. The scales of the result are in the tile's memory.
+  MatrixView select_gradient_codes(Tile& destinations, const Matrix& scaled_gradients) const;
   // For an owned source tile: adds `values`, with one row for each of select_destinations, to their own rows.
   void add_own_rows(const Tile& tile, const MatrixView& values, const MatrixView& output) const;
 

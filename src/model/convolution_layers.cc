@@ -245,9 +245,11 @@ class SourceSideConvolution final : public Convolution {
     add_gradient_products(tile, input_.get_rows(tile.get_rows()), message_gradient,
                           has_self_term ? &own_gradient : nullptr);
     if (gradients.input) {
+      const bool has_own_codes = has_self_term && gradients_.get_view().type == ElementType::kInt16;
       const std::array<ProductTerm, 2> terms = {
           {{message_gradient, &neighbor_weight_.get_backward()},
-           {own_gradient, has_self_term ? &self_weight_->get_backward() : nullptr}}};
+           {has_own_codes ? get_aggregation().select_gradient_codes(tile, gradients_) : own_gradient,
+            has_self_term ? &self_weight_->get_backward() : nullptr}}};
       has_self_term ? multiply_hidden_rows(terms, *gradients.input)
                     : multiply_rows(std::span(terms).first(1), *gradients.input);
       if (is_owned && has_sparse_self_term()) {

@@ -46,7 +46,8 @@ void ExchangePoint::compute_tile(Tile tile, const MatrixView* values, uint8_t* a
       .nodes = &context_.input_node_ids[rows.begin],
       .rows = activations_.get_rows(rows),
       .keeps_values = values != nullptr,
-      .bypasses_cache = !context_.is_int16_pass() && context_.scheduler.should_bypass_cache(activations_),
+      .bypasses_cache = context_.scheduler.should_bypass_cache(activations_) &&
+                        !(context_.is_int16_pass() && consumer_.has_message_pass()),
       .active_mask = active_mask};
   MatrixView activations = output.rows;
   if (!output.bypasses_cache) {
