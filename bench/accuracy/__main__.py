@@ -35,7 +35,7 @@ def main() -> int:
     parser = make_parser("bench/accuracy.sh", __doc__)
     parser.add_argument("--first-seed", type=int, default=0, help="a cell's jobs have consecutive seeds")
     arguments = parser.parse_args()
-    runner = Runner(arguments.build, arguments.output, arguments.graphs)
+    runner = Runner(arguments.build, arguments.output, arguments.graphs, adds_test_split=True)
     cells = select_cells(runner, list_cells(), arguments.cells)
     results = compare_cells(runner, cells, arguments.first_seed)
     plot_gaps(results, arguments.output / "accuracy.png")

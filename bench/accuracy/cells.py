@@ -120,7 +120,7 @@ def list_large_graph_cells() -> list[Cell]:
     variants: list[Settings] = [{"hidden": 32}, {"hidden": 32, "dropout": 0.05}]
     cells = [Cell("large", graph, variant) for variant in variants for graph in LARGE_GENERATORS]
     variants = [{"dropout": 0.5}, {"dropout": 0.4, "model": "gcn"}, {"dropout": 0.4, "layer_norm": True}]
-    graphs = ("road-sensor-200k", "heat-mesh-large", "gaussian-weights-large")
+    graphs = ("road-sensor-200k", "heat-mesh-large", "heavy-tailed-counts")
     return cells + [
         Cell("large", graph, {"hidden": 32, **variant}, 32) for variant in variants for graph in graphs
     ]

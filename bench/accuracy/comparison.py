@@ -102,6 +102,12 @@ def compare_cells(runner: Runner, cells: list[Cell], first_seed: int = 0) -> lis
     """Runs one job per core, and logs each comparison. The graphs must be prepared."""
     results = [CellResult(cell, []) for cell in cells]
 
+    def run_task(task: tuple[CellResult, int]) -> Comparison:
+        result, seed = task
+        comparison = compare_job(runner, result.cell, seed)
+        sys.stderr.write(f"{result.cell.describe_cell()}: {comparison}\n")
+        return comparison
+
     def add_seeds(seed_counts: list[int]) -> None:
         tasks = [
             (result, first_seed + index)
@@ -109,10 +115,8 @@ def compare_cells(runner: Runner, cells: list[Cell], first_seed: int = 0) -> lis
             for result, seed_count in zip(results, seed_counts, strict=True)
             if len(result.comparisons) <= index < seed_count
         ]
-        comparisons = map_on_cores(lambda task: compare_job(runner, task[0].cell, task[1]), tasks)
-        for index, ((result, _), comparison) in enumerate(zip(tasks, comparisons, strict=True)):
+        for (result, _), comparison in zip(tasks, map_on_cores(run_task, tasks), strict=True):
             result.comparisons.append(comparison)
-            print(f"{index + 1}/{len(tasks)} {result.cell.describe_cell()}: {comparison}", file=sys.stderr)
 
     add_seeds([cell.seed_count for cell in cells])
     add_seeds([MIN_PAIRED_SEED_COUNT if result.list_misses() else 0 for result in results])

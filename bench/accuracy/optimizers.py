@@ -112,7 +112,7 @@ def main() -> int:
     parser = make_parser("python -m bench.accuracy.optimizers", __doc__)
     parser.add_argument("--seeds", type=int, default=3, help="runs of each cell")
     arguments = parser.parse_args()
-    runner = Runner(arguments.build, arguments.output, arguments.graphs)
+    runner = Runner(arguments.build, arguments.output, arguments.graphs, adds_test_split=True)
     cells = select_cells(runner, list_optimizer_cells(), arguments.cells)
     seeds = range(arguments.seeds)
     results = list(
