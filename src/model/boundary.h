@@ -97,6 +97,10 @@ class StaleBoundary {
 struct Boundary {
   FreshBoundary& fresh;
   StaleBoundary* stale = nullptr;
+  // Whether the rows for `stale` are computed once more, from inputs without dropout. Otherwise they carry
+  // the noise of this step's masks into later steps. Where a layer is linear in its input, such a row is the
+  // expectation of the owner's own, so the gradient through the owner's masks stays unbiased.
+  bool denoises_rows = false;
 };
 
 // By neighbor, one byte for each of its NeighborRows, which is 1 if the row travels and otherwise 0.

@@ -34,6 +34,18 @@ void ExchangePoint::compute_local_tiles(RowRange rows) const {
   context_.scheduler.run_tiles(rows, [&](const Tile& tile) { compute_tile(tile); });
 }
 
+void ExchangePoint::apply_deferred_dropout() {
+  dropout_ = deferred_dropout_;
+  for (const RowRange rows : {RowRange{0, context_.owned_count}, context_.grid.halo}) {
+    context_.scheduler.run_tiles(rows, [&](Tile tile) {
+      tile.prefetch_next_rows(activations_);
+      const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
+      copy_rows(activations_.get_rows(tile.get_rows()), values);
+      store_halo_tile(tile, values);
+    });
+  }
+}
+
 void ExchangePoint::propagate_local_tiles(RowRange rows) const {
   context_.scheduler.run_tiles(rows, [&](const Tile& tile) { propagate_local_tile(tile); });
 }

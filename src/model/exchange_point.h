@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <utility>
 
 #include "common/large_vector.h"
 #include "kernels/activation.h"
@@ -60,6 +61,11 @@ class ExchangePoint {
   // The consumer's pass 4 and the producer's pass 3.
   virtual void run_backward_pass() const = 0;
 
+  // Makes run_forward_pass store the activations without dropout.
+  void defer_dropout() { deferred_dropout_ = std::exchange(dropout_, Dropout()); }
+  // Applies it to the stored activations, and repeats the consumer's pass 1. Partial means remain without it.
+  void apply_deferred_dropout();
+
  protected:
   explicit ExchangePoint(const PointContext& context);
 
@@ -91,6 +97,7 @@ class ExchangePoint {
 
  private:
   LargeVector<float>* embeddings_;
+  Dropout deferred_dropout_;
 };
 
 // Exchanges the rows of `plan` within the pass. With `allows_messages`, those are the consumer's messages if
@@ -98,9 +105,10 @@ class ExchangePoint {
 std::unique_ptr<ExchangePoint> make_fresh_point(const PointContext& context, FreshBoundary& boundary,
                                                 const RowPlan& plan, bool allows_messages);
 
-// Reads cached rows. `boundary_point` is context.point as `boundary` counts.
+// Reads cached rows. `boundary_point` is context.point as `boundary` counts. Unless it is null,
+// `deferred_point` is the preceding point, whose deferred dropout follows the computation of the sent rows.
 std::unique_ptr<ExchangePoint> make_stale_point(const PointContext& context, StaleBoundary& boundary,
-                                                int boundary_point);
+                                                int boundary_point, ExchangePoint* deferred_point);
 
 // The producer computes the halo rows too. Partial means have no inputs, so they travel within the pass
 // through `mean_plan`, which is null if no partition has any.

@@ -68,7 +68,8 @@ Layer& LayerStack::get_layer(int index) const {
 }
 
 std::unique_ptr<ExchangePoint> LayerStack::make_exchange_point(int point, const Boundary& boundary,
-                                                               LargeVector<float>* embeddings) {
+                                                               LargeVector<float>* embeddings,
+                                                               ExchangePoint* deferred_point) {
   const PointContext context = {
       context_,          point,     get_layer(point), get_layer(point + 1), hidden_rows_[point],
       gradient_buffers_, embeddings};
@@ -76,7 +77,7 @@ std::unique_ptr<ExchangePoint> LayerStack::make_exchange_point(int point, const 
     return make_computed_point(context, boundary.fresh, rows_.mean_plan ? &*rows_.mean_plan : nullptr);
   }
   if (boundary.stale != nullptr) {
-    return make_stale_point(context, *boundary.stale, point - get_first_cached_point());
+    return make_stale_point(context, *boundary.stale, point - get_first_cached_point(), deferred_point);
   }
   if (const RowPlan* plan = context.consumer.get_row_plan()) {
     return make_fresh_point(context, boundary.fresh, *plan, allows_messages(pass_kind_));
@@ -116,8 +117,17 @@ Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optio
   run_feature_pass([&](Layer& layer, const Tile& tile) {
     layer.compute_messages(tile, context_.features.get_rows(tile.get_rows()));
   });
+  std::unique_ptr<ExchangePoint> deferred_point;
   for (int point = 0; point < last_index_; ++point) {
-    make_exchange_point(point, boundary, point + 1 == last_index_ ? embeddings : nullptr)->run_forward_pass();
+    const bool is_last = point + 1 == last_index_;
+    auto current_point =
+        make_exchange_point(point, boundary, is_last ? embeddings : nullptr, deferred_point.get());
+    const bool defers_dropout = boundary.stale != nullptr && boundary.denoises_rows && !is_last;
+    if (defers_dropout) {
+      current_point->defer_dropout();
+    }
+    current_point->run_forward_pass();
+    deferred_point = defers_dropout ? std::move(current_point) : nullptr;
   }
   return get_layer(last_index_);
 }

@@ -65,7 +65,8 @@ class LayerStack {
   // The variant for the current pass.
   Layer& get_layer(int index) const;
   std::unique_ptr<ExchangePoint> make_exchange_point(int point, const Boundary& boundary,
-                                                     LargeVector<float>* embeddings = nullptr);
+                                                     LargeVector<float>* embeddings = nullptr,
+                                                     ExchangePoint* deferred_point = nullptr);
   template <typename Body>
   void run_feature_pass(const Body& body);
 

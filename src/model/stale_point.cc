@@ -11,10 +11,12 @@ RowTile make_row_tile(RowRange rows, const MatrixView& values) {
 
 class StalePoint final : public ExchangePoint {
  public:
-  StalePoint(const PointContext& context, StaleBoundary& boundary, int boundary_point)
+  StalePoint(const PointContext& context, StaleBoundary& boundary, int boundary_point,
+             ExchangePoint* deferred_point)
       : ExchangePoint(context),
         boundary_(boundary),
         boundary_point_(boundary_point),
+        deferred_point_(deferred_point),
         active_mask_(context.hidden_rows.active_mask),
         means_(context_.partial_means.get_sums()) {}
 
@@ -22,6 +24,10 @@ class StalePoint final : public ExchangePoint {
     TileScheduler& scheduler = context_.scheduler;
     const LocalRowId written_end =
         boundary_.needs_all_owned_rows() ? context_.owned_count : context_.grid.boundary.end;
+    if (deferred_point_ != nullptr) {
+      scheduler.run_tiles({0, written_end}, [&](const Tile& tile) { write_denoised_tile(tile); });
+      deferred_point_->apply_deferred_dropout();
+    }
     scheduler.run_tiles(context_.grid.owned_tiles, [&](const Tile& tile) {
       tile.get_rows().begin < written_end ? write_owned_tile(tile) : compute_tile(tile);
     });
@@ -77,6 +83,14 @@ class StalePoint final : public ExchangePoint {
   void write_owned_tile(Tile tile) const {
     const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
     compute_tile(tile, &values, get_active_mask(tile));
+    if (deferred_point_ == nullptr) {
+      boundary_.write_embeddings(boundary_point_, make_row_tile(tile.get_rows(), values));
+    }
+  }
+
+  void write_denoised_tile(Tile tile) const {
+    const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
+    producer_.compute_output(tile, values);
     boundary_.write_embeddings(boundary_point_, make_row_tile(tile.get_rows(), values));
   }
 
@@ -139,6 +153,7 @@ class StalePoint final : public ExchangePoint {
 
   StaleBoundary& boundary_;
   int boundary_point_;
+  ExchangePoint* deferred_point_;
   std::span<uint8_t> active_mask_;
   const RowSums& means_;
 };
@@ -146,8 +161,8 @@ class StalePoint final : public ExchangePoint {
 }  // namespace
 
 std::unique_ptr<ExchangePoint> make_stale_point(const PointContext& context, StaleBoundary& boundary,
-                                                int boundary_point) {
-  return std::make_unique<StalePoint>(context, boundary, boundary_point);
+                                                int boundary_point, ExchangePoint* deferred_point) {
+  return std::make_unique<StalePoint>(context, boundary, boundary_point, deferred_point);
 }
 
 }  // namespace halograph
