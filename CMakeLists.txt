@@ -29,7 +29,7 @@ include(cmake/modules.cmake)
 
 add_subdirectory(proto)
 # Lowest layer first. A module links only to modules that precede it.
-foreach(module common kernels dataset model net collective exchange training checkpoint worker coordinator cli)
+foreach(module common kernels program dataset model net collective exchange training checkpoint worker coordinator cli)
   add_subdirectory(src/${module})
 endforeach()
 

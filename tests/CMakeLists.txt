@@ -16,7 +16,7 @@ function(add_halograph_tests name)
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 900)
 endfunction()
 
-foreach(module common kernels dataset model net collective exchange training checkpoint worker coordinator cli)
+foreach(module common kernels program dataset model net collective exchange training checkpoint worker coordinator cli)
   add_halograph_tests(${module} halograph_${module})
 endforeach()
 add_halograph_tests(simulation halograph_worker halograph_coordinator)

@@ -18,7 +18,9 @@ const GUARD_PREFIX = "guard: ";
 
 function formatDescription({ job_id, owner, dataset, dataset_info, config }) {
   const graph = `${formatCount(dataset_info.node_count)} nodes, ${formatCount(dataset_info.edge_count)} edges`;
-  const model = `${config.model}, ${config.layers} layers, hidden size ${config.hidden}`;
+  const model = config.program
+    ? `captured model ${JSON.parse(config.program).class}`
+    : `${config.model}, ${config.layers} layers, hidden size ${config.hidden}`;
   return [job_id, owner, `${dataset} (${graph})`, model].join(" · ");
 }
 

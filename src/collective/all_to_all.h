@@ -57,6 +57,7 @@ class AllToAll {
   AllToAll(Transport& transport, std::vector<PartitionId> neighbors, RoundSize round_size);
 
   std::span<const PartitionId> get_neighbors() const { return neighbors_; }
+  Transport& get_transport() const { return transport_; }
 
   // Whether rounds may relay payloads. They then cost several network latencies, so callers with slack should
   // combine their payloads into few rounds.

@@ -68,6 +68,11 @@ void validate_combination(const JobConfig& config) {
   if (bits != 0 && bits != 4 && bits != 8 && bits != 16 && bits != 32) {
     throw_error(ErrorCode::kInvalidArgument, "wire_bits is {}, expected 4, 8, 16 or 32", bits);
   }
+  if ((config.model == kProgramModel) == config.program.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "model is {}, but the settings have {} program of a captured model", config.model,
+                config.program.empty() ? "no" : "the");
+  }
   if (config.heads != 1 && config.model != "gat") {
     throw_error(ErrorCode::kInvalidArgument, "heads is {}, but model {} has no attention heads", config.heads,
                 config.model);
@@ -86,7 +91,12 @@ void validate_combination(const JobConfig& config) {
 
 std::span<const JobConfigField> get_job_config_fields() {
   static const std::vector<JobConfigField> fields = {
-      {"model", &Config::model, "Layer type", 0, 0, {"sage", "gcn", "gat", "gin", "gine"}},
+      {"model",
+       &Config::model,
+       "Layer type, or a directory from halograph.export_model, which selects program",
+       0,
+       0,
+       {"sage", "gcn", "gat", "gin", "gine", kProgramModel}},
       {"layers", &Config::layers, "Number of graph layers", 1, 32},
       {"hidden", &Config::hidden, "Width of the hidden layers", 1, 4096},
       {"heads", &Config::heads, "Attention heads of gat; must divide hidden", 1, 64},
@@ -113,6 +123,7 @@ std::span<const JobConfigField> get_job_config_fields() {
        "auto is on, or that of --initial-weights"},
       {"model_outputs", &Config::model_outputs,
        "With 0 steps: ignore the dataset's labels and compute these outputs, such as multiclass:7"},
+      {"program", &Config::program, "The text of a captured model's program.json; --model DIR sets it"},
       {"optimizer",
        &Config::optimizer,
        "Update rule; it determines the settings that are auto",

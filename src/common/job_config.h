@@ -14,6 +14,9 @@ namespace halograph {
 // The value of a number that is "auto"; see JobConfigField::is_automatic_by_default.
 constexpr int64_t kAutomatic = -1;
 
+// The value of JobConfig::model for a captured model, which JobConfig::program defines.
+constexpr const char* kProgramModel = "program";
+
 struct JobConfig {
   std::string model = "sage";
   int64_t layers = 3;
@@ -29,6 +32,7 @@ struct JobConfig {
   bool edge_features = true;
   std::string standardize = "auto";
   std::string model_outputs;
+  std::string program;
 
   std::string optimizer = "adam";
   int64_t steps = 400;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "collective/all_reduce.h"
 #include "common/large_vector.h"
 #include "common/pages.h"
 #include "exchange/round_tags.h"
@@ -63,6 +64,10 @@ void FreshExchange::read_rows(std::span<const uint32_t> slots, const MatrixView&
   visit_slots(round_.received_offsets, slots, [&](const char* bytes, size_t index) {
     std::memcpy(rows.get_row(index), bytes, round_.width * sizeof(float));
   });
+}
+
+void FreshExchange::sum_over_partitions(std::span<double> values) {
+  all_reduce(all_to_all_.get_transport(), values, traffic_);
 }
 
 void FreshExchange::trace_frames(std::string_view event) const {

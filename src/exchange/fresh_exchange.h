@@ -26,6 +26,7 @@ class FreshExchange final : public FreshBoundary {
   void wait_for_rows() override;
   void read_rows(std::span<const uint32_t> slots, const MatrixView& rows) override;
   void finish_round() override { frames_.clear(); }
+  void sum_over_partitions(std::span<double> values) override;
 
  private:
   size_t get_frame_size(std::span<const uint32_t> offsets, size_t neighbor) const;

@@ -1,4 +1,4 @@
-// The exponential function on vectors. Highway includes this file once per instruction set.
+// Mathematical functions on vectors. Highway includes this file once per instruction set.
 #if defined(HALOGRAPH_KERNELS_MATH_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef HALOGRAPH_KERNELS_MATH_INL_H
 #undef HALOGRAPH_KERNELS_MATH_INL_H
@@ -37,6 +37,11 @@ HWY_INLINE FloatVector compute_exponential(FloatVector argument) {
 HWY_INLINE FloatVector compute_probability(FloatVector log_probability) {
   return hn::IfThenZeroElse(hn::Lt(log_probability, hn::Set(kFloats, kMinLogProbability)),
                             compute_exponential(log_probability));
+}
+
+// Unlike hn::Max, it returns NaN if either argument is NaN.
+HWY_INLINE FloatVector compute_maximum_or_nan(FloatVector first, FloatVector second) {
+  return hn::IfThenElse(hn::Or(hn::Gt(first, second), hn::IsNaN(first)), first, second);
 }
 
 }  // namespace halograph::HWY_NAMESPACE

@@ -10,6 +10,7 @@
 #include "model/input_projection.h"
 #include "model/layer_decorator.h"
 #include "model/layer_norm.h"
+#include "model/program_spec.h"
 #include "model/residual.h"
 
 namespace halograph {
@@ -55,6 +56,12 @@ std::span<const Architecture* const> list_architectures() {
 }
 
 const Architecture& get_architecture(const ModelSpec& spec) {
+  // It has no layers; see program_spec.h.
+  static constexpr Architecture kProgramArchitecture = {.name = kProgramModel,
+                                                        .edge_features = EdgeFeatureUse::kMessages};
+  if (spec.config.model == kProgramModel) {
+    return kProgramArchitecture;
+  }
   for (const Architecture* architecture : list_architectures()) {
     if (architecture->name == spec.config.model) {
       return *architecture;
@@ -65,6 +72,9 @@ const Architecture& get_architecture(const ModelSpec& spec) {
 }
 
 void validate_architecture(const ModelSpec& spec) {
+  if (spec.program) {
+    return validate_program_spec(spec);
+  }
   const JobConfig& config = spec.config;
   const Architecture& architecture = get_architecture(spec);
   if (uses_edge_weights(spec) && architecture.edge_weights == EdgeWeightSupport::kNone) {
@@ -88,6 +98,9 @@ void validate_architecture(const ModelSpec& spec) {
 }
 
 std::vector<std::string> describe_unused_settings(const ModelSpec& spec) {
+  if (spec.program) {
+    return describe_unused_inputs(spec);
+  }
   const JobConfig& config = spec.config;
   const Architecture& architecture = get_architecture(spec);
   std::vector<std::string> notes;
@@ -111,6 +124,9 @@ std::vector<std::string> describe_unused_settings(const ModelSpec& spec) {
 }
 
 std::vector<TensorSpec> list_model_tensors(const ModelSpec& spec) {
+  if (spec.program) {
+    return list_program_tensors(spec);
+  }
   std::vector<TensorSpec> tensors;
   for (int index = 0; index < spec.config.layers; ++index) {
     std::ranges::move(get_architecture(spec).list_tensors(spec, index), std::back_inserter(tensors));

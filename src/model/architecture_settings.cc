@@ -42,6 +42,11 @@ json describe_architecture(const ModelSpec& spec) {
   const JobConfig& config = spec.config;
   const bool has_own_residual = get_architecture(spec).has_own_residual;
   const Standardization standardization = get_used_standardization(spec);
+  const std::string standardize =
+      standardization.is_identity() ? "off" : format_standardization(standardization).dump();
+  if (spec.program) {
+    return {{"model", config.model}, {"program", config.program}, {"standardize", standardize}};
+  }
   return {{"model", config.model},
           {"layers", config.layers},
           {"hidden", config.hidden},
@@ -53,13 +58,12 @@ json describe_architecture(const ModelSpec& spec) {
           {"linear_head", has_linear_head(spec) ? "on" : "off"},
           {"edge_weights", uses_edge_weights(spec)},
           {"edge_features", uses_edge_features(spec)},
-          {"standardize",
-           standardization.is_identity() ? "off" : format_standardization(standardization).dump()}};
+          {"standardize", standardize}};
 }
 
 bool is_architecture_setting(std::string_view name) {
   static const json settings = describe_architecture({});
-  return settings.contains(name);
+  return settings.contains(name) || name == "program";
 }
 
 json parse_architecture(std::string_view text) {
@@ -85,7 +89,7 @@ std::vector<std::string> list_architecture_conflicts(const ModelSpec& trained, c
   const json actual = describe_architecture(job);
   std::vector<std::string> conflicts;
   for (const auto& [name, value] : expected.items()) {
-    if (value != actual.at(name)) {
+    if (value != actual.value(name, value)) {
       conflicts.push_back(fmt::format("{} is {} in the weights, but {} in the job", name,
                                       format_setting_value(value), format_setting_value(actual.at(name))));
       if ((name == "edge_weights" && !job.dataset_has_edge_weights) ||

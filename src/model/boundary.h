@@ -49,6 +49,9 @@ class FreshBoundary {
   // Leaves the padding columns as they are.
   virtual void read_rows(std::span<const uint32_t> slots, const MatrixView& rows) = 0;
   virtual void finish_round() = 0;
+
+  // Replaces `values` with their sums over all partitions. No round is in progress.
+  virtual void sum_over_partitions(std::span<double> values) = 0;
 };
 
 // Cached rows. They are a hidden layer's output before its ReLU, where drift is closest to linear. The reader

@@ -9,6 +9,7 @@
 
 #include "common/error.h"
 #include "model/architecture.h"
+#include "program/compiler.h"
 
 namespace halograph {
 namespace {
@@ -127,6 +128,11 @@ void require_exact_coverage(std::vector<std::pair<uint64_t, uint64_t>> ranges, u
 
 // The key prefixes of the output layers of `spec` and of the model whose tensors `header` lists.
 std::vector<std::string> list_output_prefixes(const ModelSpec& spec, const json& header) {
+  if (spec.program) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "--new-output-layer does not apply to a captured model; change the module and export it again");
+  }
   if (has_linear_head(spec) && header.contains("lin.weight")) {
     return {"lin."};
   }
@@ -239,6 +245,13 @@ std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file, Outp
 }
 
 json describe_model(const ModelSpec& spec) {
+  if (spec.program) {
+    return {{"library", "halograph.export_model"},
+            {"class", spec.program->class_name},
+            {"standardization", format_standardization(get_used_standardization(spec))},
+            {"uses_edge_weights", uses_edge_weights(spec)},
+            {"task", get_task_name(spec.task)}};
+  }
   const JobConfig& config = spec.config;
   const Architecture& architecture = get_architecture(spec);
   json arguments = {{"in_channels", spec.feature_count},

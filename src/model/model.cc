@@ -13,7 +13,8 @@
 #include "model/halo_inputs.h"
 #include "model/layer_stack.h"
 #include "model/loss.h"
-#include "model/metric_sums.h"
+#include "model/node_evaluation.h"
+#include "model/program_model.h"
 
 namespace halograph {
 namespace {
@@ -22,16 +23,6 @@ constexpr ElementType kFloat32 = ElementType::kFloat32;
 
 // A job without steps, such as that of `predict`, has only its final evaluation.
 bool has_training_passes(const JobConfig& config) { return config.steps != 0; }
-
-std::vector<LocalRowId> find_training_rows(const NodeTargets& targets) {
-  std::vector<LocalRowId> rows;
-  for (LocalRowId row = 0; row < targets.splits.size(); ++row) {
-    if (targets.splits[row] == Split::kTrain) {
-      rows.push_back(row);
-    }
-  }
-  return rows;
-}
 
 TileOrder sort_training_tiles(const LocalGraph& graph, std::span<const LocalRowId> training_rows,
                               const TileScheduler& scheduler) {
@@ -133,32 +124,12 @@ class TiledModel final : public Model {
     check_invariant(!includes_embeddings || is_hidden_layer(spec_, 0),
                     "only a model with a hidden layer has embeddings");
     if (outputs != nullptr) {
-      outputs->scores.resize(size_t{rows_.owned_count} * spec_.output_count);
       outputs->embeddings.resize(includes_embeddings ? size_t{rows_.owned_count} * spec_.config.hidden : 0);
     }
     Layer& output_layer = layers.run_forward_passes(weights, std::nullopt, {boundary},
                                                     includes_embeddings ? &outputs->embeddings : nullptr);
-    std::vector<std::vector<double>> sums(scheduler_.get_chunk_count(),
-                                          std::vector<double>(loss_->get_metric_sum_count()));
-    if (ranked_scores != nullptr) {
-      *ranked_scores = RankedScores(rows_.owned_count, MetricLayout(spec_).get_ranking_count());
-    }
-    scheduler_.run_tiles(rows_.grid.owned_tiles, [&](Tile tile) {
-      const MatrixView scores = tile.allocate_rows(kFloat32, spec_.output_count);
-      output_layer.compute_output(tile, scores);
-      if (outputs != nullptr) {
-        export_rows(scores, tile.get_rows().begin, spec_.output_count, outputs->scores);
-        restore_units(spec_.standardization.targets, spec_.output_count,
-                      std::span(outputs->scores)
-                          .subspan(size_t{tile.get_rows().begin} * spec_.output_count,
-                                   size_t{tile.get_row_count()} * spec_.output_count));
-      }
-      loss_->add_metric_sums(tile, scores, sums[tile.get_chunk_index()], ranked_scores);
-    });
-    for (size_t chunk_index = 1; chunk_index < sums.size(); ++chunk_index) {
-      std::ranges::transform(sums[0], sums[chunk_index], sums[0].begin(), std::plus());
-    }
-    return std::move(sums[0]);
+    return evaluate_scores({spec_, *loss_, scheduler_, rows_.grid.owned_tiles, outputs, ranked_scores},
+                           std::bind_front(&Layer::compute_output, &output_layer));
   }
 
  private:
@@ -205,6 +176,9 @@ std::unique_ptr<Model> make_model(const ModelSpec& spec, LocalGraph graph, Stati
                       graph.features.size() == owned_count * spec.feature_count &&
                       graph.targets.splits.size() == owned_count,
                   "the arrays of the LocalGraph have the documented sizes");
+  if (spec.program) {
+    return make_program_model(spec, graph, exchange, pool);
+  }
   return std::make_unique<TiledModel>(spec, graph, exchange, pool);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -12,6 +13,10 @@
 #include "common/task.h"
 
 namespace halograph {
+
+namespace program {
+struct CompiledProgram;
+}  // namespace program
 
 struct ModelSpec {
   JobConfig config;
@@ -28,6 +33,8 @@ struct ModelSpec {
   uint64_t node_count = 0;
   uint64_t train_count = 0;
   uint64_t validation_count = 0;
+  // Null for a built-in model; see program_spec.h.
+  std::shared_ptr<const program::CompiledProgram> program;
 };
 
 // Throws kInvalidArgument for settings that the model would ignore or that PyTorch Geometric cannot load.

@@ -87,7 +87,9 @@ ArchitectureMatch match_architecture(const json& architecture, const json& setti
                                      const DatasetInfo& dataset) {
   json merged = merge_architecture(architecture, settings);
   const ModelSpec spec = make_model_spec(parse_job_config(merged), dataset);
-  require_determined_architecture(merged, spec, dataset);
+  if (!spec.program) {
+    require_determined_architecture(merged, spec, dataset);
+  }
 
   json trained_settings = merged;
   trained_settings.update(architecture);

@@ -9,6 +9,7 @@
 #include "model/optimizer.h"
 #include "model/partial_sums.h"
 #include "model/precision.h"
+#include "model/program_spec.h"
 
 namespace halograph {
 
@@ -43,7 +44,16 @@ JobShape::JobShape(const ModelSpec& model_spec, const PartitionSize& partition, 
       is_stale(has_stale_schedule(spec.config) && layout.partition_count > 1 && points > 0),
       uses_int16(accepts_int16(spec, is_stale)),
       phases(is_stale ? get_phase_count(spec.config) : 1),
-      stale_format{static_cast<uint32_t>(spec.config.hidden), static_cast<uint32_t>(spec.config.wire_bits)} {}
+      stale_format{static_cast<uint32_t>(spec.config.hidden), static_cast<uint32_t>(spec.config.wire_bits)} {
+  if (spec.program) {
+    program_cost = program::compute_pass_cost(spec.program->graph, spec.config.steps != 0
+                                                                       ? spec.program->training_schedule
+                                                                       : spec.program->evaluation_schedule);
+    // Its last point has all rows.
+    received.loss = received.all;
+    sent.loss = sent.all;
+  }
+}
 
 double JobShape::get_saved_cache_bytes() const {
   return is_stale ? sum_over_points(received.all + sent.all, received.loss + sent.loss) *
@@ -64,7 +74,7 @@ double JobShape::get_result_bytes() const {
   const double prediction_bytes =
       spec.task == Task::kMulticlass ? 4 : (spec.task == Task::kMultilabel ? 1.0 : 4.0) * spec.output_count;
   const int64_t value_count = (spec.config.output_scores ? spec.output_count : 0) +
-                              (spec.config.output_embeddings ? spec.config.hidden : 0);
+                              (spec.config.output_embeddings ? get_embedding_width(spec) : 0);
   return owned_rows * (4 + prediction_bytes + 4 * static_cast<double>(value_count));
 }
 

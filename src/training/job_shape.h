@@ -2,6 +2,7 @@
 #pragma once
 
 #include "exchange/row_codec.h"
+#include "program/program_cost.h"
 #include "training/resource_estimate.h"
 
 namespace halograph {
@@ -56,6 +57,8 @@ struct JobShape {
   bool uses_int16;  // in the steps that it estimates
   double phases;
   RowFormat stale_format;
+  // Of a captured model's step or, in a job without steps, of its evaluation.
+  std::optional<program::PassCost> program_cost;
   // Whether memory that depends on exact counts or on timing takes its larger size.
   bool is_upper_bound = false;
 };

@@ -187,6 +187,9 @@ double estimate_inference_layer_bytes(const JobShape& job) {
 
 // The frames of the largest round of a fresh step or an evaluation.
 double estimate_fresh_frame_bytes(const JobShape& job) {
+  if (job.program_cost) {
+    return 4 * count_frame_copies(job) * get_max_slot_count(job) * job.program_cost->max_exchanged_width;
+  }
   const double width = job.exchanged_points > 1 ? job.hidden_width : job.evaluation_width;
   const auto count_values = [&](const RowCounts& counts) {
     return std::max(job.get_fresh_rows(counts) * width, job.get_fresh_loss_rows(counts) * job.loss_width);
@@ -279,9 +282,26 @@ double estimate_permanent_bytes(const JobShape& job) {
          static_cast<double>(estimate_scheduler_bytes(spec, static_cast<LocalRowId>(job.owned_rows)));
 }
 
+// The executor copies the features and edges, whose originals estimate_permanent_bytes counts. They are freed
+// before it writes to any other buffer.
+double estimate_program_bytes(const JobShape& job) {
+  const JobConfig& config = job.spec.config;
+  const program::MemoryCost cost = program::compute_memory_cost(*job.spec.program, config.steps != 0,
+                                                                std::max<int64_t>(config.threads, 1));
+  const double output_bytes = 4 * job.owned_rows * job.outputs + 2 * job.get_result_bytes();
+  const double feature_bytes = 4 * job.rows * job.features;
+  return cost.fixed_bytes + cost.bytes_per_edge * job.edges +
+         std::max(feature_bytes + 3 * (get_edge_list_bytes(job) - get_edge_feature_bytes(job)),
+                  cost.bytes_per_row * job.rows + estimate_exchange_bytes(job) + output_bytes -
+                      feature_bytes - get_edge_feature_bytes(job));
+}
+
 }  // namespace
 
 double estimate_memory_bytes(const JobShape& job) {
+  if (job.spec.program) {
+    return estimate_permanent_bytes(job) + estimate_program_bytes(job);
+  }
   const double training_bytes =
       job.spec.config.steps != 0 ? estimate_training_layer_bytes(job) + estimate_exchange_bytes(job) : 0;
   return estimate_permanent_bytes(job) +

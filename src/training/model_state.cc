@@ -8,6 +8,7 @@
 
 #include "dataset/job_view.h"
 #include "model/optimizer_defaults.h"
+#include "model/program_spec.h"
 #include "training/accuracy_policy.h"
 #include "training/evaluation_schedule.h"
 #include "training/trainer.h"
@@ -163,6 +164,7 @@ ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& stored_dat
                     .node_count = dataset.node_count,
                     .train_count = dataset.train_count,
                     .validation_count = dataset.validation_count};
+  attach_program(spec);
   spec.config = resolve_optimizer_defaults(spec);
   return spec;
 }

@@ -22,6 +22,9 @@ constexpr double kSecondsPerActivationByte = 2.2e-10;
 constexpr double kSecondsPerCodedValue = 3.5e-10;
 // Of the products, the aggregation and the activations (docs/kernels.md).
 constexpr double kRelativeInt16Time = 0.65;
+// For captured models, after the step times in journal/programs.md.
+constexpr double kSecondsPerComputedValue = 3e-11;
+constexpr double kSecondsPerTransferredValue = 1.5e-10;
 // The step, the source, the destination and the size, or the framing of a message.
 constexpr double kPayloadHeaderBytes = 10;
 // These were fitted to the runs in journal/plan.md.
@@ -56,7 +59,17 @@ double count_fresh_bytes(const JobShape& job, const RowCounts& counts, double la
          count_partial_mean_bytes(job, counts);
 }
 
+PassTraffic estimate_program_traffic(const JobShape& job, const JobLayout& layout,
+                                     const program::PassCost& cost) {
+  return {4 * (job.sent.all * cost.fetched_width + job.received.all * cost.returned_width),
+          4 * layout.mean_rows.all * (cost.fetched_width + cost.returned_width), cost.exchange_count};
+}
+
 PassTraffic estimate_evaluation_traffic(const JobShape& job, const JobLayout& layout) {
+  if (const auto& compiled = job.spec.program) {
+    return estimate_program_traffic(
+        job, layout, program::compute_pass_cost(compiled->graph, compiled->evaluation_schedule));
+  }
   const auto count_bytes = [&](const RowCounts& counts) {
     return count_fresh_bytes(job, counts, job.get_fresh_rows(counts) * job.evaluation_width);
   };
@@ -64,6 +77,9 @@ PassTraffic estimate_evaluation_traffic(const JobShape& job, const JobLayout& la
 }
 
 PassTraffic estimate_fresh_step_traffic(const JobShape& job, const JobLayout& layout) {
+  if (job.program_cost) {
+    return estimate_program_traffic(job, layout, *job.program_cost);
+  }
   const auto count_bytes = [&](const RowCounts& counts) {
     return count_fresh_bytes(job, counts, job.get_fresh_loss_rows(counts) * job.loss_width);
   };
@@ -138,7 +154,21 @@ double get_relative_product_time() {
                                                           : 8;
 }
 
+double estimate_program_seconds(const JobShape& job, const program::PassCost& cost) {
+  const auto estimate_row_seconds = [&](const program::RowCost& row) {
+    return kSecondsPerMultiplyAdd * row.multiply_add_count * get_relative_product_time() +
+           kSecondsPerComputedValue * row.computed_value_count +
+           kSecondsPerTransferredValue * row.transferred_value_count;
+  };
+  return job.owned_rows * estimate_row_seconds(cost.owned_node) +
+         job.received.all * estimate_row_seconds(cost.halo_node) +
+         job.edges * estimate_row_seconds(cost.edge);
+}
+
 double estimate_core_seconds(const JobShape& job) {
+  if (job.program_cost) {
+    return estimate_program_seconds(job, *job.program_cost);
+  }
   const double input_weights = std::min(job.weights, 2 * job.features * job.hidden);
   const double halo_products =
       job.points * job.hidden * job.hidden * (job.is_stale && job.spec.config.correction ? 2 : 1);

@@ -4,6 +4,7 @@ The `halograph` binary does the work. It is HALOGRAPH_BINARY or, without that va
 """
 
 from .arrays import derive_dataset, prepare_arrays, prepare_pyg_data
+from .capture import export_model
 from .cluster import Cluster, Job
 from .dataset import Dataset, prepare_files
 from .errors import (
@@ -14,6 +15,7 @@ from .errors import (
     InputError,
     JobCancelledError,
     JobFailedError,
+    UnsupportedModelError,
     UsageError,
     WaitTimeoutError,
 )
@@ -37,9 +39,11 @@ __all__ = [
     "JobFailedError",
     "Progress",
     "Results",
+    "UnsupportedModelError",
     "UsageError",
     "WaitTimeoutError",
     "derive_dataset",
+    "export_model",
     "predict_nodes",
     "prepare_arrays",
     "prepare_dgl_chunks",

@@ -13,6 +13,10 @@ class UsageError(HalographError, ValueError):
     """An option is unknown, missing or malformed."""
 
 
+class UnsupportedModelError(HalographError, ValueError):
+    """A module or a loss cannot be captured as a program."""
+
+
 class CommandError(HalographError):
     """The binary is missing, was ended by a signal, or reported an error that has no other class."""
 

@@ -206,6 +206,11 @@ def check_edge_arguments(
 def build_model(description: Mapping[str, Any]) -> torch.nn.Module:
     """Returns a model with random weights, given the contents of model.json."""
     class_name = description.get("class")
+    if description.get("library") == "halograph.export_model":
+        raise ValueError(
+            f"the run is of a captured model, whose code it does not hold; construct your {class_name} "
+            "and call its load_state_dict with safetensors.torch.load_file of model.safetensors"
+        )
     if class_name not in MODEL_CLASSES:
         raise ValueError(f"the model's class is {class_name!r}, expected one of {', '.join(MODEL_CLASSES)}")
     model = MODEL_CLASSES[class_name](**description["arguments"])

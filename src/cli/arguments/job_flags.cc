@@ -6,6 +6,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "cli/arguments/captured_model.h"
 #include "common/error.h"
 #include "common/local_path.h"
 
@@ -95,7 +96,7 @@ void JobFlags::add_to_command(CLI::App& command) {
   }
 }
 
-nlohmann::json JobFlags::read_settings() const {
+nlohmann::json JobFlags::read_given_settings() const {
   nlohmann::json settings = nlohmann::json::object();
   if (!config_path_.empty()) {
     settings = read_toml_settings(config_path_);
@@ -109,6 +110,28 @@ nlohmann::json JobFlags::read_settings() const {
   return settings;
 }
 
-JobConfig JobFlags::read_config() const { return parse_job_config(read_settings()); }
+std::filesystem::path JobFlags::load_model(nlohmann::json& settings) const {
+  const bool has_flag =
+      std::ranges::any_of(flag_values_, [](const auto& flag) { return flag.first->name == "model"; });
+  return load_captured_model(settings, has_flag ? "" : std::filesystem::path(config_path_).parent_path());
+}
+
+nlohmann::json JobFlags::read_settings() const {
+  nlohmann::json settings = read_given_settings();
+  load_model(settings);
+  return settings;
+}
+
+std::filesystem::path JobFlags::find_model_directory() const {
+  nlohmann::json settings = read_given_settings();
+  return load_model(settings);
+}
+
+JobConfig JobFlags::make_config(nlohmann::json settings) const {
+  complete_program_settings(read_given_settings(), settings);
+  return parse_job_config(settings);
+}
+
+JobConfig JobFlags::read_config() const { return make_config(read_settings()); }
 
 }  // namespace halograph

@@ -26,8 +26,17 @@ class JobFlags {
 
   // The defaults, overridden by read_settings(). Throws kInvalidArgument.
   JobConfig read_config() const;
+  // The same from `settings`, which include those of read_settings.
+  JobConfig make_config(nlohmann::json settings) const;
+
+  // That of a captured model, or an empty path.
+  std::filesystem::path find_model_directory() const;
 
  private:
+  // As read_settings, but `model` may be a directory.
+  nlohmann::json read_given_settings() const;
+  std::filesystem::path load_model(nlohmann::json& settings) const;
+
   std::string config_path_;
   std::map<const JobConfigField*, std::string> flag_values_;
 };

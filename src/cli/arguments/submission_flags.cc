@@ -1,5 +1,6 @@
 #include "cli/arguments/submission_flags.h"
 
+#include "cli/arguments/captured_model.h"
 #include "cli/arguments/common_flags.h"
 #include "cli/arguments/resumed_checkpoint.h"
 #include "cli/exit_status.h"
@@ -31,6 +32,20 @@ void attach_replay_record(Submission& submission) {
     state.set_averaged_result_step(*step);
   }
   submission.initial_model_state = serialize_message(state);
+}
+
+void attach_captured_weights(const std::filesystem::path& model_directory, bool is_standardize_given,
+                             Submission& submission) {
+  const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
+  const ModelSpec spec = make_model_spec(submission.config, dataset);
+  validate_model_spec(spec);
+  submission.initial_model_state =
+      make_initial_model_state(spec, read_weights_file(spec, model_directory / kCapturedWeightsFileName));
+  if (!is_standardize_given && spec.standardization != dataset.standardization) {
+    print_notice(
+        "warning: the dataset has badly scaled columns, which a captured model receives as they are; scale "
+        "them in the module or the dataset");
+  }
 }
 
 // The value of standardize that gives `graph` the units of `training`. Those of other outputs fit no target.
@@ -115,7 +130,7 @@ Submission SubmissionFlags::read_submission(const std::string& model_checksum) c
   if (!initial_weights_path_.empty()) {
     settings = merge_architecture(read_architecture(initial_weights_path_), std::move(settings));
   }
-  submission.config = parse_job_config(settings);
+  submission.config = job_flags_.make_config(settings);
   return submission;
 }
 
@@ -166,6 +181,9 @@ void SubmissionFlags::attach_dataset(Submission& submission, const std::string& 
   submission.dataset_location = dataset_location;
   if (!initial_weights_path_.empty()) {
     attach_initial_weights(submission, is_from_input_files);
+  } else if (const auto directory = job_flags_.find_model_directory();
+             !directory.empty() && !submission.checkpoint) {
+    attach_captured_weights(directory, has_setting("standardize"), submission);
   }
   if (submission.replay) {
     attach_replay_record(submission);

@@ -266,7 +266,7 @@ class TrainingRun {
     std::vector<std::string> differences;
     for (const auto& item : settings.items()) {
       if (previous.contains(item.key()) && previous.at(item.key()) != item.value()) {
-        differences.push_back(fmt::format("{} was {} and is now {}", item.key(),
+        differences.push_back(fmt::format("{} was {:.200} and is now {:.200}", item.key(),
                                           previous.at(item.key()).dump(), item.value().dump()));
         if (item.key() == kDatasetChecksumKey && is_prepared_dataset(state_.get_dataset_directory())) {
           differences.back() +=

@@ -5,6 +5,7 @@
 #include "cli/client/piece_transfer.h"
 #include "cli/export/node_results.h"
 #include "cli/export/row_sorter.h"
+#include "model/program_spec.h"
 #include "training/node_results.h"
 
 namespace halograph {
@@ -81,7 +82,7 @@ void download_node_results(ApiClient& client, const SavedJob& job, const std::fi
     add_matrix(NodeResults::kScoresFieldNumber, kScoresFileName, job.dataset.output_count);
   }
   if (job.spec.config.output_embeddings) {
-    add_matrix(NodeResults::kEmbeddingsFieldNumber, kEmbeddingsFileName, job.spec.config.hidden);
+    add_matrix(NodeResults::kEmbeddingsFieldNumber, kEmbeddingsFileName, get_embedding_width(job.spec));
   }
 
   std::vector<proto::Piece> pieces;

@@ -4,6 +4,7 @@
 #include <span>
 
 #include <ranges>
+#include "common/checksum.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_views.h"
 #include "coordinator/leader/rollback_guard.h"
@@ -56,13 +57,16 @@ std::span<const ListEntry> select_page(std::span<const ListEntry> entries, uint6
   return {std::ranges::lower_bound(entries, first_number, {}, &ListEntry::first), end};
 }
 
-// A setting that the job's first start will choose is left out.
+// A setting that the job's first start will choose is left out, and a program is shown by its checksum.
 json format_settings(const Job& job) {
   json settings = format_job_config(job.config);
   for (const char* key : {"threads", "wire_bits"}) {
     if (settings.at(key) == 0) {
       settings.erase(key);
     }
+  }
+  if (!job.config.program.empty()) {
+    settings["program"] = compute_checksum(job.config.program);
   }
   settings["dataset"] = job.record.dataset_location();
   return settings;

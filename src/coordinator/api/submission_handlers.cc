@@ -22,6 +22,7 @@
 #include "dataset/byte_source.h"
 #include "model/architecture.h"
 #include "model/metrics.h"
+#include "program/program.h"
 #include "training/initial_architecture.h"
 #include "training/trainer.h"
 
@@ -34,7 +35,7 @@ constexpr size_t kMaxNameBytes = 1000;
 constexpr size_t kMaxLocationBytes = 4096;
 constexpr size_t kMaxIdempotencyKeyBytes = 256;
 // The job's record holds both.
-constexpr size_t kMaxConfigBytes = size_t{64} << 10;
+constexpr size_t kMaxConfigBytes = (size_t{64} << 10) + program::kMaxProgramBytes;
 constexpr size_t kMaxDatasetInfoBytes = size_t{168} << 10;
 
 struct Submission {
@@ -194,6 +195,10 @@ void apply_uploaded_architecture(const DatasetInfo& dataset, Submission& submiss
 void plan_submission(const Dataset& dataset, Submission& submission) {
   const DatasetInfo& info = dataset.get_info();
   if (submission.upload_id.empty()) {
+    if (!submission.config.program.empty()) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "a captured model needs its initial weights; pass --model DIR, or initial_state_upload");
+    }
     submission.config = add_default_layers(make_model_spec(submission.config, info));
     submission.predicted_config = add_default_layers(make_model_spec(submission.predicted_config, info));
   } else if (!is_checkpoint_upload(submission)) {

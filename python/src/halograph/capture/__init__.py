@@ -1,0 +1,27 @@
+"""Captures a PyTorch Geometric module as a program. Its submodules need the extra `torch`."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from ..options import StrPath
+
+if TYPE_CHECKING:
+    import torch
+
+
+def export_model(
+    module: "torch.nn.Module",
+    example_data: Any,
+    output_directory: StrPath,
+    loss: "Callable[..., torch.Tensor] | None" = None,
+) -> Path:
+    """Writes the computation and the present weights of `module`, for the job setting `model`.
+
+    The parameters of `module.forward` select `x`, `edge_index`, `edge_weight` and `edge_attr` of the `Data`
+    object `example_data`. `loss(scores, labels)` returns one value per row. Raises UnsupportedModelError
+    unless the program has the module's outputs and gradients on a generated graph. Needs the extra `torch`.
+    """
+    from .export import capture_model, write_model
+
+    return write_model(capture_model(module, example_data, loss), module, Path(output_directory))

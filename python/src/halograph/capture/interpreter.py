@@ -1,0 +1,113 @@
+"""Evaluates a program on a whole graph in PyTorch, which also gives its gradients."""
+
+import math
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from .sample_graph import SampleGraph
+
+# The arguments are the inputs, then the attributes.
+ROW_FUNCTIONS: dict[str, Callable[..., Tensor]] = {
+    "stop_gradient": Tensor.detach,
+    "add": torch.add,
+    "subtract": torch.subtract,
+    "multiply": torch.multiply,
+    "divide": torch.divide,
+    "maximum": torch.maximum,
+    "greater": lambda left, right: (left > right).float(),
+    "equal": lambda left, right: (left == right).float(),
+    "select": lambda condition, left, right: torch.where(condition != 0, left, right),
+    "exp": torch.exp,
+    "log": torch.log,
+    "sqrt": torch.sqrt,
+    "power": torch.pow,
+    "sin": torch.sin,
+    "cos": torch.cos,
+    "sigmoid": torch.sigmoid,
+    "tanh": torch.tanh,
+    "leaky_relu": functional.leaky_relu,
+    "gelu": functional.gelu,
+    "normalize": lambda rows: functional.layer_norm(rows, rows.shape[1:]),
+    "concatenate": lambda *parts: torch.cat(parts, dim=1),
+    "linear": lambda rows, weight: functional.linear(rows, weight.reshape(-1, rows.shape[1])),
+    "sum_rows": lambda rows: rows.sum(dim=0, keepdim=True),
+}
+# The attribute of `Data` that each input operator reads.
+INPUT_NAMES = {"features": "x", "labels": "y", "edge_features": "edge_attr", "edge_weights": "edge_weight"}
+
+
+def list_columns(layout: Sequence[int]) -> Tensor:
+    columns = torch.tensor(layout[0])
+    for size, stride in zip(layout[1::2], layout[2::2], strict=True):
+        columns = columns.unsqueeze(-1) + stride * torch.arange(size)
+    return columns.flatten()
+
+
+def reduce_by_index(operator: str, rows: Tensor, index: Tensor, row_count: int) -> Tensor:
+    identity, reduction = (-math.inf, "amax") if operator.startswith("max") else (0, "sum")
+    initial = rows.new_full((row_count, rows.shape[1]), identity)
+    return initial.scatter_reduce(0, index.unsqueeze(1).expand_as(rows), rows, reduction)
+
+
+class Interpreter:
+    """Every node is a training node. `dropout_masks` are those of a SymbolicContext on `graph`."""
+
+    def __init__(
+        self, graph: SampleGraph, tensors: Sequence[Tensor], dropout_masks: Sequence[tuple[str, Tensor]]
+    ) -> None:
+        self._graph = graph
+        self._tensors = tensors
+        self._dropout_masks = dropout_masks
+
+    def evaluate_values(self, entries: Sequence[Sequence[Any]]) -> list[Tensor]:
+        """Returns a matrix for each of a program's `values`."""
+        results: list[Tensor] = []
+        for operator, domain, width, indices, *rest in entries:
+            inputs, attributes = [results[index] for index in indices], rest[0] if rest else []
+            if operator in ROW_FUNCTIONS:
+                results.append(ROW_FUNCTIONS[operator](*inputs, *attributes))
+            elif inputs:
+                results.append(
+                    self._transform_rows(operator, domain, inputs[0], entries[indices[0]][1], attributes)
+                )
+            else:
+                results.append(self._read_input(operator, domain, attributes).expand(-1, width))
+        return results
+
+    def _read_input(self, operator: str, domain: str, attributes: Sequence[Any]) -> Tensor:
+        if operator == "tensor":
+            return self._tensors[int(attributes[0])].reshape(1, -1)
+        if operator == "constant":
+            return torch.tensor([attributes], dtype=torch.float64).float()
+        if operator == "training_mask":
+            return torch.ones(self._graph.node_count, 1)
+        rows = self._graph.tensors[INPUT_NAMES[operator]]
+        rows = rows.reshape(len(rows), -1).float()
+        return rows if domain == "node" else rows[self._graph.select_edges(domain)]
+
+    def _transform_rows(
+        self, operator: str, domain: str, rows: Tensor, input_domain: str, attributes: Sequence[Any]
+    ) -> Tensor:
+        graph = self._graph
+        if operator == "broadcast":
+            return rows.expand(graph.count_rows()[domain], -1)
+        if operator == "view":
+            return rows[:, list_columns(attributes)]
+        if operator in ("sum_columns", "max_columns"):
+            columns = list_columns(attributes)
+            return reduce_by_index(operator, rows.t(), columns, int(columns.max()) + 1).t()
+        if operator == "dropout":
+            mask_domain, mask = self._dropout_masks[int(attributes[1])]
+            return (
+                rows
+                * (mask if mask_domain == domain else mask[graph.select_edges(domain)])
+                / (1 - float(attributes[0]))
+            )
+        endpoints = graph.tensors["edge_index"][attributes[0]]
+        if operator == "gather":
+            return rows[endpoints[graph.select_edges(domain)]]
+        return reduce_by_index(operator, rows, endpoints[graph.select_edges(input_domain)], graph.node_count)

@@ -1,0 +1,174 @@
+"""Traces a module and its loss on one graph, in evaluation mode and in training mode."""
+
+import dataclasses
+import inspect
+from collections.abc import Callable
+from typing import Any, TypeAlias
+
+import torch
+from torch import Tensor
+from torch_geometric.data import Data
+
+from ..errors import UnsupportedModelError
+from .interpreter import INPUT_NAMES
+from .program import DESTINATION, SOURCE, Value
+from .sample_graph import SampleGraph
+from .symbols import Symbol, SymbolicContext, make_references
+from .tracer import DropoutMode, Tracer
+
+FORMAT_VERSION = 1
+
+LossFunction: TypeAlias = Callable[..., Tensor]
+
+
+@dataclasses.dataclass
+class Recording:
+    """A program, and what PyTorch computed while it was traced. The lists of tensors are in its order."""
+
+    program: dict[str, Any]
+    graph: SampleGraph
+    dropout_masks: list[tuple[str, Tensor]]
+    initial_tensors: list[Tensor]
+    final_tensors: list[Tensor]
+    # By the keys of the program, such as ("training", "scores").
+    outputs: dict[tuple[str, str], Tensor]
+
+
+def select_arguments(module: torch.nn.Module, inputs: dict[str, Tensor]) -> dict[str, Any]:
+    arguments: dict[str, Any] = {}
+    for name, parameter in inspect.signature(module.forward).parameters.items():
+        is_variadic = parameter.kind in (parameter.VAR_POSITIONAL, parameter.VAR_KEYWORD)
+        if name in inputs:
+            arguments[name] = inputs[name]
+        elif name == "data":
+            arguments[name] = Data(**inputs)
+        elif parameter.default is parameter.empty and not is_variadic:
+            raise UnsupportedModelError(
+                f"forward has the parameter {name!r}, expected 'data' or one of the attributes "
+                f"{', '.join(sorted(inputs))} of example_data"
+            )
+    return arguments
+
+
+class Recorder:
+    def __init__(self, module: torch.nn.Module, loss: LossFunction | None, graph: SampleGraph) -> None:
+        self._module, self._loss, self._graph = module, loss, graph
+        self._context = SymbolicContext(graph.count_rows())
+        self._builder = self._context.builder
+        self._tracer = Tracer(self._context)
+        self._outputs: dict[tuple[str, str], Tensor] = {}
+        self._roots: dict[tuple[str, str], int] = {}
+        self._tensor_values: dict[str, int] = {}
+
+    def record_program(self) -> Recording:
+        entries = self._bind_tensors()
+        initial_tensors = [tensor.detach().clone() for tensor in self._get_tensors().values()]
+        self._trace_module("evaluation")
+        if updates := self._find_updates():
+            raise UnsupportedModelError(f"forward changes {', '.join(updates)} in evaluation mode")
+        self._find_embeddings()
+        self._trace_module("training")
+        updates = self._find_updates()
+
+        values, positions = self._builder.format_values([*self._roots.values(), *updates.values()])
+        for entry in entries:
+            if entry["key"] in updates and "alias_of" not in entry:
+                if "trainable" in entry:
+                    raise UnsupportedModelError(f"forward changes the parameter {entry['key']}")
+                entry["update"] = positions[updates[entry["key"]]]
+        program: dict[str, Any] = {"version": FORMAT_VERSION, "class": type(self._module).__name__}
+        for (mode, name), index in self._roots.items():
+            program.setdefault(mode, {})[name] = positions[index]
+        program |= {"tensors": entries, "values": values}
+        final_tensors = list(self._get_tensors().values())
+        return Recording(
+            program, self._graph, self._context.dropout_masks, initial_tensors, final_tensors, self._outputs
+        )
+
+    def _get_tensors(self) -> dict[str, Tensor]:
+        return dict(sorted(self._module.state_dict(keep_vars=True).items()))
+
+    def _bind_tensors(self) -> list[dict[str, Any]]:
+        entries = []
+        first_indices: dict[int, int] = {}
+        for index, (key, tensor) in enumerate(self._get_tensors().items()):
+            entry: dict[str, Any] = {"key": key, "shape": list(tensor.shape)}
+            first_index = first_indices.setdefault(id(tensor), index)
+            if first_index != index:
+                entry["alias_of"] = first_index
+            elif tensor.requires_grad:
+                entry["trainable"] = True
+            entries.append(entry)
+            value = self._builder.add_value(Value("tensor", "global", tensor.numel(), (), (first_index,)))
+            self._tensor_values[key] = value
+            self._tracer.bind_symbol(tensor, Symbol(make_references(value, tensor.shape)))
+        return entries
+
+    def _bind_inputs(self) -> dict[str, Tensor]:
+        """Returns copies, because the module may change them in place."""
+        inputs = {name: tensor.clone() for name, tensor in self._graph.tensors.items()}
+        for operator, name in INPUT_NAMES.items():
+            if name in inputs:
+                domain, shape = "edge" if name.startswith("edge") else "node", inputs[name][:1].shape
+                value = self._builder.add_value(Value(operator, domain, shape.numel()))
+                self._tracer.bind_symbol(inputs[name], Symbol(make_references(value, shape), 0, (domain,)))
+        endpoints = [
+            make_references(self._builder.add_value(Value("endpoint", "edge", 1, (), (endpoint,))), [1])
+            for endpoint in (SOURCE, DESTINATION)
+        ]
+        self._tracer.bind_symbol(inputs["edge_index"], Symbol(torch.stack(endpoints), 1, ("edge",)))
+        return inputs
+
+    def _trace_module(self, mode: str) -> None:
+        self._module.train(mode == "training")
+        inputs = self._bind_inputs()
+        labels = inputs.pop("y", None)
+        arguments = select_arguments(self._module, inputs)
+        with DropoutMode(), self._tracer:
+            scores = self._module(**arguments)
+        self._add_output(mode, "scores", scores)
+        if self._loss is None:
+            return
+        symbol, scores = self._tracer.get_symbol(scores), scores.clone()
+        if mode == "training":
+            # This discards the gradient of other nodes, which is NaN where they have no label.
+            mask = self._builder.add_value(Value("training_mask", "node", 1))
+            mask_symbol = Symbol(make_references(mask, [1] * symbol.rank), 0, ("node",))
+            symbol = self._context.apply_operator("select", mask_symbol, symbol, 0)
+        self._tracer.bind_symbol(scores, symbol)
+        with self._tracer:
+            losses = self._loss(scores, labels)
+        self._add_output(mode, "losses", losses)
+
+    def _add_output(self, mode: str, name: str, output: object) -> None:
+        node_count = self._graph.node_count
+        if (
+            not isinstance(output, Tensor)
+            or output.dim() not in (1, 2)
+            or len(output) != node_count
+            or (name == "losses" and output.numel() != node_count)
+        ):
+            actual = (
+                f"the shape {list(output.shape)}" if isinstance(output, Tensor) else type(output).__name__
+            )
+            raise UnsupportedModelError(
+                f"forward returns {actual} for {node_count} nodes, expected one tensor with a row per node"
+                if name == "scores"
+                else f"loss returns {actual} for {node_count} rows, expected one value per row, "
+                "as with reduction='none'"
+            )
+        self._outputs[mode, name] = output
+        self._roots[mode, name] = self._context.build_rows(self._tracer.get_symbol(output))
+
+    def _find_embeddings(self) -> None:
+        """They are the input of the last linear map of node rows."""
+        for index in self._builder.list_dependencies([self._roots["evaluation", "scores"]]):
+            if (value := self._builder.values[index])[:2] == ("linear", "node"):
+                self._roots["evaluation", "embeddings"] = value.inputs[0]
+
+    def _find_updates(self) -> dict[str, int]:
+        values = {
+            key: self._context.build_value(self._tracer.get_symbol(tensor).references)
+            for key, tensor in self._get_tensors().items()
+        }
+        return {key: value for key, value in values.items() if value != self._tensor_values.get(key)}

@@ -1,0 +1,77 @@
+"""Small random graphs on which a module is traced and verified."""
+
+import dataclasses
+import itertools
+from collections.abc import Collection, Iterator
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from ..errors import UnsupportedModelError
+
+
+@dataclasses.dataclass
+class SampleGraph:
+    """A directed graph with isolated nodes, duplicate edges, self-loops and a hub."""
+
+    node_count: int
+    # By the name of the attribute of `Data`.
+    tensors: dict[str, Tensor]
+
+    def select_edges(self, domain: str) -> Tensor:
+        """Returns the mask of the edges of `domain`."""
+        is_loop = self.tensors["edge_index"][0] == self.tensors["edge_index"][1]
+        return {"edge": torch.ones_like(is_loop), "loop": is_loop, "non_loop": ~is_loop}[domain]
+
+    def count_rows(self) -> dict[str, int]:
+        edge_counts = {
+            domain: int(self.select_edges(domain).sum()) for domain in ("edge", "loop", "non_loop")
+        }
+        return {"node": self.node_count, **edge_counts}
+
+
+def generate_edges(node_count: int, non_loop_count: int, loop_count: int) -> Tensor:
+    connected_count = node_count - 10
+    sources = torch.randint(1, connected_count, (non_loop_count,))
+    destinations = (sources + torch.randint(1, connected_count, (non_loop_count,))) % connected_count
+    destinations[-50:] = 0
+    edges = torch.stack([sources, destinations])
+    edges[:, :20] = edges[:, 20:40]
+    edges = torch.cat([edges, torch.randperm(node_count - 5)[:loop_count].expand(2, -1)], dim=1)
+    return edges[:, torch.randperm(edges.shape[1])]
+
+
+def sample_rows(example_data: Any, name: str, row_count: int) -> Tensor:
+    """The rows come from the example, because the module may be defined only for its range of values."""
+    rows: Tensor = getattr(example_data, name).detach().cpu().to_dense()
+    if name == "y":
+        is_labeled = ~rows.isnan() if rows.is_floating_point() else rows >= 0
+        rows = rows[is_labeled.reshape(len(rows), -1).any(dim=1)]
+    if len(rows) == 0:
+        raise UnsupportedModelError(f"example_data.{name} has no rows with values")
+    rows = rows[torch.randint(len(rows), (row_count,))]
+    return rows.float() if rows.is_floating_point() else rows
+
+
+def generate_sample_graphs(
+    example_data: Any, widths: Collection[int], has_labels: bool
+) -> Iterator[SampleGraph]:
+    """Yields graphs of rising sizes. The tracer recognizes an axis of nodes or edges by its size, so no such
+    size divides one of `widths`."""
+    for index in itertools.count():
+        node_count, non_loop_count, loop_count = 211 + 46 * index, 787 + 94 * index, 109 + 22 * index
+        edge_count = non_loop_count + loop_count
+        sizes = [node_count, loop_count, non_loop_count, edge_count]
+        sizes += [non_loop_count + node_count, edge_count + node_count]
+        if any(width % size == 0 for width in widths for size in sizes if width > 0):
+            continue
+        row_counts = {"x": node_count, "edge_weight": edge_count, "edge_attr": edge_count}
+        tensors = {
+            name: sample_rows(example_data, name, row_count)
+            for name, row_count in (row_counts | ({"y": node_count} if has_labels else {})).items()
+            if getattr(example_data, name, None) is not None
+        }
+        yield SampleGraph(
+            node_count, {"edge_index": generate_edges(node_count, non_loop_count, loop_count), **tensors}
+        )

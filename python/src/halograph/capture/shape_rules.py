@@ -1,0 +1,169 @@
+"""Rules for the operators that create, copy or rearrange elements."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import torch
+
+from .program import UnsupportedOperationError, Value
+from .rules import Call, register_rule
+from .symbols import Operand, Symbol, join_domains, make_references
+
+
+def require_column_axes(symbol: Symbol, *axes: int) -> None:
+    if any(map(symbol.is_row_axis, axes)):
+        raise UnsupportedOperationError("it depends on the order of the nodes or edges")
+
+
+@register_rule("alias", "lift_fresh")
+def keep_symbol(_: Call, symbol: Symbol) -> Symbol:
+    return symbol.replace_references(symbol.references)
+
+
+@register_rule("clone", "_to_copy", "lift_fresh_copy")
+def copy_symbol(call: Call, symbol: Symbol, **_: Any) -> Symbol:
+    dtype = call.result.dtype
+    if dtype == torch.bool and symbol.dtype != torch.bool:
+        return call.context.apply_operator("select", symbol, 1, 0)
+    if symbol.dtype.is_floating_point and dtype not in (torch.float32, torch.float64):
+        raise UnsupportedOperationError(f"it rounds to {dtype}, but a program computes in float32")
+    return symbol.replace_references(symbol.references.clone())
+
+
+@register_rule("copy", "fill", "full_like")
+def fill_symbol(call: Call, _: object, content: Operand, *__: Any, **___: Any) -> Symbol:
+    expanded = call.context.expand_symbol(call.context.convert_operand(content), call.result.shape)
+    return expanded.replace_references(expanded.references.clone(memory_format=torch.contiguous_format))
+
+
+@register_rule("zero", "zeros", "zeros_like", "new_zeros", "empty", "empty_like", "new_empty")
+def make_zeros(call: Call, *_: Any, **__: Any) -> Symbol:
+    return fill_symbol(call, None, 0)
+
+
+@register_rule("ones", "ones_like", "new_ones")
+def make_ones(call: Call, *_: Any, **__: Any) -> Symbol:
+    return fill_symbol(call, None, 1)
+
+
+@register_rule("full", "new_full", "scalar_tensor")
+def make_full(call: Call, *arguments: Any, **_: Any) -> Symbol:
+    return fill_symbol(call, None, arguments[-1])
+
+
+@register_rule("arange")
+def make_range(call: Call, *_: Any, **__: Any) -> Symbol:
+    if call.result.tolist() != list(range(call.context.row_counts["node"])):
+        return call.context.make_constant(call.result)
+    index = call.context.builder.add_value(Value("node_index", "node", 1))
+    return Symbol(make_references(index, [1]), 0, ("node",))
+
+
+@register_rule("view", "_unsafe_view", "squeeze", "unsqueeze")
+def reshape_symbol(call: Call, symbol: Symbol, *_: Any) -> Symbol:
+    shape = list(call.result.shape)
+    if symbol.row_axis is None:
+        return Symbol(symbol.references.reshape(shape))
+    row_count = call.context.count_rows(symbol.domains)
+    outer_size = symbol.references.shape[: symbol.row_axis].numel()
+    for axis, size in enumerate(shape):
+        if call.result.shape[:axis].numel() == outer_size and size % row_count == 0:
+            shape[axis] = size // row_count * len(symbol.domains)
+            return Symbol(symbol.references.reshape(shape), axis, symbol.domains)
+    raise UnsupportedOperationError(
+        "it splits the axis of the nodes or edges, or merges it into an earlier axis"
+    )
+
+
+@register_rule("expand")
+def expand_symbol(call: Call, symbol: Symbol, *_: Any, **__: Any) -> Symbol:
+    return call.context.expand_symbol(symbol, call.result.shape)
+
+
+@register_rule("permute")
+def permute_axes(_: Call, symbol: Symbol, axes: Sequence[int]) -> Symbol:
+    row_axis = next((position for position, axis in enumerate(axes) if symbol.is_row_axis(axis)), None)
+    return Symbol(symbol.references.permute(tuple(axes)), row_axis, symbol.domains)
+
+
+@register_rule("t", "transpose")
+def transpose_axes(call: Call, symbol: Symbol, first: int = 0, second: int = -1) -> Symbol:
+    axes = list(range(symbol.rank))
+    if axes:
+        axes[first], axes[second] = axes[second], axes[first]
+    return permute_axes(call, symbol, axes)
+
+
+@register_rule("select")
+def select_index(_: Call, symbol: Symbol, axis: int, index: int) -> Symbol:
+    require_column_axes(symbol, axis)
+    row_axis = symbol.row_axis
+    if row_axis is not None and axis % symbol.rank < row_axis:
+        row_axis -= 1
+    return Symbol(symbol.references.select(axis, index), row_axis, symbol.domains)
+
+
+@register_rule("unbind")
+def unbind_axis(call: Call, symbol: Symbol, axis: int = 0) -> list[Symbol]:
+    return [select_index(call, symbol, axis, index) for index in range(symbol.references.shape[axis])]
+
+
+@register_rule("slice")
+def slice_axis(call: Call, symbol: Symbol, axis: int = 0, *bounds: int | None) -> Symbol:
+    if not symbol.is_row_axis(axis):
+        return symbol.replace_references(call.function(symbol.references, axis, *bounds))
+    entry_count = symbol.references.shape[axis] // len(symbol.domains)
+    if call.result.shape[axis] != entry_count * call.context.count_rows(symbol.domains):
+        require_column_axes(symbol, axis)
+    return keep_symbol(call, symbol)
+
+
+@register_rule("split", "unsafe_split", "split_with_sizes", "unsafe_split_with_sizes")
+def split_axis(call: Call, symbol: Symbol, sizes: Any, axis: int = 0) -> list[Symbol]:
+    require_column_axes(symbol, axis)
+    return [symbol.replace_references(chunk) for chunk in call.function(symbol.references, sizes, axis)]
+
+
+@register_rule("flip")
+def flip_axes(_: Call, symbol: Symbol, axes: list[int]) -> Symbol:
+    require_column_axes(symbol, *axes)
+    return symbol.replace_references(symbol.references.flip(axes))
+
+
+@register_rule("constant_pad_nd")
+def pad_axes(call: Call, symbol: Symbol, counts: list[int], number: float = 0) -> Symbol:
+    require_column_axes(symbol, *(-1 - position // 2 for position, count in enumerate(counts) if count))
+    reference = int(call.context.convert_operand(number).references)
+    return symbol.replace_references(call.function(symbol.references, counts, reference))
+
+
+@register_rule("repeat")
+def repeat_symbol(call: Call, symbol: Symbol, counts: list[int]) -> Symbol:
+    while symbol.rank < len(counts):
+        symbol = symbol.insert_axis(0)
+    for axis, count in enumerate(counts):
+        if symbol.is_row_axis(axis) or symbol.references.shape[axis] > 1:
+            symbol = concatenate_symbols(call, [symbol] * count, axis)
+    return fill_symbol(call, None, symbol)
+
+
+@register_rule("cat")
+def concatenate_symbols(call: Call, symbols: Sequence[Symbol], axis: int = 0) -> Symbol:
+    symbols = [symbol for symbol in symbols if symbol.references.numel() > 0]
+    joins_rows = symbols[0].is_row_axis(axis)
+    layouts = {
+        (symbol.row_axis, symbol.split_domains()[0].references.shape if joins_rows else symbol.domains)
+        for symbol in symbols
+    }
+    if len(layouts) > 1:
+        raise UnsupportedOperationError("it appends rows that are neither the graph's nodes nor its edges")
+    if not joins_rows:
+        return symbols[0].replace_references(torch.cat([symbol.references for symbol in symbols], axis))
+    joined = join_domains(symbols)
+    call.context.register_domains(joined.domains)
+    return joined
+
+
+@register_rule("stack")
+def stack_symbols(call: Call, symbols: Sequence[Symbol], axis: int = 0) -> Symbol:
+    return concatenate_symbols(call, [symbol.insert_axis(axis) for symbol in symbols], axis)

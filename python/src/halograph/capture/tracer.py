@@ -1,0 +1,137 @@
+"""Runs a module in PyTorch, and follows each ATen operator with its rule."""
+
+import dataclasses
+import traceback
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import torch
+import torch_geometric
+from torch import Tensor
+from torch._decomp import decomposition_table
+from torch.overrides import TorchFunctionMode
+from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_leaves, tree_map_only
+
+from ..errors import UnsupportedModelError
+from . import index_rules  # noqa: F401 (It and its imports register the rules.)
+from .element_rules import stop_gradient
+from .program import UnsupportedOperationError
+from .rules import RULES, Call
+from .symbols import Symbol, SymbolicContext
+
+
+def describe_location(stack: Iterable[traceback.FrameSummary]) -> str:
+    """Names the innermost line of the user's code, and that of PyTorch Geometric if it is deeper."""
+    internal_directories = (f"{Path(torch.__file__).parent}/", f"{Path(__file__).parent}/")
+    lines: list[str] = []
+    for frame in reversed(list(stack)):
+        if frame.filename.startswith(internal_directories):
+            continue
+        # PyTorch Geometric generates the source of `propagate` in a temporary file.
+        is_library = frame.filename.startswith(f"{Path(torch_geometric.__file__).parent}/") or Path(
+            frame.filename
+        ).name.startswith("torch_geometric.")
+        if not is_library or not lines:
+            lines.insert(0, f"\n  {frame.filename}:{frame.lineno}: {frame.line}")
+        if not is_library:
+            break
+    return "".join(lines)
+
+
+class DropoutMode(TorchFunctionMode):
+    """Makes dropout one operator. On the CPU, PyTorch composes it of a random mask and two products."""
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs = kwargs or {}
+        if func is not torch.nn.functional.dropout or not kwargs["training"] or kwargs["p"] == 0:
+            return func(*args, **kwargs)
+        result = torch.native_dropout(args[0], kwargs["p"], True)[0]
+        return args[0].copy_(result) if kwargs["inplace"] else result
+
+
+class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
+    def __init__(self, context: SymbolicContext) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self.context = context
+        # By the ID of a tensor, which the entry keeps alive. None marks a result that no rule computes.
+        self._entries: dict[int, tuple[Tensor, Symbol | None]] = {}
+        self._is_decomposing = False
+
+    def bind_symbol(self, tensor: Tensor, symbol: Symbol | None) -> None:
+        self._entries[id(tensor)] = (tensor, symbol and dataclasses.replace(symbol, dtype=tensor.dtype))
+
+    def get_symbol(self, tensor: Tensor) -> Symbol:
+        if id(tensor) not in self._entries:
+            if tensor.requires_grad:
+                raise UnsupportedOperationError(
+                    "it reads a trainable tensor that is not in the module's state_dict"
+                )
+            self.bind_symbol(tensor, self.context.make_constant(tensor))
+        symbol = self._entries[id(tensor)][1]
+        if symbol is None:
+            raise UnsupportedOperationError("it reads a secondary result, such as the indices of a maximum")
+        return symbol
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        is_nested = self._is_decomposing
+        try:
+            return self._trace_operator(func, args, kwargs or {})
+        except UnsupportedOperationError as error:
+            if is_nested:
+                raise
+            location = describe_location(traceback.extract_stack())
+            raise UnsupportedModelError(
+                f"cannot capture {func.overloadpacket}, because {error}:{location}"
+            ) from None
+        finally:
+            self._is_decomposing = is_nested
+
+    def _trace_operator(self, function: Any, arguments: Any, options: Any) -> Any:
+        name = function.overloadpacket.__name__.removesuffix("_")
+        if self._is_decomposing:
+            # Outside a decomposition, autograd has already expanded a composite operator.
+            with self:
+                result = function.decompose(*arguments, **options)
+            if result is not NotImplemented:
+                return result
+        if "out" in options:
+            raise UnsupportedOperationError("it has the argument out")
+        symbols, option_symbols = tree_map_only(Tensor, self.get_symbol, (arguments, options))
+        if name not in RULES:
+            return self._trace_without_rule(function, arguments, options)
+        call = Call(self.context, name, function, function(*arguments, **options))
+        results = RULES[name](call, *symbols, **option_symbols)
+        if not torch.is_grad_enabled() and not function.is_view:
+            results = tree_map_only(Symbol, lambda symbol: stop_gradient(call, symbol), results)
+        if function.overloadpacket.__name__ != name and torch.Tag.inplace_view not in function.tags:
+            symbols[0].references.copy_(self.context.align_operands(symbols[0], results)[1].references)
+        else:
+            for tensor, symbol in zip(tree_leaves(call.result), tree_leaves(results), strict=True):
+                self.bind_symbol(tensor, symbol)
+        return call.result
+
+    def _trace_without_rule(self, function: Any, arguments: Any, options: Any) -> Any:
+        if torch.Tag.nondeterministic_seeded in function.tags:
+            raise UnsupportedOperationError("it draws random numbers, which only dropout may do")
+        symbols = [
+            self.get_symbol(leaf) for leaf in tree_leaves((arguments, options)) if isinstance(leaf, Tensor)
+        ]
+        if not function._schema.is_mutable and all(map(self._is_global_constant, symbols)):
+            return function(*arguments, **options)
+        if torch.Tag.data_dependent_output in function.tags:
+            raise UnsupportedOperationError(
+                "it converts a tensor to a Python value, as a branch on its values does; use torch.where"
+            )
+        if function in decomposition_table:
+            self._is_decomposing = True
+            with self:
+                result = decomposition_table[function](*arguments, **options)
+            if result is not NotImplemented:
+                return result
+        raise UnsupportedOperationError("programs have no such operator")
+
+    def _is_global_constant(self, symbol: Symbol) -> bool:
+        values = self.context.list_values(symbol)
+        return symbol.row_axis is None and all(value.operator == "constant" for value in values)

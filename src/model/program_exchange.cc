@@ -1,0 +1,154 @@
+#include "model/program_exchange.h"
+
+#include <cstring>
+#include <numeric>
+
+#include "program/operator_kernels.h"
+
+namespace halograph {
+namespace {
+
+// For a tile of consecutive slots.
+std::span<const uint32_t> list_slots(Tile& tile) {
+  const std::span slots = tile.allocate_values<uint32_t>(tile.get_row_count());
+  std::iota(slots.begin(), slots.end(), tile.get_rows().begin);
+  return slots;
+}
+
+// Calls use_tile(RowTile) with the tile's part of `rows`, extended with zeros to `width` columns, and keeps
+// its changes.
+template <typename UseTile>
+void use_widened_tile(Tile tile, const MatrixView& rows, uint32_t width, const UseTile& use_tile) {
+  const MatrixView narrow_rows = rows.get_rows(tile.get_rows());
+  if (width <= rows.column_count) {
+    return use_tile(RowTile{tile.get_rows(), narrow_rows.get_row(0), narrow_rows.stride});
+  }
+  const MatrixView wide_rows = tile.allocate_rows(ElementType::kFloat32, width);
+  fill_with_zeros(wide_rows);
+  copy_rows(narrow_rows, wide_rows.get_columns(0, rows.column_count));
+  use_tile(RowTile{tile.get_rows(), wide_rows.get_row(0), wide_rows.stride});
+  copy_rows(wide_rows.get_columns(0, rows.column_count), narrow_rows);
+}
+
+}  // namespace
+
+ProgramExchange::ProgramExchange(LocalGraph& graph, TileScheduler& scheduler)
+    : scheduler_(scheduler), grid_(graph, scheduler) {
+  const auto list_rows = [&](std::vector<LocalRowId> NeighborRows::* member, Slots& slots) {
+    for (const NeighborRows& neighbor : graph.neighbors) {
+      std::ranges::copy(neighbor.*member, std::back_inserter(slots.rows));
+      slots.offsets.push_back(slots.rows.size());
+    }
+    slots.rows.resize(slots.rows.size() + kIndexLookahead);
+  };
+  list_rows(&NeighborRows::halo_rows, halo_slots_);
+  list_rows(&NeighborRows::boundary_rows, boundary_slots_);
+  graph.neighbors.clear();
+}
+
+RowMasks ProgramExchange::make_full_masks() const {
+  RowMasks masks;
+  for (size_t neighbor = 0; neighbor < get_neighbor_count(); ++neighbor) {
+    masks.halo_masks.emplace_back(halo_slots_.get_neighbor_slots(neighbor).get_row_count(), 1);
+    masks.boundary_masks.emplace_back(boundary_slots_.get_neighbor_slots(neighbor).get_row_count(), 1);
+  }
+  return masks;
+}
+
+void ProgramExchange::exchange_static_rows(const program::Value& value, const MatrixView& rows,
+                                           StaticExchange& exchange) const {
+  const size_t row_bytes = rows.get_stride_bytes();
+  if (value.opcode == program::Opcode::kFetchHalo) {
+    return exchange.fetch_halo_rows(rows.get_rows({0, grid_.halo.begin}).get_bytes(),
+                                    rows.get_rows(grid_.halo).get_bytes(), row_bytes);
+  }
+  std::vector<Bytes> payloads(get_neighbor_count());
+  for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
+    const RowRange slots = halo_slots_.get_neighbor_slots(neighbor);
+    payloads[neighbor].reserve(slots.get_row_count() * row_bytes);
+    for (uint32_t slot = slots.begin; slot < slots.end; ++slot) {
+      payloads[neighbor].append(view_bytes(std::span(rows.get_row(halo_slots_.rows[slot]), rows.stride)));
+    }
+  }
+  payloads = exchange.exchange_payloads(std::move(payloads));
+  for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
+    const RowRange slots = boundary_slots_.get_neighbor_slots(neighbor);
+    check_invariant(payloads[neighbor].size() == slots.get_row_count() * row_bytes,
+                    "a neighbor returns one row per boundary slot");
+    scheduler_.run_tiles(slots, [&](Tile tile) {
+      const MatrixView values = tile.allocate_rows(ElementType::kFloat32, value.width);
+      std::memcpy(values.data, &payloads[neighbor][(tile.get_rows().begin - slots.begin) * row_bytes],
+                  values.get_bytes().size());
+      scatter_rows(get_reduction(value), values, &boundary_slots_.rows[tile.get_rows().begin], nullptr, rows);
+    });
+  }
+}
+
+void ProgramExchange::exchange_fresh_rows(const program::Value& value, const MatrixView& rows,
+                                          FreshBoundary& boundary) const {
+  const bool is_fetch = value.opcode == program::Opcode::kFetchHalo;
+  const Slots& sent = is_fetch ? boundary_slots_ : halo_slots_;
+  const Slots& received = is_fetch ? halo_slots_ : boundary_slots_;
+  boundary.start_round({static_cast<int>(value.get_integer(0)), /*has_gradients=*/!is_fetch, value.width,
+                        sent.offsets, received.offsets});
+  scheduler_.run_tiles({0, sent.offsets.back()}, [&](Tile tile) {
+    const MatrixView values = tile.allocate_rows(ElementType::kFloat32, value.width);
+    gather_rows(rows, &sent.rows[tile.get_rows().begin], values);
+    boundary.write_rows(list_slots(tile), values);
+  });
+  boundary.send_rows();
+  boundary.wait_for_rows();
+  // The slots of one neighbor have different rows, so its tiles can run concurrently.
+  for (size_t neighbor = 0; neighbor < get_neighbor_count(); ++neighbor) {
+    scheduler_.run_tiles(received.get_neighbor_slots(neighbor), [&](Tile tile) {
+      const MatrixView values = tile.allocate_rows(ElementType::kFloat32, value.width);
+      fill_with_zeros(values);
+      boundary.read_rows(list_slots(tile), values);
+      const LocalRowId* indices = &received.rows[tile.get_rows().begin];
+      is_fetch ? copy_rows(values, rows, {.destination_rows = indices})
+               : scatter_rows(get_reduction(value), values, indices, nullptr, rows);
+    });
+  }
+  boundary.finish_round();
+}
+
+void ProgramExchange::exchange_cached_rows(const program::Value& value, const MatrixView& rows,
+                                           StaleBoundary& boundary, uint32_t cached_width) const {
+  const auto point = static_cast<int>(value.get_integer(0));
+  value.opcode == program::Opcode::kFetchHalo ? fetch_cached_rows(point, rows, boundary, cached_width)
+                                              : return_cached_rows(point, rows, boundary, cached_width);
+}
+
+void ProgramExchange::fetch_cached_rows(int point, const MatrixView& rows, StaleBoundary& boundary,
+                                        uint32_t cached_width) const {
+  const RowRange written_rows =
+      boundary.needs_all_owned_rows() ? RowRange{0, grid_.halo.begin} : grid_.boundary;
+  scheduler_.run_tiles(written_rows, [&](const Tile& tile) {
+    use_widened_tile(tile, rows, cached_width,
+                     [&](const RowTile& values) { boundary.write_embeddings(point, values); });
+  });
+  boundary.send_embeddings(point);
+  boundary.wait_for_embeddings(point);
+  scheduler_.run_tiles(grid_.halo, [&](const Tile& tile) {
+    use_widened_tile(tile, rows, cached_width,
+                     [&](const RowTile& values) { boundary.read_halo_embeddings(point, values); });
+  });
+}
+
+void ProgramExchange::return_cached_rows(int point, const MatrixView& rows, StaleBoundary& boundary,
+                                         uint32_t cached_width) const {
+  for (const RowRange required_rows : boundary.get_required_gradient_rows(point)) {
+    scheduler_.run_tiles(required_rows, [&](const Tile& tile) {
+      use_widened_tile(tile, rows, cached_width,
+                       [&](const RowTile& values) { boundary.write_halo_gradients(point, values); });
+    });
+  }
+  boundary.send_gradients(point);
+  boundary.wait_for_gradients(point);
+  scheduler_.run_tiles(grid_.boundary, [&](const Tile& tile) {
+    use_widened_tile(tile, rows, cached_width,
+                     [&](const RowTile& values) { boundary.add_remote_gradients(point, values, nullptr); });
+  });
+}
+
+}  // namespace halograph

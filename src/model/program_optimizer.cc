@@ -1,0 +1,52 @@
+#include "model/program_optimizer.h"
+
+#include <algorithm>
+
+#include "program/compiler.h"
+
+namespace halograph {
+namespace {
+
+class ProgramOptimizer final : public Optimizer {
+ public:
+  ProgramOptimizer(const ModelSpec& spec, std::unique_ptr<Optimizer> optimizer)
+      : program_(spec.program), layouts_(get_tensor_layouts(spec)), optimizer_(std::move(optimizer)) {}
+
+  OptimizerTraits get_traits() const override { return optimizer_->get_traits(); }
+
+  void apply_update(const ReducedSums& sums, double learning_rate_factor, OptimizerState& state,
+                    std::span<float> weights) const override {
+    const std::vector<float> previous_weights(weights.begin(), weights.end());
+    std::vector<float> gradient(sums.gradient.begin(), sums.gradient.end());
+    for (size_t index = 0; index < layouts_.size(); ++index) {
+      if (program_->gradients[index] == program::kNoValue) {
+        std::fill_n(&gradient[layouts_[index].offset], layouts_[index].element_count, 0);
+      }
+    }
+    optimizer_->apply_update({gradient, sums.statistics, sums.loss}, learning_rate_factor, state, weights);
+    for (size_t index = 0; index < layouts_.size(); ++index) {
+      if (const program::Tensor& tensor = program_->tensors[index];
+          program_->gradients[index] == program::kNoValue) {
+        const float* source = tensor.storage_index != index        ? weights.data()
+                              : tensor.update != program::kNoValue ? sums.gradient.data()
+                                                                   : previous_weights.data();
+        std::copy_n(source + layouts_[tensor.storage_index].offset, tensor.element_count,
+                    &weights[layouts_[index].offset]);
+      }
+    }
+  }
+
+ private:
+  std::shared_ptr<const program::CompiledProgram> program_;
+  std::vector<TensorLayout> layouts_;
+  std::unique_ptr<Optimizer> optimizer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Optimizer> make_program_optimizer(const ModelSpec& spec,
+                                                  std::unique_ptr<Optimizer> optimizer) {
+  return std::make_unique<ProgramOptimizer>(spec, std::move(optimizer));
+}
+
+}  // namespace halograph

@@ -1,0 +1,115 @@
+#include "model/program_spec.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "model/optimizer.h"
+#include "program/compiler.h"
+
+namespace halograph {
+namespace {
+
+using program::Opcode;
+
+int64_t get_setting_maximum(std::string_view name) {
+  return static_cast<int64_t>(
+      std::ranges::find(get_job_config_fields(), name, &JobConfigField::name)->maximum);
+}
+
+void require_equal_counts(std::string_view subject, uint32_t model_count, uint32_t dataset_count) {
+  if (model_count != 0 && model_count != dataset_count) {
+    throw_error(ErrorCode::kInvalidArgument, "the captured model has {} {}, but the dataset has {}",
+                model_count, subject, dataset_count);
+  }
+}
+
+}  // namespace
+
+void attach_program(ModelSpec& spec) {
+  JobConfig& config = spec.config;
+  if (config.program.empty()) {
+    return;
+  }
+  spec.program = std::make_shared<program::CompiledProgram>(program::compile_program(config.program));
+  const program::ValueGraph& graph = spec.program->graph;
+  config.layers = config.hidden = 1;
+  config.dropout = 0;
+  for (program::ValueId id = 0; id < graph.get_value_count(); ++id) {
+    if (graph[id].opcode == Opcode::kDropout) {
+      config.dropout = std::max(config.dropout, graph[id].attributes[0]);
+    } else if (graph[id].opcode == Opcode::kLinear) {
+      config.hidden = std::clamp<int64_t>(graph[id].width, config.hidden, get_setting_maximum("hidden"));
+    }
+  }
+  // A program beyond the limits of these settings exchanges fresh rows.
+  if (const std::vector<uint32_t>& widths = spec.program->cached_point_widths;
+      !widths.empty() && std::ssize(widths) < get_setting_maximum("layers") &&
+      std::ranges::max(widths) <= get_setting_maximum("hidden")) {
+    config.layers = std::ssize(widths) + 1;
+    config.hidden = std::ranges::max(widths);
+  }
+  config.edge_weights = spec.program->get_input_width(Opcode::kEdgeWeights) > 0;
+  config.edge_features = spec.program->get_input_width(Opcode::kEdgeFeatures) > 0;
+  config.precision = "fp32";
+}
+
+void validate_program_spec(const ModelSpec& spec) {
+  const program::CompiledProgram& program = *spec.program;
+  const JobConfig& config = spec.config;
+  require_equal_counts("features", program.get_input_width(Opcode::kFeatures), spec.feature_count);
+  require_equal_counts("edge features", program.get_input_width(Opcode::kEdgeFeatures),
+                       spec.edge_feature_count);
+  require_equal_counts("outputs", program.graph[program.evaluation.scores].width, spec.output_count);
+  require_equal_counts("labels per node", program.get_input_width(Opcode::kLabels),
+                       spec.task == Task::kMulticlass ? 1 : spec.output_count);
+  if (config.edge_weights && !spec.dataset_has_edge_weights) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the captured model reads edge_weight, but the dataset has none");
+  }
+  if (config.output_embeddings && get_embedding_width(spec) == 0) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "output_embeddings needs a linear layer on node rows, but the captured model has none");
+  }
+  if (is_whitened(config)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "optimizer whitened needs a built-in model; use adam or adamw with a captured one");
+  }
+  if (program.training.losses != program::kNoValue &&
+      (config.loss != "auto" || !config.class_weights.empty())) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "the captured model has its own loss, so the settings loss and class_weights would have no effect");
+  }
+}
+
+std::vector<std::string> describe_unused_inputs(const ModelSpec& spec) {
+  std::vector<std::string> notes;
+  if (spec.dataset_has_edge_weights && !uses_edge_weights(spec)) {
+    notes.emplace_back(
+        "The captured model does not read edge_weight, so it ignores the dataset's edge weights.");
+  }
+  if (spec.edge_feature_count > 0 && !uses_edge_features(spec)) {
+    notes.emplace_back(
+        "The captured model does not read edge_attr, so it ignores the dataset's edge features.");
+  }
+  return notes;
+}
+
+std::vector<TensorSpec> list_program_tensors(const ModelSpec& spec) {
+  std::vector<TensorSpec> tensors;
+  for (const program::Tensor& tensor : spec.program->tensors) {
+    const float maximum = tensor.shape.empty() ? 1 : 1 / static_cast<float>(tensor.shape.back());
+    tensors.push_back({tensor.key, tensor.shape, 0, maximum});
+  }
+  return tensors;
+}
+
+uint32_t get_embedding_width(const ModelSpec& spec) {
+  if (!spec.program) {
+    return is_hidden_layer(spec, 0) ? spec.config.hidden : 0;
+  }
+  const program::ValueId embeddings = spec.program->evaluation.embeddings;
+  return embeddings == program::kNoValue ? 0 : spec.program->graph[embeddings].width;
+}
+
+}  // namespace halograph

@@ -1,0 +1,29 @@
+// The part of a ModelSpec that a captured model determines.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "model/architecture.h"
+#include "model/model_spec.h"
+
+namespace halograph {
+
+// Does nothing for a built-in model. Otherwise compiles spec.config.program, and derives the settings through
+// which the trainer and the guard see any model: `layers` is one more than the number of cached exchange
+// points, `hidden` is their largest width, and `dropout` is the largest probability.
+void attach_program(ModelSpec& spec);
+
+// Throws kInvalidArgument unless the program fits the dataset and the settings.
+void validate_program_spec(const ModelSpec& spec);
+
+// One sentence for each input of the dataset that the program does not read.
+std::vector<std::string> describe_unused_inputs(const ModelSpec& spec);
+
+// A job needs the module's own weights. The initial values of these serve only to time a step.
+std::vector<TensorSpec> list_program_tensors(const ModelSpec& spec);
+
+// Of any model. It is 0 if the model has no embeddings.
+uint32_t get_embedding_width(const ModelSpec& spec);
+
+}  // namespace halograph

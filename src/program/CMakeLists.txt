@@ -1,0 +1,1 @@
+add_halograph_module(program halograph_kernels)

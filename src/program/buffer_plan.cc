@@ -1,0 +1,140 @@
+#include "program/buffer_plan.h"
+
+#include <algorithm>
+#include <map>
+
+#include "program/operators.h"
+
+namespace halograph::program {
+namespace {
+
+// Returns the number of columns that the stage needs.
+size_t assign_scratch_columns(const ValueGraph& graph, Stage& stage) {
+  std::map<ValueId, ValueId> last_users;
+  for (const Instruction& instruction : stage.instructions) {
+    for (const ValueId input : graph[instruction.value].inputs) {
+      last_users[input] = instruction.value;
+    }
+  }
+  size_t column_count = 0;
+  std::map<ValueId, size_t> live_columns;
+  std::map<uint32_t, std::vector<size_t>> free_columns;  // by padded width
+  for (Instruction& instruction : stage.instructions) {
+    const Value& value = graph[instruction.value];
+    if (!instruction.is_stored) {
+      std::vector<size_t>& candidates = free_columns[pad_column_count(value.width)];
+      if (candidates.empty()) {
+        candidates.push_back(column_count);
+        column_count += pad_column_count(value.width);
+      }
+      live_columns[instruction.value] = instruction.scratch_column = candidates.back();
+      candidates.pop_back();
+    }
+    for (const ValueId input : value.inputs) {
+      if (last_users[input] == instruction.value && live_columns.contains(input)) {
+        free_columns[pad_column_count(graph[input].width)].push_back(live_columns.extract(input).mapped());
+      }
+    }
+  }
+  return column_count;
+}
+
+// Counts the remaining reads of each buffer. One without any is free.
+class BufferAllocator {
+ public:
+  BufferAllocator(const ValueGraph& graph, Schedule& schedule, std::vector<uint32_t>& widths)
+      : graph_(graph),
+        buffers_(schedule.buffers),
+        widths_(widths),
+        value_read_counts_(graph.get_value_count()),
+        buffer_read_counts_(widths.size()) {
+    buffers_.assign(graph.get_value_count(), kNoBuffer);
+    for (const Stage& stage : schedule.stages) {
+      visit_inputs(stage, [&](ValueId input) { ++value_read_counts_[input]; });
+    }
+    for (const ValueId id : schedule.outputs) {
+      ++value_read_counts_[id];
+    }
+  }
+
+  void reserve_buffer(ValueId id, uint32_t buffer) {
+    ++value_read_counts_[id];
+    bind_buffer(id, buffer);
+  }
+
+  void allocate_buffer(ValueId id) {
+    const Value& value = graph_[id];
+    if (get_access(value) == Access::kCollective) {
+      // A fetch changes no owned row, so other readers of its input do not matter.
+      if (const uint32_t buffer = buffers_[value.inputs[0]];
+          value.opcode == Opcode::kFetchHalo || buffer_read_counts_[buffer] == 1) {
+        return bind_buffer(id, buffer);
+      }
+    }
+    const uint32_t width = pad_column_count(value.width);
+    for (uint32_t buffer = 0; buffer < widths_.size(); ++buffer) {
+      if (widths_[buffer] == width && buffer_read_counts_[buffer] == 0) {
+        return bind_buffer(id, buffer);
+      }
+    }
+    widths_.push_back(width);
+    buffer_read_counts_.push_back(0);
+    bind_buffer(id, widths_.size() - 1);
+  }
+
+  void release_inputs(const Stage& stage) {
+    visit_inputs(stage, [&](ValueId input) {
+      if (buffers_[input] != kNoBuffer) {
+        --buffer_read_counts_[buffers_[input]];
+      }
+    });
+  }
+
+ private:
+  template <typename Visitor>
+  void visit_inputs(const Stage& stage, const Visitor& visit_input) const {
+    for (const Instruction& instruction : stage.instructions) {
+      std::ranges::for_each(graph_[instruction.value].inputs, visit_input);
+    }
+  }
+
+  void bind_buffer(ValueId id, uint32_t buffer) {
+    buffers_[id] = buffer;
+    buffer_read_counts_[buffer] += value_read_counts_[id];
+  }
+
+  const ValueGraph& graph_;
+  std::vector<uint32_t>& buffers_;
+  std::vector<uint32_t>& widths_;
+  std::vector<uint32_t> value_read_counts_;
+  std::vector<uint32_t> buffer_read_counts_;
+};
+
+}  // namespace
+
+void assign_buffers(const ValueGraph& graph, const Schedule* setup, Schedule& schedule, BufferPlan& plan) {
+  BufferAllocator allocator(graph, schedule, plan.buffer_widths);
+  if (setup != nullptr) {
+    for (const ValueId id : setup->outputs) {
+      if (setup->buffers[id] != kNoBuffer) {
+        allocator.reserve_buffer(id, setup->buffers[id]);
+      }
+    }
+  }
+  for (ValueId id = 0; id < graph.get_value_count() && setup == nullptr; ++id) {
+    if (get_access(graph[id]) == Access::kInput && graph[id].domain == Domain::kNode) {
+      allocator.allocate_buffer(id);
+    }
+  }
+  for (Stage& stage : schedule.stages) {
+    for (const Instruction& instruction : stage.instructions) {
+      if (instruction.is_stored && graph[instruction.value].domain != Domain::kGlobal) {
+        allocator.allocate_buffer(instruction.value);
+      }
+    }
+    allocator.release_inputs(stage);
+    plan.scratch_column_count = std::max(plan.scratch_column_count, assign_scratch_columns(graph, stage));
+  }
+}
+
+}  // namespace halograph::program

@@ -1,0 +1,127 @@
+#include "program/exchange_placement.h"
+
+#include <ranges>
+
+#include "common/error.h"
+#include "program/operators.h"
+
+namespace halograph::program {
+namespace {
+
+using enum Opcode;
+
+// It bounds the time of the placement, which is linear in the program for each.
+constexpr uint32_t kMaxSourceValueCount = 512;
+
+// How a partition obtains the halo rows of a node value.
+enum class HaloOrigin : uint8_t { kUnused, kComputed, kFetched };
+
+// What must still be exchanged before a reader can compute a node value.
+struct Requirement {
+  static constexpr ValueId kSeveralValues = kNoValue - 1;
+
+  ValueId value = kNoValue;
+  // Whether such an operator lies between the edge reductions that the reader lacks and the node value.
+  bool follows_activation = false;
+  bool follows_dropout = false;
+};
+
+bool is_source_gather(const Value& value) {
+  return value.opcode == kGather && value.get_integer(0) == kSource;
+}
+
+Requirement find_requirement(ValueId id, const Value& value, std::span<const Requirement> requirements) {
+  if (get_access(value) == Access::kScatter) {
+    return {id};
+  }
+  Requirement result = {kNoValue, get_operator(value.opcode).traits.is_activation, value.opcode == kDropout};
+  for (const ValueId input : value.inputs) {
+    if (const Requirement& other = requirements[input]; other.value != kNoValue) {
+      result.value =
+          result.value == kNoValue || result.value == other.value ? other.value : Requirement::kSeveralValues;
+      result.follows_activation |= other.follows_activation;
+      result.follows_dropout |= other.follows_dropout;
+    }
+  }
+  // One point replaces several, unless its cached rows would then carry the masks of earlier steps.
+  if ((result.value != kNoValue && !result.follows_activation) ||
+      (result.value == Requirement::kSeveralValues && !result.follows_dropout)) {
+    result.value = id;
+  }
+  return result;
+}
+
+// Chooses the origins of the halo rows of `target` and of the values from which a reader computes them.
+void provide_halo_rows(const ValueGraph& graph, ValueId target, std::vector<HaloOrigin>& origins) {
+  const auto is_missing = [&](ValueId id) {
+    return graph[id].domain == Domain::kNode && origins[id] == HaloOrigin::kUnused;
+  };
+  std::vector<Requirement> requirements(target + 1);
+  for (ValueId id = 0; id <= target; ++id) {
+    if (is_missing(id) && !graph.is_static(id)) {
+      requirements[id] = find_requirement(id, graph[id], requirements);
+    }
+  }
+  for (std::vector<ValueId> pending_ids = {target}; !pending_ids.empty();) {
+    const ValueId id = pending_ids.back();
+    pending_ids.pop_back();
+    if (!is_missing(id)) {
+      continue;
+    }
+    if (graph.is_static(id) ? !is_expansion(graph, graph[id]) : requirements[id].value == id) {
+      origins[id] = HaloOrigin::kFetched;
+    } else {
+      origins[id] = HaloOrigin::kComputed;
+      pending_ids.insert(pending_ids.end(), graph[id].inputs.begin(), graph[id].inputs.end());
+    }
+  }
+}
+
+std::vector<HaloOrigin> choose_halo_origins(const ValueGraph& graph, std::span<const ValueId> roots) {
+  std::vector<HaloOrigin> origins(graph.get_value_count());
+  uint32_t source_value_count = 0;
+  for (const ValueId id : graph.list_dependencies(roots)) {
+    if (is_source_gather(graph[id])) {
+      if (++source_value_count > kMaxSourceValueCount) {
+        throw_error(ErrorCode::kInvalidArgument, "the program gathers more than {} values from source nodes",
+                    kMaxSourceValueCount);
+      }
+      provide_halo_rows(graph, graph[id].inputs[0], origins);
+    }
+  }
+  return origins;
+}
+
+}  // namespace
+
+void place_exchanges(const ValueGraph& graph, std::span<ValueId> roots, ValueGraph& result) {
+  const std::vector<HaloOrigin> origins = choose_halo_origins(graph, roots);
+  double point_count = 0;
+  const auto exchange_rows = [&](Opcode opcode, Term rows, Domain domain) {
+    return result.is_static(rows.id) ? change_domain(opcode, rows, domain)
+                                     : change_domain(opcode, rows, domain, {point_count++});
+  };
+  const auto select_owned_rows = [&](ValueId& id) {
+    if (id != kNoValue && result[id].domain == Domain::kLocal) {
+      id = change_domain(kOwnedRows, {&result, id}, Domain::kNode).id;
+    }
+  };
+  rewrite_values(graph, roots, [&](ValueId id, Value value) {
+    const bool reduces_to_source = get_access(value) == Access::kScatter && value.get_integer(0) == kSource;
+    if (origins[id] == HaloOrigin::kComputed || reduces_to_source) {
+      value.domain = Domain::kLocal;
+    } else if (!is_source_gather(value)) {
+      std::ranges::for_each(value.inputs, select_owned_rows);
+    }
+    Term term = add_term(result, value);
+    if (reduces_to_source) {
+      term = exchange_rows(value.opcode == kSumEdges ? kReturnSums : kReturnMaxima, term, Domain::kNode);
+    } else if (value.opcode == kSumRows) {
+      term = apply_operator(kSumPartitions, {term});
+    }
+    return origins[id] == HaloOrigin::kFetched ? exchange_rows(kFetchHalo, term, Domain::kLocal).id : term.id;
+  });
+  std::ranges::for_each(roots, select_owned_rows);
+}
+
+}  // namespace halograph::program

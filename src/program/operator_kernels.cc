@@ -1,0 +1,140 @@
+#include "program/operator_kernels.h"
+
+#include "common/random.h"
+#include "kernels/activation.h"
+#include "kernels/normalization.h"
+#include "kernels/rows.h"
+
+namespace halograph::program {
+namespace {
+
+// Uninitialized, and valid until the thread's next call.
+template <typename Element>
+std::span<Element> get_temporary_values(size_t count) {
+  thread_local LargeVector<Element> values;
+  values.resize(std::max(values.size(), count));
+  return {values.data(), count};
+}
+
+ColumnView get_column_view(const Value& value) {
+  ColumnView view{value.get_integer(0), static_cast<uint32_t>(value.attributes.size() / 2)};
+  for (uint32_t axis = 0; axis < view.rank; ++axis) {
+    view.dimensions[axis] = {value.get_integer(2 * axis + 1), value.get_integer(2 * axis + 2)};
+  }
+  return view;
+}
+
+void copy_input(const Operands& operands, size_t index, const MatrixView& output) {
+  apply_element_function(ElementFunction::kCopy, operands.inputs.subspan(index), 0, output.column_count,
+                         output);
+}
+
+}  // namespace
+
+Reduction get_reduction(const Value& value) {
+  return value.opcode == Opcode::kMaxColumns || value.opcode == Opcode::kMaxEdges ||
+                 value.opcode == Opcode::kReturnMaxima
+             ? Reduction::kMaximum
+             : Reduction::kSum;
+}
+
+void evaluate_edge_input(const Operands& operands) {
+  const uint32_t width = operands.value.width;
+  const float* values = operands.value.opcode == Opcode::kEdgeFeatures ? operands.block.edge_features
+                                                                       : operands.block.edge_weights;
+  gather_columns(view_matrix(values, operands.output.row_count, width), {.dimensions = {{{width, 1}}}},
+                 operands.output);
+}
+
+void evaluate_constant(const Operands& operands) {
+  const std::vector<double>& numbers = operands.value.attributes;
+  for (uint32_t column = 0; column < operands.value.width; ++column) {
+    operands.output.get_row(0)[column] = static_cast<float>(numbers[column % numbers.size()]);
+  }
+}
+
+void evaluate_normalization(const Operands& operands) {
+  copy_input(operands, 0, operands.output);
+  normalize_rows(operands.output, operands.value.width,
+                 get_temporary_values<float>(operands.output.row_count).data());
+}
+
+void evaluate_normalization_gradient(const Operands& operands) {
+  const MatrixView& output = operands.output;
+  const std::span values = get_temporary_values<float>(size_t{output.row_count} * (output.column_count + 1));
+  const MatrixView normalized = view_matrix(values.data(), output.row_count, output.column_count);
+  float* inverse_deviations = values.last(output.row_count).data();
+  copy_input(operands, 0, normalized);
+  normalize_rows(normalized, operands.value.width, inverse_deviations);
+  copy_input(operands, 1, output);
+  apply_normalization_derivative(normalized, operands.value.width, inverse_deviations, output);
+}
+
+void evaluate_dropout(const Operands& operands) {
+  const Value& value = operands.value;
+  copy_input(operands, 0, operands.output);
+  apply_dropout(
+      operands.output,
+      {hash_keys(operands.dropout_seed, value.get_integer(1)), static_cast<float>(value.attributes[0])},
+      operands.block.dropout_keys);
+}
+
+void evaluate_view(const Operands& operands) {
+  gather_columns(operands.inputs[0], get_column_view(operands.value), operands.output);
+}
+
+void evaluate_column_reduction(const Operands& operands) {
+  const Value& value = operands.value;
+  fill_with_identity(get_reduction(value), value.width, operands.output);
+  scatter_columns(get_reduction(value), operands.inputs[0], get_column_view(value), operands.output);
+}
+
+void evaluate_concatenation(const Operands& operands) {
+  fill_with_zeros(operands.output);
+  ColumnView view;
+  for (size_t index = 0; index < operands.inputs.size(); ++index) {
+    view.dimensions[0] = {operands.graph[operands.value.inputs[index]].width, 1};
+    scatter_columns(Reduction::kSum, operands.inputs[index], view, operands.output);
+    view.offset += view.dimensions[0].size;
+  }
+}
+
+void evaluate_linear_map(const Operands& operands) {
+  multiply_rows(operands.inputs[0], *operands.weights, operands.output,
+                {.bias = operands.inputs.size() > 2 ? operands.inputs[2].get_row(0) : nullptr});
+}
+
+void evaluate_gather(const Operands& operands) {
+  gather_rows(operands.gathered_rows->get_view(), operands.block.endpoints[operands.value.get_integer(0)],
+              operands.output);
+}
+
+void evaluate_edge_reduction(const Operands& operands) {
+  const uint32_t endpoint = operands.value.get_integer(0);
+  scatter_rows(get_reduction(operands.value), operands.inputs[0], operands.block.endpoints[endpoint],
+               endpoint == kSource ? operands.block.source_mask : nullptr, operands.output);
+}
+
+void evaluate_row_sum(const Operands& operands) {
+  add_column_sums(operands.inputs[0], operands.output.get_row(0));
+}
+
+void evaluate_outer_products(const Operands& operands) {
+  const MatrixView& left = operands.inputs[0];
+  const MatrixView& right = operands.inputs[1];
+  const size_t left_count = get_packed_word_count(left.type, left.row_count, left.column_count);
+  const std::span words = get_temporary_values<uint32_t>(
+      left_count + get_packed_word_count(right.type, right.row_count, right.column_count));
+  add_transposed_product(pack_rows(left, words.first(left_count)),
+                         pack_rows(right, words.subspan(left_count)), operands.output);
+}
+
+void evaluate_aggregation(const Operands& operands) {
+  operands.adjacency->multiply_tile(operands.block.rows, *operands.gathered_rows, nullptr, operands.output);
+}
+
+void evaluate_zero_halo(const Operands& operands) {
+  operands.block.is_secondary ? fill_with_zeros(operands.output) : copy_input(operands, 0, operands.output);
+}
+
+}  // namespace halograph::program

@@ -1,0 +1,68 @@
+// Adapts the kernels to the operands of one operator on one tile of rows.
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "kernels/element_functions.h"
+#include "kernels/gemm.h"
+#include "kernels/indexing.h"
+#include "kernels/sparse_matrix.h"
+#include "program/value_graph.h"
+
+namespace halograph::program {
+
+// Consecutive nodes or edges. Each array starts at the first of them.
+struct RowBlock {
+  RowRange rows = {0, 1};
+  // Whether they are halo rows or copied edges (see EdgeList), which need only some instructions.
+  bool is_secondary = false;
+  const InputNodeId* dropout_keys = nullptr;
+  std::array<const LocalRowId*, 2> endpoints = {};
+  const uint8_t* source_mask = nullptr;  // 0 where another chunk writes the source's row
+  const float* edge_features = nullptr;
+  const float* edge_weights = nullptr;
+};
+
+struct Operands {
+  const ValueGraph& graph;
+  const Value& value;
+  const RowBlock& block;
+  // The block's rows. A global input has a stride of 0.
+  std::span<const MatrixView> inputs;
+  // The block's rows, or all rows for Access::kScatter, or the chunk's sums for Access::kRowSum.
+  MatrixView output;
+  uint64_t dropout_seed = 0;
+  const Matrix* gathered_rows = nullptr;  // for Access::kGather
+  const PackedWeights* weights = nullptr;
+  const SparseMatrix* adjacency = nullptr;
+};
+
+template <ElementFunction kFunction>
+void evaluate_elements(const Operands& operands) {
+  const Value& value = operands.value;
+  apply_element_function(kFunction, operands.inputs,
+                         value.attributes.empty() ? 0 : static_cast<float>(value.attributes[0]), value.width,
+                         operands.output);
+}
+
+// That of an operator that reduces columns, edges or halo rows.
+Reduction get_reduction(const Value& value);
+
+void evaluate_edge_input(const Operands& operands);
+void evaluate_constant(const Operands& operands);
+void evaluate_normalization(const Operands& operands);
+void evaluate_normalization_gradient(const Operands& operands);
+void evaluate_dropout(const Operands& operands);
+void evaluate_view(const Operands& operands);
+void evaluate_column_reduction(const Operands& operands);
+void evaluate_concatenation(const Operands& operands);
+void evaluate_linear_map(const Operands& operands);
+void evaluate_gather(const Operands& operands);
+void evaluate_edge_reduction(const Operands& operands);
+void evaluate_row_sum(const Operands& operands);
+void evaluate_outer_products(const Operands& operands);
+void evaluate_aggregation(const Operands& operands);
+void evaluate_zero_halo(const Operands& operands);
+
+}  // namespace halograph::program

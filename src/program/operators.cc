@@ -1,0 +1,219 @@
+#include "program/operators.h"
+
+#include <algorithm>
+#include <array>
+
+#include "program/type_rules.h"
+
+namespace halograph::program {
+namespace {
+
+using enum Opcode;
+using Function = ElementFunction;
+
+constexpr OperatorTraits kTotal = {.is_total = true};
+constexpr OperatorTraits kActivation = {.is_total = true, .is_activation = true};
+constexpr OperatorTraits kProduct = {.is_total = true, .is_expensive = true};
+
+Term scale_term(Term term, double factor) { return term * make_constant_like(term, factor); }
+
+// Applies `opcode`, with the attributes of `result`, to `term`. That gives the shape of the result's input.
+Term apply_transpose(Opcode opcode, Term result, Term term) {
+  const Term input = result.get_input();
+  return add_term(*term.graph, {opcode, input->domain, input->width, {term.id}, result->attributes});
+}
+
+// The derivative of a linear operator whose transpose is kOpcode.
+template <Opcode kOpcode>
+Term derive_by_transpose(const Derivation& rule) {
+  return apply_transpose(kOpcode, rule.result, rule.gradient);
+}
+
+// The derivative of an operator for which kOpcode maps the input and the result's gradient to the input's.
+template <Opcode kOpcode>
+Term derive_by_operator(const Derivation& rule) {
+  return apply_operator(kOpcode, {rule.get_input(), rule.gradient}, rule.result->attributes);
+}
+
+// In this and the other maxima, equal candidates share the gradient equally.
+Term derive_maximum(const Derivation& rule) {
+  const Term other = rule.result.get_input(1 - rule.input_index);
+  return rule.gradient * (apply_operator(kGreater, {rule.get_input(), other}) +
+                          scale_term(apply_operator(kEqual, {rule.get_input(), other}), 0.5));
+}
+
+// kExpand copies a result to its candidates, and kSum is the transpose of that.
+template <Opcode kExpand, Opcode kSum>
+Term derive_reduced_maximum(const Derivation& rule) {
+  const Term result = rule.result;
+  const Term is_maximum =
+      apply_operator(kEqual, {rule.get_input(), apply_transpose(kExpand, result, result)});
+  const Term count =
+      add_term(*result.graph, {kSum, result->domain, result->width, {is_maximum.id}, result->attributes});
+  return is_maximum * apply_transpose(kExpand, result, rule.gradient / count);
+}
+
+// A partition's share is proportional to the number of its edges that have the maximum.
+Term derive_returned_maxima(const Derivation& rule) {
+  const Term partial = rule.get_input();
+  const Term is_partial_maximum =
+      apply_operator(kEqual, {partial.get_input(), apply_transpose(kGather, partial, partial)});
+  const Term count = change_domain(kSumEdges, is_partial_maximum, Domain::kLocal, partial->attributes) *
+                     apply_operator(kEqual, {partial, apply_transpose(kFetchHalo, rule.result, rule.result)});
+  const Term total = change_domain(kReturnSums, count, Domain::kNode, rule.result->attributes);
+  return count *
+         apply_transpose(kFetchHalo, rule.result,
+                         rule.gradient / apply_operator(kMaximum, {total, make_constant_like(total, 1)}));
+}
+
+Term derive_selection(const Derivation& rule) {
+  if (rule.input_index == 0) {
+    return {};
+  }
+  const Term condition = rule.result.get_input(0);
+  const Term zero = make_constant_like(condition, 0);
+  return rule.input_index == 1 ? apply_operator(kSelect, {condition, rule.gradient, zero})
+                               : apply_operator(kSelect, {condition, zero, rule.gradient});
+}
+
+Term derive_concatenation(const Derivation& rule) {
+  double offset = 0;
+  for (size_t index = 0; index < rule.input_index; ++index) {
+    offset += rule.result.get_input(index)->width;
+  }
+  return make_view(rule.gradient, {offset, static_cast<double>(rule.get_input()->width), 1});
+}
+
+Term derive_linear_map(const Derivation& rule) {
+  const Term input = rule.get_input();
+  return add_term(*input.graph, {rule.input_index == 0 ? kTransposedLinear : kSumOuterProducts,
+                                 input->domain,
+                                 input->width,
+                                 {rule.gradient.id, rule.result->inputs[1 - rule.input_index]}});
+}
+
+// docs/program-format.md has the inputs and attributes of the operators with a type rule.
+constexpr auto kOperators = std::to_array<Operator>({
+    {kTensor, "tensor", Access::kInput, is_tensor, nullptr},
+    {kFeatures, "features", Access::kInput, is_node_input, nullptr},
+    {kLabels, "labels", Access::kInput, is_node_input, nullptr},
+    {kTrainingMask, "training_mask", Access::kInput, is_node_input, nullptr},
+    {kEdgeFeatures, "edge_features", Access::kRowWise, is_edge_input, evaluate_edge_input},
+    {kEdgeWeights, "edge_weights", Access::kRowWise, is_edge_input, evaluate_edge_input},
+    {kConstant, "constant", Access::kRowWise, is_constant, evaluate_constant},
+    {kBroadcast, "broadcast", Access::kRowWise, is_broadcast, evaluate_elements<Function::kCopy>,
+     [](const Derivation& rule) { return rule.gradient; }},
+    {kStopGradient, "stop_gradient", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kCopy>},
+    {kAdd, "add", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kAdd>,
+     [](const Derivation& rule) { return rule.gradient; }, kTotal},
+    {kSubtract, "subtract", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kSubtract>,
+     [](const Derivation& rule) {
+       return rule.input_index == 0 ? rule.gradient : scale_term(rule.gradient, -1);
+     },
+     kTotal},
+    {kMultiply, "multiply", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kMultiply>,
+     [](const Derivation& rule) { return rule.gradient * rule.result.get_input(1 - rule.input_index); },
+     kTotal},
+    {kDivide, "divide", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kDivide>,
+     [](const Derivation& rule) {
+       const Term quotient = rule.gradient / rule.result.get_input(1);
+       return rule.input_index == 0 ? quotient : scale_term(quotient * rule.result, -1);
+     }},
+    {kMaximum, "maximum", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kMaximum>,
+     derive_maximum, kTotal},
+    {kGreater, "greater", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kGreater>},
+    {kEqual, "equal", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kEqual>},
+    {kSelect, "select", Access::kRowWise, is_elementwise<3>, evaluate_elements<Function::kSelect>,
+     derive_selection},
+    {kExp, "exp", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kExp>,
+     [](const Derivation& rule) { return rule.gradient * rule.result; }},
+    {kLog, "log", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kLog>,
+     [](const Derivation& rule) { return rule.gradient / rule.get_input(); }},
+    {kSqrt, "sqrt", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kSqrt>,
+     [](const Derivation& rule) { return rule.gradient / (rule.result + rule.result); }},
+    {kPower, "power", Access::kRowWise, is_elementwise<1, 1>, evaluate_elements<Function::kPower>,
+     [](const Derivation& rule) {
+       const double exponent = rule.result->attributes[0];
+       return rule.gradient *
+              scale_term(apply_operator(kPower, {rule.get_input()}, {exponent - 1}), exponent);
+     }},
+    {kSin, "sin", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kSin>,
+     [](const Derivation& rule) { return rule.gradient * apply_operator(kCos, {rule.get_input()}); },
+     kActivation},
+    {kCos, "cos", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kCos>,
+     [](const Derivation& rule) {
+       return scale_term(rule.gradient * apply_operator(kSin, {rule.get_input()}), -1);
+     },
+     kActivation},
+    {kSigmoid, "sigmoid", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kSigmoid>,
+     [](const Derivation& rule) {
+       return rule.gradient * rule.result * (make_constant_like(rule.result, 1) - rule.result);
+     },
+     kActivation},
+    {kTanh, "tanh", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kTanh>,
+     [](const Derivation& rule) {
+       return rule.gradient * (make_constant_like(rule.result, 1) - rule.result * rule.result);
+     },
+     kActivation},
+    {kLeakyRelu, "leaky_relu", Access::kRowWise, is_elementwise<1, 1>,
+     evaluate_elements<Function::kLeakyRelu>, derive_by_operator<kLeakyReluGradient>, kActivation},
+    {kGelu, "gelu", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kGelu>,
+     derive_by_operator<kGeluGradient>, kActivation},
+    {kNormalize, "normalize", Access::kRowWise, is_elementwise<1>, evaluate_normalization,
+     derive_by_operator<kNormalizeGradient>, kActivation},
+    {kDropout, "dropout", Access::kRowWise, is_dropout, evaluate_dropout, derive_by_transpose<kDropout>,
+     OperatorTraits{.is_activation = true}},
+    {kView, "view", Access::kRowWise, is_view, evaluate_view, derive_by_transpose<kSumColumns>, kTotal},
+    {kSumColumns, "sum_columns", Access::kRowWise, is_column_reduction, evaluate_column_reduction,
+     derive_by_transpose<kView>, kTotal},
+    {kMaxColumns, "max_columns", Access::kRowWise, is_column_reduction, evaluate_column_reduction,
+     derive_reduced_maximum<kView, kSumColumns>},
+    {kConcatenate, "concatenate", Access::kRowWise, is_concatenation, evaluate_concatenation,
+     derive_concatenation},
+    {kLinear, "linear", Access::kRowWise, is_linear_map, evaluate_linear_map, derive_linear_map, kProduct},
+    {kGather, "gather", Access::kGather, is_gather, evaluate_gather, derive_by_transpose<kSumEdges>},
+    {kSumEdges, "sum_edges", Access::kScatter, is_edge_reduction, evaluate_edge_reduction,
+     derive_by_transpose<kGather>},
+    {kMaxEdges, "max_edges", Access::kScatter, is_edge_reduction, evaluate_edge_reduction,
+     derive_reduced_maximum<kGather, kSumEdges>},
+    {kSumRows, "sum_rows", Access::kRowSum, is_row_sum, evaluate_row_sum, derive_by_transpose<kBroadcast>},
+
+    {kLeakyReluGradient, "leaky_relu_gradient", Access::kRowWise, nullptr,
+     evaluate_elements<Function::kLeakyReluGradient>},
+    {kGeluGradient, "gelu_gradient", Access::kRowWise, nullptr, evaluate_elements<Function::kGeluGradient>},
+    {kNormalizeGradient, "normalize_gradient", Access::kRowWise, nullptr, evaluate_normalization_gradient},
+    {kTransposedLinear, "transposed_linear", Access::kRowWise, nullptr, evaluate_linear_map, nullptr,
+     kProduct},
+    {kSumOuterProducts, "sum_outer_products", Access::kRowSum, nullptr, evaluate_outer_products},
+    // kSumEdges of a kGather from the other endpoint. The second attribute is the Domain of the edges.
+    {kAggregate, "aggregate", Access::kGather, nullptr, evaluate_aggregation, nullptr, kProduct},
+    // From Domain::kLocal to Domain::kNode, and back.
+    {kOwnedRows, "owned_rows", Access::kRowWise, nullptr, evaluate_elements<Function::kCopy>,
+     derive_by_transpose<kZeroHalo>},
+    {kZeroHalo, "zero_halo", Access::kRowWise, nullptr, evaluate_zero_halo},
+    // Copies rows from their owners to the halo. The next two reduce halo rows into their owners' rows.
+    // Unless the value is static, the attribute is the exchange point.
+    {kFetchHalo, "fetch_halo", Access::kCollective, nullptr, nullptr, derive_by_transpose<kReturnSums>},
+    {kReturnSums, "return_sums", Access::kCollective, nullptr, nullptr, derive_by_transpose<kFetchHalo>},
+    {kReturnMaxima, "return_maxima", Access::kCollective, nullptr, nullptr, derive_returned_maxima},
+    // The gradient of a global value is one partition's share, so this sum is its own transpose.
+    {kSumPartitions, "sum_partitions", Access::kCollective, nullptr, nullptr,
+     derive_by_transpose<kSumPartitions>},
+    // Maps the scores to their gradient under the job's built-in loss.
+    {kTaskLossGradient, "task_loss_gradient", Access::kCollective, nullptr, nullptr},
+});
+
+static_assert(kOperators.size() == static_cast<size_t>(kTaskLossGradient) + 1 &&
+              std::ranges::is_sorted(kOperators, {}, &Operator::opcode));
+
+}  // namespace
+
+const Operator& get_operator(Opcode opcode) { return kOperators[static_cast<size_t>(opcode)]; }
+
+std::optional<Opcode> find_opcode(std::string_view name) {
+  const auto* entry = std::ranges::find(kOperators, name, &Operator::name);
+  return entry != kOperators.end() && entry->is_well_typed != nullptr ? std::optional(entry->opcode)
+                                                                      : std::nullopt;
+}
+
+}  // namespace halograph::program

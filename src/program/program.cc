@@ -1,0 +1,180 @@
+#include "program/program.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/error.h"
+#include "program/operators.h"
+
+namespace halograph::program {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kFormatVersion = 1;
+constexpr uint32_t kMaxRowWidth = 1 << 16;
+constexpr uint32_t kMaxElementCount = 1 << 26;
+constexpr size_t kMaxTensorRank = 8;
+constexpr size_t kMaxInputCount = 256;
+// The program, its values, one value, its inputs and one input.
+constexpr int kMaxDepth = 4;
+
+template <typename... Arguments>
+[[noreturn]] void refuse_program(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw_error(ErrorCode::kInvalidArgument, "the program {}",
+              fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+// The result is at least `minimum` and below `end`.
+uint32_t read_integer(const json& number, std::string_view name, size_t minimum, size_t end) {
+  if (!number.is_number_unsigned() || number < minimum || number >= end) {
+    refuse_program("has {} {:.40}, expected an integer of at least {} and below {}", name, number.dump(),
+                   minimum, end);
+  }
+  return number;
+}
+
+const json::array_t& read_array(const json& array) { return array.get_ref<const json::array_t&>(); }
+
+Domain read_domain(const std::string& name) {
+  static const std::map<std::string, Domain> domains = {{"global", Domain::kGlobal},
+                                                        {"node", Domain::kNode},
+                                                        {"edge", Domain::kEdge},
+                                                        {"non_loop", Domain::kNonLoop},
+                                                        {"loop", Domain::kLoop}};
+  if (!domains.contains(name)) {
+    refuse_program("has the unknown domain {:?}", name);
+  }
+  return domains.at(name);
+}
+
+class ProgramReader {
+ public:
+  Program read_program(const json& object) && {
+    if (object.at("version") != kFormatVersion) {
+      refuse_program("has version {:.40}, but this release reads version {}", object.at("version").dump(),
+                     kFormatVersion);
+    }
+    program_.class_name = object.at("class");
+    const json::array_t& tensors = read_array(object.at("tensors"));
+    for (const json& entry : tensors) {
+      read_tensor(entry);
+    }
+    for (const json& entry : read_array(object.at("values"))) {
+      read_value(entry);
+    }
+    for (size_t index = 0; index < tensors.size(); ++index) {
+      Tensor& tensor = program_.tensors[index];
+      tensor.update = read_reference(tensors[index], "update", Domain::kGlobal, tensor.element_count);
+      if (tensor.is_trainable && (tensor.update != kNoValue || tensor.storage_index != index)) {
+        refuse_program("has an update or alias_of for the trainable tensor {:?}", tensor.key);
+      }
+    }
+    program_.training = read_outputs(object.at("training"), std::nullopt);
+    program_.evaluation =
+        read_outputs(object.at("evaluation"), program_.graph[program_.training.scores].width);
+    if ((program_.training.losses == kNoValue) != (program_.evaluation.losses == kNoValue)) {
+      refuse_program("has losses in only one of training and evaluation");
+    }
+    return std::move(program_);
+  }
+
+ private:
+  void read_tensor(const json& entry) {
+    std::vector<Tensor>& tensors = program_.tensors;
+    Tensor tensor{.key = entry.at("key"),
+                  .is_trainable = entry.value("trainable", false),
+                  .storage_index = static_cast<uint32_t>(tensors.size())};
+    if (tensor.key == "__metadata__" || (!tensors.empty() && tensor.key <= tensors.back().key)) {
+      refuse_program("has the tensor key {:?}, which is reserved, repeated or out of order", tensor.key);
+    }
+    for (const json& size : read_array(entry.at("shape"))) {
+      tensor.shape.push_back(
+          read_integer(size, "the dimension", 1, kMaxElementCount / tensor.element_count + 1));
+      tensor.element_count *= tensor.shape.back();
+    }
+    if (tensor.shape.size() > kMaxTensorRank) {
+      refuse_program("has {} dimensions in {:?}, expected at most {}", tensor.shape.size(), tensor.key,
+                     kMaxTensorRank);
+    }
+    if (entry.contains("alias_of")) {
+      tensor.storage_index = read_integer(entry.at("alias_of"), "alias_of", 0, tensors.size());
+      if (tensors[tensor.storage_index].shape != tensor.shape) {
+        refuse_program("has the alias {:?} of a tensor of another shape", tensor.key);
+      }
+    }
+    tensors.push_back(std::move(tensor));
+  }
+
+  void read_value(const json& entry) {
+    const std::string name = entry.at(0);
+    const std::optional<Opcode> opcode = find_opcode(name);
+    if (!opcode) {
+      refuse_program("has the operator {:?}, which this release does not support", name);
+    }
+    Value value{*opcode, read_domain(entry.at(1))};
+    value.width = read_integer(entry.at(2), "the width", 1,
+                               (value.domain == Domain::kGlobal ? kMaxElementCount : kMaxRowWidth) + 1);
+    for (const json& input : read_array(entry.at(3))) {
+      value.inputs.push_back(ids_[read_integer(input, "the input", 0, ids_.size())]);
+    }
+    if (entry.size() > 4) {
+      entry.at(4).get_to(value.attributes);
+    }
+    if (value.inputs.size() > kMaxInputCount || !get_operator(*opcode).is_well_typed(program_.graph, value) ||
+        (opcode == Opcode::kTensor &&
+         (value.get_integer(0) >= program_.tensors.size() ||
+          program_.tensors[value.get_integer(0)].element_count != value.width))) {
+      refuse_program("has an invalid domain, width, input or attribute in value {}: {:.200}", ids_.size(),
+                     entry.dump());
+    }
+    ids_.push_back(program_.graph.add_value(value));
+  }
+
+  // Returns kNoValue if `object` lacks `key`.
+  ValueId read_reference(const json& object, const char* key, Domain domain,
+                         std::optional<uint32_t> width) const {
+    if (!object.contains(key)) {
+      return kNoValue;
+    }
+    const ValueId id = ids_[read_integer(object.at(key), key, 0, ids_.size())];
+    if (const Value& value = program_.graph[id];
+        value.domain != domain || value.width != width.value_or(value.width)) {
+      refuse_program("has {} {}, a value of the wrong domain or width", key, object.at(key).dump());
+    }
+    return id;
+  }
+
+  Outputs read_outputs(const json& object, std::optional<uint32_t> score_width) const {
+    if (!object.contains("scores")) {
+      refuse_program("lacks the scores of training or evaluation");
+    }
+    return {read_reference(object, "scores", Domain::kNode, score_width),
+            read_reference(object, "losses", Domain::kNode, 1),
+            read_reference(object, "embeddings", Domain::kNode, std::nullopt)};
+  }
+
+  Program program_;
+  std::vector<ValueId> ids_;  // by index in the text, where equal values may repeat
+};
+
+}  // namespace
+
+Program parse_program(std::string_view text) {
+  if (text.size() > kMaxProgramBytes) {
+    refuse_program("has {} bytes, expected at most {}; use fewer layers", text.size(), kMaxProgramBytes);
+  }
+  const auto limit_depth = [](int depth, json::parse_event_t /*event*/, json& /*value*/) {
+    if (depth > kMaxDepth) {
+      refuse_program("is nested deeper than {} levels", kMaxDepth);
+    }
+    return true;
+  };
+  try {
+    return ProgramReader().read_program(json::parse(text, limit_depth));
+  } catch (const json::exception& error) {
+    refuse_program("is malformed: {:?}", std::string_view(error.what()));
+  }
+}
+
+}  // namespace halograph::program

@@ -1,0 +1,45 @@
+// A user's model as the Python package captures it. docs/program-format.md defines the text.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "program/value_graph.h"
+
+namespace halograph::program {
+
+// A program is part of its job's settings, which every record and manifest of the job repeats.
+constexpr size_t kMaxProgramBytes = size_t{128} << 10;
+
+// An entry of the module's state_dict.
+struct Tensor {
+  std::string key;
+  std::vector<int64_t> shape;
+  uint32_t element_count = 1;
+  bool is_trainable = false;
+  // The global value that replaces it after each step, such as a running mean.
+  ValueId update = kNoValue;
+  // The tensor whose memory it shares in the module, or its own index.
+  uint32_t storage_index = 0;
+};
+
+// The node values of the module in one mode.
+struct Outputs {
+  ValueId scores = kNoValue;
+  ValueId losses = kNoValue;      // absent if the job's built-in loss applies
+  ValueId embeddings = kNoValue;  // optional
+};
+
+struct Program {
+  std::string class_name;
+  std::vector<Tensor> tensors;  // sorted by key
+  ValueGraph graph;
+  Outputs training;
+  Outputs evaluation;
+};
+
+// Throws kInvalidArgument unless `text` is a well-typed program within the limits.
+Program parse_program(std::string_view text);
+
+}  // namespace halograph::program

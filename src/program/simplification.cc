@@ -1,0 +1,180 @@
+#include "program/simplification.h"
+
+#include <array>
+
+#include "program/operators.h"
+
+namespace halograph::program {
+namespace {
+
+using enum Opcode;
+
+// Adds `value`, as the gather of a node value if all its rows come from one endpoint.
+Term add_hoisted_term(ValueGraph& graph, const Value& value) {
+  if (!is_edge_domain(value.domain) || !get_operator(value.opcode).traits.is_total ||
+      is_expansion(graph, value)) {
+    return add_term(graph, value);
+  }
+  Value node_value = value;
+  node_value.domain = Domain::kNode;
+  std::vector<double> endpoint;
+  for (ValueId& id : node_value.inputs) {
+    if (const Value& input = graph[id]; input.domain != Domain::kGlobal) {
+      if (input.opcode != kGather || (!endpoint.empty() && endpoint != input.attributes)) {
+        return add_term(graph, value);
+      }
+      endpoint = input.attributes;
+      id = input.inputs[0];
+    }
+  }
+  return change_domain(kGather, add_term(graph, node_value), value.domain, endpoint);
+}
+
+// A linear map of a concatenation is the sum of one map per part.
+Term split_linear_map(Term rows, Term weight, uint32_t width) {
+  Term sum;
+  double offset = 0;
+  for (size_t index = 0; index < rows->inputs.size(); ++index) {
+    const Term part = rows.get_input(index);
+    const Term columns = make_view(weight, {offset, 1.0 * width, 1.0 * rows->width, 1.0 * part->width, 1});
+    const Term product = add_hoisted_term(*rows.graph, {kLinear, rows->domain, width, {part.id, columns.id}});
+    sum = sum ? sum + product : product;
+    offset += part->width;
+  }
+  return sum;
+}
+
+Term multiply_optional_terms(Term left, Term right) {
+  return left && right ? left * right : left ? left : right;
+}
+
+// Rewrites one kSumEdges.
+class SumFactorizer {
+ public:
+  SumFactorizer(Term messages, uint32_t endpoint) : messages_(messages), endpoint_(endpoint) {}
+
+  Term build_sum() const {
+    const Factors factors = find_factors(messages_, /*depth=*/0);
+    const Term gathered = factors[kSender]
+                              ? change_domain(kGather, factors[kSender], messages_->domain, {1.0 - endpoint_})
+                              : Term();
+    const Term remainder = multiply_optional_terms(factors[kRemainder], gathered);
+    return remainder ? multiply_optional_terms(sum_edges(remainder, endpoint_), factors[kReceiver])
+                     : sum_edges(messages_, endpoint_);
+  }
+
+ private:
+  // An edge value is the product of those of these that are present: a value of the node that receives the
+  // sum, one of the other endpoint, and an edge value.
+  enum FactorIndex : uint8_t { kReceiver, kSender, kRemainder };
+  using Factors = std::array<Term, 3>;
+
+  static constexpr int kMaxDepth = 6;
+
+  static Term sum_edges(Term messages, uint32_t endpoint) {
+    return change_domain(kSumEdges, messages, Domain::kNode, {1.0 * endpoint});
+  }
+
+  // A factor such as the inverse degree may be infinite on a node that no edge reads.
+  Term replace_unread_rows(Term rows, uint32_t endpoint) const {
+    const Term one = add_term(*rows.graph, {.attributes = {1}});
+    const Term degree = sum_edges(change_domain(kBroadcast, one, messages_->domain), endpoint);
+    return apply_operator(kSelect, {rows->width == 1 ? degree : make_view(degree, {0, 1.0 * rows->width, 0}),
+                                    rows, make_constant_like(rows, 1)});
+  }
+
+  // NOLINTNEXTLINE(misc-no-recursion): the depth is at most kMaxDepth.
+  Factors find_factors(Term term, int depth) const {
+    Factors factors;
+    if (term->domain == Domain::kGlobal) {
+      factors[kReceiver] = term;
+    } else if (term->opcode == kGather) {
+      const Term rows = term.get_input();
+      factors[term->get_integer(0) == endpoint_ ? kReceiver : kSender] =
+          depth > 0 && term.graph->is_static(rows.id) ? replace_unread_rows(rows, term->get_integer(0))
+                                                      : rows;
+    } else if (depth < kMaxDepth && term->opcode == kMultiply) {
+      factors = find_factors(term.get_input(0), depth + 1);
+      std::ranges::transform(factors, find_factors(term.get_input(1), depth + 1), factors.begin(),
+                             multiply_optional_terms);
+    } else if (depth < kMaxDepth && term->opcode == kDivide && term.get_input(1)->opcode == kGather &&
+               term.get_input(1)->get_integer(0) == endpoint_) {
+      factors = find_factors(term.get_input(0), depth + 1);
+      const Term divisor = replace_unread_rows(term.get_input(1).get_input(), endpoint_);
+      factors[kReceiver] = (factors[kReceiver] ? factors[kReceiver] : make_constant_like(term, 1)) / divisor;
+    } else if (depth < kMaxDepth && term->opcode == kView) {
+      std::ranges::transform(find_factors(term.get_input(), depth + 1), factors.begin(), [&](Term factor) {
+        return factor ? make_view(factor, term->attributes) : factor;
+      });
+    } else if (depth < kMaxDepth && term->opcode == kDropout) {
+      factors = find_factors(term.get_input(), depth + 1);
+      if (!factors[kRemainder]) {
+        return {Term(), Term(), term};
+      }
+      factors[kRemainder] = apply_operator(kDropout, {factors[kRemainder]}, term->attributes);
+    } else {
+      factors[kRemainder] = term;
+    }
+    return factors;
+  }
+
+  Term messages_;
+  uint32_t endpoint_;
+};
+
+// A tile of owned rows can read a local value directly. The first input of a sum selects its rows, though,
+// and a collective overwrites its input.
+void bypass_owned_rows(const ValueGraph& graph, Value& value) {
+  const bool keeps_first = get_access(value) == Access::kRowSum || get_access(value) == Access::kCollective;
+  for (ValueId& input : std::span(value.inputs).subspan(keeps_first ? 1 : 0)) {
+    input = graph[input].opcode == kOwnedRows ? graph[input].inputs[0] : input;
+  }
+}
+
+}  // namespace
+
+ValueGraph hoist_edge_values(const ValueGraph& graph, std::span<ValueId> roots) {
+  // More parts are usually narrow, and each would be padded.
+  constexpr size_t kMaxPartCount = 8;
+  ValueGraph result;
+  rewrite_values(graph, roots, [&](ValueId /*id*/, const Value& value) {
+    const Term input = {&result, value.inputs.empty() ? kNoValue : value.inputs[0]};
+    if (value.opcode == kLinear && input->opcode == kConcatenate && input->inputs.size() <= kMaxPartCount) {
+      return split_linear_map(input, {&result, value.inputs[1]}, value.width).id;
+    }
+    return value.opcode == kSumEdges ? SumFactorizer(input, value.get_integer(0)).build_sum().id
+                                     : add_hoisted_term(result, value).id;
+  });
+  return result;
+}
+
+ValueGraph fuse_operators(const ValueGraph& graph, std::span<ValueId> roots) {
+  std::vector<uint32_t> use_counts(graph.get_value_count());
+  for (const ValueId id : graph.list_dependencies(roots)) {
+    for (const ValueId input : graph[id].inputs) {
+      ++use_counts[input];
+    }
+  }
+  ValueGraph result;
+  rewrite_values(graph, roots, [&](ValueId id, Value value) {
+    if (value.opcode == kStopGradient) {
+      return value.inputs[0];
+    }
+    bypass_owned_rows(result, value);
+    const Term input = {&result, value.inputs.empty() ? kNoValue : value.inputs[0]};
+    if (value.opcode == kSumEdges && input->opcode == kGather && input->attributes != value.attributes) {
+      value.opcode = kAggregate;
+      value.inputs = input->inputs;
+      value.attributes.push_back(static_cast<double>(input->domain));
+    } else if (value.opcode == kAdd && input->opcode == kLinear && input->inputs.size() == 2 &&
+               input->domain == value.domain && use_counts[graph[id].inputs[0]] == 1 &&
+               result[value.inputs[1]].domain == Domain::kGlobal) {
+      value.opcode = kLinear;
+      value.inputs = {input->inputs[0], input->inputs[1], value.inputs[1]};
+    }
+    return result.add_value(value);
+  });
+  return result;
+}
+
+}  // namespace halograph::program

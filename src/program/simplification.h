@@ -1,0 +1,19 @@
+// Rewrites that make a program cheaper and change only its rounding.
+#pragma once
+
+#include <span>
+
+#include "program/value_graph.h"
+
+namespace halograph::program {
+
+// Each function returns the graph of `roots`, and replaces them with their IDs in it.
+
+// Moves work from the edges to the nodes: functions of one endpoint, the endpoints' parts of a linear map,
+// and the endpoints' factors of a sum. The last makes a softmax's denominator a division per node.
+ValueGraph hoist_edge_values(const ValueGraph& graph, std::span<ValueId> roots);
+
+// Removes copies, and selects the fused kernels, which have no derivative rules.
+ValueGraph fuse_operators(const ValueGraph& graph, std::span<ValueId> roots);
+
+}  // namespace halograph::program

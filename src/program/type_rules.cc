@@ -1,0 +1,122 @@
+#include "program/type_rules.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "kernels/indexing.h"
+
+namespace halograph::program {
+namespace {
+
+bool is_index(double number) { return number >= 0 && number <= INT32_MAX && number == std::floor(number); }
+
+bool is_endpoint(double number) { return number == kSource || number == kDestination; }
+
+// Whether `layout` selects `element_count` elements from a row of `viewed_width` columns.
+bool is_layout(std::span<const double> layout, uint32_t element_count, uint32_t viewed_width) {
+  if (layout.size() < 3 || layout.size() % 2 == 0 || layout.size() / 2 > ColumnView::kMaxRank ||
+      !std::ranges::all_of(layout, is_index)) {
+    return false;
+  }
+  double count = 1;
+  double last_column = layout[0];
+  for (size_t index = 1; index < layout.size(); index += 2) {
+    count *= layout[index];
+    last_column += (layout[index] - 1) * layout[index + 1];
+  }
+  return count == element_count && last_column < viewed_width;
+}
+
+bool keeps_domain(const ValueGraph& graph, const Value& value) {
+  return value.inputs.size() == 1 && graph[value.inputs[0]].domain == value.domain;
+}
+
+bool keeps_width(const ValueGraph& graph, const Value& value, size_t attribute_count) {
+  return has_counts(value, 1, attribute_count) && graph[value.inputs[0]].width == value.width;
+}
+
+}  // namespace
+
+bool has_matching_inputs(const ValueGraph& graph, const Value& value) {
+  const auto has_domain = [&](ValueId input) { return graph[input].domain == value.domain; };
+  return std::ranges::any_of(value.inputs, has_domain) &&
+         std::ranges::all_of(value.inputs, [&](ValueId input) {
+           return graph[input].width == value.width &&
+                  (has_domain(input) || graph[input].domain == Domain::kGlobal);
+         });
+}
+
+bool is_tensor(const ValueGraph& /*graph*/, const Value& value) {
+  return has_counts(value, 0, 1) && value.domain == Domain::kGlobal && is_index(value.attributes[0]);
+}
+
+bool is_node_input(const ValueGraph& /*graph*/, const Value& value) {
+  return has_counts(value, 0, 0) && value.domain == Domain::kNode &&
+         (value.opcode != Opcode::kTrainingMask || value.width == 1);
+}
+
+bool is_edge_input(const ValueGraph& /*graph*/, const Value& value) {
+  return has_counts(value, 0, 0) && is_edge_domain(value.domain) &&
+         (value.opcode != Opcode::kEdgeWeights || value.width == 1);
+}
+
+bool is_constant(const ValueGraph& /*graph*/, const Value& value) {
+  return (has_counts(value, 0, 1) || has_counts(value, 0, value.width)) && value.domain == Domain::kGlobal;
+}
+
+bool is_broadcast(const ValueGraph& graph, const Value& value) {
+  return keeps_width(graph, value, 0) && graph[value.inputs[0]].domain == Domain::kGlobal &&
+         value.domain != Domain::kGlobal;
+}
+
+bool is_dropout(const ValueGraph& graph, const Value& value) {
+  constexpr double kMaxProbability = 0.95;
+  return is_elementwise<1, 2>(graph, value) && value.domain != Domain::kGlobal && value.attributes[0] > 0 &&
+         value.attributes[0] <= kMaxProbability && is_index(value.attributes[1]);
+}
+
+bool is_view(const ValueGraph& graph, const Value& value) {
+  return keeps_domain(graph, value) && is_layout(value.attributes, value.width, graph[value.inputs[0]].width);
+}
+
+bool is_column_reduction(const ValueGraph& graph, const Value& value) {
+  return keeps_domain(graph, value) && is_layout(value.attributes, graph[value.inputs[0]].width, value.width);
+}
+
+bool is_concatenation(const ValueGraph& graph, const Value& value) {
+  uint64_t width = 0;
+  for (const ValueId input : value.inputs) {
+    if (graph[input].domain != value.domain) {
+      return false;
+    }
+    width += graph[input].width;
+  }
+  return width == value.width && value.attributes.empty();
+}
+
+bool is_linear_map(const ValueGraph& graph, const Value& value) {
+  if (!has_counts(value, 2, 0)) {
+    return false;
+  }
+  const Value& rows = graph[value.inputs[0]];
+  const Value& weight = graph[value.inputs[1]];
+  return rows.domain == value.domain && weight.domain == Domain::kGlobal &&
+         weight.width == uint64_t{rows.width} * value.width;
+}
+
+bool is_gather(const ValueGraph& graph, const Value& value) {
+  return keeps_width(graph, value, 1) && is_endpoint(value.attributes[0]) &&
+         graph[value.inputs[0]].domain == Domain::kNode && is_edge_domain(value.domain);
+}
+
+bool is_edge_reduction(const ValueGraph& graph, const Value& value) {
+  return keeps_width(graph, value, 1) && is_endpoint(value.attributes[0]) &&
+         is_edge_domain(graph[value.inputs[0]].domain) && value.domain == Domain::kNode;
+}
+
+bool is_row_sum(const ValueGraph& graph, const Value& value) {
+  return keeps_width(graph, value, 0) && graph[value.inputs[0]].domain != Domain::kGlobal &&
+         value.domain == Domain::kGlobal;
+}
+
+}  // namespace halograph::program

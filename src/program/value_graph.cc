@@ -1,0 +1,81 @@
+#include "program/value_graph.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace halograph::program {
+
+ValueId ValueGraph::add_value(const Value& value) {
+  if (const auto entry = ids_.find(value); entry != ids_.end()) {
+    return entry->second;
+  }
+  if (values_.size() == kMaxValueCount) {
+    throw_error(ErrorCode::kInvalidArgument, "the program needs more than {} values with its gradients",
+                kMaxValueCount);
+  }
+  is_static_.push_back(value.opcode != Opcode::kTensor && value.opcode != Opcode::kDropout &&
+                       value.opcode != Opcode::kTaskLossGradient &&
+                       std::ranges::all_of(value.inputs, [&](ValueId input) { return is_static(input); }));
+  values_.push_back(value);
+  return ids_[value] = values_.size() - 1;
+}
+
+std::vector<ValueId> ValueGraph::list_dependencies(std::span<const ValueId> roots) const {
+  std::vector<bool> is_needed(values_.size());
+  for (const ValueId root : roots) {
+    if (root != kNoValue) {
+      is_needed[root] = true;
+    }
+  }
+  std::vector<ValueId> ids;
+  for (ValueId id = values_.size(); id-- > 0;) {
+    if (is_needed[id]) {
+      ids.push_back(id);
+      for (const ValueId input : values_[id].inputs) {
+        is_needed[input] = true;
+      }
+    }
+  }
+  std::ranges::reverse(ids);
+  return ids;
+}
+
+Term apply_operator(Opcode opcode, std::initializer_list<Term> inputs, std::vector<double> attributes) {
+  const Term first = *inputs.begin();
+  Value value{opcode, Domain::kGlobal, first->width, {}, std::move(attributes)};
+  for (const Term input : inputs) {
+    value.inputs.push_back(input.id);
+    value.domain = value.domain == Domain::kGlobal ? input->domain : value.domain;
+  }
+  return add_term(*first.graph, value);
+}
+
+Term change_domain(Opcode opcode, Term input, Domain domain, std::vector<double> attributes) {
+  return add_term(*input.graph, {opcode, domain, input->width, {input.id}, std::move(attributes)});
+}
+
+Term make_view(Term input, std::vector<double> layout) {
+  Value value{Opcode::kView, input->domain, 1, {input.id}, std::move(layout)};
+  for (size_t index = 1; index < value.attributes.size(); index += 2) {
+    value.width *= value.get_integer(index);
+  }
+  return add_term(*input.graph, value);
+}
+
+Term make_constant_like(Term other, double constant) {
+  return add_term(*other.graph, {Opcode::kConstant, Domain::kGlobal, other->width, {}, {constant}});
+}
+
+bool is_expansion(const ValueGraph& graph, const Value& value) {
+  return value.opcode == Opcode::kBroadcast ||
+         (value.opcode == Opcode::kView && value.width > graph[value.inputs[0]].width);
+}
+
+void translate_ids(std::span<const ValueId> new_ids, std::span<ValueId> ids) {
+  for (ValueId& id : ids) {
+    id = id == kNoValue ? id : new_ids[id];
+  }
+}
+
+}  // namespace halograph::program

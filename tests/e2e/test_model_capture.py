@@ -1,0 +1,116 @@
+"""What export_model accepts and refuses. test_user_models.py trains the results."""
+
+import copy
+import math
+
+import halograph
+import pytest
+
+torch = pytest.importorskip("torch")
+geometric = pytest.importorskip("torch_geometric")
+
+functional = torch.nn.functional
+GENERATOR = torch.Generator().manual_seed(0)
+DATA = geometric.data.Data(
+    x=torch.randn(30, 4, generator=GENERATOR),
+    edge_index=torch.randint(30, (2, 90), generator=GENERATOR),
+    y=torch.randint(4, (30,), generator=GENERATOR),
+)
+
+
+class FunctionModel(torch.nn.Module):
+    def __init__(self, function):
+        super().__init__()
+        self.linear, self.function = torch.nn.Linear(4, 4), function
+
+    def forward(self, x, edge_index):
+        return self.function(self.linear(x), edge_index)
+
+
+class ReversedGradient(torch.autograd.Function):
+    @staticmethod
+    def forward(_, rows):
+        return rows.view_as(rows)
+
+    @staticmethod
+    def backward(_, gradient):
+        return -gradient
+
+
+@pytest.mark.parametrize(
+    ("function", "message"),
+    [
+        (lambda x, _: x if x.sum() > 1 else -x, "aten._local_scalar_dense.*branch"),
+        (lambda x, edges: geometric.utils.scatter(x[edges[0]], edges[1]), "aten.max.*dim_size"),
+        (lambda x, _: x.sort(dim=1).values, "aten.sort.*no such operator"),
+        (lambda x, _: x + x[0], "aten.select.*order of the nodes"),
+        (lambda x, _: x @ x.t() @ x, "aten.mm.*different nodes"),
+        (lambda x, _: x + torch.randn_like(x), "aten.randn_like.*random"),
+        (lambda x, _: x + x[x[:, 0] > 0].sum(), "aten.index.*by their values"),
+        (lambda x, _: x * torch.arange(len(x))[:, None], "aten.mul.*node indices"),
+        (lambda x, _: x.half().float(), "aten._to_copy.*float16"),
+        (lambda x, _: x * x.max(dim=1, keepdim=True).indices, "aten.mul.*indices of a maximum"),
+    ],
+)
+def test_unsupported_operator_is_refused_with_its_source_line(function, message, tmp_path):
+    with pytest.raises(halograph.UnsupportedModelError, match=message) as error:
+        halograph.export_model(FunctionModel(function), DATA, tmp_path / "model")
+    assert f"{__file__}:{function.__code__.co_firstlineno}: " in str(error.value)
+    assert not (tmp_path / "model").exists()
+
+
+@pytest.mark.parametrize(
+    ("function", "message"),
+    [
+        (lambda x, _: x / math.sqrt(len(x)), "computes differently on a second graph"),
+        (lambda x, _: ReversedGradient.apply(x), "the gradient of linear.bias .* relative error"),
+        (lambda x, _: x + DATA.x, "parameter per node"),
+        (lambda x, _: (x, x), "forward returns tuple"),
+        (lambda x, _: x.mean(dim=0), r"forward returns the shape \[4\]"),
+        (lambda x, _: x.detach(), "no trainable parameter"),
+    ],
+)
+def test_module_that_no_program_equals_is_refused(function, message, tmp_path):
+    with pytest.raises(halograph.UnsupportedModelError, match=message):
+        halograph.export_model(FunctionModel(function), DATA, tmp_path)
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_cached_graph_is_refused(has_run, tmp_path):
+    module = geometric.nn.GCNConv(4, 4, cached=True)
+    if has_run:
+        module(DATA.x, DATA.edge_index)
+    with pytest.raises(halograph.UnsupportedModelError, match="cached=False"):
+        halograph.export_model(module, DATA, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("loss", "message"),
+    [
+        (functional.cross_entropy, "reduction='none'"),
+        (lambda scores, labels, weights: scores[:, 0] * labels * weights, "no sample weights"),
+    ],
+)
+def test_loss_of_another_form_is_refused(loss, message, tmp_path):
+    with pytest.raises(halograph.UnsupportedModelError, match=message):
+        halograph.export_model(geometric.nn.GCNConv(4, 4), DATA, tmp_path, loss=loss)
+
+
+def test_export_changes_neither_the_module_nor_the_random_state(tmp_path):
+    module = geometric.nn.GraphSAGE(4, 8, 2, dropout=0.5, norm="batch_norm").eval()
+    tensors, random_state = copy.deepcopy(module.state_dict()), torch.get_rng_state()
+    halograph.export_model(module, DATA, tmp_path)
+    torch.testing.assert_close(module.state_dict(), tensors, rtol=0, atol=0)
+    assert not module.training
+    assert torch.equal(torch.get_rng_state(), random_state)
+
+
+def test_lazy_module_with_a_data_parameter_has_the_program_of_the_plain_one(tmp_path):
+    class GraphSAGE(geometric.nn.GraphSAGE):
+        def forward(self, data):
+            return super().forward(data.x, data.edge_index)
+
+    # The width is also the node count of the first graph on which a module could be traced.
+    lazy = halograph.export_model(GraphSAGE(-1, 211, 2), DATA, tmp_path / "lazy")
+    plain = halograph.export_model(geometric.nn.GraphSAGE(4, 211, 2), DATA, tmp_path / "plain")
+    assert (lazy / "program.json").read_text() == (plain / "program.json").read_text()
