@@ -1,5 +1,7 @@
 #include "worker/run_state.h"
 
+#include "net/peer_link.h"
+
 namespace halograph {
 
 RunState::RunState(Runtime& runtime, proto::Assignment assignment)
@@ -121,6 +123,9 @@ proto::RunReport RunState::get_report(Duration unreachable_timeout) const {
     report.set_blocked_seconds(convert_to_seconds(statistics.blocked_time));
     for (const PartitionId peer : mesh_->get_unreachable_peers(unreachable_timeout)) {
       report.add_unreachable_partitions(peer);
+    }
+    for (const PartitionId peer : mesh_->get_unreachable_peers(2 * kDefaultProbeInterval)) {
+      report.add_silent_partitions(peer);
     }
   }
   return report;

@@ -34,7 +34,7 @@ class FailureDetectorTest : public testing::Test {
   }
 
   Instant now_{1h};
-  FailureDetector detector_{10s, now_};
+  FailureDetector detector_{10s, 3s, now_};
 };
 
 TEST_F(FailureDetectorTest, ReportsAWorkerExactlyAtTheTimeout) {

@@ -34,7 +34,7 @@ def test_only_a_copy_after_the_restart_justifies_a_cache_rebuild(copy_time, is_j
         make_reply("progress", 10, saved_step=5, generation=1),
         make_reply("logs", 30, events=[{"time": 20, "message": "generation 2 starts at step 5"}]),
     ]
-    job = JobEvidence("job", {"failure_timeout": 1}, requests=requests)
+    job = JobEvidence("job", {"failure_timeout": 1, "config": {}}, requests=requests)
     copies = [
         SimpleNamespace(name="cache-0", generation=1, machine=machine, stored_time=time)
         for machine, time in (("damaged", 1), ("healthy", copy_time))
@@ -44,6 +44,20 @@ def test_only_a_copy_after_the_restart_justifies_a_cache_rebuild(copy_time, is_j
     )
 
     holdings = SimpleNamespace(by_job_and_step={("job", 5): copies})
+    assert was_cache_lost(evidence, holdings, job, 5, 2) == is_justified
+
+
+@pytest.mark.parametrize(
+    ("config", "outage_seconds", "is_justified"),
+    [({}, 1, False), ({}, 3, True), ({"rebalance": False}, 19, False), ({"rebalance": False}, 20, True)],
+)
+def test_only_an_outage_of_the_wait_limit_justifies_a_cache_rebuild(config, outage_seconds, is_justified):
+    job = JobEvidence("job", {"failure_timeout": 10, "config": config})
+    fault = {"damages_disk": False, "start_time": 2, "end_time": 2 + outage_seconds}
+    evidence = SimpleNamespace(clock_tolerance=0, find_faults=lambda *_: [fault])
+    copy = SimpleNamespace(name="cache-0", generation=1, machine="absent", stored_time=1)
+
+    holdings = SimpleNamespace(by_job_and_step={("job", 5): [copy]})
     assert was_cache_lost(evidence, holdings, job, 5, 2) == is_justified
 
 

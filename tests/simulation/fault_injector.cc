@@ -90,7 +90,11 @@ void FaultInjector::delay_reports(Node& worker) {
 }
 
 bool FaultInjector::may_caches_be_rebuilt() const {
-  return durability_checker_.has_destroyed_pieces() || total_fault_time_ >= 2 * scenario_.failure_timeout;
+  const bool has_short_wait_limit = std::ranges::any_of(scenario_.jobs, [](const JobScenario& job) {
+    return job.config.rebalance && job.config.staleness > 0;
+  });
+  // A slow return may take a third of the wait.
+  return durability_checker_.has_destroyed_pieces() || total_fault_time_ >= (has_short_wait_limit ? 2s : 2 * scenario_.failure_timeout);
 }
 
 std::vector<std::string> FaultInjector::list_fault_events() {
@@ -189,6 +193,7 @@ void FaultInjector::inject_fault(Node* suggested_node) {
         suggested_node != nullptr && !suggested_node->is_coordinator && random_.draw_chance(0.6);
     Node& worker = follows_suggestion ? *suggested_node : *random_.draw_element(workers);
     const FaultKind& kind = *random_.draw_element(enabled_kinds_);
+    latest_kind_ = &kind;
     if ((this->*kind.inject)(worker)) {
       spdlog::warn("FAULT {}: {} (worker: {} on {})", remaining_fault_count_, kind.name, worker.name,
                    worker.machine);
@@ -209,7 +214,16 @@ void FaultInjector::inject_fault(Node* suggested_node) {
 
 Duration FaultInjector::draw_fault_duration() {
   const Duration timeout = scenario_.failure_timeout;
+  if (scenario_.fault_duration > 0s) {
+    return scenario_.fault_duration;
+  }
   if (scenario_.fault_mix == FaultMix::kBrief) {
+    const auto inject = latest_kind_->inject;
+    // Retransmissions prolong a cut's silence to up to twice its duration.
+    const bool is_cut = inject == &FaultInjector::isolate_machine || inject == &FaultInjector::isolate_minority || inject == &FaultInjector::cut_one_direction;
+    if (scenario_.jobs[0].worker_count < scenario_.worker_count && (is_cut || inject == &FaultInjector::pause_worker)) {
+      return random_.draw_duration(timeout / 20, is_cut ? 1s : 2s);
+    }
     return random_.draw_duration(timeout / 20, get_max_brief_duration(scenario_));
   }
   return random_.draw_chance(0.5) ? random_.draw_duration(10ms, timeout)

@@ -128,6 +128,7 @@ class FaultInjector {
 
   // A seed uses only some kinds, each repeated by its weight, so that rare combinations are frequent in it.
   std::vector<const FaultKind*> enabled_kinds_;
+  const FaultKind* latest_kind_ = nullptr;
   int remaining_fault_count_;
   int pending_undo_count_ = 0;
   // The event at which the next fault is injected, if it happens soon enough.

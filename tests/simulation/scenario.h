@@ -29,7 +29,8 @@ constexpr const char* kSurvivorCheckpointEvent = "survivor checkpoint";
 enum class FaultMix : uint8_t {
   // Any faults, overlapping, for any time.
   kAny,
-  // Pauses, cuts and disk errors, one at a time and shorter than the failure timeout. They cause no recovery.
+  // Pauses, cuts and disk errors, one at a time and shorter than the failure timeout, or than the
+  // shortest wait if they silence a worker that a spare could replace. They cause no recovery.
   kBrief,
   // Faults of coordinators and of the store only. They cause no recovery and delay no step.
   kControlPlane,
@@ -91,6 +92,7 @@ struct Scenario {
   // Unless it is empty, the kind of an additional fault during about every second kSurvivorCheckpointEvent.
   std::string survivor_fault_kind;
   int fault_count = 0;
+  Duration fault_duration{};  // drawn if it is 0
   bool delays_faults_until_saved = false;
   Duration max_fault_interval{};
   // Whether faults may destroy the last replica of a cache piece.

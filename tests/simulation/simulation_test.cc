@@ -187,6 +187,46 @@ TEST(SimulationTest, JobFinishesWhileATrainingThreadHangs) {
   expect_events(expect_no_violation(scenarios), {"success despite a lasting fault", "state recovering"});
 }
 
+// One fault hits one of four workers, while a job with stale rows trains on `job_worker_count` of them.
+std::vector<Scenario> draw_outages(const std::string& fault_kind, Duration duration, int job_worker_count) {
+  std::vector<Scenario> scenarios = draw_scenarios_with_spare(12);
+  for (Scenario& scenario : scenarios) {
+    JobScenario& job = scenario.jobs[0];
+    job.worker_count = job_worker_count;
+    job.config.staleness = 4;
+    job.config.rebalance = true;
+    job.config.guard = false;
+    job.config.checkpoint_interval = 10;
+    job.config.steps = job.submitted_step_count = 300;
+    scenario.step_time = 1s;
+    scenario.failure_timeout = 10s;
+    scenario.fault_mix = FaultMix::kAny;
+    scenario.fault_kind = fault_kind;
+    scenario.fault_count = 1;
+    scenario.fault_duration = duration;
+    scenario.delays_faults_until_saved = true;
+    scenario.max_fault_interval = 10s;
+  }
+  return scenarios;
+}
+
+TEST(SimulationTest, PauseOfTwoSecondsCausesNoRecovery) {
+  EXPECT_FALSE(expect_no_violation(draw_outages("pause of a worker", 2s, 3)).contains("graph kept in memory"));
+}
+
+// A quarter of the pauses hit the spare.
+TEST(SimulationTest, SpareReplacesASilentWorkerBeforeTheFailureTimeout) {
+  const std::vector<Scenario> scenarios = draw_outages("pause of a worker", 7s, 3);
+  EXPECT_GE(expect_no_violation(scenarios)["graph kept in memory"], scenarios.size() / 2);
+}
+
+TEST(SimulationTest, JobWithoutASpareShrinksBeforeTheFailureTimeoutAndGrowsBack) {
+  const std::vector<Scenario> scenarios = draw_outages("pause of a worker", 9s, 4);
+  EventCounts seed_counts = expect_no_violation(scenarios);
+  EXPECT_EQ(seed_counts["job shrank"], scenarios.size());
+  EXPECT_EQ(seed_counts["job grew"], scenarios.size());
+}
+
 // The job is extended after its first step, so the rollbacks follow a confirmed resumption.
 TEST(SimulationTest, ResumptionsSurviveRollbacks) {
   std::vector<Scenario> scenarios = draw_scenarios_with_spare(24);

@@ -49,7 +49,8 @@ std::string describe_unresponsive_workers(const ClusterState& state, const Job& 
     return "";
   }
   return fmt::format(
-      "waiting for the unresponsive worker {}{}; after {:g} s without a report, the job returns to step {}",
+      "waiting for the unresponsive worker {}{}; after at most {:g} s without a report, the job returns to "
+      "step {}",
       names.front(), names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "",
       state.config.failure_timeout_seconds, get_committed_step(job));
 }

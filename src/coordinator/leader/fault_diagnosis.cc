@@ -8,6 +8,7 @@
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/link_diagnosis.h"
 #include "coordinator/leader/metadata_replication.h"
+#include "coordinator/leader/wait_limit.h"
 #include "coordinator/leader/worker_exclusion.h"
 
 namespace halograph {
@@ -104,7 +105,7 @@ void exclude_overdue_members(ClusterState& state, const Job& job) {
     exclude_worker(state, state.workers.at(get_member_name(job, partition)), cause);
   };
   // Until then a suspect only changes places with a spare, since its link may be slow or its peer at fault.
-  if (job.generation.outage && job.generation.outage->grace_period.has_expired(state)) {
+  if (has_reached_wait_limit(state, job, get_running_partition_count(job) - 1)) {
     for (const BrokenLink& link : find_broken_links(state, job)) {
       exclude_member(link.suspect, describe_broken_link(job, link));
     }

@@ -162,8 +162,9 @@ struct Job {
   size_t queue_position = 0;  // from 1
   std::string stall_reason;
   StallLog stall_log;
-  // No new generation starts before it.
-  Instant restart_time;
+  // The end of the latest outage plus its wait time. The remainder counts towards the next outage, so that a
+  // series of short ones, as in a rolling restart, reaches the wait limit too.
+  Instant wait_expiry_time;
   FailureSeries failures;
   // The highest that a partition reported at the latest commit.
   double checkpoint_cost_seconds = 0;

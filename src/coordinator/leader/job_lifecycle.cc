@@ -11,6 +11,7 @@
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/replica_status.h"
+#include "coordinator/leader/wait_limit.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
 #include "coordinator/policy/fair_queue.h"
@@ -32,11 +33,11 @@ std::vector<std::string> list_absent_holders(const ClusterState& state, const Jo
   return names;
 }
 
-bool has_recently_lost_holder(const ClusterState& state, const proto::Piece& piece) {
+bool has_recently_lost_holder(const ClusterState& state, const Job& job, const proto::Piece& piece) {
   return std::ranges::any_of(piece.replicas(), [&](const proto::Replica& replica) {
     const Worker* worker = find_worker(state, replica.worker());
     return worker != nullptr && worker->status != WorkerStatus::kLive &&
-           !has_lasted(state, worker->status_time, get_timeouts(state).grace_period);
+           !has_lasted(state, worker->status_time, compute_wait_limit(state, job, job.record.members_size()));
   });
 }
 
@@ -156,7 +157,7 @@ RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto:
                                      : error};
     }
     is_cache_lost |=
-        absent_holders.empty() || !(may_wait || needs_caches || has_recently_lost_holder(state, piece));
+        absent_holders.empty() || !(may_wait || needs_caches || has_recently_lost_holder(state, job, piece));
     plan.error = error;
   }
   return is_cache_lost ? RestorePlan{} : plan;

@@ -15,7 +15,7 @@ struct RestorePlan {
   bool restores_caches = false;
 };
 
-// A cache whose holders may still return is an error with `may_wait`, for the grace period after their loss,
+// A cache whose holders may still return is an error with `may_wait`, for the wait limit after their loss,
 // and in a replay. Otherwise the caches are rebuilt, as they are if live holders have failed to deliver one.
 RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto::Layout& layout,
                          bool may_wait);

@@ -15,6 +15,7 @@
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/scheduler.h"
+#include "coordinator/leader/wait_limit.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
 
@@ -23,10 +24,12 @@ namespace {
 
 void begin_outage(ClusterState& state, Job& job, const Fault& fault) {
   cancel_move(state, job);
-  job.generation.outage = Outage{.cause = fault.cause, .grace_period = GracePeriod(state)};
+  const PartitionStatus& status = job.generation.partitions[fault.partition];
+  const Instant stop_time = status.report ? status.report_time : state.now;
+  job.generation.outage =
+      Outage{.cause = fault.cause,
+             .grace_period = GracePeriod(state, std::max(state.now, job.wait_expiry_time) - stop_time)};
   const bool is_failed_run = fault.kind == Fault::Kind::kFailedRun;
-  // The delay lets other members report the same error.
-  job.restart_time = state.now + (is_failed_run ? get_timeouts(state).common_event : Duration{});
   job.next_move_time = std::min(job.next_move_time, state.now);
   add_job_event(state, job, fault.cause);
   const bool is_inherited = job.record.has_outage();
@@ -138,8 +141,8 @@ bool release_workers_if_needed(ClusterState& state, Job& job) {
 
 void restart_generation(ClusterState& state, Job& job, const std::vector<std::string>& workers,
                         proto::Layout layout, const std::string& cause) {
-  const Outage& outage = *job.generation.outage;
-  const RestorePlan plan = plan_restore(state, job, layout, !outage.grace_period.has_expired(state));
+  const RestorePlan plan =
+      plan_restore(state, job, layout, !has_reached_wait_limit(state, job, workers.size()));
   if (!plan.error.empty()) {
     set_stall_reason(state, job, cause + "; " + plan.error);
     release_workers_if_needed(state, job);
@@ -186,7 +189,8 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
   if (needs_all_workers && release_workers_if_needed(state, job)) {
     return;
   }
-  if (may_shrink && outage.grace_period.has_expired(state) && state.now >= job.next_move_time) {
+  if (may_shrink && has_reached_wait_limit(state, job, workers.size() - vacancy_count) &&
+      state.now >= job.next_move_time) {
     Move move = make_shrinking_move(job, workers);
     move.cause = fmt::format("{}; continuing on {} workers", cause, move.workers.size());
     move.is_recovery = true;
@@ -196,11 +200,17 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
 
 void recover_job(ClusterState& state, Job& job, const Fault& fault) {
   job.generation.outage->grace_period.record_arrivals(state);
+  job.wait_expiry_time = state.now + std::min(job.generation.outage->grace_period.get_wait_time(state),
+                                              get_timeouts(state).grace_period);
   attribute_common_crash(state, job);
   if (is_generation_unobservable(state, job)) {
     abort_generation(state, job);
   }
-  if (state.now < job.restart_time || has_unconfirmed_member(state, job)) {
+  // Other members may be about to report the same error.
+  const bool is_error_recent =
+      fault.kind == Fault::Kind::kFailedRun &&
+      state.now - get_timeouts(state).common_event < job.generation.partitions[fault.partition].failure_time;
+  if (is_error_recent || has_unconfirmed_member(state, job)) {
     set_stall_reason(state, job, "");
     return;
   }

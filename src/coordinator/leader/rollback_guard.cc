@@ -312,7 +312,6 @@ void update_rollback_guard(ClusterState& state) {
   state.record.set_verified_term(state.guard.store_term);
   state.pending.is_cluster_record_changed = true;
   for (auto& [job_id, job] : state.jobs) {
-    job.restart_time = state.now;
     state.pending.outdated_job_ids.insert(job_id);
     if (!state.guard.is_store_continuous && job.manifest && !is_manifest_saved(job)) {
       job.record.set_is_saved_step_unknown(true);

@@ -8,6 +8,7 @@
 #include "coordinator/leader/directive_builder.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/rollback_guard.h"
+#include "coordinator/leader/wait_limit.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_registry.h"
 
@@ -29,7 +30,7 @@ void close_and_reset(std::shared_ptr<Connection>& connection) {
 WorkerSessions::WorkerSessions(ClusterState& state, OpenProbe open_probe)
     : state_(state),
       open_probe_(std::move(open_probe)),
-      failure_detector_(get_timeouts(state).failure, state.now) {
+      failure_detector_(get_timeouts(state).failure, get_timeouts(state).min_wait, state.now) {
   for (const auto& [name, worker] : state.workers) {
     if (worker.status == WorkerStatus::kUnconfirmed) {
       failure_detector_.add_worker(name, state.now);
@@ -185,6 +186,10 @@ void WorkerSessions::check_failures(Duration input_delay) {
   }
   for (const std::string& name : verdict.silent_workers) {
     evict_worker(name, fmt::format("it was silent for {} s", state_.config.failure_timeout_seconds));
+  }
+  for (const std::string& name : list_replaceable_members(state_, verdict.unusual_silences)) {
+    evict_worker(name, fmt::format("it was silent for {:.1f} s, also towards its peers",
+                                   convert_to_seconds(verdict.unusual_silences.at(name))));
   }
   std::erase_if(inventory_request_times_,
                 [&](const auto& item) { return state_.now - item.second > get_timeouts(state_).failure; });

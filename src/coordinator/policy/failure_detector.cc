@@ -9,6 +9,10 @@ void FailureDetector::record_heartbeat(const std::string& worker, Instant now) {
     observation_start_ = now;
   }
   last_heartbeat_time_ = now;
+  // Until the next check, a pause of the leader would look like a gap.
+  if (const auto entry = workers_.find(worker); entry != workers_.end()) {
+    longest_gap_ = std::max(longest_gap_, last_check_time_ - get_silence_start(entry->second.heartbeat_time));
+  }
   workers_[worker] = {now};
 }
 
@@ -40,14 +44,21 @@ FailureDetector::Verdict FailureDetector::check_timeouts(Instant now, Duration i
   if (now - last_check_time_ > failure_timeout_ / 4) {
     observation_start_ = now;
   }
+  longest_gap_ = std::max(Duration{}, longest_gap_ - (now - last_check_time_) / 10);
   last_check_time_ = now;
   Verdict verdict;
   for (const auto& [worker, times] : workers_) {
     const Instant deadline = get_silence_start(times.heartbeat_time) + failure_timeout_;
     // A leader that reads nothing must resign, whatever the cause.
     verdict.is_leader_isolated |= now >= deadline && is_every_worker_silent(now);
-    if (now - input_delay >= std::max(deadline, times.join_deadline)) {
+    if (now - input_delay < times.join_deadline) {
+      continue;
+    }
+    const Duration silence = now - input_delay - get_silence_start(times.heartbeat_time);
+    if (silence >= failure_timeout_) {
       verdict.silent_workers.push_back(worker);
+    } else if (silence >= std::max(min_silence_, 2 * longest_gap_)) {
+      verdict.unusual_silences.emplace(worker, silence);
     }
   }
   return verdict;

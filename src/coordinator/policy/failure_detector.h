@@ -1,4 +1,4 @@
-// Decides which workers have been silent for the failure timeout.
+// Decides which workers have been silent for the failure timeout, or for unusually long.
 #pragma once
 
 #include <algorithm>
@@ -16,13 +16,19 @@ class FailureDetector {
  public:
   struct Verdict {
     std::vector<std::string> silent_workers;
+    // Of the other workers: the silences of at least min_silence and twice the longest recent gap between a
+    // worker's heartbeats. Overloaded hosts have many such gaps, so their workers get more time.
+    std::map<std::string, Duration> unusual_silences;
     // Several workers sent heartbeats and then all fell silent, so the leader's own network is the likely
     // cause.
     bool is_leader_isolated = false;
   };
 
-  FailureDetector(Duration failure_timeout, Instant now)
-      : failure_timeout_(failure_timeout), observation_start_(now), last_check_time_(now) {}
+  FailureDetector(Duration failure_timeout, Duration min_silence, Instant now)
+      : failure_timeout_(failure_timeout),
+        min_silence_(min_silence),
+        observation_start_(now),
+        last_check_time_(now) {}
 
   // Starts the timeout of a worker that has not connected to this leader yet.
   void add_worker(const std::string& worker, Instant now) { workers_[worker] = {now}; }
@@ -52,6 +58,8 @@ class FailureDetector {
   bool is_every_worker_silent(Instant now) const;
 
   Duration failure_timeout_;
+  Duration min_silence_;
+  Duration longest_gap_{};  // It decays by a tenth of the elapsed time.
   Instant observation_start_;
   Instant last_check_time_;
   Instant last_heartbeat_time_ = kNoDeadline;

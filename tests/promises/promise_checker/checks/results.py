@@ -72,14 +72,22 @@ def find_restore_time(job: JobEvidence, generation: int) -> float:
     return next((event["time"] for event in events if event["message"].startswith(prefix)), math.inf)
 
 
+def compute_min_wait_seconds(job: JobEvidence) -> float:
+    """The grace period, unless the job may be rebalanced and may use stale rows."""
+    config, timeout = job.submission["config"], float(job.submission["failure_timeout"])
+    if config.get("staleness") == 0 or not config.get("rebalance", True):
+        return 3 * timeout
+    return min(max(3, 0.3 * timeout), timeout)
+
+
 def was_cache_lost(
     evidence: Evidence, holdings: Holdings, job: JobEvidence, step: int, generation: int
 ) -> bool:
-    """Whether every holder of some cache of `step` lost its disk, or was away for the grace period."""
+    """Whether every holder of some cache of `step` lost its disk, or was away for the wait limit."""
     later_replies = (reply for reply in job.get_replies("progress") if get_saved_step(reply) > step)
     end_time = next((reply["reply_time"] for reply in later_replies), math.inf)
-    # The grace period is three failure timeouts, of which a slow restart may take one.
-    min_outage_seconds = 2 * job.submission["failure_timeout"]
+    # A slow restart may take a third of the wait.
+    min_outage_seconds = compute_min_wait_seconds(job) * 2 / 3
     # A holder that returns too late for `generation` still copies its piece to another machine.
     restore_time = find_restore_time(job, generation) + evidence.clock_tolerance
     is_lost_by_piece: dict[tuple[str, int], bool] = {}

@@ -22,7 +22,8 @@ MACHINES = [f"machine-{index}" for index in range(5)]
 WORKER_MACHINES = [*MACHINES, *MACHINES[3:]]
 COORDINATOR_MACHINES = MACHINES[:3]
 FIRST_WORKER_PORT = 7500
-FAILURE_TIMEOUT = 3
+# Only above 3 s does the leader replace a silent worker before the timeout.
+FAILURE_TIMEOUT = int(os.environ.get("HALOGRAPH_PROMISES_FAILURE_TIMEOUT", "3"))
 DISK_SIZE = "1g"
 FREEZABLE_WORKER_INDEX = 1
 

@@ -1,0 +1,95 @@
+#include "coordinator/leader/wait_limit.h"
+
+#include <algorithm>
+
+#include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/recovery_cost.h"
+#include "coordinator/leader/worker_pool.h"
+
+namespace halograph {
+namespace {
+
+// A job that is still exact may be sensitive to the rounding of another partition map.
+bool tolerates_numerical_change(const Job& job) {
+  return job.record.is_generation_running() && job.config.rebalance && job.config.staleness > 0 &&
+         job.record.summary().has_ended_synchronous_start();
+}
+
+// The partitions from which a member that reports to the leader receives nothing.
+std::set<PartitionId> list_silent_peers(const ClusterState& state, const Job& job) {
+  std::set<PartitionId> peers;
+  for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
+    if (has_recent_report(state, job, partition)) {
+      const auto& silent_partitions = job.generation.partitions[partition].report->silent_partitions();
+      peers.insert(silent_partitions.begin(), silent_partitions.end());
+    }
+  }
+  return peers;
+}
+
+// A member names only the peer that it waits for first, so one confirmed silence decides for all.
+std::vector<std::string> list_replaceable_job_members(const ClusterState& state, const Job& job,
+                                                      const std::map<std::string, Duration>& silences) {
+  const std::set<PartitionId> silent_peers = list_silent_peers(state, job);
+  const size_t partition_count = job.generation.partitions.size();
+  std::vector<std::string> silent_members;
+  std::vector<std::string> remaining_members;
+  Duration wait_time{};
+  for (PartitionId partition = 0; partition < partition_count; ++partition) {
+    const std::string& name = get_member_name(job, partition);
+    if (const auto silence = silences.find(name); silence != silences.end()) {
+      silent_members.push_back(name);
+      wait_time = std::max(wait_time, silent_peers.contains(partition) ? silence->second : Duration{});
+    } else if (has_recent_report(state, job, partition)) {
+      remaining_members.push_back(name);
+    }
+  }
+  // If most members are late, the likely cause is the leader's link or an overloaded host.
+  if (wait_time == Duration{} || 2 * remaining_members.size() < partition_count) {
+    return {};
+  }
+  const size_t worker_count =
+      remaining_members.size() +
+      select_idle_workers(state, job, partition_count - remaining_members.size(), remaining_members).size();
+  const Duration wait_limit = worker_count == partition_count
+                                  ? estimate_recovery_cost(job, /*changes_partition_map=*/false)
+                                  : compute_wait_limit(state, job, worker_count);
+  return wait_time >= wait_limit ? silent_members : std::vector<std::string>();
+}
+
+}  // namespace
+
+Duration compute_wait_limit(const ClusterState& state, const Job& job, size_t remaining_worker_count) {
+  const Timeouts timeouts = get_timeouts(state);
+  if (!tolerates_numerical_change(job) || remaining_worker_count == 0) {
+    return timeouts.grace_period;
+  }
+  // Growing back costs as much again, and the wait forgoes only the remaining workers' share of the speed.
+  const Duration cost =
+      std::max(timeouts.min_wait, 2 * estimate_recovery_cost(job, /*changes_partition_map=*/true));
+  return std::min(timeouts.grace_period,
+                  cost * job.record.members_size() / static_cast<int64_t>(remaining_worker_count));
+}
+
+bool has_reached_wait_limit(const ClusterState& state, const Job& job, size_t remaining_worker_count) {
+  const std::optional<Outage>& outage = job.generation.outage;
+  return outage &&
+         (outage->grace_period.has_expired(state) ||
+          (tolerates_numerical_change(job) && outage->grace_period.get_wait_time(state) >=
+                                                  compute_wait_limit(state, job, remaining_worker_count)));
+}
+
+std::vector<std::string> list_replaceable_members(const ClusterState& state,
+                                                  const std::map<std::string, Duration>& silences) {
+  std::vector<std::string> names;
+  for (const std::string& job_id : state.unfinished_job_ids) {
+    // The cost of a recovery is unknown until a generation has trained.
+    if (const Job& job = state.jobs.at(job_id); !silences.empty() && job.record.is_generation_running() &&
+                                                job.record.totals().startup_seconds() > 0) {
+      std::ranges::move(list_replaceable_job_members(state, job, silences), std::back_inserter(names));
+    }
+  }
+  return names;
+}
+
+}  // namespace halograph

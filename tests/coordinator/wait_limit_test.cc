@@ -1,0 +1,199 @@
+// How long a job waits for a silent or lost worker.
+#include <gmock/gmock.h>
+
+#include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/worker_sessions.h"
+#include "tests/coordinator/leader_fixture.h"
+#include "tests/support/fake_network.h"
+
+namespace halograph {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The job on "a" and "b" has ended its synchronous start, and a recovery takes 1 s.
+class WaitLimitTest : public RunningJobTest {
+ protected:
+  WaitLimitTest() {
+    set_startup_seconds(1);
+    set_synchronous(false);
+  }
+
+  void set_startup_seconds(double seconds) {
+    get_job().record.mutable_totals()->set_startup_seconds(seconds);
+    mark_job_changed(state_, get_job());
+    commit_changes();
+  }
+
+  void set_synchronous(bool is_synchronous) {
+    edit_run("a").mutable_summary()->set_has_ended_synchronous_start(!is_synchronous);
+    send_heartbeat("a");
+  }
+
+  int count_seconds_until_shrinking() {
+    int second_count = 0;
+    for (; second_count < 100 && !get_job().generation.move; ++second_count) {
+      advance_seconds(1);
+    }
+    return second_count;
+  }
+};
+
+// Half of the workers remain, so the wait costs half of its time.
+TEST_F(WaitLimitTest, JobShrinksOnceTheWaitHasCostAsMuchAsShrinkingAndGrowingBack) {
+  set_startup_seconds(4);
+  lose_worker("b");
+  EXPECT_EQ(count_seconds_until_shrinking(), 2 * (4 + 4));
+}
+
+TEST_F(WaitLimitTest, CheapRecoveryStillLeavesTimeForARestart) {
+  set_startup_seconds(0.01);
+  lose_worker("b");
+  EXPECT_EQ(count_seconds_until_shrinking(), 2 * 3);
+}
+
+TEST_F(WaitLimitTest, ExpensiveRecoveryWaitsOnlyForTheGracePeriod) {
+  set_startup_seconds(100);
+  lose_worker("b");
+  EXPECT_EQ(count_seconds_until_shrinking(), 30);
+}
+
+TEST_F(WaitLimitTest, JobThatTheGuardKeepsSynchronousWaitsForTheGracePeriod) {
+  set_synchronous(true);
+  lose_worker("b");
+  EXPECT_EQ(count_seconds_until_shrinking(), 30);
+}
+
+TEST_F(WaitLimitTest, JobWithoutStalenessWaitsForTheGracePeriod) {
+  get_job().config.staleness = 0;
+  lose_worker("b");
+  EXPECT_EQ(count_seconds_until_shrinking(), 30);
+}
+
+TEST_F(WaitLimitTest, EarlierWaitCountsLessTheTimeBetweenTheOutages) {
+  lose_worker("b");
+  advance_seconds(5);
+  send_heartbeat("b");
+  advance_seconds(1);
+  lose_worker("b");
+  EXPECT_EQ(count_seconds_until_shrinking(), 6 - (5 - 1));
+}
+
+TEST_F(WaitLimitTest, CachesWhoseHoldersAreLostAreRebuiltAtTheWaitLimit) {
+  save_checkpoint(10);
+  start_workers({"c", "d"});
+  for (const char* name : {"c", "d"}) {
+    store_piece(name, edit_stored_job("a").pieces(0));
+  }
+  start_workers({"e"});
+  state_.now += 1s;
+  for (const char* name : {"a", "b"}) {
+    mark_worker_lost(state_, state_.workers.at(name), "power loss");
+  }
+  commit_changes();
+  advance_seconds(2);
+  EXPECT_THAT(get_reason(), testing::HasSubstr("no live worker holds piece cache"));
+  advance_seconds(1);
+  EXPECT_EQ(get_job().record.generation(), 2);
+  EXPECT_FALSE(get_job().record.restores_caches());
+}
+
+// "c" is a spare.
+class SilentMemberTest : public WaitLimitTest {
+ protected:
+  SilentMemberTest() {
+    start_workers({"c"});
+    open_sessions();
+    run_checks(1s);
+  }
+
+  void open_sessions() {
+    sessions_ = std::make_unique<WorkerSessions>(
+        state_, [](const proto::WorkerInfo& /*worker*/) { return std::make_shared<FakeConnection>(); });
+    for (const auto& [name, heartbeat] : heartbeats_) {
+      connections_[name] = std::make_shared<FakeConnection>();
+    }
+  }
+
+  void run_checks(Duration duration, const std::string& silent_worker = "", Duration input_delay = {}) {
+    for (const Instant end_time = state_.now + duration; state_.now < end_time;) {
+      state_.now += 100ms;
+      for (auto& [name, heartbeat] : heartbeats_) {
+        if (name != silent_worker) {
+          heartbeat.set_highest_leader_term(state_.record.leader_term());
+          sessions_->handle_heartbeat(connections_.at(name), heartbeat);
+        }
+      }
+      sessions_->check_failures(input_delay);
+      run_periodic_checks(state_);
+      commit_changes();
+    }
+  }
+
+  // "b" falls silent towards the leader and its peer. Returns the milliseconds until it is lost.
+  int64_t measure_detection(Duration input_delay = {}) {
+    edit_run("a").add_silent_partitions(1);
+    const Instant start_time = state_.now;
+    while (!is_member_lost() && state_.now < start_time + 1min) {
+      run_checks(100ms, "b", input_delay);
+    }
+    return (state_.now - start_time) / 1ms;
+  }
+
+  bool is_member_lost() const { return state_.workers.at("b").was_lost_in_term; }
+
+  std::map<std::string, std::shared_ptr<Connection>> connections_;
+  std::unique_ptr<WorkerSessions> sessions_;
+};
+
+TEST_F(SilentMemberTest, SpareReplacesItAfterThreeSecondsEvenInASynchronousJob) {
+  set_synchronous(true);
+  EXPECT_EQ(measure_detection(), 3000);
+  EXPECT_EQ(get_member_name(get_job(), 1), "c");
+}
+
+TEST_F(SilentMemberTest, SpareReplacesItOnceTheWaitHasCostAsMuchAsTheRecovery) {
+  set_startup_seconds(7);
+  EXPECT_EQ(measure_detection(), 7000);
+}
+
+TEST_F(SilentMemberTest, ItGetsTheFailureTimeoutWhileThePeersHearIt) {
+  run_checks(9900ms, "b");
+  EXPECT_FALSE(is_member_lost());
+}
+
+TEST_F(SilentMemberTest, ItGetsTheFailureTimeoutWhileTheCostIsUnknown) {
+  set_startup_seconds(0);
+  EXPECT_EQ(measure_detection(), 10'000);
+}
+
+TEST_F(SilentMemberTest, WithoutASpareItsSilenceCountsTowardsTheWaitLimit) {
+  state_.record.add_draining_machines("c");
+  EXPECT_EQ(measure_detection(), 6000);
+  EXPECT_TRUE(get_job().generation.move);
+}
+
+TEST_F(SilentMemberTest, WithoutASpareASynchronousJobWaitsForTheTimeoutAndTheGracePeriod) {
+  state_.record.add_draining_machines("c");
+  set_synchronous(true);
+  EXPECT_EQ(measure_detection(), 10'000);
+  EXPECT_EQ(count_seconds_until_shrinking(), 30);
+}
+
+TEST_F(SilentMemberTest, RecentGapInAnotherWorkersHeartbeatsExtendsTheWait) {
+  run_checks(2400ms, "c");
+  run_checks(100ms);
+  EXPECT_NEAR(measure_detection(), 4000, 100);
+}
+
+TEST_F(SilentMemberTest, UnreadInputIsNoSilence) { EXPECT_EQ(measure_detection(/*input_delay=*/2s), 5000); }
+
+TEST_F(SilentMemberTest, NewLeaderGivesItHalfATimeoutAfterTheLastJoin) {
+  start_term();
+  open_sessions();
+  run_checks(100ms, "b");
+  EXPECT_EQ(measure_detection(), 5000);
+}
+
+}  // namespace
+}  // namespace halograph
