@@ -2,9 +2,12 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <cmath>
 #include <fstream>
 #include <string>
 
+#include "common/cpu_affinity.h"
 #include "common/error.h"
 
 namespace halograph {
@@ -71,8 +74,12 @@ CgroupLimits read_cgroup_limits(const std::filesystem::path& membership_path,
 }
 
 const CgroupLimits& get_cgroup_limits() {
-  static const CgroupLimits limits = read_cgroup_limits("/proc/self/cgroup", "/sys/fs/cgroup");
+  static const CgroupLimits limits = read_cgroup_limits();
   return limits;
+}
+
+int count_usable_cores(const CgroupLimit& quota) {
+  return static_cast<int>(std::min(static_cast<double>(list_allowed_cores().size()), std::ceil(quota.value)));
 }
 
 }  // namespace halograph

@@ -20,10 +20,13 @@ struct CgroupLimits {
 };
 
 // Reads versions 1 and 2. `membership_path` has the format of /proc/self/cgroup.
-CgroupLimits read_cgroup_limits(const std::filesystem::path& membership_path,
-                                const std::filesystem::path& mount_directory);
+CgroupLimits read_cgroup_limits(const std::filesystem::path& membership_path = "/proc/self/cgroup",
+                                const std::filesystem::path& mount_directory = "/sys/fs/cgroup");
 
 // The limits of this process at the first call.
 const CgroupLimits& get_cgroup_limits();
+
+// The cores of the CPU affinity, or `quota` rounded up if that is less.
+int count_usable_cores(const CgroupLimit& quota);
 
 }  // namespace halograph

@@ -59,9 +59,6 @@ void ThreadPool::run_erased_tasks(size_t task_count, const void* context,
 #endif
 }
 
-int get_core_count() {
-  return static_cast<int>(std::min(static_cast<double>(list_allowed_cores().size()),
-                                   std::ceil(get_cgroup_limits().core_count.value)));
-}
+int get_core_count() { return count_usable_cores(get_cgroup_limits().core_count); }
 
 }  // namespace halograph

@@ -302,10 +302,10 @@ class TcpNetwork final : public Network {
     try {
       if (target) {
         co_await connect_socket(*connection, parse_address(target->address));
+        connection->begin_authentication();
         if (target->service == Service::kProbe) {
           throw boost::system::system_error(asio::error::eof);
         }
-        connection->begin_authentication();
         co_await connection->get_stream().authenticate_as_client(credentials_, target->service);
       } else {
         connection->begin_authentication();

@@ -16,7 +16,6 @@
 #include "common/checksum.h"
 #include "common/cpu_affinity.h"
 #include "common/files.h"
-#include "common/parallel.h"
 #include "common/random.h"
 #include "kernels/instruction_set.h"
 
@@ -48,16 +47,21 @@ std::string get_host_name() {
   return name.data();
 }
 
+void describe_cores(proto::WorkerInfo& info) {
+  const CgroupLimit quota = read_cgroup_limits().core_count;
+  info.set_core_count(count_usable_cores(quota));
+  info.set_core_set_id(hash_keys(hash_cpu_affinity(), quota.cgroup_id));
+}
+
 proto::WorkerInfo describe_host() {
   proto::WorkerInfo info;
-  info.set_core_count(get_core_count());
+  describe_cores(info);
   info.set_memory_bytes(static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE));
   info.set_instruction_set(std::string(format_instruction_set(get_instruction_set())));
   info.set_version(std::string(get_version()));
   info.set_build_commit(std::string(get_build_commit()));
   info.set_host_id(read_host_id());
   const CgroupLimits& limits = get_cgroup_limits();
-  info.set_core_set_id(hash_keys(hash_cpu_affinity(), limits.core_count.cgroup_id));
   if (limits.memory_bytes.value < static_cast<double>(info.memory_bytes())) {
     info.set_memory_limit_bytes(static_cast<uint64_t>(limits.memory_bytes.value));
     info.set_memory_cgroup_id(limits.memory_bytes.cgroup_id);
@@ -72,6 +76,8 @@ uint64_t get_process_peak_memory_bytes() {
   const size_t position = status.find(kLabel);
   return position == Bytes::npos ? 0 : std::stoull(status.substr(position + kLabel.size())) << 10;
 }
+
+void limit_malloc_arenas() { ::mallopt(M_ARENA_MAX, 1); }
 
 void release_process_memory() {
   ::malloc_trim(0);

@@ -7,8 +7,10 @@
 #include "checkpoint/replica_server.h"
 #include "checkpoint/store_maintainer.h"
 #include "common/text.h"
+#include "worker/dataset_prober.h"
 #include "worker/job_runner.h"
 #include "worker/leader_link.h"
+#include "worker/link_prober.h"
 #include "worker/metadata_holder.h"
 #include "worker/storage_monitor.h"
 
@@ -66,7 +68,9 @@ class Worker::Implementation {
         runner_(options_, environment_, storage_.get_file_system(), archive_file_systems_, store_,
                 checkpoint_writer_, shard_loader_, make_notifier()),
         link_(environment_.network, runtime_, options_.coordinator_addresses, options_.failure_timeout,
-              [this] { loop_.wake_loop(); }) {
+              [this] { loop_.wake_loop(); }),
+        dataset_prober_(environment_, get_shared_storage_timeout(options_)),
+        link_prober_(environment_.network, runtime_, options_.failure_timeout / 2) {
     storage_.enable_timeouts();
     loop_.start_loop([this] { return run_control_iteration(); });
   }
@@ -108,6 +112,8 @@ class Worker::Implementation {
                           directive_.checkpoint_cost_seconds(), directive_.faults_per_second()});
     }
     update_prefetch();
+    update_probes();
+    update_core_set();
     update_archive_wait(shutdown_deadline || directive_.is_member_shutting_down());
 
     const Instant now = runtime_.get_time();
@@ -163,6 +169,24 @@ class Worker::Implementation {
     }
   }
 
+  void update_probes() {
+    const proto::ProbeOrder& order = directive_.probe_order();
+    const bool is_urgent = order.is_urgent() || probe_errors_.ByteSizeLong() > 0;
+    const Duration interval = is_urgent ? options_.failure_timeout / 5 : 6 * options_.failure_timeout;
+    probe_errors_.Clear();
+    dataset_prober_.update_probes(order, interval, probe_errors_);
+    link_prober_.update_probe(order, interval, probe_errors_);
+  }
+
+  // The leader discounts the wait for a shared core, so it would miss a CPU quota that is set after the
+  // start.
+  void update_core_set() {
+    if (const Instant now = runtime_.get_time(); now >= next_core_set_time_) {
+      next_core_set_time_ = now + options_.failure_timeout / 5;
+      environment_.describe_cores(info_);
+    }
+  }
+
   // The other half of the timeout is left for the commit.
   void update_archive_wait(bool is_limited) {
     if (std::exchange(is_archive_wait_limited_, is_limited) != is_limited) {
@@ -183,7 +207,8 @@ class Worker::Implementation {
 
   void send_heartbeat(bool is_shutting_down) {
     proto::Heartbeat heartbeat;
-    *heartbeat.mutable_worker() = options_.info;
+    *heartbeat.mutable_worker() = info_;
+    *heartbeat.mutable_probe_errors() = probe_errors_;
     heartbeat.set_is_shutting_down(is_shutting_down);
     shard_loader_.fill_heartbeat(heartbeat);
     runner_.fill_heartbeat(heartbeat);
@@ -293,6 +318,11 @@ class Worker::Implementation {
 
   // Only the control thread uses these.
   LeaderLink link_;
+  DatasetProber dataset_prober_;
+  LinkProber link_prober_;
+  proto::ProbeErrors probe_errors_;
+  proto::WorkerInfo info_ = options_.info;
+  Instant next_core_set_time_{};
   proto::Directive directive_;  // the latest full one
   uint64_t leader_term_ = 0;    // of the latest directive of any kind
   std::shared_ptr<RunState> run_;

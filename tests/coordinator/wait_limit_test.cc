@@ -15,6 +15,9 @@ using namespace std::chrono_literals;
 class WaitLimitTest : public RunningJobTest {
  protected:
   WaitLimitTest() {
+    // It stores replicas, but its build keeps it from being a spare.
+    heartbeats_["storage"].mutable_worker()->set_build_commit("0123abcd");
+    start_workers({"storage"});
     set_startup_seconds(1);
     set_synchronous(false);
   }
@@ -85,8 +88,6 @@ TEST_F(WaitLimitTest, CachesWhoseHoldersAreLostAreRebuiltAtTheWaitLimit) {
   for (const char* name : {"c", "d"}) {
     store_piece(name, edit_stored_job("a").pieces(0));
   }
-  start_workers({"e"});
-  state_.now += 1s;
   for (const char* name : {"a", "b"}) {
     mark_worker_lost(state_, state_.workers.at(name), "power loss");
   }
@@ -168,13 +169,13 @@ TEST_F(SilentMemberTest, ItGetsTheFailureTimeoutWhileTheCostIsUnknown) {
 }
 
 TEST_F(SilentMemberTest, WithoutASpareItsSilenceCountsTowardsTheWaitLimit) {
-  state_.record.add_draining_machines("c");
+  submit_job(1, {}, "other");
   EXPECT_EQ(measure_detection(), 6000);
   EXPECT_TRUE(get_job().generation.move);
 }
 
 TEST_F(SilentMemberTest, WithoutASpareASynchronousJobWaitsForTheTimeoutAndTheGracePeriod) {
-  state_.record.add_draining_machines("c");
+  submit_job(1, {}, "other");
   set_synchronous(true);
   EXPECT_EQ(measure_detection(), 10'000);
   EXPECT_EQ(count_seconds_until_shrinking(), 30);

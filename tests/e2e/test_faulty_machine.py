@@ -19,7 +19,6 @@ def restart_without_dataset(cluster, workers, dataset):
     restart_processes(cluster, workers)
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=False, reason="journal/faults-counted-per-worker.md")
 def test_job_leaves_a_machine_whose_many_workers_lack_the_dataset(start_cluster, small_dataset):
     timeout_seconds = 2
     workers_per_machine = 4
@@ -38,13 +37,14 @@ def test_job_leaves_a_machine_whose_many_workers_lack_the_dataset(start_cluster,
     )
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=False, reason="journal/common-cause-never-expired.md")
 def test_spare_takes_the_partition_after_the_dataset_returns_only_to_spares(start_cluster, small_dataset):
     timeout_seconds = 2
     cluster = start_cluster("--failure-timeout", timeout_seconds, machines=3)
     restart_without_dataset(cluster, cluster.get_process_names("worker"), small_dataset)
     job_id = cluster.submit_job(small_dataset, 1, *JOB_FLAGS)
-    progress = cluster.wait_for_progress(job_id, lambda progress: "failed 5 times" in progress["reason"])
+    progress = cluster.wait_for_progress(
+        job_id, lambda progress: "cannot open the dataset" in progress["reason"]
+    )
     faulty_worker = re.search(r"worker-\d", progress["reason"])[0]
     for name in set(cluster.get_process_names("worker")) - {faulty_worker}:
         pid = str(cluster.processes[name]["pid"])

@@ -94,7 +94,8 @@ bool FaultInjector::may_caches_be_rebuilt() const {
     return job.config.rebalance && job.config.staleness > 0;
   });
   // A slow return may take a third of the wait.
-  return durability_checker_.has_destroyed_pieces() || total_fault_time_ >= (has_short_wait_limit ? 2s : 2 * scenario_.failure_timeout);
+  return durability_checker_.has_destroyed_pieces() ||
+         total_fault_time_ >= (has_short_wait_limit ? 2s : 2 * scenario_.failure_timeout);
 }
 
 std::vector<std::string> FaultInjector::list_fault_events() {
@@ -220,8 +221,11 @@ Duration FaultInjector::draw_fault_duration() {
   if (scenario_.fault_mix == FaultMix::kBrief) {
     const auto inject = latest_kind_->inject;
     // Retransmissions prolong a cut's silence to up to twice its duration.
-    const bool is_cut = inject == &FaultInjector::isolate_machine || inject == &FaultInjector::isolate_minority || inject == &FaultInjector::cut_one_direction;
-    if (scenario_.jobs[0].worker_count < scenario_.worker_count && (is_cut || inject == &FaultInjector::pause_worker)) {
+    const bool is_cut = inject == &FaultInjector::isolate_machine ||
+                        inject == &FaultInjector::isolate_minority ||
+                        inject == &FaultInjector::cut_one_direction;
+    if (scenario_.jobs[0].worker_count < scenario_.worker_count &&
+        (is_cut || inject == &FaultInjector::pause_worker)) {
       return random_.draw_duration(timeout / 20, is_cut ? 1s : 2s);
     }
     return random_.draw_duration(timeout / 20, get_max_brief_duration(scenario_));

@@ -183,7 +183,9 @@ void observe_training(const TrainingObservers& observers, Node& node, WorkerEnvi
   };
   environment.open_dataset = [&node, open_dataset = environment.open_dataset](const std::string& location,
                                                                               const DatasetOptions& options) {
-    record_event("shard read");
+    if (const bool is_probe = options.expected_checksum.empty(); !is_probe) {
+      record_event("shard read");
+    }
     while (node.dataset_blockage_count > 0) {
       node.process->sleep_for(100ms);
     }

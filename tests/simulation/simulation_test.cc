@@ -211,7 +211,8 @@ std::vector<Scenario> draw_outages(const std::string& fault_kind, Duration durat
 }
 
 TEST(SimulationTest, PauseOfTwoSecondsCausesNoRecovery) {
-  EXPECT_FALSE(expect_no_violation(draw_outages("pause of a worker", 2s, 3)).contains("graph kept in memory"));
+  EXPECT_FALSE(
+      expect_no_violation(draw_outages("pause of a worker", 2s, 3)).contains("graph kept in memory"));
 }
 
 // A quarter of the pauses hit the spare.

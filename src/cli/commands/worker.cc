@@ -133,6 +133,7 @@ void run_worker(const WorkerArguments& arguments) {
   // A file size limit then fails a write, as a full disk does, instead of ending the process.
   std::signal(SIGXFSZ, SIG_IGN);
   raise_descriptor_limit();
+  limit_malloc_arenas();
   const ClusterConfig cluster = read_cluster_config(arguments.cluster_file);
   if (cluster.coordinators.empty()) {
     throw_error(ErrorCode::kInvalidArgument,
@@ -151,6 +152,7 @@ void run_worker(const WorkerArguments& arguments) {
       make_worker_environment(get_system_runtime(), *network, get_system_file_system());
   environment.get_peak_memory_bytes = get_process_peak_memory_bytes;
   environment.release_memory = release_process_memory;
+  environment.describe_cores = describe_cores;
   environment.get_thread_times = read_thread_times;
   WorkerOptions options = make_worker_options(arguments, cluster);
   options.info.set_transfer_url(

@@ -48,7 +48,7 @@ using JobPartition = std::pair<std::string, PartitionId>;
 struct Worker {
   proto::WorkerInfo info;
   WorkerStatus status = WorkerStatus::kUnconfirmed;
-  Instant status_time;
+  Instant status_time;  // or of the end of a dataset error, which is a return for its jobs
   bool was_lost_in_term = false;
   bool has_shut_down = false;  // Its latest loss followed a SIGTERM.
   WorkerFaults faults;
@@ -58,6 +58,7 @@ struct Worker {
   std::string job_id;
   std::optional<PartitionId> partition;
   JobPartition prefetched_partition;  // see spare_prefetch.h
+  proto::ProbeOrder probe_order;      // see candidate_probes.h
 
   // From the latest heartbeat. A run is a job ID and a generation.
   uint64_t highest_leader_term = 0;
@@ -68,6 +69,7 @@ struct Worker {
   bool has_storage_failed = false;
   proto::DiskSpace disk_space;
   std::string hang_reason;
+  proto::ProbeErrors probe_errors;
   google::protobuf::RepeatedPtrField<proto::JobPiece> verified_pieces;
   // Null unless the worker is live. Up to release 0.3.0, workers report none.
   std::shared_ptr<const proto::MetadataStatus> metadata;

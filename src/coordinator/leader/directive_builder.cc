@@ -291,6 +291,7 @@ proto::Directive build_directive(const ClusterState& state, const Worker& worker
     }
   }
   add_retentions(state, worker, directive);
+  *directive.mutable_probe_order() = worker.probe_order;
   if (std::optional<proto::HolderList> list = make_missing_holder_list(state, worker)) {
     *directive.mutable_holder_list() = std::move(*list);
   }

@@ -98,13 +98,34 @@ std::optional<Fault> find_lost_uncommitted_piece(const ClusterState& state, cons
   return std::nullopt;
 }
 
+// A machine may be a whole rack, so its workers that reach a peer stay.
+void exclude_isolated_workers(ClusterState& state, const std::string& machine) {
+  for (auto& [name, worker] : state.workers) {
+    if (worker.info.machine() == machine && worker.probe_errors.is_isolated()) {
+      exclude_worker(state, worker,
+                     fmt::format("worker {} cannot reach the workers of other machines", name));
+    }
+  }
+}
+
 }  // namespace
 
 void exclude_overdue_members(ClusterState& state, const Job& job) {
   const auto exclude_member = [&](PartitionId partition, const std::string& cause) {
     exclude_worker(state, state.workers.at(get_member_name(job, partition)), cause);
   };
-  // Until then a suspect only changes places with a spare, since its link may be slow or its peer at fault.
+  std::set<std::string> isolated_machines;
+  for (const BrokenLink& link : find_broken_links(state, job)) {
+    if (const Worker& suspect = state.workers.at(get_member_name(job, link.suspect));
+        suspect.probe_errors.is_isolated()) {
+      isolated_machines.insert(suspect.info.machine());
+    }
+  }
+  for (const std::string& machine : isolated_machines) {
+    exclude_isolated_workers(state, machine);
+  }
+  // Until the wait limit another suspect only changes places with a spare, since its link may be slow or its
+  // peer at fault.
   if (has_reached_wait_limit(state, job, get_running_partition_count(job) - 1)) {
     for (const BrokenLink& link : find_broken_links(state, job)) {
       exclude_member(link.suspect, describe_broken_link(job, link));

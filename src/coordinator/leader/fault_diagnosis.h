@@ -21,7 +21,8 @@ struct Fault {
   PartitionId partition = 0;  // of that member
 };
 
-// Excludes the members that have missed the deadline for reaching their peers or for storing a checkpoint.
+// Excludes the members that have missed the deadline for reaching their peers or for storing a checkpoint,
+// and the isolated workers of a machine that has a broken link.
 void exclude_overdue_members(ClusterState& state, const Job& job);
 
 // A fault may also end by itself, as when a paused worker wakes up or an exclusion ends.

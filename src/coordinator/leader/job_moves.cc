@@ -50,7 +50,7 @@ void complete_move(ClusterState& state, Job& job) {
 // A queued job has no workers to move. It only asks for fewer, if it still has to and if they have the
 // memory.
 void shrink_queued_job(ClusterState& state, Job& job, const proto::Layout& layout, const std::string& error) {
-  const ClusterCapacity capacity(state);
+  const ClusterCapacity capacity(state, job);
   cancel_move(state, job);
   job.next_move_time = state.now + get_timeouts(state).grace_period;
   if (job.record.state() == proto::JobRecord::QUEUED && error.empty() &&

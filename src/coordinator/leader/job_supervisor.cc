@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/leader/candidate_probes.h"
 #include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/fault_diagnosis.h"
 #include "coordinator/leader/holder_selection.h"
@@ -157,10 +158,11 @@ void restart_generation(ClusterState& state, Job& job, const std::vector<std::st
   start_generation(state, job, workers, std::move(layout), plan.restores_caches, cause);
 }
 
-std::string describe_other_build(const ClusterState& state) {
+std::string describe_incompatible_worker(const ClusterState& state, const Job& job) {
   for (const auto& [name, worker] : state.workers) {
-    if (is_worker_in_service(state, worker) && !has_leader_build(worker)) {
-      return "; " + get_exclusion_reason(worker);
+    if (is_worker_in_service(state, worker) &&
+        (!has_leader_build(worker) || !describe_dataset_error(worker, job).empty())) {
+      return "; " + get_exclusion_reason(worker, job);
     }
   }
   return "";
@@ -180,7 +182,7 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
       !error.empty()) {
     reason += "; " + error;
   }
-  set_stall_reason(state, job, reason + describe_other_build(state));
+  set_stall_reason(state, job, reason + describe_incompatible_worker(state, job));
   const bool may_shrink = job.config.rebalance && vacancy_count < workers.size() && restore_error.empty();
   const bool needs_all_workers = !may_shrink || !outage.shrink_error.empty();
   if (needs_all_workers) {

@@ -1,6 +1,7 @@
 #include "coordinator/leader/reconciler.h"
 
 #include "coordinator/leader/cancellation.h"
+#include "coordinator/leader/candidate_probes.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/holder_selection.h"
@@ -104,6 +105,7 @@ void run_periodic_checks(ClusterState& state) {
     consider_rebalance(state, state.jobs.at(job_id));
   }
   plan_spare_prefetches(state);
+  plan_candidate_probes(state);
   repair_replicas(state);
   forget_expired_workers(state);
   plan_holder_change(state);

@@ -28,10 +28,10 @@ RestorePlan plan_queued_restore(const ClusterState& state, const Job& job) {
                       !job.queue_grace_period || !job.queue_grace_period->has_expired(state));
 }
 
-std::string describe_first_exclusion(const ClusterState& state) {
+std::string describe_first_exclusion(const ClusterState& state, const Job& job) {
   for (const auto& [name, worker] : state.workers) {
-    if (is_worker_in_service(state, worker) && !get_exclusion_reason(worker).empty()) {
-      return "; " + get_exclusion_reason(worker);
+    if (is_worker_in_service(state, worker) && !get_exclusion_reason(worker, job).empty()) {
+      return "; " + get_exclusion_reason(worker, job);
     }
   }
   return "";
@@ -49,7 +49,7 @@ std::string find_start_error(const ClusterState& state, const Job& job, const Cl
   const size_t partition_count = get_planned_partition_count(job);
   if (capacity.get_worker_count() < partition_count) {
     return fmt::format("the job needs {} workers, but the cluster has {} usable ones{}", partition_count,
-                       capacity.get_worker_count(), describe_first_exclusion(state));
+                       capacity.get_worker_count(), describe_first_exclusion(state, job));
   }
   const uint64_t memory_bytes = job.record.layout().worker_memory_bytes();
   if (const size_t count = capacity.count_fitting_workers(memory_bytes); count < partition_count) {
@@ -135,13 +135,15 @@ bool try_start_job(ClusterState& state, Job& job) {
 
 void schedule_queued_jobs(ClusterState& state) {
   const ClusterCapacity capacity(state);
+  const bool has_dataset_error = std::ranges::any_of(
+      state.workers, [](const auto& item) { return !item.second.probe_errors.dataset_errors().empty(); });
   std::vector<QueueEntry> entries;
   for (const std::string& job_id : state.unfinished_job_ids) {
     Job& job = state.jobs.at(job_id);
     if (job.record.state() != proto::JobRecord::QUEUED || has_final_manifest(job)) {
       continue;
     }
-    if (is_replay(job.record)) {
+    if (is_replay(job.record) || has_dataset_error) {
       examine_queued_job(state, job, ClusterCapacity(state, job));
     } else {
       examine_queued_job(state, job, capacity);

@@ -6,6 +6,7 @@
 
 #include "common/backoff.h"
 #include "common/build_info.h"
+#include "coordinator/leader/candidate_probes.h"
 
 namespace halograph {
 namespace {
@@ -17,6 +18,10 @@ Instant get_backoff_deadline(const ClusterState& state, const WorkerFaults& faul
   const Timeouts timeouts = get_timeouts(state);
   return faults.last_fault_time + compute_backoff(timeouts.failure, timeouts.max_backoff,
                                                   int64_t{faults.fault_count} - kExcludingFaultCount);
+}
+
+bool is_last_fault_recent(const ClusterState& state, const Worker& worker) {
+  return state.now < worker.faults.last_fault_time + get_timeouts(state).failure;
 }
 
 void mark_faults_changed(ClusterState& state, const Worker& worker) {
@@ -81,14 +86,14 @@ void clear_worker_faults(ClusterState& state, Worker& worker) {
 }
 
 bool has_recent_fault(const ClusterState& state, const Worker& worker) {
-  return state.now < worker.faults.last_fault_time + get_timeouts(state).failure;
+  return worker.probe_errors.is_isolated() || is_last_fault_recent(state, worker);
 }
 
 void readmit_workers(ClusterState& state, const Job& job, size_t worker_count) {
   std::vector<Worker*> candidates;
   for (auto& [name, worker] : state.workers) {
     if (worker.faults.is_excluded && worker.storage_error.empty() && has_leader_build(worker) &&
-        is_worker_in_service(state, worker) && !has_recent_fault(state, worker) &&
+        is_worker_in_service(state, worker) && !is_last_fault_recent(state, worker) &&
         (worker.job_id.empty() || worker.job_id == job.record.job_id())) {
       candidates.push_back(&worker);
     }
@@ -126,7 +131,7 @@ bool has_leader_build(const Worker& worker) {
          (info.build_commit() == get_build_commit() && info.version() == get_version());
 }
 
-std::string get_exclusion_reason(const Worker& worker) {
+std::string get_exclusion_reason(const Worker& worker, const Job& job) {
   if (!has_leader_build(worker)) {
     return fmt::format("worker {} runs build {:.12}, expected the leader's build {:.12} of version {}",
                        worker.info.name(), worker.info.build_commit(), get_build_commit(), get_version());
@@ -134,7 +139,7 @@ std::string get_exclusion_reason(const Worker& worker) {
   if (!worker.storage_error.empty()) {
     return describe_storage_error(worker);
   }
-  return worker.faults.is_excluded ? worker.faults.cause : "";
+  return worker.faults.is_excluded ? worker.faults.cause : describe_dataset_error(worker, job);
 }
 
 }  // namespace halograph

@@ -28,7 +28,8 @@ void extend_exclusion(ClusterState& state, Worker& worker);
 // Ends the exclusion and forgets the faults.
 void clear_worker_faults(ClusterState& state, Worker& worker);
 
-// Whether the worker had a fault, or returned from a loss, within the last failure timeout.
+// Whether the worker had a fault, or returned from a loss, within the last failure timeout, or fails its link
+// probe.
 bool has_recent_fault(const ClusterState& state, const Worker& worker);
 
 // For a job that cannot run without `worker_count` further workers. Ends that many exclusions early, provided
@@ -43,7 +44,7 @@ void update_exclusions(ClusterState& state);
 // understand the leader's settings. Any other still stores replicas, and continues its running generation.
 bool has_leader_build(const Worker& worker);
 
-// Why the live worker gets no partition although its machine is in service, or empty.
-std::string get_exclusion_reason(const Worker& worker);
+// Why the live worker gets no partition of `job` although its machine is in service, or empty.
+std::string get_exclusion_reason(const Worker& worker, const Job& job = {});
 
 }  // namespace halograph

@@ -6,6 +6,7 @@
 
 #include "common/checksum.h"
 #include "common/random.h"
+#include "coordinator/leader/candidate_probes.h"
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/policy/placement.h"
@@ -78,9 +79,10 @@ PlacementCandidate make_candidate(const ClusterState& state, const Worker& worke
 
 bool is_worker_compatible(const Worker& worker, const Job& job) {
   const auto& members = job.record.members();
-  return has_leader_build(worker) && (!is_replay(job.record) || members.empty() ||
-                                      std::ranges::find(members, worker.info.instruction_set(),
-                                                        &proto::JobMember::instruction_set) != members.end());
+  return has_leader_build(worker) && describe_dataset_error(worker, job).empty() &&
+         (!is_replay(job.record) || members.empty() ||
+          std::ranges::find(members, worker.info.instruction_set(), &proto::JobMember::instruction_set) !=
+              members.end());
 }
 
 std::vector<std::string> select_idle_workers(const ClusterState& state, const Job& job, size_t worker_count,

@@ -9,7 +9,8 @@
 
 namespace halograph {
 
-// Whether the worker has the leader's build and, for a replay that has run, one of its instruction sets.
+// Whether the worker has the leader's build, no dataset error and, for a replay that has run, one of its
+// instruction sets.
 bool is_worker_compatible(const Worker& worker, const Job& job);
 
 // Up to `worker_count` idle workers for `job`, beside `kept_workers`, whose hosts have the memory. Of equally

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/worker_name.h"
+#include "coordinator/leader/candidate_probes.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/rollback_guard.h"
@@ -80,6 +81,8 @@ void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat) {
   if (worker.status != WorkerStatus::kLive || worker.info.incarnation() != heartbeat.worker().incarnation()) {
     register_worker(state, worker, heartbeat.worker());
   }
+  worker.info.set_core_count(heartbeat.worker().core_count());
+  worker.info.set_core_set_id(heartbeat.worker().core_set_id());
   apply_metadata_report(state, worker, heartbeat);
   if (std::exchange(worker.is_shutting_down, heartbeat.is_shutting_down()) != worker.is_shutting_down) {
     state.last_shutdown_time = state.now;
@@ -95,6 +98,7 @@ void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat) {
     state.pending.outdated_job_ids.insert(worker.job_id);
   }
   apply_storage_status(state, worker, heartbeat);
+  apply_probe_errors(state, worker, heartbeat.probe_errors());
   worker.hang_reason = heartbeat.hang_reason();
   worker.verified_pieces = heartbeat.verified_pieces();
   if (heartbeat.has_inventory() || !heartbeat.stored_jobs().empty() || !heartbeat.removed_job_ids().empty()) {

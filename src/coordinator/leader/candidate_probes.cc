@@ -1,0 +1,100 @@
+#include "coordinator/leader/candidate_probes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "coordinator/leader/link_diagnosis.h"
+
+namespace halograph {
+namespace {
+
+constexpr size_t kMaxPeerCount = 5;
+// With one peer, either end of the link could be at fault.
+constexpr int kMinPeerCount = 2;
+
+// One live worker of each of a few machines, spread over the list of machine names.
+std::vector<const Worker*> select_peers(const ClusterState& state) {
+  std::map<std::string_view, const Worker*> machines;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.status == WorkerStatus::kLive) {
+      machines.emplace(worker.info.machine(), &worker);
+    }
+  }
+  std::vector<const Worker*> peers(std::min(kMaxPeerCount, machines.size()));
+  for (ptrdiff_t index = 0; index < std::ssize(peers); ++index) {
+    peers[index] = std::next(machines.begin(), index * std::ssize(machines) / std::ssize(peers))->second;
+  }
+  return peers;
+}
+
+bool has_failed_attempt(const Job& job) {
+  return !job.failures.failed_machines.empty() || job.failures.link_restart_count > 0;
+}
+
+void add_job(const Job& job, proto::ProbeOrder& order) {
+  if (std::ranges::count(order.dataset_locations(), job.record.dataset_location()) == 0) {
+    order.add_dataset_locations(job.record.dataset_location());
+  }
+  const auto has_silent_peer = [](const PartitionStatus& status) {
+    return status.report && !status.report->silent_partitions().empty();
+  };
+  order.set_is_urgent(order.is_urgent() || has_failed_attempt(job) ||
+                      std::ranges::any_of(job.generation.partitions, has_silent_peer));
+}
+
+void add_peers(const std::vector<const Worker*>& peers, const Worker& worker, proto::ProbeOrder& order) {
+  for (const Worker* peer : peers) {
+    if (peer->info.machine() != worker.info.machine()) {
+      order.add_peer_addresses(peer->info.address());
+    }
+  }
+  if (order.peer_addresses_size() < kMinPeerCount) {
+    order.clear_peer_addresses();
+  }
+}
+
+}  // namespace
+
+void plan_candidate_probes(ClusterState& state) {
+  std::map<std::string, proto::ProbeOrder> orders;  // by Worker::job_id, which is empty for an idle worker
+  for (const std::string& job_id : state.unfinished_job_ids) {
+    const Job& job = state.jobs.at(job_id);
+    add_job(job, orders[""]);
+    if (has_failed_attempt(job) || (job.generation.outage && !find_broken_links(state, job).empty())) {
+      add_job(job, orders[job_id]);
+    }
+  }
+  const std::vector<const Worker*> peers = select_peers(state);
+  for (auto& [name, worker] : state.workers) {
+    proto::ProbeOrder order;
+    if (const auto entry = orders.find(worker.job_id); entry != orders.end()) {
+      order = entry->second;
+      order.mutable_dataset_roots()->Assign(state.config.dataset_roots.begin(),
+                                            state.config.dataset_roots.end());
+      add_peers(peers, worker, order);
+    }
+    if (order.SerializeAsString() != worker.probe_order.SerializeAsString()) {
+      worker.probe_order = std::move(order);
+      state.pending.outdated_workers.insert(name);
+    }
+  }
+}
+
+void apply_probe_errors(ClusterState& state, Worker& worker, const proto::ProbeErrors& errors) {
+  // After an outage of a shared dataset the workers pass one by one, and a job should wait for the others.
+  if (errors.dataset_errors_size() < worker.probe_errors.dataset_errors_size()) {
+    worker.status_time = state.now;
+  }
+  worker.probe_errors = errors;
+}
+
+std::string describe_dataset_error(const Worker& worker, const Job& job) {
+  const auto& errors = worker.probe_errors.dataset_errors();
+  const auto error = errors.find(job.record.dataset_location());
+  return error == errors.end() ? ""
+                               : fmt::format("worker {} cannot open the dataset: {}", worker.info.name(),
+                                             abbreviate_text(error->second, kMaxReasonBytes));
+}
+
+}  // namespace halograph
