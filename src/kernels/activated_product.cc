@@ -43,7 +43,7 @@ void multiply_activated_blocks(std::span<const ProductTerm> terms, const float* 
     compute_column_blocks<Float32Format, kRowCount, 2 * kHashVectorCount>(product, 0, column);
   }
   if (column < output.rows.column_count) {
-    compute_column_blocks<Float32Format, std::bit_ceil(kRowCount), kHashVectorCount>(product, 0, column);
+    compute_column_blocks<Float32Format, std::min(2 * kRowCount, 8U), kHashVectorCount>(product, 0, column);
   }
 }
 

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kScratchTileCount = 16;
 constexpr uint32_t kTileRowCount = 128;
 constexpr size_t kMinTilesPerChunk = 8;
+constexpr size_t kMinPrefetchedMatrixBytes = size_t{1} << 20;
 constexpr size_t kMaxGradientSumBytes = size_t{256} << 20;
 
 uint32_t get_max_width(const ModelSpec& spec) {
@@ -41,6 +42,8 @@ TileScheduler::TileScheduler(const ModelSpec& spec, LocalRowId owned_count, Thre
     : pool_(pool),
       tile_row_count_(kTileRowCount),
       chunk_count_(choose_chunk_count(spec, owned_count / tile_row_count_, pool.get_thread_count())),
+      is_prefetching_(std::max<size_t>(owned_count, spec.node_count) * get_max_width(spec) * sizeof(float) >=
+                      kMinPrefetchedMatrixBytes),
       scratch_(pool.get_thread_count()) {
   for (LargeVector<std::byte>& scratch : scratch_) {
     scratch.resize(kScratchTileCount * tile_row_count_ * std::max(get_max_width(spec), 32U) * sizeof(float));

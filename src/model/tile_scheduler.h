@@ -68,7 +68,9 @@ class TileScheduler {
       const size_t end = (chunk_index + 1) * tile_count / chunk_count;
       const ScopeExit chunk_guard([] { finish_chunk(); });
       for (size_t index = chunk_index * tile_count / chunk_count; index < end; ++index) {
-        get_prefetch_queue().start_tile();
+        if (is_prefetching_) {
+          get_prefetch_queue().start_tile();
+        }
         body(Tile(get_rows(index), index + 1 < end ? get_rows(index + 1) : RowRange(), chunk_index,
                   scratch_[thread_index]));
       }
@@ -81,6 +83,7 @@ class TileScheduler {
   ThreadPool& pool_;
   uint32_t tile_row_count_;
   uint32_t chunk_count_;
+  bool is_prefetching_;                          // false if the whole graph stays in the cache
   std::vector<LargeVector<std::byte>> scratch_;  // per thread
 };
 
