@@ -18,7 +18,7 @@ constexpr uint32_t kMaxTileRowCount = SparseMatrix::kMaxTileRowCount;
 // The fixed cost of a slice, in units of one entry.
 constexpr EdgeIndex kSliceCost = 32;
 // A source row is assumed to stay in the cache for this many tiles.
-constexpr uint32_t kCachedTileCount = 8;
+constexpr uint32_t kCachedTileCount = 4;
 // Tiles with more uncached rows per kSlotCount entries prefetch the row of every entry.
 constexpr uint32_t kMaxListedPrefetchRate = 5;
 // More source rows than this would evict each other from the level 2 cache before their use.
@@ -28,6 +28,13 @@ constexpr size_t kMaxQueuedBytes = size_t{128} << 10;
 constexpr uint32_t kMaxTrackedColumnCount = 1 << 20;
 // Each thread of a transposition reads all entries, so more threads would only add memory traffic.
 constexpr int kMaxTransposingThreadCount = 16;
+
+bool should_queue_rows(size_t row_count, size_t row_bytes) {
+  // A tile has too little arithmetic to hide more rows, and the kernel's own prefetches are closer to their
+  // use.
+  constexpr size_t kMaxQueuedRowCount = 768;
+  return row_count <= kMaxQueuedRowCount && row_count * row_bytes <= kMaxQueuedBytes;
+}
 
 // Returns ascending keys, each a degree followed by 8 bits of the row's index in `rows`.
 std::array<uint64_t, kMaxTileRowCount> sort_by_degree(const CsrMatrix& matrix, RowRange rows) {
@@ -266,7 +273,7 @@ void SparseMatrix::prefetch_tile(RowRange tile_rows, const MatrixView& source) c
   const size_t row_bytes = source.get_stride_bytes();
   const std::span entries = std::span(columns_).subspan(tile_offsets_[tile_index].entry);
   queue.add_indexed_rows(source,
-                         rows.size() * row_bytes <= kMaxQueuedBytes
+                         should_queue_rows(rows.size(), row_bytes)
                              ? rows
                              : entries.first(std::min(entries.size(), kPrefetchDistanceBytes / row_bytes)));
   // The queue reads the entries of a tile, so they come one tile before its source rows.
@@ -289,7 +296,7 @@ SparseMatrix::TileEntries SparseMatrix::get_tile_entries(RowRange tile_rows, siz
                   "tile_rows are a tile of the sparse matrix");
   const TileOffsets& begin = tile_offsets_[tile_index];
   const TileOffsets& end = tile_offsets_[tile_index + 1];
-  const bool is_queued = get_uncached_columns(tile_index).size() * row_bytes <= kMaxQueuedBytes;
+  const bool is_queued = should_queue_rows(get_uncached_columns(tile_index).size(), row_bytes);
   return {std::span(slices_).subspan(begin.slice, end.slice - begin.slice), columns_.data() + begin.entry,
           weights_.empty() ? nullptr : weights_.data() + begin.entry,
           std::span(columns_).subspan(begin.entry, is_queued ? 0 : end.entry - begin.entry)};
