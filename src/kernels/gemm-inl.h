@@ -35,22 +35,23 @@ struct Accumulators {
     }
   }
 
-  // Word k of row i of the left operand is left[i * row_step + k * depth_step].
+  // Word k of row i of the left operand is left[i * row_step + k * depth_step]. Row k of the right
+  // one starts at panel[k * panel_step].
   HWY_INLINE void add_product(const uint32_t* left, size_t row_step, size_t depth_step, const uint32_t* panel,
-                              size_t depth) {
+                              size_t panel_step, size_t depth) {
     constexpr size_t kSegmentDepth = 32;
     // A loop that may run zero times makes GCC keep two copies of the sums.
     do {
       const size_t segment_depth = std::min(depth, kSegmentDepth);
       get_prefetch_queue().prefetch_lines(segment_depth * kRowCount * kVectorCount / 2);
-      add_segment(left, row_step, depth_step, panel, segment_depth);
+      add_segment(left, row_step, depth_step, panel, panel_step, segment_depth);
       depth -= segment_depth;
     } while (depth > 0);
   }
 
   HWY_INLINE void add_segment(const uint32_t*& left, size_t row_step, size_t depth_step,
-                              const uint32_t*& panel, size_t depth) {
-    const uint32_t* panel_end = panel + depth * kPanelWidth;
+                              const uint32_t*& panel, size_t panel_step, size_t depth) {
+    const uint32_t* panel_end = panel + depth * panel_step;
     do {
       // The operand with fewer vectors stays in registers.
       constexpr bool kKeepsLeft = kRowCount < kVectorCount;
@@ -63,7 +64,7 @@ struct Accumulators {
                                                  load_words(panel + vector * kLaneCount), sums[row][vector]);
       }
       left += depth_step;
-      panel += kPanelWidth;
+      panel += panel_step;
     } while (panel != panel_end);
   }
 
@@ -72,7 +73,7 @@ struct Accumulators {
       const PackedMatrix& weights = term.weights->get_matrix();
       const size_t row_step = term.rows.stride * sizeof(typename Format::Element) / sizeof(uint32_t);
       add_product(static_cast<const uint32_t*>(term.rows.data) + first_row * row_step, row_step, 1,
-                  weights.words + weights.get_column_offset(column), weights.depth);
+                  weights.words + weights.get_column_offset(column), kPanelWidth, weights.depth);
     }
   }
 
@@ -89,14 +90,12 @@ struct Accumulators {
     }
   }
 
-  HWY_INLINE void store_sums(const MatrixView& rows, uint32_t first_row, uint32_t column) const {
+  HWY_INLINE void store_sums(const MatrixView& rows, uint32_t first_row, uint32_t column,
+                             bool bypasses_cache = false) const {
     float* output = rows.get_row(first_row) + column;
     HALOGRAPH_UNROLL
     for (uint32_t row = 0; row < kRowCount; ++row, output += rows.stride) {
-      HALOGRAPH_UNROLL
-      for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
-        hn::StoreU(sums[row][vector], kFloats, output + vector * kLaneCount);
-      }
+      store_block(sums[row], output, bypasses_cache);
     }
   }
 };

@@ -32,21 +32,22 @@ struct RowProduct {
     } else if (options.adds_input) {
       block.template add_rows<Format>(terms[0].rows, row, column);
     }
-    block.store_sums(output, row, column);
+    block.store_sums(output, row, column, options.bypasses_cache);
   }
 };
 
 // Computes the rows of `output` that belong to one panel of the left operand.
 struct TransposedProduct {
   const uint32_t* left_panel;
+  size_t left_row_step;
   PackedMatrix right;
   MatrixView output;
 
   template <typename Format, uint32_t kRowCount, uint32_t kVectorCount>
   HWY_INLINE void compute_block(uint32_t row, uint32_t column) const {
     Accumulators<Format, kRowCount, kVectorCount> block(nullptr);
-    block.add_product(left_panel + row, 1, kPanelWidth, right.words + right.get_column_offset(column),
-                      right.depth);
+    block.add_product(left_panel + row, 1, left_row_step, right.words + right.get_column_offset(column),
+                      right.get_row_step(), right.depth);
     block.template add_rows<Float32Format>(output, row, column);
     block.store_sums(output, row, column);
   }
@@ -96,8 +97,8 @@ void multiply_terms(std::span<const ProductTerm> terms, const MatrixView& output
 void multiply_transposed(const PackedMatrix& left, const PackedMatrix& right, const MatrixView& sums) {
   for (uint32_t row = 0; row < left.column_count; row += kPanelWidth) {
     const RowRange rows{row, std::min(row + kPanelWidth, left.column_count)};
-    compute_product(left.type,
-                    TransposedProduct{left.words + left.get_column_offset(row), right, sums.get_rows(rows)});
+    compute_product(left.type, TransposedProduct{left.words + left.get_column_offset(row),
+                                                 left.get_row_step(), right, sums.get_rows(rows)});
   }
 }
 
@@ -181,7 +182,9 @@ size_t get_packed_word_count(ElementType type, uint32_t row_count, uint32_t colu
 PackedMatrix pack_rows(const MatrixView& rows, std::span<uint32_t> buffer) {
   const ElementType type = get_product_type(rows.type);
   PackedMatrix packed{buffer.data(), type, get_depth(type, rows.row_count), rows.column_count};
-  if (rows.type == ElementType::kFloat32 && rows.stride == kPanelWidth) {
+  constexpr uint32_t kMaxUnpackedStride = 112;
+  if (rows.type == ElementType::kFloat32 && rows.stride > 0 && rows.stride <= kMaxUnpackedStride) {
+    packed.unpacked_stride = rows.stride;
     packed.words = static_cast<const uint32_t*>(rows.data);
     return packed;
   }

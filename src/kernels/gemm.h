@@ -23,17 +23,22 @@ struct PackedMatrix {
   ElementType type = ElementType::kFloat32;
   uint32_t depth = 0;
   uint32_t column_count = 0;
+  // Unless it is 0, the panels are instead side by side, in rows of this many words.
+  uint32_t unpacked_stride = 0;
+
+  size_t get_row_step() const { return unpacked_stride != 0 ? unpacked_stride : kPanelWidth; }
 
   size_t get_column_offset(uint32_t column) const {
-    return size_t{column / kPanelWidth} * kPanelWidth * depth + column % kPanelWidth;
+    return unpacked_stride != 0 ? column
+                                : size_t{column / kPanelWidth} * kPanelWidth * depth + column % kPanelWidth;
   }
 };
 
 // The size of the buffer that pack_rows needs.
 size_t get_packed_word_count(ElementType type, uint32_t row_count, uint32_t column_count);
 
-// The result has the product type. It refers to `buffer`, or to `rows` if they already have the packed
-// layout.
+// The result has the product type. It refers to `buffer`, or to `rows` if they are fp32 and so narrow
+// that their panels do not conflict in the cache's sets.
 PackedMatrix pack_rows(const MatrixView& rows, std::span<uint32_t> buffer);
 
 // The right operand of multiply_rows: a linear map from input_count to output_count columns.
@@ -68,6 +73,7 @@ struct ProductOptions {
   const float* bias = nullptr;  // [output.column_count], added to every row
   bool accumulate = false;      // whether to add to the values of `output`
   bool adds_input = false;      // whether to add the first term's rows instead, which are as wide as `output`
+  bool bypasses_cache = false;  // for `output`; see TileScheduler::should_bypass_cache
 };
 
 // output = the sum of rows * weights over `terms`. `output` is fp32.

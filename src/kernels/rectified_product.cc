@@ -28,13 +28,14 @@ constexpr double kMaxDensity = 0.65;
 // kPanelWidth columns of the dense operand and of the sums.
 struct Panel {
   const float* values;
+  size_t value_stride;  // equal within a group
   float* sums;
   size_t sum_stride;
 };
 
 Panel get_panel(const PackedMatrix& matrix, const MatrixView& sums, uint32_t column) {
   return {reinterpret_cast<const float*>(matrix.words) + matrix.get_column_offset(column),
-          sums.get_row(0) + column, sums.stride};
+          matrix.get_row_step(), sums.get_row(0) + column, sums.stride};
 }
 
 // By block of kBlockDepth and then by row of the sums. They are valid until the thread's next call.
@@ -55,7 +56,7 @@ bool has_enough_zeros(std::span<const uint64_t> masks, size_t value_count) {
 HWY_INLINE auto find_zeros(const void* values) { return hn::Eq(load_words(values), hn::Zero(kWords)); }
 
 // For kLaneCount columns of a panel: bit i is set if row i is not zero. There are at most kWordBits rows.
-HWY_INLINE void find_nonzero_rows(const uint32_t* words, size_t row_count, uint32_t* masks) {
+HWY_INLINE void find_nonzero_rows(const uint32_t* words, size_t row_step, size_t row_count, uint32_t* masks) {
   static constexpr auto kRowBits = [] {
     std::array<uint32_t, kWordBits> values{};
     for (uint32_t row = 0; row < kWordBits; ++row) {
@@ -66,8 +67,8 @@ HWY_INLINE void find_nonzero_rows(const uint32_t* words, size_t row_count, uint3
   WordVector bits = hn::Zero(kWords);
 #pragma GCC unroll 4
   for (size_t row = 0; row < row_count; ++row) {
-    bits = hn::Or(bits,
-                  hn::IfThenZeroElse(find_zeros(words + row * kPanelWidth), hn::Set(kWords, kRowBits[row])));
+    bits =
+        hn::Or(bits, hn::IfThenZeroElse(find_zeros(words + row * row_step), hn::Set(kWords, kRowBits[row])));
   }
   hn::StoreU(bits, kWords, masks);
 }
@@ -75,14 +76,15 @@ HWY_INLINE void find_nonzero_rows(const uint32_t* words, size_t row_count, uint3
 std::span<const uint64_t> make_column_masks(const PackedMatrix& matrix) {
   const std::span masks = allocate_masks(matrix.depth, matrix.column_count);
   uint64_t* mask = masks.data();
+  const size_t row_step = matrix.get_row_step();
   for (uint32_t row = 0; row < matrix.depth; row += kBlockDepth) {
     const uint32_t lower_count = std::min(matrix.depth - row, kWordBits);
     const uint32_t upper_count = std::min(matrix.depth - row - lower_count, kWordBits);
     for (uint32_t column = 0; column < matrix.column_count; column += kLaneCount) {
-      const uint32_t* words = matrix.words + matrix.get_column_offset(column) + row * kPanelWidth;
+      const uint32_t* words = matrix.words + matrix.get_column_offset(column) + row * row_step;
       uint32_t halves[2][kLaneCount];
-      find_nonzero_rows(words, lower_count, halves[0]);
-      find_nonzero_rows(words + lower_count * kPanelWidth, upper_count, halves[1]);
+      find_nonzero_rows(words, row_step, lower_count, halves[0]);
+      find_nonzero_rows(words + lower_count * row_step, row_step, upper_count, halves[1]);
       for (size_t lane = 0; lane < kLaneCount; ++lane) {
         *mask++ = halves[0][lane] | uint64_t{halves[1][lane]} << kWordBits;
       }
@@ -120,16 +122,18 @@ std::span<const uint64_t> make_row_masks(const MatrixView rows) {
   return masks;
 }
 
-// Adds to row i of the sums of `group` its rows k in `masks`, times get_factors(i)[k * kFactorStep].
-template <size_t kFactorStep, typename GetFactors>
+// Adds to row i of the sums of `group` its rows k in `masks`, times get_factors(i)[k * factor_step].
+template <typename GetFactors>
 HWY_NOINLINE void add_selected_rows(const Panel* group, std::span<const uint64_t> masks,
-                                    uint32_t sum_row_count, const GetFactors get_factors) {
+                                    uint32_t sum_row_count, size_t factor_step,
+                                    const GetFactors get_factors) {
   constexpr size_t kVectorCount = kGroupPanelCount * kPanelVectorCount;
+  const size_t value_stride = group->value_stride;
   for (size_t depth = 0; !masks.empty(); depth += kBlockDepth, masks = masks.subspan(sum_row_count)) {
     const float* blocks[kGroupPanelCount];
     HALOGRAPH_UNROLL
     for (size_t panel = 0; panel < kGroupPanelCount; ++panel) {
-      blocks[panel] = group[panel].values + depth * kPanelWidth;
+      blocks[panel] = group[panel].values + depth * value_stride;
     }
     for (uint32_t sum_row = 0; sum_row < sum_row_count; ++sum_row) {
       if (sum_row % 4 == 0) {
@@ -139,7 +143,7 @@ HWY_NOINLINE void add_selected_rows(const Panel* group, std::span<const uint64_t
       if (mask == 0) {
         continue;
       }
-      const float* factors = get_factors(sum_row) + depth * kFactorStep;
+      const float* factors = get_factors(sum_row) + depth * factor_step;
       FloatVector sums[kVectorCount];
       HALOGRAPH_UNROLL
       for (FloatVector& sum : sums) {
@@ -147,10 +151,10 @@ HWY_NOINLINE void add_selected_rows(const Panel* group, std::span<const uint64_t
       }
       do {
         const size_t row = hwy::Num0BitsBelowLS1Bit_Nonzero64(mask);
-        const FloatVector factor = hn::Set(kFloats, factors[row * kFactorStep]);
+        const FloatVector factor = hn::Set(kFloats, factors[row * factor_step]);
         HALOGRAPH_UNROLL
         for (size_t vector = 0; vector < kVectorCount; ++vector) {
-          const float* values = blocks[vector / kPanelVectorCount] + row * kPanelWidth;
+          const float* values = blocks[vector / kPanelVectorCount] + row * value_stride;
           sums[vector] = hn::MulAdd(
               factor, hn::LoadU(kFloats, values + vector % kPanelVectorCount * kLaneCount), sums[vector]);
         }
@@ -185,7 +189,7 @@ void multiply_nonzero_columns(const PackedMatrix& left, std::span<const Transpos
   const std::span masks = panel_count > 0 ? make_column_masks(left) : std::span<const uint64_t>();
   panel_count = has_enough_zeros(masks, size_t{left.depth} * left.column_count) ? panel_count : 0;
   for (size_t index = 0; index < panel_count; index += kGroupPanelCount) {
-    add_selected_rows<kPanelWidth>(&panels[index], masks, left.column_count, [left](uint32_t column) {
+    add_selected_rows(&panels[index], masks, left.column_count, left.get_row_step(), [left](uint32_t column) {
       return reinterpret_cast<const float*>(left.words) + left.get_column_offset(column);
     });
   }
@@ -212,7 +216,7 @@ void multiply_nonzero_rows(std::span<const ProductTerm> terms, const MatrixView&
     for (size_t panel = 0; panel < kGroupPanelCount; ++panel) {
       group[panel] = get_panel(terms.back().weights->get_matrix(), output, column + panel * kPanelWidth);
     }
-    add_selected_rows<1>(group, masks, rows.row_count, [rows](uint32_t row) { return rows.get_row(row); });
+    add_selected_rows(group, masks, rows.row_count, 1, [rows](uint32_t row) { return rows.get_row(row); });
   }
 }
 
@@ -229,8 +233,8 @@ HWY_EXPORT(multiply_nonzero_rows);
 void add_transposed_products(const PackedMatrix& left, std::span<const TransposedTerm> terms) {
   for (const auto& [right, sums] : terms) {
     check_invariant(left.type == ElementType::kFloat32 && right.type == left.type && sums.type == left.type &&
-                        left.depth == right.depth && sums.row_count == left.column_count &&
-                        sums.column_count == right.column_count,
+                        left.depth == right.depth && right.get_row_step() == terms[0].right.get_row_step() &&
+                        sums.row_count == left.column_count && sums.column_count == right.column_count,
                     "the operands of add_transposed_products are fp32 and have matching shapes");
   }
   HALOGRAPH_DISPATCH(multiply_nonzero_columns)(left, terms);

@@ -14,7 +14,7 @@ struct TransposedTerm {
   MatrixView sums;
 };
 
-// add_transposed_product of `left`, which has the zeros, with each of `terms`.
+// add_transposed_product of `left`, which has the zeros, with each of `terms`, which have equal row steps.
 void add_transposed_products(const PackedMatrix& left, std::span<const TransposedTerm> terms);
 
 // multiply_rows, where the rows of the last term have the zeros.

@@ -64,6 +64,15 @@ void Aggregation::copy_own_rows(const Tile& tile, const Matrix& sources, const M
   copy_rows(sources.get_view(), output, {.source_rows = &context_.training_rows[tile.get_rows().begin]});
 }
 
+void Aggregation::prefetch_own_rows(const Tile& tile, const Matrix& sources) const {
+  if (destination_count_ == context_.owned_count) {
+    return tile.prefetch_next_rows(sources);
+  }
+  const RowRange next = tile.get_next_rows();
+  get_prefetch_queue().add_indexed_rows(sources.get_view(),
+                                        context_.training_rows.subspan(next.begin, next.get_row_count()));
+}
+
 void Aggregation::store_gradient(const Tile& tile, const MatrixView& gradient,
                                  const Matrix& scaled_gradients) const {
   copy_rows(gradient, scaled_gradients.get_rows(tile.get_rows()), {.row_scales = get_scales(scales_, tile)});

@@ -32,6 +32,8 @@ class Aggregation {
   MatrixView select_own_rows(const Tile& tile, const Matrix& sources, const MatrixView& buffer) const;
   // The same for training rows, always into `output`.
   void copy_own_rows(const Tile& tile, const Matrix& sources, const MatrixView& output) const;
+  // Queues those rows of the next tile.
+  void prefetch_own_rows(const Tile& tile, const Matrix& sources) const;
 
   // For a destination tile: stores `gradient`, multiplied by the scales, in `scaled_gradients`.
   void store_gradient(const Tile& tile, const MatrixView& gradient, const Matrix& scaled_gradients) const;

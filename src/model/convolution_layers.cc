@@ -191,8 +191,12 @@ class SourceSideConvolution final : public Convolution {
 
   void compute_messages(Tile tile, const MatrixView& input_rows) override {
     if (transforms_first_) {
-      tile.prefetch_next_rows(messages_);
-      multiply_rows(input_rows, neighbor_weight_.get_forward(), messages_.get_rows(tile.get_rows()));
+      const bool bypasses_cache = context_.scheduler.should_bypass_cache(messages_);
+      if (!bypasses_cache || is_int16()) {
+        tile.prefetch_next_rows(messages_);
+      }
+      multiply_rows(input_rows, neighbor_weight_.get_forward(), messages_.get_rows(tile.get_rows()),
+                    {.bypasses_cache = bypasses_cache});
     }
   }
 
@@ -201,6 +205,9 @@ class SourceSideConvolution final : public Convolution {
       return aggregate_and_multiply(tile, output, nullptr);
     }
     get_aggregation().aggregate_rows(tile, messages_, output);
+    if (self_weight_ != nullptr) {
+      get_aggregation().prefetch_own_rows(tile, input_);
+    }
     const ProductTerm term{select_own_rows(tile), self_weight_ ? &self_weight_->get_forward() : nullptr};
     multiply_rows({&term, self_weight_ ? 1U : 0U}, output, {.bias = bias_.values.data(), .accumulate = true});
   }
