@@ -20,6 +20,9 @@ export function setCoordinatorUrls(coordinatorUrls) {
   if (coordinatorUrls.includes(OWN_URL)) urls = [...new Set([OWN_URL, ...coordinatorUrls])];
 }
 
+// The coordinator that answers instead of the one that served the page, or null.
+export const getFallbackUrl = () => (urlIndex === 0 ? null : urls[urlIndex]);
+
 async function fetchJson(url, method, path, { body, timeoutSeconds }, headers) {
   try {
     const response = await fetch(url + path, {

@@ -1,6 +1,6 @@
 // Says what a cancellation keeps and loses, asks for confirmation, and cancels the job.
 import { sendRequest } from "./api.js";
-import { getDisplayedState } from "./components.js";
+import { getDisplayedState, hasJobEnded } from "./components.js";
 import { getElement, updateChildren } from "./dom.js";
 import { formatCount } from "./format.js";
 
@@ -23,8 +23,13 @@ async function cancelJob(jobId, save) {
   }
 }
 
+const countUnsavedSteps = (job) => job.step - (job.saved_step ?? 0);
+
 function describeConsequences(job, canSave) {
-  const unsavedCount = job.step - (job.saved_step ?? 0);
+  if (hasJobEnded(job)) return `The job has ended: ${job.reason || job.state}.`;
+  const unsavedCount = countUnsavedSteps(job);
+  if (job.step === 0) return "The job has computed no step yet.";
+  if (unsavedCount === 0) return `Its current step, ${formatCount(job.step)}, is saved, so it can be resumed.`;
   const checkpoint =
     job.saved_step === null ? "It has no checkpoint" : `Step ${formatCount(job.saved_step)} is saved`;
   const loss = `${checkpoint}, so ${formatCount(unsavedCount)} computed steps would be lost`;
@@ -39,7 +44,9 @@ export function renderCancelDialog(job) {
   updateChildren(getElement("cancel-question"), `Cancel ${job.name || job.job_id}, owned by ${job.owner}?`);
   updateChildren(getElement("cancel-consequences"), describeConsequences(job, canSave));
   updateChildren(saveButton, canSave ? "Save and cancel" : "Cancel job");
-  discardButton.hidden = !canSave && job.step === (job.saved_step ?? 0);
+  updateChildren(getElement("close-dialog"), hasJobEnded(job) ? "Close" : "Keep the job");
+  saveButton.hidden = hasJobEnded(job);
+  discardButton.hidden = hasJobEnded(job) || (!canSave && countUnsavedSteps(job) === 0);
   saveButton.onclick = () => cancelJob(job.job_id, true);
   discardButton.onclick = () => cancelJob(job.job_id, false);
 }

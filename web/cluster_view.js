@@ -3,7 +3,7 @@ import { MAX_COMPARED_COUNT } from "./comparison_view.js";
 import { createFacts, createNote, createStateBadge, getDisplayedState, hasJobEnded } from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatByteCount, formatCount } from "./format.js";
-import { JOB_COLUMNS, createJobLink, formatSetting, getJobName } from "./job_columns.js";
+import { JOB_COLUMNS, PRIORITY_COLUMN, createJobLink, formatSetting, getJobName } from "./job_columns.js";
 import { MACHINE_COLUMN, Table, compareValues, createColumn } from "./table.js";
 
 const JOBS_PER_PAGE = 200;
@@ -13,8 +13,11 @@ const WORKER_COLUMNS = {
   Worker: createColumn("name"),
   Machine: MACHINE_COLUMN,
   State: {
-    getValue: (worker) => worker.state,
-    createCell: (worker) => [createStateBadge(worker.state), createNote(worker.exclusion_reason ?? "")],
+    getValue: getDisplayedState,
+    createCell: (worker) => [
+      createStateBadge(getDisplayedState(worker)),
+      createNote(worker.exclusion_reason ?? ""),
+    ],
   },
   Job: createColumn("job_id", (jobId) => jobId && createJobLink(jobId, jobId)),
   Partition: createColumn("partition"),
@@ -33,6 +36,8 @@ let displayedData = {};
 
 const countInState = (items, ...states) =>
   items.filter((item) => states.includes(getDisplayedState(item))).length;
+
+const isWorkerHealthy = (worker) => ["idle", "busy"].includes(getDisplayedState(worker));
 
 const sortByKey = (items, getKey) =>
   items?.toSorted((first, second) => compareValues(getKey(first), getKey(second)));
@@ -56,6 +61,7 @@ function renderJobTable(table, jobs, names = []) {
   const columns = {
     Job: { ...Job, createCell: (job) => [createCheckbox(job), Job.createCell(job)] },
     State,
+    ...(table === unfinishedTable && { Priority: PRIORITY_COLUMN }),
     Step,
     ...(shownNames.length > 0 && { Settings }),
     ...otherColumns,
@@ -121,7 +127,7 @@ function renderData(data) {
   // Workers that need attention come first.
   workerTable.renderItems(
     WORKER_COLUMNS,
-    sortByKey(applyFilter(workers), (worker) => [["idle", "busy"].includes(worker.state), worker.name]),
+    sortByKey(applyFilter(workers), (worker) => [isWorkerHealthy(worker), worker.name]),
   );
   renderJobTable(endedTable, applyFilter(listEndedJobs(data)), latest?.differing_settings);
   getElement("load-older").hidden = !latest?.next_before;

@@ -1,5 +1,6 @@
 // Shows the age of the displayed data, and a warning while it is out of date.
-import { getElement, updateChildren } from "./dom.js";
+import { getFallbackUrl } from "./api.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatDuration, formatTime } from "./format.js";
 
 const MAX_REPLY_SECONDS = 1.5;
@@ -11,8 +12,15 @@ function formatWarning({ requestTime, hasReply }, pendingSeconds, error) {
   return `${summary}: ${error?.message ?? "waiting for a reply"}. Retrying.`;
 }
 
+function createFallbackNotice(url) {
+  const link = createElement("a", { href: `${url}/${location.hash}` }, url);
+  return ["Another coordinator supplies this data. If this page does not reload, open ", link];
+}
+
 // `poller` is null while no user is signed in.
 export function renderConnectionStatus(poller) {
+  const fallbackUrl = getFallbackUrl();
+  updateChildren(getElement("fallback-address"), fallbackUrl && createFallbackNotice(fallbackUrl));
   if (!poller) {
     updateChildren(getElement("connection-warning"));
     return;

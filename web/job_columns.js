@@ -1,5 +1,5 @@
 // The columns of the tables of jobs.
-import { createNote, createStateBadge, createStepProgress, getDisplayedState } from "./components.js";
+import { createJobBadges, createNote, createStepProgress, getDisplayedState } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatCount, formatDuration, formatTime } from "./format.js";
 import { getJobMetric } from "./metrics.js";
@@ -26,12 +26,19 @@ function createBestCell(job) {
 const formatRemainingTime = (job) =>
   Number.isFinite(job.remaining_seconds) ? `about ${formatDuration(job.remaining_seconds)} left` : "";
 
+const formatPreemptions = (count) => (count > 0 ? `${count} preemption${count === 1 ? "" : "s"}` : "");
+
+export const PRIORITY_COLUMN = {
+  getValue: (job) => ["high", "normal", "low"].indexOf(job.priority),
+  createCell: (job) => [job.priority, createNote(formatPreemptions(job.preemption_count))],
+};
+
 export const JOB_COLUMNS = {
   Job: { getValue: getJobName, createCell: (job) => createJobLink(job.job_id, getJobName(job)) },
   State: {
     getValue: getDisplayedState,
     createCell: (job) => [
-      createStateBadge(getDisplayedState(job)),
+      ...createJobBadges(job),
       createNote(job.reason || (job.stopped_early ? "stopped early" : "")),
     ],
   },

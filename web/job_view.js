@@ -1,34 +1,26 @@
 // One job: its state, curves, partitions, exchange mode and events.
 import { openCancelDialog, renderCancelDialog } from "./cancel_dialog.js";
-import {
-  createFacts,
-  createNote,
-  createStateBadge,
-  createStepProgress,
-  getDisplayedState,
-  hasJobEnded,
-} from "./components.js";
+import { createFacts, createJobBadges, createNote, createStepProgress, hasJobEnded } from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatCount, formatDuration, formatNumber, formatPercent, formatTime } from "./format.js";
 import { renderLineChart } from "./line_chart.js";
 import { formatEarlyStopping, getCurveSource, getJobMetric } from "./metrics.js";
 import { renderPartitions, resetPartitionSelection } from "./partition_panel.js";
 
-const GUARD_PREFIX = "guard: ";
-
 function formatDescription({ job_id, owner, dataset, dataset_info, config }) {
   const graph = `${formatCount(dataset_info.node_count)} nodes, ${formatCount(dataset_info.edge_count)} edges`;
   const model = config.program
     ? `captured model ${JSON.parse(config.program).class}`
     : `${config.model}, ${config.layers} layers, hidden size ${config.hidden}`;
-  return [job_id, owner, `${dataset} (${graph})`, model].join(" · ");
+  const optimizer = `${config.optimizer}, learning rate ${config.learning_rate}`;
+  return [job_id, owner, `${dataset} (${graph})`, model, optimizer].join(" · ");
 }
 
 function renderHeading(jobId, { progress, job, user }) {
   const name = progress?.name || jobId;
   document.title = `${name} · Halograph`;
   updateChildren(getElement("job-name"), name);
-  updateChildren(getElement("job-state"), progress ? createStateBadge(getDisplayedState(progress)) : null);
+  updateChildren(getElement("job-state"), progress ? createJobBadges(progress) : null);
   const archiveWarning = progress?.archive_error && `Not archived: ${progress.archive_error}`;
   const reasons = new Set([progress?.reason || archiveWarning, progress?.data_error].filter(Boolean));
   updateChildren(getElement("job-reason"), [...reasons].join("; "));
@@ -39,6 +31,11 @@ function renderHeading(jobId, { progress, job, user }) {
   getElement("cancel").onclick = openCancelDialog;
   if (progress) renderCancelDialog(progress);
 }
+
+const hasReportedStep = (progress) => progress.loss !== null;
+
+const formatTimeLimit = (progress) =>
+  `${formatDuration(progress.run_seconds)} of ${formatDuration(progress.time_limit_seconds)}`;
 
 function renderFacts(progress, summary, metric) {
   const facts = {
@@ -52,20 +49,23 @@ function renderFacts(progress, summary, metric) {
     Elapsed: formatDuration(progress.elapsed_seconds),
     Remaining: formatDuration(progress.remaining_seconds),
     "Median step time": formatDuration(summary?.step_seconds_median || null),
-    Exchange: progress.exchange_mode,
+    Exchange: hasReportedStep(progress) ? progress.exchange_mode : "–",
+    Priority: progress.priority,
+    ...(progress.time_limit_seconds && { "Time limit": formatTimeLimit(progress) }),
+    Preemptions: formatCount(progress.preemption_count),
     Recoveries: formatCount(progress.recovery_count),
     Rebalances: formatCount(progress.rebalance_count),
   };
   updateChildren(getElement("job-facts"), createFacts(facts));
 }
 
-function createEventList(events, label) {
-  if (events.length === 0) return createNote(`No ${label}.`);
+function createEventList(events) {
+  if (events.length === 0) return createNote("No events.");
   const createItem = ({ time, message }) =>
     createElement("li", {}, createElement("time", { class: "secondary" }, formatTime(time)), message);
   return createElement(
     "ol",
-    { class: "events", tabindex: 0, "aria-label": label },
+    { class: "events", tabindex: 0, "aria-label": "events" },
     events.map(createItem).reverse(),
   );
 }
@@ -80,18 +80,13 @@ function formatExchange(progress) {
   );
 }
 
-function renderEvents(progress, events) {
-  const isGuardEvent = (event) => event.message.startsWith(GUARD_PREFIX);
+function renderExchange(progress) {
+  const lines = hasReportedStep(progress)
+    ? [formatExchange(progress), progress.exchange_reason && `Reason: ${progress.exchange_reason}`]
+    : ["No step has been reported."];
   updateChildren(
     getElement("exchange"),
-    createElement("p", {}, progress.loss === null ? "No step has been reported." : formatExchange(progress)),
-    createElement("p", {}, progress.guard_decision && `Latest guard decision: ${progress.guard_decision}`),
-    events ? createEventList(events.filter(isGuardEvent), "recent guard decisions") : null,
-  );
-  const otherEvents = events?.filter((event) => !isGuardEvent(event));
-  updateChildren(
-    getElement("events"),
-    events ? createEventList(otherEvents, "events") : createNote("Loading…"),
+    lines.filter(Boolean).map((line) => createElement("p", {}, line)),
   );
 }
 
@@ -111,7 +106,8 @@ function renderDetails({ progress, job, history, logs }) {
   renderChart("loss-chart", "loss", formatNumber, "loss", "validation_loss");
   renderChart("metric-chart", metric.label, metric.formatValue, metric.trainingKey, metric.key);
   renderPartitions(progress);
-  renderEvents(progress, logs?.events);
+  renderExchange(progress);
+  updateChildren(getElement("events"), logs ? createEventList(logs.events) : createNote("Loading…"));
 }
 
 export function createJobView(jobId) {

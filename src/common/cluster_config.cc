@@ -11,7 +11,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CoordinatorConfig, name, host, http_port, con
                                    etcd_peer_port, etcd_supervisor_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterConfig, coordinator_urls, token_file, ca_file,
                                                 cluster_id, credentials_directory, coordinators,
-                                                dataset_roots, failure_timeout_seconds, is_simulated)
+                                                dataset_roots, failure_timeout_seconds, time_slice_seconds,
+                                                is_simulated)
 
 ClusterConfig read_cluster_config(const std::filesystem::path& path) {
   ClusterConfig config;
@@ -31,9 +32,12 @@ ClusterConfig read_cluster_config(const std::filesystem::path& path) {
   if (config.coordinator_urls.empty()) {
     throw_error(ErrorCode::kInvalidArgument, "{} has no coordinator_urls", path.native());
   }
-  if (!(config.failure_timeout_seconds > 0)) {
-    throw_error(ErrorCode::kInvalidArgument, "{} has failure_timeout_seconds={}, expected a positive number",
-                path.native(), config.failure_timeout_seconds);
+  for (const auto& [key, seconds] : {std::pair("failure_timeout_seconds", config.failure_timeout_seconds),
+                                     std::pair("time_slice_seconds", config.time_slice_seconds)}) {
+    if (!(seconds > 0)) {
+      throw_error(ErrorCode::kInvalidArgument, "{} has {}={}, expected a positive number", path.native(), key,
+                  seconds);
+    }
   }
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
   for (auto* member : {&config.token_file, &config.ca_file, &config.credentials_directory}) {

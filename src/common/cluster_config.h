@@ -34,6 +34,8 @@ struct ClusterConfig {
   // Jobs may read datasets, and write archives, only below these directories or URLs.
   std::vector<std::string> dataset_roots;
   double failure_timeout_seconds = 10;
+  // The shortest time for which a job runs before another of its priority may preempt it.
+  double time_slice_seconds = 1800;
   // Whether the machines are simulated on one host.
   bool is_simulated = false;
 };

@@ -52,6 +52,8 @@ TEST_F(JobPauseTest, CancellationOutlastsAStalledCheckpoint) {
   edit_run("a").set_checkpoint_error("the transfer timed out");
   advance_seconds(15);
   EXPECT_EQ(get_progress()["state"], "stalled");
+  EXPECT_EQ(get_progress()["pending_stop"], "cancellation");
+  EXPECT_THAT(get_reason(), testing::EndsWith("because user cancelled the job"));
   edit_run("a").clear_checkpoint_error();
   expect_cancellation_at_checkpoint(51);
 }

@@ -3,7 +3,6 @@
 
 #include "coordinator/policy/commit_tracker.h"
 #include "coordinator/policy/failure_detector.h"
-#include "coordinator/policy/fair_queue.h"
 #include "coordinator/policy/placement.h"
 #include "coordinator/policy/replica_planner.h"
 #include "tests/support/error_matchers.h"
@@ -190,44 +189,6 @@ TEST(PlacementTest, WorkersOfAHostShareItsMemory) {
   const std::vector<PlacementCandidate> candidates = {{"a", "a", "host"}, {"b", "b", "host"}};
   EXPECT_THAT(select_workers({2, 50}, candidates, {{"host", 100}}), SizeIs(2));
   EXPECT_THAT(select_workers({2, 51}, candidates, {{"host", 100}}), SizeIs(1));
-}
-
-TEST(FairQueueTest, UsersTakeTurnsBeginningWithTheLeastRecentlyServed) {
-  std::vector<std::string> started;
-  start_queued_jobs(
-      {{"a1", "a", 1}, {"a2", "a", 2}, {"a3", "a", 3}, {"b1", "b", 4}, {"b2", "b", 5}, {"c1", "c", 6}},
-      {{"a", 9}, {"b", 8}}, [&](const std::string& job_id) {
-        started.push_back(job_id);
-        return true;
-      });
-  EXPECT_THAT(started, ElementsAre("c1", "b1", "a1", "b2", "a2", "a3"));
-}
-
-TEST(FairQueueTest, LargeJobStartsDespiteAnEndlessSupplyOfSmallOnes) {
-  // Four workers run one-worker jobs, of which one ends in each round.
-  constexpr int kWorkerCount = 4;
-  int busy_count = kWorkerCount;
-  uint32_t small_start_count = 0;
-  bool is_large_started = false;
-  std::vector<QueueEntry> queue = {{"large", "large", 0}};
-  std::map<std::string, uint64_t> last_starts;
-  for (uint64_t round = 1; round < 100 && !is_large_started; ++round) {
-    --busy_count;
-    queue.push_back({std::to_string(round), "small", round});
-    queue = start_queued_jobs(queue, last_starts, [&](const std::string& job_id) {
-      const int worker_count = job_id == "large" ? kWorkerCount : 1;
-      if (busy_count + worker_count > kWorkerCount) {
-        return false;
-      }
-      busy_count += worker_count;
-      is_large_started |= job_id == "large";
-      small_start_count += job_id == "large" ? 0 : 1;
-      last_starts["small"] = round;
-      return true;
-    });
-  }
-  EXPECT_TRUE(is_large_started);
-  EXPECT_EQ(small_start_count, kMaxOvertakeCount);
 }
 
 }  // namespace

@@ -172,6 +172,10 @@ def test_page_survives_the_loss_of_the_leader_that_served_it(browser, start_clus
     step = job.advance_steps(10)["step"]
     wait_until(lambda: get_displayed_step(browser) >= step, f"the page to show step {step}")
     browser.wait_for_text("#data-age", "Live")
+    browser.wait_for_text("#fallback-address a")
+    other_urls = set(cluster.config["coordinator_urls"]) - {url}
+    [link] = browser.map_elements("#fallback-address a", "element.href")
+    assert link in {f"{other_url}/#/jobs/{job.job_id}" for other_url in other_urls}
 
     cluster.kill_process("worker-0")
     cluster.restart_process("worker-0")
@@ -253,6 +257,48 @@ def test_queued_jobs_are_listed_in_their_starting_order(browser, start_cluster, 
     assert get_column(browser, "#unfinished-jobs", "Job") == ["running", "first", "second"]
 
 
+def test_preempted_and_unstarted_jobs_say_why_they_wait(browser, start_cluster, small_dataset):
+    cluster = start_cluster()
+    job = EndlessJob(cluster, small_dataset, 2)
+    job.advance_steps(1)
+    urgent_job = EndlessJob(cluster, small_dataset, 2, "--priority", "high")
+    job.wait_for_fields(state="queued")
+    unstarted_id = cluster.submit_job(
+        small_dataset, 2, "--priority", "low", "--learning-rate", 0.004, "--time-limit", "3h"
+    )
+    sign_in(browser, get_url(cluster), cluster.token)
+    browser.wait_for_text("#unfinished-jobs", f"preempted by {urgent_job.job_id}")
+    priorities = ["".join(text.split()) for text in get_column(browser, "#unfinished-jobs", "Priority")]
+    assert priorities == ["high", "normal1preemption", "low"]
+
+    browser.click_element(f"#unfinished-jobs a[href$='{unstarted_id}']")
+    browser.wait_for_text("#job-reason", "higher priority")
+    browser.wait_for_text("#job-description", "learning rate 0.004")
+    facts = [get_fact(browser, label) for label in ("Priority", "Preemptions", "Exchange", "Time limit")]
+    assert facts == ["low", "0", "\N{EN DASH}", "0.0 ms of 3.0 h"]
+    browser.click_element("#cancel")
+    browser.wait_for_text("#cancel-consequences", "no step yet")
+    cluster.run_command("cancel", unstarted_id)
+    browser.wait_for_text("#cancel-consequences", "has ended: cancelled by admin")
+    assert browser.get_texts("#cancel-dialog button") == ["Close"]
+
+
+def test_paused_worker_and_pending_cancellation_are_shown(browser, start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", 600)
+    job = EndlessJob(cluster, small_dataset, 2)
+    job.advance_steps(1)
+    cluster.pause_process("worker-1")
+    sign_in(browser, get_url(cluster), cluster.token)
+    wait_until(lambda: browser.get_texts("#workers .badge") == ["unresponsive", "busy"], "the paused worker")
+
+    browser.click_element("#unfinished-jobs a")
+    browser.click_element("#cancel")
+    browser.click_element("#confirm-cancel")
+    browser.wait_for_text("#job-state", "cancelling")
+    cluster.resume_process("worker-1")
+    browser.wait_for_text("#job-state", "cancelled")
+
+
 def test_one_straggler_among_1000_partitions_is_marked(browser, mock_coordinator):
     sign_in(browser, mock_coordinator.url, "token", JOB_ID)
     browser.wait_for_text("#stragglers", "No straggler")
@@ -290,6 +336,7 @@ def test_regression_job_shows_its_error_and_guard_decisions(browser, mock_coordi
     job_path = f"/v1/jobs/{JOB_ID}"
     decision = "switches to fresh: the cache error is high"
     mock_coordinator.progress.update(exchange_mode="fresh", metrics={"validation_mae": 2.5})
+    mock_coordinator.progress.update(guard_decision=decision, exchange_reason="fresh until step 300")
     mock_coordinator.progress["selection_metric"] = "validation_mae"
     mock_coordinator.replies[f"{job_path}/logs"]["events"] = [{"time": 1e9, "message": f"guard: {decision}"}]
     mock_coordinator.replies[f"{job_path}/history"]["history"] = [
@@ -298,7 +345,9 @@ def test_regression_job_shows_its_error_and_guard_decisions(browser, mock_coordi
     sign_in(browser, mock_coordinator.url, "token", JOB_ID)
     browser.wait_for_text("#metric-chart .legend", "validation 2.5")
     browser.wait_for_text("#metric-chart .legend", "fresh steps")
-    browser.wait_for_text("#exchange li", decision)
+    browser.wait_for_text("#events li", decision)
+    browser.wait_for_text("#exchange", "fresh until step 300")
+    assert decision not in browser.get_texts("#exchange")[0]
     browser.wait_for_text("#loss-chart", "No values")
     assert (get_fact(browser, "Validation MAE"), get_fact(browser, "Exchange")) == ("2.5", "fresh")
 
@@ -330,7 +379,7 @@ def test_page_behind_a_proxy_sends_nothing_to_the_listed_coordinators(browser, m
 @pytest.mark.parametrize("width", [360, 800, 1280])
 def test_long_html_values_stay_text_and_fit_the_width(browser, mock_coordinator, width):
     text = HTML_TEXT + "x" * 900
-    mock_coordinator.progress.update(name=text, reason=text, guard_decision=text)
+    mock_coordinator.progress.update(name=text, reason=text, exchange_reason=text)
     mock_coordinator.progress["partitions"][3].update(worker=text, machine=text, straggler=True)
     mock_coordinator.replies["/v1/workers"]["workers"][999].update(name=text, state="lost")
     mock_coordinator.replies[f"/v1/jobs/{JOB_ID}/logs"]["events"] = [{"time": 1e9, "message": text}]

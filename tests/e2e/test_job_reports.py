@@ -162,3 +162,11 @@ def test_a_job_that_ends_without_a_checkpoint_has_no_best_step(shared_cluster, s
     shared_cluster.run_command("cancel", job.job_id, "--no-save")
     progress = job.wait_for_fields(state="cancelled")
     assert (progress["saved_step"], progress["best_step"], progress["best_metric"]) == (None, None, None)
+
+
+def test_progress_and_status_explain_the_exchange_mode(shared_cluster, small_dataset):
+    job_id = shared_cluster.submit_job(small_dataset, 2, "--steps", 2, "--staleness", 0, "--threads", 1)
+    shared_cluster.run_command("wait", job_id)
+    reason = shared_cluster.get_progress(job_id)["exchange_reason"]
+    assert "staleness" in reason
+    assert reason in shared_cluster.run_command("status", job_id).stdout

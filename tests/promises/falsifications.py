@@ -43,6 +43,13 @@ def report_excess_staleness(evidence, job):
     append_progress(job, partitions=[{"partition": 0, "step": 1, "max_staleness": job.staleness_bound + 1}])
 
 
+@expect_violation(Promise.PREEMPTION)
+def preempt_without_saving(evidence, job):
+    last = job.get_replies("progress")[-1]["body"]
+    append_progress(job, state="queued", reason="preempted by job-1", step=last["step"] + 1)
+    append_progress(job, state="running", reason="", generation=last["generation"] + 1)
+
+
 @expect_violation(Promise.TRACED_STALENESS)
 def use_rows_one_step_later(evidence, job):
     edit_trace_events(job, "use", lambda event: event.update(step=event["step"] + 1))

@@ -116,7 +116,8 @@ void FaultInjector::schedule_next_fault() {
       inject_fault(nullptr);
       return;
     }
-    awaited_event_ = random_.draw_element(kTriggerEvents);
+    awaited_event_ =
+        scenario_.trigger_event.empty() ? random_.draw_element(kTriggerEvents) : scenario_.trigger_event;
     scheduler_.schedule_action(
         scenario_.failure_timeout, nullptr, [this, fault_count = remaining_fault_count_] {
           if (fault_count == remaining_fault_count_ && !std::exchange(awaited_event_, "").empty()) {

@@ -63,6 +63,13 @@ struct JobScenario {
   int worker_count = 0;
   // If below config.steps, the job is submitted with this many and resumed once it has succeeded.
   int64_t submitted_step_count = 0;
+  std::string priority = "normal";
+  // The job is submitted once the first job has reached this step.
+  int64_t submission_step = 0;
+  // No fault of the scenario may cost it a step, however often it is preempted.
+  bool must_keep_every_step = false;
+  // How often its user changes its priority and its worker count.
+  int update_count = 0;
 };
 
 struct Scenario {
@@ -76,6 +83,9 @@ struct Scenario {
   std::vector<JobScenario> jobs;
 
   Duration failure_timeout{};
+  Duration time_slice = 30min;
+  // Unless it is empty, the only event that a fault may wait for.
+  std::string trigger_event;
   // Of one worker for the whole graph.
   Duration step_time{};
   // Of worker 0, from the start.

@@ -27,7 +27,8 @@ SimulatedCluster::SimulatedCluster(const Scenario& scenario, Scheduler& schedule
             [this](const std::string& name) { return reaches_quorum(name); }),
       config_{.cluster_id = "simulation",
               .dataset_roots = {kDatasetLocation},
-              .failure_timeout_seconds = convert_to_seconds(scenario.failure_timeout)} {
+              .failure_timeout_seconds = convert_to_seconds(scenario.failure_timeout),
+              .time_slice_seconds = convert_to_seconds(scenario.time_slice)} {
   for (int index = 0; index < scenario.coordinator_count; ++index) {
     Node& node = nodes_.emplace_back();
     node.name = fmt::format("coordinator-{}", index);

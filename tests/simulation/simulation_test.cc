@@ -228,6 +228,52 @@ TEST(SimulationTest, JobWithoutASpareShrinksBeforeTheFailureTimeoutAndGrowsBack)
   EXPECT_EQ(seed_counts["job grew"], scenarios.size());
 }
 
+// Three jobs that each need most of the workers, submitted in the order of rising priority.
+std::vector<Scenario> draw_preemption_scenarios(uint64_t seed_count) {
+  std::vector<Scenario> scenarios = draw_scenarios_with_spare(seed_count);
+  for (Scenario& scenario : scenarios) {
+    JobScenario job = scenario.jobs[0];
+    job.config.steps = job.submitted_step_count = 24;
+    scenario.jobs.clear();
+    for (const char* priority : {"low", "normal", "high"}) {
+      job.priority = priority;
+      scenario.jobs.push_back(job);
+      job.submission_step = 5;
+    }
+    scenario.fault_mix = FaultMix::kAny;
+    scenario.trigger_event = "preemption pending";
+    scenario.max_fault_interval = 6 * scenario.step_time;
+  }
+  return scenarios;
+}
+
+TEST(SimulationTest, PreemptionsLoseNoStepThroughFailovers) {
+  std::vector<Scenario> scenarios = draw_preemption_scenarios(24);
+  for (Scenario& scenario : scenarios) {
+    scenario.coordinator_count = 3;
+    scenario.fault_kind = "SIGKILL of a coordinator";
+    scenario.fault_count = static_cast<int>(scenario.seed % 4);
+    for (JobScenario& job : scenario.jobs) {
+      job.must_keep_every_step = true;
+    }
+  }
+  EXPECT_GE(expect_no_violation(scenarios)["job preempted"], scenarios.size() / 2);
+}
+
+TEST(SimulationTest, PreemptionsAndUpdatesSurviveAnyFaults) {
+  std::vector<Scenario> scenarios = draw_preemption_scenarios(40);
+  for (Scenario& scenario : scenarios) {
+    scenario.fault_count = 1 + static_cast<int>(scenario.seed % 7);
+    scenario.time_slice = 1s;
+    for (JobScenario& job : scenario.jobs) {
+      job.update_count = scenario.seed % 2 == 0 ? 3 : 0;
+    }
+  }
+  expect_events(expect_no_violation(scenarios),
+                {"job preempted", "running job resized", "fault: SIGKILL of a worker",
+                 "digest of the undisturbed run"});
+}
+
 // The job is extended after its first step, so the rollbacks follow a confirmed resumption.
 TEST(SimulationTest, ResumptionsSurviveRollbacks) {
   std::vector<Scenario> scenarios = draw_scenarios_with_spare(24);

@@ -65,11 +65,16 @@ void Workload::run_client(Process& process, Coordinator& coordinator) {
 }
 
 void Workload::submit_job(Coordinator& coordinator, Job& job) {
+  if (const ReportedProgress& first = jobs_.front().progress_checker.get_reported();
+      job.id.empty() && first.step < job.scenario.submission_step) {
+    return;
+  }
   JobConfig config = job.scenario.config;
   config.steps = job.scenario.submitted_step_count;
   config.keep_checkpoints = scenario_.defect == Defect::kShortRetention ? 1 : config.keep_checkpoints;
   const json body = {{"dataset", kDatasetLocation},
                      {"workers", job.scenario.worker_count},
+                     {"priority", job.scenario.priority},
                      {"config", format_job_config(config)}};
   const Response response = send_request(
       coordinator,
@@ -98,6 +103,7 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
     return;
   }
   job.progress_checker.check_progress(before, progress);
+  check_scheduling(job, before, progress);
   const std::string state = progress.at("state");
   if (job.progress.is_null() || progress.at("state") != job.progress.at("state")) {
     record_event("state " + state);
@@ -123,6 +129,29 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
       job.is_digest_comparable = details.body.at("summary").at("digest_comparable");
       job.complete_time = start_time;
     }
+  }
+}
+
+void Workload::check_scheduling(const Job& job, const ReportedProgress& before, const json& progress) const {
+  const bool is_queued = progress.at("state") == "queued";
+  if (progress.at("pending_stop") == "preemption") {
+    record_event("preemption pending");
+  }
+  if (is_queued && progress.at("preemption_count") > 0) {
+    record_event("job preempted");
+  }
+  if (progress.at("reason").get<std::string>().starts_with("moving: an update")) {
+    record_event("running job resized");
+  }
+  if (job.scenario.must_keep_every_step &&
+      (progress.at("step") < before.step || progress.at("recovery_count") > 0)) {
+    report_violation("scheduling", "expected no lost step after step {}: {}", before.step, progress.dump());
+  }
+  // A checkpoint follows its request within a few steps.
+  const Duration max_wait = 5 * scenario_.step_time + 5s;
+  if (scenario_.fault_count == 0 && is_queued && progress.at("priority") == "high" &&
+      progress.at("elapsed_seconds") > convert_to_seconds(max_wait)) {
+    report_violation("scheduling", "the urgent job is still queued: {}", progress.dump());
   }
 }
 
@@ -166,6 +195,14 @@ void Workload::send_job_action(Process& process, Coordinator& coordinator, Job& 
     post_action("cancel", json::object());
   } else if (!job.action.empty()) {
     post_action(std::exchange(job.action, ""), json::object());
+  } else if (Random& random = process.get_scheduler().get_random();
+             job.scenario.update_count > 0 && random.draw_chance(0.02)) {
+    --job.scenario.update_count;
+    job.resumed_generations.insert(progress.at("generation").get<Generation>());
+    post_action(
+        "update",
+        {{"priority", random.draw_element<std::string>({"low", "normal", "high"})},
+         {"workers", random.draw_integer(1, std::min(job.scenario.worker_count, remaining_worker_count_))}});
   }
 }
 

@@ -87,6 +87,7 @@ class Workload {
   void poll_job(Process& process, Coordinator& coordinator, Job& job);
   static void check_confirmed_resumptions(Coordinator& coordinator, const Job& job);
   void send_job_action(Process& process, Coordinator& coordinator, Job& job, const nlohmann::json& progress);
+  void check_scheduling(const Job& job, const ReportedProgress& before, const nlohmann::json& progress) const;
   // Returns whether the coordinator reported one.
   bool poll_checkpoint(Coordinator& coordinator, Job& job);
   void send_drain_requests(Coordinator& coordinator);

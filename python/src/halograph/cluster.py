@@ -1,5 +1,6 @@
 """Jobs on a running cluster."""
 
+import datetime
 import math
 import os
 import time
@@ -12,7 +13,7 @@ from .api import ApiClient
 from .binary import run_command
 from .errors import ClusterUnavailableError, JobCancelledError, JobFailedError, UsageError, WaitTimeoutError
 from .options import ModelChoice, StrPath
-from .progress import Progress, ProgressCallback
+from .progress import Priority, Progress, ProgressCallback
 from .results import Results
 
 # The coordinator answers early when the job ends.
@@ -137,6 +138,17 @@ class Job:
     def save_checkpoint(self) -> None:
         """Returns once a checkpoint of the current step or a later one is on two machines."""
         self._cluster._run_command("checkpoint", self.job_id, {})
+
+    def update_job(
+        self,
+        *,
+        priority: Priority | None = None,
+        workers: int | None = None,
+        time_limit: float | str | datetime.timedelta | None = None,
+    ) -> None:
+        """Changes a queued or running job. A number for `time_limit` is in seconds; 0 removes the limit."""
+        options = {"priority": priority, "workers": workers, "time_limit": time_limit}
+        self._cluster._run_command("update", self.job_id, options)
 
     def cancel_job(self, *, save: bool = True) -> None:
         """Saves a checkpoint and stops the job. Without `save`, the steps after the saved one are lost."""

@@ -1,5 +1,6 @@
 """Keyword options. Each is the flag of the same name; only the binary lists and validates them."""
 
+import datetime
 import difflib
 import os
 import re
@@ -24,6 +25,8 @@ def format_flags(options: Mapping[str, object]) -> list[str]:
 def format_flag_value(value: object) -> str:
     if hasattr(value, "tolist"):  # NumPy and PyTorch scalars and arrays
         value = value.tolist()
+    if isinstance(value, datetime.timedelta):
+        value = value.total_seconds()
     if isinstance(value, bool):
         return "on" if value else "off"
     if isinstance(value, os.PathLike):

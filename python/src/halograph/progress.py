@@ -2,11 +2,12 @@
 
 import dataclasses
 from collections.abc import Callable, Mapping
-from typing import Any, Literal, Self, TypeAlias
+from typing import Any, Literal, Self, TypeAlias, cast
 
 JobState: TypeAlias = Literal[
     "queued", "starting", "running", "recovering", "stalled", "succeeded", "failed", "cancelled"
 ]
+Priority: TypeAlias = Literal["low", "normal", "high"]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -32,6 +33,14 @@ class Progress:
     def parse_reply(cls, reply: Mapping[str, Any]) -> Self:
         names = (field.name for field in dataclasses.fields(cls) if field.compare)
         return cls(**{name: reply[name] for name in names}, details=reply)
+
+    @property
+    def priority(self) -> Priority:
+        return cast(Priority, self.details["priority"])
+
+    @property
+    def preemption_count(self) -> int:
+        return int(self.details["preemption_count"])
 
     @property
     def has_ended(self) -> bool:

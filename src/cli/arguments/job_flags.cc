@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/arguments/captured_model.h"
+#include "cli/arguments/scheduling_flags.h"
 #include "common/error.h"
 #include "common/local_path.h"
 
@@ -94,12 +95,26 @@ void JobFlags::add_to_command(CLI::App& command) {
       flag_values_[&field] = text;
     });
   }
+  add_scheduling_flags(command, scheduling_);
+}
+
+SchedulingSettings JobFlags::read_scheduling_settings() const {
+  nlohmann::json settings = read_config_file();
+  settings.update(format_scheduling_settings(scheduling_));
+  return extract_scheduling_settings(settings);
+}
+
+nlohmann::json JobFlags::read_config_file() const {
+  if (config_json_.empty()) {
+    config_json_ = config_path_.empty() ? "{}" : read_toml_settings(config_path_).dump();
+  }
+  return nlohmann::json::parse(config_json_);
 }
 
 nlohmann::json JobFlags::read_given_settings() const {
-  nlohmann::json settings = nlohmann::json::object();
+  nlohmann::json settings = read_config_file();
   if (!config_path_.empty()) {
-    settings = read_toml_settings(config_path_);
+    extract_scheduling_settings(settings);
     make_archive_directory_absolute(settings, std::filesystem::absolute(config_path_).parent_path());
   }
   for (const auto& flag : flag_values_) {

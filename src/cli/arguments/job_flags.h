@@ -7,6 +7,7 @@
 #include <string>
 
 #include "common/job_config.h"
+#include "common/scheduling_settings.h"
 
 namespace CLI {
 class App;
@@ -32,12 +33,20 @@ class JobFlags {
   // That of a captured model, or an empty path.
   std::filesystem::path find_model_directory() const;
 
+  // Those of the TOML file, overridden by those of the flags. They are not part of read_settings().
+  SchedulingSettings read_scheduling_settings() const;
+
  private:
   // As read_settings, but `model` may be a directory.
   nlohmann::json read_given_settings() const;
   std::filesystem::path load_model(nlohmann::json& settings) const;
 
+  // Reads the file only once, because it may be a pipe.
+  nlohmann::json read_config_file() const;
+
+  SchedulingSettings scheduling_;
   std::string config_path_;
+  mutable std::string config_json_;
   std::map<const JobConfigField*, std::string> flag_values_;
 };
 

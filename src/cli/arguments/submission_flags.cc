@@ -131,6 +131,7 @@ Submission SubmissionFlags::read_submission(const std::string& model_checksum) c
     settings = merge_architecture(read_architecture(initial_weights_path_), std::move(settings));
   }
   submission.config = job_flags_.make_config(settings);
+  submission.scheduling = job_flags_.read_scheduling_settings();
   return submission;
 }
 

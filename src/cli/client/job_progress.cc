@@ -25,7 +25,8 @@ std::string describe_validation(const nlohmann::json& progress) {
 
 void throw_unless_succeeded(const std::string& job_id, const nlohmann::json& progress) {
   if (progress.at("state") == "cancelled") {
-    throw CommandExit(kExitJobCancelled, fmt::format("job {} was cancelled", job_id));
+    throw CommandExit(kExitJobCancelled, fmt::format("job {} was cancelled: {}", job_id,
+                                                     escape_for_terminal(progress.value("reason", ""))));
   }
   if (progress.at("state") == "failed") {
     throw CommandExit(kExitJobFailed, fmt::format("job {} failed: {}", job_id,

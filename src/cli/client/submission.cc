@@ -139,6 +139,7 @@ std::string upload_and_submit(ApiClient& client, const Submission& submission) {
                          {"workers", submission.worker_count},
                          {"name", submission.name},
                          {"config", format_job_config(submission.config)}};
+  body.update(format_scheduling_settings(submission.scheduling));
   std::string checksum = submission.dataset_checksum;
   if (checksum.empty()) {
     run_with_delay_warning(submission.dataset_location,

@@ -8,6 +8,7 @@
 #include "cli/client/api_client.h"
 #include "cli/client/replay.h"
 #include "common/job_config.h"
+#include "common/scheduling_settings.h"
 
 namespace halograph {
 
@@ -19,6 +20,7 @@ struct Submission {
   int worker_count = 0;
   std::string name;
   JobConfig config;
+  SchedulingSettings scheduling;
   // At most one of these is present: a serialized proto::ModelState, or a checkpoint to continue.
   Bytes initial_model_state;
   std::optional<StoredCheckpoint> checkpoint;

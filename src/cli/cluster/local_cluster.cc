@@ -187,6 +187,7 @@ void LocalCluster::start_cluster(const LocalClusterOptions& options) {
   if (!options.dataset_roots.empty()) {
     config_.dataset_roots = options.dataset_roots;
   }
+  config_.time_slice_seconds = options.time_slice_seconds.value_or(config_.time_slice_seconds);
   config_.failure_timeout_seconds = options.failure_timeout_seconds.value_or(config_.failure_timeout_seconds);
   lifetime_ = options.lifetime;
   max_restart_count_ = options.max_restart_count;

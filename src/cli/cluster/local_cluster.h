@@ -26,6 +26,7 @@ struct LocalClusterOptions {
   // Where these are empty, an existing cluster keeps its values, and a new one reads any local path.
   std::vector<std::string> dataset_roots;
   std::optional<double> failure_timeout_seconds;
+  std::optional<double> time_slice_seconds;
   ProcessLifetime lifetime = ProcessLifetime::kIndependent;
   // How often each node may end and be restarted, from the start of the cluster on.
   int max_restart_count = 0;

@@ -18,6 +18,7 @@ struct AdministrationFlags {
   bool prints_json = false;
   bool undoes_drain = false;
   bool is_administrator = false;
+  std::optional<bool> allows_high_priority;
   std::filesystem::path output_directory;
 };
 
@@ -83,11 +84,11 @@ void add_user(ApiClient& client, const AdministrationFlags& flags) {
     const TemporaryDirectory probe_directory(flags.output_directory);
     write_client_files(client.get_cluster_config(), "placeholder", probe_directory.get_path());
   }
-  const std::string token =
-      client
-          .send_json("POST", "/v1/users",
-                     {{"name", flags.name}, {"is_administrator", flags.is_administrator}})
-          .at("token");
+  nlohmann::json body = {{"name", flags.name}, {"is_administrator", flags.is_administrator}};
+  if (flags.allows_high_priority) {
+    body["may_use_high_priority"] = *flags.allows_high_priority;
+  }
+  const std::string token = client.send_json("POST", "/v1/users", body).at("token");
   if (flags.output_directory.empty()) {
     fmt::print("{}\n", token);
     return;
@@ -103,7 +104,12 @@ void list_users(ApiClient& client, const AdministrationFlags& flags) {
     fmt::print("{}", format_json(reply));
     return;
   }
-  print_table(reply.at("users"), {"name", "is_administrator"});
+  print_table(reply.at("users"), {"name", "is_administrator", "may_use_high_priority"});
+}
+
+void update_user(ApiClient& client, const AdministrationFlags& flags) {
+  client.send_json("POST", fmt::format("/v1/users/{}/update", encode_url_component(flags.name)),
+                   {{"may_use_high_priority", flags.allows_high_priority.value()}});
 }
 
 void remove_user(ApiClient& client, const AdministrationFlags& flags) {
@@ -130,7 +136,12 @@ void add_administration_commands(CLI::App& app) {
                          flags, remove_machine),
       "MACHINE", kMachineHelp);
 
-  CLI::App* user = app.add_subcommand("user", "Add, list and remove users and their tokens");
+  CLI::App* user = app.add_subcommand("user", "Add, update, list and remove users and their tokens");
+  const auto add_priority_flag = [&](CLI::App* command) {
+    return command->add_flag_function(
+        "--allow-high-priority", [flags](int64_t count) { flags->allows_high_priority = count > 0; },
+        "Whether the user may give jobs --priority high, which preempts other users' jobs: on or off");
+  };
   user->require_subcommand(1);
   CLI::App* add = add_client_command(
       *user, "add", "Print a new token for a user; it replaces any earlier one", flags, add_user);
@@ -139,6 +150,11 @@ void add_administration_commands(CLI::App& app) {
   add->add_option("--output", flags->output_directory,
                   "Write the token, with a cluster.json for the user, instead of printing it")
       ->type_name("DIR");
+  add_priority_flag(add);
+  CLI::App* update =
+      add_client_command(*user, "update", "Change a user's permission; the token stays", flags, update_user);
+  add_name(update, "NAME", "The user's name");
+  add_priority_flag(update)->required();
   add_client_command(*user, "list", "List the users", flags, list_users)
       ->add_flag("--json", flags->prints_json, "Print JSON");
   add_name(add_client_command(*user, "remove", "Revoke a user's token; the jobs stay", flags, remove_user),

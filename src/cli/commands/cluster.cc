@@ -21,6 +21,7 @@ struct ClusterFlags {
   std::string directory;
   std::vector<std::string> dataset_roots;
   std::optional<double> failure_timeout_seconds;
+  std::optional<double> time_slice_seconds;
 
   std::vector<std::string> coordinator_hosts;
   uint16_t first_port = 7400;
@@ -80,6 +81,7 @@ void initialize_cluster(const ClusterFlags& flags) {
   run_with_credentials_lock(directory, [&] {
     ClusterConfig config = create_cluster_directory(directory, coordinators);
     config.dataset_roots = resolve_dataset_roots(flags.dataset_roots);
+    config.time_slice_seconds = flags.time_slice_seconds.value_or(config.time_slice_seconds);
     config.failure_timeout_seconds = flags.failure_timeout_seconds.value_or(config.failure_timeout_seconds);
     save_cluster_file(directory, format_cluster_config(config));
   });
@@ -116,7 +118,8 @@ void rotate_from_flags(const ClusterFlags& flags) {
 
 void start_local_cluster(const ClusterFlags& flags) {
   LocalClusterOptions options{.dataset_roots = resolve_dataset_roots(flags.dataset_roots),
-                              .failure_timeout_seconds = flags.failure_timeout_seconds};
+                              .failure_timeout_seconds = flags.failure_timeout_seconds,
+                              .time_slice_seconds = flags.time_slice_seconds};
   if (flags.machine_count > 0) {
     options.layout = {flags.machine_count, flags.machine_count * flags.workers_per_machine,
                       flags.coordinator_count};
@@ -159,13 +162,19 @@ CLI::Option* add_dataset_root_flag(CLI::App& command, ClusterFlags& flags, std::
       ->type_name("LOCATION");
 }
 
-void add_failure_timeout_flag(CLI::App& command, ClusterFlags& flags) {
+void add_timing_flags(CLI::App& command, ClusterFlags& flags) {
   command
       .add_option("--failure-timeout", flags.failure_timeout_seconds,
                   "Seconds of silence after which a worker counts as lost")
       ->type_name("SECONDS")
       ->default_str(fmt::format("{}", ClusterConfig().failure_timeout_seconds))
       ->check(make_range_validator(0.1, 3600.0));
+  command
+      .add_option("--time-slice", flags.time_slice_seconds,
+                  "Seconds for which a job runs at least before another of its priority may preempt it")
+      ->type_name("SECONDS")
+      ->default_str(fmt::format("{}", ClusterConfig().time_slice_seconds))
+      ->check(make_range_validator(0.1, 1e9));
 }
 
 void add_cluster_commands(CLI::App& app) {
@@ -191,7 +200,7 @@ void add_cluster_commands(CLI::App& app) {
       ->capture_default_str()
       ->check(make_range_validator(1, 65535 - 3 * kPortsPerCoordinator));
   add_dataset_root_flag(*init, *flags, "")->required();
-  add_failure_timeout_flag(*init, *flags);
+  add_timing_flags(*init, *flags);
 
   CLI::App* parts =
       add_command("rotate", "Replace credentials in the directory of `cluster init`", rotate_from_flags)
@@ -218,7 +227,7 @@ void add_cluster_commands(CLI::App& app) {
       ->check(CLI::IsMember({1, 3}))
       ->needs(machines);
   add_dataset_root_flag(*up, *flags, ". The default is any local path");
-  add_failure_timeout_flag(*up, *flags);
+  add_timing_flags(*up, *flags);
 
   add_command("down", "Stop a local cluster and keep its state", stop_local_cluster)
       ->add_option("--timeout", flags->stop_timeout_seconds,

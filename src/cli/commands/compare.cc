@@ -67,7 +67,8 @@ nlohmann::json run_variant(JobEnvironment& environment, const std::string& datas
                             .dataset_checksum = dataset_checksum,
                             .worker_count = flags.worker_count,
                             .name = fmt::format("compare: {}, seed {}", variant, config.seed),
-                            .config = config});
+                            .config = config,
+                            .scheduling = flags.job.read_scheduling_settings()});
   const std::string& job_id = job.get_job_id();
   print_notice("Running {} as variant {} with seed {}", job_id, variant, config.seed);
   wait_for_job(client, job_id);

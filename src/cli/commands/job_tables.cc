@@ -71,8 +71,9 @@ void print_status(ApiClient& client, const TableFlags& flags) {
     fmt::print("{:<17}{}\n", label, format_cell(value));
   };
   progress["state"] = get_displayed_state(progress);
-  for (const char* key : {"job_id", "state", "reason", "generation", "exchange_mode", "staleness_bound"}) {
-    print_line(key, progress.at(key));
+  for (const char* key : {"job_id", "state", "reason", "priority", "generation", "exchange_mode",
+                          "exchange_reason", "staleness_bound"}) {
+    print_line(key, progress[key]);
   }
   print_line("progress", describe_progress(progress));
   if (!progress.at("best_step").is_null()) {
@@ -83,6 +84,13 @@ void print_status(ApiClient& client, const TableFlags& flags) {
   print_line("elapsed", format_seconds(progress.at("elapsed_seconds")));
   if (progress.at("remaining_seconds").is_number()) {
     print_line("remaining", "about " + format_seconds(progress.at("remaining_seconds")));
+  }
+  if (progress["time_limit_seconds"].is_number()) {
+    print_line("time_limit", fmt::format("{} used of {}", format_seconds(progress.at("run_seconds")),
+                                         format_seconds(progress.at("time_limit_seconds"))));
+  }
+  if (progress["preemption_count"] > 0) {
+    print_line("preemption_count", progress.at("preemption_count"));
   }
   if (progress.at("archive_error") != "") {
     print_line("archive_error", progress.at("archive_error"));
@@ -137,8 +145,8 @@ void list_jobs(ApiClient& client, const TableFlags& flags) {
   std::erase(settings, "steps");
   const auto settings_end =
       settings.begin() + static_cast<ptrdiff_t>(std::min(settings.size(), kMaxListedSettingCount));
-  std::vector<std::string> columns = {"job_id", "owner",       "state",     "workers",
-                                      "step",   "total_steps", "saved_step"};
+  std::vector<std::string> columns = {"job_id",  "owner", "state",       "priority",
+                                      "workers", "step",  "total_steps", "saved_step"};
   columns.insert(columns.end(), settings.begin(), settings_end);
   columns.insert(columns.end(), {"selection_metric", "best_metric", "best_step", "name"});
   print_table(jobs, columns);

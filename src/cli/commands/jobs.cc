@@ -1,10 +1,12 @@
-// submit, wait, logs, checkpoint, cancel, resume, delete and export.
+// submit, wait, logs, checkpoint, update, cancel, resume, delete and export.
 #include <fmt/chrono.h>
 
+#include "cli/arguments/scheduling_flags.h"
 #include "cli/arguments/submission_flags.h"
 #include "cli/client/job_progress.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/commands/client_command.h"
+#include "cli/exit_status.h"
 #include "cli/export/best_model.h"
 #include "cli/export/job_report.h"
 #include "cli/interruption.h"
@@ -27,6 +29,7 @@ struct JobCommandFlags {
   std::optional<int64_t> step_count;
   std::optional<double> learning_rate;
   int worker_count = 0;
+  SchedulingSettings scheduling;
 
   std::string dataset;
   SubmissionFlags submission;
@@ -95,16 +98,29 @@ void cancel_job(ApiClient& client, const JobCommandFlags& flags) {
       saved_step.is_null() ? "It has no checkpoint." : fmt::format("Step {} is saved.", saved_step.dump()));
 }
 
+nlohmann::json format_update(const JobCommandFlags& flags) {
+  nlohmann::json body = format_scheduling_settings(flags.scheduling);
+  if (flags.worker_count > 0) {
+    body["workers"] = flags.worker_count;
+  }
+  return body;
+}
+
+void update_job(ApiClient& client, const JobCommandFlags& flags) {
+  const nlohmann::json body = format_update(flags);
+  if (body.empty()) {
+    throw CommandExit(kExitUsage, "--priority, --time-limit or --workers is required");
+  }
+  client.send_json("POST", get_job_path(flags.job_id, "/update"), body);
+}
+
 void resume_job(ApiClient& client, const JobCommandFlags& flags) {
-  nlohmann::json body = nlohmann::json::object();
+  nlohmann::json body = format_update(flags);
   if (flags.step_count) {
     body["steps"] = *flags.step_count;
   }
   if (flags.learning_rate) {
     body["learning_rate"] = *flags.learning_rate;
-  }
-  if (flags.worker_count > 0) {
-    body["workers"] = flags.worker_count;
   }
   if (flags.archive_directory) {
     body["archive_directory"] = *flags.archive_directory;
@@ -174,11 +190,17 @@ void add_job_commands(CLI::App& app) {
   add_command("cancel", "Save a checkpoint of a job and stop it", cancel_job)
       ->add_flag("--no-save", flags->skips_save, "Stop at once, and lose the steps after the saved one");
 
+  CLI::App* update = add_command(
+      "update", "Change the priority, time limit or workers of a queued or running job", update_job);
+  add_workers_flag(*update, flags->worker_count);
+  add_scheduling_flags(*update, flags->scheduling);
+
   CLI::App* resume =
       add_command("resume", "Continue a cancelled or failed job, or extend a finished one", resume_job);
   resume->add_option("--steps", flags->step_count, "The new total number of steps");
   resume->add_option("--learning-rate", flags->learning_rate, "The learning rate of the remaining steps");
   add_workers_flag(*resume, flags->worker_count);
+  add_scheduling_flags(*resume, flags->scheduling);
   resume
       ->add_option_function<std::string>(
           "--archive-directory",

@@ -319,14 +319,19 @@ class TrainingRun {
     const std::string job_id = job.at("job_id");
     const nlohmann::json description = client.get_json(get_job_path(job_id));
     const double learning_rate = settings_.at(kLearningRateKey);
-    nlohmann::json resumption = {{"learning_rate", learning_rate}, {"dataset", submission.dataset_location}};
+    const double time_limit = submission.scheduling.time_limit_seconds.value_or(0);
+    nlohmann::json resumption = {{"learning_rate", learning_rate},
+                                 {"dataset", submission.dataset_location},
+                                 {"time_limit", time_limit}};
     if (const std::string& archive = submission.config.archive_directory;
         !is_same_directory(archive, description.at("config").at("archive_directory"))) {
       resumption["archive_directory"] = archive;
     }
     const bool has_other_rate = description.at("config").at("learning_rate") != learning_rate;
+    // A time limit applies to one command.
+    const bool has_time_limit = time_limit > 0 || !job.at("time_limit_seconds").is_null();
     const bool has_changed = has_other_rate || description.at("dataset") != submission.dataset_location ||
-                             resumption.contains("archive_directory");
+                             resumption.contains("archive_directory") || has_time_limit;
     while (has_changed && !has_job_ended(job)) {
       job = client.send_json("POST", get_job_path(job_id, "/cancel?wait_seconds=2"), {{"save", false}});
     }

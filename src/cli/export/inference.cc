@@ -29,6 +29,12 @@ JobConfig make_inference_config(const JobConfig& training, const ResultSelection
   return config;
 }
 
+// Otherwise the export of a running job of priority high could wait for that job's end.
+SchedulingSettings select_highest_priority(ApiClient& client) {
+  const bool is_permitted = client.get_json("/v1/user").value("may_use_high_priority", false);
+  return {.priority = is_permitted ? std::optional(Priority::kHigh) : std::nullopt};
+}
+
 }  // namespace
 
 SavedJob run_inference(ApiClient& client, const InferenceRequest& request,
@@ -39,6 +45,7 @@ SavedJob run_inference(ApiClient& client, const InferenceRequest& request,
                .worker_count = request.worker_count,
                .name = request.job_name,
                .config = make_inference_config(request.spec.config, request.selection),
+               .scheduling = select_highest_priority(client),
                .initial_model_state = make_initial_model_state(request.spec, request.weights)});
   const std::string& job_id = temporary_job.get_job_id();
   wait_for_job(client, job_id);

@@ -232,6 +232,15 @@ ApiResponse make_json_response(const nlohmann::json& body, int status) {
   return {.status = status, .body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
 }
 
+std::optional<bool> get_json_boolean(const nlohmann::json& object, const char* key) {
+  const nlohmann::json value = object.value(key, nlohmann::json());
+  if (!value.is_null() && !value.is_boolean()) {
+    throw_error(ErrorCode::kInvalidArgument, "{} is {}, expected true or false", key,
+                abbreviate_text(value.dump(), kMaxQuotedBytes));
+  }
+  return value.is_null() ? std::nullopt : std::optional(value.get<bool>());
+}
+
 std::optional<std::string> get_json_string(const nlohmann::json& object, const char* key,
                                            size_t max_byte_count) {
   if (!object.contains(key) || object[key].is_null()) {

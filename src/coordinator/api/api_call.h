@@ -99,7 +99,8 @@ class ApiCall {
 
 ApiResponse make_json_response(const nlohmann::json& body, int status = 200);
 
-// Both return nothing for an absent or null key, and throw kInvalidArgument for any other unexpected value.
+// Each returns nothing for an absent or null key, and throws kInvalidArgument for any other unexpected value.
+std::optional<bool> get_json_boolean(const nlohmann::json& object, const char* key);
 std::optional<std::string> get_json_string(const nlohmann::json& object, const char* key,
                                            size_t max_byte_count);
 std::optional<int64_t> get_json_integer(const nlohmann::json& object, const char* key, int64_t minimum,

@@ -5,6 +5,8 @@
 #include "common/checksum.h"
 #include "coordinator/api/cluster_views.h"
 #include "coordinator/api/handlers.h"
+#include "coordinator/api/job_admission.h"
+#include "coordinator/api/job_views.h"
 #include "coordinator/api/tokens.h"
 #include "coordinator/leader/holder_selection.h"
 #include "coordinator/leader/metadata_replication.h"
@@ -128,6 +130,12 @@ std::string get_valid_user_name(const json& body) {
   return name;
 }
 
+json format_user(const proto::UserRecord& user) {
+  return {{"name", user.name()},
+          {"is_administrator", user.is_administrator()},
+          {"may_use_high_priority", may_use_high_priority(user)}};
+}
+
 }  // namespace
 
 ApiResponse handle_get_health(ApiCall& call) {
@@ -158,6 +166,7 @@ ApiResponse handle_list_workers(ApiCall& call) {
            {"rack", worker.info.rack().empty() ? json() : json(worker.info.rack())},
            {"address", worker.info.address()},
            {"state", get_worker_state_name(state, worker)},
+           {"is_unresponsive", is_worker_unresponsive(state, worker)},
            {"exclusion_reason", get_exclusion_reason(worker)},
            {"holds_metadata", holders.contains(name)},
            {"job_id", worker.job_id.empty() ? json() : json(worker.job_id)},
@@ -219,8 +228,7 @@ ApiResponse handle_remove_machine(ApiCall& call) {
 
 ApiResponse handle_get_caller(ApiCall& call) {
   call.access_state([](ClusterState&) {});  // Checks the token.
-  return make_json_response(
-      {{"name", call.get_caller().name()}, {"is_administrator", call.get_caller().is_administrator()}});
+  return make_json_response(format_user(call.get_caller()));
 }
 
 ApiResponse handle_list_users(ApiCall& call) {
@@ -228,24 +236,20 @@ ApiResponse handle_list_users(ApiCall& call) {
   call.access_state([&](ClusterState& state) {
     require_initialized_store(state);
     for (const auto& [name, user] : state.users) {
-      users.push_back({{"name", name}, {"is_administrator", user.is_administrator()}});
+      users.push_back(format_user(user));
     }
   });
   return make_json_response({{"users", std::move(users)}});
 }
 
 ApiResponse handle_create_user(ApiCall& call) {
-  const json body = call.parse_json_body({"name", "is_administrator"});
-  const json is_administrator = body.value("is_administrator", json(false));
-  if (!is_administrator.is_boolean()) {
-    throw_error(ErrorCode::kInvalidArgument, "is_administrator is {}, expected true or false",
-                is_administrator.dump());
-  }
+  const json body = call.parse_json_body({"name", "is_administrator", "may_use_high_priority"});
+  const std::optional<bool> allows_high_priority = get_json_boolean(body, "may_use_high_priority");
   const std::string token = generate_user_token(call.get_options());
   proto::UserRecord user;
   user.set_name(get_valid_user_name(body));
   user.set_token_hash(compute_sha256(token));
-  user.set_is_administrator(is_administrator.get<bool>());
+  user.set_is_administrator(get_json_boolean(body, "is_administrator").value_or(false));
   bool needs_quorum = false;
   call.access_state([&](ClusterState& state) {
     if (state.users.size() >= kMaxUserCount) {
@@ -259,6 +263,10 @@ ApiResponse handle_create_user(ApiCall& call) {
     if (needs_quorum) {
       require_write_quorum(state);
     }
+    // A new token keeps the permission.
+    const auto previous = state.users.find(user.name());
+    user.set_may_use_high_priority(allows_high_priority.value_or(previous != state.users.end() &&
+                                                                 previous->second.may_use_high_priority()));
     user.set_leader_term(state.record.leader_term());
     put_user(state, user);
     call.mark_request_applied(state);
@@ -267,6 +275,40 @@ ApiResponse handle_create_user(ApiCall& call) {
     call.wait_for_confirmation();
   }
   return make_json_response({{"name", user.name()}, {"token", token}});
+}
+
+ApiResponse handle_update_user(ApiCall& call) {
+  const std::string& name = call.get_path_parameter(0);
+  const std::optional<bool> allows_high_priority =
+      get_json_boolean(call.parse_json_body({"may_use_high_priority"}), "may_use_high_priority");
+  if (!allows_high_priority) {
+    throw_error(ErrorCode::kInvalidArgument, "an update of a user needs the key may_use_high_priority");
+  }
+  bool needs_quorum = false;
+  json reply;
+  call.access_state([&](ClusterState& state) {
+    require_initialized_store(state);
+    const auto entry = state.users.find(name);
+    if (entry == state.users.end() ? name == kAdministratorName : entry->second.is_administrator()) {
+      throw_error(ErrorCode::kConflict, "user '{}' is an administrator, who may always use priority high",
+                  name);
+    }
+    if (entry == state.users.end()) {
+      throw_error(ErrorCode::kNotFound, "user '{}' does not exist", name);
+    }
+    needs_quorum = needs_quorum_for_users(state);
+    proto::UserRecord user = entry->second;
+    if (!call.is_request_applied()) {
+      user.set_may_use_high_priority(*allows_high_priority);
+      put_user(state, user);
+      call.mark_request_applied(state);
+    }
+    reply = format_user(user);
+  });
+  if (needs_quorum) {
+    call.wait_for_confirmation();
+  }
+  return make_json_response(reply);
 }
 
 ApiResponse handle_delete_user(ApiCall& call) {

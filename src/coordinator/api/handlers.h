@@ -9,6 +9,9 @@ namespace halograph {
 ApiResponse handle_submit_job(ApiCall& call);
 ApiResponse handle_resume_job(ApiCall& call);
 
+// update_handler.cc
+ApiResponse handle_update_job(ApiCall& call);
+
 // job_handlers.cc
 ApiResponse handle_list_jobs(ApiCall& call);
 ApiResponse handle_get_job(ApiCall& call);
@@ -44,6 +47,7 @@ ApiResponse handle_remove_machine(ApiCall& call);
 ApiResponse handle_get_caller(ApiCall& call);
 ApiResponse handle_list_users(ApiCall& call);
 ApiResponse handle_create_user(ApiCall& call);
+ApiResponse handle_update_user(ApiCall& call);
 ApiResponse handle_delete_user(ApiCall& call);
 
 // metrics_handler.cc

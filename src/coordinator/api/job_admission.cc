@@ -175,6 +175,31 @@ void require_memory_for_layout(const ClusterState& state, const proto::Layout& l
   }
 }
 
+bool may_use_high_priority(const proto::UserRecord& user) {
+  return user.is_administrator() || user.may_use_high_priority();
+}
+
+void require_priority_permission(const proto::UserRecord& user, const SchedulingSettings& settings) {
+  if (settings.priority == Priority::kHigh && !may_use_high_priority(user)) {
+    throw_error(
+        ErrorCode::kPermissionDenied,
+        "user {0} may not use priority high; set priority to normal or low, or ask an administrator to "
+        "run `halograph user update {0} --allow-high-priority on`",
+        user.name());
+  }
+}
+
+void apply_scheduling_settings(ClusterState& state, Job& job, const SchedulingSettings& settings) {
+  if (settings.priority) {
+    job.record.mutable_scheduling()->set_priority(static_cast<int>(*settings.priority));
+  }
+  if (settings.time_limit_seconds) {
+    job.record.mutable_scheduling()->set_time_limit_seconds(*settings.time_limit_seconds);
+  }
+  state.pending.is_schedule_outdated = true;
+  mark_job_changed(state, job);
+}
+
 Job& create_job(ClusterState& state, const std::string& owner, Runtime& runtime) {
   const size_t unfinished_count = std::ranges::count_if(state.jobs, [&](const auto& item) {
     const Job& job = item.second;

@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 
+#include "common/scheduling_settings.h"
 #include "coordinator/leader/cluster_state.h"
 #include "dataset/dataset.h"
 
@@ -27,6 +28,13 @@ JobConfig predict_resolved_config(const ClusterState& state, const JobConfig& co
 
 // Throws kResourceExhausted, with the figures, if the cluster's memory could never hold `layout`.
 void require_memory_for_layout(const ClusterState& state, const proto::Layout& layout);
+
+bool may_use_high_priority(const proto::UserRecord& user);
+
+// Throws kPermissionDenied if `settings` has a priority that `user` may not use.
+void require_priority_permission(const proto::UserRecord& user, const SchedulingSettings& settings);
+
+void apply_scheduling_settings(ClusterState& state, Job& job, const SchedulingSettings& settings);
 
 // Adds a job without a state. Throws kResourceExhausted if the cluster or `owner` has too many.
 Job& create_job(ClusterState& state, const std::string& owner, Runtime& runtime);

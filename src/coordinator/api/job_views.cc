@@ -8,8 +8,10 @@
 #include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/rollback_guard.h"
+#include "coordinator/leader/scheduling_state.h"
 #include "dataset/format.h"
 #include "net/transport.h"
+#include "training/exchange_reason.h"
 #include "training/step_summary.h"
 
 namespace halograph {
@@ -93,18 +95,43 @@ json format_model_selection(const Job& job) {
           {"stop_reason", make_nullable(!stop_reason.empty(), stop_reason)}};
 }
 
+std::string describe_stop_cause(const Job& job) {
+  switch (job.record.cancellation().cause()) {
+    case proto::Cancellation::PREEMPTION:
+      return job.record.scheduling().preemptor_job_id() + " preempts the job";
+    case proto::Cancellation::TIME_LIMIT:
+      return "the job has reached its time limit";
+    default:
+      return job.record.cancellation().user() + " cancelled the job";
+  }
+}
+
+json format_scheduling(const Job& job) {
+  constexpr std::array<const char*, 3> kStopNames = {"cancellation", "time_limit", "preemption"};
+  const proto::JobScheduling& scheduling = job.record.scheduling();
+  return {{"priority", get_priority_name(get_job_priority(job))},
+          {"preemption_count", scheduling.preemption_count()},
+          {"run_seconds", scheduling.run_seconds()},
+          {"time_limit_seconds",
+           make_nullable(scheduling.time_limit_seconds() > 0, scheduling.time_limit_seconds())},
+          {"pending_stop",
+           make_nullable(job.record.has_cancellation(), kStopNames.at(job.record.cancellation().cause()))}};
+}
+
 std::string get_job_reason(const ClusterState& state, const Job& job) {
   if (!is_job_unfinished(job)) {
     return job.record.reason();
   }
   if (!job.stall_reason.empty()) {
-    return job.stall_reason;
+    return job.record.has_cancellation() ? fmt::format("{}; waiting for a checkpoint, because {}",
+                                                       job.stall_reason, describe_stop_cause(job))
+                                         : job.stall_reason;
   }
   if (job.record.state() == proto::JobRecord::QUEUED) {
     return job.queue_reason;
   }
   if (job.record.has_cancellation()) {
-    return fmt::format("saving a checkpoint, because {} cancelled the job", job.record.cancellation().user());
+    return "saving a checkpoint, because " + describe_stop_cause(job);
   }
   if (has_final_manifest(job) && has_lasted(state, job.repair.start_time, kMaxUnexplainedDelay)) {
     return "copying the final weights to further machines";
@@ -116,7 +143,11 @@ std::string get_job_reason(const ClusterState& state, const Job& job) {
     return job.generation.outage->cause;
   }
   if (get_job_state_name(job) != "recovering") {
-    return describe_unresponsive_workers(state, job);
+    const std::string reason = describe_unresponsive_workers(state, job);
+    return reason.empty() && job.record.scheduling().has_requested_layout()
+               ? fmt::format("waiting to move to the {} workers of an update",
+                             job.record.requested_worker_count())
+               : reason;
   }
   const std::string& cause = job.generation.start_cause;
   return fmt::format("{}{}generation {} is starting from step {}", cause, cause.empty() ? "" : "; ",
@@ -152,6 +183,14 @@ json format_bytes_per_step(uint64_t byte_count, uint64_t step_count) {
 }
 
 }  // namespace
+
+bool is_worker_unresponsive(const ClusterState& state, const Worker& worker) {
+  if (!worker.partition) {
+    return false;
+  }
+  const Job& job = state.jobs.at(worker.job_id);
+  return is_partition_unresponsive(state, job, job.generation.partitions.at(*worker.partition));
+}
 
 SelectionMetric get_job_metric(const Job& job) {
   if (!job.record.selection_metric().empty()) {
@@ -206,7 +245,7 @@ json report_job_progress(ClusterState& state, Job& job) {
   const json metrics = format_number_map(summary.metrics());
   // A loss of 0 is valid once a step has left its build in the summary.
   const bool has_loss = summary.loss() != 0 || (step > 0 && !summary.build_commit().empty());
-  const bool is_fresh = has_loss ? summary.is_fresh() : job.config.staleness == 0;
+  const bool is_fresh = !has_loss || summary.is_fresh();
   json progress = {{"job_id", record.job_id()},
                    {"name", record.name()},
                    {"owner", record.owner()},
@@ -231,6 +270,9 @@ json report_job_progress(ClusterState& state, Job& job) {
                    {"recovery_count", record.totals().recovery_count()},
                    {"rebalance_count", record.totals().rebalance_count()}};
   progress.update(format_model_selection(job));
+  progress.update(format_scheduling(job));
+  progress["exchange_reason"] = describe_exchange_reason(
+      job.config, record.layout().partition_map().partition_count(), has_loss ? step : 0, summary);
   const DataAvailability availability = compute_job_availability(state, job);
   progress["data_state"] = get_data_state_name(availability.state);
   progress["data_error"] = availability.error;
@@ -288,6 +330,7 @@ json format_job_summary(const ClusterState& state, const Job& job) {
           {"build_commit", get_training_commit(summary)},
           {"recovery_count", totals.recovery_count()},
           {"rebalance_count", totals.rebalance_count()},
+          {"preemption_count", job.record.scheduling().preemption_count()},
           {"cache_rebuild_count", totals.cache_rebuild_count()},
           {"digest_comparable", !totals.has_numerical_change() && is_digest_comparable(summary) &&
                                     find_job_stop_reason(job) != StopReason::kReplayEnd},

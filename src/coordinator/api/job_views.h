@@ -38,4 +38,7 @@ nlohmann::json format_number_map(const google::protobuf::Map<std::string, double
 
 nlohmann::json format_dataset_info(const DatasetInfo& info);
 
+// Whether the worker runs a partition whose progress shows is_unresponsive.
+bool is_worker_unresponsive(const ClusterState& state, const Worker& worker);
+
 }  // namespace halograph

@@ -14,6 +14,9 @@ using enum Access;
 
 constexpr std::string_view kBinaryType = "application/octet-stream";
 
+constexpr RouteField kPriorityField = {"priority", "string", "low, normal or high"};
+constexpr RouteField kTimeLimitField = {"time_limit", "number", "Seconds of run time; 0 for no limit"};
+
 json make_config_schema() {
   json schema = {{"type", "object"}, {"additionalProperties", false}};
   const json defaults = format_job_config({});
@@ -32,6 +35,9 @@ json make_config_schema() {
     } else if (!field.choices.empty()) {
       property["enum"] = field.choices;
     }
+  }
+  for (const RouteField& field : {kPriorityField, kTimeLimitField}) {
+    schema["properties"][field.name] = {{"type", field.type}, {"description", field.description}};
   }
   return schema;
 }
@@ -113,6 +119,8 @@ std::span<const Route> get_routes() {
                        {"workers", "integer", "Number of partitions, 1 to 1000", true},
                        {"name", "string", "Free text"},
                        {"config", "object", "Job settings"},
+                       kPriorityField,
+                       kTimeLimitField,
                        {"initial_state_upload", "string", "Upload to start from"},
                        {"partition_maps", "array",
                         "The partition maps of a replay, each with its first_step"}}},
@@ -192,7 +200,15 @@ std::span<const Route> get_routes() {
                        {"learning_rate", "number", "Learning rate of the remaining steps"},
                        {"workers", "integer", "New number of partitions"},
                        {"dataset", "string", "New location of the same dataset"},
-                       {"archive_directory", "string", "New directory for the archive; empty for none"}}},
+                       {"archive_directory", "string", "New directory for the archive; empty for none"},
+                       kPriorityField,
+                       kTimeLimitField}},
+      {.method = "POST",
+       .path = "/v1/jobs/{job_id}/update",
+       .access = kUser,
+       .handle_call = handle_update_job,
+       .summary = "Change a queued or running job",
+       .body_fields = {kPriorityField, kTimeLimitField, {"workers", "integer", "New number of partitions"}}},
       {.method = "POST",
        .path = "/v1/uploads",
        .access = kUser,
@@ -228,7 +244,16 @@ std::span<const Route> get_routes() {
        .handle_call = handle_create_user,
        .summary = "Issue a user's token, which revokes that user's previous one",
        .body_fields = {{"name", "string", "Letters, digits and . _ - @", true},
-                       {"is_administrator", "boolean", "Default false"}}},
+                       {"is_administrator", "boolean", "Default false"},
+                       {"may_use_high_priority", "boolean",
+                        "Default: the user's present permission, or false"}}},
+      {.method = "POST",
+       .path = "/v1/users/{name}/update",
+       .access = kAdministrator,
+       .handle_call = handle_update_user,
+       .summary = "Change a user's permission, and keep the token",
+       .body_fields = {{"may_use_high_priority", "boolean", "Whether the user may give jobs priority high",
+                        true}}},
       {"DELETE", "/v1/users/{name}", kAdministrator, handle_delete_user, "Revoke a user's token"},
       {.method = "GET",
        .path = "/metrics",

@@ -11,6 +11,7 @@
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_admission.h"
 #include "coordinator/api/job_views.h"
+#include "coordinator/api/planning_task.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_replay.h"
@@ -18,6 +19,7 @@
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replay_segments.h"
 #include "coordinator/leader/rollback_guard.h"
+#include "coordinator/leader/scheduling_state.h"
 #include "coordinator/policy/replica_policy.h"
 #include "dataset/byte_source.h"
 #include "model/architecture.h"
@@ -45,6 +47,7 @@ struct Submission {
   std::string name;
   json settings;  // only those of the request
   JobConfig config;
+  SchedulingSettings scheduling;
   std::string upload_id;
   json partition_maps;
   std::string request_checksum;
@@ -67,11 +70,14 @@ struct Submission {
 };
 
 Submission parse_submission(const ApiCall& call) {
-  const json body = call.parse_json_body(
-      {"dataset", "dataset_checksum", "workers", "name", "config", "initial_state_upload", "partition_maps"});
+  json body = call.parse_json_body({"dataset", "dataset_checksum", "workers", "name", "config",
+                                    "initial_state_upload", "partition_maps", "priority", "time_limit"});
+  const std::string request_checksum = compute_checksum(body.dump());
   const std::optional<std::string> dataset = get_json_string(body, "dataset", kMaxLocationBytes);
   const std::optional<int64_t> worker_count = get_json_integer(body, "workers", 1, kMaxWorkerCount);
-  const json config = body.value("config", json::object());
+  json config = body.value("config", json::object());
+  const SchedulingSettings scheduling =
+      extract_scheduling_settings(body, extract_scheduling_settings(config));
   if (!dataset || !worker_count) {
     throw_error(ErrorCode::kInvalidArgument, "a submission needs the keys dataset and workers");
   }
@@ -86,9 +92,10 @@ Submission parse_submission(const ApiCall& call) {
           .name = get_json_string(body, "name", kMaxNameBytes).value_or(""),
           .settings = config,
           .config = parse_job_config(config),
+          .scheduling = scheduling,
           .upload_id = get_json_string(body, "initial_state_upload", kMaxNameBytes).value_or(""),
           .partition_maps = body.value("partition_maps", json::array()),
-          .request_checksum = compute_checksum(body.dump())};
+          .request_checksum = request_checksum};
 }
 
 // The ID of the job that an earlier request with the caller's idempotency key made, or empty.
@@ -109,71 +116,12 @@ std::string find_repeated_submission(const ClusterState& state, const ApiCall& c
   return entry->first;
 }
 
-// Resolves `location`. A dataset that cannot be read is the request's fault, whatever the cause, so no error
-// has a code that clients retry.
-template <typename Function>
-void read_dataset(const CoordinatorEnvironment& environment, std::string& location, DatasetOptions options,
-                  DatasetTasks::Controls& controls, const Function& use_dataset) {
-  options.read_block_count = &controls.read_block_count;
-  options.is_cancelled = &controls.is_cancelled;
-  controls.has_read_timeout = is_http_url(location);
-  controls.is_opening_dataset = true;
-  try {
-    location = resolve_allowed_location("dataset", location, options.roots);
-    const std::unique_ptr<Dataset> dataset = environment.open_dataset(location, options);
-    dataset->verify_file_sizes();
-    controls.is_opening_dataset = false;
-    try {
-      use_dataset(*dataset);
-    } catch (const Error& error) {
-      // Only an error that the other coordinators' probe would also find may cause a failover.
-      if (is_dataset_read_error(error)) {
-        controls.is_opening_dataset = true;
-        verify_planning_files(*dataset);
-        controls.is_opening_dataset = false;
-      }
-      throw;
-    }
-  } catch (const Error& error) {
-    ErrorCode code = error.get_code();
-    if (code != ErrorCode::kConflict && code != ErrorCode::kPermissionDenied &&
-        code != ErrorCode::kInternal) {
-      code = ErrorCode::kInvalidArgument;
-    }
-    if (controls.is_opening_dataset) {
-      throw UnreadableDatasetError(code, error.what());
-    }
-    throw Error(code, error.what());
-  }
-}
-
 // Resolves `directory` and returns the ID of its marker, or an empty one if the job has no archive.
 std::string mark_archive(const CoordinatorEnvironment& environment, std::string& directory,
                          const std::vector<std::string>& roots, DatasetTasks::Controls& controls) {
   ++controls.read_block_count;  // Restarts the inactivity timeout.
   controls.has_read_timeout = false;
   return directory.empty() ? "" : admit_archive_directory(environment, directory, roots);
-}
-
-// As ApiCall::run_dataset_task, for a task that calls read_dataset and mark_archive. The leader resigns if
-// only it lacks either location.
-std::any run_planning_task(ApiCall& call, const std::string& location, const std::string& expected_checksum,
-                           const std::string& archive_directory,
-                           std::function<std::any(DatasetTasks::Controls&)> compute_result) {
-  try {
-    return call.run_dataset_task(
-        "dataset " + location +
-            (archive_directory.empty() ? "" : " and archive_directory " + archive_directory),
-        std::move(compute_result));
-  } catch (const UnreadableDatasetError& error) {
-    const std::string message = fmt::format("{} (on {})", error.what(), call.get_options().name);
-    if (call.get_environment().can_others_read_dataset(location, expected_checksum)) {
-      call.hand_over_request(message);
-    }
-    throw Error(error.get_code(), message);
-  } catch (const UnmountedArchiveError& error) {
-    call.hand_over_request(fmt::format("{} (on {})", error.what(), call.get_options().name));
-  }
 }
 
 bool is_checkpoint_upload(const Submission& submission) {
@@ -291,6 +239,7 @@ bool is_upload_replicated(const ClusterState& state, const proto::JobRecord& upl
 std::string accept_submission(ClusterState& state, const ApiCall& call, const Submission& submission,
                               Instant request_time) {
   require_initialized_store(state);
+  require_priority_permission(call.get_caller(), submission.scheduling);
   require_memory_for_layout(state, submission.layout);
   require_write_quorum(state);
   const std::string& owner = call.get_caller().name();
@@ -321,7 +270,9 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   record.set_cache_rebuild_step(submission.first_segment_step);
   record.mutable_replay_segments()->Add(submission.later_segments.begin(), submission.later_segments.end());
   set_job_config(job, submission.config);
+  record.set_accepts_fewer_workers(is_short_job(job));
   enqueue_job(state, job, request_time);
+  apply_scheduling_settings(state, job, submission.scheduling);
   add_job_event(state, job, fmt::format("submitted by {} for {} workers", owner, submission.worker_count));
   for (const std::string& note : submission.notes) {
     add_job_event(state, job, note);
@@ -465,8 +416,9 @@ ApiResponse handle_submit_job(ApiCall& call) {
 
 ApiResponse handle_resume_job(ApiCall& call) {
   const Instant request_time = call.get_environment().runtime.get_time();
-  const json body =
-      call.parse_json_body({"steps", "learning_rate", "workers", "dataset", "archive_directory"});
+  json body = call.parse_json_body(
+      {"steps", "learning_rate", "workers", "dataset", "archive_directory", "priority", "time_limit"});
+  SchedulingSettings scheduling = extract_scheduling_settings(body);
   const std::optional<std::string> archive_directory =
       get_json_string(body, "archive_directory", kMaxLocationBytes);
   const std::optional<std::string> dataset_location = get_json_string(body, "dataset", kMaxLocationBytes);
@@ -516,6 +468,8 @@ ApiResponse handle_resume_job(ApiCall& call) {
     }
     Job& job = call.get_owned_job(state);
     require_resumable(job, config);
+    scheduling.priority = scheduling.priority.value_or(get_job_priority(job));
+    require_priority_permission(call.get_caller(), scheduling);
     require_memory_for_layout(state, layout);
     if (job.record.generation() != record.generation()) {
       throw_error(ErrorCode::kConflict, "another request resumed job {} meanwhile", record.job_id());
@@ -531,6 +485,7 @@ ApiResponse handle_resume_job(ApiCall& call) {
     job.record.set_accepts_fewer_workers(!worker_count && job.record.generation() > 0);
     *job.record.mutable_layout() = layout;
     enqueue_job(state, job, request_time);
+    apply_scheduling_settings(state, job, scheduling);
     add_job_event(
         state, job,
         fmt::format("resumed by {} for {} steps on {} workers, with learning rate {} from step {}",

@@ -11,6 +11,10 @@ Step compute_reached_step(const Job& job) {
   return std::max(job.record.cancellation().reached_step(), compute_job_step(job).value_or(0));
 }
 
+bool has_unsaved_steps(const Job& job) {
+  return compute_leading_step(job) > std::max<Step>(get_saved_step(job), 0);
+}
+
 // Whether the running generation may still save steps, now or once its stall or outage has ended.
 bool can_save_steps(const ClusterState& state, const Job& job) {
   if (!is_generation_training(job)) {
@@ -26,36 +30,59 @@ bool can_save_steps(const ClusterState& state, const Job& job) {
   if (!compute_job_step(job)) {
     return true;
   }
-  return outage || !job.stall_reason.empty()
-             ? compute_leading_step(job) > std::max<Step>(get_saved_step(job), 0)
-             : get_saved_step(job) < job.record.cancellation().step();
+  return outage || !job.stall_reason.empty() ? has_unsaved_steps(job)
+                                             : get_saved_step(job) < job.record.cancellation().step();
 }
 
 void finish_cancellation(ClusterState& state, Job& job, const std::string& user) {
-  std::string reason = "cancelled by " + user;
-  const Step committed_step = get_committed_step(job);
-  if (committed_step > std::max<Step>(get_saved_step(job), 0)) {
-    reason += fmt::format("; step {} was not saved yet, and will be once two machines store its manifest",
-                          committed_step);
-  }
-  if (const Step step = compute_reached_step(job); step > committed_step) {
-    reason += fmt::format("; steps {} to {} were not saved", committed_step + 1, step);
-  }
-  finish_job(state, job, proto::JobRecord::CANCELLED, reason);
+  finish_job(state, job, proto::JobRecord::CANCELLED, "cancelled by " + user + describe_unsaved_steps(job));
 }
 
 }  // namespace
 
-void cancel_job(ClusterState& state, Job& job, const std::string& user, bool saves_first) {
-  if (!saves_first) {
-    finish_cancellation(state, job, user);
-  } else if (!job.record.has_cancellation()) {
+void request_stop(ClusterState& state, Job& job, proto::Cancellation::Cause cause) {
+  if (!job.record.has_cancellation()) {
     const Step step =
         is_job_pausing(job) ? job.record.requested_checkpoint_step() : request_checkpoint(state, job);
     cancel_move(state, job);
-    job.record.mutable_cancellation()->set_user(user);
     job.record.mutable_cancellation()->set_step(step);
-    mark_job_changed(state, job);
+  }
+  job.record.mutable_cancellation()->set_cause(cause);
+  mark_job_changed(state, job);
+}
+
+bool is_saving_before_stop(const ClusterState& state, const Job& job) {
+  // A committed checkpoint needs no generation to become saved, and the commit of a final one has ended it.
+  const bool is_storing_manifest = job.manifest && !is_manifest_saved(job) && has_two_live_machines(state) &&
+                                   !has_lasted(state, job.repair.start_time, get_timeouts(state).failure);
+  return can_save_steps(state, job) || is_storing_manifest;
+}
+
+bool is_checkpoint_stalled(const Job& job) {
+  return is_generation_training(job) && !job.generation.outage && !job.stall_reason.empty() &&
+         has_unsaved_steps(job);
+}
+
+std::string describe_unsaved_steps(const Job& job) {
+  std::string text;
+  const Step committed_step = get_committed_step(job);
+  if (committed_step > std::max<Step>(get_saved_step(job), 0)) {
+    text += fmt::format("; step {} was not saved yet, and will be once two machines store its manifest",
+                        committed_step);
+  }
+  if (const Step step = compute_reached_step(job); step > committed_step) {
+    text += fmt::format("; steps {} to {} were not saved", committed_step + 1, step);
+  }
+  return text;
+}
+
+void cancel_job(ClusterState& state, Job& job, const std::string& user, bool saves_first) {
+  if (!saves_first) {
+    finish_cancellation(state, job, user);
+  } else if (!job.record.has_cancellation() ||
+             job.record.cancellation().cause() != proto::Cancellation::USER) {
+    request_stop(state, job, proto::Cancellation::USER);
+    job.record.mutable_cancellation()->set_user(user);
   }
 }
 
@@ -63,13 +90,13 @@ void advance_cancellation(ClusterState& state, Job& job) {
   if (!job.record.has_cancellation()) {
     return;
   }
+  job.record.mutable_cancellation()->set_reached_step(compute_reached_step(job));
+  if (job.record.cancellation().cause() != proto::Cancellation::USER) {
+    return;
+  }
   Instant& deadline = job.generation.cancellation_deadline;
   deadline = std::min(deadline, state.now + get_timeouts(state).cancellation);
-  job.record.mutable_cancellation()->set_reached_step(compute_reached_step(job));
-  // A committed checkpoint needs no generation to become saved, and the commit of a final one has ended it.
-  const bool is_storing_manifest = job.manifest && !is_manifest_saved(job) && has_two_live_machines(state) &&
-                                   !has_lasted(state, job.repair.start_time, get_timeouts(state).failure);
-  if ((!can_save_steps(state, job) && !is_storing_manifest) || state.now >= deadline) {
+  if (!is_saving_before_stop(state, job) || state.now >= deadline) {
     finish_cancellation(state, job, job.record.cancellation().user());
   }
 }

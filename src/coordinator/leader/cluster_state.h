@@ -162,8 +162,7 @@ struct ClusterState {
   std::set<std::string> repair_backlog;
   std::string repair_backlog_cursor;
   uint64_t repair_membership_version = 0;  // at which the backlog last received every job
-  // The sequence number of each user's latest job start.
-  std::map<std::string, uint64_t> last_start_numbers;
+  std::optional<Instant> accounting_time;  // of the latest account_run_time
   Instant next_upload_check_time = Instant::min();
   // A worker that is shutting down waits for a checkpoint, so no such worker may exit yet.
   bool is_shutdown_checkpoint_pending = false;

@@ -14,7 +14,7 @@
 #include "coordinator/leader/wait_limit.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
-#include "coordinator/policy/fair_queue.h"
+#include "coordinator/policy/scheduling_entry.h"
 #include "training/step_summary.h"
 
 namespace halograph {
@@ -263,6 +263,10 @@ void enqueue_job(ClusterState& state, Job& job, Instant request_time) {
   job.queue_time = request_time;
   job.queue_grace_period.reset();
   job.record.clear_overtake_count();
+  proto::JobScheduling& scheduling = *job.record.mutable_scheduling();
+  scheduling.clear_run_seconds();
+  scheduling.clear_slice_run_seconds();
+  scheduling.clear_preemptor_job_id();
   job.failures = {};
   job.generation = {};
   state.pending.is_schedule_outdated = true;

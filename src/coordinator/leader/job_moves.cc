@@ -194,7 +194,8 @@ void advance_move(ClusterState& state, Job& job) {
 bool needs_move_preparation(const Job& job, const Worker& worker) {
   const Move& move = *job.generation.move;
   return move.phase != Move::Phase::kPlanning && !move.is_recovery &&
-         (!move.targets.empty() || !worker.partition);
+         (!worker.partition || !move.targets.empty() ||
+          move.workers.size() != job.generation.partitions.size());
 }
 
 }  // namespace halograph

@@ -5,12 +5,15 @@
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/holder_selection.h"
+#include "coordinator/leader/job_resize.h"
 #include "coordinator/leader/job_supervisor.h"
 #include "coordinator/leader/metadata_replication.h"
+#include "coordinator/leader/preemption.h"
 #include "coordinator/leader/rebalancer.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/scheduler.h"
+#include "coordinator/leader/scheduling_state.h"
 #include "coordinator/leader/spare_prefetch.h"
 #include "coordinator/leader/state_persistence.h"
 #include "coordinator/leader/worker_exclusion.h"
@@ -32,9 +35,11 @@ void reconcile_job(ClusterState& state, Job& job) {
   advance_checkpoints(state, job);
   renew_pause_checkpoint(state, job);
   advance_cancellation(state, job);
+  advance_automatic_stop(state, job);
   if (job.record.state() == proto::JobRecord::ACTIVE) {
     supervise_job(state, job);
   }
+  advance_resize(state, job);
 }
 
 void reconcile_marked_jobs(ClusterState& state) {
@@ -99,6 +104,7 @@ void run_periodic_checks(ClusterState& state) {
     return;
   }
   update_exclusions(state);
+  account_run_time(state);
   state.pending.is_schedule_outdated = true;
   reconcile_cluster(state);
   for (const std::string& job_id : std::set(state.unfinished_job_ids)) {

@@ -9,9 +9,11 @@
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_replay.h"
+#include "coordinator/leader/job_resize.h"
+#include "coordinator/leader/preemption.h"
+#include "coordinator/leader/scheduling_state.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
-#include "coordinator/policy/fair_queue.h"
 
 namespace halograph {
 namespace {
@@ -80,7 +82,8 @@ size_t count_usable_workers(const ClusterState& state, Predicate is_counted) {
 // A job that has run continues on fewer workers, as it would have if it had never returned to the queue. Any
 // other job takes excluded workers.
 void handle_worker_shortage(ClusterState& state, Job& job, size_t fitting_count) {
-  if (fitting_count >= get_planned_partition_count(job) || !job.queue_grace_period) {
+  if (fitting_count >= get_planned_partition_count(job) || !job.queue_grace_period ||
+      is_waiting_for_preemptor(state, job)) {
     return;
   }
   const bool may_shrink = job.config.rebalance && (has_job_run(job) || job.record.accepts_fewer_workers());
@@ -124,11 +127,76 @@ bool try_start_job(ClusterState& state, Job& job) {
   const bool is_recovery = has_job_run(job);
   proto::JobTotals& totals = *job.record.mutable_totals();
   totals.set_recovery_count(totals.recovery_count() + (is_recovery ? 1 : 0));
-  job.record.set_start_sequence_number(take_sequence_number(state));
-  state.last_start_numbers[job.record.owner()] = job.record.start_sequence_number();
+  job.record.mutable_scheduling()->clear_preemptor_job_id();
+  if (has_time_slice_expired(state, job)) {
+    reset_time_slice(job);
+  }
   start_generation(state, job, workers, job.record.layout(), plan_queued_restore(state, job).restores_caches,
                    is_recovery ? "recovery" : "scheduled");
   return true;
+}
+
+std::string_view describe_wait_cause(WaitCause cause) {
+  switch (cause) {
+    case WaitCause::kStoppingJobs:
+      return "other jobs are saving a checkpoint to free theirs";
+    case WaitCause::kEarlierJob:
+      return "earlier jobs of the queue get workers first";
+    case WaitCause::kFairShare:
+      return "the running jobs are within their time slices or fair shares";
+    case WaitCause::kHigherPriority:
+      break;
+  }
+  return "the running jobs have a higher priority or cannot be preempted now";
+}
+
+void set_overtake_count(ClusterState& state, Job& job, uint32_t overtake_count) {
+  if (job.record.overtake_count() != overtake_count) {
+    job.record.set_overtake_count(overtake_count);
+    state.pending.changed_job_ids.insert(job.record.job_id());
+  }
+}
+
+// Applies all of `decision` but its start to the state and to `input`.
+void apply_decision(ClusterState& state, SchedulingInput& input, const SchedulingDecision& decision) {
+  const auto get_job = [&](size_t index) -> Job& { return state.jobs.at(input.entries[index].job_id); };
+  for (const auto& [victim, preemptor] : decision.preemptions) {
+    preempt_job(state, get_job(victim), get_job(preemptor));
+    input.entries[victim].phase = SchedulingPhase::kStopping;
+  }
+  size_t position = 0;
+  for (const auto& [index, cause, overtake_count] : decision.waiting) {
+    Job& job = get_job(index);
+    set_overtake_count(state, job, overtake_count);
+    input.entries[index].overtake_count = overtake_count;
+    job.queue_position = ++position;
+    const std::string& preemptor = job.record.scheduling().preemptor_job_id();
+    job.queue_reason = fmt::format(
+        "{}waiting for {} workers at position {} of the queue; {} are idle, and {}",
+        preemptor.empty() ? "" : fmt::format("preempted by {}; ", preemptor),
+        input.entries[index].worker_count, position, input.idle_worker_count, describe_wait_cause(cause));
+  }
+}
+
+// A job that cannot start after all, as while its memory is estimated again, keeps its turn: its workers stay
+// idle for the rest of this pass.
+void start_entry(ClusterState& state, SchedulingInput& input, size_t index) {
+  SchedulingEntry& entry = input.entries[index];
+  entry.phase = SchedulingPhase::kUnpreemptible;
+  input.idle_worker_count -= entry.worker_count;
+  Job& job = state.jobs.at(entry.job_id);
+  if (has_outdated_estimate(job)) {
+    request_new_estimate(state, job);
+    job.queue_position = 1;
+    job.queue_reason = job.generation.move->cause;
+  } else if (job.record.is_generation_running()) {
+    if (count_workers_to_add(state, job) > 0 && try_begin_resize(state, job)) {
+      set_overtake_count(state, job, 0);
+    }
+  } else if (try_start_job(state, job)) {
+    set_overtake_count(state, job, 0);
+    entry.phase = SchedulingPhase::kWithinSlice;
+  }
 }
 
 }  // namespace
@@ -137,7 +205,6 @@ void schedule_queued_jobs(ClusterState& state) {
   const ClusterCapacity capacity(state);
   const bool has_dataset_error = std::ranges::any_of(
       state.workers, [](const auto& item) { return !item.second.probe_errors.dataset_errors().empty(); });
-  std::vector<QueueEntry> entries;
   for (const std::string& job_id : state.unfinished_job_ids) {
     Job& job = state.jobs.at(job_id);
     if (job.record.state() != proto::JobRecord::QUEUED || has_final_manifest(job)) {
@@ -148,36 +215,24 @@ void schedule_queued_jobs(ClusterState& state) {
     } else {
       examine_queued_job(state, job, capacity);
     }
-    if (job.stall_reason.empty()) {
-      entries.push_back(
-          {job_id, job.record.owner(), job.record.submission_sequence_number(), job.record.overtake_count()});
-    }
   }
-  if (entries.empty()) {
-    return;
-  }
-  size_t idle_count = count_usable_workers(state, [](const Worker& worker) { return worker.job_id.empty(); });
-  const std::vector<QueueEntry> waiting =
-      start_queued_jobs(std::move(entries), state.last_start_numbers, [&](const std::string& job_id) {
-        Job& job = state.jobs.at(job_id);
-        if (get_planned_partition_count(job) <= idle_count && has_outdated_estimate(job)) {
-          request_new_estimate(state, job);
-          idle_count -= get_planned_partition_count(job);  // The job keeps its turn.
-          return false;
-        }
-        const bool is_started = get_planned_partition_count(job) <= idle_count && try_start_job(state, job);
-        idle_count -= is_started ? get_planned_partition_count(job) : 0;
-        return is_started;
-      });
-  for (size_t index = 0; index < waiting.size(); ++index) {
-    Job& job = state.jobs.at(waiting[index].job_id);
-    if (job.record.overtake_count() != waiting[index].overtake_count) {
-      job.record.set_overtake_count(waiting[index].overtake_count);
-      state.pending.changed_job_ids.insert(job.record.job_id());
+  SchedulingInput input = make_scheduling_input(state);
+  input.has_memory = [&](size_t index, std::span<const size_t> released) {
+    std::set<std::string> released_job_ids;
+    for (const size_t released_index : released) {
+      released_job_ids.insert(input.entries[released_index].job_id);
     }
-    job.queue_position = index + 1;
-    job.queue_reason = fmt::format("waiting for {} workers at position {} of the queue; {} are idle",
-                                   get_planned_partition_count(job), job.queue_position, idle_count);
+    const Job& job = state.jobs.at(input.entries[index].job_id);
+    return !select_workers_for_layout(state, job, get_target_layout(job), released_job_ids).empty();
+  };
+  const UsageMap usage = read_usage(state);
+  while (true) {
+    const SchedulingDecision decision = decide_schedule(input, usage);
+    apply_decision(state, input, decision);
+    if (!decision.started_index) {
+      return;
+    }
+    start_entry(state, input, *decision.started_index);
   }
 }
 

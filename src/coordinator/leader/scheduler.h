@@ -1,4 +1,4 @@
-// Starts queued jobs on idle workers.
+// Starts and preempts jobs as the scheduling policy decides.
 #pragma once
 
 #include "coordinator/leader/cluster_state.h"

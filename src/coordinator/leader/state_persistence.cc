@@ -370,8 +370,6 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
     if (is_job_unfinished(job)) {
       state.unfinished_job_ids.insert(job_id);
     }
-    uint64_t& last_start_number = state.last_start_numbers[job.record.owner()];
-    last_start_number = std::max(last_start_number, job.record.start_sequence_number());
   }
 }
 

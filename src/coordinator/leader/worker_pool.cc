@@ -55,12 +55,13 @@ std::map<std::string, uint64_t> compute_pool_memory(const ClusterState& state) {
   return pool_bytes;
 }
 
-// By pool, without what `job` itself uses.
-std::map<std::string, uint64_t> compute_free_memory(const ClusterState& state, const Job& job) {
+// By pool, without what `job` itself and the jobs `released_job_ids` use.
+std::map<std::string, uint64_t> compute_free_memory(const ClusterState& state, const Job& job,
+                                                    const std::set<std::string>& released_job_ids = {}) {
   std::map<std::string, uint64_t> free_bytes = compute_pool_memory(state);
   for (const auto& [name, worker] : state.workers) {
     if (worker.status != WorkerStatus::kLost && !worker.job_id.empty() &&
-        worker.job_id != job.record.job_id()) {
+        worker.job_id != job.record.job_id() && !released_job_ids.contains(worker.job_id)) {
       subtract_memory(free_bytes[get_memory_pool(worker.info)],
                       state.jobs.at(worker.job_id).record.layout().worker_memory_bytes());
     }
@@ -73,6 +74,19 @@ PlacementCandidate make_candidate(const ClusterState& state, const Worker& worke
   return {info.name(), info.machine(), get_memory_pool(info), info.instruction_set(),
           worker.faults.fault_count + worker.faults.broken_link_count +
               (has_recent_fault(state, worker) ? 1 : 0)};
+}
+
+PlacementRequest make_placement_request(const Job& job, const proto::Layout& layout, size_t worker_count) {
+  return {.worker_count = worker_count,
+          .worker_memory_bytes = layout.worker_memory_bytes(),
+          .instruction_set = job.record.members().empty() ? "" : job.record.members(0).instruction_set()};
+}
+
+void subtract_worker_memory(const ClusterState& state, const std::vector<std::string>& workers,
+                            const proto::Layout& layout, std::map<std::string, uint64_t>& free_bytes) {
+  for (const std::string& name : workers) {
+    subtract_memory(free_bytes[get_memory_pool(state.workers.at(name).info)], layout.worker_memory_bytes());
+  }
 }
 
 }  // namespace
@@ -103,15 +117,10 @@ std::vector<std::string> select_idle_workers(const ClusterState& state, const Jo
   std::ranges::stable_partition(candidates, &PlacementCandidate::has_cached_shards);
   // Neighboring partitions then share a machine.
   std::ranges::stable_sort(candidates, {}, &PlacementCandidate::machine);
-  const PlacementRequest request{
-      .worker_count = worker_count,
-      .worker_memory_bytes = job.record.layout().worker_memory_bytes(),
-      .instruction_set = job.record.members().empty() ? "" : job.record.members(0).instruction_set()};
   std::map<std::string, uint64_t> free_bytes = compute_free_memory(state, job);
-  for (const std::string& name : kept_workers) {
-    subtract_memory(free_bytes[get_memory_pool(state.workers.at(name).info)], request.worker_memory_bytes);
-  }
-  return select_workers(request, candidates, std::move(free_bytes));
+  subtract_worker_memory(state, kept_workers, job.record.layout(), free_bytes);
+  return select_workers(make_placement_request(job, job.record.layout(), worker_count), candidates,
+                        std::move(free_bytes));
 }
 
 bool fill_vacancies(const ClusterState& state, const Job& job, std::vector<std::string>& workers) {
@@ -142,6 +151,28 @@ bool fill_vacancies(const ClusterState& state, const Job& job, std::vector<std::
     }
   }
   return is_complete;
+}
+
+std::vector<std::string> select_workers_for_layout(const ClusterState& state, const Job& job,
+                                                   const proto::Layout& layout,
+                                                   const std::set<std::string>& released_job_ids) {
+  std::vector<PlacementCandidate> members;
+  std::vector<PlacementCandidate> others;
+  for (const auto& [name, worker] : state.workers) {
+    const bool is_member = worker.job_id == job.record.job_id();
+    if ((is_member || worker.job_id.empty() || released_job_ids.contains(worker.job_id)) &&
+        is_worker_usable(state, worker) && is_worker_compatible(worker, job)) {
+      (is_member ? members : others).push_back(make_candidate(state, worker));
+    }
+  }
+  const size_t partition_count = layout.partition_map().partition_count();
+  PlacementRequest request = make_placement_request(job, layout, partition_count);
+  std::map<std::string, uint64_t> free_bytes = compute_free_memory(state, job, released_job_ids);
+  std::vector<std::string> workers = select_workers(request, members, free_bytes);
+  subtract_worker_memory(state, workers, layout, free_bytes);
+  request.worker_count -= workers.size();
+  std::ranges::move(select_workers(request, others, std::move(free_bytes)), std::back_inserter(workers));
+  return workers.size() == partition_count ? workers : std::vector<std::string>();
 }
 
 void record_cached_partitions(ClusterState& state, const Job& job) {

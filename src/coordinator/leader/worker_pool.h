@@ -23,6 +23,12 @@ std::vector<std::string> select_idle_workers(const ClusterState& state, const Jo
 // there are any. A worker gets a partition that it has loaded before. Returns whether all are filled.
 bool fill_vacancies(const ClusterState& state, const Job& job, std::vector<std::string>& workers);
 
+// One worker for each partition of `layout`: the job's own members first, then workers that are idle or
+// belong to `released_job_ids`. It is empty if there are too few whose hosts have the memory.
+std::vector<std::string> select_workers_for_layout(const ClusterState& state, const Job& job,
+                                                   const proto::Layout& layout,
+                                                   const std::set<std::string>& released_job_ids = {});
+
 // Notes that the job's members load their partitions, which their machines then cache in memory or on disk.
 void record_cached_partitions(ClusterState& state, const Job& job);
 

@@ -28,6 +28,7 @@ class Promise(enum.Enum):
     DAMPING = "only the guard lowers the learning rate, which regains at most 1/24 per step"
     SAVED_STEP_NEVER_FALLS = "saved_step never falls"
     STEP_ORDER = "step falls only with a higher generation, and never below a saved step"
+    PREEMPTION = "a preempted job has saved its step, unless its next start counts as a recovery"
     PARTITIONS_REPORTED = "a running job reports each partition"
     REASON_GIVEN = "a job that waits says why"
     API_CONTRACT = "statuses are as documented, and an idempotency key gives one job"

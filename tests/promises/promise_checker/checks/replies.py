@@ -77,6 +77,28 @@ def check_progress(job: JobEvidence, reply: Record, report: Report) -> None:
         )
 
 
+def check_preemptions(job: JobEvidence, report: Report) -> None:
+    replies = job.get_replies("progress")
+    preempted = {
+        reply["body"]["generation"]: reply
+        for reply in replies
+        if reply["body"]["reason"].startswith("preempted by")
+    }
+    for generation, reply in preempted.items():
+        progress = reply["body"]
+        later_counts = [
+            later["body"]["recovery_count"]
+            for later in replies
+            if later["body"]["generation"] > generation and later["body"]["state"] == "running"
+        ]
+        is_saved = progress["step"] == max(get_saved_step(reply), 0)
+        if is_saved or later_counts:
+            is_kept = is_saved or min(later_counts) > progress["recovery_count"]
+            report.check_promise(Promise.PREEMPTION, is_kept, describe_reply(reply))
+        else:
+            report.undecided_counts[Promise.PREEMPTION] += 1
+
+
 def check_statuses(job: JobEvidence, report: Report) -> None:
     """The recorder sends nothing but repeated deletions after it deletes a job."""
     first_save_time = min(
@@ -110,5 +132,6 @@ def check_replies(evidence: Evidence, report: Report) -> None:
     for job in evidence.jobs.values():
         check_statuses(job, report)
         check_real_time_order(job, report)
+        check_preemptions(job, report)
         for reply in job.get_replies("progress"):
             check_progress(job, reply, report)

@@ -360,6 +360,29 @@ def drain_machine(targets: Targets, machine: str) -> Injection:
     targets.cluster.client.retry_request("DELETE", path)
 
 
+def preempt_jobs(targets: Targets, killed_nodes: list[Node]) -> Injection:
+    """Submits an urgent job that needs more than the spare, and kills `killed_nodes` while others save."""
+    client = targets.cluster.client
+    workers = client.retry_request("GET", "/v1/workers").body["workers"]
+    usable_count = sum(worker["state"] in ("idle", "busy") for worker in workers)
+    body = {
+        "dataset": str(targets.dataset),
+        "workers": max(1, usable_count - 1),
+        "priority": "high",
+        "config": {"steps": 1_000_000, "hidden": 8, "threads": 1, "checkpoint_interval": 1_000_000},
+    }
+    key = f"urgent-{targets.random.getrandbits(64)}"
+    path = "/v1/jobs/" + client.retry_request("POST", "/v1/jobs", body, key).body["job_id"]
+    yield from stop_nodes(targets, killed_nodes)
+
+    def is_queued() -> bool:
+        return bool(client.retry_request("GET", f"{path}/progress").body["state"] == "queued")
+
+    wait_until(lambda: not is_queued(), "the urgent job to leave the queue")
+    client.retry_request("POST", f"{path}/cancel", {"save": False})
+    client.retry_request("DELETE", path)
+
+
 @dataclass(frozen=True)
 class Fault:
     inject: Callable[[Targets], Injection]
@@ -468,6 +491,9 @@ FAULTS = {
     "hang_training_thread": Fault(
         hang_training_thread, SHORT, needs_namespaces=True, lasts_until_recovery=True
     ),
+    "preempt_jobs": Fault(lambda t: preempt_jobs(t, []), SHORT),
+    "preempt_and_kill_leader": Fault(lambda t: preempt_jobs(t, [t.cluster.find_leader()]), SHORT),
+    "preempt_and_kill_worker": Fault(lambda t: preempt_jobs(t, [t.draw_worker()]), SHORT),
 }
 # These lose jobs that have no saved step, so they suit only a single long job.
 STORE_LOSS_FAULTS = ("roll_back_all_coordinators", "empty_all_coordinators", "empty_store_with_empty_workers")

@@ -1,0 +1,110 @@
+#include "coordinator/leader/preemption.h"
+
+#include <fmt/format.h>
+
+#include "coordinator/leader/cancellation.h"
+#include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/scheduling_state.h"
+
+namespace halograph {
+namespace {
+
+const Job* find_preemptor(const ClusterState& state, const Job& job) {
+  const std::string& job_id = job.record.scheduling().preemptor_job_id();
+  return state.unfinished_job_ids.contains(job_id) ? &state.jobs.at(job_id) : nullptr;
+}
+
+// Otherwise the job continues until it can end with a checkpoint.
+bool should_stop_at_time_limit(const Job& job) {
+  const proto::JobScheduling& scheduling = job.record.scheduling();
+  return scheduling.time_limit_seconds() > 0 && scheduling.run_seconds() >= scheduling.time_limit_seconds() &&
+         is_generation_training(job) && !job.generation.outage && !is_checkpoint_stalled(job);
+}
+
+// As with an idle spare, a job that can use the other workers does not wait for a lost one to return.
+bool should_end_outage_for_preemptor(const ClusterState& state, const Job& job) {
+  const Job* preemptor = find_preemptor(state, job);
+  return job.generation.outage && preemptor != nullptr && preemptor->stall_reason.empty();
+}
+
+void withdraw_stop(ClusterState& state, Job& job) {
+  job.record.clear_cancellation();
+  job.record.mutable_scheduling()->clear_preemptor_job_id();
+  mark_job_changed(state, job);
+  mark_members_outdated(state, job);
+  state.pending.is_schedule_outdated = true;
+}
+
+void finish_preemption(ClusterState& state, Job& job) {
+  proto::JobScheduling& scheduling = *job.record.mutable_scheduling();
+  const std::string unsaved_steps = describe_unsaved_steps(job);
+  const bool is_orderly = unsaved_steps.empty() && !job.generation.outage;
+  add_job_event(state, job,
+                fmt::format("preempted at step {} by {}{}", get_committed_step(job),
+                            scheduling.preemptor_job_id(), unsaved_steps));
+  scheduling.set_preemption_count(scheduling.preemption_count() + 1);
+  job.record.clear_cancellation();
+  requeue_job(state, job);
+  // After a short job, the job keeps its reservation and the rest of its time slice.
+  if (const Job* preemptor = find_preemptor(state, job);
+      preemptor == nullptr || !is_short_job(*preemptor) || has_time_slice_expired(state, job)) {
+    job.record.clear_overtake_count();
+    reset_time_slice(job);
+  }
+  if (is_orderly) {
+    // The next start is no recovery.
+    job.record.set_first_generation(job.record.generation() + 1);
+    job.record.set_accepts_fewer_workers(true);
+  }
+}
+
+}  // namespace
+
+void preempt_job(ClusterState& state, Job& job, const Job& preemptor) {
+  request_stop(state, job, proto::Cancellation::PREEMPTION);
+  job.record.mutable_scheduling()->set_preemptor_job_id(preemptor.record.job_id());
+  const std::string cause =
+      get_job_priority(preemptor) > get_job_priority(job)
+          ? fmt::format("it has priority {}", get_priority_name(get_job_priority(preemptor)))
+      : has_time_slice_expired(state, job) ? "this job's time slice has ended"
+                                           : "it is a short job";
+  add_job_event(
+      state, job,
+      fmt::format("pausing for {} of {}: {}", preemptor.record.job_id(), preemptor.record.owner(), cause));
+}
+
+void advance_automatic_stop(ClusterState& state, Job& job) {
+  if (!job.record.has_cancellation()) {
+    if (should_stop_at_time_limit(job)) {
+      request_stop(state, job, proto::Cancellation::TIME_LIMIT);
+    }
+    return;
+  }
+  const proto::Cancellation::Cause cause = job.record.cancellation().cause();
+  if (cause == proto::Cancellation::USER) {
+    return;
+  }
+  const bool is_preemption = cause == proto::Cancellation::PREEMPTION;
+  if (is_preemption ? has_final_manifest(job) || is_checkpoint_stalled(job)
+                    : !should_stop_at_time_limit(job)) {
+    withdraw_stop(state, job);
+  } else if (is_saving_before_stop(state, job) && !should_end_outage_for_preemptor(state, job)) {
+    return;
+  } else if (is_preemption) {
+    finish_preemption(state, job);
+  } else {
+    finish_job(state, job, proto::JobRecord::CANCELLED,
+               fmt::format("reached its time limit of {:.10g} s{}",
+                           job.record.scheduling().time_limit_seconds(), describe_unsaved_steps(job)));
+  }
+}
+
+bool is_waiting_for_preemptor(const ClusterState& state, const Job& job) {
+  const Job* preemptor = find_preemptor(state, job);
+  return preemptor != nullptr && preemptor->record.is_generation_running() &&
+         (get_job_priority(*preemptor) == get_job_priority(job)
+              ? !has_time_slice_expired(state, *preemptor)
+              : get_job_priority(*preemptor) > get_job_priority(job));
+}
+
+}  // namespace halograph

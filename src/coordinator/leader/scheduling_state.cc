@@ -1,0 +1,146 @@
+#include "coordinator/leader/scheduling_state.h"
+
+#include <algorithm>
+
+#include "coordinator/leader/cancellation.h"
+#include "coordinator/leader/job_resize.h"
+#include "coordinator/leader/worker_exclusion.h"
+
+namespace halograph {
+namespace {
+
+constexpr Duration kUsageCommitInterval = std::chrono::minutes(1);
+// They bound the size of the cluster's record. An entry that is dropped counts as 0.
+constexpr int kMaxUsageRecordCount = 1000;
+constexpr double kMinStoredWorkerSeconds = 1;
+
+void write_usage(ClusterState& state, const UsageMap& usage) {
+  state.record.clear_usage();
+  for (const auto& [key, worker_seconds] : usage) {
+    proto::UsageRecord& record = *state.record.add_usage();
+    record.set_owner(key.owner);
+    record.set_priority(static_cast<int>(key.priority));
+    record.set_is_short(key.is_short);
+    record.set_worker_seconds(worker_seconds);
+  }
+}
+
+void drop_smallest_usage(ClusterState& state) {
+  auto& records = *state.record.mutable_usage();
+  std::stable_sort(records.begin(), records.end(), [](const auto& left, const auto& right) {
+    return left.worker_seconds() > right.worker_seconds();
+  });
+  while (records.size() > kMaxUsageRecordCount ||
+         (!records.empty() && records.rbegin()->worker_seconds() < kMinStoredWorkerSeconds)) {
+    records.RemoveLast();
+  }
+}
+
+// A stop copies the checkpoint that a start reads, so it is assumed to take at most as long as a start.
+double estimate_switch_seconds(const ClusterState& state, const Job& job) {
+  const GenerationStatus& generation = job.generation;
+  const double startup_seconds = generation.has_trained || generation.is_inherited
+                                     ? job.record.totals().startup_seconds()
+                                     : convert_to_seconds(state.now - generation.start_time);
+  return 2 * startup_seconds + job.checkpoint_cost_seconds;
+}
+
+SchedulingPhase get_running_phase(const ClusterState& state, const Job& job, bool has_unconfirmed_worker) {
+  if (job.record.has_cancellation()) {
+    return SchedulingPhase::kStopping;
+  }
+  // An unconfirmed worker may be idle, and make a preemption needless.
+  if (has_unconfirmed_worker || is_checkpoint_stalled(job)) {
+    return SchedulingPhase::kUnpreemptible;
+  }
+  return has_time_slice_expired(state, job) ? SchedulingPhase::kAfterSlice : SchedulingPhase::kWithinSlice;
+}
+
+}  // namespace
+
+Priority get_job_priority(const Job& job) {
+  return static_cast<Priority>(job.record.scheduling().priority());
+}
+
+bool is_short_job(const Job& job) { return job.config.steps == 0; }
+
+bool has_time_slice_expired(const ClusterState& state, const Job& job) {
+  const proto::JobScheduling& scheduling = job.record.scheduling();
+  return scheduling.slice_run_seconds() >=
+         compute_time_slice_seconds(scheduling.switch_seconds(), state.config.time_slice_seconds);
+}
+
+void reset_time_slice(Job& job) {
+  job.record.mutable_scheduling()->clear_slice_run_seconds();
+  job.record.mutable_scheduling()->clear_switch_seconds();
+}
+
+SchedulingInput make_scheduling_input(const ClusterState& state) {
+  std::map<std::string_view, size_t> worker_counts;  // by job ID
+  bool has_unconfirmed_worker = false;
+  for (const auto& [name, worker] : state.workers) {
+    worker_counts[worker.job_id] += is_worker_usable(state, worker) && has_leader_build(worker) ? 1 : 0;
+    has_unconfirmed_worker |= worker.status == WorkerStatus::kUnconfirmed && worker.job_id.empty();
+  }
+  SchedulingInput input{.idle_worker_count = worker_counts[""],
+                        .time_slice_seconds = state.config.time_slice_seconds};
+  for (const std::string& job_id : state.unfinished_job_ids) {
+    const Job& job = state.jobs.at(job_id);
+    const auto add_entry = [&](size_t worker_count, SchedulingPhase phase) {
+      input.entries.push_back({job_id, job.record.owner(), worker_count, phase, get_job_priority(job),
+                               is_short_job(job), job.record.overtake_count(),
+                               job.record.submission_sequence_number()});
+    };
+    if (job.record.is_generation_running()) {
+      add_entry(worker_counts[job_id], get_running_phase(state, job, has_unconfirmed_worker));
+      if (const size_t added_count = count_workers_to_add(state, job); added_count > 0) {
+        add_entry(added_count, SchedulingPhase::kQueued);
+      }
+    } else if (job.record.state() == proto::JobRecord::QUEUED && !has_final_manifest(job) &&
+               job.stall_reason.empty()) {
+      add_entry(job.record.layout().partition_map().partition_count(), SchedulingPhase::kQueued);
+    }
+  }
+  return input;
+}
+
+UsageMap read_usage(const ClusterState& state) {
+  UsageMap usage;
+  for (const proto::UsageRecord& record : state.record.usage()) {
+    usage[{record.owner(), static_cast<Priority>(record.priority()), record.is_short()}] =
+        record.worker_seconds();
+  }
+  return usage;
+}
+
+void account_run_time(ClusterState& state) {
+  const Instant previous_time = std::exchange(state.accounting_time, state.now).value_or(state.now);
+  const double elapsed_seconds = convert_to_seconds(state.now - previous_time);
+  const SchedulingInput input = make_scheduling_input(state);
+  UsageMap usage = read_usage(state);
+  accumulate_usage(usage, input.entries, input.idle_worker_count, elapsed_seconds, input.time_slice_seconds);
+  write_usage(state, usage);
+
+  const bool is_commit_due = previous_time.time_since_epoch() / kUsageCommitInterval !=
+                             state.now.time_since_epoch() / kUsageCommitInterval;
+  if (is_commit_due) {
+    drop_smallest_usage(state);
+  }
+  for (const std::string& job_id : state.unfinished_job_ids) {
+    Job& job = state.jobs.at(job_id);
+    if (!job.record.is_generation_running()) {
+      continue;
+    }
+    proto::JobScheduling& scheduling = *job.record.mutable_scheduling();
+    scheduling.set_run_seconds(scheduling.run_seconds() + elapsed_seconds);
+    scheduling.set_slice_run_seconds(scheduling.slice_run_seconds() + elapsed_seconds);
+    scheduling.set_switch_seconds(std::max(scheduling.switch_seconds(), estimate_switch_seconds(state, job)));
+    // A lasting fault must not keep writing to the store.
+    if (is_commit_due && is_generation_training(job) && job.stall_reason.empty()) {
+      state.pending.changed_job_ids.insert(job_id);
+      state.pending.is_cluster_record_changed = true;
+    }
+  }
+}
+
+}  // namespace halograph

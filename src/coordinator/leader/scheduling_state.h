@@ -1,0 +1,27 @@
+// The jobs and the usage that the scheduling policy reads, and the accounting of their run time.
+#pragma once
+
+#include "coordinator/leader/cluster_state.h"
+#include "coordinator/policy/scheduling_policy.h"
+
+namespace halograph {
+
+Priority get_job_priority(const Job& job);
+
+// Whether the job is one forward pass, as those of export and predict.
+bool is_short_job(const Job& job);
+
+bool has_time_slice_expired(const ClusterState& state, const Job& job);
+
+void reset_time_slice(Job& job);
+
+// Stalled queued jobs have no entry. The result has the default has_memory.
+SchedulingInput make_scheduling_input(const ClusterState& state);
+
+UsageMap read_usage(const ClusterState& state);
+
+// Adds the time since the previous call to the run times of the running jobs and to their owners' usage. A
+// failover loses up to a minute of both, and the time without a leader.
+void account_run_time(ClusterState& state);
+
+}  // namespace halograph
