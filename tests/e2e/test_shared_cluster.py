@@ -94,13 +94,21 @@ def test_users_take_turns(start_cluster, small_dataset):
     blocker = EndlessJob(cluster, small_dataset, 2)
     tokens = {name: add_user(cluster, name) for name in ("first", "second")}
     owners = ["first", "first", "first", "second", "second"]
-    job_ids = [submit_body(cluster, make_body(small_dataset, 2), token=tokens[owner]) for owner in owners]
+    job_ids = [
+        submit_body(cluster, make_body(small_dataset, 2, steps=1_000_000), token=tokens[owner])
+        for owner in owners
+    ]
     progress = cluster.get_progress(job_ids[3])
     assert progress["state"] == "queued"
     assert "position 2" in progress["reason"]
     cluster.run_command("cancel", blocker.job_id)
-    for job_id in job_ids:
-        wait_for_end(cluster, job_id)
+    # Each job runs until its owner has had more worker time than the other user.
+    used_seconds = dict.fromkeys(tokens, 0.0)
+    for _ in job_ids:
+        [job] = wait_until(lambda: cluster.get_json("/v1/jobs?state=running")["jobs"], "the next job")
+        deficit = max(used_seconds.values()) - used_seconds[job["owner"]]
+        cluster.run_command("update", job["job_id"], "--time-limit", deficit + 0.2)
+        used_seconds[job["owner"]] += wait_for_end(cluster, job["job_id"])["run_seconds"]
     start_times = [cluster.get_json(f"/v1/jobs/{job_id}/logs")["events"][1]["time"] for job_id in job_ids]
     assert sorted(range(5), key=start_times.__getitem__) == [0, 3, 1, 4, 2]
 
