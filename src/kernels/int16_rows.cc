@@ -82,8 +82,7 @@ void add_outlier_terms(std::span<const Outlier> outliers, uint32_t first_row, bo
   });
 }
 
-void center_values(MatrixView values, const float* centers, const float* factors, float max_magnitude,
-                   MatrixView output) {
+void center_values(MatrixView values, ColumnCentering centering, MatrixView output) {
   visit_column_count(values.column_count, [&](size_t column_count) HALOGRAPH_INLINE {
     for (size_t row = 0; row < values.row_count; ++row) {
       if (row % kColumnAlignment == 0) {
@@ -91,11 +90,13 @@ void center_values(MatrixView values, const float* centers, const float* factors
       }
 #pragma GCC unroll 4
       for (size_t column = 0; column < column_count; column += kLaneCount) {
-        const FloatVector centered = hn::Mul(
-            hn::Sub(hn::LoadU(kFloats, values.get_row(row) + column), hn::LoadU(kFloats, centers + column)),
-            hn::LoadU(kFloats, factors + column));
-        hn::StoreU(hn::IfThenElseZero(hn::Le(hn::Abs(centered), hn::Set(kFloats, max_magnitude)), centered),
-                   kFloats, output.get_row(row) + column);
+        const auto load_columns = [&](const float* array)
+                                      HALOGRAPH_INLINE { return hn::LoadU(kFloats, array + column); };
+        const FloatVector deviations =
+            hn::Sub(load_columns(values.get_row(row)), load_columns(centering.centers));
+        const FloatMask is_kept = hn::Le(hn::Abs(deviations), load_columns(centering.max_deviations));
+        hn::StoreU(hn::IfThenElseZero(is_kept, hn::Mul(deviations, load_columns(centering.factors))), kFloats,
+                   output.get_row(row) + column);
       }
     }
   });
@@ -113,9 +114,8 @@ void multiply_row_scales(const MatrixView& rows, const float* factors, float* pr
   HALOGRAPH_DISPATCH_INT16(multiply_scales)(rows, factors, products);
 }
 
-void center_columns(const MatrixView& values, const float* centers, const float* factors, float max_magnitude,
-                    const MatrixView& output) {
-  HALOGRAPH_DISPATCH_INT16(center_values)(values, centers, factors, max_magnitude, output);
+void center_columns(const MatrixView& values, const ColumnCentering& centering, const MatrixView& output) {
+  HALOGRAPH_DISPATCH_INT16(center_values)(values, centering, output);
 }
 
 void multiply_outliers(std::span<const Outlier> outliers, uint32_t first_row, bool is_transposed,

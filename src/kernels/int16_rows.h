@@ -36,10 +36,16 @@ constexpr size_t get_code_index(size_t column, size_t column_count) {
 // Writes the scale of each of `rows` times its factor to `products`.
 void multiply_row_scales(const MatrixView& rows, const float* factors, float* products);
 
-// Writes (values - centers) * factors to `output`, or 0 where that is not within `max_magnitude`. Both
-// matrices are fp32, and both arrays have a value per column.
-void center_columns(const MatrixView& values, const float* centers, const float* factors, float max_magnitude,
-                    const MatrixView& output);
+// Each array has a value per column.
+struct ColumnCentering {
+  const float* centers = nullptr;
+  const float* max_deviations = nullptr;
+  const float* factors = nullptr;
+};
+
+// Writes (values - centers) * factors to `output`, or 0 where the difference is not within max_deviations.
+// Both matrices are fp32.
+void center_columns(const MatrixView& values, const ColumnCentering& centering, const MatrixView& output);
 
 // An element of a sparse matrix of the values that center_columns leaves out.
 struct Outlier {

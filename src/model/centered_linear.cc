@@ -1,30 +1,20 @@
 #include "model/centered_linear.h"
 
+#include <algorithm>
+
 namespace halograph {
 namespace {
 
-class CenteredLinear final : public Layer {
+class CenteredLayer final : public Layer {
  public:
-  CenteredLinear(const ModelContext& context, std::vector<CenteredParameter*> terms,
-                 std::unique_ptr<Layer> fp32_layer)
-      : context_(context),
-        terms_(std::move(terms)),
-        bias_(terms_.at(0)->bias),
-        fp32_layer_(std::move(fp32_layer)) {}
+  CenteredLayer(const ModelContext& context, CenteredLinear& linear, std::unique_ptr<Layer> fp32_layer)
+      : context_(context), linear_(linear), fp32_layer_(std::move(fp32_layer)) {}
 
   bool is_input_precomputed() const override { return true; }
 
   void compute_output(Tile tile, const MatrixView& output) override {
-    if (!context_.is_int16_pass()) {
-      return fp32_layer_->compute_output(tile, output);
-    }
-    ProductOptions options = {.bias = bias_.values.data()};
-    for (const CenteredParameter* term : terms_) {
-      Tile scratch = tile;
-      multiply_rows(term->input.select_codes(scratch), term->scaled_weights, output, options);
-      term->input.add_outlier_product(tile, term->weight.values.get_view(), output);
-      options = {.accumulate = true};
-    }
+    context_.is_int16_pass() ? linear_.compute_output(tile, output)
+                             : fp32_layer_->compute_output(tile, output);
   }
 
   void compute_activations(Tile tile, const ActivationOutput& output) override {
@@ -33,34 +23,112 @@ class CenteredLinear final : public Layer {
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
-    if (!context_.is_int16_pass()) {
-      return fp32_layer_->accept_output_gradient(tile, gradient);
-    }
-    add_column_sums(gradient, bias_.get_gradient(tile));
-    for (CenteredParameter* term : terms_) {
-      Tile scratch = tile;
-      const Int16Operand codes = scratch.pack_int16_operand(term->input.select_codes(scratch));
-      const MatrixView sums = term->weight.gradient.get_sums(tile.get_chunk_index());
-      add_int16_transposed_product(codes, gradient, sums, term->input.get_scales().data());
-      term->input.add_outlier_gradient(tile, gradient, sums);
-    }
+    context_.is_int16_pass() ? linear_.add_gradient(tile, gradient)
+                             : fp32_layer_->accept_output_gradient(tile, gradient);
   }
 
   void propagate_gradient(Tile /*tile*/, const SourceGradients& /*gradients*/) override {}
 
  private:
   const ModelContext& context_;
-  std::vector<CenteredParameter*> terms_;
-  VectorParameter& bias_;
+  CenteredLinear& linear_;
   std::unique_ptr<Layer> fp32_layer_;
 };
 
 }  // namespace
 
-std::unique_ptr<Layer> make_centered_linear(const ModelContext& context,
-                                            std::vector<CenteredParameter*> terms,
-                                            std::unique_ptr<Layer> fp32_layer) {
-  return std::make_unique<CenteredLinear>(context, std::move(terms), std::move(fp32_layer));
+CenteredLinear::CenteredLinear(const ModelContext& context, std::vector<Term> terms, VectorParameter& bias)
+    : context_(context),
+      terms_(std::move(terms)),
+      bias_(bias),
+      column_count_(terms_.size() * terms_.at(0).input.column_count),
+      output_count_(bias.layout.element_count),
+      code_weights_(ElementType::kInt16, column_count_, output_count_),
+      outlier_weights_(ElementType::kFloat32, column_count_, output_count_),
+      sums_({.element_count = size_t{column_count_} * output_count_}, column_count_,
+            context.scheduler.get_chunk_count(),
+            /*is_transposed=*/true) {
+  fill_with_zeros(outlier_weights_.get_view());
+}
+
+template <typename Visitor>
+void CenteredLinear::visit_weights(const Visitor& visit) const {
+  for (size_t term = 0; term < terms_.size(); ++term) {
+    const auto& [input, weight] = terms_[term];
+    const size_t input_count = weight.shape[1];
+    for (size_t output = 0; output < output_count_; ++output) {
+      for (size_t column = 0; column < input_count; ++column) {
+        visit(output, term * input.column_count + column, weight.offset + output * input_count + column);
+      }
+    }
+  }
+}
+
+void CenteredLinear::load_weights(std::span<const float> weights) {
+  std::vector<double> bias(bias_.values.begin(), bias_.values.end());
+  std::vector<float> scaled_weights(size_t{output_count_} * column_count_);
+  const MatrixView outlier_weights = outlier_weights_.get_view();
+  const std::span centers = input_->get_centers();
+  const std::span scales = input_->get_scales();
+  visit_weights([&](size_t output, size_t column, size_t index) {
+    outlier_weights.get_row(column)[output] = weights[index];
+    scaled_weights[output * column_count_ + column] = weights[index] * scales[column];
+    bias[output] += double{weights[index]} * centers[column];
+  });
+  code_weights_.assign_values(scaled_weights.data(), 1, column_count_);
+  centered_bias_.assign(bias.begin(), bias.end());
+}
+
+void CenteredLinear::start_pass(std::span<const float> weights,
+                                std::span<const std::span<std::byte>> spare_memory) {
+  if (!context_.is_int16_pass()) {
+    is_cache_filled_ = false;
+    return;
+  }
+  if (input_ == nullptr) {
+    std::vector<MatrixView> parts(terms_.size());
+    std::ranges::transform(terms_, parts.begin(), &Term::input);
+    input_ = std::make_unique<CenteredInput>(std::move(parts), context_.owned_count, spare_memory,
+                                             context_.scheduler);
+  }
+  if (!is_cache_filled_) {
+    input_->fill_cache();
+    is_cache_filled_ = true;
+  }
+  load_weights(weights);
+  context_.scheduler.get_pool().run_tasks(
+      context_.scheduler.get_chunk_count(),
+      [&](size_t chunk_index, int /*thread_index*/) { fill_with_zeros(sums_.get_sums(chunk_index)); });
+}
+
+void CenteredLinear::compute_output(Tile tile, const MatrixView& output) const {
+  multiply_rows(input_->select_codes(tile), code_weights_, output, {.bias = centered_bias_.data()});
+  multiply_outliers(input_->select_outliers(tile), tile.get_rows().begin, /*is_transposed=*/false,
+                    outlier_weights_.get_view(), output);
+}
+
+void CenteredLinear::add_gradient(Tile tile, const MatrixView& output_gradient) {
+  add_column_sums(output_gradient, bias_.get_gradient(tile));
+  const Int16Operand codes = tile.pack_int16_operand(input_->select_codes(tile));
+  const MatrixView sums = sums_.get_sums(tile.get_chunk_index());
+  add_int16_transposed_product(codes, output_gradient, sums, input_->get_scales().data());
+  multiply_outliers(input_->select_outliers(tile), tile.get_rows().begin, /*is_transposed=*/true,
+                    output_gradient, sums);
+}
+
+void CenteredLinear::collect_gradient(std::span<float> gradient) {
+  std::vector<float> sums(size_t{output_count_} * column_count_);
+  sums_.collect_gradient(sums, context_.scheduler.get_pool());
+  const std::span centers = input_->get_centers();
+  visit_weights([&](size_t output, size_t column, size_t index) {
+    gradient[index] =
+        sums[output * column_count_ + column] + gradient[bias_.layout.offset + output] * centers[column];
+  });
+}
+
+std::unique_ptr<Layer> make_centered_layer(const ModelContext& context, CenteredLinear& linear,
+                                           std::unique_ptr<Layer> fp32_layer) {
+  return std::make_unique<CenteredLayer>(context, linear, std::move(fp32_layer));
 }
 
 }  // namespace halograph

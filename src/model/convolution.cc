@@ -138,21 +138,21 @@ class ConvolutionFactory final : public LayerFactory {
       return make_sparse_convolution(context_, keys, options, *sparse_inputs_);
     }
     auto layer = make_input_convolution(layer_context_, options, aggregations, feature_aggregate_);
-    if (context_.centered_inputs == nullptr || context_.spec.config.layers == 1) {
+    if (context_.centered_linear == nullptr || context_.spec.config.layers == 1) {
       return layer;
     }
     ParameterStore& parameters = context_.parameters;
     const auto make_term = [&](std::string_view name, const Matrix& input) {
-      return &parameters.get_centered(
-          format_layer_key(0, name),
-          context_.centered_inputs->add_input(input.get_rows({0, feature_aggregate_.get_view().row_count})),
-          parameters.get_vector(format_layer_key(0, keys.bias)));
+      return CenteredLinear::Term{input.get_rows({0, feature_aggregate_.get_view().row_count}),
+                                  parameters.find_layout(format_layer_key(0, name))};
     };
     std::vector terms = {make_term(keys.neighbor_weight, feature_aggregate_)};
     if (!keys.self_weight.empty()) {
       terms.push_back(make_term(keys.self_weight, context_.features));
     }
-    return make_centered_linear(context_, std::move(terms), std::move(layer));
+    *context_.centered_linear = std::make_unique<CenteredLinear>(
+        context_, std::move(terms), parameters.get_vector(format_layer_key(0, keys.bias)));
+    return make_centered_layer(context_, **context_.centered_linear, std::move(layer));
   }
 
   const ModelContext& context_;

@@ -6,6 +6,7 @@
 #include "kernels/rows.h"
 #include "kernels/sparse_features.h"
 #include "model/architecture.h"
+#include "model/centered_linear.h"
 #include "model/source_transform.h"
 
 namespace halograph {
@@ -38,6 +39,9 @@ class InputProjection final : public Layer {
     const MatrixView gradient = tile.allocate_rows(ElementType::kFloat32, context_.spec.config.hidden);
     inner_->propagate_gradient(tile, {.input = gradient});
     apply_activation_derivative(make_dropout(), activations_.get_rows(tile.get_rows()), gradient);
+    if (CenteredLinear* linear = find_int16_linear()) {
+      return linear->add_gradient(tile, gradient);
+    }
     add_column_sums(gradient, bias_.get_gradient(tile));
     transform_.propagate_gradient(tile, gradient, /*input_gradient=*/std::nullopt);
   }
@@ -46,6 +50,10 @@ class InputProjection final : public Layer {
   std::vector<const Matrix*> list_dense_inputs() const override { return inner_->list_dense_inputs(); }
 
  private:
+  CenteredLinear* find_int16_linear() const {
+    return context_.is_int16_pass() ? context_.centered_linear->get() : nullptr;
+  }
+
   Dropout make_dropout() const {
     return context_.training_step
                ? make_hidden_dropout(context_.spec, *context_.training_step, kInputProjectionIndex)
@@ -56,8 +64,12 @@ class InputProjection final : public Layer {
     const RowRange rows = tile.get_rows();
     const MatrixView values = tile.allocate_rows(ElementType::kFloat32, context_.spec.config.hidden);
     tile.prefetch_next_rows(activations_);
-    transform_.compute_product(tile, features, values);
-    multiply_rows({}, values, {.bias = bias_.values.data(), .accumulate = true});
+    if (const CenteredLinear* linear = find_int16_linear()) {
+      linear->compute_output(tile, values);
+    } else {
+      transform_.compute_product(tile, features, values);
+      multiply_rows({}, values, {.bias = bias_.values.data(), .accumulate = true});
+    }
     apply_relu_and_dropout(values, make_dropout(), &context_.input_node_ids[rows.begin],
                            activations_.get_rows(rows));
   }
@@ -76,7 +88,15 @@ class InputProjectionFactory final : public LayerFactory {
         sparse_features_(compress_if_sparse(context.features.get_view())),
         activations_(
             context.make_pass_matrix(context.owned_count + context.halo_count, context.spec.config.hidden)),
-        inner_(std::move(inner)) {}
+        inner_(std::move(inner)) {
+    if (context.centered_linear != nullptr && !sparse_features_) {
+      const CenteredLinear::Term term{context.features.get_view(), context.parameters.find_layout(fmt::format(
+                                                                       "{}.weight", kInputProjectionName))};
+      *context.centered_linear = std::make_unique<CenteredLinear>(
+          context, std::vector{term},
+          context.parameters.get_vector(fmt::format("{}.bias", kInputProjectionName)));
+    }
+  }
 
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
     if (options.index > 0) {

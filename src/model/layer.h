@@ -18,6 +18,7 @@
 
 namespace halograph {
 
+class CenteredLinear;
 class InputSampler;
 struct RowPlan;
 
@@ -144,7 +145,9 @@ struct ModelContext {
   InputSampler* input_sampler = nullptr;  // present if the optimizer needs statistics
   // Of the hidden layers' inputs in the current pass. It is kFloat32 without Architecture::supports_int16.
   ElementType pass_type = ElementType::kFloat32;
-  CenteredInputs* centered_inputs = nullptr;  // present if a pass may have kInt16
+  // Present if a pass may have kInt16. A factory stores its first linear map there, and the driver prepares
+  // that for each pass.
+  std::unique_ptr<CenteredLinear>* centered_linear = nullptr;
 };
 
 // Holds what depends on the graph alone. The driver makes each hidden layer once, and the output layer once

@@ -32,7 +32,7 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
     context_.input_sampler = &input_sampler_.emplace(context_);
   }
   if (setup != nullptr && accepts_int16(spec, /*is_stale_pass=*/true)) {
-    context_.centered_inputs = &centered_inputs_;
+    context_.centered_linear = &centered_linear_;
   }
   factory_ = make_layer_factory(context_, std::move(in_edges), exchange);
   context_.setup = nullptr;
@@ -44,7 +44,7 @@ void LayerStack::make_layers() {
   LayerOptions options{.input = &context_.features, .computes_halo_rows = context_.has_halo_outputs};
   for (; options.index < last_index_; ++options.index) {
     options.reusable_output = &hidden_rows_.emplace_back(context_).activations;
-    centered_inputs_.add_spare_memory(options.reusable_output->get_spare_bytes());
+    spare_memory_.push_back(options.reusable_output->get_spare_bytes());
     hidden_layers_.push_back(factory_->make_layer(options));
     options.computes_halo_rows = false;
     options.input = std::exchange(options.reusable_output, nullptr);
@@ -112,8 +112,10 @@ Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optio
   context_.head_embeddings = has_linear_head(context_.spec) ? std::exchange(embeddings, nullptr) : nullptr;
   context_.pass_type =
       training_step ? precision_.select_type(weights, context_.is_stale_pass) : ElementType::kFloat32;
-  centered_inputs_.start_pass(context_.pass_type, context_.scheduler);
   parameters_.load_weights(weights, training_step.has_value(), context_.pass_type);
+  if (centered_linear_ != nullptr) {
+    centered_linear_->start_pass(weights, spare_memory_);
+  }
   run_feature_pass([&](Layer& layer, const Tile& tile) {
     layer.compute_messages(tile, context_.features.get_rows(tile.get_rows()));
   });
@@ -147,6 +149,9 @@ void LayerStack::run_backward_passes(const Boundary& boundary, std::span<float> 
   }
   run_feature_pass([](Layer& layer, const Tile& tile) { layer.propagate_gradient(tile, {}); });
   parameters_.collect_gradient(gradient);
+  if (centered_linear_ != nullptr && context_.is_int16_pass()) {
+    centered_linear_->collect_gradient(gradient);
+  }
 }
 
 }  // namespace halograph

@@ -9,6 +9,7 @@
 
 #include "kernels/sparse_matrix.h"
 #include "model/boundary.h"
+#include "model/centered_linear.h"
 #include "model/exchange_point.h"
 #include "model/input_sampler.h"
 #include "model/layer.h"
@@ -73,7 +74,8 @@ class LayerStack {
   int last_index_;
   const PartitionRows& rows_;
   PrecisionSelector precision_;
-  CenteredInputs centered_inputs_;
+  std::unique_ptr<CenteredLinear> centered_linear_;
+  std::vector<std::span<std::byte>> spare_memory_;  // of the activations
   ParameterStore parameters_;
   std::optional<Step> training_step_;
   ModelContext context_;

@@ -1,7 +1,6 @@
 #include "model/parameters.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "common/error.h"
 #include "kernels/rows.h"
@@ -37,35 +36,6 @@ void load_transposed(std::span<const float> weights, const TransposedParameter& 
                                     parameter.layout.shape[0], rows.get_row_count(),
                                     {values.get_row(rows.begin), values.stride});
                  });
-}
-
-void load_centered(std::span<const float> weights, CenteredParameter& parameter, ThreadPool& pool) {
-  load_transposed(weights, parameter.weight, pool);
-  const TensorLayout& layout = parameter.weight.layout;
-  const size_t input_count = layout.shape[1];
-  std::vector<float> scaled_weights(layout.element_count);
-  for (size_t output = 0; output < static_cast<size_t>(layout.shape[0]); ++output) {
-    const std::span row = weights.subspan(layout.offset + output * input_count, input_count);
-    std::ranges::transform(row, parameter.input.get_scales(), &scaled_weights[output * input_count],
-                           std::multiplies());
-    float& bias = parameter.bias.values[output];
-    bias = static_cast<float>(
-        std::inner_product(row.begin(), row.end(), parameter.input.get_centers().begin(), double{bias},
-                           std::plus(), [](double weight, double center) { return weight * center; }));
-  }
-  parameter.scaled_weights.assign_values(scaled_weights.data(), 1, input_count);
-}
-
-// `gradient` already has that of the bias.
-void collect_centered(CenteredParameter& parameter, std::span<float> gradient, ThreadPool& pool) {
-  parameter.weight.gradient.collect_gradient(gradient, pool);
-  const TensorLayout& layout = parameter.weight.layout;
-  for (size_t output = 0; output < static_cast<size_t>(layout.shape[0]); ++output) {
-    const std::span row = gradient.subspan(layout.offset + output * layout.shape[1], layout.shape[1]);
-    const float bias_gradient = gradient[parameter.bias.layout.offset + output];
-    std::ranges::transform(row, parameter.input.get_centers(), row.begin(),
-                           [&](float sum, float center) { return sum + bias_gradient * center; });
-  }
 }
 
 void change_weight_type(ElementType type, LinearParameter& linear) {
@@ -137,30 +107,18 @@ LinearParameter& ParameterStore::get_linear(const std::string& key, bool needs_i
   return linear;
 }
 
-TransposedParameter ParameterStore::make_transposed(const std::string& key) const {
-  const TensorLayout& layout = find_layout(key);
-  const uint32_t input_count = layout.shape.at(1);
-  Matrix values(ElementType::kFloat32, input_count, layout.shape[0]);
-  fill_with_zeros(values.get_view());
-  return {layout, std::move(values),
-          GradientSums(layout, input_count, scheduler_.get_chunk_count(), /*is_transposed=*/true)};
-}
-
 TransposedParameter& ParameterStore::get_transposed(const std::string& key) {
   if (!transposed_.contains(key)) {
-    transposed_.emplace(key, make_transposed(key));
+    const TensorLayout& layout = find_layout(key);
+    const uint32_t input_count = layout.shape.at(1);
+    Matrix values(ElementType::kFloat32, input_count, layout.shape[0]);
+    fill_with_zeros(values.get_view());
+    transposed_.emplace(
+        key, TransposedParameter{
+                 layout, std::move(values),
+                 GradientSums(layout, input_count, scheduler_.get_chunk_count(), /*is_transposed=*/true)});
   }
   return transposed_.at(key);
-}
-
-CenteredParameter& ParameterStore::get_centered(const std::string& key, const CenteredInput& input,
-                                                VectorParameter& bias) {
-  if (!centered_.contains(key)) {
-    const std::vector<int64_t>& shape = find_layout(key).shape;
-    centered_.emplace(key, CenteredParameter{input, bias, make_transposed(key),
-                                             PackedWeights(ElementType::kInt16, shape.at(1), shape.at(0))});
-  }
-  return centered_.at(key);
 }
 
 VectorParameter& ParameterStore::get_vector(const std::string& key) {
@@ -182,12 +140,6 @@ void ParameterStore::load_weights(std::span<const float> weights, bool is_traini
   for (const auto& [key, parameter] : transposed_) {
     load_transposed(weights, parameter, pool);
   }
-  active_centered_.clear();
-  for (auto& [key, parameter] : centered_) {
-    if (pass_type == ElementType::kInt16) {
-      load_centered(weights, *active_centered_.emplace_back(&parameter), pool);
-    }
-  }
   pool.run_tasks(linears_.size(), [&](size_t index, int /*thread_index*/) {
     LinearParameter& linear = std::next(linears_.begin(), static_cast<ptrdiff_t>(index))->second;
     if (linear.has_pass_type && linear.forward.get_matrix().type != pass_type) {
@@ -207,9 +159,7 @@ void ParameterStore::load_weights(std::span<const float> weights, bool is_traini
                    for (auto& [key, parameter] : transposed_) {
                      fill_with_zeros(parameter.gradient.get_sums(chunk_index));
                    }
-                   for (CenteredParameter* parameter : active_centered_) {
-                     fill_with_zeros(parameter->weight.gradient.get_sums(chunk_index));
-                   }
+
                    for (auto& [key, vector] : vectors_) {
                      fill_with_zeros(vector.gradient.get_sums(chunk_index).get_rows({0, 1}));
                    }
@@ -227,9 +177,6 @@ void ParameterStore::collect_gradient(std::span<float> gradient) {
   }
   for (auto& [key, vector] : vectors_) {
     vector.gradient.collect_gradient(gradient, scheduler_.get_pool());
-  }
-  for (CenteredParameter* parameter : active_centered_) {
-    collect_centered(*parameter, gradient, scheduler_.get_pool());
   }
 }
 

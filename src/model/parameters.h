@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "kernels/rectified_product.h"
-#include "model/centered_inputs.h"
 #include "model/model_spec.h"
 #include "model/tile_scheduler.h"
 
@@ -86,15 +85,6 @@ struct VectorParameter {
   GradientSums gradient;
 };
 
-// In int16 passes, the weight of a product with a CenteredInput. Its gradient then replaces that of any other
-// parameter with the same key, and the values of `bias` include the product of the input's centers.
-struct CenteredParameter {
-  const CenteredInput& input;
-  VectorParameter& bias;
-  TransposedParameter weight;
-  PackedWeights scaled_weights;  // for the input's codes
-};
-
 // Layers request their tensors by key when they are constructed. Equal keys give the same object.
 // A tensor that no layer requests has a gradient of zero.
 class ParameterStore {
@@ -106,7 +96,6 @@ class ParameterStore {
   // Excludes get_linear for the same key.
   TransposedParameter& get_transposed(const std::string& key);
   VectorParameter& get_vector(const std::string& key);
-  CenteredParameter& get_centered(const std::string& key, const CenteredInput& input, VectorParameter& bias);
 
   // With `is_training`, also prepares the backward pass and zeroes the gradient sums.
   void load_weights(std::span<const float> weights, bool is_training,
@@ -116,16 +105,12 @@ class ParameterStore {
   const TensorLayout& find_layout(const std::string& key) const;
 
  private:
-  TransposedParameter make_transposed(const std::string& key) const;
-
   std::vector<TensorLayout> layouts_;
   size_t weight_count_;
   const TileScheduler& scheduler_;
   std::map<std::string, LinearParameter> linears_;
   std::map<std::string, TransposedParameter> transposed_;
   std::map<std::string, VectorParameter> vectors_;
-  std::map<std::string, CenteredParameter> centered_;
-  std::vector<CenteredParameter*> active_centered_;  // of the current pass
 };
 
 }  // namespace halograph

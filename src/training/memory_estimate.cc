@@ -5,7 +5,7 @@
 #include "common/pages.h"
 #include "exchange/static_exchange.h"
 #include "model/architecture.h"
-#include "model/centered_inputs.h"
+#include "model/centered_input.h"
 #include "model/convolution.h"
 #include "model/metric_sums.h"
 #include "model/optimizer.h"
@@ -145,11 +145,12 @@ double count_activation_rows(const JobShape& job) {
   return job.points * job.rows - (job.is_stale ? 0 : unmapped_rows);
 }
 
-// int16 rows are in the memory of fp32 ones. Only their scales and the outliers of the inputs are not.
+// int16 rows are in the memory of fp32 ones. Only the activations' scales and the outliers of the inputs are
+// not.
 double estimate_int16_bytes(const JobShape& job) {
   const double input_count = get_architecture(job.spec).keys.self_weight.empty() ? 1 : 2;
   const double outlier_bytes = job.is_upper_bound ? kMaxOutlierShare * sizeof(Outlier) * job.features : 0;
-  return job.rows * (sizeof(float) * (job.points + input_count) + input_count * outlier_bytes);
+  return job.rows * (sizeof(float) * job.points + input_count * outlier_bytes);
 }
 
 double estimate_training_layer_bytes(const JobShape& job) {

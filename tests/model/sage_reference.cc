@@ -1,6 +1,7 @@
 #include "tests/model/sage_reference.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "model/architecture.h"
@@ -21,6 +22,16 @@ struct ReferenceLayer {
   Values derivative;  // of ReLU and dropout
 };
 
+template <typename Value>
+std::vector<Value> round_operand(std::vector<Value> values, ProductFormat format) {
+  if (format == ProductFormat::kTf32) {
+    for (Value& value : values) {
+      value = std::bit_cast<float>((std::bit_cast<uint32_t>(static_cast<float>(value)) + 0x1000) & ~0x1fffU);
+    }
+  }
+  return values;
+}
+
 ReferenceLayer describe_layer(const ModelSpec& spec, int index) {
   const std::vector<TensorLayout> layouts = get_tensor_layouts(spec);
   const auto find_offset = [&](const char* name) {
@@ -33,22 +44,27 @@ ReferenceLayer describe_layer(const ModelSpec& spec, int index) {
 // Adds the mean of the in-neighbors' rows, or the transposed product, to `output`.
 void add_neighbor_mean(const TestGraph& graph, const Values& input, bool is_transposed, Values& output) {
   const size_t width = input.size() / graph.node_count;
+  const auto get_weight = [&](const TestEdge& edge) { return graph.has_edge_weights ? edge.weight : 1; };
   Values degrees(graph.node_count);
   for (const TestEdge& edge : graph.edges) {
-    ++degrees[edge.destination];
+    degrees[edge.destination] += get_weight(edge);
   }
   for (const TestEdge& edge : graph.edges) {
     const size_t from = is_transposed ? edge.destination : edge.source;
     const size_t to = is_transposed ? edge.source : edge.destination;
     for (size_t column = 0; column < width; ++column) {
-      output[to * width + column] += input[from * width + column] / degrees[edge.destination];
+      output[to * width + column] +=
+          input[from * width + column] * get_weight(edge) / degrees[edge.destination];
     }
   }
 }
 
-Values run_forward(const TestGraph& graph, std::span<const float> weights, ReferenceLayer& layer) {
+Values run_forward(const TestGraph& graph, std::span<const float> weights, ReferenceLayer& layer,
+                   ProductFormat format) {
   layer.mean.assign(layer.input.size(), 0);
   add_neighbor_mean(graph, layer.input, false, layer.mean);
+  layer.mean = round_operand(layer.mean, format);
+  layer.input = round_operand(layer.input, format);
   Values output(graph.node_count * layer.output_width);
   for (size_t index = 0; index < output.size(); ++index) {
     const size_t node = index / layer.output_width;
@@ -66,14 +82,16 @@ Values run_forward(const TestGraph& graph, std::span<const float> weights, Refer
 
 // Returns the gradient of the input.
 Values run_backward(const TestGraph& graph, std::span<const float> weights, const ReferenceLayer& layer,
-                    const Values& output_gradient, Values& weight_gradient) {
+                    Values output_gradient, ProductFormat format, Values& weight_gradient) {
+  std::ranges::transform(output_gradient, layer.derivative, output_gradient.begin(), std::multiplies());
+  const Values operand = round_operand(output_gradient, format);
   Values input_gradient(layer.input.size());
   Values mean_gradient(layer.input.size());
   for (size_t index = 0; index < output_gradient.size(); ++index) {
     const size_t node = index / layer.output_width;
     const size_t column = index % layer.output_width;
-    const double gradient = output_gradient[index] * (layer.derivative.empty() ? 1 : layer.derivative[index]);
-    weight_gradient[layer.bias_offset + column] += gradient;
+    const double gradient = operand[index];
+    weight_gradient[layer.bias_offset + column] += output_gradient[index];
     for (size_t inner = 0; inner < layer.input_width; ++inner) {
       const size_t weight = column * layer.input_width + inner;
       const size_t value = node * layer.input_width + inner;
@@ -87,7 +105,8 @@ Values run_backward(const TestGraph& graph, std::span<const float> weights, cons
   return input_gradient;
 }
 
-// Returns the mean cross-entropy and replaces `scores` with its gradient.
+// Returns the mean cross-entropy, or the mean squared error of one regression target, and replaces `scores`
+// with its gradient.
 double compute_loss(const TestGraph& graph, size_t class_count, Values& scores) {
   const auto training_count = static_cast<double>(std::ranges::count(graph.targets.splits, Split::kTrain));
   double loss = 0;
@@ -97,8 +116,16 @@ double compute_loss(const TestGraph& graph, size_t class_count, Values& scores) 
       std::ranges::fill(row, 0);
       continue;
     }
+    if (!graph.targets.values.empty()) {
+      const double error = row[0] - graph.targets.values[node];
+      loss += error * error / training_count;
+      row[0] = 2 * error / training_count;
+      continue;
+    }
     double total = 0;
-    for (const double logit : row) {
+    const double max_logit = std::ranges::max(row);
+    for (double& logit : row) {
+      logit -= max_logit;
       total += std::exp(logit);
     }
     loss += (std::log(total) - row[graph.targets.classes[node]]) / training_count;
@@ -113,14 +140,17 @@ double compute_loss(const TestGraph& graph, size_t class_count, Values& scores) 
 }  // namespace
 
 SageReference compute_sage_reference(const ModelSpec& spec, const TestGraph& graph,
-                                     std::span<const float> weights, std::optional<Step> step) {
+                                     std::span<const float> weights, std::optional<Step> step,
+                                     ProductFormat format) {
   SageReference result{.gradient = Values(weights.size())};
   std::vector<ReferenceLayer> layers;
+  std::vector<float> operands = round_operand(std::vector(weights.begin(), weights.end()), format);
   Values values(graph.features.begin(), graph.features.end());
   for (int index = 0; index < spec.config.layers; ++index) {
     ReferenceLayer& layer = layers.emplace_back(describe_layer(spec, index));
     layer.input = values;
-    values = run_forward(graph, weights, layer);
+    std::copy_n(&weights[layer.bias_offset], layer.output_width, &operands[layer.bias_offset]);
+    values = run_forward(graph, operands, layer, format);
     if (index + 1 == spec.config.layers) {
       break;
     }
@@ -135,7 +165,7 @@ SageReference compute_sage_reference(const ModelSpec& spec, const TestGraph& gra
   result.scores = values;
   result.loss = compute_loss(graph, spec.output_count, values);
   for (auto layer = layers.rbegin(); layer != layers.rend(); ++layer) {
-    values = run_backward(graph, weights, *layer, values, result.gradient);
+    values = run_backward(graph, operands, *layer, values, format, result.gradient);
   }
   return result;
 }

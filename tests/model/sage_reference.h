@@ -11,6 +11,9 @@
 
 namespace halograph {
 
+// kTf32 rounds the operands of every dense product to 11 significant bits, as a GPU does for fp32 models.
+enum class ProductFormat : uint8_t { kFloat64, kTf32 };
+
 struct SageReference {
   double loss = 0;
   std::vector<double> gradient;
@@ -20,6 +23,7 @@ struct SageReference {
 
 // Applies the dropout masks of `step`, or none.
 SageReference compute_sage_reference(const ModelSpec& spec, const TestGraph& graph,
-                                     std::span<const float> weights, std::optional<Step> step);
+                                     std::span<const float> weights, std::optional<Step> step,
+                                     ProductFormat format = ProductFormat::kFloat64);
 
 }  // namespace halograph
