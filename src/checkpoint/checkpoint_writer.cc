@@ -153,6 +153,7 @@ void CheckpointWriter::begin_checkpoint(Step step, CheckpointKind kind) {
   checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(checkpoint));
   archiver_.begin_checkpoint(step, kind, saved_step_, checkpoint_->saved_pieces);
   session_->status.begun_step = step;
+  session_->status.cache_transfer.Clear();
 }
 
 void CheckpointWriter::add_pieces(std::vector<PiecePayload> payloads, bool is_last) {
@@ -339,14 +340,14 @@ void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPie
     if (!is_same_member(target, replica_target_)) {
       throw_error(ErrorCode::kAborted, "the replica target was replaced");
     }
-    const bool is_shutting_down = archive_wait_deadline_ != kNoDeadline;
-    return checkpoint.is_urgent || is_shutting_down ? TransferPriority::kUrgent
-                                                    : TransferPriority::kBackground;
+    return is_urgent(checkpoint) ? TransferPriority::kUrgent : TransferPriority::kBackground;
   };
   uint64_t& acknowledged_byte_count = pending.acknowledged_byte_counts[target.worker()];
   uint64_t start_offset = 0;
+  Instant start_time;
   const auto report_progress = [&](uint64_t offset) {
     acknowledged_byte_count = offset;
+    record_cache_transfer(checkpoint, pending, target.worker(), offset - start_offset, start_time);
     if ((start_offset > 0 || offset >= kMinRetryProgressBytes) &&
         std::exchange(checkpoint.was_transfer_interrupted, false) &&
         (start_offset > 0 || checkpoint.cleared_error_count++ < kMaxClearedErrorCount)) {
@@ -374,6 +375,7 @@ void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPie
   pending.remote_holder.reset();
   for (bool has_restarted = false; !pending.remote_holder;) {
     start_offset = acknowledged_byte_count;
+    start_time = runtime_.get_time();
     const size_t header_offset = std::min<uint64_t>(start_offset, encoded.header.size());
     try {
       client.write_range(transfer, start_offset,
@@ -397,6 +399,26 @@ void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPie
       }
     }
   }
+}
+
+void CheckpointWriter::record_cache_transfer(const PendingCheckpoint& checkpoint, const PendingPiece& pending,
+                                             const std::string& target, uint64_t sent_byte_count,
+                                             Instant start_time) {
+  const proto::Piece& piece = pending.encoded->piece;
+  const std::lock_guard lock(mutex_);
+  if (checkpoint_.get() == &checkpoint && is_cache_piece(piece)) {
+    proto::ReplicaTransfer& transfer = checkpoint.session->status.cache_transfer;
+    transfer.set_target(target);
+    transfer.set_sent_byte_count(sent_byte_count);
+    transfer.set_remaining_byte_count(piece.byte_count() - pending.acknowledged_byte_counts.at(target));
+    transfer.set_seconds(convert_to_seconds(runtime_.get_time() - start_time));
+    transfer.set_paced_seconds(is_urgent(checkpoint) ? 0 : convert_to_seconds(pending.min_transfer_duration));
+  }
+}
+
+bool CheckpointWriter::is_urgent(const PendingCheckpoint& checkpoint) const {
+  const bool is_shutting_down = archive_wait_deadline_ != kNoDeadline;
+  return checkpoint.is_urgent || is_shutting_down;
 }
 
 void CheckpointWriter::throw_if_abandoned(const PendingCheckpoint& checkpoint) const {

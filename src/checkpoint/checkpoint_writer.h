@@ -39,6 +39,7 @@ struct CheckpointStatus {
   std::string archive_error;
   Step archived_step = -1;
   uint64_t transferred_byte_count = 0;
+  proto::ReplicaTransfer cache_transfer;
 };
 
 // Thread-safe; no method blocks. It holds at most one checkpoint, and retries, follows changes of the replica
@@ -100,6 +101,10 @@ class CheckpointWriter {
   std::optional<StoreFailure> store_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
                                            const proto::Member& target);
   void replicate_piece(PendingCheckpoint& checkpoint, PendingPiece& pending, const proto::Member& target);
+  void record_cache_transfer(const PendingCheckpoint& checkpoint, const PendingPiece& pending,
+                             const std::string& target, uint64_t sent_byte_count, Instant start_time);
+  // Requires mutex_.
+  bool is_urgent(const PendingCheckpoint& checkpoint) const;
   // Throws kAborted if `checkpoint` has been abandoned. Requires mutex_.
   void throw_if_abandoned(const PendingCheckpoint& checkpoint) const;
   // Applies `update_status` unless `checkpoint` has been abandoned.

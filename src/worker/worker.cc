@@ -239,6 +239,7 @@ class Worker::Implementation {
       *report.mutable_receipt() = *status.receipt;
     }
     report.set_begun_checkpoint_step(status.begun_step);
+    *report.mutable_cache_transfer() = status.cache_transfer;
     if (link_.has_leader() &&
         std::exchange(history_term_, directive_.leader_term()) != directive_.leader_term()) {
       const HistorySample history = run_->get_history();

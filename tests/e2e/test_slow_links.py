@@ -56,6 +56,36 @@ def test_job_starts_although_a_chunk_takes_longer_than_the_silence_of_a_reconnec
         assert cluster.wait_for_progress(job_id, lambda progress: progress["step"] >= 1)["generation"] == 1
 
 
+def test_checkpoint_avoids_a_slow_pair_of_machines(random_dataset, tmp_path):
+    with deploy_machines(tmp_path, 4, random_dataset) as (topology, cluster):
+        flags = ["--steps", 10**6, "--checkpoint-interval", 10**6, "--evaluation-interval", 10**6]
+        flags += ["--layers", 4, "--hidden", 256, "--wire-bits", 4, "--guard", "off", "--rebalance", "off"]
+        job_id = cluster.submit_job(random_dataset, 4, *flags, "--threads", 1)
+
+        def save_checkpoint():
+            """Returns the holders of the first partition's cache."""
+            step = cluster.get_progress(job_id)["step"]
+            cluster.send_request("POST", f"/v1/jobs/{job_id}/checkpoint")
+            cluster.wait_for_saved_step(job_id, step + 1)
+            pieces = cluster.get_json(f"/v1/jobs/{job_id}/checkpoint")["pieces"]
+            (cache,) = (piece for piece in pieces if piece["name"] == "cache-0")
+            return {replica["worker"] for replica in cache["replicas"]}
+
+        progress = cluster.wait_for_progress(job_id, lambda progress: progress["step"] >= 2)
+        sender = progress["partitions"][0]["worker"]
+        (target,) = save_checkpoint() - {sender}
+        machines = {f"worker-{index}": machine for index, machine in enumerate(topology.machines)}
+        for command in (
+            f"qdisc add dev {INTERFACE} root handle 1: htb",
+            f"class add dev {INTERFACE} parent 1: classid 1:1 htb rate 4mbit",
+            f"filter add dev {INTERFACE} parent 1: protocol ip u32"
+            f" match ip dst {machines[target].address} flowid 1:1",
+        ):
+            machines[sender].run_command(f"tc {command}")
+        assert target not in save_checkpoint()
+        assert cluster.get_progress(job_id)["generation"] == 1
+
+
 def test_job_of_over_100_workers_succeeds_when_its_links_open_over_two_failure_timeouts(
     random_dataset, tmp_path
 ):

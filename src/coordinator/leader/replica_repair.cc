@@ -9,6 +9,7 @@
 #include "common/backoff.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/replica_status.h"
+#include "coordinator/leader/slow_transfers.h"
 #include "coordinator/leader/surplus_replicas.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/policy/replica_placement.h"
@@ -325,6 +326,7 @@ std::vector<StorageCandidate> list_storage_candidates(const ClusterState& state,
 }
 
 void update_replica_targets(ClusterState& state, Job& job) {
+  replace_slow_replica_targets(state, job);
   if (std::exchange(job.generation.replica_plan_version, state.membership_version) ==
       state.membership_version) {
     return;
@@ -336,8 +338,8 @@ void update_replica_targets(ClusterState& state, Job& job) {
     const proto::Member& member = job.record.members(static_cast<int>(index)).member();
     const Worker* worker = find_worker(state, member.worker());
     sources.push_back({member.machine(), partitions[index].replica_target,
-                       partitions[index].failed_replica_targets,
-                       worker != nullptr ? worker->info.rack() : ""});
+                       partitions[index].failed_replica_targets, worker != nullptr ? worker->info.rack() : "",
+                       partitions[index].slow_replica_targets});
   }
   // Members come first, which decides ties: their disks already hold the model piece.
   std::vector<StorageCandidate> candidates = list_storage_candidates(state, job);

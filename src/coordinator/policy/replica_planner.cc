@@ -29,7 +29,7 @@ std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sou
         failed_machines.insert(failed->machine);
       }
     }
-    std::optional<std::tuple<ptrdiff_t, int, bool, int, bool, bool, bool, size_t, size_t>> best;
+    std::optional<std::tuple<ptrdiff_t, int, bool, int, bool, bool, bool, bool, size_t, size_t>> best;
     for (size_t index = 0; index < candidates.size(); ++index) {
       const StorageCandidate& candidate = candidates[index];
       if (candidate.machine != source.machine && candidate.rank < kAbsent) {
@@ -38,17 +38,18 @@ std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sou
             failure == source.failed_targets.end() ? 0 : failure - source.failed_targets.begin() + 1;
         const bool is_in_avoided_rack =
             !source.rack.empty() && candidate.rack == source.rack && failed_machines.size() < 2;
+        const bool is_slow = std::ranges::count(source.slow_targets, candidate.worker) > 0;
         const std::tuple cost(failure_number, std::max(candidate.rank, kMaxHealthyRank), is_in_avoided_rack,
-                              candidate.rank, candidate.worker != source.target,
+                              candidate.rank, is_slow, candidate.worker != source.target,
                               failed_machines.contains(candidate.machine),
                               !failed_machines.empty() && !candidate.is_member, *loads[index], index);
         best = std::min(best.value_or(cost), cost);
       }
     }
     if (best) {
-      ++*loads[std::get<8>(*best)];
+      ++*loads[std::get<9>(*best)];
     }
-    targets.push_back(best ? candidates[std::get<8>(*best)].worker : "");
+    targets.push_back(best ? candidates[std::get<9>(*best)].worker : "");
   }
   return targets;
 }

@@ -40,6 +40,8 @@ struct ReplicaSource {
   // others.
   std::vector<std::string> failed_targets;
   std::string rack;
+  // They are replaced only by targets that are as safe.
+  std::vector<std::string> slow_targets;
 };
 
 // Returns for each source a worker on another machine, or an empty name if there is none. It is in another
