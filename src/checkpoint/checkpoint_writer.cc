@@ -16,6 +16,9 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 2s;
 // While a checkpoint waits for its commit, its copies are confirmed at this interval.
 constexpr Duration kConfirmationInterval = 2s;
+// A TLS handshake costs as much as the rest of a small checkpoint. A firewall may drop a connection that
+// stays idle for longer.
+constexpr Duration kMaxConnectionIdleTime = 30s;
 // The retry of a large piece can take longer than the leader tolerates an error. So an interrupted transfer
 // stops being an error once its retry continues it. A retry from offset 0 must send this much, and
 // counts only a few times.
@@ -133,7 +136,8 @@ void CheckpointWriter::start_generation(CheckpointDestination destination) {
   }
   destination.archive.reset();
   session_ = std::make_shared<Session>(Session{
-      std::move(destination), std::make_unique<ReplicaClient>(network_, runtime_, response_timeout_)});
+      std::move(destination),
+      std::make_unique<ReplicaClient>(network_, runtime_, response_timeout_, kMaxConnectionIdleTime)});
 }
 
 void CheckpointWriter::end_generation() {

@@ -41,6 +41,11 @@ class ResponseQueue final : public ConnectionHandler {
     condition_->notify_all();
   }
 
+  bool is_idle() {
+    const std::lock_guard lock(mutex_);
+    return !is_closed_ && messages_.empty();
+  }
+
   // Returns nothing at `deadline`.
   std::optional<Bytes> pop_message(Instant deadline, const std::string& address) {
     std::unique_lock lock(mutex_);
@@ -64,15 +69,49 @@ class ResponseQueue final : public ConnectionHandler {
 
 }  // namespace
 
-// The connection of one call.
+struct ReplicaClient::Channel {
+  Channel(Network& network, Runtime& runtime, const std::string& worker_address)
+      : address(worker_address),
+        responses(std::make_shared<ResponseQueue>(runtime)),
+        connection(network.open_connection(worker_address, Service::kReplica, responses)) {}
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+  ~Channel() { connection->close_connection(); }
+
+  std::string address;
+  std::shared_ptr<ResponseQueue> responses;
+  std::shared_ptr<Connection> connection;
+  Instant expiry_time;
+};
+
+std::shared_ptr<ReplicaClient::Channel> ReplicaClient::acquire_channel(const std::string& address) {
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<Channel> channel = std::exchange(idle_channel_, nullptr);
+  lock.unlock();
+  if (channel && channel->address == address && runtime_.get_time() < channel->expiry_time &&
+      channel->responses->is_idle()) {
+    return channel;
+  }
+  return std::make_shared<Channel>(network_, runtime_, address);
+}
+
+void ReplicaClient::release_channel(std::shared_ptr<Channel> channel) {
+  if (max_idle_time_ > Duration{}) {
+    channel->expiry_time = runtime_.get_time() + max_idle_time_;
+    const std::lock_guard lock(mutex_);
+    idle_channel_.swap(channel);
+  }
+}
+
+// The requests of one call.
 class ReplicaClient::Session {
  public:
   Session(ReplicaClient& client, const PieceTransfer& transfer)
       : client_(client),
         transfer_(transfer),
         next_chunk_time_(client.runtime_.get_time()),
-        responses_(std::make_shared<ResponseQueue>(client.runtime_)),
-        connection_(client.network_.open_connection(transfer.address, Service::kReplica, responses_)) {
+        channel_(client.acquire_channel(transfer.address)),
+        initial_sent_byte_count_(channel_->connection->get_sent_byte_count()) {
     request_.set_job_id(transfer.job_id);
     *request_.mutable_piece() = transfer.piece;
     request_.mutable_piece()->clear_replicas();
@@ -81,8 +120,11 @@ class ReplicaClient::Session {
   Session& operator=(const Session&) = delete;
 
   ~Session() {
-    client_.transferred_byte_count_ += connection_->get_sent_byte_count();
-    connection_->close_connection();
+    client_.transferred_byte_count_ += channel_->connection->get_sent_byte_count() - initial_sent_byte_count_;
+    // A request that failed stays unanswered.
+    if (expected_sizes_.empty()) {
+      client_.release_channel(std::move(channel_));
+    }
   }
 
   // Receives responses until the priority allows another request, and returns the size of its chunk.
@@ -145,16 +187,17 @@ class ReplicaClient::Session {
 
   void send_request(uint64_t offset, uint64_t expected_size) {
     request_.set_offset(offset);
-    connection_->send_message(request_.SerializeAsString());
+    channel_->connection->send_message(request_.SerializeAsString());
     expected_sizes_.push_back(expected_size);
   }
 
   proto::ReplicaResponse receive_response() {
-    uint64_t byte_count = connection_->get_received_byte_count();
+    uint64_t byte_count = channel_->connection->get_received_byte_count();
     // Counts intervals instead of reading a deadline, so a pause of this process does not expire the timeout.
     for (Duration waited{}; waited < client_.response_timeout_; waited += kCancellationInterval) {
       const Instant deadline = client_.runtime_.get_time() + kCancellationInterval;
-      if (const std::optional<Bytes> message = responses_->pop_message(deadline, transfer_.address)) {
+      if (const std::optional<Bytes> message =
+              channel_->responses->pop_message(deadline, transfer_.address)) {
         client_.transferred_byte_count_ += message->size();
         proto::ReplicaResponse response;
         if (!response.ParseFromString(*message)) {
@@ -164,7 +207,7 @@ class ReplicaClient::Session {
       }
       transfer_.get_priority();
       // A retry would discard the progress of the handshake or the response.
-      if (const uint64_t count = connection_->get_received_byte_count();
+      if (const uint64_t count = channel_->connection->get_received_byte_count();
           std::exchange(byte_count, count) != count) {
         waited = {};
       }
@@ -176,8 +219,8 @@ class ReplicaClient::Session {
   ReplicaClient& client_;
   const PieceTransfer& transfer_;
   Instant next_chunk_time_;
-  std::shared_ptr<ResponseQueue> responses_;
-  std::shared_ptr<Connection> connection_;
+  std::shared_ptr<Channel> channel_;
+  uint64_t initial_sent_byte_count_;
   proto::ReplicaRequest request_;
   std::deque<uint64_t> expected_sizes_;  // of the data of each unanswered request
 };

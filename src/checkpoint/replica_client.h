@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 #include <span>
 #include <string>
 
@@ -43,8 +44,14 @@ class InvalidWriteError : public Error {
 // `response_timeout`, and kIo if the worker reports another failure, such as a full disk.
 class ReplicaClient {
  public:
-  ReplicaClient(Network& network, Runtime& runtime, Duration response_timeout = std::chrono::seconds(10))
-      : network_(network), runtime_(runtime), response_timeout_(response_timeout) {}
+  // A call takes over the connection of the last successful one, if that has the same address and ended less
+  // than `max_idle_time` ago.
+  ReplicaClient(Network& network, Runtime& runtime, Duration response_timeout = std::chrono::seconds(10),
+                Duration max_idle_time = {})
+      : network_(network),
+        runtime_(runtime),
+        response_timeout_(response_timeout),
+        max_idle_time_(max_idle_time) {}
 
   // Returns bytes [offset, offset + byte_count) of the file, or fewer if the piece ends first. The caller
   // verifies the assembled file. An empty range only checks that the worker has the piece.
@@ -63,11 +70,18 @@ class ReplicaClient {
   uint64_t get_transferred_byte_count() const { return transferred_byte_count_; }
 
  private:
+  struct Channel;
   class Session;
+
+  std::shared_ptr<Channel> acquire_channel(const std::string& address);
+  void release_channel(std::shared_ptr<Channel> channel);
 
   Network& network_;
   Runtime& runtime_;
   Duration response_timeout_;
+  Duration max_idle_time_;
+  std::mutex mutex_;
+  std::shared_ptr<Channel> idle_channel_;
   std::atomic<uint64_t> transferred_byte_count_ = 0;
 };
 

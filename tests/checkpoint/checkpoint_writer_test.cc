@@ -1,5 +1,7 @@
 #include "checkpoint/checkpoint_writer.h"
 
+#include <set>
+
 #include "checkpoint/checkpoint_directory.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/piece_reader.h"
@@ -54,6 +56,29 @@ TEST_F(CheckpointWriterTest, GivesNoReceiptWithoutASecondMachine) {
   expect_error_without_receipt("no worker on a machine other than machine-local", "remote");
   writer_.set_replica_target(remote_.member);
   expect_receipt(remote_);
+}
+
+TEST_F(CheckpointWriterTest, CheckpointsShareOneConnectionAndReportTheirTransfer) {
+  const auto inbox = std::make_shared<ConnectionInbox>([] {});
+  remote_.network->set_service_handler(Service::kReplica, inbox);
+  writer_.set_replica_target(remote_.member);
+  std::set<std::shared_ptr<Connection>> connections;
+  for (const Step step : {10, 20}) {
+    writer_.begin_checkpoint(step, CheckpointKind::kWithCaches);
+    writer_.add_pieces({{"cache-0", cache_.payload}}, /*is_last=*/true);
+    ASSERT_TRUE(wait_until([&] {
+      while (const std::optional<ConnectionEvent> event = inbox->pop_event()) {
+        connections.insert(event->connection);
+        proto::ReplicaResponse response;
+        response.set_status(proto::ReplicaResponse::OK);
+        event->connection->send_message(response.SerializeAsString());
+      }
+      return get_status().receipt.value_or(proto::Receipt()).step() == step;
+    }));
+  }
+  EXPECT_EQ(connections.size(), 1);
+  EXPECT_EQ(get_status().cache_transfer.sent_byte_count(), cache_.piece.byte_count());
+  inbox->close_inbox();
 }
 
 TEST_F(CheckpointWriterTest, GivesNoReceiptUntilBothDisksHaveSynced) {

@@ -65,7 +65,8 @@ def test_checkpoint_avoids_a_slow_pair_of_machines(random_dataset, tmp_path):
         def save_checkpoint():
             """Returns the holders of the first partition's cache."""
             step = cluster.get_progress(job_id)["step"]
-            cluster.send_request("POST", f"/v1/jobs/{job_id}/checkpoint")
+            response = cluster.send_request("POST", f"/v1/jobs/{job_id}/checkpoint")
+            assert response.status < 300, response
             cluster.wait_for_saved_step(job_id, step + 1)
             pieces = cluster.get_json(f"/v1/jobs/{job_id}/checkpoint")["pieces"]
             (cache,) = (piece for piece in pieces if piece["name"] == "cache-0")
