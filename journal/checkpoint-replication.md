@@ -93,3 +93,15 @@ system.
 After the last step, a main-job worker sends 27 MB of caches and 21 MB of fp32 rows for the exact pass, which is 0.96 s
 at 400 Mbit/s. The snapshot, the pass and the commit took 1.2 to 1.8 s together in three runs of 400 steps, so the link
 explains most of it, and only fewer bytes would shorten it.
+
+## Slow pairs of machines
+
+On 100 machines, a few replicas travelled at 20 to 30 MB/s where most had 170, and set the time of every checkpoint ([full-size-run.md](full-size-run.md)).
+
+| Option | Consequence |
+|---|---|
+| Stripe each cache over k targets | A slow pair carries 1/k of it, but k times as many pairs are used. A piece is no longer one file, which changes manifests, archives, exports and repair. Not built |
+| Send to two targets and keep the first | Doubles the traffic of every checkpoint. Not built |
+| **The leader compares the rates, and gives a slow transfer another target** | It loses what was sent, at most twice per generation, and later checkpoints keep the fast pair. A restore from the only remaining holder still depends on one pair |
+
+A job of one step on four workers with caches of 12 MB, and one direction of one pair capped at 4 Mbit/s, took 48 s without this and 15 s with it. Without the cap it took 5 to 10 s (one run each, overloaded host).

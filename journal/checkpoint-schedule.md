@@ -53,3 +53,30 @@ The final checkpoint replaces a pending one, whose files stayed until the next c
 documented to need two, and a job that never ended. Waiting for the pending one would add its transfer to the job, and would not
 cover a move. Workers now report the checkpoint that they have begun, and the leader releases any earlier one for which a receipt
 is missing. A receiver also drops the partial upload of such a checkpoint, which had stayed for a minute.
+
+## The period under faults
+
+With one fault per 30 s, a period of 20 s repeated 8 to 18 s per fault. It was wall time, so after a slow detection it expired during the outage, and saved the first step after the
+recovery, which was worth nothing. The period now counts only completed steps.
+
+| Decision | Reason |
+|---|---|
+| sqrt(2 x cost / fault rate), but at most 3% of the time | It minimizes checkpoints plus repeated steps. At one fault per 30 s the 3% always decide |
+| 1% without recent faults | The first version used 3% there too, which a unit test showed to raise a large job's fault-free cost from 2% to 3% |
+| The measured delay of steps is used after all, but never lengthens the period beyond the earlier rule | With 32 workers on three cores a checkpoint of 0.35 MB each delayed the job by 0.3 s. Its bytes explain a hundredth of that, because the rest is per file and per connection, on shared cores |
+| Only partition 0's measurement counts | Any request starts a checkpoint, so the lowest of all noisy values would decide |
+
+Processor time per checkpoint of that job, from 100 steps with one every 10 against none: network threads 500 ms, disk threads 165 ms, training threads 80 ms, the writer and the replica server 60 ms,
+workers' control threads 60 ms, coordinators 70 ms. The guess was the syncs. But half of the network threads' share was libcrypto, for one TLS handshake per piece. The writer now keeps its connection.
+
+32 workers, 100,000 nodes and `--guard off` on three cores of an overloaded host, with four crashes in 120 s, one run each. Times are seconds per fault.
+
+| Build | Spares | Period | Detection and waiting | Restore | Repeated steps | Goodput |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 3 | 20 | 0.8 | 1.5 | 12.6 | Not usable: the host slowed down threefold |
+| This period, and [survivor checkpoints](survivor-checkpoints.md) | 3 | 8 to 12 | 0.3 | 0.6 | 6.5 | 73% |
+| With the kept connection | 3 | 7.5 to 10 | 0.3 | 0.5 | 1.4 | 100% |
+| Without it, and with the short wait for a lost worker | 0 | 8 to 10 | 2.3 | 0.7 | 0.6 | 87% |
+
+The last two rows were lucky: their faults followed checkpoints closely, and the third row's host sped up by 8%. With faults at random times, half a period is repeated, which projects to
+about 81% with spares on these cores. The restore itself was 0.5 s in 0.3.0 too while the host was quiet, and was not shortened.

@@ -58,23 +58,19 @@ def test_job_starts_although_a_chunk_takes_longer_than_the_silence_of_a_reconnec
 
 def test_checkpoint_avoids_a_slow_pair_of_machines(random_dataset, tmp_path):
     with deploy_machines(tmp_path, 4, random_dataset) as (topology, cluster):
-        flags = ["--steps", 10**6, "--checkpoint-interval", 10**6, "--evaluation-interval", 10**6]
-        flags += ["--layers", 4, "--hidden", 256, "--wire-bits", 4, "--guard", "off", "--rebalance", "off"]
-        job_id = cluster.submit_job(random_dataset, 4, *flags, "--threads", 1)
+        flags = ["--steps", 1, "--layers", 4, "--hidden", 256, "--wire-bits", 4, "--guard", "off"]
 
-        def save_checkpoint():
-            """Returns the holders of the first partition's cache."""
-            step = cluster.get_progress(job_id)["step"]
-            response = cluster.send_request("POST", f"/v1/jobs/{job_id}/checkpoint")
-            assert response.status < 300, response
-            cluster.wait_for_saved_step(job_id, step + 1)
+        def run_job():
+            """Returns the first partition's worker, and the other holders of its final cache."""
+            job_id = cluster.submit_job(random_dataset, 4, *flags, "--threads", 1)
+            progress = cluster.wait_for_progress(job_id, lambda progress: progress["state"] == "succeeded")
+            assert progress["generation"] == 1
+            worker = progress["partitions"][0]["worker"]
             pieces = cluster.get_json(f"/v1/jobs/{job_id}/checkpoint")["pieces"]
             (cache,) = (piece for piece in pieces if piece["name"] == "cache-0")
-            return {replica["worker"] for replica in cache["replicas"]}
+            return worker, {replica["worker"] for replica in cache["replicas"]} - {worker}
 
-        progress = cluster.wait_for_progress(job_id, lambda progress: progress["step"] >= 2)
-        sender = progress["partitions"][0]["worker"]
-        (target,) = save_checkpoint() - {sender}
+        sender, (target,) = run_job()
         machines = {f"worker-{index}": machine for index, machine in enumerate(topology.machines)}
         for command in (
             f"qdisc add dev {INTERFACE} root handle 1: htb",
@@ -83,8 +79,10 @@ def test_checkpoint_avoids_a_slow_pair_of_machines(random_dataset, tmp_path):
             f" match ip dst {machines[target].address} flowid 1:1",
         ):
             machines[sender].run_command(f"tc {command}")
-        assert target not in save_checkpoint()
-        assert cluster.get_progress(job_id)["generation"] == 1
+        worker, holders = run_job()
+        assert worker == sender
+        assert holders
+        assert target not in holders
 
 
 def test_job_of_over_100_workers_succeeds_when_its_links_open_over_two_failure_timeouts(

@@ -1,0 +1,29 @@
+# Continuing from the survivors' last step
+
+## Problem
+
+With one crash per 30 s, a job of 32 workers in release 0.3.0 lost 1 s per fault to the restore and 8 to 10 s to repeated steps. It returned to its saved
+step even when it shrank and so discarded that step's caches, although every survivor held newer weights.
+
+## Who chooses the step
+
+| Option | Consequence |
+|---|---|
+| The leader ends the generation, collects the survivors' steps, has one save, and then starts the next generation | A new leader state that must survive a failover, a timeout for a survivor that fails meanwhile, and an evaluation that no generation can run |
+| Each worker writes its model when its run is aborted | The same, and several different models of one generation on the disks |
+| **The members of the next generation agree among themselves** | Their mesh is the fence: a member offers its state only after it has left the old generation. The leader commits ordinary receipts and gains no state. A further fault is an ordinary one, which repeats the agreement |
+
+Only the last was built. It costs every recovery one all-reduce of three numbers per partition. Only partitions that lack the chosen state receive it, each from another holder.
+Its price is that the step stays unsaved until the new generation has loaded its shards. A loss of all survivors in that time returns the job to its saved step.
+
+## Details that mattered
+
+- **A fault can interrupt an evaluation.** The update is then applied, but its metrics, the best model and early stopping are not. The new generation evaluates before it saves, so no stored
+  checkpoint lacks a due evaluation. A test aborts a job at each of its messages and compares the whole final state.
+- **The job waits for the save.** Training on would gain one commit's latency, but a recovery would then start from a step that is not saved.
+- **Descent is checked by content:** the survivor's history must contain the restored step's generation and digest. A worker that returns from a long pause may hold a higher step of an abandoned history.
+- **The map can change twice at one step,** when a job shrinks and takes the worker back before its next checkpoint. The caches are then rebuilt although the history shows one map.
+  The simulation permits that only after a survivor checkpoint on another map.
+- **Empty cache pieces** would have left the archive's code unchanged, but cost two files and a transfer per partition. Exports already omit lost caches, so every reader accepts a manifest without them.
+
+[checkpoint-schedule.md](checkpoint-schedule.md#the-period-under-faults) has the measurements.
