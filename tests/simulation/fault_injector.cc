@@ -145,7 +145,7 @@ void FaultInjector::start_straggler() {
 void FaultInjector::inject_survivor_fault() {
   const auto& kinds = get_fault_kinds();
   const auto kind = std::ranges::find(kinds, scenario_.survivor_fault_kind, &FaultKind::name);
-  if (remaining_fault_count_ > 0 && (this->*kind->inject)(*random_.draw_element(cluster_.get_workers()))) {
+  if (!is_finished() && (this->*kind->inject)(*random_.draw_element(cluster_.get_workers()))) {
     spdlog::warn("FAULT DURING A SURVIVOR CHECKPOINT: {}", kind->name);
     record_event(fmt::format("{} during a {}", kind->name, kSurvivorCheckpointEvent));
   }
@@ -153,7 +153,7 @@ void FaultInjector::inject_survivor_fault() {
 
 void FaultInjector::handle_event(const std::string& name) {
   if (name == kSurvivorCheckpointEvent && !scenario_.survivor_fault_kind.empty() &&
-      random_.draw_chance(0.5)) {
+      get_outcome().event_counts[name] <= 2) {
     // The pieces, their replicas, the commit and the manifests follow each other.
     const Duration save_time =
         4 * (scenario_.max_sync_time + scenario_.max_network_latency) + scenario_.max_store_latency;

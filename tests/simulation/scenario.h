@@ -99,7 +99,7 @@ struct Scenario {
   FaultMix fault_mix = FaultMix::kAny;
   // Unless it is empty, the name of the only kind of fault.
   std::string fault_kind;
-  // Unless it is empty, the kind of an additional fault during about every second kSurvivorCheckpointEvent.
+  // Unless it is empty, the kind of an additional fault during the first two survivor checkpoints.
   std::string survivor_fault_kind;
   int fault_count = 0;
   Duration fault_duration{};  // drawn if it is 0

@@ -321,7 +321,7 @@ TEST(SimulationTest, SurvivorCheckpointsTolerateASecondFault) {
                                           "minority with the leader",    "SIGTERM of a worker",
                                           "power loss of all machines",  "full disk",
                                           "cancellation and resumption", "store rollback"};
-  std::vector<Scenario> scenarios = draw_scenarios_with_spare(6 * kinds.size());
+  std::vector<Scenario> scenarios = draw_scenarios_with_spare(4 * kinds.size());
   for (size_t index = 0; index < scenarios.size(); ++index) {
     Scenario& scenario = scenarios[index];
     JobScenario& job = scenario.jobs[0];
@@ -331,13 +331,16 @@ TEST(SimulationTest, SurvivorCheckpointsTolerateASecondFault) {
     // Without caches, every recovery has a survivor checkpoint.
     job.config.staleness = index < scenarios.size() / 2 ? 0 : 4;
     job.config.evaluation_interval = 1;
-    job.config.steps = job.submitted_step_count = 60;
-    scenario.step_time = 3s;
+    // Most steps are unsaved, also at the shortest checkpoint period.
+    job.config.checkpoint_interval = 20;
+    job.config.steps = job.submitted_step_count = 80;
+    scenario.step_time = 500ms;
+    scenario.delays_faults_until_saved = true;
     scenario.fault_mix = FaultMix::kAny;
     scenario.fault_kind = "SIGKILL of a worker";
     scenario.survivor_fault_kind = kinds[index % kinds.size()];
     scenario.fault_count = 8;
-    scenario.max_fault_interval = 20s;
+    scenario.max_fault_interval = 8s;
   }
   const EventCounts seed_counts = expect_no_violation(scenarios);
   expect_events(seed_counts, {"survivors' step on a new map", "survivors' step without caches",
