@@ -68,8 +68,9 @@ TileOrder TileScheduler::sort_tiles(RowRange rows, std::span<const uint32_t> pos
                                               : divide_rounding_up(rows.get_row_count(), tile_row_count_));
   std::iota(order.tile_indices.begin(), order.tile_indices.end(), 0);
   std::ranges::stable_sort(order.tile_indices, {}, [&](uint32_t tile_index) {
-    const RowRange tile = get_tile_rows(rows, tile_row_count_, tile_index);
-    return positions[std::midpoint(tile.begin, tile.end)];
+    // A tile of a rare class follows those that it spans, so that no tile fetches many more sources than
+    // others.
+    return positions[get_tile_rows(rows, tile_row_count_, tile_index).end - 1];
   });
   return order;
 }

@@ -45,7 +45,7 @@ class TileScheduler {
   // its next use anyway. An ordinary store first reads its cache line from the memory.
   bool should_bypass_cache(const Matrix& matrix) const;
 
-  // Orders the tiles of `rows` by the position of their middle rows. `positions` is indexed by row, or is
+  // Orders the tiles of `rows` by the position of their last rows. `positions` is indexed by row, or is
   // empty for the ascending order. Rows are stored in classes, such as boundary and interior rows, that read
   // the same sources. In this order, a pass reads those from the memory once instead of once per class.
   TileOrder sort_tiles(RowRange rows, std::span<const uint32_t> positions) const;
