@@ -55,10 +55,13 @@ class PrefetchQueue {
                matrix.get_stride_bytes(), matrix.row_scales});
   }
 
-  // Derives the rate from the preceding tile, and drops what was queued for that tile.
+  // Derives the rate from the preceding tiles, and drops what was queued for the last one.
   void start_tile() {
     if (is_in_tile_) {
-      lines_per_cycle_ = added_line_count_ * kRateMargin / (cycle_count_ + 1);
+      // The rate falls slowly, because tiles of different classes take turns.
+      lines_per_cycle_ =
+          std::max(lines_per_cycle_ * 15 / 16, added_line_count_ * kRateMargin / (cycle_count_ + 1));
+      lines_per_cycle_ = std::min<size_t>(lines_per_cycle_, kOneLine);
     }
     if (begin_index_ <= tile_end_index_) {
       begin_index_ = tile_end_index_;
