@@ -9,3 +9,46 @@ per packet and no difference between its cores. Two decisions depend on what sep
 2. Which part of the main job is now the largest: the fresh steps, the stale steps, or the time outside steps?
 
 A step lasts as long as its slowest machine, so fewer than the job's 64 machines would not answer them.
+
+## Setting
+
+Commit 0b164fc, before any work on the kernels or the network. 64 one-core virtual machines (Zen 4) at 400 Mbit/s, 20
+million nodes, generator seed 3391, warm dataset caches. Each row is one run, and accuracies are the jobs' own. Two
+sampled machines lost 6 and 17% of their time to their hosts. The fleet was slower than [the earlier
+one](real-machines.md), so release 0.3.0 ran on it too.
+
+| Build | Mode | Steps | Median step | Boundary MB per step |
+|---|---|---|---|---|
+| 0.3.0 | Fresh | 8 | 2,625 ms | 2,326 |
+| 0.3.0 | Stale, 32 bits | 16 | 741 ms | 441 |
+| 0b164fc | Fresh | 100 | 760 ms | 176 |
+| 0b164fc | Stale, 32 bits | 60 | 554 ms | 141 |
+| 0b164fc | Stale, 8 bits | 100 | 514 ms | 36 |
+| 0b164fc | Stale, 4 bits | 60 | 482 ms | 19 |
+
+The stale jobs had `--guard off`. A whole job with the guard and 8 bits took 274 s and sent 49.5 GB. Its steps took
+251 s, evaluations 10.2 s, set-up 7.9 s with one move, and the results 3.0 s.
+
+## Answers
+
+**Stale rows stay the normal mode.** They gain 1.48x with 8 bits. They gain 1.37x even with 32 bits and nearly a fresh
+step's bytes, so most of the gain is the waits that they remove. Choosing the mode by bytes would have been wrong, and
+choosing it by measured time would make the weights depend on the machines.
+
+**8 bits.** 4 bits were 6% faster, which is within the differences between runs of one build. That does not justify a
+dithered codec and another pass over the accuracy matrix.
+
+**Arithmetic and the slowest machine dominate.** In fresh steps, the median worker was busy for 335 ms, the fastest for
+228 and the slowest for 628. The samples of one worker's process had 47% in dense products and 26 to 33% in sparse ones.
+Its network thread used 2.5% of the core, and the tunnel 6%. The guess had been 20% for the network thread, as on one host.
+
+## Time outside steps
+
+| Option | Estimate for this job | Outcome |
+|---|---|---|
+| Evaluate only the 60% of nodes that are in a split, with partial sums | 264 instead of 440 MB each; about 1.5 s | Not built: it needs another copy of the edges |
+| 16-bit rows in evaluations | About 2 s | Rejected: the metrics would no longer be those of the weights |
+| No first-layer halo rows, whose inputs double the set-up's bytes to 1.86 GB | 1 s | Rejected: they save more than that in every fresh step |
+
+Whether the slow machines stay the same during a job was not recorded. If they do, a partition map by measured speed
+could gain more than all three.
