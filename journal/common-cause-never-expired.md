@@ -10,6 +10,6 @@
 
 **Rejected options.** Forgetting the set each time would blame the worker that always reports first, since a backoff ends the generation at the first report. Removing a machine once it has loaded its shards fails for the same reason: the error comes before any load ends.
 
-**What remains.** A second independent test found that the set stays if its other machines have only spares, because only members can contradict it. Rotating among the failed machines might fix that, and was not tried. `test_spare_takes_the_partition_after_the_dataset_returns_only_to_spares` is expected to fail.
+**What remains.** A second independent test found that the set stays if its other machines have only spares, because only members can contradict it. [Probes](candidate-probes.md) fix that for a dataset that cannot be opened.
 
 **Tests.** `ExclusionTest.JobContinuesWithoutTheMachineThatStillLacksTheDatasetAfterACommonOutage` fails without the fix. `CommonOutageThatOneMachineAlwaysReportsFirstExcludesNone` covers the opposite error.

@@ -8,6 +8,6 @@
 
 **Fix.** After a failure the planner prefers machines without a failed target, and then members, whose links the steps test. A second independent test rejected the opposite order, which tried each member of a machine that refused new connections. The original case now has no recovery, and at most 2.7 timeouts between saved steps.
 
-**What remains.** A job whose members are all on one machine has no such target, so three unreachable machines in a row still exclude its sender. Unreachable spares are [tried one by one](faults-counted-per-worker.md).
+**What remains.** A job whose members are all on one machine has no such target, so three unreachable machines in a row still exclude its sender. Spares that can connect to no peer are [found by probes](candidate-probes.md).
 
 **Test.** `ExclusionTest.MemberReplacesAnUnreachableIdleReplicaTarget` and `ReplicaPlannerTest.LeavesTheMachineOfAFailedTargetEvenIfItHasMoreMembers`.

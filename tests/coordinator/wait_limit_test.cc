@@ -158,6 +158,15 @@ TEST_F(SilentMemberTest, SpareReplacesItOnceTheWaitHasCostAsMuchAsTheRecovery) {
   EXPECT_EQ(measure_detection(), 7000);
 }
 
+TEST_F(SilentMemberTest, UnsavedStepsExtendTheWaitByATenthOfTheirTime) {
+  for (const char* name : {"a", "b"}) {
+    edit_run(name).mutable_statistics()->set_step_seconds_median(1);
+    edit_run(name).mutable_statistics()->set_stale_step_count(50);
+    report_step(name, 50);
+  }
+  EXPECT_EQ(measure_detection(), 1000 + 5000);
+}
+
 TEST_F(SilentMemberTest, ItGetsTheFailureTimeoutWhileThePeersHearIt) {
   run_checks(9900ms, "b");
   EXPECT_FALSE(is_member_lost());

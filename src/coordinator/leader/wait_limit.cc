@@ -15,6 +15,13 @@ bool tolerates_numerical_change(const Job& job) {
          job.record.summary().has_ended_synchronous_start();
 }
 
+// Repeated steps count with a tenth of their time, because the wait saves them only if the silence ends
+// within the failure timeout. In full, they would be paid twice for every dead machine.
+Duration compute_replacement_limit(const Job& job) {
+  const Duration restore_time = estimate_recovery_cost(job, /*changes_partition_map=*/true);
+  return restore_time + (estimate_recovery_cost(job, /*changes_partition_map=*/false) - restore_time) / 10;
+}
+
 // The partitions from which a member that reports to the leader receives nothing.
 std::set<PartitionId> list_silent_peers(const ClusterState& state, const Job& job) {
   std::set<PartitionId> peers;
@@ -51,9 +58,8 @@ std::vector<std::string> list_replaceable_job_members(const ClusterState& state,
   const size_t worker_count =
       remaining_members.size() +
       select_idle_workers(state, job, partition_count - remaining_members.size(), remaining_members).size();
-  const Duration wait_limit = worker_count == partition_count
-                                  ? estimate_recovery_cost(job, /*changes_partition_map=*/false)
-                                  : compute_wait_limit(state, job, worker_count);
+  const Duration wait_limit = worker_count == partition_count ? compute_replacement_limit(job)
+                                                              : compute_wait_limit(state, job, worker_count);
   return wait_time >= wait_limit ? silent_members : std::vector<std::string>();
 }
 

@@ -1,0 +1,32 @@
+# How long a job waits for a worker
+
+**Problem.** With 0.3.0, one silent machine per 30 s left a 32-worker job 1 to 22% of its speed with spares, and under 2% without. A rolling restart without a spare left 1%. A restore took about 1 s, but the leader waited 10 s before it called the worker lost, and 30 s more before it shrank the job.
+
+**Decision.** This is the ski-rental problem: wait until the wait has cost as much as the alternative. Generations fence a replaced worker, so a wrong verdict costs time, and after a shrink the comparable digest, but breaks no promise. [scheduling.md](../docs/scheduling.md#how-long-a-job-waits) has the rule. Large jobs, whose restore exceeds the old timeouts, keep those.
+
+An early verdict marks the worker as lost, as the timeout does. A separate suspected state would have had to reach the replica index, the replica targets and the metadata's holders too.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A shorter failure timeout | Not built. The same timeout judges disks, links and elections, and 1,000 workers on a few cores already reach it. |
+| An early verdict only if the host's kernel stops acknowledging | Not built. It spares busy hosts, but also a stopped process. Peers' reports, the measured restore and recent heartbeat gaps protect busy hosts instead. |
+| Count the repeated steps in full before a spare takes over | Built first: 62% goodput, with 5.9 s of detection and 4.8 s of repeated steps per fault. A dead machine paid for those steps twice. |
+| Ignore the repeated steps | Not built. A pause of 4 s would discard minutes of a job with a long `--checkpoint-interval`. |
+| Count a tenth of them | Chosen. The tenth is a guess, not a measured probability. |
+| Judge each outage by itself | Not built. A rolling restart whose outages are each just below the limit would stop the job throughout, so the previous wait carries over. |
+| Shrink every job early | Not built. A job that the guard keeps synchronous is one whose result may depend on rounding, and so on the partition map. |
+
+## Results
+
+One run each, on three cores of a host with other load, with the guard off. The goodput rows have 32 workers and six faults in 180 s. They include the survivors' save and the adaptive checkpoint period; the other two rows do not.
+
+| Case | 0.3.0 | Now | Wait per fault |
+|---|---|---|---|
+| Silent machine, three spares | 1 to 22% | GOODPUT | DETECTION |
+| Silent machine, no spare | under 2% | 70% | 3.8 s |
+| Rolling restart of 16 machines, no spare | 1% | 94% | |
+| Power cut after which a rack with both holders of a cache stays off | | Training after 46 and 48 s | 3 s for the cache, instead of 30 |
+
+In the last row, the leader is ready only 42 s after the restart. Without spares, a returned worker often served as the next spare before the job had grown back.
