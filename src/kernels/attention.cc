@@ -399,8 +399,7 @@ void aggregate_rows(const AttentionOperands& operands, RowRange rows, const Outp
   for (uint32_t first_head = 0; first_head < operands.heads.count; first_head += kLaneCount) {
     HeadGroup<kPass> group(operands, first_head);
     for (uint32_t row = rows.begin; row < rows.end; ++row) {
-      const EdgeIndex edge_count = std::min<EdgeIndex>(offsets[row + 1] - offsets[row], kBlockEdgeCount);
-      get_prefetch_queue().prefetch_lines((edge_count + 8) * (4 + outputs.sums.column_count / kLaneCount));
+      prefetch_during_row(row, outputs.sums.column_count, /*cycles_per_vector=*/64);
       group.aggregate_row(row, offsets[row], offsets[row + 1], outputs, row - rows.begin);
     }
   }

@@ -11,27 +11,44 @@ namespace halograph::HWY_NAMESPACE {
 
 // `addend` is absent if its data is null.
 void compute_products(MatrixView left, MatrixView right, MatrixView addend, MatrixView output) {
-  for (uint32_t row = 0; row < output.row_count; ++row) {
-    for (uint32_t column = 0; column < output.column_count; column += kLaneCount) {
-      const auto load_values = [&](const MatrixView& rows) HALOGRAPH_INLINE {
-        return hn::LoadU(kFloats, rows.get_row(row) + column);
-      };
-      const FloatVector sum = addend.data != nullptr ? load_values(addend) : hn::Zero(kFloats);
-      hn::StoreU(hn::MulAdd(load_values(left), load_values(right), sum), kFloats,
-                 output.get_row(row) + column);
+  const auto multiply_values = [&](bool has_addend) HALOGRAPH_INLINE {
+    for (size_t row = 0; row < output.row_count; ++row) {
+      visit_column_groups(output.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+        const auto load_values = [&](const MatrixView& rows, size_t part) HALOGRAPH_INLINE {
+          return hn::LoadU(kFloats, rows.get_row(row) + column + part * kLaneCount);
+        };
+        Vectors<kCount> results;
+        HALOGRAPH_UNROLL
+        for (size_t part = 0; part < kCount; ++part) {
+          results.parts[part] = hn::MulAdd(load_values(left, part), load_values(right, part),
+                                           has_addend ? load_values(addend, part) : hn::Zero(kFloats));
+        }
+        store_vectors<Float32Format>(results, output.get_row(row) + column);
+      });
     }
-  }
+  };
+  addend.data != nullptr ? multiply_values(true) : multiply_values(false);
 }
 
 void sum_column_products(MatrixView left, MatrixView right, float* sums) {
-  for (uint32_t column = 0; column < left.column_count; column += kLaneCount) {
-    FloatVector sum = hn::Zero(kFloats);
-    for (uint32_t row = 0; row < left.row_count; ++row) {
-      sum = hn::MulAdd(hn::LoadU(kFloats, left.get_row(row) + column),
-                       hn::LoadU(kFloats, right.get_row(row) + column), sum);
+  visit_column_groups(left.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+    Vectors<kCount> products;
+    products.parts[0] = products.parts[kCount - 1] = hn::Zero(kFloats);
+    for (size_t row = 0; row < left.row_count; ++row) {
+      const auto left_values = load_vectors<Float32Format, kCount>(left.get_row(row) + column);
+      const auto right_values = load_vectors<Float32Format, kCount>(right.get_row(row) + column);
+      HALOGRAPH_UNROLL
+      for (size_t part = 0; part < kCount; ++part) {
+        products.parts[part] =
+            hn::MulAdd(left_values.parts[part], right_values.parts[part], products.parts[part]);
+      }
     }
-    hn::StoreU(hn::Add(hn::LoadU(kFloats, sums + column), sum), kFloats, sums + column);
-  }
+    HALOGRAPH_UNROLL
+    for (size_t part = 0; part < kCount; ++part) {
+      float* total = sums + column + part * kLaneCount;
+      hn::StoreU(hn::Add(hn::LoadU(kFloats, total), products.parts[part]), kFloats, total);
+    }
+  });
 }
 
 }  // namespace halograph::HWY_NAMESPACE
