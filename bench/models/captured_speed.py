@@ -1,4 +1,4 @@
-"""Times a training step of captured models against PyTorch Geometric, alternately and on the same cores.
+"""Compares the CPU time of captured models' steps with PyTorch Geometric's, alternately on the same cores.
 
 Usage: PYTHONPATH=python/src python -m bench.models.captured_speed [--nodes N] [--threads T] [--models ...]
 
@@ -19,7 +19,7 @@ import halograph
 import torch
 from torch_geometric.data import Data
 
-from bench.models.speed import describe_seconds
+from bench.models.speed import describe_seconds, measure_halograph
 from bench.models.user_models import COMMON_LAYERS, LAYERS, build_model
 from bench.peers import ALLOCATOR_ENVIRONMENT
 
@@ -46,12 +46,12 @@ def measure_peer_step(module: torch.nn.Module, data: Data, step_count: int) -> f
     optimizer = torch.optim.Adam(module.parameters(), lr=0.01, fused=True)
     seconds = []
     for _ in range(step_count + 1):
-        start = time.perf_counter()
+        start = time.process_time()
         optimizer.zero_grad()
         scores = module(data.x, data.edge_index, data.edge_attr)[data.train_mask]
         torch.autograd.backward(torch.nn.functional.cross_entropy(scores, data.y[data.train_mask]))
         optimizer.step()
-        seconds.append(time.perf_counter() - start)
+        seconds.append(time.process_time() - start)
     return statistics.median(seconds[1:])
 
 
@@ -63,6 +63,7 @@ def main() -> None:
     parser.add_argument(
         "--peer", choices=LAYERS, help="only print the seconds of this model's step in PyTorch"
     )
+    parser.set_defaults(clock="cpu", steps=9)
     options = parser.parse_args()
     torch.set_num_threads(options.threads)
     data = generate_graph(options.nodes, options.degree)
@@ -74,14 +75,11 @@ def main() -> None:
         dataset = halograph.prepare_pyg_data(data, Path(directory, "dataset"), quiet=True)
         for name in options.models:
             model = halograph.export_model(build_model(name, *sizes), data, Path(directory, "model"))
-            settings = {"model": model, "workers": 1, "threads": options.threads, "steps": 6}
+            flags = ("--model", model, "--threads", options.threads, "--overwrite")
             command = [sys.executable, "-m", "bench.models.captured_speed", *sys.argv[1:], "--peer", name]
             seconds, peer_seconds = [], []
             for _ in range(options.rounds):
-                results = halograph.train_model(
-                    dataset, Path(directory, "run"), overwrite=True, quiet=True, **settings
-                )
-                seconds.append(results.read_summary()["step_seconds_median"])
+                seconds.append(measure_halograph(options, Path(dataset), Path(directory, "run"), *flags))
                 peer_seconds.append(
                     float(subprocess.check_output(command, env=os.environ | ALLOCATOR_ENVIRONMENT))
                 )
