@@ -73,7 +73,8 @@ struct Accumulators {
       const PackedMatrix& weights = term.weights->get_matrix();
       const size_t row_step = term.rows.stride * sizeof(typename Format::Element) / sizeof(uint32_t);
       add_product(static_cast<const uint32_t*>(term.rows.data) + first_row * row_step, row_step, 1,
-                  weights.words + weights.get_column_offset(column), kPanelWidth, weights.depth);
+                  weights.words + weights.get_column_offset(column), kPanelWidth,
+                  term.weights->get_used_depth());
     }
   }
 

@@ -52,6 +52,10 @@ class PackedWeights {
   void assign_values(const float* values, size_t input_stride, size_t output_stride);
 
   const PackedMatrix& get_matrix() const { return matrix_; }
+  // Without the padding of fp32 weights, which is most of a map from a few edge features.
+  uint32_t get_used_depth() const {
+    return matrix_.type == ElementType::kFloat32 ? input_count_ : matrix_.depth;
+  }
   // Of kInt16 weights, by padded output.
   const float* get_output_scales() const { return output_scales_.data(); }
 

@@ -13,6 +13,28 @@ HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
 namespace {
 
+// Calls body.operator()<kWidth>(column) for blocks that cover the columns, so that its loops are unrolled.
+template <typename Body>
+HWY_INLINE void visit_column_blocks(size_t column_count, Body body) {
+  constexpr size_t kBlockWidth = size_t{4} * kColumnAlignment;
+  size_t column = 0;
+  for (; column + kBlockWidth <= column_count; column += kBlockWidth) {
+    body.template operator()<kBlockWidth>(column);
+  }
+  for (; column < column_count; column += kColumnAlignment) {
+    body.template operator()<kColumnAlignment>(column);
+  }
+}
+
+// Into the second-level cache, because the values of the current rows fill the first.
+template <size_t kWidth>
+HWY_INLINE void prefetch_columns(const float* values) {
+  HALOGRAPH_UNROLL
+  for (size_t column = 0; column < kWidth; column += kCacheLineBytes / sizeof(float)) {
+    __builtin_prefetch(values + column, 0, 2);
+  }
+}
+
 // Calls visit_run(dense_values, viewed_values) for each row and each run along the view's last dimension.
 template <typename Visitor>
 HWY_INLINE void visit_runs(MatrixView dense, const ColumnView& view, MatrixView viewed, Visitor visit_run) {
@@ -69,33 +91,37 @@ void fill_columns(float value, uint32_t width, MatrixView rows) {
 }
 
 void gather_indexed_rows(MatrixView source, const uint32_t* indices, MatrixView output) {
-  for (uint32_t row = 0; row < output.row_count; ++row) {
-    const float* values = source.get_row(indices[row]);
-    const float* later_values = source.get_row(indices[row + kIndexLookahead]);
-    for (size_t column = 0; column < output.column_count; column += kLaneCount) {
-      __builtin_prefetch(later_values + column);
-      hn::StoreU(hn::LoadU(kFloats, values + column), kFloats, output.get_row(row) + column);
+  visit_column_blocks(output.column_count, [=]<size_t kWidth>(size_t first_column) HALOGRAPH_INLINE {
+    for (size_t row = 0; row < output.row_count; ++row) {
+      const float* values = source.get_row(indices[row]) + first_column;
+      prefetch_columns<kWidth>(source.get_row(indices[row + kIndexLookahead]) + first_column);
+      HALOGRAPH_UNROLL
+      for (size_t column = 0; column < kWidth; column += kLaneCount) {
+        hn::StoreU(hn::LoadU(kFloats, values + column), kFloats, output.get_row(row) + first_column + column);
+      }
     }
-  }
+  });
 }
 
 void scatter_indexed_rows(Reduction reduction, MatrixView rows, const uint32_t* indices, const uint8_t* mask,
                           MatrixView output) {
-  for (uint32_t row = 0; row < rows.row_count; ++row) {
-    if (mask != nullptr && mask[row] == 0) {
-      continue;
+  visit_column_blocks(rows.column_count, [=]<size_t kWidth>(size_t first_column) HALOGRAPH_INLINE {
+    for (size_t row = 0; row < rows.row_count; ++row) {
+      if (mask != nullptr && mask[row] == 0) {
+        continue;
+      }
+      float* results = output.get_row(indices[row]) + first_column;
+      prefetch_columns<kWidth>(output.get_row(indices[row + kIndexLookahead]) + first_column);
+      HALOGRAPH_UNROLL
+      for (size_t column = 0; column < kWidth; column += kLaneCount) {
+        const FloatVector previous = hn::LoadU(kFloats, results + column);
+        const FloatVector values = hn::LoadU(kFloats, rows.get_row(row) + first_column + column);
+        hn::StoreU(reduction == Reduction::kSum ? hn::Add(previous, values)
+                                                : compute_maximum_or_nan(previous, values),
+                   kFloats, results + column);
+      }
     }
-    float* results = output.get_row(indices[row]);
-    const float* later_results = output.get_row(indices[row + kIndexLookahead]);
-    for (size_t column = 0; column < rows.column_count; column += kLaneCount) {
-      __builtin_prefetch(later_results + column);
-      const FloatVector previous = hn::LoadU(kFloats, results + column);
-      const FloatVector values = hn::LoadU(kFloats, rows.get_row(row) + column);
-      hn::StoreU(
-          reduction == Reduction::kSum ? hn::Add(previous, values) : compute_maximum_or_nan(previous, values),
-          kFloats, results + column);
-    }
-  }
+  });
 }
 
 void gather_viewed_columns(MatrixView input, const ColumnView& view, MatrixView output) {

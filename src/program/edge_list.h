@@ -22,8 +22,8 @@ struct PartitionGraph {
 
 class EdgeList {
  public:
-  // Several values of this many edges fit in the first-level cache.
-  static constexpr uint32_t kBlockEdgeCount = 32;
+  // Smaller blocks fit the first-level cache better, but their calls cost more (journal/programs.md).
+  static constexpr uint32_t kBlockEdgeCount = 64;
 
   EdgeList() = default;
   EdgeList(const PartitionGraph& graph, uint32_t chunk_count, bool has_dropout);

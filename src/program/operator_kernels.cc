@@ -2,6 +2,7 @@
 
 #include "common/random.h"
 #include "kernels/activation.h"
+#include "kernels/column_groups.h"
 #include "kernels/normalization.h"
 #include "kernels/rows.h"
 
@@ -127,6 +128,18 @@ void evaluate_outer_products(const Operands& operands) {
       left_count + get_packed_word_count(right.type, right.row_count, right.column_count));
   add_transposed_product(pack_rows(left, words.first(left_count)),
                          pack_rows(right, words.subspan(left_count)), operands.output);
+}
+
+void evaluate_group_scaling(const Operands& operands) {
+  const uint32_t count = operands.graph[operands.value.inputs[1]].width;
+  scale_groups(operands.inputs[0], operands.inputs[1], {count, operands.value.width / count},
+               operands.output);
+}
+
+void evaluate_group_products(const Operands& operands) {
+  const Value& value = operands.value;
+  compute_group_products(operands.inputs[0], operands.inputs[1],
+                         {value.width, operands.graph[value.inputs[0]].width / value.width}, operands.output);
 }
 
 void evaluate_aggregation(const Operands& operands) {

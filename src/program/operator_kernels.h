@@ -62,6 +62,8 @@ void evaluate_gather(const Operands& operands);
 void evaluate_edge_reduction(const Operands& operands);
 void evaluate_row_sum(const Operands& operands);
 void evaluate_outer_products(const Operands& operands);
+void evaluate_group_scaling(const Operands& operands);
+void evaluate_group_products(const Operands& operands);
 void evaluate_aggregation(const Operands& operands);
 void evaluate_zero_halo(const Operands& operands);
 

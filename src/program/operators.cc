@@ -185,6 +185,9 @@ constexpr auto kOperators = std::to_array<Operator>({
     {kTransposedLinear, "transposed_linear", Access::kRowWise, nullptr, evaluate_linear_map, nullptr,
      kProduct},
     {kSumOuterProducts, "sum_outer_products", Access::kRowSum, nullptr, evaluate_outer_products},
+    // kMultiply by a kView that repeats each column, and the transposed kSumColumns of a kMultiply.
+    {kScaleGroups, "scale_groups", Access::kRowWise, nullptr, evaluate_group_scaling},
+    {kGroupProducts, "group_products", Access::kRowWise, nullptr, evaluate_group_products},
     // kSumEdges of a kGather from the other endpoint. The second attribute is the Domain of the edges.
     {kAggregate, "aggregate", Access::kGather, nullptr, evaluate_aggregation, nullptr, kProduct},
     // From Domain::kLocal to Domain::kNode, and back.

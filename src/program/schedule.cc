@@ -42,7 +42,8 @@ bool is_tile_local(const Value& value) {
 bool should_recompute(const ValueGraph& graph, const Value& value) {
   uint64_t input_width = 0;
   for (const ValueId id : std::set(value.inputs.begin(), value.inputs.end())) {
-    if (const Value& input = graph[id]; input.domain != Domain::kGlobal && !is_expansion(graph, input)) {
+    if (const Value& input = graph[id];
+        input.domain != Domain::kGlobal && !is_expansion(graph, input) && 4 * input.width > value.width) {
       input_width += input.width;
     }
   }

@@ -55,9 +55,8 @@ class SumFactorizer {
 
   Term build_sum() const {
     const Factors factors = find_factors(messages_, /*depth=*/0);
-    const Term gathered = factors[kSender]
-                              ? change_domain(kGather, factors[kSender], messages_->domain, {1.0 - endpoint_})
-                              : Term();
+    const Term gathered =
+        factors[kSender] ? gather_endpoint(factors[kSender], messages_->domain, 1 - endpoint_) : Term();
     const Term remainder = multiply_optional_terms(factors[kRemainder], gathered);
     return remainder ? multiply_optional_terms(sum_edges(remainder, endpoint_), factors[kReceiver])
                      : sum_edges(messages_, endpoint_);
@@ -71,14 +70,9 @@ class SumFactorizer {
 
   static constexpr int kMaxDepth = 6;
 
-  static Term sum_edges(Term messages, uint32_t endpoint) {
-    return change_domain(kSumEdges, messages, Domain::kNode, {1.0 * endpoint});
-  }
-
   // A factor such as the inverse degree may be infinite on a node that no edge reads.
   Term replace_unread_rows(Term rows, uint32_t endpoint) const {
-    const Term one = add_term(*rows.graph, {.attributes = {1}});
-    const Term degree = sum_edges(change_domain(kBroadcast, one, messages_->domain), endpoint);
+    const Term degree = sum_edges(make_ones(*rows.graph, messages_->domain), endpoint);
     return apply_operator(kSelect, {rows->width == 1 ? degree : make_view(degree, {0, 1.0 * rows->width, 0}),
                                     rows, make_constant_like(rows, 1)});
   }
@@ -131,6 +125,29 @@ void bypass_owned_rows(const ValueGraph& graph, Value& value) {
   }
 }
 
+// Whether `layout` repeats each of `count` columns consecutively, which gives `width` columns.
+bool is_group_layout(const std::vector<double>& layout, double count, double width) {
+  return layout == std::vector<double>{0, count, 1, width / count, 0} ||
+         (count == 1 && layout == std::vector<double>{0, width, 0});
+}
+
+void fuse_column_groups(const ValueGraph& graph, Value& value) {
+  if (value.opcode == kSumColumns) {
+    if (const Value& input = graph[value.inputs[0]];
+        input.opcode == kMultiply && input.domain == value.domain &&
+        is_group_layout(value.attributes, value.width, input.width)) {
+      value = {kGroupProducts, value.domain, value.width, input.inputs};
+    }
+  }
+  for (size_t index = 0; index < 2 && value.opcode == kMultiply; ++index) {
+    if (const Value& input = graph[value.inputs[index]];
+        input.opcode == kView && input.domain != Domain::kGlobal &&
+        is_group_layout(input.attributes, graph[input.inputs[0]].width, input.width)) {
+      value = {kScaleGroups, value.domain, value.width, {value.inputs[1 - index], input.inputs[0]}};
+    }
+  }
+}
+
 }  // namespace
 
 ValueGraph hoist_edge_values(const ValueGraph& graph, std::span<ValueId> roots) {
@@ -161,6 +178,7 @@ ValueGraph fuse_operators(const ValueGraph& graph, std::span<ValueId> roots) {
       return value.inputs[0];
     }
     bypass_owned_rows(result, value);
+    fuse_column_groups(result, value);
     const Term input = {&result, value.inputs.empty() ? kNoValue : value.inputs[0]};
     if (value.opcode == kSumEdges && input->opcode == kGather && input->attributes != value.attributes) {
       value.opcode = kAggregate;

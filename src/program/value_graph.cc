@@ -67,6 +67,21 @@ Term make_constant_like(Term other, double constant) {
   return add_term(*other.graph, {Opcode::kConstant, Domain::kGlobal, other->width, {}, {constant}});
 }
 
+Term make_ones(ValueGraph& graph, Domain domain) {
+  return change_domain(Opcode::kBroadcast, add_term(graph, {.attributes = {1}}), domain);
+}
+
+Term scale_columns(Term rows, Term factors) {
+  const double group_count = factors->width;
+  return rows * (rows->width == factors->width
+                     ? factors
+                     : make_view(factors, {0, group_count, 1, rows->width / group_count, 0}));
+}
+
+Term invert_nonzero_values(Term rows) {
+  return apply_operator(Opcode::kSelect, {rows, make_constant_like(rows, 1) / rows, rows});
+}
+
 bool is_expansion(const ValueGraph& graph, const Value& value) {
   return value.opcode == Opcode::kBroadcast ||
          (value.opcode == Opcode::kView && value.width > graph[value.inputs[0]].width);

@@ -71,6 +71,8 @@ enum class Opcode : uint8_t {
   kNormalizeGradient,
   kTransposedLinear,
   kSumOuterProducts,
+  kScaleGroups,
+  kGroupProducts,
   kAggregate,
   kOwnedRows,
   kZeroHalo,
@@ -143,6 +145,23 @@ Term make_view(Term input, std::vector<double> layout);
 
 // A global value with the width of `other`.
 Term make_constant_like(Term other, double constant);
+
+// One column.
+Term make_ones(ValueGraph& graph, Domain domain);
+
+inline Term gather_endpoint(Term node_rows, Domain edges, uint32_t endpoint) {
+  return change_domain(Opcode::kGather, node_rows, edges, {1.0 * endpoint});
+}
+
+inline Term sum_edges(Term edge_rows, uint32_t endpoint = kDestination) {
+  return change_domain(Opcode::kSumEdges, edge_rows, Domain::kNode, {1.0 * endpoint});
+}
+
+// Multiplies equally wide groups of consecutive columns of `rows`, each by one column of `factors`.
+Term scale_columns(Term rows, Term factors);
+
+// An element of 0 stays 0.
+Term invert_nonzero_values(Term rows);
 
 inline Term operator+(Term left, Term right) { return apply_operator(Opcode::kAdd, {left, right}); }
 inline Term operator-(Term left, Term right) { return apply_operator(Opcode::kSubtract, {left, right}); }
