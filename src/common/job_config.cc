@@ -73,13 +73,17 @@ void validate_combination(const JobConfig& config) {
                 "model is {}, but the settings have {} program of a captured model", config.model,
                 config.program.empty() ? "no" : "the");
   }
-  if (config.heads != 1 && config.model != "gat") {
+  if (config.heads != 1 && !config.model.starts_with("gat") && config.model != "transformer") {
     throw_error(ErrorCode::kInvalidArgument, "heads is {}, but model {} has no attention heads", config.heads,
                 config.model);
   }
   if (config.optimizer == "whitened" && config.beta2 != JobConfig().beta2) {
     throw_error(ErrorCode::kInvalidArgument,
                 "beta2 is {}, but optimizer whitened has no average of squared gradients", config.beta2);
+  }
+  if (config.pre_norm && config.linear_residual) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "pre_norm has its own residual connections, so it excludes linear_residual");
   }
   if (config.hidden % config.heads != 0) {
     throw_error(ErrorCode::kInvalidArgument, "hidden is {}, expected a multiple of heads={}", config.hidden,
@@ -96,17 +100,19 @@ std::span<const JobConfigField> get_job_config_fields() {
        "Layer type, or a directory from halograph.export_model, which selects program",
        0,
        0,
-       {"sage", "gcn", "gat", "gin", "gine", kProgramModel}},
+       {"sage", "gcn", "gat", "gin", "gine", "gatv2", "transformer", kProgramModel}},
       {"layers", &Config::layers, "Number of graph layers", 1, 32},
       {"hidden", &Config::hidden, "Width of the hidden layers", 1, 4096},
-      {"heads", &Config::heads, "Attention heads of gat; must divide hidden", 1, 64},
+      {"heads", &Config::heads, "Attention heads of gat, gatv2 or transformer; must divide hidden", 1, 64},
       {"dropout", &Config::dropout,
-       "Dropout probability after each hidden layer, and of the attention of gat", 0, 0.95},
+       "Dropout probability after each hidden layer, and of attention coefficients", 0, 0.95},
       {"layer_norm", &Config::layer_norm,
        "Per-node layer normalization in the hidden layers; on by default for gin"},
       {"residual", &Config::residual, "Add each layer's input to its output; gat adds a linear map of it"},
       {"linear_residual", &Config::linear_residual,
        "Add a learned linear map of every layer's input to its output"},
+      {"pre_norm", &Config::pre_norm,
+       "Residual connections that bypass normalization, ReLU and dropout, for deep models"},
       {"input_projection", &Config::input_projection,
        "Start with a linear layer, ReLU and dropout on the features"},
       {"linear_head",
@@ -117,7 +123,7 @@ std::span<const JobConfigField> get_job_config_fields() {
        {"auto", "on", "off"}},
       {"edge_weights", &Config::edge_weights, "Use the dataset's edge weights, if it has any"},
       {"edge_features", &Config::edge_features,
-       "Use the dataset's edge features, if it has any, in gat or gine"},
+       "Use the dataset's edge features, if it has any and the layers can"},
       {"standardize", &Config::standardize,
        "Standardize badly scaled features and targets: on, off, or the JSON of a model's standardization; "
        "auto is on, or that of --initial-weights"},
@@ -234,6 +240,9 @@ JobConfig parse_job_config(const nlohmann::json& object) {
   // GIN and GINE sum their neighbors, so the rows of hubs need normalization. Stored settings have every key.
   if (config.model.starts_with("gin") && !object.contains("layer_norm")) {
     config.layer_norm = config.hidden > 1 && (config.layers > 1 || config.linear_head != "off");
+  }
+  if (config.pre_norm && !object.contains("layer_norm")) {
+    config.layer_norm = true;
   }
   validate_combination(config);
   return config;

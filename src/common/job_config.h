@@ -26,6 +26,7 @@ struct JobConfig {
   bool layer_norm = false;
   bool residual = false;
   bool linear_residual = false;
+  bool pre_norm = false;
   bool input_projection = false;
   std::string linear_head = "auto";
   bool edge_weights = true;
@@ -70,6 +71,8 @@ struct JobConfig {
 
   bool operator==(const JobConfig&) const = default;
 };
+
+inline bool is_captured(const JobConfig& config) { return config.model == kProgramModel; }
 
 struct JobConfigField {
   // The key in JSON and TOML. The flag is "--" and the name with hyphens for underscores.

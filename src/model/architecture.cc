@@ -10,22 +10,12 @@
 #include "model/input_projection.h"
 #include "model/layer_decorator.h"
 #include "model/layer_norm.h"
+#include "model/layer_program.h"
 #include "model/program_spec.h"
 #include "model/residual.h"
 
 namespace halograph {
 namespace {
-
-constexpr std::string_view kHeadName = "lin";
-
-bool has_layer_norm(const ModelSpec& spec, int layer_index) {
-  return spec.config.layer_norm && is_hidden_layer(spec, layer_index);
-}
-
-bool has_residual(const ModelSpec& spec, int layer_index) {
-  return has_linear_residual(spec) ||
-         (spec.config.residual && has_hidden_input(spec, layer_index) && is_hidden_layer(spec, layer_index));
-}
 
 // Empty for a residual connection without a weight.
 std::string format_residual_key(const ModelSpec& spec, int layer_index) {
@@ -50,8 +40,9 @@ std::unique_ptr<Layer> add_model_options(const ModelContext& context, const Laye
 }  // namespace
 
 std::span<const Architecture* const> list_architectures() {
-  static constexpr std::array kArchitectures = {&kSageArchitecture, &kGcnArchitecture, &kGatArchitecture,
-                                                &kGinArchitecture, &kGineArchitecture};
+  static constexpr std::array kArchitectures = {
+      &kSageArchitecture, &kGcnArchitecture,   &kGatArchitecture,        &kGinArchitecture,
+      &kGineArchitecture, &kGatv2Architecture, &kTransformerArchitecture};
   return kArchitectures;
 }
 
@@ -59,7 +50,7 @@ const Architecture& get_architecture(const ModelSpec& spec) {
   // It has no layers; see program_spec.h.
   static constexpr Architecture kProgramArchitecture = {.name = kProgramModel,
                                                         .edge_features = EdgeFeatureUse::kMessages};
-  if (spec.config.model == kProgramModel) {
+  if (is_captured(spec.config)) {
     return kProgramArchitecture;
   }
   for (const Architecture* architecture : list_architectures()) {
@@ -72,7 +63,7 @@ const Architecture& get_architecture(const ModelSpec& spec) {
 }
 
 void validate_architecture(const ModelSpec& spec) {
-  if (spec.program) {
+  if (is_captured(spec.config)) {
     return validate_program_spec(spec);
   }
   const JobConfig& config = spec.config;
@@ -98,7 +89,7 @@ void validate_architecture(const ModelSpec& spec) {
 }
 
 std::vector<std::string> describe_unused_settings(const ModelSpec& spec) {
-  if (spec.program) {
+  if (is_captured(spec.config)) {
     return describe_unused_inputs(spec);
   }
   const JobConfig& config = spec.config;
@@ -118,13 +109,14 @@ std::vector<std::string> describe_unused_settings(const ModelSpec& spec) {
   }
   if (spec.edge_feature_count > 0 && config.edge_features && !uses_edge_features(spec)) {
     notes.push_back(fmt::format(
-        "Model {} ignores the dataset's edge features; --model gat and gine use them.", config.model));
+        "Model {} ignores the dataset's edge features; --model gat, gatv2, transformer and gine use them.",
+        config.model));
   }
   return notes;
 }
 
 std::vector<TensorSpec> list_model_tensors(const ModelSpec& spec) {
-  if (spec.program) {
+  if (is_captured(spec.config)) {
     return list_program_tensors(spec);
   }
   std::vector<TensorSpec> tensors;
@@ -217,11 +209,22 @@ bool is_norm_key(std::string_view key) { return key.find("norms.") != std::strin
 
 // The projection of a mean of features is not the mean of their projections.
 bool is_linear_in_neighbors(const JobConfig& config) {
-  return get_architecture({config}).has_linear_aggregation && !config.input_projection;
+  return get_architecture({config}).has_linear_aggregation && !config.input_projection &&
+         !needs_layer_program(config);
 }
 
 bool has_linear_residual(const ModelSpec& spec) {
   return spec.config.linear_residual || (spec.config.residual && get_architecture(spec).has_own_residual);
+}
+
+bool has_layer_norm(const ModelSpec& spec, int layer_index) {
+  return spec.config.layer_norm && is_hidden_layer(spec, layer_index);
+}
+
+bool has_residual(const ModelSpec& spec, int layer_index) {
+  return has_linear_residual(spec) ||
+         ((spec.config.residual || spec.config.pre_norm) && has_hidden_input(spec, layer_index) &&
+          is_hidden_layer(spec, layer_index));
 }
 
 bool has_hidden_input(const ModelSpec& spec, int layer_index) {

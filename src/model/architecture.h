@@ -17,6 +17,13 @@
 
 namespace halograph {
 
+class LayerBuilder;
+namespace program {
+struct Term;
+}  // namespace program
+
+constexpr std::string_view kHeadName = "lin";
+
 // The initial values of the tensor are uniform in [initial_minimum, initial_maximum].
 struct TensorSpec {
   std::string key;
@@ -42,9 +49,12 @@ struct Architecture {
   std::string_view name;        // the value of JobConfig::model
   std::string_view class_name;  // in torch_geometric.nn.models, or after "Extended" in halograph.torch_models
   std::vector<TensorSpec> (*list_tensors)(const ModelSpec& spec, int layer_index);
-  // A collective call. Row i of `in_edges` has the sources of owned row i.
+  // A collective call. Row i of `in_edges` has the sources of owned row i. Null if the layer is only a
+  // program.
   std::unique_ptr<LayerFactory> (*make_factory)(const ModelContext& context, CsrMatrix in_edges,
                                                 StaticExchange& exchange);
+  // Returns the layer's output for the input `rows`; see layer_program.h. May be null.
+  program::Term (*build_layer)(const LayerBuilder& layer, program::Term rows) = nullptr;
   // The tensors that map the aggregate and the own row to pre-activations, and the name of a dense layer that
   // follows within the graph layer, if any.
   ConvolutionKeys keys;
@@ -70,10 +80,12 @@ struct Architecture {
 };
 
 extern const Architecture kGatArchitecture;
+extern const Architecture kGatv2Architecture;
 extern const Architecture kGcnArchitecture;
 extern const Architecture kGinArchitecture;
 extern const Architecture kGineArchitecture;
 extern const Architecture kSageArchitecture;
+extern const Architecture kTransformerArchitecture;
 
 std::span<const Architecture* const> list_architectures();
 
@@ -127,6 +139,9 @@ bool is_linear_in_neighbors(const JobConfig& config);
 
 // Whether every layer adds a learned linear map of its input to its output.
 bool has_linear_residual(const ModelSpec& spec);
+
+bool has_layer_norm(const ModelSpec& spec, int layer_index);
+bool has_residual(const ModelSpec& spec, int layer_index);
 
 // Whether the layer reads hidden rows, which have a gradient, instead of the features.
 bool has_hidden_input(const ModelSpec& spec, int layer_index);

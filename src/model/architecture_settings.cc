@@ -44,7 +44,7 @@ json describe_architecture(const ModelSpec& spec) {
   const Standardization standardization = get_used_standardization(spec);
   const std::string standardize =
       standardization.is_identity() ? "off" : format_standardization(standardization).dump();
-  if (spec.program) {
+  if (is_captured(config)) {
     return {{"model", config.model}, {"program", config.program}, {"standardize", standardize}};
   }
   return {{"model", config.model},
@@ -54,6 +54,7 @@ json describe_architecture(const ModelSpec& spec) {
           {"layer_norm", uses_layer_norm(spec)},
           {"residual", uses_residual(spec) && (has_own_residual || !config.linear_residual)},
           {"linear_residual", config.linear_residual && !has_own_residual},
+          {"pre_norm", config.pre_norm},
           {"input_projection", config.input_projection},
           {"linear_head", has_linear_head(spec) ? "on" : "off"},
           {"edge_weights", uses_edge_weights(spec)},
@@ -77,6 +78,10 @@ json parse_architecture(std::string_view text) {
                   "the architecture of the weights has the setting {:?}, which this release does not support",
                   item.key());
     }
+  }
+  // Releases before 0.4.0 had no such setting.
+  if (architecture.contains("residual")) {
+    architecture.emplace("pre_norm", false);
   }
   return architecture;
 }
@@ -131,6 +136,10 @@ json infer_architecture(const TensorShapes& shapes) {
     }
   };
   read_dimension("heads", "convs.0.att_src", 1);
+  read_dimension("heads", "convs.0.att", 1);
+  if (layer_type == &kTransformerArchitecture) {
+    settings.erase("heads");
+  }
   read_dimension("hidden",
                  layer_count > 1 || has_head ? format_layer_key(0, layer_type->keys.bias) : "lin_in.bias", 0);
   return settings;

@@ -128,7 +128,7 @@ void require_exact_coverage(std::vector<std::pair<uint64_t, uint64_t>> ranges, u
 
 // The key prefixes of the output layers of `spec` and of the model whose tensors `header` lists.
 std::vector<std::string> list_output_prefixes(const ModelSpec& spec, const json& header) {
-  if (spec.program) {
+  if (is_captured(spec.config)) {
     throw_error(
         ErrorCode::kInvalidArgument,
         "--new-output-layer does not apply to a captured model; change the module and export it again");
@@ -147,6 +147,9 @@ json describe_extensions(const ModelSpec& spec) {
   json arguments = json::object();
   if ((config.residual || config.linear_residual) && !architecture.has_own_residual) {
     arguments[config.linear_residual ? "linear_residual" : "residual"] = true;
+  }
+  if (config.pre_norm) {
+    arguments["pre_norm"] = true;
   }
   if (config.input_projection) {
     arguments["input_projection"] = true;
@@ -245,7 +248,7 @@ std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file, Outp
 }
 
 json describe_model(const ModelSpec& spec) {
-  if (spec.program) {
+  if (is_captured(spec.config)) {
     return {{"library", "halograph.export_model"},
             {"class", spec.program->class_name},
             {"standardization", format_standardization(get_used_standardization(spec))},
@@ -278,7 +281,7 @@ json describe_model(const ModelSpec& spec) {
   arguments.update(extensions);
   // PyTorch Geometric's own class may load these weights too, and would silently compute other outputs.
   const bool is_extended =
-      !extensions.empty() || architecture.edge_features == EdgeFeatureUse::kMessages ||
+      !extensions.empty() || spec.program || architecture.edge_features == EdgeFeatureUse::kMessages ||
       (uses_edge_weights(spec) && architecture.edge_weights == EdgeWeightSupport::kExtended);
   return {{"library", "torch_geometric"},
           {"version", "2.7.0"},

@@ -7,6 +7,7 @@
 #include "model/architecture.h"
 #include "model/convolution.h"
 #include "model/edges.h"
+#include "model/layer_program.h"
 #include "model/partial_means.h"
 
 namespace halograph {
@@ -64,12 +65,29 @@ std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatri
   return make_convolution_factory(context, kKeys, std::move(edges), /*row_scales=*/{});
 }
 
+program::Term build_layer(const LayerBuilder& layer, program::Term rows) {
+  using program::Domain, program::Opcode, program::Term;
+  const Term loop_count = sum_edges(make_ones(*rows.graph, Domain::kLoop));
+  const Term given_weight = change_domain(Opcode::kMaxEdges, layer.read_edge_weights(Domain::kLoop),
+                                          Domain::kNode, {program::kDestination});
+  const Term loop_weight =
+      apply_operator(Opcode::kSelect, {loop_count, given_weight, make_constant_like(loop_count, 1)});
+  const Term degree = sum_edges(layer.read_edge_weights(Domain::kNonLoop)) + loop_weight;
+  const Term scale = invert_nonzero_values(apply_operator(Opcode::kSqrt, {degree}));
+  const Term messages = scale_columns(layer.apply_linear_map("lin", rows), scale);
+  const Term sums =
+      sum_edges(layer.apply_edge_weights(gather_endpoint(messages, Domain::kNonLoop, program::kSource)));
+  const Term output = scale_columns(sums + scale_columns(messages, loop_weight), scale);
+  return output + layer.read_tensor("bias");
+}
+
 }  // namespace
 
 const Architecture kGcnArchitecture = {.name = "gcn",
                                        .class_name = "GCN",
                                        .list_tensors = list_tensors,
                                        .make_factory = make_factory,
+                                       .build_layer = build_layer,
                                        .keys = kKeys,
                                        .edge_weights = EdgeWeightSupport::kNative,
                                        .has_linear_aggregation = true,

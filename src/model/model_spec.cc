@@ -28,9 +28,15 @@ void validate_model_spec(const ModelSpec& spec) {
                 "feature_count is {} and output_count is {}, expected at least 1 each", spec.feature_count,
                 spec.output_count);
   }
-  if (config.output_embeddings && !spec.program && !is_hidden_layer(spec, 0)) {
+  if (config.output_embeddings && !is_captured(config) && !is_hidden_layer(spec, 0)) {
     throw_error(ErrorCode::kInvalidArgument,
                 "output_embeddings needs at least 2 layers or a linear head, but layers is 1");
+  }
+  if (spec.program && is_whitened(config)) {
+    throw_error(ErrorCode::kInvalidArgument, "optimizer whitened does not support {}; use adam or adamw",
+                is_captured(config) ? "a captured model"
+                : config.pre_norm   ? "pre_norm"
+                                    : "model " + config.model);
   }
   validate_architecture(spec);
   validate_loss(spec);

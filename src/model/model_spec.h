@@ -33,7 +33,7 @@ struct ModelSpec {
   uint64_t node_count = 0;
   uint64_t train_count = 0;
   uint64_t validation_count = 0;
-  // Null for a built-in model; see program_spec.h.
+  // Null for a model that consists of Layers; see program_spec.h.
   std::shared_ptr<const program::CompiledProgram> program;
 };
 

@@ -18,7 +18,7 @@ constexpr double kMaxErrorFactor = 3;
 bool accepts_int16(const ModelSpec& spec, bool is_stale_pass) {
   const JobConfig& config = spec.config;
   return config.precision != "fp32" && (is_stale_pass || config.precision != "auto") && has_int16_kernels() &&
-         get_architecture(spec).supports_int16 &&
+         !spec.program && get_architecture(spec).supports_int16 &&
          std::max<int64_t>({int64_t{2} * pad_column_count(spec.feature_count), config.hidden,
                             spec.output_count}) <= kMaxInt16ColumnCount;
 }

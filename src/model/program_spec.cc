@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "model/optimizer.h"
+#include "model/layer_program.h"
 #include "program/compiler.h"
 
 namespace halograph {
@@ -23,14 +23,8 @@ void require_equal_counts(std::string_view subject, uint32_t model_count, uint32
   }
 }
 
-}  // namespace
-
-void attach_program(ModelSpec& spec) {
+void derive_settings(ModelSpec& spec) {
   JobConfig& config = spec.config;
-  if (config.program.empty()) {
-    return;
-  }
-  spec.program = std::make_shared<program::CompiledProgram>(program::compile_program(config.program));
   const program::ValueGraph& graph = spec.program->graph;
   config.layers = config.hidden = 1;
   config.dropout = 0;
@@ -50,7 +44,20 @@ void attach_program(ModelSpec& spec) {
   }
   config.edge_weights = spec.program->get_input_width(Opcode::kEdgeWeights) > 0;
   config.edge_features = spec.program->get_input_width(Opcode::kEdgeFeatures) > 0;
-  config.precision = "fp32";
+}
+
+}  // namespace
+
+void attach_program(ModelSpec& spec) {
+  if (is_captured(spec.config)) {
+    spec.program = std::make_shared<program::CompiledProgram>(
+        compile_program(program::parse_program(spec.config.program)));
+    derive_settings(spec);
+  } else if (needs_layer_program(spec.config)) {
+    spec.program = std::make_shared<program::CompiledProgram>(compile_program(build_layer_program(spec)));
+    check_invariant(std::ssize(spec.program->cached_point_widths) == spec.config.layers - 1,
+                    "a built-in program has an exchange point between each two layers");
+  }
 }
 
 void validate_program_spec(const ModelSpec& spec) {
@@ -69,10 +76,6 @@ void validate_program_spec(const ModelSpec& spec) {
   if (config.output_embeddings && get_embedding_width(spec) == 0) {
     throw_error(ErrorCode::kInvalidArgument,
                 "output_embeddings needs a linear layer on node rows, but the captured model has none");
-  }
-  if (is_whitened(config)) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "optimizer whitened needs a built-in model; use adam or adamw with a captured one");
   }
   if (program.training.losses != program::kNoValue &&
       (config.loss != "auto" || !config.class_weights.empty())) {

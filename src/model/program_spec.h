@@ -1,4 +1,4 @@
-// The part of a ModelSpec that a captured model determines.
+// The part of a ModelSpec that a program determines.
 #pragma once
 
 #include <memory>
@@ -9,7 +9,7 @@
 
 namespace halograph {
 
-// Does nothing for a built-in model. Otherwise compiles spec.config.program, and derives the settings through
+// Sets spec.program if the model runs as one. For a captured model, it also derives the settings through
 // which the trainer and the guard see any model: `layers` is one more than the number of cached exchange
 // points, `hidden` is their largest width, and `dropout` is the largest probability.
 void attach_program(ModelSpec& spec);

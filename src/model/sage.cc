@@ -2,6 +2,7 @@
 #include "model/architecture.h"
 #include "model/convolution.h"
 #include "model/edges.h"
+#include "model/layer_program.h"
 
 namespace halograph {
 namespace {
@@ -31,12 +32,24 @@ std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatri
   return make_convolution_factory(context, kKeys, std::move(in_edges), std::move(row_scales));
 }
 
+program::Term build_layer(const LayerBuilder& layer, program::Term rows) {
+  const program::Term magnitudes =
+      apply_operator(program::Opcode::kLeakyRelu, {layer.read_edge_weights(program::Domain::kEdge)}, {-1});
+  const program::Term messages =
+      gather_endpoint(layer.apply_weight("lin_l", rows), program::Domain::kEdge, program::kSource);
+  const program::Term sums = sum_edges(layer.apply_edge_weights(messages));
+  const program::Term means = scale_columns(sums, invert_nonzero_values(sum_edges(magnitudes)));
+  const program::Term output = means + layer.read_tensor("lin_l.bias");
+  return output + layer.apply_linear_map("lin_r", rows);
+}
+
 }  // namespace
 
 const Architecture kSageArchitecture = {.name = "sage",
                                         .class_name = "GraphSAGE",
                                         .list_tensors = list_tensors,
                                         .make_factory = make_factory,
+                                        .build_layer = build_layer,
                                         .keys = kKeys,
                                         .has_linear_aggregation = true,
                                         .supports_int16 = true};

@@ -90,8 +90,8 @@ std::vector<ValueId> CompiledProgram::list_used_values(bool has_training) const 
   return graph.list_dependencies(roots);
 }
 
-CompiledProgram compile_program(std::string_view text) {
-  CompiledProgram program{parse_program(text)};
+CompiledProgram compile_program(Program source) {
+  CompiledProgram program{std::move(source)};
   std::vector<ValueId> roots = {program.evaluation.scores, program.evaluation.losses,
                                 program.evaluation.embeddings, program.training.scores,
                                 program.training.losses};

@@ -1,7 +1,6 @@
 // Compiles a program into the schedules of one partition. The result does not depend on the graph.
 #pragma once
 
-#include <string_view>
 #include <vector>
 
 #include "program/buffer_plan.h"
@@ -32,7 +31,7 @@ struct CompiledProgram : Program {
   std::vector<ValueId> list_used_values(bool has_training) const;
 };
 
-// Throws kInvalidArgument for an invalid program, or one beyond the limits.
-CompiledProgram compile_program(std::string_view text);
+// Throws kInvalidArgument for a program beyond the limits.
+CompiledProgram compile_program(Program source);
 
 }  // namespace halograph::program

@@ -51,7 +51,8 @@ void require_determined_architecture(const json& settings, const ModelSpec& spec
       return other && get_weight_count(*other) == weight_count &&
              !list_architecture_conflicts(spec, *other).empty();
     };
-    if (is_architecture_setting(field.name) && !settings.contains(field.name) &&
+    // No stock class has pre_norm, so it is off unless it is given.
+    if (is_architecture_setting(field.name) && field.name != "pre_norm" && !settings.contains(field.name) &&
         std::ranges::any_of(list_setting_values(field), fits_weights_too)) {
       names.push_back(field.name);
       const bool is_number = std::holds_alternative<int64_t JobConfig::*>(field.member);
@@ -87,7 +88,7 @@ ArchitectureMatch match_architecture(const json& architecture, const json& setti
                                      const DatasetInfo& dataset) {
   json merged = merge_architecture(architecture, settings);
   const ModelSpec spec = make_model_spec(parse_job_config(merged), dataset);
-  if (!spec.program) {
+  if (!is_captured(spec.config)) {
     require_determined_architecture(merged, spec, dataset);
   }
 

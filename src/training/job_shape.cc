@@ -27,7 +27,7 @@ JobShape::JobShape(const ModelSpec& model_spec, const PartitionSize& partition, 
       features(pad_column_count(spec.feature_count)),
       hidden(pad_column_count(spec.config.hidden)),
       outputs(pad_column_count(spec.output_count)),
-      is_convolution(get_architecture(spec).has_linear_aggregation),
+      is_convolution(get_architecture(spec).has_linear_aggregation && !spec.program),
       hidden_width(static_cast<double>(spec.config.hidden)),
       evaluation_width(is_convolution && !has_linear_head(spec)
                            ? std::min<double>(hidden_width, spec.output_count)

@@ -57,7 +57,7 @@ struct JobShape {
   bool uses_int16;  // in the steps that it estimates
   double phases;
   RowFormat stale_format;
-  // Of a captured model's step or, in a job without steps, of its evaluation.
+  // Of a program's step or, in a job without steps, of its evaluation.
   std::optional<program::PassCost> program_cost;
   // Whether memory that depends on exact counts or on timing takes its larger size.
   bool is_upper_bound = false;

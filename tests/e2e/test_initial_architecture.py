@@ -22,6 +22,7 @@ MODELS = {
     "layer_norm": ({"layer_norm": "on"}, "off"),
     "residual": ({"residual": "on"}, "off"),
     "linear_residual": ({"linear_residual": "on"}, "off"),
+    "pre_norm": ({"pre_norm": "on"}, "off"),
     "input_projection": ({"input_projection": "on"}, "off"),
     "linear_head": ({"linear_head": "on"}, "off"),
     "edge_weights": ({"edge_weights": "off"}, "on"),

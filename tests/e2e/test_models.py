@@ -173,6 +173,14 @@ def list_combinations():
         "--model gine --edge-weights off",
         "--model gine --edge-weights off --layers 1 --linear-head off",
         "--model gine --edge-weights off --input-projection --residual --layer-norm",
+        "--model gatv2 --edge-weights off --heads 4 --linear-residual",
+        "--model gatv2 --edge-weights off --edge-features off --residual --layer-norm --linear-head on",
+        "--model transformer --edge-weights off --heads 3 --pre-norm --input-projection",
+        "--model transformer --edge-weights off --edge-features off --layers 1",
+        "--model sage --pre-norm --layers 4",
+        "--model sage --pre-norm --edge-weights off --linear-head on",
+        "--model gcn --pre-norm --input-projection --linear-head on",
+        "--model gcn --pre-norm --edge-weights off",
     ]:
         yield pytest.param(next(tasks), options.split(), id=options.replace(" ", ""))
 
@@ -193,6 +201,19 @@ def test_outputs_and_gradients_match_pytorch_geometric(task, flags, datasets, ru
         1, abs=0.01
     )
     assert_exported_scores(run, graph)
+
+
+def test_weights_of_a_program_carry_its_architecture(datasets, run_job):
+    dataset = datasets["multiclass"][1]
+    flags = ("--model", "transformer", "--heads", 2, "--pre-norm", "--edge-weights", "off")
+    run = run_job(
+        dataset, *EXACT, *flags, "--dropout", 0.2, "--staleness", 4, "--guard", "off", "--steps", 40
+    )
+    restored = run_job(dataset, "--initial-weights", run.path / "model.safetensors", "--steps", 0)
+
+    assert run.read_history()[-1]["max_staleness"] == 4
+    assert run.read_summary()["validation_accuracy"] > 0.7
+    np.testing.assert_allclose(restored.read_array("scores"), run.read_array("scores"), atol=1e-4)
 
 
 def get_default_flags(model):

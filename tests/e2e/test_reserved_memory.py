@@ -89,6 +89,22 @@ def test_job_with_many_threads_or_classes_stays_within_its_reservation(
     assert_within_reservation(tmp_path, arrays, "--workers", 2, "--steps", 3, *flags.split())
 
 
+@pytest.mark.parametrize(
+    "flags", ["--model transformer --heads 4 --threads 2", "--model gcn --pre-norm --layers 6 --threads 1"]
+)
+def test_program_with_a_high_cut_stays_within_its_reservation(tmp_path, flags):
+    node_count, generator = 30_000, np.random.default_rng(0)
+    arrays = {
+        "edge_index": generator.integers(0, node_count, (2, 4 * node_count)),
+        "edge_features": generator.standard_normal((4 * node_count, 24), np.float32),
+        "features": generator.standard_normal((node_count, 200), np.float32),
+        "labels": generator.integers(0, 6, node_count),
+    }
+    flags += " --workers 2 --dropout 0.1 --guard off --steps 5 --checkpoint-interval 2"
+
+    assert_within_reservation(tmp_path, arrays, *flags.split())
+
+
 def test_job_stays_within_its_reservation_when_stale_rows_begin(tmp_path):
     generator, nodes = np.random.default_rng(0), np.arange(60_000)
     arrays = {

@@ -260,7 +260,7 @@ def test_planned_memory_has_no_term_of_edges_times_width(tmp_path):
         (CLASS_COUNT + 1, (), f"has {CLASS_COUNT + 1} outputs, but the dataset has {CLASS_COUNT}"),
         (CLASS_COUNT, ("--hidden", 32), "hidden does not apply to a captured model"),
         (CLASS_COUNT, ("--dropout", 0.5), "dropout does not apply to a captured model"),
-        (CLASS_COUNT, ("--optimizer", "whitened"), "needs a built-in model"),
+        (CLASS_COUNT, ("--optimizer", "whitened"), "does not support a captured model"),
     ],
 )
 def test_conflicting_settings_are_refused(output_count, flags, message, dataset, shared_cluster, tmp_path):

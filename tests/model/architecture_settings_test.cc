@@ -8,6 +8,7 @@
 #include "model/architecture.h"
 #include "model/export.h"
 #include "model/optimizer_defaults.h"
+#include "model/program_spec.h"
 #include "tests/model/partitioned_model.h"
 #include "tests/support/error_matchers.h"
 
@@ -28,6 +29,7 @@ std::optional<ModelSpec> make_spec(const json& settings) {
                    .edge_feature_count = kGraphOptions.edge_feature_count};
     spec.config = resolve_job_config(resolve_optimizer_defaults(spec), /*cores_per_worker=*/1);
     spec.config.precision = "fp32";  // The others round the same function.
+    attach_program(spec);
     validate_model_spec(spec);
     return spec;
   } catch (const Error&) {
@@ -50,8 +52,8 @@ std::vector<float> compute_scores(const ModelSpec& spec, std::span<const float> 
 
 // A new job setting fails this test if it changes the forward pass and describe_architecture lacks it.
 TEST(ArchitectureSettingsTest, AreExactlyTheJobSettingsThatChangeTheScores) {
-  // It applies to the features before a Model receives them.
-  std::set<std::string_view> effective_names = {"standardize"};
+  // The first applies to the features before a Model receives them. No value below is a valid program.
+  std::set<std::string_view> effective_names = {"standardize", "program"};
   for (const Architecture* architecture : list_architectures()) {
     const ModelSpec spec = make_spec(make_settings(*architecture)).value_or(ModelSpec());
     const std::vector<float> weights = make_initial_weights(spec);
@@ -92,7 +94,10 @@ TEST(ArchitectureSettingsTest, TensorsImplyOnlyTheRecordedValues) {
             decode_weights_header(encode_safetensors(*spec, make_initial_weights(*spec)));
         json inferred = infer_architecture(header.shapes);
         const json recorded = parse_architecture(header.architecture);
-        for (const char* name : {"residual", "edge_weights", "standardize"}) {
+        if (architecture == &kTransformerArchitecture) {
+          inferred.emplace("heads", recorded.at("heads"));
+        }
+        for (const char* name : {"residual", "pre_norm", "edge_weights", "standardize"}) {
           inferred.emplace(name, recorded.at(name));
         }
         if (!is_hidden_layer(*spec, 0) && !has_hidden_input(*spec, 0)) {

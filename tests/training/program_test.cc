@@ -6,7 +6,7 @@
 
 #include "exchange/partition_builder.h"
 #include "model/model.h"
-#include "program/compiler.h"
+#include "program/program.h"
 #include "tests/support/error_matchers.h"
 #include "tests/support/idle_boundary.h"
 #include "tests/support/instruction_sets.h"
@@ -274,7 +274,7 @@ TEST(ProgramTest, RefusesProgramBeyondItsLimits) {
       {patch_program("/values/3/0", "fetch_halo"), "operator \"fetch_halo\""},
       {patch_program("/values/3", {"view", "node", 6, {1}, {7, 6, 1}}), "in value 3"}};
   for (const auto& entry : cases) {
-    EXPECT_THAT([&] { program::compile_program(entry.first); },
+    EXPECT_THAT([&] { program::parse_program(entry.first); },
                 testing::ThrowsMessage<Error>(testing::HasSubstr(entry.second)));
   }
 }

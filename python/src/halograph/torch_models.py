@@ -17,7 +17,7 @@ import torch
 from safetensors import safe_open
 from safetensors.torch import load_file, save_file
 from torch import Tensor
-from torch_geometric.nn import GINEConv, models
+from torch_geometric.nn import GINEConv, TransformerConv, models
 from torch_geometric.nn.models.basic_gnn import BasicGNN
 from torch_geometric.utils import scatter
 
@@ -49,6 +49,7 @@ class ExtendedGNN(BasicGNN):  # type: ignore[misc]
 
     With ``residual``, every layer whose input and output are both hidden adds its input to its output, before
     normalization. With ``linear_residual``, every layer adds its module ``res`` of the input instead.
+    With ``pre_norm``, a residual connection starts before the preceding layer's normalization.
     ``input_projection`` starts with ``lin_in``, ReLU and dropout. With ``standardization``, features and
     regression outputs are in the user's units.
     """
@@ -60,6 +61,7 @@ class ExtendedGNN(BasicGNN):  # type: ignore[misc]
         *arguments: Any,
         residual: bool = False,
         linear_residual: bool = False,
+        pre_norm: bool = False,
         input_projection: bool = False,
         standardization: Standardization | None = None,
         **options: Any,
@@ -69,7 +71,8 @@ class ExtendedGNN(BasicGNN):  # type: ignore[misc]
         if self.jk_mode not in (None, "last") or self.act_first:
             raise ValueError(f"jk={self.jk_mode!r} with act_first={self.act_first} is not supported")
         self.in_channels = in_channels
-        self.residual = residual
+        self.residual = residual or pre_norm
+        self.pre_norm = pre_norm
         self.linear_residual = linear_residual
         self.standardization = standardization or NO_STANDARDIZATION
         self.lin_in = torch.nn.Linear(in_channels, hidden_channels) if input_projection else None
@@ -106,6 +109,7 @@ class ExtendedGNN(BasicGNN):  # type: ignore[misc]
         if self.lin_in is not None:
             x = self.dropout(self.act(self.lin_in(x)))
         has_head = self.jk_mode is not None
+        residual = x
         for index, (conv, norm) in enumerate(zip(self.convs, self.norms, strict=True)):
             if edge_attr is not None:
                 output = conv(x, edge_index, edge_attr=edge_attr)
@@ -117,8 +121,9 @@ class ExtendedGNN(BasicGNN):  # type: ignore[misc]
             if self.linear_residual:
                 output = self.add_linear_residual(conv, x, output)
             elif self.residual and is_hidden and (index > 0 or self.lin_in is not None):
-                output = output + x
+                output = output + residual
             x = self.dropout(self.act(norm(output))) if is_hidden else output
+            residual = output if self.pre_norm else x
         return restore_units(self.lin(x) if has_head else x, self.standardization["targets"])
 
 
@@ -140,6 +145,28 @@ class ExtendedGAT(ExtendedGNN, models.GAT):  # type: ignore[misc]
 
     def add_linear_residual(self, conv: Any, x: Tensor, output: Tensor) -> Tensor:
         return output
+
+
+class ExtendedGATv2(ExtendedGNN, models.GAT):  # type: ignore[misc]
+    """PyTorch Geometric's GAT with ``v2=True``. GATv2Conv applies its ``res`` by itself."""
+
+    def init_conv(self, in_channels: int, out_channels: int, **options: Any) -> Any:
+        return super().init_conv(in_channels, out_channels, v2=True, **options)
+
+    def add_linear_residual(self, conv: Any, x: Tensor, output: Tensor) -> Tensor:
+        return output
+
+
+class ExtendedTransformer(ExtendedGNN):
+    """TransformerConv layers, with the heads and the attention dropout of GAT."""
+
+    supports_edge_weight = False
+    supports_edge_attr = True
+
+    def init_conv(self, in_channels: int, out_channels: int, heads: int = 1, **options: Any) -> Any:
+        is_hidden = not getattr(self, "_is_conv_to_out", False)
+        width = out_channels // heads if is_hidden else out_channels
+        return TransformerConv(in_channels, width, heads, concat=is_hidden, dropout=self.dropout.p, **options)
 
 
 class ExtendedGraphSAGE(ExtendedGNN, models.GraphSAGE):  # type: ignore[misc]
@@ -178,10 +205,12 @@ MODEL_CLASSES: dict[str, type[torch.nn.Module]] = {
     "torch_geometric.nn.models.GIN": models.GIN,
     "torch_geometric.nn.models.GraphSAGE": models.GraphSAGE,
     "halograph.torch_models.ExtendedGAT": ExtendedGAT,
+    "halograph.torch_models.ExtendedGATv2": ExtendedGATv2,
     "halograph.torch_models.ExtendedGCN": ExtendedGCN,
     "halograph.torch_models.ExtendedGIN": ExtendedGIN,
     "halograph.torch_models.ExtendedGINE": ExtendedGINE,
     "halograph.torch_models.ExtendedGraphSAGE": ExtendedGraphSAGE,
+    "halograph.torch_models.ExtendedTransformer": ExtendedTransformer,
 }
 
 
