@@ -302,3 +302,15 @@ An independent test stopped one of four workers for two thirds of the time, and 
 | 3 s | No move | 32 ms |
 
 A long stop delays one step, and the steps between stops are normal, so the evidence does not hold in seven of eight. The detector is unchanged.
+
+## CPU quotas
+
+One of 32 workers on shared cores got a third of the others' CPU quota after its start. The job kept 32% of its speed, and no work moved. Each row is one run.
+
+| Change | Goodput |
+|---|---|
+| Workers read their quota again, so its delay is no longer discounted as a wait for shared cores | 36%: the worker was named at times, and never moved |
+| Also count run-queue time during waits as busy (dropped) | 35% |
+| Instead, accept strong starvation in most steps of the long window | 63% over 60 s; 63 to 79% per 10 s after the move |
+
+The throttled worker's busy time ranged from 2 to 297 ms per step, because the quota often stopped its network thread instead. So the evidence never held in seven of eight steps. The worker stays in the job with a share of 0.07, where its network work probably still limits the step.

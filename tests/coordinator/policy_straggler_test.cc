@@ -85,6 +85,20 @@ TEST_F(StragglerDetectorTest, SingleFastStepsDoNotDelayTheEstimate) {
   EXPECT_LT(get_speeds()[0], 1);
 }
 
+// The busy times are those of a worker with a third of the others' CPU quota.
+TEST_F(StragglerDetectorTest, WorkerThatIsThrottledInBurstsIsSlow) {
+  set_all(&PartitionTiming::cpu_seconds, 0.002);
+  set_all(&PartitionTiming::busy_seconds, 0.008);
+  set_all(&PartitionTiming::wait_seconds, 0.29);
+  for (int round = 0; round < 3; ++round) {
+    for (const double busy_seconds : {0.143, 0.094, 0.003, 0.297, 0.002, 0.051, 0.153, 0.1}) {
+      timings_[0].busy_seconds = busy_seconds;
+      run_steps(1, 0.3);
+    }
+  }
+  EXPECT_THAT(get_speeds(), ElementsAre(testing::Lt(0.1), 1, 1, 1));
+}
+
 TEST_F(StragglerDetectorTest, NoiseAndFlappingChangeNoSpeed) {
   std::mt19937 random(1);
   std::lognormal_distribution<double> noise(0, 0.3);

@@ -29,6 +29,9 @@ constexpr double kLockstepSlowdown = 2.4;
 constexpr double kSlowdownOverBaseline = 1.9;
 // One sample in this many may contradict the others.
 constexpr ptrdiff_t kSamplesPerException = 8;
+// A throttled partition has this starvation and is busy for this share of a step, in most of the long window.
+constexpr double kThrottledRatio = 5;
+constexpr double kThrottledStepShare = 0.25;
 
 // A slow link moves work if steps are this much longer than they were, or than the computation in them.
 constexpr double kNetworkSlowdown = 1.2;
@@ -76,6 +79,17 @@ bool is_computing_slowly(const Window& short_window, const Window& long_window, 
          is_sustained(long_window, partition, [&](const PartitionObservation& step) {
            return exceeds_slowdown(step, lockstep_slowdown);
          });
+}
+
+// A CPU quota stops a worker in bursts, also while it waits for its network thread, so some steps look
+// normal.
+bool is_throttled(const Window& window, PartitionId partition) {
+  const auto is_starved = [&](const StepSample& sample) {
+    const PartitionObservation& step = sample.partitions[partition];
+    return std::min(step.starvation, step.slowdown) > kThrottledRatio &&
+           step.critical_seconds > kThrottledStepShare * sample.step_seconds;
+  };
+  return 2 * std::ranges::count_if(window, is_starved) > std::ssize(window);
 }
 
 double estimate_speed(const Window& window, PartitionId partition, StragglerCause cause,
@@ -178,10 +192,12 @@ SpeedEstimate StragglerDetector::estimate_speeds() const {
     const double lockstep_slowdown =
         std::min(kLockstepSlowdown,
                  kSlowdownOverBaseline * baseline_slowdowns_[partition].get_value_or(kLockstepSlowdown));
-    const StragglerCause cause =
-        is_computing_slowly(window, long_window, partition, lockstep_slowdown) ? StragglerCause::kCompute
-        : are_steps_slow && is_sustained(window, partition, has_slow_link)     ? StragglerCause::kNetwork
-                                                                               : StragglerCause::kNone;
+    const StragglerCause cause = is_computing_slowly(window, long_window, partition, lockstep_slowdown) ||
+                                         is_throttled(long_window, partition)
+                                     ? StragglerCause::kCompute
+                                 : are_steps_slow && is_sustained(window, partition, has_slow_link)
+                                     ? StragglerCause::kNetwork
+                                     : StragglerCause::kNone;
     estimate.causes.push_back(cause);
     estimate.speeds.push_back(estimate_speed(window, partition, cause, planned_speeds_[partition]));
   }
