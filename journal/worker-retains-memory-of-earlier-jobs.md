@@ -6,6 +6,6 @@
 
 **Cause.** `malloc_trim` in `release_process_memory` leaves free memory in glibc's per-thread arenas. With `MALLOC_ARENA_MAX=1`, a job that peaked at 1.2 times its reservation peaked at 0.86, as on new workers.
 
-**Why it is open.** One arena makes all compute and network threads share a lock, and its effect on step times was not measured.
+**Why it is open.** One arena (commit aeea1c08) passed the test, but was withdrawn for its cost. With `MALLOC_ARENA_MAX=1` and 0.3.0 on a loaded host, two workers on 100,000 nodes were slower in six of seven alternating pairs, by 19% on average. One worker with three threads was not, which points at the message buffers. Restarting the process between jobs was not tried.
 
 **Test.** `test_job_after_larger_jobs_stays_within_its_reservation` is expected to fail.

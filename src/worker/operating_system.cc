@@ -77,8 +77,6 @@ uint64_t get_process_peak_memory_bytes() {
   return position == Bytes::npos ? 0 : std::stoull(status.substr(position + kLabel.size())) << 10;
 }
 
-void limit_malloc_arenas() { ::mallopt(M_ARENA_MAX, 1); }
-
 void release_process_memory() {
   ::malloc_trim(0);
   try {

@@ -17,10 +17,6 @@ proto::WorkerInfo describe_host();
 // Sets core_count and core_set_id from the present CPU affinity and quota.
 void describe_cores(proto::WorkerInfo& info);
 
-// Call it before any thread starts. Each further arena would keep up to 64 MiB that release_process_memory
-// cannot return. See journal/worker-retains-memory-of-earlier-jobs.md.
-void limit_malloc_arenas();
-
 // The largest resident size of this process since its start or the last release_process_memory.
 uint64_t get_process_peak_memory_bytes();
 
