@@ -23,7 +23,7 @@ Speed-ups over 0b164fc, the commit before this work, and over release 0.3.0, as 
 | Deep, fresh | 1.29 to 1.39 | 1.26 to 1.30 | 1.28 to 1.31 | 1.25 to 1.27 |
 | Power-law graph, width 32, stale | 1.11 to 1.12 | 0.94 to 1.03 | 1.08 to 1.16 | 0.98 to 1.04 |
 
-A real job of 16 workers on an idle Zen 3 with AVX2 went from 326 to 330 ms per fresh step to 291 to 300, before the last four changes in the table below.
+A real job of 16 workers on an idle Zen 3 with AVX2 went from 326 to 330 ms per fresh step to 279 to 287.
 
 ## Roofline
 
@@ -61,9 +61,9 @@ The limits leave out the dropout hash, the softmax, masks and loop exits. In the
 
 Without any queued prefetch, tiny takes 421 instead of 277 with AVX-512.
 
-**Skipping zeros.** After ReLU and dropout 0.1, 37 to 54% of an activation and of its gradient are nonzero throughout training. The kernel walks a bit mask of 64 rows and does 8 multiply-adds with memory operands per set bit, so it is bound by loads and pays one mispredicted exit per mask. A tile above 65% takes the dense product. **On the Zen 3 job it gained nothing at width 32:** its share of the profile equals that of the dense blocks that it replaced.
+**Skipping zeros.** After ReLU and dropout 0.1, 37 to 54% of an activation and of its gradient are nonzero throughout training. The kernel walks a bit mask of 64 rows and does 8 multiply-adds with memory operands per set bit, so it is bound by loads and pays one mispredicted exit per mask. A tile above 65% takes the dense product.
 
-**Wrong guesses.** A prototype had gained 1.3x from fused activations and even prefetching together, and fusion was expected to give half of that. It gives 2%. The tile order and the non-temporal stores each remove about a tenth of the counted bytes, but gain at most 2.5% here, even on 1.25 million rows, because one core does not exhaust the bandwidth. They stay for hosts whose cores share it.
+**Wrong guesses.** A prototype had gained 1.3x from fused activations and even prefetching together, and fusion was expected to give half of that. It gives 2%. The tile order and the non-temporal stores each remove about a tenth of the counted bytes, but gain at most 2.5% here, even on 1.25 million rows, and no more on Zen 3. Neither host was bound by bandwidth. They stay for hosts that are, where their gain is not measured.
 
 ## What did not help
 
@@ -88,6 +88,23 @@ Counted but not built:
 | Computing pass 1's tiles when pass 2 first needs them | Far edges would compute half of them early, and it excludes non-temporal stores |
 | Skipping rows outside the receptive field | 3% of the second layer when a fifth of the nodes train. It would matter for graphs with few labels |
 | The destination-side output layer in fresh passes, with only the sent sums transformed | 6% of tiny with AVX2, but nearly all of it from the tiles that overlap with the exchange |
+
+## Zen 3
+
+Sixteen copies of tiny's fresh step ran at once on an idle VM with 32 vCPUs. These are their means, from one run each; repetitions differ by about 4%.
+
+| Variant | With it | Without it |
+|---|---|---|
+| Queued prefetches | 527 | 621 |
+| Interleaved tiles; non-temporal stores; fused activations | 527 | 535; 530; 509 |
+| Skipping zeros | 527; 450 for one process | 524; 470 |
+| Twice the prefetch rate | 567 | 527 |
+| Sorting only 32 rows by degree together | 516, 524 | 496, 500 |
+| The dataset's row order, with that sorting | 480 | 524 |
+
+A simulated 16 KiB cache had promised much for sorting fewer rows together: 30% instead of 64% of the gathered rows missed it, for 7% more padding. It gained on neither processor and was dropped.
+
+The job's step of 283 ms is 910 ns per node, far above these means. Its partitions are within about 3% of their mean in nodes and edges, and 8% in halo rows. On Zen 5, 86% of such a job's CPU time is the training threads' own code. But a loop of multiply-adds, in 16 processes at once, reached 47 to 51 per ns in half of them and only 29 to 38 in the others, which probably share physical cores. A step waits for its slowest worker, and 450 ns at that ratio are 790.
 
 ## Other models
 
