@@ -33,6 +33,8 @@ Percent of the cluster by user, computed/fair, for seed 1 at a demand of 120%. U
 - **A preemption is a stored cancellation with another cause.** That reuses the pause, its repetition for steps that ran without a leader, and its survival of a failover. It has no deadline, and is withdrawn if the job cannot save: no user agreed to lose steps.
 - **The priority and the time limit are not in `JobConfig`.** A checkpoint would carry them, and `--resume-from` would inherit `high` or be refused for it.
 - **Usage is in the cluster's record,** since a job's record can be deleted by its owner.
+- **Only `low` ages, and only each user's earliest job.** With strict priorities, a `low` job never ran on a full cluster. Aging into `high` would bypass the administrators' permission, and aging every job would turn a whole `low` sweep into a `normal` one.
+- **A short job's allowance pays for its victims' switching.** At first only its own run time counted, so in a leader test 100 brief jobs in a row kept another job from finishing its loading.
 - **`update --workers` stores its layout and begins an ordinary move.** Stopping and requeueing would make a growing job give up the workers that it has.
 
 ## Time to an urgent job's first step

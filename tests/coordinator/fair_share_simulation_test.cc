@@ -1,5 +1,5 @@
 // Forty users share 64 workers for two weeks, under the scheduling policy and under that of release 0.3.0.
-// The test prints the figures of docs/scheduling.md.
+// The test prints the figures of docs/sharing.md.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -144,17 +144,20 @@ class QueueSimulation {
         job.keeps_slice = is_for_short_job && job.entry.phase == kWithinSlice;
         job.entry.phase = kStopping;
         job.overhead_seconds = kSaveSeconds;
+        const double switch_worker_seconds =
+            (kSaveSeconds + kSetupSeconds) * static_cast<double>(job.entry.worker_count);
+        if (is_for_short_job) {
+          usage_[{unfinished_[preemptor]->entry.owner, Priority::kNormal, true}] += switch_worker_seconds;
+        }
         (is_for_short_job ? result_.short_switch_worker_seconds : result_.slice_switch_worker_seconds) +=
-            time_ < kArrivalSeconds
-                ? (kSaveSeconds + kSetupSeconds) * static_cast<double>(job.entry.worker_count)
-                : 0;
+            time_ < kArrivalSeconds ? switch_worker_seconds : 0;
       }
       for (const WaitingEntry& waiting : decision.waiting) {
         unfinished_[waiting.index]->entry.overtake_count = waiting.overtake_count;
       }
-      has_started = decision.started_index.has_value();
-      if (has_started) {
-        start_job(*unfinished_[*decision.started_index]);
+      has_started = !decision.started_indices.empty();
+      for (const size_t index : decision.started_indices) {
+        start_job(*unfinished_[index]);
       }
     }
   }

@@ -192,6 +192,87 @@ TEST_F(PreemptionTest, ShortJobInterruptsATimeSliceWithoutRenewingIt) {
   EXPECT_EQ(get_job().record.scheduling().slice_run_seconds(), 20);
 }
 
+TEST_F(PreemptionTest, EndOfThePreemptorWithdrawsThePreemption) {
+  submit_other_job(Priority::kNormal, 2, /*step_count=*/0);
+  ASSERT_TRUE(is_pausing());
+  end_other_job();
+  save_checkpoint(51);
+  EXPECT_FALSE(is_pausing());
+  EXPECT_EQ(get_progress()["preemption_count"], 0);
+}
+
+TEST_F(PreemptionTest, UrgentJobDoesNotWaitForAStalledCancellation) {
+  start_workers({"c"});
+  submit_job(1, {.steps = 100}, "third");
+  cancel_job(state_, get_job(), "user", /*saves_first=*/true);
+  edit_run("a").set_checkpoint_error("the transfer timed out");
+  edit_run("c").set_phase(proto::RunReport::LOADING);
+  advance_seconds(15);
+  ASSERT_EQ(get_progress()["state"], "stalled");
+  submit_other_job(Priority::kHigh, 1);
+  EXPECT_EQ(get_directive("c").job_id(), kOtherId);
+}
+
+TEST_F(PreemptionTest, RepeatedShortJobsCannotKeepAJobLoading) {
+  state_.config.time_slice_seconds = 200;
+  submit_other_job(Priority::kNormal, 1, /*step_count=*/0);
+  save_checkpoint(51);
+  int short_job_count = 0;
+  for (; short_job_count < 100 && get_progress()["state"] == "queued"; ++short_job_count) {
+    end_other_job();
+    edit_run("a").set_phase(proto::RunReport::LOADING);
+    edit_run("b").set_phase(proto::RunReport::LOADING);
+    advance_seconds(20);
+    submit_other_job(Priority::kNormal, 1, /*step_count=*/0);
+  }
+  EXPECT_LE(short_job_count, 200 / 20);
+}
+
+TEST_F(PreemptionTest, RaisedPriorityGivesNoTimeSlice) {
+  update_job(kJobId, {.priority = Priority::kLow});
+  update_job(kJobId, {.priority = Priority::kNormal});
+  submit_other_job(Priority::kNormal);
+  advance_seconds(3);
+  expect_preemption_at_checkpoint(51);
+}
+
+TEST_F(PreemptionTest, ReservationIsOnlyForThePriorityAndWorkersThatGotIt) {
+  submit_other_job(Priority::kLow, 1);
+  Job& other = state_.jobs.at(kOtherId);
+  other.record.set_overtake_count(kMaxOvertakeCount);
+  update_job(kOtherId, {.priority = Priority::kLow, .time_limit_seconds = 100});
+  EXPECT_EQ(other.record.overtake_count(), kMaxOvertakeCount);
+  update_job(kOtherId, {.priority = Priority::kNormal});
+  EXPECT_EQ(other.record.overtake_count(), 0);
+  other.record.set_overtake_count(kMaxOvertakeCount);
+  request_resize(state_, other, make_test_layout(2));
+  EXPECT_EQ(other.record.overtake_count(), 0);
+}
+
+TEST_F(PreemptionTest, EarliestLowJobOfAUserGetsOneTimeSliceAfterEachLongWait) {
+  state_.config.time_slice_seconds = 5;
+  submit_other_job(Priority::kLow);
+  state_.jobs["later"].record = state_.jobs.at(kOtherId).record;
+  submit_job(2, {.steps = 100}, "later");
+  advance_seconds(60);
+  fail_over();
+  for (const Step step : {51, 52}) {
+    advance_seconds(55);
+    ASSERT_FALSE(is_pausing());
+    advance_seconds(10);
+    ASSERT_TRUE(is_pausing());
+    save_checkpoint(step);
+    advance_seconds(1);
+    ASSERT_EQ(get_directive("a").job_id(), kOtherId);
+    state_.jobs.at(kOtherId).record.mutable_scheduling()->set_slice_run_seconds(1000);
+    advance_seconds(1);
+    ASSERT_EQ(get_directive("a").job_id(), kJobId);
+    report_step("a", step);
+    report_step("b", step);
+    advance_seconds(60);
+  }
+}
+
 using TimeLimitTest = PreemptionTest;
 
 TEST_F(TimeLimitTest, EndsWithACheckpointAcrossAFailover) {

@@ -33,7 +33,7 @@ SchedulingEntry make_reserved_job(const std::string& job_id, size_t worker_count
 }
 
 // Applies decisions until one starts no job.
-std::string describe_decisions(SchedulingInput input, const UsageMap& usage) {
+std::string apply_decisions(SchedulingInput& input, const UsageMap& usage) {
   std::vector<std::string> actions;
   for (size_t index = 0; index < input.entries.size(); ++index) {
     input.entries[index].sequence_number = index;
@@ -48,14 +48,20 @@ std::string describe_decisions(SchedulingInput input, const UsageMap& usage) {
     for (const WaitingEntry& waiting : decision.waiting) {
       input.entries[waiting.index].overtake_count = waiting.overtake_count;
     }
-    if (!decision.started_index) {
+    if (decision.started_indices.empty()) {
       return fmt::format("{}", fmt::join(actions, ", "));
     }
-    SchedulingEntry& entry = input.entries[*decision.started_index];
-    actions.push_back(entry.job_id + " starts");
-    entry.phase = kWithinSlice;
-    input.idle_worker_count -= entry.worker_count;
+    for (const size_t index : decision.started_indices) {
+      SchedulingEntry& entry = input.entries[index];
+      actions.push_back(entry.job_id + " starts");
+      entry.phase = kWithinSlice;
+      input.idle_worker_count -= entry.worker_count;
+    }
   }
+}
+
+std::string describe_decisions(SchedulingInput input, const UsageMap& usage) {
+  return apply_decisions(input, usage);
 }
 
 struct PolicyCase {
@@ -191,6 +197,26 @@ TEST(SchedulingPolicyTest, PreemptsTheJobThatHasTheMemory) {
   EXPECT_EQ(describe_decisions(input, {{{"z"}, 1000}}), "m1 preempts a1");
   input.has_memory = [](size_t, std::span<const size_t>) { return false; };
   EXPECT_EQ(describe_decisions(input, {}), "");
+}
+
+TEST(SchedulingPolicyTest, LargeJobStartsDespiteAnEndlessSupplyOfSmallOnes) {
+  // Four workers run one-worker jobs, of which one ends in each round.
+  SchedulingInput input{std::vector(4, make_job("small", 1, kWithinSlice)), 0, kSliceSeconds};
+  input.entries.insert(input.entries.begin(), make_job("large", 4));
+  uint32_t small_start_count = 0;
+  for (int round = 0; round < 100 && input.entries.front().phase == kQueued; ++round) {
+    input.entries.erase(std::ranges::find(input.entries, kWithinSlice, &SchedulingEntry::phase));
+    ++input.idle_worker_count;
+    input.entries.push_back(make_job("small", 1));
+    small_start_count += apply_decisions(input, {}) == "small starts" ? 1 : 0;
+  }
+  EXPECT_EQ(input.entries.front().phase, kWithinSlice);
+  EXPECT_EQ(small_start_count, kMaxOvertakeCount);
+}
+
+TEST(SchedulingPolicyTest, SortsALongQueueOnceForAllStarts) {
+  const SchedulingInput input{std::vector(20'000, make_job("a1", 1)), 1000, kSliceSeconds};
+  EXPECT_EQ(decide_schedule(input, {}).started_indices.size(), 1000);
 }
 
 TEST(SchedulingPolicyTest, TimeSliceIsFiftySwitchesWithinItsLimits) {

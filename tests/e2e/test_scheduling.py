@@ -167,6 +167,23 @@ def test_administrators_decide_who_may_use_high(shared_cluster, small_dataset, t
     expect_refusal(cluster, "may always", "user", "update", "admin", "--allow-high-priority", "off")
 
 
+def test_owner_needs_the_permission_to_enlarge_a_job_of_priority_high(
+    shared_cluster, small_dataset, tmp_path
+):
+    cluster = shared_cluster
+    as_owner = add_user(cluster, tmp_path, "owner")
+    job = EndlessJob(cluster, small_dataset, 2, *as_owner)
+    cluster.run_command("update", job.job_id, "--priority", "high", "--time-limit", "1h")
+
+    for flags in (("--workers", 4), ("--time-limit", "2h"), ("--time-limit", 0)):
+        expect_refusal(cluster, "may not use priority high", "update", job.job_id, *flags, *as_owner)
+
+    job.wait_for_fields(priority="high", requested_workers=2, time_limit_seconds=3600)
+    cluster.run_command("update", job.job_id, "--workers", 1, "--time-limit", "30m", *as_owner)
+    cluster.run_command("update", job.job_id, "--workers", 4, "--priority", "normal", *as_owner)
+    cluster.run_command("cancel", job.job_id)
+
+
 def test_invalid_updates_change_nothing(shared_cluster, small_dataset, tmp_path):
     cluster = shared_cluster
     body = {"dataset": str(small_dataset), "workers": 5, "config": {"priority": "low", "time_limit": "2h"}}

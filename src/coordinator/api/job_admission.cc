@@ -9,6 +9,7 @@
 #include "common/error.h"
 #include "common/http_client.h"
 #include "coordinator/api/routes.h"
+#include "coordinator/leader/scheduling_state.h"
 #include "coordinator/leader/worker_pool.h"
 #include "dataset/byte_source.h"
 #include "model/optimizer.h"
@@ -191,7 +192,7 @@ void require_priority_permission(const proto::UserRecord& user, const Scheduling
 
 void apply_scheduling_settings(ClusterState& state, Job& job, const SchedulingSettings& settings) {
   if (settings.priority) {
-    job.record.mutable_scheduling()->set_priority(static_cast<int>(*settings.priority));
+    set_job_priority(job, *settings.priority);
   }
   if (settings.time_limit_seconds) {
     job.record.mutable_scheduling()->set_time_limit_seconds(*settings.time_limit_seconds);

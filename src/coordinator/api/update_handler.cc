@@ -8,6 +8,7 @@
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/job_resize.h"
 #include "coordinator/leader/layout_planner.h"
+#include "coordinator/leader/scheduling_state.h"
 #include "coordinator/leader/worker_pool.h"
 #include "model/architecture.h"
 
@@ -19,6 +20,13 @@ struct JobUpdate {
   std::optional<int64_t> worker_count;
 };
 
+bool adds_workers_or_time(const Job& job, const JobUpdate& update) {
+  const double present_limit = job.record.scheduling().time_limit_seconds();
+  const double new_limit = update.scheduling.time_limit_seconds.value_or(present_limit);
+  return std::cmp_greater(update.worker_count.value_or(0), job.record.requested_worker_count()) ||
+         (present_limit > 0 && (new_limit == 0 || new_limit > present_limit));
+}
+
 Job& get_updatable_job(ClusterState& state, const ApiCall& call, const JobUpdate& update) {
   Job& job = call.get_owned_job(state);
   if (!is_job_unfinished(job)) {
@@ -27,6 +35,9 @@ Job& get_updatable_job(ClusterState& state, const ApiCall& call, const JobUpdate
                 job.record.job_id(), get_job_state_name(job));
   }
   require_priority_permission(call.get_caller(), update.scheduling);
+  if (!update.scheduling.priority && adds_workers_or_time(job, update)) {
+    require_priority_permission(call.get_caller(), {.priority = get_job_priority(job)});
+  }
   if (!update.worker_count) {
     return job;
   }

@@ -20,6 +20,9 @@ bool can_begin_resize(const ClusterState& state, const Job& job) {
 
 void request_resize(ClusterState& state, Job& job, const proto::Layout& layout) {
   cancel_move(state, job);
+  if (get_partition_count(layout) > get_partition_count(get_target_layout(job))) {
+    job.record.clear_overtake_count();  // The reservation was for fewer workers.
+  }
   job.record.set_requested_worker_count(get_partition_count(layout));
   *job.record.mutable_scheduling()->mutable_requested_layout() = layout;
   job.next_move_time = std::min(job.next_move_time, state.now);

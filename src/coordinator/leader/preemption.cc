@@ -35,7 +35,7 @@ void withdraw_stop(ClusterState& state, Job& job) {
   state.pending.is_schedule_outdated = true;
 }
 
-void finish_preemption(ClusterState& state, Job& job) {
+void finish_preemption(ClusterState& state, Job& job, const Job& preemptor) {
   proto::JobScheduling& scheduling = *job.record.mutable_scheduling();
   const std::string unsaved_steps = describe_unsaved_steps(job);
   const bool is_orderly = unsaved_steps.empty() && !job.generation.outage;
@@ -45,9 +45,11 @@ void finish_preemption(ClusterState& state, Job& job) {
   scheduling.set_preemption_count(scheduling.preemption_count() + 1);
   job.record.clear_cancellation();
   requeue_job(state, job);
+  if (is_short_job(preemptor)) {
+    charge_switching_time(state, job, preemptor);
+  }
   // After a short job, the job keeps its reservation and the rest of its time slice.
-  if (const Job* preemptor = find_preemptor(state, job);
-      preemptor == nullptr || !is_short_job(*preemptor) || has_time_slice_expired(state, job)) {
+  if (!is_short_job(preemptor) || has_time_slice_expired(state, job)) {
     job.record.clear_overtake_count();
     reset_time_slice(job);
   }
@@ -64,8 +66,8 @@ void preempt_job(ClusterState& state, Job& job, const Job& preemptor) {
   request_stop(state, job, proto::Cancellation::PREEMPTION);
   job.record.mutable_scheduling()->set_preemptor_job_id(preemptor.record.job_id());
   const std::string cause =
-      get_job_priority(preemptor) > get_job_priority(job)
-          ? fmt::format("it has priority {}", get_priority_name(get_job_priority(preemptor)))
+      get_effective_priority(state, preemptor) > get_effective_priority(state, job)
+          ? fmt::format("it has priority {}", get_priority_name(get_effective_priority(state, preemptor)))
       : has_time_slice_expired(state, job) ? "this job's time slice has ended"
                                            : "it is a short job";
   add_job_event(
@@ -85,13 +87,14 @@ void advance_automatic_stop(ClusterState& state, Job& job) {
     return;
   }
   const bool is_preemption = cause == proto::Cancellation::PREEMPTION;
-  if (is_preemption ? has_final_manifest(job) || is_checkpoint_stalled(job)
+  const Job* preemptor = find_preemptor(state, job);
+  if (is_preemption ? preemptor == nullptr || has_final_manifest(job) || is_checkpoint_stalled(job)
                     : !should_stop_at_time_limit(job)) {
     withdraw_stop(state, job);
   } else if (is_saving_before_stop(state, job) && !should_end_outage_for_preemptor(state, job)) {
     return;
   } else if (is_preemption) {
-    finish_preemption(state, job);
+    finish_preemption(state, job, *preemptor);
   } else {
     finish_job(state, job, proto::JobRecord::CANCELLED,
                fmt::format("reached its time limit of {:.10g} s{}",
@@ -102,9 +105,9 @@ void advance_automatic_stop(ClusterState& state, Job& job) {
 bool is_waiting_for_preemptor(const ClusterState& state, const Job& job) {
   const Job* preemptor = find_preemptor(state, job);
   return preemptor != nullptr && preemptor->record.is_generation_running() &&
-         (get_job_priority(*preemptor) == get_job_priority(job)
+         (get_effective_priority(state, *preemptor) == get_effective_priority(state, job)
               ? !has_time_slice_expired(state, *preemptor)
-              : get_job_priority(*preemptor) > get_job_priority(job));
+              : get_effective_priority(state, *preemptor) > get_effective_priority(state, job));
 }
 
 }  // namespace halograph

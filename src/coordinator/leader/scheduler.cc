@@ -225,14 +225,14 @@ void schedule_queued_jobs(ClusterState& state) {
     const Job& job = state.jobs.at(input.entries[index].job_id);
     return !select_workers_for_layout(state, job, get_target_layout(job), released_job_ids).empty();
   };
+  input.start_entry = [&](size_t index) { start_entry(state, input, index); };
   const UsageMap usage = read_usage(state);
   while (true) {
     const SchedulingDecision decision = decide_schedule(input, usage);
     apply_decision(state, input, decision);
-    if (!decision.started_index) {
+    if (decision.started_indices.empty()) {
       return;
     }
-    start_entry(state, input, *decision.started_index);
   }
 }
 

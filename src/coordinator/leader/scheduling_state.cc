@@ -1,6 +1,7 @@
 #include "coordinator/leader/scheduling_state.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "coordinator/leader/cancellation.h"
 #include "coordinator/leader/job_resize.h"
@@ -13,6 +14,7 @@ constexpr Duration kUsageCommitInterval = std::chrono::minutes(1);
 // They bound the size of the cluster's record. An entry that is dropped counts as 0.
 constexpr int kMaxUsageRecordCount = 1000;
 constexpr double kMinStoredWorkerSeconds = 1;
+constexpr double kMaxLowPriorityWaitInTimeSlices = 24;
 
 void write_usage(ClusterState& state, const UsageMap& usage) {
   state.record.clear_usage();
@@ -46,7 +48,7 @@ double estimate_switch_seconds(const ClusterState& state, const Job& job) {
 }
 
 SchedulingPhase get_running_phase(const ClusterState& state, const Job& job, bool has_unconfirmed_worker) {
-  if (job.record.has_cancellation()) {
+  if (job.record.has_cancellation() && !is_checkpoint_stalled(job)) {
     return SchedulingPhase::kStopping;
   }
   // An unconfirmed worker may be idle, and make a preemption needless.
@@ -56,10 +58,37 @@ SchedulingPhase get_running_phase(const ClusterState& state, const Job& job, boo
   return has_time_slice_expired(state, job) ? SchedulingPhase::kAfterSlice : SchedulingPhase::kWithinSlice;
 }
 
+// Returns the IDs of the jobs whose wait has grown.
+std::vector<std::string> account_low_priority_waits(ClusterState& state, const SchedulingInput& input,
+                                                    double elapsed_seconds) {
+  std::map<std::string_view, Job*> earliest_jobs;  // by owner
+  for (const SchedulingEntry& entry : input.entries) {
+    if (Job& job = state.jobs.at(entry.job_id); get_job_priority(job) == Priority::kLow) {
+      Job*& earliest = earliest_jobs.try_emplace(entry.owner, &job).first->second;
+      earliest = entry.sequence_number < earliest->record.submission_sequence_number() ? &job : earliest;
+    }
+  }
+  std::vector<std::string> job_ids;
+  for (const auto& [owner, job] : earliest_jobs) {
+    if (!job->record.is_generation_running()) {
+      proto::JobScheduling& scheduling = *job->record.mutable_scheduling();
+      scheduling.set_low_priority_wait_seconds(scheduling.low_priority_wait_seconds() + elapsed_seconds);
+      job_ids.push_back(job->record.job_id());
+    }
+  }
+  return job_ids;
+}
+
 }  // namespace
 
 Priority get_job_priority(const Job& job) {
   return static_cast<Priority>(job.record.scheduling().priority());
+}
+
+Priority get_effective_priority(const ClusterState& state, const Job& job) {
+  const bool is_promoted = job.record.scheduling().low_priority_wait_seconds() >=
+                           kMaxLowPriorityWaitInTimeSlices * state.config.time_slice_seconds;
+  return std::max(get_job_priority(job), is_promoted ? Priority::kNormal : Priority::kLow);
 }
 
 bool is_short_job(const Job& job) { return job.config.steps == 0; }
@@ -75,6 +104,24 @@ void reset_time_slice(Job& job) {
   job.record.mutable_scheduling()->clear_switch_seconds();
 }
 
+void set_job_priority(Job& job, Priority priority) {
+  if (priority > get_job_priority(job)) {
+    job.record.clear_overtake_count();
+    if (job.record.is_generation_running()) {
+      job.record.mutable_scheduling()->set_slice_run_seconds(std::numeric_limits<double>::infinity());
+    }
+  }
+  job.record.mutable_scheduling()->set_priority(static_cast<int>(priority));
+}
+
+void charge_switching_time(ClusterState& state, const Job& victim, const Job& short_job) {
+  UsageMap usage = read_usage(state);
+  usage[{short_job.record.owner(), get_effective_priority(state, short_job), true}] +=
+      victim.record.scheduling().switch_seconds() * victim.record.members_size();
+  write_usage(state, usage);
+  state.pending.is_cluster_record_changed = true;
+}
+
 SchedulingInput make_scheduling_input(const ClusterState& state) {
   std::map<std::string_view, size_t> worker_counts;  // by job ID
   bool has_unconfirmed_worker = false;
@@ -87,9 +134,9 @@ SchedulingInput make_scheduling_input(const ClusterState& state) {
   for (const std::string& job_id : state.unfinished_job_ids) {
     const Job& job = state.jobs.at(job_id);
     const auto add_entry = [&](size_t worker_count, SchedulingPhase phase) {
-      input.entries.push_back({job_id, job.record.owner(), worker_count, phase, get_job_priority(job),
-                               is_short_job(job), job.record.overtake_count(),
-                               job.record.submission_sequence_number()});
+      input.entries.push_back({job_id, job.record.owner(), worker_count, phase,
+                               get_effective_priority(state, job), is_short_job(job),
+                               job.record.overtake_count(), job.record.submission_sequence_number()});
     };
     if (job.record.is_generation_running()) {
       add_entry(worker_counts[job_id], get_running_phase(state, job, has_unconfirmed_worker));
@@ -126,6 +173,7 @@ void account_run_time(ClusterState& state) {
   if (is_commit_due) {
     drop_smallest_usage(state);
   }
+  bool is_committed = false;
   for (const std::string& job_id : state.unfinished_job_ids) {
     Job& job = state.jobs.at(job_id);
     if (!job.record.is_generation_running()) {
@@ -135,11 +183,19 @@ void account_run_time(ClusterState& state) {
     scheduling.set_run_seconds(scheduling.run_seconds() + elapsed_seconds);
     scheduling.set_slice_run_seconds(scheduling.slice_run_seconds() + elapsed_seconds);
     scheduling.set_switch_seconds(std::max(scheduling.switch_seconds(), estimate_switch_seconds(state, job)));
+    if (has_time_slice_expired(state, job)) {
+      scheduling.clear_low_priority_wait_seconds();
+    }
     // A lasting fault must not keep writing to the store.
     if (is_commit_due && is_generation_training(job) && job.stall_reason.empty()) {
       state.pending.changed_job_ids.insert(job_id);
-      state.pending.is_cluster_record_changed = true;
+      is_committed = true;
     }
+  }
+  const std::vector<std::string> waiting_job_ids = account_low_priority_waits(state, input, elapsed_seconds);
+  if (is_committed) {
+    state.pending.changed_job_ids.insert(waiting_job_ids.begin(), waiting_job_ids.end());
+    state.pending.is_cluster_record_changed = true;
   }
 }
 

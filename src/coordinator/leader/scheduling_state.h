@@ -8,12 +8,22 @@ namespace halograph {
 
 Priority get_job_priority(const Job& job);
 
+// That of get_job_priority, except that a job of priority low counts as normal for one time slice after each
+// long wait. Every user may use normal, so that gives nobody a further share.
+Priority get_effective_priority(const ClusterState& state, const Job& job);
+
 // Whether the job is one forward pass, as those of export and predict.
 bool is_short_job(const Job& job);
 
 bool has_time_slice_expired(const ClusterState& state, const Job& job);
 
 void reset_time_slice(Job& job);
+
+// A reservation or a time slice that the job got in one priority is not valid in a higher one.
+void set_job_priority(Job& job, Priority priority);
+
+// Counts the stop and the next start of `victim` against the allowance for short jobs of `short_job`'s owner.
+void charge_switching_time(ClusterState& state, const Job& victim, const Job& short_job);
 
 // Stalled queued jobs have no entry. The result has the default has_memory.
 SchedulingInput make_scheduling_input(const ClusterState& state);

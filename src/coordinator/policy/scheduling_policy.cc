@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <optional>
 #include <ranges>
 #include <tuple>
 
@@ -40,12 +41,18 @@ class SchedulePlanner {
 
   SchedulingDecision make_decision() {
     bool is_blocked = false;
+    size_t idle_count = input_.idle_worker_count;
     for (const size_t index : queue_) {
       const SchedulingEntry& entry = entries_[index];
-      if (!is_blocked && !has_claim_ && entry.worker_count <= input_.idle_worker_count &&
-          input_.has_memory(index, {})) {
-        decision_.started_index = index;
-        count_overtake();
+      if (!is_blocked && !has_claim_ && entry.worker_count <= idle_count && input_.has_memory(index, {})) {
+        idle_count -= entry.worker_count;
+        decision_.started_indices.push_back(index);
+        input_.start_entry(index);
+        if (!count_overtake(entry)) {
+          continue;
+        }
+      }
+      if (!decision_.started_indices.empty()) {
         break;
       }
       const size_t preemption_count = decision_.preemptions.size();
@@ -181,13 +188,15 @@ class SchedulePlanner {
     return WaitCause::kStoppingJobs;
   }
 
-  void count_overtake() {
+  // Returns whether a count has risen, which may change the order.
+  bool count_overtake(const SchedulingEntry& started) {
     const auto head = std::ranges::find(decision_.waiting, WaitCause::kFairShare, &WaitingEntry::cause);
     // A job of a lower priority delays it by only a checkpoint.
-    if (head != decision_.waiting.end() &&
-        entries_[head->index].priority == entries_[*decision_.started_index].priority) {
-      ++head->overtake_count;
+    if (head == decision_.waiting.end() || entries_[head->index].priority != started.priority) {
+      return false;
     }
+    ++head->overtake_count;
+    return true;
   }
 
   const SchedulingInput& input_;

@@ -1,10 +1,9 @@
-// Decides which job starts next and which jobs are preempted. docs/scheduling.md states the rules, and
+// Decides which job starts next and which jobs are preempted. docs/sharing.md states the rules, and
 // journal/fair-shares.md their alternatives.
 #pragma once
 
 #include <functional>
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "coordinator/policy/worker_usage.h"
@@ -19,6 +18,8 @@ struct SchedulingInput {
   // It is called only if the worker count suffices.
   std::function<bool(size_t index, std::span<const size_t> released)> has_memory =
       [](size_t /*index*/, std::span<const size_t> /*released*/) { return true; };
+  // Called for each entry that starts, so that has_memory accounts for it from then on.
+  std::function<void(size_t index)> start_entry = [](size_t /*index*/) {};
 };
 
 enum class WaitCause : uint8_t {
@@ -36,11 +37,11 @@ struct WaitingEntry {
 
 // All indices refer to SchedulingInput::entries.
 struct SchedulingDecision {
-  // If present, the caller starts this entry and asks for another decision.
-  std::optional<size_t> started_index;
+  // Consecutive entries of the queue. If there are any, the caller asks for another decision.
+  std::vector<size_t> started_indices;
   // By the entry to preempt: the entry that needs its workers.
   std::map<size_t, size_t> preemptions;
-  // In the order of the queue, up to started_index.
+  // In the order of the queue, up to started_indices.
   std::vector<WaitingEntry> waiting;
 };
 
