@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstddef>
-#include <span>
 
 #include "common/backoff.h"
 #include "common/pages.h"
@@ -138,6 +137,10 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
 }
 
 void PeerLink::add_unanswered_connection(std::shared_ptr<Connection> connection, Instant now) {
+  // After a cut, the pending attempts of all stalled links would start their handshakes at once.
+  if (is_stalled_ && connections_.back().connection->get_phase() == ConnectionPhase::kConnecting) {
+    close_connections(connections_.size() - 1, connections_.size());
+  }
   add_connection(std::move(connection));
   next_connect_time_ = now + probe_interval_;
 }
@@ -147,11 +150,7 @@ void PeerLink::add_answered_connection(const std::shared_ptr<Connection>& connec
   // queued on those would take the bandwidth of the resent chunks.
   if (const auto attempt = std::ranges::find(connections_, connection, &ConnectionState::connection);
       attempt != connections_.end() && !attempt->has_answered) {
-    for (const ConnectionState& state : std::span(connections_.begin(), attempt)) {
-      closed_socket_byte_count_ += state.get_sent_byte_count();
-      state.connection->close_connection();
-    }
-    connections_.erase(connections_.begin(), attempt);
+    close_connections(0, attempt - connections_.begin());
   }
   ConnectionState& state = add_connection(connection);
   state.has_answered = true;
@@ -172,6 +171,7 @@ void PeerLink::remove_connection(const std::shared_ptr<Connection>& connection, 
   connections_.erase(removed);
   if (connection == current_connection_) {
     current_connection_.reset();
+    is_stalled_ = false;
     const auto newest = std::find_if(connections_.rbegin(), connections_.rend(),
                                      [](const ConnectionState& state) { return state.has_answered; });
     if (newest != connections_.rend()) {
@@ -229,15 +229,25 @@ void PeerLink::probe_if_silent(Instant now) {
   }
 }
 
+void PeerLink::detect_stall(Instant now) {
+  const Duration timeout = get_reconnect_silence();
+  is_stalled_ = current_connection_ && !unacknowledged_chunks_.empty() &&
+                now - unacknowledged_chunks_.front().send_time >= timeout &&
+                current_connection_->is_retransmitting() && !current_connection_->is_host_responsive(timeout);
+}
+
 Instant PeerLink::get_connect_time() const {
   const auto accepted_attempt_count = std::ranges::count_if(connections_, [&](const ConnectionState& state) {
-    return is_awaited_ && !state.has_answered && state.connection->is_host_responsive(probe_interval_);
+    return (is_awaited_ || is_stalled_) && !state.has_answered && state.connection->is_host_responsive(probe_interval_);
   });
   if (accepted_attempt_count > 1) {
     return kNoDeadline;
   }
   const Instant attempt_time =
       next_connect_time_ + accepted_attempt_count * kAcceptedAttemptProbeIntervals * probe_interval_;
+  if (is_stalled_) {
+    return attempt_time;
+  }
   if (current_connection_) {
     return is_awaited_ ? std::max(attempt_time, inactivity_start_ + get_reconnect_silence()) : kNoDeadline;
   }
@@ -287,14 +297,19 @@ PeerLink::ConnectionState& PeerLink::add_connection(std::shared_ptr<Connection> 
     return *state;
   }
   if (connections_.size() >= kMaxConnections) {
-    const auto oldest =
-        connections_.begin() + (connections_.front().connection == current_connection_ ? 1 : 0);
-    closed_socket_byte_count_ += oldest->get_sent_byte_count();
-    oldest->connection->close_connection();
-    connections_.erase(oldest);
+    const size_t oldest_index = connections_.front().connection == current_connection_ ? 1 : 0;
+    close_connections(oldest_index, oldest_index + 1);
   }
   const uint64_t initial_byte_count = connection->get_sent_byte_count();
   return connections_.emplace_back(ConnectionState{std::move(connection), initial_byte_count});
+}
+
+void PeerLink::close_connections(size_t begin_index, size_t end_index) {
+  for (size_t index = begin_index; index < end_index; ++index) {
+    closed_socket_byte_count_ += connections_[index].get_sent_byte_count();
+    connections_[index].connection->close_connection();
+  }
+  connections_.erase(connections_.begin() + begin_index, connections_.begin() + end_index);
 }
 
 Duration PeerLink::get_reconnect_silence() const { return kReconnectProbeIntervals * probe_interval_; }
@@ -306,7 +321,7 @@ void PeerLink::record_progress(Instant now) {
 
 void PeerLink::switch_connection(const std::shared_ptr<Connection>& connection, Instant now) {
   current_connection_ = connection;
-  is_connection_requested_ = false;
+  is_connection_requested_ = is_stalled_ = false;
   inactivity_start_ = now;
   failure_count_ = 0;
   for (const SentChunk& chunk : unacknowledged_chunks_) {

@@ -55,6 +55,9 @@ class PeerLink {
   void record_partial_frames(Instant now);
   // Sends a probe if the link is awaited and has been silent for a while.
   void probe_if_silent(Instant now);
+  // Checks whether the link is stalled: the peer's host has acknowledged none of its chunks for a while. A
+  // stalled link reconnects although it is not awaited, since its peer awaits only one link at a time.
+  void detect_stall(Instant now);
   // When the owner must next open a connection, or kNoDeadline.
   Instant get_connect_time() const;
   // Whether the link has something to send or receive, and no connection.
@@ -97,6 +100,7 @@ class PeerLink {
 
   // Registers `connection` unless it is registered already.
   ConnectionState& add_connection(std::shared_ptr<Connection> connection);
+  void close_connections(size_t begin_index, size_t end_index);
   Duration get_reconnect_silence() const;
   void record_progress(Instant now);
   void switch_connection(const std::shared_ptr<Connection>& connection, Instant now);
@@ -114,6 +118,7 @@ class PeerLink {
 
   bool is_connection_requested_ = false;
   bool is_awaited_ = false;
+  bool is_stalled_ = false;
   Instant silence_start_;
   // Like silence_start_, but any received byte restarts it. It decides when a connection is replaced.
   Instant inactivity_start_;

@@ -226,6 +226,7 @@ class LinkTable final : public ConnectionPool::User {
     for (auto& [id, link] : links_) {
       link.stream.discount_pause(pause, now);
       link.stream.record_partial_frames(now);
+      link.stream.detect_stall(now);
       opened_connection_count_ += link.stream.get_opening_count();
       pending_handshake_count_ += link.stream.has_pending_handshake() ? 1 : 0;
       is_blocked &= link.stream.get_payload_time() < last_maintenance_time_;

@@ -189,6 +189,49 @@ TEST_F(BusyMeshTest, ReplacesTheConnectionToARespondingHostOnlyShortlyBeforeTheT
   EXPECT_EQ(network_.connections.size(), 2);
 }
 
+class StalledLinkTest : public BusyMeshTest {
+ protected:
+  StalledLinkTest() {
+    mesh_->send_message(2, Lane::kRows, 0, "rows", TrafficClass::kBoundary);
+    answer_first_attempt();
+    get_first_connection().has_timed_out = true;
+    get_first_connection().is_responsive = false;
+  }
+
+  FakeConnection& get_first_connection() const { return *network_.connections.at(0); }
+};
+
+TEST_F(StalledLinkTest, ResendsOnANewConnectionWithoutBeingAwaited) {
+  run_maintenance(2500ms);
+  EXPECT_EQ(network_.connections.size(), 1);
+  run_maintenance(1s);
+  ASSERT_EQ(network_.connections.size(), 2);
+  network_.last_handler->handle_message(network_.connections[1],
+                                        encode_mesh_header({"job", 1, /*sender=*/2, /*receiver=*/0}));
+  EXPECT_EQ(network_.connections[1]->messages, get_first_connection().messages);
+  run_maintenance(20s);
+  EXPECT_EQ(network_.connections.size(), 2);
+}
+
+TEST_F(StalledLinkTest, ReplacesItsPendingAttemptEverySecond) {
+  run_maintenance(3s);
+  for (size_t attempt_count = 1; attempt_count < 20; ++attempt_count) {
+    ASSERT_EQ(network_.connections.size(), 1 + attempt_count);
+    const std::shared_ptr<FakeConnection> attempt = network_.connections.back();
+    attempt->phase = ConnectionPhase::kConnecting;
+    attempt->is_responsive = false;
+    run_maintenance(1s);
+    EXPECT_TRUE(attempt->is_closed);
+  }
+  EXPECT_FALSE(get_first_connection().is_closed);
+}
+
+TEST_F(StalledLinkTest, KeepsALossyConnectionWhoseHostResponds) {
+  get_first_connection().is_responsive = true;
+  run_maintenance(20s);
+  EXPECT_EQ(network_.connections.size(), 1);
+}
+
 class MeshWaitTest : public NetworkFixture {
  protected:
   std::future<Bytes> start_receive(Lane lane) {

@@ -14,11 +14,13 @@ struct FakeConnection final : Connection {
   uint64_t get_received_byte_count() const override { return received_byte_count; }
   ConnectionPhase get_phase() const override { return phase; }
   bool is_host_responsive(Duration /*timeout*/) const override { return is_responsive; }
+  bool is_retransmitting() const override { return has_timed_out; }
 
   std::vector<Bytes> messages;
   uint64_t received_byte_count = 0;
   ConnectionPhase phase = ConnectionPhase::kOpen;
   bool is_responsive = true;
+  bool has_timed_out = false;
   bool is_closed = false;
 };
 
