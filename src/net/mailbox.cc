@@ -15,6 +15,10 @@ std::optional<Value> take_oldest_entry(std::multimap<QueueId, Value>& entries, Q
   return std::move(entries.extract(oldest).mapped());
 }
 
+bool differs_only_in_peer(QueueId left, QueueId right) {
+  return left.peer != right.peer && left.lane == right.lane && left.tag == right.tag;
+}
+
 }  // namespace
 
 void Mailbox::push_message(QueueId queue, Bytes message) {
@@ -25,8 +29,11 @@ void Mailbox::push_message(QueueId queue, Bytes message) {
     return;
   }
   matches_.emplace_back(std::move(*handler), std::move(message));
-  lock.unlock();
-  condition_->notify_all();
+  if (awaited_queue_ && !differs_only_in_peer(queue, *awaited_queue_)) {
+    awaited_queue_.reset();
+    lock.unlock();
+    condition_->notify_all();
+  }
 }
 
 void Mailbox::post_receive(QueueId queue, ReceiveHandler handler) {
@@ -38,17 +45,16 @@ void Mailbox::post_receive(QueueId queue, ReceiveHandler handler) {
   }
 }
 
-bool Mailbox::run_handlers(PartitionId awaited_peer, const std::function<bool()>& is_done, bool may_block) {
+bool Mailbox::run_handlers(QueueId awaited_queue, const std::function<bool()>& is_done, bool may_block) {
   while (!is_done()) {
     std::unique_lock lock(mutex_);
-    if (may_block) {
-      is_waiting_ = true;
-      condition_->wait_until(lock, kNoDeadline, [&] { return is_aborted_ || !matches_.empty(); });
-      is_waiting_ = false;
+    if (may_block && !is_aborted_ && matches_.empty()) {
+      awaited_queue_ = awaited_queue;
+      condition_->wait_until(lock, kNoDeadline, [&] { return !awaited_queue_; });
     }
     if (is_aborted_) {
       throw_error(ErrorCode::kAborted, "the transport was aborted while receiving from partition {}",
-                  awaited_peer);
+                  awaited_queue.peer);
     }
     if (matches_.empty()) {
       return false;
@@ -69,12 +75,13 @@ bool Mailbox::run_handlers(PartitionId awaited_peer, const std::function<bool()>
 void Mailbox::abort_waits() {
   const std::lock_guard lock(mutex_);
   is_aborted_ = true;
+  awaited_queue_.reset();
   condition_->notify_all();
 }
 
 bool Mailbox::is_consumer_waiting() const {
   const std::lock_guard lock(mutex_);
-  return is_waiting_ && !is_aborted_ && matches_.empty();
+  return awaited_queue_.has_value();
 }
 
 TrafficCounts TrafficCounter::get_counts() const {

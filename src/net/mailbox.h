@@ -4,6 +4,7 @@
 #include <atomic>
 #include <deque>
 #include <map>
+#include <optional>
 
 #include "common/runtime.h"
 #include "net/transport.h"
@@ -11,7 +12,8 @@
 namespace halograph {
 
 // Matches messages with posted receives. Thread-safe, with one consumer, which posts receives and runs their
-// handlers. A message wakes the consumer only if a receive is posted for it.
+// handlers. A message wakes the consumer only if a receive is posted for it, and not if another peer's
+// message with the same lane and tag is awaited. A round of n messages then has about ln(n) wake-ups.
 class Mailbox {
  public:
   explicit Mailbox(Runtime& runtime) : condition_(runtime.make_condition_variable()) {}
@@ -20,9 +22,9 @@ class Mailbox {
   void post_receive(QueueId queue, ReceiveHandler handler);
 
   // Runs handlers until `is_done()`, and returns true. Unless `may_block`, it returns false instead of
-  // waiting for a message. Throws kAborted, naming `awaited_peer`, after abort_waits or a handler's
+  // waiting for a message. Throws kAborted, naming awaited_queue.peer, after abort_waits or a handler's
   // exception.
-  bool run_handlers(PartitionId awaited_peer, const std::function<bool()>& is_done, bool may_block);
+  bool run_handlers(QueueId awaited_queue, const std::function<bool()>& is_done, bool may_block);
 
   void abort_waits();
 
@@ -37,7 +39,7 @@ class Mailbox {
   std::multimap<QueueId, ReceiveHandler> unmatched_handlers_;
   std::deque<std::pair<ReceiveHandler, Bytes>> matches_;
   bool is_aborted_ = false;
-  bool is_waiting_ = false;
+  std::optional<QueueId> awaited_queue_;  // present until the waiting consumer has a reason to wake up
 };
 
 // Thread-safe.

@@ -30,7 +30,7 @@ class MemoryTransport final : public Transport {
   }
 
   void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
-    mailboxes_[partition_]->run_handlers(queue.peer, is_done, /*may_block=*/true);
+    mailboxes_[partition_]->run_handlers(queue, is_done, /*may_block=*/true);
   }
 
   void abort_transport() override { mailboxes_[partition_]->abort_waits(); }

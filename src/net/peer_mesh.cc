@@ -341,9 +341,9 @@ class NetworkMesh final : public PeerMesh {
 
   void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
     Mailbox& mailbox = links_.get_mailbox();
-    if (!mailbox.run_handlers(queue.peer, is_done, /*may_block=*/false)) {
+    if (!mailbox.run_handlers(queue, is_done, /*may_block=*/false)) {
       links_.set_awaited({queue.peer, queue.lane}, true);
-      mailbox.run_handlers(queue.peer, is_done, /*may_block=*/true);
+      mailbox.run_handlers(queue, is_done, /*may_block=*/true);
       links_.set_awaited({queue.peer, queue.lane}, false);
     }
   }

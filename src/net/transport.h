@@ -55,6 +55,7 @@ class Transport {
 
   // Runs the handlers of all queues as their messages arrive, until `is_done()`.
   // `queue` has a posted receive that `is_done` depends on; its peer is the one reported if it is silent.
+  // The handlers of other peers' messages with its lane and tag may be deferred until its message arrives.
   // Throws what a handler throws, and kAborted after abort_transport. The transport is then unusable.
   virtual void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) = 0;
 

@@ -38,7 +38,7 @@ class RecordingHandler final : public ConnectionHandler {
   Bytes pop_message() {
     std::optional<Bytes> message;
     messages.post_receive({}, [&](Bytes received) { message = std::move(received); });
-    messages.run_handlers(0, [&] { return message.has_value(); }, /*may_block=*/true);
+    messages.run_handlers({}, [&] { return message.has_value(); }, /*may_block=*/true);
     return message.value_or("");
   }
 
