@@ -3,8 +3,6 @@
 #include <openssl/err.h>
 #include <poll.h>
 
-#include <boost/asio/write.hpp>
-
 #include "net/handshake_queue.h"
 
 namespace halograph {
@@ -12,11 +10,6 @@ namespace {
 
 // In each direction: five records, which hold a batch of small messages or one chunk of a replica.
 constexpr size_t kBufferBytes = size_t{81} << 10;
-
-// Asio's default would split a write at 64 KiB.
-constexpr auto kTransferAll = [](const boost::system::error_code& error, size_t /*sent_byte_count*/) {
-  return error ? 0 : kBufferBytes;
-};
 
 boost::system::error_code take_tls_error() {
   const auto code = static_cast<int>(ERR_get_error());
@@ -95,7 +88,7 @@ asio::awaitable<void> TlsStream::write_bytes(ByteView bytes) {
     if (!is_complete && SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_WRITE) {
       throw boost::system::system_error(take_tls_error());
     }
-    co_await send_records();
+    co_await send_records(is_complete ? 0 : MSG_MORE);
   }
 }
 
@@ -109,12 +102,13 @@ asio::awaitable<void> TlsStream::receive_records() {
   received_byte_count_ += count;
 }
 
-asio::awaitable<void> TlsStream::send_records() {
+asio::awaitable<void> TlsStream::send_records(asio::socket_base::message_flags flags) {
   while (BIO_ctrl_pending(socket_end_.get()) > 0) {
     char* records = nullptr;
     const int count = BIO_nread0(socket_end_.get(), &records);
-    co_await asio::async_write(socket_, asio::buffer(records, count), kTransferAll, asio::use_awaitable);
-    BIO_nread(socket_end_.get(), &records, count);
+    const size_t sent_count =
+        co_await socket_.async_send(asio::buffer(records, count), flags, asio::use_awaitable);
+    BIO_nread(socket_end_.get(), &records, static_cast<int>(sent_count));
   }
 }
 

@@ -37,7 +37,8 @@ class TlsStream {
 
  private:
   asio::awaitable<void> receive_records();
-  asio::awaitable<void> send_records();
+  // With MSG_MORE, the kernel fills the last packet from the next call.
+  asio::awaitable<void> send_records(asio::socket_base::message_flags flags = 0);
 
   asio::ip::tcp::socket& socket_;
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
