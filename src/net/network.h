@@ -25,14 +25,27 @@ enum class ConnectionPhase : uint8_t {
 // A longer message closes the connection. Larger transfers are split by their sender.
 constexpr size_t kMaxMessageBytes = size_t{16} << 20;
 
+// The message `body` + `suffix`. Its copies, and other messages, share the buffer that contains `body`.
+struct SharedMessage {
+  std::shared_ptr<const Bytes> buffer;
+  ByteView body;
+  Bytes suffix;
+
+  size_t get_size() const { return body.size() + suffix.size(); }
+  Bytes copy_bytes() const { return Bytes(body) + suffix; }
+};
+
 // Thread-safe. Messages arrive in order, each at most once, until the connection closes.
 class Connection {
  public:
   virtual ~Connection() = default;
 
   // Queues `message` and returns without blocking or calling a handler. A closed connection discards it.
-  virtual void send_message(std::shared_ptr<const Bytes> message) = 0;
-  void send_message(Bytes message) { send_message(std::make_shared<const Bytes>(std::move(message))); }
+  virtual void send_message(SharedMessage message) = 0;
+  void send_message(Bytes message) {
+    const auto buffer = std::make_shared<const Bytes>(std::move(message));
+    send_message(SharedMessage{buffer, *buffer});
+  }
 
   // Discards queued messages. ConnectionHandler::handle_close follows on the network's thread.
   virtual void close_connection() = 0;

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr size_t kChunkBytes = size_t{256} << 10;
 // The receiver acknowledges by itself once this many bytes have arrived without a frame in return.
-constexpr size_t kAcknowledgmentBytes = kChunkBytes;
+constexpr size_t kAcknowledgmentBytes = 4 * kChunkBytes;
 constexpr size_t kChunkBookkeepingBytes = 4 << 10;
 
 // TCP doubles its retransmission timeout, so after a cut a new connection is faster than the old one.
@@ -30,7 +30,8 @@ constexpr size_t kMaxReleasedBacklogBytes = size_t{1} << 20;
 constexpr Duration kHoldTimeUnit = 50us;
 constexpr uint16_t kUnknownHoldTime = UINT16_MAX;
 
-// Follows the payload, so that the receiver need not move it. Counts wrap around.
+// Follows the payload, so that the receiver need not move it. Counts wrap around. In a frame of kind
+// kChunk, the size of the whole message lies between the two, as a uint64_t.
 struct Trailer {
   uint32_t chunk_index;
   uint32_t received_chunk_count;
@@ -42,19 +43,13 @@ struct Trailer {
 static_assert(offsetof(Trailer, kind) + 2 == sizeof(Trailer),
               "the kind, which is never 0xff, tells a frame from a header (see encode_mesh_header)");
 
-void append_chunk(Bytes& message, Bytes chunk) {
-  if (message.empty()) {
-    message = std::move(chunk);
-    return;
-  }
-  if (const size_t size = message.size() + chunk.size(); size > message.capacity()) {
-    // Each growth copies the message to new pages. Spare capacity is never touched, but the system may refuse
-    // to reserve much of it.
-    constexpr size_t kMaxSpareBytes = size_t{1} << 30;
-    const size_t spare_bytes = message.size() < kHugePageBytes ? size : std::min(7 * size, kMaxSpareBytes);
-    reserve_large_bytes(message, size + spare_bytes);
-  }
-  message += chunk;
+// Removes a value from the end of `frame`.
+template <PlainValue T>
+T take_last_value(Bytes& frame) {
+  const size_t offset = frame.size() - std::min(frame.size(), sizeof(T));
+  const auto value = ByteReader(ByteView(frame).substr(offset), "mesh frame").read_value<T>();
+  frame.resize(offset);
+  return value;
 }
 
 }  // namespace
@@ -68,29 +63,30 @@ PeerLink::PeerLink(bool connects_first, Instant now, Duration probe_interval)
       last_probe_time_(now),
       last_chunk_time_(now) {}
 
-size_t PeerLink::send_message(uint8_t tag, ByteView message, Instant now) {
+size_t PeerLink::send_message(uint8_t tag, Bytes message, Instant now) {
+  const auto buffer = std::make_shared<const Bytes>(std::move(message));
+  ByteView unsent = *buffer;
   size_t frame_byte_count = 0;
   do {
-    const ByteView payload = message.substr(0, kChunkBytes);
-    message.remove_prefix(payload.size());
-    const auto frame = std::make_shared<Bytes>();
-    frame->reserve(payload.size() + sizeof(Trailer));
-    frame->append(payload);
-    append_trailer(*frame, message.empty() ? FrameKind::kLastChunk : FrameKind::kChunk, tag, now);
-    frame_byte_count += frame->size();
+    SharedMessage frame{buffer, unsent.substr(0, kChunkBytes)};
+    unsent.remove_prefix(frame.body.size());
+    if (!unsent.empty()) {
+      ByteWriter(frame.suffix).write_value<uint64_t>(buffer->size());
+    }
+    append_trailer(frame.suffix, unsent.empty() ? FrameKind::kLastChunk : FrameKind::kChunk, tag, now);
+    frame_byte_count += frame.get_size();
     ++sent_chunk_count_;
     unacknowledged_chunks_.push_back({frame, now});
     if (current_connection_) {
       current_connection_->send_message(frame);
     }
-  } while (!message.empty());
+  } while (!unsent.empty());
   return frame_byte_count;
 }
 
 PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& connection, Bytes frame,
                                            Instant now) {
-  const size_t payload_size = frame.size() - std::min(frame.size(), sizeof(Trailer));
-  const auto trailer = ByteReader(ByteView(frame).substr(payload_size), "mesh frame").read_value<Trailer>();
+  const auto trailer = take_last_value<Trailer>(frame);
   const auto kind = static_cast<FrameKind>(trailer.kind);
   const auto chunks_ahead = static_cast<int32_t>(trailer.chunk_index - received_chunk_count_);
   const bool is_chunk = kind == FrameKind::kChunk || kind == FrameKind::kLastChunk;
@@ -99,7 +95,11 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
                 "mesh frame has kind={} and chunk_index={}, expected chunk_index <= {}", trailer.kind,
                 trailer.chunk_index, received_chunk_count_);
   }
-  frame.resize(payload_size);
+  const uint64_t message_size = kind == FrameKind::kChunk ? take_last_value<uint64_t>(frame) : 0;
+  unacknowledged_receive_cost_ += is_chunk ? frame.size() + kChunkBookkeepingBytes : 0;
+  // The sender holds the whole message until its last chunk is acknowledged.
+  const bool ends_large_message =
+      kind == FrameKind::kLastChunk && partial_message_.size() >= kAcknowledgmentBytes;
 
   Delivery delivery{.round_trip_time =
                         apply_acknowledgment(trailer.received_chunk_count, trailer.hold_time, now)};
@@ -122,15 +122,15 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
     record_progress(now);
     partial_frame_byte_count_ = 0;
     // Counted only once it is stored, so that a failed allocation leads to a resend instead of a gap.
-    append_chunk(partial_message_, std::move(frame));
+    append_chunk(std::move(frame), message_size);
     ++received_chunk_count_;
     last_chunk_time_ = now;
     if (kind == FrameKind::kLastChunk) {
       delivery.tagged_message.emplace(trailer.tag, std::exchange(partial_message_, {}));
     }
   }
-  unacknowledged_receive_cost_ += is_chunk ? payload_size + kChunkBookkeepingBytes : 0;
-  if (kind == FrameKind::kProbe || unacknowledged_receive_cost_ >= kAcknowledgmentBytes) {
+  if (kind == FrameKind::kProbe || ends_large_message ||
+      unacknowledged_receive_cost_ >= kAcknowledgmentBytes) {
     send_control_frame(*connection, FrameKind::kAcknowledgment, now);
   }
   return delivery;
@@ -187,7 +187,7 @@ void PeerLink::remove_connection(const std::shared_ptr<Connection>& connection, 
 std::shared_ptr<Connection> PeerLink::release_connection() {
   size_t backlog_byte_count = 0;
   for (const SentChunk& chunk : unacknowledged_chunks_) {
-    backlog_byte_count += chunk.frame->size();
+    backlog_byte_count += chunk.frame.get_size();
   }
   if (backlog_byte_count > kMaxReleasedBacklogBytes) {
     current_connection_.reset();
@@ -238,7 +238,8 @@ void PeerLink::detect_stall(Instant now) {
 
 Instant PeerLink::get_connect_time() const {
   const auto accepted_attempt_count = std::ranges::count_if(connections_, [&](const ConnectionState& state) {
-    return (is_awaited_ || is_stalled_) && !state.has_answered && state.connection->is_host_responsive(probe_interval_);
+    return (is_awaited_ || is_stalled_) && !state.has_answered &&
+           state.connection->is_host_responsive(probe_interval_);
   });
   if (accepted_attempt_count > 1) {
     return kNoDeadline;
@@ -302,6 +303,16 @@ PeerLink::ConnectionState& PeerLink::add_connection(std::shared_ptr<Connection> 
   }
   const uint64_t initial_byte_count = connection->get_sent_byte_count();
   return connections_.emplace_back(ConnectionState{std::move(connection), initial_byte_count});
+}
+
+// `message_size` is 0 for the last chunk of a message.
+void PeerLink::append_chunk(Bytes chunk, uint64_t message_size) {
+  if (message_size == 0 && partial_message_.empty()) {
+    partial_message_ = std::move(chunk);
+    return;
+  }
+  reserve_large_bytes(partial_message_, message_size);
+  partial_message_ += chunk;
 }
 
 void PeerLink::close_connections(size_t begin_index, size_t end_index) {

@@ -31,7 +31,7 @@ class PeerLink {
   PeerLink(bool connects_first, Instant now, Duration probe_interval = kDefaultProbeInterval);
 
   // Returns the size of the frames that carry `message`.
-  size_t send_message(uint8_t tag, ByteView message, Instant now);
+  size_t send_message(uint8_t tag, Bytes message, Instant now);
 
   // Processes one frame from `connection`. Throws kCorruption.
   Delivery receive_frame(const std::shared_ptr<Connection>& connection, Bytes frame, Instant now);
@@ -83,7 +83,7 @@ class PeerLink {
   enum class FrameKind : uint8_t { kLastChunk, kChunk, kAcknowledgment, kProbe };
 
   struct SentChunk {
-    std::shared_ptr<const Bytes> frame;
+    SharedMessage frame;
     Instant send_time;
   };
 
@@ -100,6 +100,7 @@ class PeerLink {
 
   // Registers `connection` unless it is registered already.
   ConnectionState& add_connection(std::shared_ptr<Connection> connection);
+  void append_chunk(Bytes chunk, uint64_t message_size);
   void close_connections(size_t begin_index, size_t end_index);
   Duration get_reconnect_silence() const;
   void record_progress(Instant now);

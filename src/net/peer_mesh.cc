@@ -46,11 +46,11 @@ class LinkTable final : public ConnectionPool::User {
   const MeshMembership& get_membership() const { return membership_; }
   Mailbox& get_mailbox() const { return mailbox_; }
 
-  void send_message(LinkId id, uint8_t tag, ByteView message, TrafficClass traffic) {
+  void send_message(LinkId id, uint8_t tag, Bytes message, TrafficClass traffic) {
     const std::lock_guard lock(mutex_);
     const Instant now = runtime_.get_time();
     Link& link = get_link(id, now);
-    const size_t frame_byte_count = link.stream.send_message(tag, message, now);
+    const size_t frame_byte_count = link.stream.send_message(tag, std::move(message), now);
     traffic_.add_bytes(traffic, frame_byte_count + get_framing_byte_count(frame_byte_count, link.uses_tls));
     connect_if_due(id, link, now);
   }
@@ -328,7 +328,7 @@ class NetworkMesh final : public PeerMesh {
     if (peer == get_partition()) {
       links_.get_mailbox().push_message({peer, lane, tag}, std::move(message));
     } else {
-      links_.send_message({peer, lane}, tag, message, traffic);
+      links_.send_message({peer, lane}, tag, std::move(message), traffic);
     }
   }
 

@@ -24,8 +24,8 @@ bool read_tcp_info(int descriptor, tcp_info& info) {
 
 }  // namespace
 
-void TcpConnection::send_message(std::shared_ptr<const Bytes> message) {
-  check_invariant(message->size() <= kMaxMessageBytes, "message size <= kMaxMessageBytes");
+void TcpConnection::send_message(SharedMessage message) {
+  check_invariant(message.get_size() <= kMaxMessageBytes, "message size <= kMaxMessageBytes");
   const std::lock_guard lock(mutex_);
   if (!is_closed_) {
     write_queue_.push_back(std::move(message));
@@ -129,9 +129,12 @@ bool TcpConnection::take_write_batch(Bytes& batch) {
   batch.clear();
   const std::lock_guard lock(mutex_);
   for (; !write_queue_.empty() && batch.size() < kWriteBatchBytes; write_queue_.pop_front()) {
+    const SharedMessage& message = write_queue_.front();
+    batch.reserve(batch.size() + sizeof(LengthPrefix) + message.get_size());
     ByteWriter writer(batch);
-    writer.write_value(static_cast<LengthPrefix>(write_queue_.front()->size()));
-    writer.write_bytes(*write_queue_.front());
+    writer.write_value(static_cast<LengthPrefix>(message.get_size()));
+    writer.write_bytes(message.body);
+    writer.write_bytes(message.suffix);
   }
   is_writing_ = !batch.empty();
   return is_writing_;

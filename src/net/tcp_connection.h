@@ -18,7 +18,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
       : context_(std::move(context)), stream_(std::move(socket)) {}
 
   using Connection::send_message;
-  void send_message(std::shared_ptr<const Bytes> message) override;
+  void send_message(SharedMessage message) override;
   void close_connection() override;
   uint64_t get_sent_byte_count() const override { return sent_byte_count_; }
   uint64_t get_received_byte_count() const override;
@@ -48,7 +48,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   std::atomic<ConnectionPhase> phase_ = ConnectionPhase::kConnecting;
 
   mutable std::mutex mutex_;
-  std::deque<std::shared_ptr<const Bytes>> write_queue_;
+  std::deque<SharedMessage> write_queue_;
   int descriptor_ = -1;  // of the connected socket; valid until is_closed_
   bool is_writing_ = false;
   bool is_closed_ = false;

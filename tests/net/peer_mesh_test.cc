@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "common/checksum.h"
 #include "common/random.h"
 #include "net/peer_link.h"
 #include "tests/net/network_fixture.h"
@@ -187,7 +188,7 @@ TEST_F(PeerMeshTest, RunsAPostedReceiveWhileWaitingForAnotherQueue) {
 
 class RecordingConnection final : public Connection {
  public:
-  void send_message(std::shared_ptr<const Bytes> message) override { frames.push_back(*message); }
+  void send_message(SharedMessage message) override { frames.push_back(message.copy_bytes()); }
   void close_connection() override {}
   uint64_t get_sent_byte_count() const override { return 0; }
 
@@ -246,6 +247,22 @@ TEST_F(PeerLinkTest, ReleasesItsConnectionUnlessMuchIsUnacknowledged) {
   EXPECT_EQ(links_[0].release_connection(), connections_[0]);
   links_[1].send_message(0, Bytes(2 << 20, 'x'), kStart);
   EXPECT_EQ(links_[1].release_connection(), nullptr);
+}
+
+TEST_F(PeerLinkTest, AcknowledgesEachMebibyteAndTheEndOfALargeMessage) {
+  const Bytes message = generate_random_bytes((2 << 20) + 1);
+  links_[0].send_message(7, message, kStart);
+  PeerLink::Delivery delivery;
+  for (const Bytes& frame : connections_[0]->frames) {
+    delivery = links_[1].receive_frame(connections_[1], frame, kStart);
+  }
+  EXPECT_TRUE(delivery.tagged_message == std::pair(uint8_t{7}, message));
+  EXPECT_EQ(connections_[1]->frames.size(), 3);
+
+  deliver_last_frame(1, 0s);
+  const auto next_connection = std::make_shared<RecordingConnection>();
+  links_[0].add_answered_connection(next_connection, kStart);
+  EXPECT_TRUE(next_connection->frames.empty());
 }
 
 TEST_F(PeerLinkTest, SurvivesEveryTruncationAndBitFlipOfAFrame) {

@@ -56,8 +56,8 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
     });
   }
 
-  void send_message(std::shared_ptr<const Bytes> message) override {
-    check_invariant(message->size() <= kMaxMessageBytes, "a message is within kMaxMessageBytes");
+  void send_message(SharedMessage message) override {
+    check_invariant(message.get_size() <= kMaxMessageBytes, "a message is within kMaxMessageBytes");
     if (is_closed_) {
       return;
     }
@@ -65,13 +65,13 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
       early_messages_.push_back(std::move(message));
       return;
     }
-    sent_byte_count_ += message->size();
+    sent_byte_count_ += message.get_size();
     send_segment([this, message = std::move(message)] {
       if (peer_->is_closed_) {
         // The reset that a closed socket, or a restarted host, sends in reply.
         peer_->send_close();
       } else {
-        peer_->post_input([peer = peer_.get(), message] { peer->deliver_message(*message); });
+        peer_->post_input([peer = peer_.get(), message] { peer->deliver_message(message.copy_bytes()); });
       }
     });
   }
@@ -190,7 +190,7 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
 
   void finish_handshake() {
     is_established_ = true;
-    for (std::shared_ptr<const Bytes>& message : std::exchange(early_messages_, {})) {
+    for (SharedMessage& message : std::exchange(early_messages_, {})) {
       send_message(std::move(message));
     }
   }
@@ -242,7 +242,7 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
   bool is_acknowledgment_lost_ = false;  // of the last delivered segment
   Instant acknowledgment_time_{};
   uint64_t sent_byte_count_ = 0;
-  std::vector<std::shared_ptr<const Bytes>> early_messages_;
+  std::vector<SharedMessage> early_messages_;
   std::deque<Action> segments_;
   std::deque<Action> inputs_;
 };

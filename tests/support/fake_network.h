@@ -8,7 +8,7 @@
 namespace halograph {
 
 struct FakeConnection final : Connection {
-  void send_message(std::shared_ptr<const Bytes> message) override { messages.push_back(*message); }
+  void send_message(SharedMessage message) override { messages.push_back(message.copy_bytes()); }
   void close_connection() override { is_closed = true; }
   uint64_t get_sent_byte_count() const override { return 0; }
   uint64_t get_received_byte_count() const override { return received_byte_count; }
