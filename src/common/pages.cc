@@ -1,6 +1,5 @@
 #include "common/pages.h"
 
-#include <malloc.h>
 #include <sys/mman.h>
 
 #include <span>
@@ -45,13 +44,6 @@ void reserve_large_bytes(Bytes& bytes, size_t capacity, ThreadPool& pool) {
       ::madvise(&pages[offset], byte_count, MADV_POPULATE_WRITE);
     });
   }
-}
-
-void retain_freed_pages() {
-  // The upper limits of glibc's dynamic thresholds. Those follow the size of one block, not that of a round.
-  constexpr int kMaxHeapBlockBytes = 32 << 20;
-  ::mallopt(M_MMAP_THRESHOLD, kMaxHeapBlockBytes);
-  ::mallopt(M_TRIM_THRESHOLD, 2 * kMaxHeapBlockBytes);
 }
 
 void discard_contents(LargeVector<std::byte>& bytes) {

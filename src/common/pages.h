@@ -26,9 +26,6 @@ void reserve_large_bytes(Bytes& bytes, size_t capacity);
 // The same, and the threads of `pool` map the pages.
 void reserve_large_bytes(Bytes& bytes, size_t capacity, ThreadPool& pool);
 
-// Makes malloc keep the pages of freed messages for the next round, in the whole process.
-void retain_freed_pages();
-
 // Whether a buffer that is idle for a while should return to the system. A smaller one is kept for its next
 // use, since it adds little to the peak and its job has short steps.
 constexpr bool should_release_pages(size_t byte_count) { return byte_count >= size_t{64} << 20; }

@@ -77,6 +77,13 @@ uint64_t get_process_peak_memory_bytes() {
   return position == Bytes::npos ? 0 : std::stoull(status.substr(position + kLabel.size())) << 10;
 }
 
+void retain_freed_pages() {
+  // The upper limits of glibc's dynamic thresholds. Those follow the size of one block, not that of a round.
+  constexpr int kMaxHeapBlockBytes = 32 << 20;
+  ::mallopt(M_MMAP_THRESHOLD, kMaxHeapBlockBytes);
+  ::mallopt(M_TRIM_THRESHOLD, 2 * kMaxHeapBlockBytes);
+}
+
 void release_process_memory() {
   ::malloc_trim(0);
   try {

@@ -133,6 +133,7 @@ void run_worker(const WorkerArguments& arguments) {
   // A file size limit then fails a write, as a full disk does, instead of ending the process.
   std::signal(SIGXFSZ, SIG_IGN);
   raise_descriptor_limit();
+  retain_freed_pages();
   const ClusterConfig cluster = read_cluster_config(arguments.cluster_file);
   if (cluster.coordinators.empty()) {
     throw_error(ErrorCode::kInvalidArgument,
