@@ -125,6 +125,8 @@ asio::awaitable<void> SecureStream::write_bytes(ByteView bytes) {
   }
 }
 
+void SecureStream::delay_acknowledgments() { set_tcp_option(socket_, TCP_QUICKACK, 0); }
+
 uint64_t SecureStream::get_sent_byte_count() const {
   return tls_stream_ ? tls_stream_->get_sent_byte_count() : plain_sent_byte_count_;
 }

@@ -49,6 +49,9 @@ class SecureStream {
   // Reads at least `min_byte_count` bytes, and returns how many.
   asio::awaitable<size_t> read_bytes(std::span<char> buffer, size_t min_byte_count);
   asio::awaitable<void> write_bytes(ByteView bytes);
+  // Lets the acknowledgment of the peer's reply wait for the next write, which saves its packet. The kernel
+  // ends this mode whenever such a wait times out.
+  void delay_acknowledgments();
 
   uint64_t get_sent_byte_count() const;
   // Thread-safe.

@@ -146,6 +146,7 @@ asio::awaitable<void> TcpConnection::write_messages() {
     co_await stream_.write_bytes(batch);
     sent_byte_count_ = stream_.get_sent_byte_count();
   }
+  stream_.delay_acknowledgments();
 }
 
 }  // namespace halograph

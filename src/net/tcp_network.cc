@@ -49,12 +49,13 @@ void select_congestion_control(int descriptor) {
 
 // When all peers send at once, some lose their last packets, and the round waits for TCP's retransmission
 // timeout of at least 200 ms (journal/time-outside-steps.md). Acknowledgments must then be delayed for less
-// than the new minimum. Kernels before Linux 6.15 refuse both options and keep their defaults.
+// than the new minimum, yet long enough to join the next message (journal/cost-beyond-bytes.md). Kernels
+// before Linux 6.15 refuse both options and keep their defaults.
 void shorten_retransmission_timeout(int descriptor) {
   constexpr int kMinTimeoutOption = 45;              // TCP_RTO_MIN_US
   constexpr int kMaxAcknowledgmentDelayOption = 46;  // TCP_DELACK_MAX_US
   for (const auto& [option, microseconds] :
-       {std::pair(kMinTimeoutOption, 20'000), std::pair(kMaxAcknowledgmentDelayOption, 10'000)}) {
+       {std::pair(kMinTimeoutOption, 60'000), std::pair(kMaxAcknowledgmentDelayOption, 40'000)}) {
     ::setsockopt(descriptor, IPPROTO_TCP, option, &microseconds, sizeof(microseconds));
   }
 }
