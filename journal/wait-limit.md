@@ -24,9 +24,9 @@ One run each, on three cores of a host with other load, with the guard off. The 
 
 | Case | 0.3.0 | Now | Wait per fault |
 |---|---|---|---|
-| Silent machine, three spares | 1 to 22% | GOODPUT | DETECTION |
+| Silent machine, three spares | 1 to 22% | 66% | 3.4 s |
 | Silent machine, no spare | under 2% | 70% | 3.8 s |
 | Rolling restart of 16 machines, no spare | 1% | 94% | |
 | Power cut after which a rack with both holders of a cache stays off | | Training after 46 and 48 s | 3 s for the cache, instead of 30 |
 
-In the last row, the leader is ready only 42 s after the restart. Without spares, a returned worker often served as the next spare before the job had grown back.
+The first row misses its target of 75%: each fault also cost 4.0 s of repeated steps and 2.3 s of slower ones. Another run missed it too; its figure was not kept. In the last row, the leader is ready only 42 s after the restart. Without spares, a returned worker often served as the next spare before the job had grown back.
