@@ -15,6 +15,7 @@ class FinalCopiesTest : public RunningJobTest {
     start_workers({"c"});
     save_checkpoint(10);
     get_job().manifest->set_is_final(true);
+    get_job().is_manifest_changed = true;
     end_generation(state_, get_job());
     advance_seconds(3);
   }
