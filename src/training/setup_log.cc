@@ -3,35 +3,24 @@
 #include <algorithm>
 
 #include "collective/all_reduce.h"
+#include "net/forwarding_transport.h"
 
 namespace halograph {
 
-class SetupLog::LoggingTransport final : public Transport {
+class SetupLog::LoggingTransport final : public ForwardingTransport {
  public:
   LoggingTransport(SetupLog& log, Transport& base, const std::vector<bool>& is_building)
-      : log_(log), base_(base), is_building_(is_building) {}
+      : ForwardingTransport(base), log_(log), is_building_(is_building) {}
 
   void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
     log_.add_message({peer, lane, tag}, message);
     if (is_building_[peer]) {
-      base_.send_message(peer, lane, tag, std::move(message), traffic);
+      ForwardingTransport::send_message(peer, lane, tag, std::move(message), traffic);
     }
   }
 
-  PartitionId get_partition() const override { return base_.get_partition(); }
-  uint32_t get_partition_count() const override { return base_.get_partition_count(); }
-  void post_receive(QueueId queue, ReceiveHandler handler) override {
-    base_.post_receive(queue, std::move(handler));
-  }
-  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
-    base_.wait_for_receives(queue, is_done);
-  }
-  void abort_transport() override { base_.abort_transport(); }
-  TrafficCounts get_sent_byte_counts() const override { return base_.get_sent_byte_counts(); }
-
  private:
   SetupLog& log_;
-  Transport& base_;
   const std::vector<bool>& is_building_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "net/forwarding_transport.h"
 #include "tests/training/training_job.h"
 #include "training/model_state.h"
 
@@ -11,30 +12,19 @@ namespace {
 constexpr uint32_t kPartitionCount = 3;
 
 // Throws kAborted instead of sending more than `message_count` messages.
-class CrashingTransport final : public Transport {
+class CrashingTransport final : public ForwardingTransport {
  public:
-  CrashingTransport(Transport& base, int message_count) : base_(base), message_count_(message_count) {}
+  CrashingTransport(Transport& base, int message_count)
+      : ForwardingTransport(base), message_count_(message_count) {}
 
   void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
     if (message_count_-- <= 0) {
       throw_error(ErrorCode::kAborted, "partition {} has crashed", get_partition());
     }
-    base_.send_message(peer, lane, tag, std::move(message), traffic);
+    ForwardingTransport::send_message(peer, lane, tag, std::move(message), traffic);
   }
-
-  PartitionId get_partition() const override { return base_.get_partition(); }
-  uint32_t get_partition_count() const override { return base_.get_partition_count(); }
-  void post_receive(QueueId queue, ReceiveHandler handler) override {
-    base_.post_receive(queue, std::move(handler));
-  }
-  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
-    base_.wait_for_receives(queue, is_done);
-  }
-  void abort_transport() override { base_.abort_transport(); }
-  TrafficCounts get_sent_byte_counts() const override { return base_.get_sent_byte_counts(); }
 
  private:
-  Transport& base_;
   int message_count_;
 };
 

@@ -1,0 +1,34 @@
+// A base for transports that observe or filter the messages sent through another one.
+#pragma once
+
+#include <utility>
+
+#include "net/transport.h"
+
+namespace halograph {
+
+class ForwardingTransport : public Transport {
+ public:
+  // `base` must outlive this transport.
+  explicit ForwardingTransport(Transport& base) : base_(base) {}
+
+  void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
+    base_.send_message(peer, lane, tag, std::move(message), traffic);
+  }
+
+  PartitionId get_partition() const override { return base_.get_partition(); }
+  uint32_t get_partition_count() const override { return base_.get_partition_count(); }
+  void post_receive(QueueId queue, ReceiveHandler handler) override {
+    base_.post_receive(queue, std::move(handler));
+  }
+  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
+    base_.wait_for_receives(queue, is_done);
+  }
+  void abort_transport() override { base_.abort_transport(); }
+  TrafficCounts get_sent_byte_counts() const override { return base_.get_sent_byte_counts(); }
+
+ private:
+  Transport& base_;
+};
+
+}  // namespace halograph
