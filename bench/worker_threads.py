@@ -30,7 +30,7 @@ JOB_FLAGS = [
     "--steps",
     24,
     "--precision",
-    "int8",
+    "int16",
 ]
 JOB_FLAGS += ["--guard", "off", "--rebalance", "off"]
 

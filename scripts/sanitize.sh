@@ -40,9 +40,9 @@ check_sanitizers() {
   check_command prepare "$directory/graph" --output "$directory/dataset"
   local train=(train "$directory/dataset" --hidden 16 --dropout 0.1 --steps 40 --synchronous-steps 8
     --checkpoint-interval 15)
-  check_command "${train[@]}" --workers 4 --threads 1 --precision int8 --guard off \
-    --output "$directory/int8"
-  check_command train "$directory/dataset" --replay "$directory/int8" --output "$directory/replay"
+  check_command "${train[@]}" --workers 4 --threads 1 --precision int16 --guard off \
+    --output "$directory/int16"
+  check_command train "$directory/dataset" --replay "$directory/int16" --output "$directory/replay"
   check_command "${train[@]}" --workers 2 --threads 2 --optimizer whitened \
     --output "$directory/whitened"
 }

@@ -69,9 +69,9 @@ def main() -> None:
         os.sched_setaffinity(0, range(first_core, last_core + 1))
         for model in options.models:
             flags = ["--model", model, *MODEL_FLAGS[model], "--threads", thread_count, *job_flags]
-            seconds: dict[str, list[float]] = {"fp32": [], "bf16": [], "peer": []}
+            seconds: dict[str, list[float]] = {"fp32": [], "int16": [], "peer": []}
             for round_index in range(options.rounds):
-                for precision in ("fp32", "bf16"):
+                for precision in ("fp32", "int16"):
                     run = Path(directory) / f"{model}-{precision}-{round_index}"
                     seconds[precision].append(
                         measure_halograph(options, dataset, run, *flags, "--precision", precision)

@@ -11,13 +11,15 @@ namespace halograph {
 namespace {
 
 // Up to this factor, the gradient's error stays below that of TF32 (journal/int16.md).
-constexpr double kMaxErrorFactor = 3;
+constexpr double kMaxErrorFactor = 4;
 
 }  // namespace
 
 bool accepts_int16(const ModelSpec& spec, bool is_stale_pass) {
   const JobConfig& config = spec.config;
-  return config.precision != "fp32" && (is_stale_pass || config.precision != "auto") && has_int16_kernels() &&
+  // A narrower fp32 row is a single cache line, and int16 takes 20% longer.
+  const bool is_automatic = is_stale_pass && config.hidden > kColumnAlignment;
+  return (config.precision == "auto" ? is_automatic : config.precision != "fp32") && has_int16_kernels() &&
          !spec.program && get_architecture(spec).supports_int16 &&
          std::max<int64_t>({int64_t{2} * pad_column_count(spec.feature_count), config.hidden,
                             spec.output_count}) <= kMaxInt16ColumnCount;

@@ -53,14 +53,14 @@ def test_job_submitted_before_a_worker_joins_reserves_for_its_threads(start_clus
     assert automatic["estimated_worker_memory_bytes"] == explicit["estimated_worker_memory_bytes"]
 
 
-def test_int8_job_with_a_high_cut_stays_within_its_reservation(tmp_path):
+def test_int16_job_with_a_high_cut_stays_within_its_reservation(tmp_path):
     node_count, generator = 100_000, np.random.default_rng(0)
     arrays = {
         "edge_index": generator.integers(0, node_count, (2, 3 * node_count)),
         "features": generator.standard_normal((node_count, 16)),
         "labels": generator.integers(0, 6, node_count),
     }
-    flags = ("--workers", 3, "--threads", 1, "--undirected", "--hidden", 128, "--precision", "int8")
+    flags = ("--workers", 3, "--threads", 1, "--undirected", "--hidden", 128, "--precision", "int16")
     flags += ("--steps", 20, "--synchronous-steps", 8, "--checkpoint-interval", 5)
 
     assert_within_reservation(tmp_path, arrays, *flags)
@@ -202,8 +202,8 @@ def test_plan_includes_the_default_head(tmp_path):
     ],
     ids=["many_classes", "embeddings"],
 )
-def test_bf16_job_stays_within_its_reservation(tmp_path, labels, graph_shape, flags):
-    job = ("--workers", 2, "--threads", 1, "--precision", "bf16", "--steps", 4, "--synchronous-steps", 0)
+def test_int16_job_stays_within_its_reservation(tmp_path, labels, graph_shape, flags):
+    job = ("--workers", 2, "--threads", 1, "--precision", "int16", "--steps", 4, "--synchronous-steps", 0)
     job += ("--checkpoint-interval", 2)
 
     assert_within_reservation(tmp_path, make_random_arrays(labels, *graph_shape), *job, *flags.split())

@@ -91,6 +91,16 @@ TEST_P(PrecisionTest, Int16GradientHasTheSameBitsOnEveryInstructionSet) {
   });
 }
 
+TEST(AcceptsInt16Test, AutoKeepsNarrowModelsAndOtherLayerTypesInFp32) {
+  const auto accepts_config = [](const JobConfig& config) {
+    return accepts_int16({config, 20, 5}, /*is_stale_pass=*/true);
+  };
+  EXPECT_EQ(accepts_config({.hidden = 17, .precision = "auto"}), has_int16_kernels());
+  EXPECT_FALSE(accepts_config({.hidden = 16, .precision = "auto"}));
+  EXPECT_EQ(accepts_config({.hidden = 16, .precision = "int16"}), has_int16_kernels());
+  EXPECT_FALSE(accepts_config({.model = "gin", .precision = "int16"}));
+}
+
 INSTANTIATE_TEST_SUITE_P(Models, PrecisionTest,
                          testing::Values(PrecisionCase{"Sage", {.hidden = 32, .dropout = 0.2}},
                                          PrecisionCase{"SageWithMostlyUncachedFeatures", {.hidden = 40}, 100},

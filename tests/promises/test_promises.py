@@ -68,8 +68,8 @@ def test_promises_hold_under_network_cuts_full_disks_and_hangs(tmp_path, workloa
     run_checker(tmp_path / "run", "--seed", 3, "--workload", workload, "--faults", *faults)
 
 
-def test_promises_hold_with_int8_and_the_whitened_optimizer(tmp_path):
-    config = {"model": "sage", "precision": "int8", "optimizer": "whitened", "learning_rate": 0.002}
+def test_promises_hold_with_int16_and_the_whitened_optimizer(tmp_path):
+    config = {"model": "sage", "precision": "int16", "optimizer": "whitened", "learning_rate": 0.002}
     flags = ["--workload", "slow-workers", "--config", json.dumps(config)]
     faults = ["kill_worker", "kill_leader", "drain_without_spare", "lose_cache"]
     run_checker(tmp_path / "run", "--no-namespaces", *flags, "--faults", *faults)
@@ -91,15 +91,15 @@ def test_promises_hold_for_damped_jobs(tmp_path):
     assert any(summary["damped_step_count"] for summary in summaries)
 
 
-def test_promises_hold_with_int8_and_the_guard(tmp_path):
-    flags = ["--no-namespaces", "--workload", "guarded-int8"]
+def test_promises_hold_with_int16_and_the_guard(tmp_path):
+    flags = ["--no-namespaces", "--workload", "guarded-int16"]
     summaries = run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 3, "kill_leader")
     assert all(summary["config"]["guard"] for summary in summaries)
 
 
-def test_aborted_int8_pass_does_not_change_the_next_generation(tmp_path):
+def test_aborted_int16_pass_does_not_change_the_next_generation(tmp_path):
     """With fresh rows, a crash usually aborts the other workers in the middle of a pass."""
-    flags = ["--no-namespaces", "--config", json.dumps({"precision": "int8", "staleness": 1})]
+    flags = ["--no-namespaces", "--config", json.dumps({"precision": "int16", "staleness": 1})]
     run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 6, expects_stale_rows=False)
 
 

@@ -25,14 +25,14 @@ std::array<std::vector<float>, 2> compute_gradients(const MemoryGraph& graph, Jo
   return {previous_moments, moments};
 }
 
-TEST(HaloOutputsTest, Int8JobHasTheWholeGraphsGradientWithoutExchangingPointZero) {
+TEST(HaloOutputsTest, Int16JobHasTheWholeGraphsGradientWithoutExchangingPointZero) {
   const MemoryGraph graph = make_memory_graph(20'000);
   JobConfig config = {.hidden = 32,
                       .dropout = 0.2,
                       .steps = 2,
                       .staleness = 0,
                       .wire_bits = 16,
-                      .precision = "int8",
+                      .precision = "int16",
                       .trace_rows = true};
   const JobOutcome outcome = run_job(graph, config, 4);
   EXPECT_THAT(outcome.trace_lines, testing::Contains(testing::HasSubstr("gradients-1")));
@@ -50,7 +50,7 @@ TEST(HaloOutputsTest, Int8JobHasTheWholeGraphsGradientWithoutExchangingPointZero
         squared_error += std::pow(gradients[pass][index] - expected[pass][index], 2);
         squared_norm += std::pow(expected[pass][index], 2);
       }
-      EXPECT_LT(std::sqrt(squared_error / squared_norm), 0.05) << tensor.key << " in pass " << pass;
+      EXPECT_LT(std::sqrt(squared_error / squared_norm), 0.01) << tensor.key << " in pass " << pass;
       ++checked_tensor_count;
     }
   }
@@ -60,7 +60,7 @@ TEST(HaloOutputsTest, Int8JobHasTheWholeGraphsGradientWithoutExchangingPointZero
 TEST(HaloOutputsTest, StaleJobOmitsPointZeroAndIsRestoredWithoutIt) {
   const MemoryGraph graph = make_memory_graph(600);
   const JobConfig config = {
-      .hidden = 16, .steps = 30, .guard = false, .precision = "int8", .trace_rows = true};
+      .hidden = 16, .steps = 30, .guard = false, .precision = "int16", .trace_rows = true};
   const JobOutcome outcome = run_job(graph, config, 3);
   EXPECT_THAT(outcome.trace_lines,
               testing::Contains(testing::HasSubstr(R"("step":20,"channel":"embeddings-1")")));

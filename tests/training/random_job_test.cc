@@ -31,7 +31,7 @@ struct RandomJob {
     return info;
   }
 
-  // Its features are never sparse and its edge weights never negative, so it may be the only one in int8.
+  // Its features are never sparse and its edge weights never negative, unlike those of the others.
   bool is_in_partition_zero(InputNodeId node) const {
     return map.shard_partitions[graph.get_input_node_id(node) / MemoryGraph::kShardNodes] == 0;
   }
@@ -325,7 +325,7 @@ TEST_P(RandomJobTest, RecoveryAfterTheFinalEvaluationIsBitIdentical) {
     config.staleness = generator.draw_element({0, 4, 4, 4});
     config.wire_bits = generator.draw_element({0, 4, 8, 16, 32});
     config.synchronous_steps = generator.draw_element({0, 4});
-    config.precision = generator.draw_element({"auto", "fp32", "bf16", "int8", "int8"});
+    config.precision = generator.draw_element({"auto", "fp32", "auto", "int16", "int16"});
     config.evaluation_interval = 5;
     const Step snapshot_step = generator.draw_element({2, 4, 5, 9});
     expect_identical_recovery(job, snapshot_step, generator.draw_element({0, 1}));

@@ -94,7 +94,7 @@ TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAnEvaluationAndACheckpoint) {
                                           {.wire_bits = 4},
                                           {.guard = false},
                                           {.layers = 2},
-                                          {.layers = 5, .guard = false, .precision = "bf16"},
+                                          {.layers = 5, .guard = false, .precision = "int16"},
                                           {.model = "gcn", .layers = 5},
                                           {.model = "gin"},
                                           {.model = "gat"},

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "kernels/int16_rows.h"
 #include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
 #include "training/model_state.h"
@@ -56,7 +57,7 @@ INSTANTIATE_TEST_SUITE_P(
                   .steps = 70,
                   .wire_bits = 4,
                   .synchronous_steps = 16,
-                  .precision = "bf16"},
+                  .precision = "int16"},
         JobConfig{.layers = 4, .hidden = 16, .steps = 20, .staleness = 5, .wire_bits = 8, .threads = 2},
         JobConfig{.hidden = 16, .steps = 20, .wire_bits = 16, .correction = false},
         JobConfig{.layers = 2, .hidden = 16, .steps = 20, .wire_bits = 32, .precision = "fp32"},
@@ -82,13 +83,29 @@ TEST(GuardSnapshotTest, RestoringAroundTheSwitchToFreshChangesNothing) {
                             .learning_rate = 0.5,
                             .wire_bits = 4,
                             .synchronous_steps = 0,
-                            .precision = "bf16"};
+                            .precision = "int16"};
   const proto::ModelState expected = run_job(graph, config, 3).state;
   ASSERT_THAT(join_guard_decisions(expected), testing::HasSubstr("switches to fresh"));
   EXPECT_GT(std::ranges::count_if(expected.history(), &proto::StepRecord::is_fresh), 32);
   EXPECT_GT(std::ranges::count_if(expected.history(), &proto::StepRecord::rate_reduction), 0);
   EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
               serialize_message(expected));
+}
+
+TEST(GuardSnapshotTest, AutomaticPrecisionStartsWithTheBitsOfFp32AndRestoresAcrossBothSwitches) {
+  const MemoryGraph graph = make_memory_graph(900);
+  JobConfig config = {
+      .hidden = 32, .steps = 160, .learning_rate = 0.2, .synchronous_steps = 8, .precision = "fp32"};
+  const JobOutcome fp32_job = run_job(graph, config, 3);
+  config.precision = "auto";
+  const JobOutcome job = run_job(graph, config, 3);
+  ASSERT_THAT(join_guard_decisions(job.state), testing::ContainsRegex("switches to fresh.*returns to stale"));
+  for (int step = 0; step < config.synchronous_steps; ++step) {
+    EXPECT_EQ(job.state.history(step).loss(), fp32_job.state.history(step).loss()) << "step=" << step;
+  }
+  EXPECT_EQ(job.state.weights() != fp32_job.state.weights(), has_int16_kernels());
+  EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
+              serialize_message(job.state));
 }
 
 // The job starts with a guard that has just gone fresh, and its rate is too low for staleness to matter.
@@ -139,7 +156,7 @@ TEST(GuardSnapshotTest, ExtendingAJobGivesTheWeightsOfALongerOne) {
   }
 }
 
-const JobConfig kStale = {.hidden = 16, .steps = 30, .wire_bits = 4, .guard = false, .precision = "bf16"};
+const JobConfig kStale = {.hidden = 16, .steps = 30, .wire_bits = 4, .guard = false, .precision = "int16"};
 
 // Replaces partition 1's cache state at step 12 with change_caches(that of step 11, that of step 12).
 JobOutcome run_with_changed_caches(const std::function<Bytes(const Bytes&, const Bytes&)>& change_caches) {

@@ -133,7 +133,7 @@ TEST(TrainerTest, EvaluationsDuringTrainingAreCloseToExactOnes) {
   const MemoryGraph graph = make_memory_graph(1000);
   for (JobConfig config : {kStale, JobConfig{.layers = 2, .steps = 30, .synchronous_steps = 0},
                            JobConfig{.steps = 30, .staleness = 1}}) {
-    config.precision = "bf16";
+    config.precision = "int16";
     config.wire_bits = 4;
     config.evaluation_interval = 5;
     const double loss = run_job(graph, config, 4).state.history(24).metrics().at("validation_loss");

@@ -151,7 +151,7 @@ def build_parser() -> argparse.ArgumentParser:
                 "small",
                 "slow-workers",
                 "main",
-                "guarded-int8",
+                "guarded-int16",
                 "hubs",
                 "long",
                 "heavy",

@@ -15,7 +15,7 @@ MODELS = ("sage", "gcn", "gat", "gin")
 # With a cosine schedule the last step's accuracy is stable, so one run on each side can be compared.
 COMMON_CONFIG = {"hidden": 32, "threads": 1, "learning_rate_schedule": "cosine"}
 # One job of each pair has these, and the other the defaults.
-ROUNDED_FORMATS = {"precision": "bf16", "wire_bits": 4}
+ROUNDED_FORMATS = {"precision": "int16", "wire_bits": 4}
 SLOW_WORKER_INDEXES = (0, 3)
 
 
@@ -56,16 +56,15 @@ SHAPES = {
         make_low_cut_graph,
         (400, 1000),
         worker_counts=(4, 3),
-        config={"model": "sage", "precision": "int8", "staleness": 8, "dropout": 0.1}
+        config={"model": "sage", "precision": "int16", "staleness": 8, "dropout": 0.1}
         | {"evaluation_interval": 13},
         slow_worker_indexes=SLOW_WORKER_INDEXES,
     ),
-    # Without dropout and at a low rate, int8 does not fall back.
-    "guarded-int8": Shape(
+    "guarded-int16": Shape(
         make_low_cut_graph,
         (300,),
         worker_counts=(4, 3),
-        config={"model": "sage", "precision": "int8", "staleness": 8, "dropout": 0}
+        config={"model": "sage", "precision": "int16", "staleness": 8, "dropout": 0}
         | {"learning_rate": 0.0007, "guard": True, "synchronous_steps": 8},
         slow_worker_indexes=SLOW_WORKER_INDEXES,
     ),
