@@ -20,18 +20,7 @@ from bench.main_job.cluster import start_cluster
 from bench.main_job.namespaces import create_topology
 
 FEATURE_COUNT = 256
-JOB_FLAGS = [
-    "--hidden",
-    256,
-    "--dropout",
-    0.1,
-    "--learning-rate",
-    0.001,
-    "--steps",
-    24,
-    "--precision",
-    "int16",
-]
+JOB_FLAGS = ["--hidden", 256, "--dropout", 0.1, "--learning-rate", 0.001, "--steps", 24]
 JOB_FLAGS += ["--guard", "off", "--rebalance", "off"]
 
 

@@ -69,13 +69,10 @@ def main() -> None:
         os.sched_setaffinity(0, range(first_core, last_core + 1))
         for model in options.models:
             flags = ["--model", model, *MODEL_FLAGS[model], "--threads", thread_count, *job_flags]
-            seconds: dict[str, list[float]] = {"fp32": [], "int16": [], "peer": []}
+            seconds: dict[str, list[float]] = {"halograph": [], "peer": []}
             for round_index in range(options.rounds):
-                for precision in ("fp32", "int16"):
-                    run = Path(directory) / f"{model}-{precision}-{round_index}"
-                    seconds[precision].append(
-                        measure_halograph(options, dataset, run, *flags, "--precision", precision)
-                    )
+                run = Path(directory) / f"{model}-{round_index}"
+                seconds["halograph"].append(measure_halograph(options, dataset, run, *flags))
                 seconds["peer"].append(measure_peer(options, run, thread_count))
             figures = " ".join(f"{name} {describe_seconds(values)}" for name, values in seconds.items())
             print(f"{options.graph.name} threads={thread_count} {model} ms: {figures}", flush=True)

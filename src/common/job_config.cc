@@ -192,7 +192,7 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"rebalance", &Config::rebalance, "Move work away from slow or lost workers"},
       {"precision",
        &Config::precision,
-       "Lowest precision of training steps; auto is int16 in stale steps, and bf16 and int8 mean int16",
+       "Lowest precision of stale steps; auto, bf16 and int8 select int16 where it is faster",
        0,
        0,
        {"auto", "fp32", "int16", "bf16", "int8"}},

@@ -70,14 +70,12 @@ class FreshPoint : public ExchangePoint {
 
   virtual void read_halo_tile(Tile tile) const {
     const Matrix& storage = messages_ ? *messages_ : activations_;
-    const MatrixView rows = storage.get_rows(tile.get_rows());
-    const MatrixView values = tile.select_fp32_buffer(rows);
+    const MatrixView values = storage.get_rows(tile.get_rows());
     tile.prefetch_next_rows(storage);
     fill_with_zeros(values);
     boundary_.read_rows(get_halo_slots(tile), values);
-    store_buffer(values, rows);
     if (messages_ == nullptr) {
-      consumer_.compute_messages(tile, rows);
+      consumer_.compute_messages(tile, values);
     }
   }
 

@@ -31,7 +31,7 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
   if (is_whitened(spec.config) && setup != nullptr) {
     context_.input_sampler = &input_sampler_.emplace(context_);
   }
-  if (setup != nullptr && accepts_int16(spec, /*is_stale_pass=*/true)) {
+  if (setup != nullptr && accepts_int16(spec)) {
     context_.centered_linear = &centered_linear_;
   }
   factory_ = make_layer_factory(context_, std::move(in_edges), exchange);
@@ -110,8 +110,7 @@ Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optio
   }
   context_.is_stale_pass = boundary.stale != nullptr;
   context_.head_embeddings = has_linear_head(context_.spec) ? std::exchange(embeddings, nullptr) : nullptr;
-  context_.pass_type =
-      training_step ? precision_.select_type(weights, context_.is_stale_pass) : ElementType::kFloat32;
+  context_.pass_type = context_.is_stale_pass ? precision_.select_stale_type(weights) : ElementType::kFloat32;
   parameters_.load_weights(weights, training_step.has_value(), context_.pass_type);
   if (centered_linear_ != nullptr) {
     centered_linear_->start_pass(weights, spare_memory_);

@@ -15,18 +15,18 @@ constexpr double kMaxErrorFactor = 4;
 
 }  // namespace
 
-bool accepts_int16(const ModelSpec& spec, bool is_stale_pass) {
+bool accepts_int16(const ModelSpec& spec) {
   const JobConfig& config = spec.config;
   // A narrower fp32 row is a single cache line, and int16 takes 20% longer.
-  const bool is_automatic = is_stale_pass && config.hidden > kColumnAlignment;
-  return (config.precision == "auto" ? is_automatic : config.precision != "fp32") && has_int16_kernels() &&
+  const bool is_faster = config.hidden > kColumnAlignment;
+  return config.precision != "fp32" && (is_faster || config.precision == "int16") && has_int16_kernels() &&
          !spec.program && get_architecture(spec).supports_int16 &&
          std::max<int64_t>({int64_t{2} * pad_column_count(spec.feature_count), config.hidden,
                             spec.output_count}) <= kMaxInt16ColumnCount;
 }
 
 PrecisionSelector::PrecisionSelector(const ModelSpec& spec) : spec_(spec) {
-  if (!accepts_int16(spec, /*is_stale_pass=*/true)) {
+  if (!accepts_int16(spec)) {
     return;
   }
   const std::vector<TensorLayout> layouts = get_tensor_layouts(spec);
@@ -77,13 +77,12 @@ double PrecisionSelector::estimate_error_factor(const HiddenUnits& units,
                    std::reduce(gains.begin(), gains.end()) / (static_cast<double>(width) * signal));
 }
 
-ElementType PrecisionSelector::select_type(std::span<const float> weights, bool is_stale_pass) const {
+ElementType PrecisionSelector::select_stale_type(std::span<const float> weights) const {
   const auto is_unbalanced = [&](const HiddenUnits& units) {
     return estimate_error_factor(units, weights) > kMaxErrorFactor;
   };
-  return accepts_int16(spec_, is_stale_pass) && std::ranges::none_of(hidden_units_, is_unbalanced)
-             ? ElementType::kInt16
-             : ElementType::kFloat32;
+  return accepts_int16(spec_) && std::ranges::none_of(hidden_units_, is_unbalanced) ? ElementType::kInt16
+                                                                                    : ElementType::kFloat32;
 }
 
 }  // namespace halograph

@@ -1,4 +1,5 @@
-// The number format of each training pass (docs/kernels.md#precision). Evaluations are always fp32.
+// The number format of each stale pass (docs/kernels.md#precision). Fresh passes and evaluations are fp32,
+// because the jobs that stay synchronous may amplify any rounding (journal/int16.md).
 #pragma once
 
 #include <span>
@@ -9,15 +10,15 @@
 
 namespace halograph {
 
-// Whether the settings, the model and this processor allow int16 in stale, or in fresh, training passes.
-bool accepts_int16(const ModelSpec& spec, bool is_stale_pass);
+// Whether the settings, the model and this processor allow int16 in stale passes.
+bool accepts_int16(const ModelSpec& spec);
 
 // The choice has no state, so a restored job repeats it, and all partitions agree on it.
 class PrecisionSelector {
  public:
   explicit PrecisionSelector(const ModelSpec& spec);
 
-  ElementType select_type(std::span<const float> weights, bool is_stale_pass) const;
+  ElementType select_stale_type(std::span<const float> weights) const;
 
  private:
   // The tensors that set the magnitude of one hidden layer's units, and those that read the units.

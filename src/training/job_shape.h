@@ -54,7 +54,7 @@ struct JobShape {
   double points;
   double exchanged_points;
   bool is_stale;
-  bool uses_int16;  // in the steps that it estimates
+  bool uses_int16;  // in stale steps
   double phases;
   RowFormat stale_format;
   // Of a program's step or, in a job without steps, of its evaluation.

@@ -37,18 +37,7 @@ def prepare_tree(directory):
 
 
 @pytest.mark.parametrize(
-    "format_flags",
-    [
-        pytest.param((), id="default"),
-        pytest.param(
-            ("--precision", "bf16", "--wire-bits", 4),
-            id="rounded",
-            marks=pytest.mark.xfail(
-                reason="this training amplifies rounding; the gap depends on the instruction set",
-                strict=False,
-            ),
-        ),
-    ],
+    "format_flags", [(), ("--precision", "bf16", "--wire-bits", 4)], ids=["default", "lowest"]
 )
 @pytest.mark.parametrize("seed", [3, 7])
 def test_deep_model_on_uncentered_features_is_within_the_limit(tmp_path, format_flags, seed):
@@ -60,6 +49,6 @@ def test_deep_model_on_uncentered_features_is_within_the_limit(tmp_path, format_
 
     summary, expected = train_job("job", *format_flags), train_job("synchronous", "--staleness", 0)
 
-    # The dropout noise of the cut edges keeps this job synchronous, so only its formats can differ.
-    assert (summary["weights_digest"] == expected["weights_digest"]) == (not format_flags)
+    # The dropout noise of the cut edges keeps this job synchronous, so no step uses a reduced format.
+    assert summary["weights_digest"] == expected["weights_digest"]
     assert summary["validation_accuracy"] > expected["validation_accuracy"] - 0.01

@@ -43,14 +43,13 @@ class PrecisionTest : public testing::TestWithParam<PrecisionCase> {
   std::vector<float> weights_ = make_initial_weights(spec_);
 };
 
-TEST_P(PrecisionTest, AutoIsFp32InFreshPassesAndInt16InStaleOnes) {
-  for (const bool is_fresh : {false, true}) {
-    const std::vector<float> fp32_gradient = compute_gradient("fp32", is_fresh);
-    const std::vector<float> int16_gradient = compute_gradient("int16", is_fresh);
-    EXPECT_TRUE(int16_gradient != fp32_gradient);
-    EXPECT_TRUE(compute_gradient("auto", is_fresh) == (is_fresh ? fp32_gradient : int16_gradient));
-    EXPECT_TRUE(compute_gradient("bf16", is_fresh) == int16_gradient);
-    EXPECT_TRUE(compute_gradient("int8", is_fresh) == int16_gradient);
+TEST_P(PrecisionTest, EveryLowerPrecisionIsInt16InStalePassesOnly) {
+  const std::vector<float> fresh_gradient = compute_gradient("fp32", /*is_fresh=*/true);
+  const std::vector<float> int16_gradient = compute_gradient("int16");
+  EXPECT_TRUE(int16_gradient != compute_gradient("fp32"));
+  for (const char* precision : {"auto", "int16", "bf16", "int8"}) {
+    EXPECT_TRUE(compute_gradient(precision, /*is_fresh=*/true) == fresh_gradient) << precision;
+    EXPECT_TRUE(compute_gradient(precision) == int16_gradient) << precision;
   }
 }
 
@@ -92,9 +91,7 @@ TEST_P(PrecisionTest, Int16GradientHasTheSameBitsOnEveryInstructionSet) {
 }
 
 TEST(AcceptsInt16Test, AutoKeepsNarrowModelsAndOtherLayerTypesInFp32) {
-  const auto accepts_config = [](const JobConfig& config) {
-    return accepts_int16({config, 20, 5}, /*is_stale_pass=*/true);
-  };
+  const auto accepts_config = [](const JobConfig& config) { return accepts_int16({config, 20, 5}); };
   EXPECT_EQ(accepts_config({.hidden = 17, .precision = "auto"}), has_int16_kernels());
   EXPECT_FALSE(accepts_config({.hidden = 16, .precision = "auto"}));
   EXPECT_EQ(accepts_config({.hidden = 16, .precision = "int16"}), has_int16_kernels());

@@ -97,9 +97,9 @@ def test_promises_hold_with_int16_and_the_guard(tmp_path):
     assert all(summary["config"]["guard"] for summary in summaries)
 
 
-def test_aborted_int16_pass_does_not_change_the_next_generation(tmp_path):
+def test_aborted_pass_does_not_change_the_next_generation(tmp_path):
     """With fresh rows, a crash usually aborts the other workers in the middle of a pass."""
-    flags = ["--no-namespaces", "--config", json.dumps({"precision": "int16", "staleness": 1})]
+    flags = ["--no-namespaces", "--config", json.dumps({"staleness": 1})]
     run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 6, expects_stale_rows=False)
 
 

@@ -25,21 +25,14 @@ std::array<std::vector<float>, 2> compute_gradients(const MemoryGraph& graph, Jo
   return {previous_moments, moments};
 }
 
-TEST(HaloOutputsTest, Int16JobHasTheWholeGraphsGradientWithoutExchangingPointZero) {
+TEST(HaloOutputsTest, JobHasTheWholeGraphsGradientWithoutExchangingPointZero) {
   const MemoryGraph graph = make_memory_graph(20'000);
-  JobConfig config = {.hidden = 32,
-                      .dropout = 0.2,
-                      .steps = 2,
-                      .staleness = 0,
-                      .wire_bits = 16,
-                      .precision = "int16",
-                      .trace_rows = true};
+  const JobConfig config = {.hidden = 32, .dropout = 0.2, .steps = 2, .staleness = 0, .trace_rows = true};
   const JobOutcome outcome = run_job(graph, config, 4);
   EXPECT_THAT(outcome.trace_lines, testing::Contains(testing::HasSubstr("gradients-1")));
   EXPECT_THAT(outcome.trace_lines, testing::Each(testing::Not(testing::HasSubstr("s-0"))));
 
   const auto gradients = compute_gradients(graph, config, 4);
-  config.precision = "fp32";
   const auto expected = compute_gradients(graph, config, 1);
   size_t checked_tensor_count = 0;
   for (const size_t pass : {0, 1}) {
@@ -50,7 +43,7 @@ TEST(HaloOutputsTest, Int16JobHasTheWholeGraphsGradientWithoutExchangingPointZer
         squared_error += std::pow(gradients[pass][index] - expected[pass][index], 2);
         squared_norm += std::pow(expected[pass][index], 2);
       }
-      EXPECT_LT(std::sqrt(squared_error / squared_norm), 0.01) << tensor.key << " in pass " << pass;
+      EXPECT_LT(std::sqrt(squared_error / squared_norm), 1e-3) << tensor.key << " in pass " << pass;
       ++checked_tensor_count;
     }
   }

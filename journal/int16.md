@@ -1,0 +1,112 @@
+# int16 as the only reduced format
+
+## Problem
+
+Once the exchange is cheap, dense products are about 55% of the main job and aggregation 20%. Release 0.3.0 had two reduced formats, and neither could be a default. int8 left its own format in most jobs, because its gradient's error passed 25%. bf16 had 5 to 10% error that nothing checked, and gained nothing without AVX-512 BF16. Together they needed stochastic and complementary roundings, a scale predictor, a periodic check and two fallbacks.
+
+Commit 0b164fc has both formats; 4e9a6a70, whose parent ae7a46a3 is the last with them, deletes them. [int8.md](int8.md) and [kernels.md](kernels.md) describe them.
+
+## Method
+
+Times are `model_step`'s median CPU nanoseconds per node on a heavily loaded Zen 5. Alternating runs differed by up to 20%, so the compared programs shared one core at the same time. Two equal programs then agreed within 1%, but a ratio to 0.3.0 still moved by 5% with the load. AVX2 ran on the same processor. *Tiny* is one of 16 partitions of road-sensor with 5 million nodes and width 32, and *wide* one of 16 with 1 million and width 256. The baseline has the kernels of 0b164fc, which are 0.3.0's, and the row order of a job.
+
+## Formats
+
+| Speed-up over 0.3.0's fp32: AVX-512, AVX2 | Tuned fp32 | bf16 | int16 |
+|---|---|---|---|
+| Tiny | 1.21, 1.04 | 2.04, 1.00 | **1.54, 1.18** (other runs up to 1.60, 1.21) |
+| Wide | 1.37, 1.38 | | **1.89, 1.50** |
+| Synthetic power-law graph, width 32 | 1.12, 1.11 | 1.65 to 2.19, 1.21 | 1.47, 1.31 |
+| Prepared power-law graph | 1.24, 1.09 | | 1.63, 1.23 |
+| Prepared graph with hubs | 1.22, 1.09 | | 1.54, 1.27 |
+| GCN, tiny | 1.15, 0.98 | | 1.31, 1.05 |
+| 5 layers, hidden 64 | 1.13, 1.19 | | 1.44, 1.32 |
+| 2 layers | 1.49, 1.19 | | 1.71, 1.26 |
+| 80% training nodes | 1.27, 1.08 | | 1.47, 1.18 |
+| 32 features, hidden 16 | 1.28, 1.20 | | 1.07, 0.98 |
+| 20 features, hidden 48 | 1.22, 1.13 | | 1.46, 1.32 |
+| 128 features, hidden 64 | 1.31, 1.12 | | 1.64, 1.34 |
+| 50 features, hidden 100 | 1.17, 1.16 | | 1.61, 1.38 |
+| 128 features, hidden 512 | 1.53, 1.43 | | 1.66, 1.61 |
+
+The first two rows are medians of three runs, and the others single runs. The targets were 1.7 and 1.25 for tiny, which are **missed**, and 1.8 and 1.35 for wide.
+
+- **bf16** is 1.28 to 1.37 times as fast as int16 on tiny with AVX-512, and slower with AVX2. It would run in two thirds of a default job's steps, so by calculation the job gains under 1.2x, at several times the error. It is deleted.
+- **Up to hidden 16**, an fp32 row is one cache line and the conversions cost more than the products save. `auto` keeps fp32 there.
+- **With many more features than hidden units**, most features are converted at each use. With 256 features and hidden 32, int16 takes 4 to 9% longer than tuned fp32; with 100 and 32, or 512 and 64, it takes 4 to 8% less.
+
+## Roofline
+
+A loop of the product instructions alone, on the same core at the same time, reached 205 to 215 multiply-adds per ns with AVX-512 VNNI and 92 with AVX2, which needs a separate addition. An aggregated entry takes 6 vector operations per 32 columns with AVX-512 and 12 with AVX2, of which the core runs 13.4 per ns. The roofline adds these two times, and counts conversions, dropout, the loss and memory as free.
+
+| Pass | Multiply-adds per node: tiny, wide | Entries | Tiny: AVX-512, AVX2 | Wide: AVX-512, AVX2 |
+|---|---|---|---|---|
+| Hidden layers, forward | 4,780; 303,700 | 17.6 | 30 of 60 ns; 68 of 115 | 1,544 of 1,849; 3,427 of 4,128 |
+| Output layer | 615; 4,900 | 3.5 | 4.4 of 20; 9.8 of 29 | 36 of 153; 78 of 247 |
+| Backward | 7,510; 476,200 | 21.1 | 44 of 98; 101 of 175 | 2,398 of 3,584; 5,327 of 7,310 |
+
+In a profile of tiny with AVX-512, of 241 ns, the products took 90 (bf16: 93), aggregation 63 (41), activations, masks and transposition 25 (32), quantization 29 and prefetching 15 beside what other kernels inline. The profile is flat, and a graph that fits in the cache is only 12% faster per node.
+
+## Tuning
+
+| Change | Tiny: AVX-512, AVX2 | Kept |
+|---|---|---|
+| Constant strides in narrow products. GCC had spilled an address for every broadcast | +2%, -2%, within the noise of that run | Yes, as it removes loads |
+| One prefetch loop for a row and its scale, scales in huge pages, and no second quantization of a stored gradient (timed together) | About +10% on both | Yes |
+| One scale for the features and their aggregate | 0%; wide +3%, +1% | Yes, as its cache of tiles fits any width |
+| Half as many calls of the prefetch queue | +1%, +1% | Yes |
+| Non-temporal stores of activations | 0%, 0% | Yes, as they save reads of memory |
+| Tiles of 256 rows; of 64 | +2%, +2%; -11%, -7% | No: the power-law graph lost 5% with AVX-512 |
+| Decoding the upper code of a word without its mask, as an upper bound | +1%, +1% | No: it biases signed rows |
+| Converting uncached features in batches of 16 rows | -4 to +8% on four other shapes | No |
+
+**The scale's cache line.** Reading all scales from a small table bounds the gain of storing a scale inside its row: nothing on tiny, and 1.32x with AVX-512 and 1.10x with AVX2 on the synthetic power-law graph. That is the gap to bf16 there, and it **remains**. 32 codes fill the line, so the scale would take their lowest bits. An inactive unit would then not be exactly zero, unless every product masked its rows first. Prefetching the rows in the kernel, with or without the non-temporal hint, changed the step by under 3%.
+
+## Gradient error
+
+Cells are percent against float64: the error of the norm / the median element's error, of the worst weight matrix, as medians over 9 sets of weights from steps 25 to 400 of fp32 training. The graph is synthetic, with 20,000 nodes, a hub in each direction, width 32 and 16 classes. `tests/model/int16_accuracy_test.cc` prints the table with those constants. TF32 rounds the operands of every dense product to 11 bits.
+
+| Data | TF32 | int16 |
+|---|---|---|
+| Normal features | 1.94 / 1.47 | 0.93 / 0.61 |
+| Edge weights exp(z/2) | 2.29 / 1.53 | 0.73 / 0.42 |
+| Edge weights exp(3z) | 2.44 / 2.15 | 1.54 / 0.75 |
+| A count beside small columns | 0.16 / 0.18 | 0.04 / 0.05 |
+| Three values of 999,999 | 0.60 / 1.37 | 0.12 / 0.37 |
+| A value times 1,000 on 1% of the nodes | 1.12 / 1.05 | 0.41 / 0.21 |
+| 9,999 on 3% of the nodes | 1.64 / 1.60 | 0.39 / 0.23 |
+| 50 on 3%, beside small columns | 1.26 / 1.40 | 0.51 / 0.38 |
+| 999 in 3% of 16 columns | 0.17 / 0.11 | 0.05 / 0.06 |
+| Standardized columns exp(2z) | 2.10 / 1.16 | 0.58 / 0.31 |
+| Rows times exp(2z) | 3.86 / 1.17 | 0.48 / 0.21 |
+| Uncentered, 5 ± 0.5 | 2.59 / 1.83 | 0.27 / 0.15 |
+| Correlation 0.999 | 1.89 / 1.33 | 1.04 / 0.60 |
+| Indicators, 0.1 to 50% ones | 2.03 / 0.86 | 0.59 / 0.12 |
+| Targets exp(2.5z) | 0.81 / 0.39 | 0.07 / 0.08 |
+| Width 256, 10,000 nodes, 5 sets to step 100: normal | 1.66 / 0.23 | 0.92 / 0.13 |
+| The same: 1% large values | 0.56 / 0.35 | 0.40 / 0.15 |
+| The same: a count | 1.43 / 0.45 | **1.54** / 0.34 |
+| That again with 19 sets | 3.45 / 1.09 | 1.02 / 0.16 |
+
+A few ReLUs that change their sign decide the error of the norm: over those 19 sets it ranged from 0.06 to 4.1% in int16, and from 0.17 to 19% in TF32. So the test, which has 3,000 nodes, compares the median element, and only bounds the norm.
+
+**Column scales.** The first version divided a column by its range, the 63/64 quantile of its deviations, capped over all columns. With 999 in 3% of 16 columns that gave 0.22 / 0.41, worse than TF32. A first layer in fp32 gave 0.02 / 0.03, which located the error: rows without a large value were rounded as coarsely as the weights of the large columns. The geometric mean of the range and the median nonzero deviation fixed it.
+
+**Hidden units of different magnitudes.** Rescaling the units of both hidden layers, and undoing that in the next layer, gave:
+
+| Largest over smallest factor | 1 | 3 | 10 | 20 | 100 |
+|---|---|---|---|---|---|
+| Amplification that the weights predict | 1.0 | 1.2 | 2.4 | 3.9 | 13.6 |
+| Error of the norm: TF32, int16 | 1.9, 0.9 | 1.7, 1.0 | 1.7, 1.1 | 1.6, 1.1 | 1.7, **2.1** |
+
+A step above an amplification of 4 runs in fp32. That needs no state or message, since all partitions have the weights. Eight trained models, with both optimizers, weight decay, a rate of 0.1, layer normalization and five layers, ended at 0.58 to 1.05. A scale per hidden column was not built: it would cost every conversion an operation, for weights that training did not produce.
+
+## Only stale steps
+
+The first version let `--precision int16` round fresh steps too. On the 5-layer GCN of `tests/accuracy/test_rounding_sensitivity.py`, which stays synchronous, 16 seeds then ended -2.6 to +1.8 points from fp32, with a mean of +0.1 and three below -1. No bias, but that training amplifies any rounding. So no value rounds a fresh step. The cost is that a synchronous or one-worker job that asked for bf16 runs in fp32.
+
+## Memory
+
+A second format beside the first would add half of the activations and features. Instead the int16 rows take the second half of each fp32 matrix, where they end at its row of zeros, and the features' codes take the first halves. An evaluation overwrites those codes, so the next step converts the features again.
+
+On 1 million nodes with 4 workers, 180 steps and 32 wire bits, a worker's peak was 495 MB in 0.3.0, 406 MB with `fp32` and 416 MB with `auto`. Validation accuracy was 92.46, 92.45 and 92.44%.
