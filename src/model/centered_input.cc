@@ -4,17 +4,27 @@
 #include <cmath>
 
 #include "common/random.h"
+#include "model/precision.h"
 
 namespace halograph {
 namespace {
 
 constexpr size_t kMaxSampleRowCount = 2048;
-// A column's range is this quantile of its absolute deviations, or that of all columns if it is smaller.
-constexpr double kRangeQuantile = 1 - kMaxOutlierShare / 2;
-// A deviation of more than this many ranges is an outlier.
-constexpr float kMaxRangeCount = 2;
+// A column's scale is this quantile of its absolute deviations, or that of all columns if it is smaller.
+constexpr double kScaleQuantile = 1 - kMaxOutlierShare / 2;
+// A deviation of more than this many scales is an outlier.
+constexpr float kMaxScaleCount = 2;
 // Of a column that is nearly always constant.
 constexpr float kMinScale = 1e-18F;
+
+// A random row of each stratum, because a fixed interval could match a period of the data.
+std::vector<size_t> select_sample_rows(size_t row_count) {
+  std::vector<size_t> rows(std::min(row_count, kMaxSampleRowCount));
+  for (size_t index = 0; index < rows.size(); ++index) {
+    rows[index] = index * row_count / rows.size() + hash_keys(index) % (row_count / rows.size());
+  }
+  return rows;
+}
 
 // Reorders `values`, which are not empty.
 float find_quantile(std::span<float> values, double share) {
@@ -25,10 +35,31 @@ float find_quantile(std::span<float> values, double share) {
 
 }  // namespace
 
+template <typename Visitor>
+void CenteredInput::visit_values(size_t row, const Visitor& visit) const {
+  uint32_t column = 0;
+  for (const MatrixView& part : parts_) {
+    for (const float value : std::span(part.get_row(row), part.column_count)) {
+      visit(column++, value);
+    }
+  }
+}
+
 CenteredInput::CenteredInput(std::vector<MatrixView> parts, LocalRowId owned_count,
                              std::span<const std::span<std::byte>> spare_memory, TileScheduler& scheduler)
     : parts_(std::move(parts)), halo_rows_{owned_count, parts_.at(0).row_count}, scheduler_(scheduler) {
-  compute_scales();
+  const std::vector<size_t> sample_rows = select_sample_rows(halo_rows_.end);
+  if (sample_rows.empty()) {
+    return;
+  }
+  compute_scales(sample_rows);
+  std::vector<float> error_factors(sample_rows.size());
+  std::ranges::transform(sample_rows, error_factors.begin(),
+                         [&](size_t row) { return estimate_error_factor(row); });
+  is_accurate_ = find_quantile(error_factors, kScaleQuantile) <= kMaxInt16ErrorFactor;
+  if (!is_accurate_) {
+    return;
+  }
   find_outliers();
   const size_t tile_bytes =
       scheduler.get_tile_row_count() * (sizeof(float) + get_column_count() * sizeof(uint16_t));
@@ -39,63 +70,58 @@ CenteredInput::CenteredInput(std::vector<MatrixView> parts, LocalRowId owned_cou
   }
 }
 
-void CenteredInput::compute_scales() {
-  const size_t row_count = halo_rows_.end;
+void CenteredInput::compute_scales(std::span<const size_t> sample_rows) {
   const size_t column_count = get_column_count();
-  const size_t sample_count = std::clamp<size_t>(row_count, 1, kMaxSampleRowCount);
+  const size_t sample_count = sample_rows.size();
   std::vector<float> samples(column_count * sample_count);
-  for (size_t index = 0; index < std::min(sample_count, row_count); ++index) {
-    // A random row of each stratum, because a fixed interval could match a period of the data.
-    const size_t row = index * row_count / sample_count + hash_keys(index) % (row_count / sample_count);
-    size_t column = 0;
-    for (const MatrixView& part : parts_) {
-      for (const float value : std::span(part.get_row(row), part.column_count)) {
-        samples[column++ * sample_count + index] = std::isfinite(value) ? value : 0;
-      }
-    }
+  for (size_t index = 0; index < sample_count; ++index) {
+    visit_values(sample_rows[index], [&](uint32_t column, float value) {
+      samples[column * sample_count + index] = std::isfinite(value) ? value : 0;
+    });
   }
   centers_.resize(column_count);
-  std::vector<float> ranges(column_count);
-  std::vector<float> typical_deviations(column_count);
+  scales_.resize(column_count);
   scheduler_.get_pool().run_tasks(column_count, [&](size_t column, int /*thread_index*/) {
     const std::span sample = std::span(samples).subspan(column * sample_count, sample_count);
     centers_[column] = find_quantile(sample, 0.5);
     for (float& value : sample) {
       value = std::abs(value - centers_[column]);
     }
-    ranges[column] = find_quantile(sample, kRangeQuantile);
-    const std::span<float> nonzero = std::ranges::partition(sample, [](float value) { return value == 0; });
-    typical_deviations[column] = nonzero.empty() ? 0 : find_quantile(nonzero, 0.5);
+    scales_[column] = find_quantile(sample, kScaleQuantile);
   });
-  const float max_range = find_quantile(samples, kRangeQuantile);
-  for (size_t column = 0; column < column_count; ++column) {
-    const float range = std::min(ranges[column], max_range);
-    max_deviations_.push_back(kMaxRangeCount * range);
-    // In a heavy-tailed column, the range would round the typical rows coarsely, and the typical deviation
-    // the others.
-    const float scale = std::sqrt(range) * std::sqrt(std::min(range, typical_deviations[column]));
-    scales_.push_back(std::max(scale, kMinScale));
-    inverse_scales_.push_back(1 / scales_.back());
+  const float max_scale = find_quantile(samples, kScaleQuantile);
+  for (float& scale : scales_) {
+    scale = std::max(std::min(scale, max_scale), kMinScale);
+    max_deviations_.push_back(kMaxScaleCount * scale);
+    inverse_scales_.push_back(1 / scale);
   }
+}
+
+// The weights of all columns share a scale, as do the codes of a row. So a row without the large values of
+// other rows still has their rounding error. Returns that error relative to the error of a floating-point
+// format with as many bits, for weights and a bias of equal magnitude.
+float CenteredInput::estimate_error_factor(size_t row) const {
+  double code_squares = 0;
+  double scale_squares = 0;
+  double value_squares = 1;
+  visit_values(row, [&](uint32_t column, float value) {
+    const double deviation = value - centers_[column];
+    code_squares += is_outlier(column, value) ? 0 : std::pow(deviation / scales_[column], 2);
+    scale_squares += std::pow(scales_[column], 2);
+    value_squares += std::isfinite(value) ? std::pow(value, 2) : 0;
+  });
+  return static_cast<float>(std::sqrt(code_squares * scale_squares / (get_column_count() * value_squares)));
 }
 
 void CenteredInput::find_outliers() {
   std::vector<std::vector<Outlier>> chunks(scheduler_.get_chunk_count());
-  const float* centers = centers_.data();
-  const float* max_deviations = max_deviations_.data();
   scheduler_.run_tiles({0, halo_rows_.end}, [&](const Tile& tile) {
     for (uint32_t row = tile.get_rows().begin; row < tile.get_rows().end; ++row) {
-      uint32_t column = 0;
-      for (const MatrixView& part : parts_) {
-        for (const float value : std::span(part.get_row(row), part.column_count)) {
-          // The complement of center_columns.
-          const float deviation = value - centers[column];
-          if (!(std::abs(deviation) <= max_deviations[column])) [[unlikely]] {
-            chunks[tile.get_chunk_index()].push_back({row, column, deviation});
-          }
-          ++column;
+      visit_values(row, [&](uint32_t column, float value) {
+        if (is_outlier(column, value)) [[unlikely]] {
+          chunks[tile.get_chunk_index()].push_back({row, column, value - centers_[column]});
         }
-      }
+      });
     }
   });
   for (std::vector<Outlier>& chunk : chunks) {

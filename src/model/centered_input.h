@@ -5,6 +5,7 @@
 // matrix (journal/int16.md).
 #pragma once
 
+#include <cmath>
 #include <span>
 #include <vector>
 
@@ -24,6 +25,9 @@ class CenteredInput {
   CenteredInput(std::vector<MatrixView> parts, LocalRowId owned_count,
                 std::span<const std::span<std::byte>> spare_memory, TileScheduler& scheduler);
 
+  // Whether int16 suits nearly all rows. The following methods need that.
+  bool is_accurate() const { return is_accurate_; }
+
   // Precedes select_codes whenever something else has used the spare memory.
   void fill_cache() const;
 
@@ -37,7 +41,15 @@ class CenteredInput {
   std::span<const Outlier> select_outliers(const Tile& tile) const;
 
  private:
-  void compute_scales();
+  // Calls visit(column, value) for each value of the row.
+  template <typename Visitor>
+  void visit_values(size_t row, const Visitor& visit) const;
+  // The complement of what center_columns keeps.
+  bool is_outlier(uint32_t column, float value) const {
+    return !(std::abs(value - centers_[column]) <= max_deviations_[column]);
+  }
+  void compute_scales(std::span<const size_t> sample_rows);
+  float estimate_error_factor(size_t row) const;
   void find_outliers();
   // The result has no data if the tile is not cached.
   MatrixView find_cached_codes(RowRange tile_rows) const;
@@ -46,6 +58,7 @@ class CenteredInput {
   std::vector<MatrixView> parts_;
   RowRange halo_rows_;
   TileScheduler& scheduler_;
+  bool is_accurate_ = false;
   std::vector<float> centers_;
   std::vector<float> max_deviations_;  // of values that are no outliers
   std::vector<float> scales_;

@@ -7,30 +7,29 @@ namespace {
 
 class CenteredLayer final : public Layer {
  public:
-  CenteredLayer(const ModelContext& context, CenteredLinear& linear, std::unique_ptr<Layer> fp32_layer)
-      : context_(context), linear_(linear), fp32_layer_(std::move(fp32_layer)) {}
+  CenteredLayer(CenteredLinear& linear, std::unique_ptr<Layer> fp32_layer)
+      : linear_(linear), fp32_layer_(std::move(fp32_layer)) {}
 
   bool is_input_precomputed() const override { return true; }
 
   void compute_output(Tile tile, const MatrixView& output) override {
-    context_.is_int16_pass() ? linear_.compute_output(tile, output)
-                             : fp32_layer_->compute_output(tile, output);
+    linear_.is_active() ? linear_.compute_output(tile, output) : fp32_layer_->compute_output(tile, output);
   }
 
   void compute_activations(Tile tile, const ActivationOutput& output) override {
-    context_.is_int16_pass() ? Layer::compute_activations(tile, output)
-                             : fp32_layer_->compute_activations(tile, output);
+    // The fused kernel of the fp32 layer writes only fp32 rows.
+    output.rows.type == ElementType::kInt16 ? Layer::compute_activations(tile, output)
+                                            : fp32_layer_->compute_activations(tile, output);
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
-    context_.is_int16_pass() ? linear_.add_gradient(tile, gradient)
-                             : fp32_layer_->accept_output_gradient(tile, gradient);
+    linear_.is_active() ? linear_.add_gradient(tile, gradient)
+                        : fp32_layer_->accept_output_gradient(tile, gradient);
   }
 
   void propagate_gradient(Tile /*tile*/, const SourceGradients& /*gradients*/) override {}
 
  private:
-  const ModelContext& context_;
   CenteredLinear& linear_;
   std::unique_ptr<Layer> fp32_layer_;
 };
@@ -91,6 +90,9 @@ void CenteredLinear::start_pass(std::span<const float> weights,
     input_ = std::make_unique<CenteredInput>(std::move(parts), context_.owned_count, spare_memory,
                                              context_.scheduler);
   }
+  if (!is_active()) {
+    return;
+  }
   if (!is_cache_filled_) {
     input_->fill_cache();
     is_cache_filled_ = true;
@@ -126,9 +128,8 @@ void CenteredLinear::collect_gradient(std::span<float> gradient) {
   });
 }
 
-std::unique_ptr<Layer> make_centered_layer(const ModelContext& context, CenteredLinear& linear,
-                                           std::unique_ptr<Layer> fp32_layer) {
-  return std::make_unique<CenteredLayer>(context, linear, std::move(fp32_layer));
+std::unique_ptr<Layer> make_centered_layer(CenteredLinear& linear, std::unique_ptr<Layer> fp32_layer) {
+  return std::make_unique<CenteredLayer>(linear, std::move(fp32_layer));
 }
 
 }  // namespace halograph

@@ -23,7 +23,9 @@ class CenteredLinear {
   // same in every call.
   void start_pass(std::span<const float> weights, std::span<const std::span<std::byte>> spare_memory);
 
-  // The following methods are for int16 passes.
+  // Whether this is an int16 pass and the input suits that format. The following methods need that.
+  bool is_active() const { return context_.is_int16_pass() && input_->is_accurate(); }
+
   void compute_output(Tile tile, const MatrixView& output) const;
   void add_gradient(Tile tile, const MatrixView& output_gradient);
   // Follows ParameterStore::collect_gradient, and overwrites the gradients of the terms' weights.
@@ -49,8 +51,7 @@ class CenteredLinear {
   GradientSums sums_;
 };
 
-// A first layer that is `linear` in int16 passes, and the equivalent `fp32_layer` in the others.
-std::unique_ptr<Layer> make_centered_layer(const ModelContext& context, CenteredLinear& linear,
-                                           std::unique_ptr<Layer> fp32_layer);
+// A first layer that is `linear` while that is active, and otherwise the equivalent `fp32_layer`.
+std::unique_ptr<Layer> make_centered_layer(CenteredLinear& linear, std::unique_ptr<Layer> fp32_layer);
 
 }  // namespace halograph

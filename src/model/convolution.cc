@@ -152,7 +152,7 @@ class ConvolutionFactory final : public LayerFactory {
     }
     *context_.centered_linear = std::make_unique<CenteredLinear>(
         context_, std::move(terms), parameters.get_vector(format_layer_key(0, keys.bias)));
-    return make_centered_layer(context_, **context_.centered_linear, std::move(layer));
+    return make_centered_layer(**context_.centered_linear, std::move(layer));
   }
 
   const ModelContext& context_;

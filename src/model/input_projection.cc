@@ -51,7 +51,8 @@ class InputProjection final : public Layer {
 
  private:
   CenteredLinear* find_int16_linear() const {
-    return context_.is_int16_pass() ? context_.centered_linear->get() : nullptr;
+    CenteredLinear* linear = context_.is_int16_pass() ? context_.centered_linear->get() : nullptr;
+    return linear != nullptr && linear->is_active() ? linear : nullptr;
   }
 
   Dropout make_dropout() const {

@@ -148,7 +148,7 @@ void LayerStack::run_backward_passes(const Boundary& boundary, std::span<float> 
   }
   run_feature_pass([](Layer& layer, const Tile& tile) { layer.propagate_gradient(tile, {}); });
   parameters_.collect_gradient(gradient);
-  if (centered_linear_ != nullptr && context_.is_int16_pass()) {
+  if (centered_linear_ != nullptr && centered_linear_->is_active()) {
     centered_linear_->collect_gradient(gradient);
   }
 }

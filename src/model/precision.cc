@@ -8,12 +8,6 @@
 #include "model/architecture.h"
 
 namespace halograph {
-namespace {
-
-// Up to this factor, the gradient's error stays below that of TF32 (journal/int16.md).
-constexpr double kMaxErrorFactor = 4;
-
-}  // namespace
 
 bool accepts_int16(const ModelSpec& spec) {
   const JobConfig& config = spec.config;
@@ -79,7 +73,7 @@ double PrecisionSelector::estimate_error_factor(const HiddenUnits& units,
 
 ElementType PrecisionSelector::select_stale_type(std::span<const float> weights) const {
   const auto is_unbalanced = [&](const HiddenUnits& units) {
-    return estimate_error_factor(units, weights) > kMaxErrorFactor;
+    return estimate_error_factor(units, weights) > kMaxInt16ErrorFactor;
   };
   return accepts_int16(spec_) && std::ranges::none_of(hidden_units_, is_unbalanced) ? ElementType::kInt16
                                                                                     : ElementType::kFloat32;

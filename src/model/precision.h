@@ -10,6 +10,10 @@
 
 namespace halograph {
 
+// Values of different magnitudes that share a scale amplify the rounding error. Up to this factor, the
+// gradient's error stays below that of TF32.
+constexpr double kMaxInt16ErrorFactor = 4;
+
 // Whether the settings, the model and this processor allow int16 in stale passes.
 bool accepts_int16(const ModelSpec& spec);
 

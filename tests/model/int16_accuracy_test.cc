@@ -176,6 +176,14 @@ const DataKind kDataKinds[] = {
     {"Uncentered", [](Feature x) { return 5 + x.value / 2; }},
     {"Correlated", [](Feature x) { return x.get_node_normal() + 0.032F * x.value; }},
     {"Indicators", [](Feature x) { return x.value > static_cast<float>(x.column % 32) / 10 ? 1.0F : 0; }},
+    {"FrequentSentinel", [](Feature x) { return x.column == 2 && x.is_rare(0.4F) ? -99'999 : x.value; }},
+    {"StandardizedIndicators",
+     [](Feature x) { return x.column < 24      ? x.value
+                            : x.is_rare(0.02F) ? 7
+                                               : -1.0F / 7; }},
+    {"SaturatedProbability",
+     [](Feature x) { return x.column == 20 ? 1 / (1 + std::exp(20 - 12 * x.value)) : x.value; }},
+    {"ConstantColumns", [](Feature x) { return x.column >= 8 ? 0.3F : x.value; }},
     {.name = "HeavyTailedTargets", .log_target_deviation = 2.5F}};
 
 INSTANTIATE_TEST_SUITE_P(Data, Int16AccuracyTest, testing::ValuesIn(kDataKinds),
