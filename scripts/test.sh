@@ -6,7 +6,8 @@ source scripts/packages.sh
 source scripts/python.sh
 
 scripts/build.sh all
-install_packages iproute2 nftables e2fsprogs nginx-light openssl chromium chromium-driver git dpkg-dev file strace
+install_packages iproute2 nftables e2fsprogs nginx-light openssl chromium chromium-driver git dpkg-dev file strace \
+  python3-numpy
 install_python
 
 # A process-level test runs a whole cluster, so it counts as several cores.

@@ -1,8 +1,11 @@
 """Installed outside the checkout, the binary and the Python package run a small main job."""
 
+import os
 import shutil
 import subprocess
 import sys
+import tempfile
+from pathlib import Path
 
 import pytest
 from e2e_support import BINARY, REPOSITORY, RunDirectory
@@ -90,3 +93,32 @@ def test_pip_installs_the_committed_python_package_from_a_git_url(installed_pref
     ]
     subprocess.run([sys.executable, "-m", "pip", "install", *flags, url], check=True)
     check_installation(installed_prefix, tmp_path, python_path=tmp_path / "site")
+
+
+def test_the_wheel_alone_trains_for_an_unprivileged_user(tmp_path):
+    pytest.importorskip("auditwheel")
+    subprocess.run([REPOSITORY / "scripts/build_wheel.sh", sys.executable, BINARY, tmp_path], check=True)
+    (wheel,) = tmp_path.glob("halograph-*-manylinux_*_x86_64.whl")
+
+    # Another user can read neither tmp_path nor the environment of this interpreter.
+    with tempfile.TemporaryDirectory() as name:
+        directory, python = Path(name), "/usr/bin/python3"
+        directory.chmod(0o777)
+        site = directory / "site"
+        flags = ["--python", python, "install", "--no-deps", "--no-index", "--target", site]
+        subprocess.run([sys.executable, "-m", "pip", *flags, wheel], check=True)
+        options = {"cwd": directory, "env": {"PATH": f"{site}/bin", "PYTHONPATH": site}}
+        if os.geteuid() == 0:
+            options |= {"user": "nobody", "group": "nogroup", "extra_groups": []}
+
+        for command in COMMANDS:
+            subprocess.run([site / "bin/halograph", *command.split()[1:]], check=True, **options)
+        options["env"]["PATH"] = f"{directory}/absent"
+        output = subprocess.check_output([python, "-c", PYTHON_PROGRAM], text=True, **options)
+
+        assert output == f"{site}/halograph/__init__.py 4096\n"
+        command_run, python_run = (RunDirectory(directory / run) for run in ("command-run", "python-run"))
+        assert command_run.read_digest() == python_run.read_digest()
+        libraries = subprocess.check_output(["ldd", site / "halograph/bin/halograph"], text=True)
+        for library in ("libprotobuf", "libmetis", "libtbb", "libssl", "libcurl"):
+            assert f"halograph.libs/{library}" in libraries

@@ -8,7 +8,8 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Callable, Collection, Mapping, Sequence
-from typing import IO
+from pathlib import Path
+from typing import IO, NoReturn
 
 from .errors import (
     ClusterUnavailableError,
@@ -20,6 +21,8 @@ from .errors import (
 )
 from .options import StrPath, describe_unknown_options, format_flags
 
+# Only the wheel of scripts/package.sh has this directory, with halograph and etcd.
+BUNDLE_DIRECTORY = Path(__file__).with_name("bin")
 POLL_SECONDS = 0.2
 PR_SET_PDEATHSIG = 1
 ERROR_PREFIX = "error: "
@@ -31,9 +34,23 @@ ERROR_TYPES: dict[int, type[HalographError]] = {
 }
 
 
+def make_environment() -> dict[str, str]:
+    """Returns this process's environment, with the bundled programs first on its PATH."""
+    directories = [str(BUNDLE_DIRECTORY)] if BUNDLE_DIRECTORY.is_dir() else []
+    return os.environ | {"PATH": os.pathsep.join(directories + os.get_exec_path())}
+
+
+def execute_bundled_binary() -> NoReturn:
+    """The wheel's `halograph` command."""
+    # Python ignores these, and the binary would inherit that.
+    for signal_number in (signal.SIGPIPE, signal.SIGXFSZ):
+        signal.signal(signal_number, signal.SIG_DFL)
+    os.execve(BUNDLE_DIRECTORY / "halograph", sys.argv, make_environment())
+
+
 def find_binary() -> str:
     name = os.environ.get("HALOGRAPH_BINARY") or "halograph"
-    path = shutil.which(name)
+    path = shutil.which(name, path=make_environment()["PATH"])
     if path is None:
         raise CommandError(f"the program {name!r} was not found; add it to PATH or set HALOGRAPH_BINARY")
     return path
@@ -94,6 +111,7 @@ def start_process(arguments: Sequence[str], output: IO[bytes], errors: IO[bytes]
         stdin=subprocess.DEVNULL,
         stdout=output,
         stderr=errors,
+        env=make_environment(),
         start_new_session=True,
         preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGTERM)),
     )
