@@ -1,4 +1,4 @@
-"""Compares the CPU time of captured models' steps with PyTorch Geometric's, alternately on the same cores.
+"""Times a training step of captured models against PyTorch Geometric, alternately and on the same cores.
 
 Usage: PYTHONPATH=python/src python -m bench.models.captured_speed [--nodes N] [--threads T] [--models ...]
 
@@ -46,12 +46,12 @@ def measure_peer_step(module: torch.nn.Module, data: Data, step_count: int) -> f
     optimizer = torch.optim.Adam(module.parameters(), lr=0.01, fused=True)
     seconds = []
     for _ in range(step_count + 1):
-        start = time.process_time()
+        start = time.perf_counter()
         optimizer.zero_grad()
         scores = module(data.x, data.edge_index, data.edge_attr)[data.train_mask]
         torch.autograd.backward(torch.nn.functional.cross_entropy(scores, data.y[data.train_mask]))
         optimizer.step()
-        seconds.append(time.process_time() - start)
+        seconds.append(time.perf_counter() - start)
     return statistics.median(seconds[1:])
 
 
@@ -63,7 +63,7 @@ def main() -> None:
     parser.add_argument(
         "--peer", choices=LAYERS, help="only print the seconds of this model's step in PyTorch"
     )
-    parser.set_defaults(clock="cpu", steps=9)
+    parser.set_defaults(clock="wall", steps=5)
     options = parser.parse_args()
     torch.set_num_threads(options.threads)
     data = generate_graph(options.nodes, options.degree)

@@ -8,7 +8,7 @@ import torch
 import torch_geometric.nn as geometric
 from torch import Tensor, nn
 from torch.nn import functional
-from torch_geometric.utils import scatter, softmax
+from torch_geometric.utils import degree, scatter, softmax
 
 
 class GatedDirectionalConv(geometric.MessagePassing):  # type: ignore[misc]
@@ -41,6 +41,22 @@ class ReversedExtrema(nn.Module):
         parts = [scatter(attention * x[destination], source, dim_size=len(x))]
         parts += [scatter(x[destination], source, dim_size=len(x), reduce=name) for name in ("max", "min")]
         return self.output(torch.cat(parts, dim=1))
+
+
+class InfiniteOnIsolatedNodes(nn.Module):
+    """Its edges read values that are infinite on the nodes without edges."""
+
+    def __init__(self, width: int, _: int) -> None:
+        super().__init__()
+        self.score = nn.Linear(width + 1, 1)
+
+    def forward(self, x: Tensor, edge_index: Tensor) -> Any:
+        source, destination = edge_index
+        inputs = torch.cat([x[source], degree(destination, len(x)).log()[destination, None]], dim=1)
+        similarities = functional.cosine_similarity(x[source], x[destination])[:, None]
+        weights = (self.score(inputs) * similarities).sigmoid()
+        inverse_totals = 1 / scatter(weights, destination, dim_size=len(x))
+        return scatter(weights * inverse_totals[destination] * x[source], destination, dim_size=len(x))
 
 
 class RowFunctions(nn.Module):
@@ -94,6 +110,8 @@ LAYERS = COMMON_LAYERS | {
     ),
     "changing_widths": lambda width, _: geometric.GAT(width, 40, 2, width, heads=4, act="elu"),
     "reversed_extrema": ReversedExtrema,
+    "infinite_on_isolated_nodes": InfiniteOnIsolatedNodes,
+    "changed_self_loops": lambda width, _: geometric.ClusterGCNConv(width, width, diag_lambda=0.3),
     "row_functions": RowFunctions,
 }
 

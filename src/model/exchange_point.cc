@@ -1,6 +1,7 @@
 #include "model/exchange_point.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "model/architecture.h"
 
@@ -10,6 +11,12 @@ void export_rows(const MatrixView& rows, LocalRowId first_row, size_t width, Lar
   for (uint32_t row = 0; row < rows.row_count; ++row) {
     std::copy_n(rows.get_row(row), width, &output[(first_row + row) * width]);
   }
+}
+
+std::span<const uint32_t> list_slots(Tile& tile) {
+  const std::span slots = tile.allocate_values<uint32_t>(tile.get_row_count());
+  std::iota(slots.begin(), slots.end(), tile.get_rows().begin);
+  return slots;
 }
 
 HiddenRows::HiddenRows(const ModelContext& context)

@@ -17,6 +17,9 @@ namespace halograph {
 // Copies fp32 `rows` without their padding to `output`, which has `width` columns, from `first_row` on.
 void export_rows(const MatrixView& rows, LocalRowId first_row, size_t width, LargeVector<float>& output);
 
+// For a tile of consecutive slots.
+std::span<const uint32_t> list_slots(Tile& tile);
+
 // What a hidden layer keeps from the forward pass.
 struct HiddenRows {
   explicit HiddenRows(const ModelContext& context);

@@ -81,7 +81,9 @@ constexpr ElementType make_element_type(std::string_view name) {
 }
 
 constexpr std::array kElementTypes = {make_element_type<float>("F32"), make_element_type<_Float16>("F16"),
-                                      make_element_type<BFloat16>("BF16"), make_element_type<double>("F64")};
+                                      make_element_type<BFloat16>("BF16"), make_element_type<double>("F64"),
+                                      // That of num_batches_tracked in a batch normalization.
+                                      make_element_type<int64_t>("I64")};
 
 // Returns the offset and byte count of the tensor in `data`.
 std::pair<uint64_t, uint64_t> read_tensor(json entry, const TensorLayout& layout, ByteView data,
@@ -94,7 +96,7 @@ std::pair<uint64_t, uint64_t> read_tensor(json entry, const TensorLayout& layout
   const auto* type = std::ranges::find_if(
       kElementTypes, [&](const ElementType& candidate) { return entry["dtype"] == json(candidate.name); });
   if (type == kElementTypes.end()) {
-    refuse_file("has dtype {} for '{}', expected F32, F16, BF16 or F64", entry["dtype"].dump(), layout.key);
+    refuse_file("has dtype {} for '{}', expected F32, F16, BF16, F64 or I64", entry["dtype"].dump(), layout.key);
   }
   const uint64_t byte_count = values.size() * type->byte_count;
   const json& offsets = entry["data_offsets"];

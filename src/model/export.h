@@ -38,7 +38,7 @@ enum class OutputLayer : uint8_t {
 };
 
 // Throws kInvalidArgument, naming the key, unless `file` holds exactly the tensors of `spec`, apart from a
-// new output layer. F16, BF16 and F64 are converted.
+// new output layer. F16, BF16, F64 and I64 are converted.
 std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file,
                                       OutputLayer output_layer = OutputLayer::kFromFile);
 

@@ -1,16 +1,7 @@
-#include <numeric>
-
 #include "model/exchange_point.h"
 
 namespace halograph {
 namespace {
-
-// For a tile of consecutive slots.
-std::span<const uint32_t> list_slots(Tile& tile) {
-  const std::span slots = tile.allocate_values<uint32_t>(tile.get_row_count());
-  std::iota(slots.begin(), slots.end(), tile.get_rows().begin);
-  return slots;
-}
 
 // The rows travel after ReLU and dropout, so the result is that of one partition up to the order of sums.
 class FreshPoint : public ExchangePoint {

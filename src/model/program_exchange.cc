@@ -1,19 +1,12 @@
 #include "model/program_exchange.h"
 
 #include <cstring>
-#include <numeric>
 
+#include "model/exchange_point.h"
 #include "program/operator_kernels.h"
 
 namespace halograph {
 namespace {
-
-// For a tile of consecutive slots.
-std::span<const uint32_t> list_slots(Tile& tile) {
-  const std::span slots = tile.allocate_values<uint32_t>(tile.get_row_count());
-  std::iota(slots.begin(), slots.end(), tile.get_rows().begin);
-  return slots;
-}
 
 // Calls use_tile(RowTile) with the tile's part of `rows`, extended with zeros to `width` columns, and keeps
 // its changes.

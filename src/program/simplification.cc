@@ -9,6 +9,22 @@ namespace {
 
 using enum Opcode;
 
+// Makes `rows` finite on the nodes that are the `endpoint` of none of `edges`. Otherwise a function that
+// moves from the edges to the nodes would multiply infinity by 0 there.
+Term replace_unread_rows(Term rows, Domain edges, uint32_t endpoint) {
+  const Term degree = sum_edges(make_ones(*rows.graph, edges), endpoint);
+  const Term condition = rows->width == 1 ? degree : make_view(degree, {0, 1.0 * rows->width, 0});
+  return apply_operator(kSelect, {condition, rows, make_constant_like(rows, 1)});
+}
+
+// The input of `gather`, with finite unread rows.
+Term make_finite_input(Term gather) {
+  const Term rows = gather.get_input();
+  return gather.graph->may_be_non_finite(rows.id)
+             ? replace_unread_rows(rows, gather->domain, gather->get_integer(0))
+             : rows;
+}
+
 // Adds `value`, as the gather of a node value if all its rows come from one endpoint.
 Term add_hoisted_term(ValueGraph& graph, const Value& value) {
   if (!is_edge_domain(value.domain) || !get_operator(value.opcode).traits.is_total ||
@@ -24,7 +40,7 @@ Term add_hoisted_term(ValueGraph& graph, const Value& value) {
         return add_term(graph, value);
       }
       endpoint = input.attributes;
-      id = input.inputs[0];
+      id = make_finite_input({&graph, id}).id;
     }
   }
   return change_domain(kGather, add_term(graph, node_value), value.domain, endpoint);
@@ -70,23 +86,13 @@ class SumFactorizer {
 
   static constexpr int kMaxDepth = 6;
 
-  // A factor such as the inverse degree may be infinite on a node that no edge reads.
-  Term replace_unread_rows(Term rows, uint32_t endpoint) const {
-    const Term degree = sum_edges(make_ones(*rows.graph, messages_->domain), endpoint);
-    return apply_operator(kSelect, {rows->width == 1 ? degree : make_view(degree, {0, 1.0 * rows->width, 0}),
-                                    rows, make_constant_like(rows, 1)});
-  }
-
   // NOLINTNEXTLINE(misc-no-recursion): the depth is at most kMaxDepth.
   Factors find_factors(Term term, int depth) const {
     Factors factors;
     if (term->domain == Domain::kGlobal) {
       factors[kReceiver] = term;
     } else if (term->opcode == kGather) {
-      const Term rows = term.get_input();
-      factors[term->get_integer(0) == endpoint_ ? kReceiver : kSender] =
-          depth > 0 && term.graph->is_static(rows.id) ? replace_unread_rows(rows, term->get_integer(0))
-                                                      : rows;
+      factors[term->get_integer(0) == endpoint_ ? kReceiver : kSender] = make_finite_input(term);
     } else if (depth < kMaxDepth && term->opcode == kMultiply) {
       factors = find_factors(term.get_input(0), depth + 1);
       std::ranges::transform(factors, find_factors(term.get_input(1), depth + 1), factors.begin(),
@@ -94,7 +100,7 @@ class SumFactorizer {
     } else if (depth < kMaxDepth && term->opcode == kDivide && term.get_input(1)->opcode == kGather &&
                term.get_input(1)->get_integer(0) == endpoint_) {
       factors = find_factors(term.get_input(0), depth + 1);
-      const Term divisor = replace_unread_rows(term.get_input(1).get_input(), endpoint_);
+      const Term divisor = replace_unread_rows(term.get_input(1).get_input(), messages_->domain, endpoint_);
       factors[kReceiver] = (factors[kReceiver] ? factors[kReceiver] : make_constant_like(term, 1)) / divisor;
     } else if (depth < kMaxDepth && term->opcode == kView) {
       std::ranges::transform(find_factors(term.get_input(), depth + 1), factors.begin(), [&](Term factor) {

@@ -1,6 +1,7 @@
 #include "program/value_graph.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/error.h"
 
@@ -17,6 +18,12 @@ ValueId ValueGraph::add_value(const Value& value) {
   is_static_.push_back(value.opcode != Opcode::kTensor && value.opcode != Opcode::kDropout &&
                        value.opcode != Opcode::kTaskLossGradient &&
                        std::ranges::all_of(value.inputs, [&](ValueId input) { return is_static(input); }));
+  using enum Opcode;
+  constexpr std::array kPartialFunctions = {kDivide, kExp, kLog, kSqrt, kPower, kMaxEdges, kSelect};
+  may_be_non_finite_.push_back(
+      std::ranges::count(kPartialFunctions, value.opcode) > 0 ||
+      (value.opcode != kLinear &&
+       std::ranges::any_of(value.inputs, [&](ValueId input) { return may_be_non_finite(input); })));
   values_.push_back(value);
   return ids_[value] = values_.size() - 1;
 }

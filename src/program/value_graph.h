@@ -112,12 +112,17 @@ class ValueGraph {
   // Whether the value is the same in every pass, because it depends on no tensor and no dropout.
   bool is_static(ValueId id) const { return is_static_[id]; }
 
+  // Whether it may be infinite or NaN in a row that the model does not use, as an inverse degree is. The
+  // result of a linear map is not, because such an input row would make the weight's gradient NaN.
+  bool may_be_non_finite(ValueId id) const { return may_be_non_finite_[id]; }
+
   // The ascending IDs of `roots` and of all values on which they depend. Skips kNoValue.
   std::vector<ValueId> list_dependencies(std::span<const ValueId> roots) const;
 
  private:
   std::deque<Value> values_;
   std::vector<bool> is_static_;
+  std::vector<bool> may_be_non_finite_;
   std::map<Value, ValueId> ids_;
 };
 

@@ -48,6 +48,9 @@ class ReversedGradient(torch.autograd.Function):
         (lambda x, _: x + torch.randn_like(x), "aten.randn_like.*random"),
         (lambda x, _: x + x[x[:, 0] > 0].sum(), "aten.index.*by their values"),
         (lambda x, _: x * torch.arange(len(x))[:, None], "aten.mul.*node indices"),
+        (lambda x, _: x * x.detach().numpy().max(), "Tensor.numpy"),
+        (lambda x, _: x + x.data.clamp_(max=100), "aten.clamp_.*through .data"),
+        (lambda x, _: setattr(x, "data", -x), "assignment to Tensor.data"),
         (lambda x, _: x.half().float(), "aten._to_copy.*float16"),
         (lambda x, _: x * x.max(dim=1, keepdim=True).indices, "aten.mul.*indices of a maximum"),
     ],
@@ -64,6 +67,7 @@ def test_unsupported_operator_is_refused_with_its_source_line(function, message,
     [
         (lambda x, _: x / math.sqrt(len(x)), "computes differently on a second graph"),
         (lambda x, _: ReversedGradient.apply(x), "the gradient of linear.bias .* relative error"),
+        (lambda x, _: x if len(x) > 100 else -x, "scores on example_data .* relative error"),
         (lambda x, _: x + DATA.x, "parameter per node"),
         (lambda x, _: (x, x), "forward returns tuple"),
         (lambda x, _: x.mean(dim=0), r"forward returns the shape \[4\]"),
@@ -87,6 +91,7 @@ def test_cached_graph_is_refused(has_run, tmp_path):
 @pytest.mark.parametrize(
     ("loss", "message"),
     [
+        (lambda scores, labels: scores[:, 0] / labels.sum(), "each row by itself"),
         (functional.cross_entropy, "reduction='none'"),
         (lambda scores, labels, weights: scores[:, 0] * labels * weights, "no sample weights"),
     ],
@@ -94,6 +99,41 @@ def test_cached_graph_is_refused(has_run, tmp_path):
 def test_loss_of_another_form_is_refused(loss, message, tmp_path):
     with pytest.raises(halograph.UnsupportedModelError, match=message):
         halograph.export_model(geometric.nn.GCNConv(4, 4), DATA, tmp_path, loss=loss)
+
+
+class GatedModel(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.linear, self.gate = torch.nn.Linear(4, 4), torch.nn.Parameter(torch.zeros(4))
+        self.function, self.call_count, self.increment = torch.tanh, 0, 0
+
+    def forward(self, x, pos=None):
+        self.call_count += self.increment
+        return (x if pos is None else pos) + self.gate * self.function(self.linear(x))
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        (lambda module, _: setattr(module, "function", ReversedGradient.apply), "the gradient of linear"),
+        (lambda module, _: module.gate.register_hook(torch.neg), "gate has a gradient hook"),
+        (lambda module, _: setattr(module, "increment", 1), "attribute call_count"),
+        (lambda module, _: setattr(module.gate, "data", module.linear.bias.data), "share memory"),
+        (lambda module, _: module.register_buffer("seed", torch.tensor(123456789)), "seed has an integer"),
+        (lambda _, data: setattr(data, "pos", data.x), "parameter 'pos'"),
+    ],
+)
+def test_behavior_that_one_trace_would_hide_is_refused(change, message, tmp_path):
+    module, data = GatedModel(), DATA.clone()
+    halograph.export_model(module, data, tmp_path)
+    change(module, data)
+    with pytest.raises(halograph.UnsupportedModelError, match=message):
+        halograph.export_model(module, data, tmp_path)
+
+
+def test_module_that_amplifies_rounding_errors_is_accepted(tmp_path):
+    module = FunctionModel(lambda x, _: (1e6 * functional.silu(x)).sin())
+    assert (halograph.export_model(module, DATA, tmp_path) / "program.json").exists()
 
 
 def test_export_changes_neither_the_module_nor_the_random_state(tmp_path):

@@ -234,6 +234,19 @@ def test_run_directory_serves_prediction_and_fine_tuning(dataset, shared_cluster
         halograph.Results(run.path).load_model()
 
 
+def test_large_program_resumes_and_replays(dataset, shared_cluster, run_job, tmp_path):
+    model = halograph.export_model(build_dropout_model(), DATA, tmp_path / "model")
+    (model / "program.json").write_text((model / "program.json").read_text().ljust(128 << 10))
+    job_id = shared_cluster.submit_job(dataset, 4, "--model", model, "--steps", 2)
+    saved = shared_cluster.finish_job(job_id, tmp_path / "saved", "--checkpoint")
+    run = run_job(dataset, "--model", model, "--steps", 4)
+
+    assert run_job(dataset, "--resume-from", saved.path, "--steps", 4).read_digest() == run.read_digest()
+    assert run_job(dataset, "--replay", run.path, "--model", model).read_digest() == run.read_digest()
+    result = shared_cluster.run_command("submit", dataset, "--replay", run.path, exit_status=1)
+    assert "needs --model DIR" in result.stderr
+
+
 def test_planned_memory_has_no_term_of_edges_times_width(tmp_path):
     def plan_memory(width, edge_count):
         module = user_models.build_model("transformer", DATA.num_features, 3, CLASS_COUNT, width)

@@ -19,6 +19,10 @@ namespace halograph {
 namespace {
 
 void attach_replay_record(Submission& submission) {
+  if (is_captured(submission.config) && submission.initial_model_state.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the replay of a captured model needs --model DIR or --initial-weights, as its job did");
+  }
   const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
   if (dataset.checksum != submission.replay->dataset_checksum) {
     throw_error(ErrorCode::kInvalidArgument, "the dataset has checksum {}, but the replayed job's had {}",

@@ -136,8 +136,9 @@ JobConfig merge_checkpoint_config(const JobConfig& requested, const JobConfig& s
   std::vector<std::string> differences;
   for (const auto& [key, value] : new_values.items()) {
     if (value != saved_values.at(key) && std::ranges::count(kChangeableSettings, key) == 0) {
-      differences.push_back(
-          fmt::format("{} is {:.200}, not {:.200}", key, saved_values.at(key).dump(), value.dump()));
+      differences.push_back(key == "program" ? "the captured model is another one"
+                                             : fmt::format("{} is {:.200}, not {:.200}", key,
+                                                           saved_values.at(key).dump(), value.dump()));
     }
   }
   if (!differences.empty()) {

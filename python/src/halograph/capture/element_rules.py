@@ -27,6 +27,7 @@ FORMULAS: dict[str, Callable[..., Symbol]] = {
     "log1p": lambda apply, x: apply("log", apply("add", x, 1)),
     "log2": lambda apply, x: apply("divide", apply("log", x), math.log(2)),
     "log10": lambda apply, x: apply("divide", apply("log", x), math.log(10)),
+    "xlogy": lambda apply, x, y: apply("multiply", x, apply("log", apply("select", x, y, 1))),
     "sin": lambda apply, x: apply("sin", x),
     "cos": lambda apply, x: apply("cos", x),
     "sigmoid": lambda apply, x: apply("sigmoid", x),
@@ -76,6 +77,9 @@ def divide_elements(call: Call, left: Operand, right: Operand, rounding_mode: st
 @register_rule("pow")
 def raise_to_power(call: Call, base: Operand, exponent: Operand) -> Symbol:
     apply = call.context.apply_operator
+    if isinstance(exponent, Symbol) and exponent.rank == 0:
+        value = call.context.builder.values[call.context.build_value(exponent.references)]
+        exponent = value.attributes[0] if value.operator == "constant" else exponent
     if isinstance(exponent, Symbol):
         power = apply("exp", apply("multiply", apply("log", apply("select", base, base, 1)), exponent))
         return apply("select", base, power, apply("equal", exponent, 0))

@@ -1,10 +1,12 @@
 """Captures a module on two graphs, verifies the program and writes the model's directory."""
 
+import contextlib
 import copy
 import inspect
 import itertools
 import json
 import traceback
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -12,10 +14,11 @@ import safetensors.torch
 import torch
 
 from ..errors import InputError, UnsupportedModelError
+from .module_checks import require_equal_attributes, require_plain_tensors
 from .recording import LossFunction, Recorder, Recording, select_arguments
-from .sample_graph import SampleGraph, generate_sample_graphs
+from .sample_graph import SampleGraph, generate_sample_graphs, select_example_subgraph
 from .tracer import describe_location
-from .verification import verify_recording
+from .verification import verify_evaluation, verify_recording
 
 MAX_PROGRAM_BYTES = 128 << 10
 
@@ -40,7 +43,18 @@ def require_loss_signature(loss: LossFunction) -> None:
         ) from None
 
 
+@torch.no_grad()
+def perturb_parameters(module: torch.nn.Module) -> None:
+    """A gate that starts near 0 would hide all that it multiplies. Other parameters keep their signs."""
+    for parameter in module.parameters():
+        if parameter.requires_grad and parameter.abs().max() < 0.01:
+            parameter.uniform_(0.05, 0.2)
+        elif parameter.requires_grad:
+            parameter.mul_(torch.empty_like(parameter).uniform_(0.9, 1))
+
+
 def record_on_graph(module: torch.nn.Module, loss: LossFunction | None, graph: SampleGraph) -> Recording:
+    perturb_parameters(module)
     try:
         return Recorder(module, loss, graph).record_program()
     except UnsupportedModelError:
@@ -63,9 +77,44 @@ def require_equal_programs(first: dict[str, Any], second: dict[str, Any]) -> Non
         )
 
 
+@contextlib.contextmanager
+def use_default_dtype(dtype: torch.dtype) -> Iterator[None]:
+    previous_dtype = torch.get_default_dtype()
+    torch.set_default_dtype(dtype)
+    try:
+        yield
+    finally:
+        torch.set_default_dtype(previous_dtype)
+
+
+def copy_module(module: torch.nn.Module) -> torch.nn.Module:
+    return copy.deepcopy(module).to("cpu", torch.get_default_dtype())
+
+
+def record_twice(
+    module: torch.nn.Module, example_data: Any, loss: LossFunction | None, widths: set[int]
+) -> Recording:
+    """One copy of `module` runs on two graphs, which reveals what it keeps from the first."""
+    traced_module = copy_module(module)
+    with torch.random.fork_rng(devices=[]):
+        torch.default_generator.manual_seed(0)
+        graphs = generate_sample_graphs(example_data, widths, has_labels=loss is not None)
+        first, second = (record_on_graph(traced_module, loss, next(graphs)) for _ in range(2))
+    require_equal_attributes(module, traced_module)
+    require_equal_programs(first.program, second.program)
+    return second
+
+
+def verify_program(module: torch.nn.Module, example_data: Any, recording: Recording) -> None:
+    verify_recording(recording)
+    verify_evaluation(copy_module(module), recording.program, select_example_subgraph(example_data))
+
+
+@torch.enable_grad()
+@use_default_dtype(torch.float32)
 def capture_model(module: torch.nn.Module, example_data: Any, loss: LossFunction | None) -> str:
     """Returns the text of the verified program."""
-    for name in ["x", "y"] if loss is not None else ["x"]:
+    for name in ["x", "edge_index", *([] if loss is None else ["y"])]:
         if getattr(example_data, name, None) is None:
             raise UnsupportedModelError(
                 f"example_data has no attribute {name}, expected a Data object with it"
@@ -73,20 +122,20 @@ def capture_model(module: torch.nn.Module, example_data: Any, loss: LossFunction
     if loss is not None:
         require_loss_signature(loss)
     initialize_lazy_tensors(module, example_data)
-    widths = set(example_data.x.shape[1:])
-    for key, tensor in module.state_dict().items():
-        if not isinstance(tensor, torch.Tensor) or tensor.numel() == 0:
-            raise UnsupportedModelError(f"the state_dict entry {key} is not a tensor with elements")
-        widths.update(tensor.shape)
-    # One copy runs on both graphs, which reveals what it keeps from the first.
-    traced_module = copy.deepcopy(module).cpu().float()
-    with torch.random.fork_rng(devices=[]), torch.enable_grad():
-        torch.default_generator.manual_seed(0)
-        graphs = generate_sample_graphs(example_data, widths, has_labels=loss is not None)
-        first, second = (record_on_graph(traced_module, loss, next(graphs)) for _ in range(2))
-        require_equal_programs(first.program, second.program)
-        verify_recording(second)
-    text = json.dumps(second.program, separators=(",", ":"))
+    require_plain_tensors(module)
+    widths = set(example_data.x.shape[1:]).union(*(tensor.shape for tensor in module.state_dict().values()))
+    recording = record_twice(module, example_data, loss, widths)
+    try:
+        verify_program(module, example_data, recording)
+    except UnsupportedModelError as error:
+        # A deep model can amplify rounding errors beyond any useful tolerance. This second check does not
+        # replace the first, because a module may require float32, or derive constants from its type.
+        with use_default_dtype(torch.float64):
+            try:
+                verify_program(module, example_data, record_twice(module, example_data, loss, widths))
+            except UnsupportedModelError:
+                raise error from None
+    text = json.dumps(recording.program, separators=(",", ":"))
     if len(text) > MAX_PROGRAM_BYTES:
         raise UnsupportedModelError(
             f"the program has {len(text)} bytes, expected at most {MAX_PROGRAM_BYTES}; use fewer layers"

@@ -194,6 +194,20 @@ def scatter_rows(
     return result if include_self or "node" in index.domains else apply("select", count, result, target)
 
 
+def replace_domains(call: Call, target: Symbol, mask: Symbol, rows: Symbol) -> Symbol:
+    """Assigns `rows` to the whole domains that `mask` selects, such as the appended self-loops."""
+    context, parts, replacements = call.context, [], iter(rows.split_domains())
+    for part, mask_part in zip(target.split_domains(), mask.split_domains(), strict=True):
+        condition = context.build_value(mask_part.references)
+        if context.builder.is_constant(condition, 1):
+            parts.append(context.align_operands(part, next(replacements))[1])
+        elif context.builder.is_constant(condition, 0):
+            parts.append(part)
+        else:
+            raise UnsupportedOperationError("it assigns to some of the graph's own edges")
+    return join_domains(parts)
+
+
 @register_rule("index_put")
 def assign_rows(
     call: Call, target: Symbol, indices: Sequence[Symbol | None], rows: Symbol, accumulates: bool = False
@@ -210,6 +224,8 @@ def assign_rows(
         return call.context.apply_operator("select", index, rows, target)
     if accumulates:
         return add_rows(call, target, axis, index, rows)
+    if index.dtype == torch.bool:
+        return replace_domains(call, target, index, rows)
     if index.domains != ("loop",):
         raise UnsupportedOperationError("it assigns by index, which only the weights of self-loops may do")
     # PyTorch does not define which of a node's self-loops is assigned last.

@@ -8,6 +8,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from .program import INFINITY
 from .sample_graph import SampleGraph
 
 # The arguments are the inputs, then the attributes.
@@ -18,8 +19,8 @@ ROW_FUNCTIONS: dict[str, Callable[..., Tensor]] = {
     "multiply": torch.multiply,
     "divide": torch.divide,
     "maximum": torch.maximum,
-    "greater": lambda left, right: (left > right).float(),
-    "equal": lambda left, right: (left == right).float(),
+    "greater": lambda left, right: (left > right).type_as(left),
+    "equal": lambda left, right: (left == right).type_as(left),
     "select": lambda condition, left, right: torch.where(condition != 0, left, right),
     "exp": torch.exp,
     "log": torch.log,
@@ -82,11 +83,13 @@ class Interpreter:
         if operator == "tensor":
             return self._tensors[int(attributes[0])].reshape(1, -1)
         if operator == "constant":
-            return torch.tensor([attributes], dtype=torch.float64).float()
+            return torch.tensor(
+                [[number * math.inf if abs(number) == INFINITY else number for number in attributes]]
+            )
         if operator == "training_mask":
             return torch.ones(self._graph.node_count, 1)
         rows = self._graph.tensors[INPUT_NAMES[operator]]
-        rows = rows.reshape(len(rows), -1).float()
+        rows = rows.reshape(len(rows), rows.shape[1:].numel()).to(torch.get_default_dtype())
         return rows if domain == "node" else rows[self._graph.select_edges(domain)]
 
     def _transform_rows(

@@ -29,11 +29,17 @@ class ProgramBuilder:
     def __init__(self) -> None:
         self.values: list[Value] = []
         self._indices: dict[Value, int] = {}
+        # Set while a loss is traced, whose sums would include the labels of other splits.
+        self.forbids_row_sums = False
 
     def add_value(self, value: Value) -> int:
         if any(self.values[index].operator in GRAPH_STRUCTURE for index in value.inputs):
             raise UnsupportedOperationError(
                 "it computes with node indices, which may only gather, scatter and select self-loops"
+            )
+        if value.operator == "sum_rows" and self.forbids_row_sums:
+            raise UnsupportedOperationError(
+                "a loss must compute each row by itself, as with reduction='none'"
             )
         if value not in self._indices:
             self._indices[value] = len(self.values)

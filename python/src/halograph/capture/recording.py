@@ -2,7 +2,7 @@
 
 import dataclasses
 import inspect
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Any, TypeAlias
 
 import torch
@@ -14,7 +14,7 @@ from .interpreter import INPUT_NAMES
 from .program import DESTINATION, SOURCE, Value
 from .sample_graph import SampleGraph
 from .symbols import Symbol, SymbolicContext, make_references
-from .tracer import DropoutMode, Tracer
+from .tracer import FunctionMode, Tracer
 
 FORMAT_VERSION = 1
 
@@ -34,14 +34,26 @@ class Recording:
     outputs: dict[tuple[str, str], Tensor]
 
 
-def select_arguments(module: torch.nn.Module, inputs: dict[str, Tensor]) -> dict[str, Any]:
+class UnsupportedDataAttribute:
+    """Any use of it as a tensor fails with this name."""
+
+
+def select_arguments(
+    module: torch.nn.Module, inputs: dict[str, Tensor], other_names: Collection[str] = ()
+) -> dict[str, Any]:
+    """`other_names` are attributes of the example that no dataset has. They must not appear as None."""
     arguments: dict[str, Any] = {}
     for name, parameter in inspect.signature(module.forward).parameters.items():
         is_variadic = parameter.kind in (parameter.VAR_POSITIONAL, parameter.VAR_KEYWORD)
         if name in inputs:
             arguments[name] = inputs[name]
         elif name == "data":
-            arguments[name] = Data(**inputs)
+            arguments[name] = Data(**inputs, **dict.fromkeys(other_names, UnsupportedDataAttribute()))
+        elif name in other_names:
+            raise UnsupportedModelError(
+                f"forward has the parameter {name!r}, which example_data has but a dataset does not; make it "
+                "columns of x or edge_attr, or remove it from example_data"
+            )
         elif parameter.default is parameter.empty and not is_variadic:
             raise UnsupportedModelError(
                 f"forward has the parameter {name!r}, expected 'data' or one of the attributes "
@@ -123,8 +135,8 @@ class Recorder:
         self._module.train(mode == "training")
         inputs = self._bind_inputs()
         labels = inputs.pop("y", None)
-        arguments = select_arguments(self._module, inputs)
-        with DropoutMode(), self._tracer:
+        arguments = select_arguments(self._module, inputs, self._graph.other_names)
+        with FunctionMode(self._tracer), self._tracer:
             scores = self._module(**arguments)
         self._add_output(mode, "scores", scores)
         if self._loss is None:
@@ -136,8 +148,10 @@ class Recorder:
             mask_symbol = Symbol(make_references(mask, [1] * symbol.rank), 0, ("node",))
             symbol = self._context.apply_operator("select", mask_symbol, symbol, 0)
         self._tracer.bind_symbol(scores, symbol)
-        with self._tracer:
+        self._builder.forbids_row_sums = True
+        with FunctionMode(self._tracer), self._tracer:
             losses = self._loss(scores, labels)
+        self._builder.forbids_row_sums = False
         self._add_output(mode, "losses", losses)
 
     def _add_output(self, mode: str, name: str, output: object) -> None:

@@ -84,7 +84,7 @@ def compute_mean(call: Call, symbol: Symbol, axes: Axes = None, keeps_axes: bool
 
 @register_rule("var")
 def compute_variance(
-    call: Call, symbol: Symbol, axes: Axes = None, *, correction: float | None = None, keepdim: bool = False
+    call: Call, symbol: Symbol, axes: Axes = None, correction: float | None = None, keepdim: bool = False
 ) -> Symbol:
     apply = call.context.apply_operator
     centered = apply("subtract", symbol, compute_mean(call, symbol, axes, keeps_axes=True))
@@ -120,9 +120,15 @@ def compute_extremum(
     call: Call, symbol: Symbol, axes: Axes = None, keeps_axes: bool = False
 ) -> Symbol | tuple[Symbol, None]:
     apply, sign = call.context.apply_operator, 1 if call.name.endswith("max") else -1
-    maximum = reduce_axes(call, "max_columns", apply("multiply", symbol, sign), axes, keeps_axes)
-    result = apply("multiply", maximum, sign)
-    return (result, None) if isinstance(call.result, tuple) else result
+    candidates = apply("multiply", symbol, sign)
+    if not isinstance(axes, int):
+        return apply("multiply", reduce_axes(call, "max_columns", candidates, axes, keeps_axes), sign)
+    # With indices, only the first of equal elements gets the gradient.
+    is_extremum = apply("equal", candidates, reduce_axes(call, "max_columns", candidates, axes, keeps_axes=True))
+    priorities = torch.arange(symbol.references.shape[axes], 0, -1).view(-1, *[1] * (symbol.rank - 1 - axes % symbol.rank))
+    ranks = apply("multiply", is_extremum, call.context.make_constant(priorities))
+    is_first = apply("equal", ranks, reduce_axes(call, "max_columns", ranks, axes, keeps_axes=True))
+    return compute_sum(call, apply("select", is_first, symbol, 0), axes, keeps_axes), None
 
 
 def standardize_elements(

@@ -10,6 +10,9 @@ from torch import Tensor
 
 from ..errors import UnsupportedModelError
 
+MAX_EXAMPLE_NODE_COUNT = 20_000
+MAX_EXAMPLE_EDGE_COUNT = 20_000
+
 
 @dataclasses.dataclass
 class SampleGraph:
@@ -18,6 +21,8 @@ class SampleGraph:
     node_count: int
     # By the name of the attribute of `Data`.
     tensors: dict[str, Tensor]
+    # The example's tensors that a module cannot read.
+    other_names: Collection[str] = ()
 
     def select_edges(self, domain: str) -> Tensor:
         """Returns the mask of the edges of `domain`."""
@@ -50,8 +55,12 @@ def sample_rows(example_data: Any, name: str, row_count: int) -> Tensor:
         rows = rows[is_labeled.reshape(len(rows), -1).any(dim=1)]
     if len(rows) == 0:
         raise UnsupportedModelError(f"example_data.{name} has no rows with values")
-    rows = rows[torch.randint(len(rows), (row_count,))]
-    return rows.float() if rows.is_floating_point() else rows
+    return select_rows(rows, torch.randint(len(rows), (row_count,)))
+
+
+def select_rows(tensor: Tensor, indices: Tensor) -> Tensor:
+    rows = tensor.detach().cpu().to_dense()[indices]
+    return rows.to(torch.get_default_dtype()) if rows.is_floating_point() else rows
 
 
 def generate_sample_graphs(
@@ -59,6 +68,8 @@ def generate_sample_graphs(
 ) -> Iterator[SampleGraph]:
     """Yields graphs of rising sizes. The tracer recognizes an axis of nodes or edges by its size, so no such
     size divides one of `widths`."""
+    tensor_names = {name for name, value in example_data if isinstance(value, Tensor)}
+    other_names = tensor_names - {"x", "edge_index", "edge_weight", "edge_attr"}
     for index in itertools.count():
         node_count, non_loop_count, loop_count = 211 + 46 * index, 787 + 94 * index, 109 + 22 * index
         edge_count = non_loop_count + loop_count
@@ -73,5 +84,20 @@ def generate_sample_graphs(
             if getattr(example_data, name, None) is not None
         }
         yield SampleGraph(
-            node_count, {"edge_index": generate_edges(node_count, non_loop_count, loop_count), **tensors}
+            node_count,
+            {"edge_index": generate_edges(node_count, non_loop_count, loop_count), **tensors},
+            other_names,
         )
+
+
+def select_example_subgraph(example_data: Any) -> SampleGraph:
+    """Returns the example's first nodes, with the first edges among them."""
+    node_count = min(len(example_data.x), MAX_EXAMPLE_NODE_COUNT)
+    edge_index = example_data.edge_index.cpu().long()
+    edges = (edge_index < node_count).all(dim=0).nonzero().flatten()[:MAX_EXAMPLE_EDGE_COUNT]
+    tensors = {
+        name: select_rows(getattr(example_data, name), indices)
+        for name, indices in {"x": torch.arange(node_count), "edge_weight": edges, "edge_attr": edges}.items()
+        if getattr(example_data, name, None) is not None
+    }
+    return SampleGraph(node_count, {"edge_index": edge_index[:, edges], **tensors})

@@ -1,5 +1,6 @@
 """Runs a module in PyTorch, and follows each ATen operator with its rule."""
 
+import contextlib
 import dataclasses
 import traceback
 from collections.abc import Iterable
@@ -10,6 +11,7 @@ import torch
 import torch_geometric
 from torch import Tensor
 from torch._decomp import decomposition_table
+from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves, tree_map_only
@@ -24,7 +26,7 @@ from .symbols import Symbol, SymbolicContext
 
 def describe_location(stack: Iterable[traceback.FrameSummary]) -> str:
     """Names the innermost line of the user's code, and that of PyTorch Geometric if it is deeper."""
-    internal_directories = (f"{Path(torch.__file__).parent}/", f"{Path(__file__).parent}/")
+    internal_directories = (f"{Path(torch.__file__).parent}/", f"{Path(__file__).parent}/", contextlib.__file__)
     lines: list[str] = []
     for frame in reversed(list(stack)):
         if frame.filename.startswith(internal_directories):
@@ -40,17 +42,6 @@ def describe_location(stack: Iterable[traceback.FrameSummary]) -> str:
     return "".join(lines)
 
 
-class DropoutMode(TorchFunctionMode):
-    """Makes dropout one operator. On the CPU, PyTorch composes it of a random mask and two products."""
-
-    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        kwargs = kwargs or {}
-        if func is not torch.nn.functional.dropout or not kwargs["training"] or kwargs["p"] == 0:
-            return func(*args, **kwargs)
-        result = torch.native_dropout(args[0], kwargs["p"], True)[0]
-        return args[0].copy_(result) if kwargs["inplace"] else result
-
-
 class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
     def __init__(self, context: SymbolicContext) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
@@ -58,6 +49,8 @@ class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         # By the ID of a tensor, which the entry keeps alive. None marks a result that no rule computes.
         self._entries: dict[int, tuple[Tensor, Symbol | None]] = {}
         self._is_decomposing = False
+        # The addresses of the references of detached tensors, which do not alias those of their originals.
+        self._detached_addresses: set[int] = set()
 
     def bind_symbol(self, tensor: Tensor, symbol: Symbol | None) -> None:
         self._entries[id(tensor)] = (tensor, symbol and dataclasses.replace(symbol, dtype=tensor.dtype))
@@ -73,6 +66,9 @@ class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         if symbol is None:
             raise UnsupportedOperationError("it reads a secondary result, such as the indices of a maximum")
         return symbol
+
+    def is_constant(self, tensor: Tensor) -> bool:
+        return id(tensor) not in self._entries or self._is_global_constant(self.get_symbol(tensor))
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         is_nested = self._is_decomposing
@@ -102,10 +98,25 @@ class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         if name not in RULES:
             return self._trace_without_rule(function, arguments, options)
         call = Call(self.context, name, function, function(*arguments, **options))
-        results = RULES[name](call, *symbols, **option_symbols)
+        try:
+            results = RULES[name](call, *symbols, **option_symbols)
+        except (TypeError, ValueError, RuntimeError) as error:
+            raise UnsupportedOperationError(f"its rule does not support these arguments ({error})") from error
+        if name == "detach" and (arguments[0].requires_grad or self._is_decomposing):
+            self._detached_addresses.add(results.references.untyped_storage().data_ptr())
+        elif name == "detach":
+            results = symbols[0]
         if not torch.is_grad_enabled() and not function.is_view:
             results = tree_map_only(Symbol, lambda symbol: stop_gradient(call, symbol), results)
         if function.overloadpacket.__name__ != name and torch.Tag.inplace_view not in function.tags:
+            if symbols[0].references.untyped_storage().data_ptr() in self._detached_addresses:
+                raise UnsupportedOperationError("it changes a tensor with a gradient through .data or detach")
+            if not torch.is_grad_enabled() and arguments[0].requires_grad:
+                # Autograd does not see the update, so the tensor keeps its earlier derivative.
+                apply = self.context.apply_operator
+                results = apply(
+                    "add", results, apply("subtract", symbols[0], stop_gradient(call, symbols[0]))
+                )
             symbols[0].references.copy_(self.context.align_operands(symbols[0], results)[1].references)
         else:
             for tensor, symbol in zip(tree_leaves(call.result), tree_leaves(results), strict=True):
@@ -113,7 +124,7 @@ class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         return call.result
 
     def _trace_without_rule(self, function: Any, arguments: Any, options: Any) -> Any:
-        if torch.Tag.nondeterministic_seeded in function.tags:
+        if torch.Tag.nondeterministic_seeded in function.tags and "attention" not in function.name():
             raise UnsupportedOperationError("it draws random numbers, which only dropout may do")
         symbols = [
             self.get_symbol(leaf) for leaf in tree_leaves((arguments, options)) if isinstance(leaf, Tensor)
@@ -135,3 +146,29 @@ class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
     def _is_global_constant(self, symbol: Symbol) -> bool:
         values = self.context.list_values(symbol)
         return symbol.row_axis is None and all(value.operator == "constant" for value in values)
+
+
+class FunctionMode(TorchFunctionMode):
+    """Handles the functions whose ATen operators do not show what they do."""
+
+    def __init__(self, tracer: Tracer) -> None:
+        super().__init__()
+        self._tracer = tracer
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs = kwargs or {}
+        if func is functional.dropout and kwargs["training"] and kwargs["p"] > 0:
+            result = torch.native_dropout(args[0], kwargs["p"], True)[0]
+            return args[0].copy_(result) if kwargs["inplace"] else result
+        if func is functional.one_hot and (class_count := [*args[1:], *kwargs.values(), -1][0]) > 0:
+            return (args[0].unsqueeze(-1) == torch.arange(class_count)).long()
+        is_conversion = func in (Tensor.numpy, Tensor.tolist, Tensor.__array__)
+        if func == vars(torch._C.TensorBase)["data"].__set__ or (
+            is_conversion and not self._tracer.is_constant(args[0])
+        ):
+            operation = f"Tensor.{func.__name__}" if is_conversion else "an assignment to Tensor.data"
+            raise UnsupportedModelError(
+                f"cannot capture {operation}, because it bypasses PyTorch's operators:"
+                f"{describe_location(traceback.extract_stack())}"
+            )
+        return func(*args, **kwargs)

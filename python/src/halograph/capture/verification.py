@@ -1,20 +1,20 @@
 """Compares a program with the module from which it was recorded."""
 
+import copy
+from typing import Any
+
 import torch
 from torch import Tensor
 
 from ..errors import UnsupportedModelError
 from .interpreter import Interpreter
-from .recording import Recording
+from .recording import Recording, select_arguments
+from .sample_graph import SampleGraph
 
-OUTPUT_TOLERANCE = 1e-3
-# Rounding can move a ReLU's input across 0, which changes a gradient on a small graph by up to this share.
-GRADIENT_TOLERANCE = 0.02
+TOLERANCE = 1e-3
 
 
-def require_close(
-    subject: str, actual: Tensor, expected: Tensor, tolerance: float, min_norm: float = 1e-6
-) -> None:
+def require_close(subject: str, actual: Tensor, expected: Tensor, min_norm: float = 1e-6) -> None:
     actual, expected = actual.detach().flatten().double(), expected.detach().flatten().double()
     if not expected.isfinite().all():
         raise UnsupportedModelError(
@@ -22,40 +22,41 @@ def require_close(
             "edges, self-loops and rows of example_data"
         )
     error = float(torch.dist(actual, expected)) / max(float(torch.linalg.vector_norm(expected)), min_norm)
-    if not error <= tolerance:
+    if not error <= TOLERANCE:
         raise UnsupportedModelError(
             f"{subject} of the captured program has a relative error of {error:.2g}, expected at most "
-            f"{tolerance}; the module may have a custom autograd.Function or a gradient hook, or compute "
-            "outside PyTorch"
+            f"{TOLERANCE}; the module may have a custom autograd.Function or a gradient hook, compute "
+            "outside PyTorch, or depend on the graph's size or the order of its edges"
         )
 
 
 def compute_gradients(output: Tensor, direction: Tensor, tensors: list[Tensor]) -> tuple[Tensor, ...]:
     if not output.requires_grad:
         return tuple(map(torch.zeros_like, tensors))
-    return torch.autograd.grad(output.flatten(), tensors, direction, materialize_grads=True)
+    try:
+        return torch.autograd.grad(output.flatten(), tensors, direction, materialize_grads=True)
+    except RuntimeError as error:
+        raise UnsupportedModelError(f"PyTorch cannot compute the module's gradients: {error}") from error
 
 
 def verify_recording(recording: Recording) -> None:
     """Raises UnsupportedModelError unless the outputs, the updated buffers and the gradients agree."""
     program = recording.program
-    tensors = [tensor.float().requires_grad_() for tensor in recording.initial_tensors]
+    tensors = [tensor.to(torch.get_default_dtype()).requires_grad_() for tensor in recording.initial_tensors]
     values = Interpreter(recording.graph, tensors, recording.dropout_masks).evaluate_values(program["values"])
     for (mode, name), output in recording.outputs.items():
-        require_close(
-            f"the tensor of {name} in {mode} mode", values[program[mode][name]], output, OUTPUT_TOLERANCE
-        )
+        require_close(f"the tensor of {name} in {mode} mode", values[program[mode][name]], output)
     for entry, initial, final in zip(program["tensors"], tensors, recording.final_tensors, strict=True):
         if "alias_of" not in entry:
             actual = values[entry["update"]] if "update" in entry else initial
-            require_close(f"{entry['key']} after a step", actual, final, OUTPUT_TOLERANCE)
+            require_close(f"{entry['key']} after a step", actual, final)
 
     name = "losses" if "losses" in program["training"] else "scores"
     output = recording.outputs["training", name]
     if not output.requires_grad:
         raise UnsupportedModelError(f"the {name} depend on no trainable parameter")
     indices = [index for index, entry in enumerate(program["tensors"]) if "trainable" in entry]
-    direction = torch.randn(output.numel())
+    direction = torch.randn(output.numel(), generator=torch.Generator().manual_seed(0))
     expected_gradients = compute_gradients(
         output, direction, [recording.final_tensors[index] for index in indices]
     )
@@ -68,4 +69,18 @@ def verify_recording(recording: Recording) -> None:
     )
     for index, actual, expected in zip(indices, gradients, expected_gradients, strict=True):
         subject = f"the gradient of {program['tensors'][index]['key']}"
-        require_close(subject, actual, expected, GRADIENT_TOLERANCE, min_norm)
+        require_close(subject, actual, expected, min_norm)
+
+
+def verify_evaluation(module: torch.nn.Module, program: dict[str, Any], graph: SampleGraph) -> None:
+    """Compares the scores on a graph that was not traced, unless they are random or not finite."""
+    entries = program["values"][: program["evaluation"]["scores"] + 1]
+    tensors = [tensor.to(torch.get_default_dtype()) for _, tensor in sorted(module.state_dict().items())]
+    with torch.no_grad():
+        expected = module.eval()(**select_arguments(module, copy.deepcopy(graph.tensors)))
+        if expected.isfinite().all() and all(entry[0] != "dropout" for entry in entries):
+            labeled_graph = SampleGraph(
+                graph.node_count, graph.tensors | {"y": torch.zeros(graph.node_count)}
+            )
+            actual = Interpreter(labeled_graph, tensors, []).evaluate_values(entries)[-1]
+            require_close("the tensor of scores on example_data", actual, expected)
