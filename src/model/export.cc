@@ -96,7 +96,8 @@ std::pair<uint64_t, uint64_t> read_tensor(json entry, const TensorLayout& layout
   const auto* type = std::ranges::find_if(
       kElementTypes, [&](const ElementType& candidate) { return entry["dtype"] == json(candidate.name); });
   if (type == kElementTypes.end()) {
-    refuse_file("has dtype {} for '{}', expected F32, F16, BF16, F64 or I64", entry["dtype"].dump(), layout.key);
+    refuse_file("has dtype {} for '{}', expected F32, F16, BF16, F64 or I64", entry["dtype"].dump(),
+                layout.key);
   }
   const uint64_t byte_count = values.size() * type->byte_count;
   const json& offsets = entry["data_offsets"];

@@ -18,8 +18,11 @@ int64_t get_setting_maximum(std::string_view name) {
 
 void require_equal_counts(std::string_view subject, uint32_t model_count, uint32_t dataset_count) {
   if (model_count != 0 && model_count != dataset_count) {
-    throw_error(ErrorCode::kInvalidArgument, "the captured model has {} {}, but the dataset has {}",
-                model_count, subject, dataset_count);
+    throw_error(ErrorCode::kInvalidArgument, "the captured model has {} {}, but the dataset has {}{}",
+                model_count, subject, dataset_count,
+                subject == "outputs" && model_count == 1 && dataset_count == 2
+                    ? "; for a single logit, prepare it with --task multilabel"
+                    : "");
   }
 }
 

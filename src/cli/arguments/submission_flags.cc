@@ -38,18 +38,13 @@ void attach_replay_record(Submission& submission) {
   submission.initial_model_state = serialize_message(state);
 }
 
-void attach_captured_weights(const std::filesystem::path& model_directory, bool is_standardize_given,
-                             Submission& submission) {
-  const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
-  const ModelSpec spec = make_model_spec(submission.config, dataset);
-  validate_model_spec(spec);
-  submission.initial_model_state =
-      make_initial_model_state(spec, read_weights_file(spec, model_directory / kCapturedWeightsFileName));
-  if (!is_standardize_given && spec.standardization != dataset.standardization) {
-    print_notice(
-        "warning: the dataset has badly scaled columns, which a captured model receives as they are; scale "
-        "them in the module or the dataset");
-  }
+// A captured model replaces the built-in one that the keys of its weights may suggest.
+nlohmann::json read_initial_architecture(const std::filesystem::path& weights_path,
+                                         const nlohmann::json& settings) {
+  const nlohmann::json architecture = read_architecture(weights_path);
+  return settings.value("model", nlohmann::json()) == kProgramModel && !architecture.contains("program")
+             ? nlohmann::json{{"standardize", "off"}}
+             : architecture;
 }
 
 // The value of standardize that gives `graph` the units of `training`. Those of other outputs fit no target.
@@ -132,7 +127,7 @@ Submission SubmissionFlags::read_submission(const std::string& model_checksum) c
   }
   settings.update(job_flags_.read_settings());
   if (!initial_weights_path_.empty()) {
-    settings = merge_architecture(read_architecture(initial_weights_path_), std::move(settings));
+    settings = merge_architecture(read_initial_architecture(initial_weights_path_, settings), settings);
   }
   submission.config = job_flags_.make_config(settings);
   submission.scheduling = job_flags_.read_scheduling_settings();
@@ -186,9 +181,8 @@ void SubmissionFlags::attach_dataset(Submission& submission, const std::string& 
   submission.dataset_location = dataset_location;
   if (!initial_weights_path_.empty()) {
     attach_initial_weights(submission, is_from_input_files);
-  } else if (const auto directory = job_flags_.find_model_directory();
-             !directory.empty() && !submission.checkpoint) {
-    attach_captured_weights(directory, has_setting("standardize"), submission);
+  } else if (!submission.checkpoint) {
+    attach_captured_weights(job_flags_, submission);
   }
   if (submission.replay) {
     attach_replay_record(submission);
@@ -202,7 +196,7 @@ JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, c
   if (settings.value("standardize", nlohmann::json()) == "auto") {
     settings.erase("standardize");
   }
-  nlohmann::json architecture = read_architecture(initial_weights_path_);
+  nlohmann::json architecture = read_initial_architecture(initial_weights_path_, settings);
   if (training.feature_count > 0 || architecture.value("standardize", nlohmann::json()) == "off") {
     JobConfig config = submission.config;
     config.standardize = "auto";
@@ -257,6 +251,23 @@ void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_fro
     print_notice(
         "warning: the dataset has badly scaled columns, but --initial-weights were trained without a "
         "standardization, so the job uses none; --standardize on --allow-mismatch applies the dataset's");
+  }
+}
+
+void attach_captured_weights(const JobFlags& flags, Submission& submission) {
+  const std::filesystem::path model_directory = flags.find_model_directory();
+  if (model_directory.empty()) {
+    return;
+  }
+  const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
+  const ModelSpec spec = make_model_spec(submission.config, dataset);
+  validate_model_spec(spec);
+  submission.initial_model_state =
+      make_initial_model_state(spec, read_weights_file(spec, model_directory / kCapturedWeightsFileName));
+  if (!flags.read_settings().contains("standardize") && spec.standardization != dataset.standardization) {
+    print_notice(
+        "warning: the dataset has badly scaled columns, which a captured model receives as they are; scale "
+        "them in the module or the dataset");
   }
 }
 

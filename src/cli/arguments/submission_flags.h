@@ -58,6 +58,9 @@ class SubmissionFlags {
   std::string replay_directory_;
 };
 
+// If --model is a directory, starts `submission`, which has its dataset and settings, from its weights.
+void attach_captured_weights(const JobFlags& flags, Submission& submission);
+
 // Reads a safetensors file. Throws kInvalidArgument, naming it, unless it has exactly the tensors of `spec`.
 std::vector<float> read_weights_file(const ModelSpec& spec, const std::filesystem::path& path,
                                      OutputLayer output_layer = OutputLayer::kFromFile);

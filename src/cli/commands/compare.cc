@@ -4,7 +4,7 @@
 
 #include "cli/arguments/common_flags.h"
 #include "cli/arguments/job_environment.h"
-#include "cli/arguments/job_flags.h"
+#include "cli/arguments/submission_flags.h"
 #include "cli/client/job_progress.h"
 #include "cli/client/temporary_job.h"
 #include "cli/cluster/cluster_directory.h"
@@ -63,12 +63,14 @@ std::filesystem::path get_run_directory(const CompareFlags& flags, std::string_v
 nlohmann::json run_variant(JobEnvironment& environment, const std::string& dataset_checksum,
                            const CompareFlags& flags, std::string_view variant, const JobConfig& config) {
   ApiClient& client = environment.get_client();
-  TemporaryJob job(client, {.dataset_location = environment.get_dataset_location(),
-                            .dataset_checksum = dataset_checksum,
-                            .worker_count = flags.worker_count,
-                            .name = fmt::format("compare: {}, seed {}", variant, config.seed),
-                            .config = config,
-                            .scheduling = flags.job.read_scheduling_settings()});
+  Submission submission = {.dataset_location = environment.get_dataset_location(),
+                           .dataset_checksum = dataset_checksum,
+                           .worker_count = flags.worker_count,
+                           .name = fmt::format("compare: {}, seed {}", variant, config.seed),
+                           .config = config,
+                           .scheduling = flags.job.read_scheduling_settings()};
+  attach_captured_weights(flags.job, submission);
+  TemporaryJob job(client, submission);
   const std::string& job_id = job.get_job_id();
   print_notice("Running {} as variant {} with seed {}", job_id, variant, config.seed);
   wait_for_job(client, job_id);

@@ -124,8 +124,12 @@ def compute_extremum(
     if not isinstance(axes, int):
         return apply("multiply", reduce_axes(call, "max_columns", candidates, axes, keeps_axes), sign)
     # With indices, only the first of equal elements gets the gradient.
-    is_extremum = apply("equal", candidates, reduce_axes(call, "max_columns", candidates, axes, keeps_axes=True))
-    priorities = torch.arange(symbol.references.shape[axes], 0, -1).view(-1, *[1] * (symbol.rank - 1 - axes % symbol.rank))
+    is_extremum = apply(
+        "equal", candidates, reduce_axes(call, "max_columns", candidates, axes, keeps_axes=True)
+    )
+    priorities = torch.arange(symbol.references.shape[axes], 0, -1).view(
+        -1, *[1] * (symbol.rank - 1 - axes % symbol.rank)
+    )
     ranks = apply("multiply", is_extremum, call.context.make_constant(priorities))
     is_first = apply("equal", ranks, reduce_axes(call, "max_columns", ranks, axes, keeps_axes=True))
     return compute_sum(call, apply("select", is_first, symbol, 0), axes, keeps_axes), None

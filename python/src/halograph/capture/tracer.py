@@ -26,7 +26,11 @@ from .symbols import Symbol, SymbolicContext
 
 def describe_location(stack: Iterable[traceback.FrameSummary]) -> str:
     """Names the innermost line of the user's code, and that of PyTorch Geometric if it is deeper."""
-    internal_directories = (f"{Path(torch.__file__).parent}/", f"{Path(__file__).parent}/", contextlib.__file__)
+    internal_directories = (
+        f"{Path(torch.__file__).parent}/",
+        f"{Path(__file__).parent}/",
+        contextlib.__file__,
+    )
     lines: list[str] = []
     for frame in reversed(list(stack)):
         if frame.filename.startswith(internal_directories):
