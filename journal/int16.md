@@ -68,29 +68,38 @@ Cells are percent against float64: the error of the norm / the median element's 
 
 | Data | TF32 | int16 |
 |---|---|---|
-| Normal features | 1.94 / 1.47 | 0.93 / 0.61 |
-| Edge weights exp(z/2) | 2.29 / 1.53 | 0.73 / 0.42 |
-| Edge weights exp(3z) | 2.44 / 2.15 | 1.54 / 0.75 |
+| Normal features | 1.94 / 1.47 | 1.32 / 0.44 |
+| Edge weights exp(z/2) | 2.29 / 1.53 | 1.01 / 0.36 |
+| Edge weights exp(3z) | 2.44 / 2.15 | 1.34 / 0.72 |
 | A count beside small columns | 0.16 / 0.18 | 0.04 / 0.05 |
-| Three values of 999,999 | 0.60 / 1.37 | 0.12 / 0.37 |
-| A value times 1,000 on 1% of the nodes | 1.12 / 1.05 | 0.41 / 0.21 |
-| 9,999 on 3% of the nodes | 1.64 / 1.60 | 0.39 / 0.23 |
-| 50 on 3%, beside small columns | 1.26 / 1.40 | 0.51 / 0.38 |
-| 999 in 3% of 16 columns | 0.17 / 0.11 | 0.05 / 0.06 |
-| Standardized columns exp(2z) | 2.10 / 1.16 | 0.58 / 0.31 |
-| Rows times exp(2z) | 3.86 / 1.17 | 0.48 / 0.21 |
-| Uncentered, 5 ± 0.5 | 2.59 / 1.83 | 0.27 / 0.15 |
-| Correlation 0.999 | 1.89 / 1.33 | 1.04 / 0.60 |
-| Indicators, 0.1 to 50% ones | 2.03 / 0.86 | 0.59 / 0.12 |
-| Targets exp(2.5z) | 0.81 / 0.39 | 0.07 / 0.08 |
-| Width 256, 10,000 nodes, 5 sets to step 100: normal | 1.66 / 0.23 | 0.92 / 0.13 |
-| The same: 1% large values | 0.56 / 0.35 | 0.40 / 0.15 |
-| The same: a count | 1.43 / 0.45 | **1.54** / 0.34 |
-| That again with 19 sets | 3.45 / 1.09 | 1.02 / 0.16 |
+| Three values of 999,999 | 0.60 / 1.37 | 0.17 / 0.54 |
+| A value times 1,000 on 1% of the nodes | 1.12 / 1.05 | 0.29 / 0.31 |
+| 9,999 on 3% of the nodes | 1.64 / 1.60 | 0.44 / 0.37 |
+| 50 on 3%, beside small columns | 1.26 / 1.40 | 0.43 / 0.52 |
+| 999 in 3% of 16 columns (first layer in fp32) | 0.17 / 0.11 | 0.02 / 0.02 |
+| -99,999 on 40% of the nodes (first layer in fp32) | 1.02 / 0.40 | 0.06 / 0.03 |
+| Standardized columns exp(2z) | 2.10 / 1.16 | 0.71 / 0.33 |
+| Rows times exp(2z) | 3.86 / 1.17 | 0.52 / 0.16 |
+| Uncentered, 5 ± 0.5 | 2.59 / 1.83 | 0.11 / 0.11 |
+| Correlation 0.999 | 1.89 / 1.33 | 0.99 / 0.66 |
+| Indicators, 0.1 to 50% ones | 2.03 / 0.86 | 0.76 / 0.12 |
+| Eight standardized indicators with 2% ones | 2.48 / 1.16 | 1.11 / 0.24 |
+| A probability that is mostly near 0 | 2.18 / 1.51 | 1.30 / 0.60 |
+| 24 constant columns | 2.18 / 1.61 | 0.70 / 0.33 |
+| Targets exp(2.5z) | 0.81 / 0.39 | 0.11 / 0.11 |
+| Width 256, 10,000 nodes, 5 sets to step 100: normal | 1.66 / 0.23 | 1.50 / 0.13 |
+| The same: 1% large values | 0.56 / 0.35 | 0.20 / 0.20 |
+| The same: a count | 1.43 / 0.45 | 0.10 / 0.07 |
 
-A few ReLUs that change their sign decide the error of the norm: over those 19 sets it ranged from 0.06 to 4.1% in int16, and from 0.17 to 19% in TF32. So the test, which has 3,000 nodes, compares the median element, and only bounds the norm.
+A few ReLUs that change their sign decide the error of the norm. With the second version below, the last row had 1.54, and over 19 sets it ranged from 0.06 to 4.1% in int16 and from 0.17 to 19% in TF32. So the test, which has 3,000 nodes, compares the median element, and only bounds the norm.
 
-**Column scales.** The first version divided a column by its range, the 63/64 quantile of its deviations, capped over all columns. With 999 in 3% of 16 columns that gave 0.22 / 0.41, worse than TF32. A first layer in fp32 gave 0.02 / 0.03, which located the error: rows without a large value were rounded as coarsely as the weights of the large columns. The geometric mean of the range and the median nonzero deviation fixed it.
+Of 16 further kinds on 3,000 nodes, three had **more** error than TF32: eight constant columns of 2,021.3 (0.38 / 0.28 against 0.25 / 0.21), columns from 1e-4 to 1e3 in size (0.74 / 0.07 against 0.23 / 0.23), and subnormal columns, whose own gradients are lost.
+
+**Column scales** took three versions.
+
+1. A column was divided by its range: the 63/64 quantile of its deviations, capped over all columns. With 999 in 3% of 16 columns that gave 0.22 / 0.41, worse than TF32. Rows without a large value were rounded as coarsely as the weights of the large columns.
+2. The geometric mean of the range and the median nonzero deviation gave 0.05 / 0.06 there, and passed on all 15 kinds of that time. It was a **wrong fix**. In the aggregate of a mostly constant column, that median is fp32 noise, so the column took the whole range of its rows. One standardized indicator gave 15% error, and a sentinel on 40% of the nodes still 29% in the median element. Bounding the scale below by 1/4 to 1/16 of the range fixed only the former.
+3. The scale is the range again, and a sample estimates each row's error relative to floating point. If over 1/64 of the rows exceed 4 times that, the partition's first layer stays in fp32. The estimate is 0.4 to 1.4 on 17 kinds above and on the benchmark graphs, and 71 and 1,834 on the two marked ones.
 
 **Hidden units of different magnitudes.** Rescaling the units of both hidden layers, and undoing that in the next layer, gave:
 
