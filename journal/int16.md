@@ -58,7 +58,7 @@ In a profile of tiny with AVX-512, of 241 ns, the products took 90 (bf16: 93), a
 | Non-temporal stores of activations | 0%, 0% | Yes, as they save reads of memory |
 | Tiles of 256 rows; of 64 | +2%, +2%; -11%, -7% | No: the power-law graph lost 5% with AVX-512 |
 | Decoding the upper code of a word without its mask, as an upper bound | +1%, +1% | No: it biases signed rows |
-| Converting uncached features in batches of 16 rows | -4 to +8% on four other shapes | No |
+| Converting uncached features in batches of 16 rows | -4 to +8% on four other shapes | Yes, as it saves scratch memory |
 
 **The scale's cache line.** Reading all scales from a small table bounds the gain of storing a scale inside its row: nothing on tiny, and 1.32x with AVX-512 and 1.10x with AVX2 on the synthetic power-law graph. That is the gap to bf16 there, and it **remains**. 32 codes fill the line, so the scale would take their lowest bits. An inactive unit would then not be exactly zero, unless every product masked its rows first. Prefetching the rows in the kernel, with or without the non-temporal hint, changed the step by under 3%.
 

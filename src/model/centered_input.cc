@@ -9,7 +9,6 @@
 namespace halograph {
 namespace {
 
-constexpr size_t kMaxSampleRowCount = 2048;
 // A column's scale is this quantile of its absolute deviations, or that of all columns if it is smaller.
 constexpr double kScaleQuantile = 1 - kMaxOutlierShare / 2;
 // A deviation of more than this many scales is an outlier.
@@ -18,8 +17,8 @@ constexpr float kMaxScaleCount = 2;
 constexpr float kMinScale = 1e-18F;
 
 // A random row of each stratum, because a fixed interval could match a period of the data.
-std::vector<size_t> select_sample_rows(size_t row_count) {
-  std::vector<size_t> rows(std::min(row_count, kMaxSampleRowCount));
+std::vector<size_t> select_sample_rows(size_t row_count, size_t column_count) {
+  std::vector<size_t> rows(std::min(row_count, get_max_sample_row_count(column_count)));
   for (size_t index = 0; index < rows.size(); ++index) {
     rows[index] = index * row_count / rows.size() + hash_keys(index) % (row_count / rows.size());
   }
@@ -48,7 +47,7 @@ void CenteredInput::visit_values(size_t row, const Visitor& visit) const {
 CenteredInput::CenteredInput(std::vector<MatrixView> parts, LocalRowId owned_count,
                              std::span<const std::span<std::byte>> spare_memory, TileScheduler& scheduler)
     : parts_(std::move(parts)), halo_rows_{owned_count, parts_.at(0).row_count}, scheduler_(scheduler) {
-  const std::vector<size_t> sample_rows = select_sample_rows(halo_rows_.end);
+  const std::vector<size_t> sample_rows = select_sample_rows(halo_rows_.end, get_column_count());
   if (sample_rows.empty()) {
     return;
   }
@@ -147,16 +146,24 @@ MatrixView CenteredInput::find_cached_codes(RowRange tile_rows) const {
 }
 
 void CenteredInput::quantize_tile(Tile tile, const MatrixView& codes) const {
-  const MatrixView centered = tile.allocate_rows(ElementType::kFloat32, get_column_count());
-  uint32_t column = 0;
   for (const MatrixView& part : parts_) {
     get_prefetch_queue().add_rows(part.get_rows(tile.get_next_rows()));
-    center_columns(part.get_rows(tile.get_rows()),
-                   {&centers_[column], &max_deviations_[column], &inverse_scales_[column]},
-                   centered.get_columns(column, part.column_count));
-    column += part.column_count;
   }
-  copy_rows(centered, codes);
+  // Batches keep the scratch memory of wide rows within that of an fp32 pass.
+  constexpr uint32_t kBatchSize = 16;
+  const std::span buffer = tile.allocate_values<float>(size_t{kBatchSize} * get_column_count());
+  for (size_t index = 0; index * kBatchSize < codes.row_count; ++index) {
+    const RowRange batch = get_tile_rows({0, codes.row_count}, kBatchSize, index);
+    const MatrixView centered = view_matrix(buffer.data(), batch.get_row_count(), get_column_count());
+    uint32_t column = 0;
+    for (const MatrixView& part : parts_) {
+      center_columns(part.get_rows(tile.get_rows()).get_rows(batch),
+                     {&centers_[column], &max_deviations_[column], &inverse_scales_[column]},
+                     centered.get_columns(column, part.column_count));
+      column += part.column_count;
+    }
+    copy_rows(centered, codes.get_rows(batch));
+  }
 }
 
 void CenteredInput::fill_cache() const {

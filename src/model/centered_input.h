@@ -17,6 +17,11 @@ namespace halograph {
 // Of the values of an input, up to the error of a sample.
 constexpr double kMaxOutlierShare = 1.0 / 32;
 
+// The number of rows from which an input with `column_count` columns takes its scales, at most.
+constexpr size_t get_max_sample_row_count(size_t column_count) {
+  return std::clamp<size_t>((size_t{1} << 20) / column_count, 256, 2048);
+}
+
 class CenteredInput {
  public:
   // The input has the columns of each of `parts` in turn. They are fp32 matrices of one shape, whose rows

@@ -47,24 +47,28 @@ CenteredLinear::CenteredLinear(const ModelContext& context, std::vector<Term> te
       sums_({.element_count = size_t{column_count_} * output_count_}, column_count_,
             context.scheduler.get_chunk_count(),
             /*is_transposed=*/true) {
-  fill_with_zeros(outlier_weights_.get_view());
+  for (size_t index = 0; index < terms_.size(); ++index) {
+    terms_[index].weight->gradient.share_memory(sums_, index);
+  }
 }
 
 template <typename Visitor>
 void CenteredLinear::visit_weights(const Visitor& visit) const {
   for (size_t term = 0; term < terms_.size(); ++term) {
     const auto& [input, weight] = terms_[term];
-    const size_t input_count = weight.shape[1];
+    const size_t input_count = weight->layout.shape[1];
     for (size_t output = 0; output < output_count_; ++output) {
       for (size_t column = 0; column < input_count; ++column) {
-        visit(output, term * input.column_count + column, weight.offset + output * input_count + column);
+        visit(output, term * input.column_count + column,
+              weight->layout.offset + output * input_count + column);
       }
     }
   }
 }
 
 void CenteredLinear::load_weights(std::span<const float> weights) {
-  std::vector<double> bias(bias_.values.begin(), bias_.values.end());
+  std::vector<double> bias(bias_.values.size());
+  std::copy_n(&weights[bias_.layout.offset], output_count_, bias.begin());
   std::vector<float> scaled_weights(size_t{output_count_} * column_count_);
   const MatrixView outlier_weights = outlier_weights_.get_view();
   const std::span centers = input_->get_centers();
@@ -80,17 +84,18 @@ void CenteredLinear::load_weights(std::span<const float> weights) {
 
 void CenteredLinear::start_pass(std::span<const float> weights,
                                 std::span<const std::span<std::byte>> spare_memory) {
-  if (!context_.is_int16_pass()) {
-    is_cache_filled_ = false;
-    return;
-  }
-  if (input_ == nullptr) {
+  if (context_.is_int16_pass() && input_ == nullptr) {
+    fill_with_zeros(outlier_weights_.get_view());
     std::vector<MatrixView> parts(terms_.size());
     std::ranges::transform(terms_, parts.begin(), &Term::input);
     input_ = std::make_unique<CenteredInput>(std::move(parts), context_.owned_count, spare_memory,
                                              context_.scheduler);
   }
+  for (const Term& term : terms_) {
+    term.weight->is_replaced = is_active();
+  }
   if (!is_active()) {
+    is_cache_filled_ = false;
     return;
   }
   if (!is_cache_filled_) {
@@ -98,9 +103,6 @@ void CenteredLinear::start_pass(std::span<const float> weights,
     is_cache_filled_ = true;
   }
   load_weights(weights);
-  context_.scheduler.get_pool().run_tasks(
-      context_.scheduler.get_chunk_count(),
-      [&](size_t chunk_index, int /*thread_index*/) { fill_with_zeros(sums_.get_sums(chunk_index)); });
 }
 
 void CenteredLinear::compute_output(Tile tile, const MatrixView& output) const {

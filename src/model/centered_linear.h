@@ -13,13 +13,13 @@ class CenteredLinear {
  public:
   struct Term {
     MatrixView input;  // fp32: the owned rows, and possibly the halo rows
-    TensorLayout weight;
+    LinearParameter* weight = nullptr;
   };
 
   // The map is the sum of the products of `terms`, which have equal shapes, and `bias`.
   CenteredLinear(const ModelContext& context, std::vector<Term> terms, VectorParameter& bias);
 
-  // Follows ParameterStore::load_weights in every pass. Only fp32 passes use `spare_memory`, which is the
+  // Precedes ParameterStore::load_weights in every pass. Only fp32 passes use `spare_memory`, which is the
   // same in every call.
   void start_pass(std::span<const float> weights, std::span<const std::span<std::byte>> spare_memory);
 
@@ -28,7 +28,7 @@ class CenteredLinear {
 
   void compute_output(Tile tile, const MatrixView& output) const;
   void add_gradient(Tile tile, const MatrixView& output_gradient);
-  // Follows ParameterStore::collect_gradient, and overwrites the gradients of the terms' weights.
+  // Follows ParameterStore::collect_gradient, and writes the gradients of the terms' weights.
   void collect_gradient(std::span<float> gradient);
 
  private:
@@ -48,7 +48,7 @@ class CenteredLinear {
   PackedWeights code_weights_;
   Matrix outlier_weights_;
   std::vector<float> centered_bias_;  // includes the product of the centers
-  GradientSums sums_;
+  GradientSums sums_;                 // ParameterStore zeroes them as those of the terms' weights
 };
 
 // A first layer that is `linear` while that is active, and otherwise the equivalent `fp32_layer`.

@@ -143,8 +143,9 @@ class ConvolutionFactory final : public LayerFactory {
     }
     ParameterStore& parameters = context_.parameters;
     const auto make_term = [&](std::string_view name, const Matrix& input) {
-      return CenteredLinear::Term{input.get_rows({0, feature_aggregate_.get_view().row_count}),
-                                  parameters.find_layout(format_layer_key(0, name))};
+      return CenteredLinear::Term{
+          input.get_rows({0, feature_aggregate_.get_view().row_count}),
+          &parameters.get_linear(format_layer_key(0, name), /*needs_input_gradient=*/false)};
     };
     std::vector terms = {make_term(keys.neighbor_weight, feature_aggregate_)};
     if (!keys.self_weight.empty()) {

@@ -91,8 +91,10 @@ class InputProjectionFactory final : public LayerFactory {
             context.make_pass_matrix(context.owned_count + context.halo_count, context.spec.config.hidden)),
         inner_(std::move(inner)) {
     if (context.centered_linear != nullptr && !sparse_features_) {
-      const CenteredLinear::Term term{context.features.get_view(), context.parameters.find_layout(fmt::format(
-                                                                       "{}.weight", kInputProjectionName))};
+      const CenteredLinear::Term term{
+          context.features.get_view(),
+          &context.parameters.get_linear(fmt::format("{}.weight", kInputProjectionName),
+                                         /*needs_input_gradient=*/false)};
       *context.centered_linear = std::make_unique<CenteredLinear>(
           context, std::vector{term},
           context.parameters.get_vector(fmt::format("{}.bias", kInputProjectionName)));

@@ -111,10 +111,10 @@ Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optio
   context_.is_stale_pass = boundary.stale != nullptr;
   context_.head_embeddings = has_linear_head(context_.spec) ? std::exchange(embeddings, nullptr) : nullptr;
   context_.pass_type = context_.is_stale_pass ? precision_.select_stale_type(weights) : ElementType::kFloat32;
-  parameters_.load_weights(weights, training_step.has_value(), context_.pass_type);
   if (centered_linear_ != nullptr) {
     centered_linear_->start_pass(weights, spare_memory_);
   }
+  parameters_.load_weights(weights, training_step.has_value(), context_.pass_type);
   run_feature_pass([&](Layer& layer, const Tile& tile) {
     layer.compute_messages(tile, context_.features.get_rows(tile.get_rows()));
   });

@@ -54,7 +54,14 @@ GradientSums::GradientSums(const TensorLayout& layout, uint32_t row_count, uint3
       padded_row_count_(pad_column_count(row_count)),
       chunk_count_(chunk_count),
       is_transposed_(is_transposed),
-      sums_(size_t{chunk_count} * padded_row_count_ * pad_column_count(column_count_)) {}
+      storage_(size_t{chunk_count} * padded_row_count_ * pad_column_count(column_count_)),
+      sums_(storage_) {}
+
+void GradientSums::share_memory(GradientSums& owner, size_t part_index) {
+  check_invariant((part_index + 1) * sums_.size() <= owner.sums_.size(), "the owner's sums have that part");
+  sums_ = owner.sums_.subspan(part_index * sums_.size(), sums_.size());
+  storage_ = LargeVector<float>();
+}
 
 MatrixView GradientSums::get_sums(uint32_t chunk_index) {
   const uint32_t stride = pad_column_count(column_count_);
@@ -142,6 +149,9 @@ void ParameterStore::load_weights(std::span<const float> weights, bool is_traini
   }
   pool.run_tasks(linears_.size(), [&](size_t index, int /*thread_index*/) {
     LinearParameter& linear = std::next(linears_.begin(), static_cast<ptrdiff_t>(index))->second;
+    if (linear.is_replaced) {
+      return;
+    }
     if (linear.has_pass_type && linear.forward.get_matrix().type != pass_type) {
       change_weight_type(pass_type, linear);
     }
@@ -170,7 +180,9 @@ void ParameterStore::collect_gradient(std::span<float> gradient) {
   check_invariant(gradient.size() == weight_count_, "gradient has get_weight_count values");
   std::ranges::fill(gradient, 0);
   for (auto& [key, linear] : linears_) {
-    linear.gradient.collect_gradient(gradient, scheduler_.get_pool());
+    if (!linear.is_replaced) {
+      linear.gradient.collect_gradient(gradient, scheduler_.get_pool());
+    }
   }
   for (auto& [key, parameter] : transposed_) {
     parameter.gradient.collect_gradient(gradient, scheduler_.get_pool());

@@ -20,8 +20,13 @@ class GradientSums {
   // With `is_transposed`, the tensor is the transpose of the sums.
   GradientSums(const TensorLayout& layout, uint32_t row_count, uint32_t chunk_count,
                bool is_transposed = false);
+  GradientSums(GradientSums&&) = default;
+  GradientSums& operator=(GradientSums&&) = default;
 
   bool is_transposed() const { return is_transposed_; }
+  // Moves the sums to part `part_index` of the memory of `owner`, which has parts of their size. A pass uses
+  // one of the two.
+  void share_memory(GradientSums& owner, size_t part_index);
   MatrixView get_sums(uint32_t chunk_index);
   // Adds the chunks in order and writes the tensor's part of `gradient`.
   void collect_gradient(std::span<float> gradient, ThreadPool& pool);
@@ -33,7 +38,8 @@ class GradientSums {
   uint32_t padded_row_count_;
   uint32_t chunk_count_;
   bool is_transposed_;
-  LargeVector<float> sums_;
+  LargeVector<float> storage_;
+  std::span<float> sums_;
 };
 
 // A weight of shape [output_count, input_count], as in torch.nn.Linear.
@@ -67,6 +73,8 @@ struct LinearParameter {
   GradientSums gradient;
   // If set, `forward` and `backward` have the type of the current pass.
   bool has_pass_type = false;
+  // If set, a CenteredLinear computes with this weight in the current pass, and collects its gradient.
+  bool is_replaced = false;
 };
 
 // The weight of a product with a sparse input (kernels/sparse_features.h): fp32, with one row per input.

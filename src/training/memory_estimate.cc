@@ -145,12 +145,14 @@ double count_activation_rows(const JobShape& job) {
   return job.points * job.rows - (job.is_stale ? 0 : unmapped_rows);
 }
 
-// int16 rows are in the memory of fp32 ones. Only the activations' scales and the outliers of the inputs are
-// not.
+// int16 rows are in the memory of fp32 ones. The activations' scales are not, nor are the first layer's
+// outliers, its sample, and one int16 and two fp32 copies of its weights.
 double estimate_int16_bytes(const JobShape& job) {
-  const double input_count = get_architecture(job.spec).keys.self_weight.empty() ? 1 : 2;
-  const double outlier_bytes = job.is_upper_bound ? kMaxOutlierShare * sizeof(Outlier) * job.features : 0;
-  return job.rows * (sizeof(float) * job.points + input_count * outlier_bytes);
+  const double columns = job.features * (get_architecture(job.spec).keys.self_weight.empty() ? 1 : 2);
+  const double outlier_bytes = job.is_upper_bound ? kMaxOutlierShare * sizeof(Outlier) * job.rows : 0;
+  const double sample_rows =
+      std::min<double>(job.rows, static_cast<double>(get_max_sample_row_count(static_cast<size_t>(columns))));
+  return 4 * job.rows * job.points + columns * (outlier_bytes + 4 * sample_rows + 10 * job.hidden);
 }
 
 double estimate_training_layer_bytes(const JobShape& job) {

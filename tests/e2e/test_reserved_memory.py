@@ -209,6 +209,18 @@ def test_int16_job_stays_within_its_reservation(tmp_path, labels, graph_shape, f
     assert_within_reservation(tmp_path, make_random_arrays(labels, *graph_shape), *job, *flags.split())
 
 
+def test_int16_job_with_wide_features_and_many_threads_stays_within_its_reservation(tmp_path):
+    generator = np.random.default_rng(0)
+    arrays = {
+        "edge_index": generator.integers(0, 500, (2, 2000)),
+        "features": generator.standard_normal((500, 4096), np.float32),
+        "labels": generator.integers(0, 4, 500),
+    }
+    flags = ("--workers", 2, "--threads", 64, "--hidden", 128, "--precision", "int16", "--guard", "off")
+
+    assert_within_reservation(tmp_path, arrays, *flags, "--steps", 12, "--synchronous-steps", 0)
+
+
 def test_job_with_many_cut_edges_stays_within_its_reservation(tmp_path):
     arrays = make_random_arrays(np.arange(30_000) % 4, 300, 16, 30_000, training_share=0.01)
 
