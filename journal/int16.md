@@ -119,3 +119,5 @@ The first version let `--precision int16` round fresh steps too. On the 5-layer 
 A second format beside the first would add half of the activations and features. Instead the int16 rows take the second half of each fp32 matrix, where they end at its row of zeros, and the features' codes take the first halves. An evaluation overwrites those codes, so the next step converts the features again.
 
 On 1 million nodes with 4 workers, 180 steps and 32 wire bits, a worker's peak was 495 MB in 0.3.0, 406 MB with `fp32` and 416 MB with `auto`. Validation accuracy was 92.46, 92.45 and 92.44%.
+
+The first layer's gradient sums share their memory too: with a second set per chunk, a job with 4,096 features and 64 threads exceeded its reservation. Its weights still have int16 and fp32 copies, so with hidden 512 on only 4,000 nodes the peak is 657 MiB against 647 in 0.3.0. With 512 heavy-tailed features, the outliers raise it from 262 to 268 MiB, against 259.

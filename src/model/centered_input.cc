@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "common/random.h"
 #include "model/precision.h"
@@ -112,20 +113,25 @@ float CenteredInput::estimate_error_factor(size_t row) const {
   return static_cast<float>(std::sqrt(code_squares * scale_squares / (get_column_count() * value_squares)));
 }
 
+// Counts them first, because growing lists would need three times their memory.
 void CenteredInput::find_outliers() {
-  std::vector<std::vector<Outlier>> chunks(scheduler_.get_chunk_count());
-  scheduler_.run_tiles({0, halo_rows_.end}, [&](const Tile& tile) {
-    for (uint32_t row = tile.get_rows().begin; row < tile.get_rows().end; ++row) {
-      visit_values(row, [&](uint32_t column, float value) {
-        if (is_outlier(column, value)) [[unlikely]] {
-          chunks[tile.get_chunk_index()].push_back({row, column, value - centers_[column]});
-        }
-      });
-    }
-  });
-  for (std::vector<Outlier>& chunk : chunks) {
-    outliers_.insert(outliers_.end(), chunk.begin(), chunk.end());
-    chunk = std::vector<Outlier>();
+  const auto visit_outliers = [&](const auto& visit) {
+    scheduler_.run_tiles({0, halo_rows_.end}, [&](const Tile& tile) {
+      for (uint32_t row = tile.get_rows().begin; row < tile.get_rows().end; ++row) {
+        visit_values(row, [&](uint32_t column, float value) {
+          if (is_outlier(column, value)) [[unlikely]] {
+            visit(tile.get_chunk_index(), Outlier{row, column, value - centers_[column]});
+          }
+        });
+      }
+    });
+  };
+  std::vector<size_t> offsets(scheduler_.get_chunk_count() + 1);
+  visit_outliers([&](size_t chunk_index, Outlier /*outlier*/) { ++offsets[chunk_index + 1]; });
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  outliers_.resize(offsets.back());
+  if (!outliers_.empty()) {
+    visit_outliers([&](size_t chunk_index, Outlier outlier) { outliers_[offsets[chunk_index]++] = outlier; });
   }
 }
 
