@@ -100,6 +100,16 @@ def test_job_on_half_of_the_validation_nodes_of_purchases_is_within_the_limit(tm
     assert measure_gap(runner, "purchases-half", 12, {"seed": 8815}) > -1
 
 
+@pytest.mark.parametrize("dropout", [0, 0.5])
+def test_job_with_many_labels_ends_its_start_early_and_stays_stale(runner, dropout):
+    """With dropout 0.5, it needs denoised rows."""
+    cell = Cell("large", "road-sensor-200k", {**SHORT_JOB, "dropout": dropout}, 8, seed_count=1)
+    result = run_cell(runner, cell)
+
+    assert result.get_worst_gap() > -1
+    assert result.get_fresh_share() < 0.7
+
+
 def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
     settings = {"hidden": 128, "layers": 2, "dropout": 0.1, "learning_rate": 0.03, "steps": 150}
     result = run_cell(runner, Cell("last-steps", "keyword-links", settings, 4, seed_count=1))
@@ -129,6 +139,13 @@ def test_job_with_rare_classes_and_a_plateau_is_within_the_limit(runner):
 )
 def test_job_that_becomes_unstable_after_its_synchronous_start_is_within_the_limit(runner):
     assert measure_gap(runner, "rare-labels", 8, {"seed": 2, "steps": 175}) > -1
+
+
+@pytest.mark.xfail(reason="the order of halo rows depends on the bound", strict=True, raises=AssertionError)
+def test_job_with_another_staleness_bound_starts_with_the_bits_of_its_reference(runner):
+    assert runner.prepare_graph("river-network")
+    job = Job("river-network", 8, {"hidden": 32, "steps": 20, "staleness": 5})
+    assert runner.run_job(job)["metrics"] == runner.run_job(make_reference(job))["metrics"]
 
 
 def test_reduced_precision_on_heavy_tailed_counts_is_within_the_limit(runner):
