@@ -18,8 +18,10 @@ from .results import Results
 
 # The coordinator answers early when the job ends.
 WATCH_INTERVAL_SECONDS = 0.5
+RETRY_SECONDS = 60.0
 # Long enough for every coordinator's machine to reboot.
 WATCH_RETRY_SECONDS = 900.0
+HISTORY_PAGE_SIZE = 10_000
 
 
 class Cluster:
@@ -64,7 +66,9 @@ class Cluster:
     def list_workers(self) -> list[dict[str, Any]]:
         return list(self._get_json("/v1/workers")["workers"])
 
-    def _get_json(self, path: str, default_retry_timeout: float = 60, time_left: float = math.inf) -> Any:
+    def _get_json(
+        self, path: str, default_retry_timeout: float = RETRY_SECONDS, time_left: float = math.inf
+    ) -> Any:
         retry_timeout = default_retry_timeout if self._retry_timeout is None else self._retry_timeout
         return self._api.get_json(path, min(retry_timeout, time_left))
 
@@ -92,8 +96,39 @@ class Job:
         return Progress.parse_reply(self._cluster._get_json(f"{self._path}/progress"))
 
     def get_history(self, from_step: int = 0) -> list[dict[str, Any]]:
-        """Returns a sample of at most 1,000 steps. Results.read_history has all of them."""
+        """Returns a sample of at most 1,000 steps. read_history has all saved ones."""
         return list(self._cluster._get_json(f"{self._path}/history?from_step={from_step:d}")["history"])
+
+    def read_history(self, from_step: int = 1) -> list[dict[str, Any]]:
+        """Returns one record per saved step, as in history.jsonl."""
+        return [record for page in self.read_history_pages(from_step) for record in page]
+
+    def read_history_pages(
+        self, from_step: int = 1, *, page_size: int = HISTORY_PAGE_SIZE, follow: bool = False
+    ) -> Iterator[list[dict[str, Any]]]:
+        """Yields the records of the saved steps. With `follow`, it continues until the job has ended."""
+        is_last_page = False
+        wait_seconds = 0.0
+        while not is_last_page:
+            # The state is read first, so that the last page includes the final checkpoint.
+            path = f"{self._path}/progress?wait_seconds={wait_seconds}"
+            may_grow = (
+                follow
+                and not Progress.parse_reply(self._cluster._get_json(path, WATCH_RETRY_SECONDS)).has_ended
+            )
+            path = f"{self._path}/steps?from_step={from_step:d}&limit={page_size:d}"
+            reply = self._cluster._get_json(path, WATCH_RETRY_SECONDS if follow else RETRY_SECONDS)
+            if reply["steps"]:
+                yield reply["steps"]
+            from_step = reply["next_step"]
+            wait_seconds = 0 if reply["has_more"] else WATCH_INTERVAL_SECONDS
+            is_last_page = not reply["has_more"] and not may_grow
+
+    def write_tensorboard(self, log_directory: StrPath, *, follow: bool = False) -> None:
+        """Writes the steps of read_history_pages as TensorBoard events. Needs the extra `tensorboard`."""
+        from .tensorboard_events import write_events
+
+        write_events(self.read_history_pages(follow=follow), log_directory)
 
     def get_events(self) -> list[dict[str, Any]]:
         """Returns the latest starts, checkpoints, recoveries and errors."""

@@ -35,6 +35,12 @@ class Results:
         with self._find_file("history.jsonl", "only train and export write it").open("rb") as file:
             return [json.loads(line) for line in file]
 
+    def write_tensorboard(self, log_directory: StrPath) -> None:
+        """Writes the history as TensorBoard events. Needs the extra `tensorboard`."""
+        from .tensorboard_events import write_events
+
+        write_events([self.read_history()], log_directory)
+
     def read_predictions(self) -> NDArray[Any]:
         """Returns each node's class index, labels or values."""
         return self._map_array("predictions.npy", "the job had not finished when it was exported")

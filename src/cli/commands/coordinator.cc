@@ -46,7 +46,9 @@ CoordinatorOptions read_coordinator_options(const std::filesystem::path& cluster
   const std::filesystem::path& credentials = options.cluster.credentials_directory;
   options.administrator_token_hash = read_administrator_token_hash(credentials);
   options.token_signing_key = read_file(get_credential_paths(credentials).secret);
-  check_certificate_validity(get_credential_paths(credentials).node_certificate);
+  const std::filesystem::path certificate = get_credential_paths(credentials).node_certificate;
+  check_certificate_validity(certificate);
+  options.certificate_expiry_time = std::time(nullptr) + read_remaining_validity(certificate).count();
   return options;
 }
 

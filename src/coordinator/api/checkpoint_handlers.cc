@@ -4,14 +4,12 @@
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/transfer_server.h"
-#include "common/api_condition.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_views.h"
 #include "coordinator/api/piece_reader.h"
 #include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/job_replay.h"
-#include "training.pb.h"
 
 namespace halograph {
 namespace {
@@ -70,62 +68,9 @@ PieceSources locate_requested_piece(ApiCall& call) {
                   job.record.job_id(), call.get_path_parameter(1), step.value_or(get_saved_step(job)),
                   get_saved_step(job));
     }
-    const DataAvailability availability = compute_piece_availability(state, job, *piece);
-    if (availability.state == DataState::kLost) {
-      throw ApiConditionError(ErrorCode::kConflict, kPieceLostCondition, availability.error);
-    }
-    if (availability.state == DataState::kUnavailable) {
-      throw Error(ErrorCode::kUnavailable, availability.error);
-    }
-    sources = locate_piece(state, job, *piece);
+    sources = locate_available_piece(state, job, *piece);
   });
   return sources;
-}
-
-// The pieces that hold the records of the saved steps after job.history_step, in order. That step is reset
-// once a skipped piece has a holder again.
-std::vector<PieceSources> locate_unread_history(const ClusterState& state, Job& job) {
-  const auto has_holder = [&](const proto::Piece& piece) {
-    return !state.replicas.get_piece_holders(job.record.job_id(), piece).empty();
-  };
-  if (std::erase_if(job.skipped_history_pieces, [&](const auto& item) { return has_holder(item.second); }) >
-      0) {
-    job.history_step = -1;
-  }
-  std::vector<PieceSources> sources;
-  if (get_saved_step(job) <= job.history_step) {
-    return sources;
-  }
-  const proto::Manifest& manifest = *get_saved_manifest(job);
-  for (const proto::Piece& piece : list_history_pieces(manifest.pieces())) {
-    if (!has_holder(piece) && piece.step() > job.history_step) {
-      job.skipped_history_pieces[piece.step()] = piece;
-    } else if (piece.step() > job.history_step) {
-      sources.push_back(locate_piece(state, job, piece));
-    }
-  }
-  sources.push_back(locate_piece(state, job, *find_piece(manifest, kModelPieceName)));
-  return sources;
-}
-
-// Returns nothing if a piece cannot be downloaded. The chart then shows only what heartbeats gave.
-HistorySample download_history(const ApiCall& call, const std::vector<PieceSources>& pieces) {
-  HistorySample history;
-  for (const PieceSources& sources : pieces) {
-    const std::optional<proto::ModelState> model = download_model_state(call.get_environment(), sources);
-    if (!model) {
-      return {};
-    }
-    for (const proto::StepRecord& record : model->history()) {
-      proto::HistoryPoint& point = history[record.step()];
-      point.set_loss(record.loss());
-      point.set_max_staleness(record.max_staleness());
-      point.set_is_fresh(record.is_fresh());
-      *point.mutable_metrics() = record.metrics();
-    }
-    thin_history(history);
-  }
-  return history;
 }
 
 json format_piece(const std::string& job_id, const proto::Piece& piece, DataState data_state) {
@@ -141,20 +86,6 @@ json format_piece(const std::string& job_id, const proto::Piece& piece, DataStat
           {"byte_count", piece.byte_count()},
           {"data_state", get_data_state_name(data_state)},
           {"replicas", std::move(replicas)}};
-}
-
-json format_history(const HistorySample& history, Step from_step) {
-  json points = json::array();
-  for (auto entry = history.lower_bound(from_step); entry != history.end(); ++entry) {
-    const auto& [step, point] = *entry;
-    json object = format_number_map(point.metrics());
-    object.update({{"step", step},
-                   {"loss", point.loss()},
-                   {"max_staleness", point.max_staleness()},
-                   {"exchange_mode", point.is_fresh() ? "fresh" : "stale"}});
-    points.push_back(std::move(object));
-  }
-  return points;
 }
 
 }  // namespace
@@ -217,32 +148,6 @@ ApiResponse handle_get_piece_urls(ApiCall& call) {
   const TransferGrant grant{"GET", call.get_path_parameter(0), sources.piece};
   return make_json_response(
       {{"urls", sign_transfer_urls(call.get_options().token_signing_key, grant, sources.holders)}});
-}
-
-ApiResponse handle_get_history(ApiCall& call) {
-  const Step from_step = call.get_query_number<int64_t>("from_step", 0, INT64_MAX).value_or(0);
-  std::vector<PieceSources> sources;
-  Step known_step = 0;
-  call.access_state([&](ClusterState& state) {
-    Job& job = call.get_job(state);
-    require_confirmed_progress(job);
-    sources = locate_unread_history(state, job);
-    known_step = job.history_step;
-  });
-  HistorySample saved_history = download_history(call, sources);
-  json points;
-  call.access_state([&](ClusterState& state) {
-    Job& job = call.get_job(state);
-    if (!saved_history.empty() && job.history_step == known_step) {
-      job.history_step = sources.back().piece.step();
-      job.history.erase(job.history.lower_bound(saved_history.begin()->first),
-                        job.history.upper_bound(job.history_step));
-      job.history.merge(saved_history);
-      thin_history(job.history);
-    }
-    points = format_history(job.history, from_step);
-  });
-  return make_json_response({{"history", std::move(points)}});
 }
 
 }  // namespace halograph

@@ -26,7 +26,10 @@ ApiResponse handle_get_checkpoint(ApiCall& call);
 ApiResponse handle_get_manifest(ApiCall& call);
 ApiResponse handle_get_piece(ApiCall& call);
 ApiResponse handle_get_piece_urls(ApiCall& call);
+
+// history_handlers.cc
 ApiResponse handle_get_history(ApiCall& call);
+ApiResponse handle_list_steps(ApiCall& call);
 
 // download_handlers.cc
 ApiResponse handle_begin_download(ApiCall& call);

@@ -227,6 +227,12 @@ std::string_view get_job_state_name(const Job& job) {
 
 bool is_progress_confirmed(const Job& job) { return compute_job_step(job) && !is_saved_step_uncertain(job); }
 
+bool has_training_loss(const Job& job) {
+  const proto::StepSummary& summary = job.record.summary();
+  // A loss of 0 is valid once a step has left its build in the summary.
+  return summary.loss() != 0 || (compute_job_step(job) > 0 && !summary.build_commit().empty());
+}
+
 void require_confirmed_progress(const Job& job) {
   if (!is_progress_confirmed(job)) {
     throw_error(
@@ -243,8 +249,7 @@ json report_job_progress(ClusterState& state, Job& job) {
   const proto::JobRecord& record = job.record;
   const proto::StepSummary& summary = record.summary();
   const json metrics = format_number_map(summary.metrics());
-  // A loss of 0 is valid once a step has left its build in the summary.
-  const bool has_loss = summary.loss() != 0 || (step > 0 && !summary.build_commit().empty());
+  const bool has_loss = has_training_loss(job);
   const bool is_fresh = !has_loss || summary.is_fresh();
   json progress = {{"job_id", record.job_id()},
                    {"name", record.name()},

@@ -22,6 +22,9 @@ std::string_view get_job_state_name(const Job& job);
 // Whether this leader knows that the job's step and saved step are at least what any leader reported.
 bool is_progress_confirmed(const Job& job);
 
+// Whether the summary has the loss of a step.
+bool has_training_loss(const Job& job);
+
 // Throws kUnavailable unless is_progress_confirmed.
 void require_confirmed_progress(const Job& job);
 

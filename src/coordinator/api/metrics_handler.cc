@@ -1,4 +1,5 @@
-// Metrics in the text exposition format of Prometheus. No label holds users' text.
+// Metrics in the text exposition format of Prometheus. No label needs escaping: a user name has only
+// letters, digits and . _ - @.
 #include <algorithm>
 
 #include "coordinator/api/cluster_views.h"
@@ -6,6 +7,7 @@
 #include "coordinator/api/job_views.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/replica_status.h"
+#include "coordinator/leader/scheduling_state.h"
 
 namespace halograph {
 namespace {
@@ -16,6 +18,7 @@ struct JobMetric {
   std::string_view type;
   std::string_view help;
   double (*get_value)(const Job& job);
+  bool needs_step = false;
 };
 
 double get_highest_staleness(const Job& job) {
@@ -35,7 +38,7 @@ double count_stragglers(const Job& job) {
   return straggler_count;
 }
 
-constexpr std::array<JobMetric, 10> kJobMetrics = {{
+constexpr std::array<JobMetric, 12> kJobMetrics = {{
     {"step", "gauge", "Updates in the weights.",
      [](const Job& job) -> double { return *compute_job_step(job); }},
     {"planned_steps", "gauge", "Steps that the job is to take.",
@@ -44,15 +47,22 @@ constexpr std::array<JobMetric, 10> kJobMetrics = {{
      [](const Job& job) -> double { return get_saved_step(job); }},
     {"generation", "gauge", "Raised by each start, recovery and move.",
      [](const Job& job) -> double { return job.record.generation(); }},
-    {"loss", "gauge", "Latest training loss.", [](const Job& job) { return job.record.summary().loss(); }},
+    {"loss", "gauge", "Latest training loss.", [](const Job& job) { return job.record.summary().loss(); },
+     true},
     {"step_seconds", "gauge", "Median time of a step.",
-     [](const Job& job) { return compute_job_statistics(job).step_seconds_median(); }},
+     [](const Job& job) { return compute_job_statistics(job).step_seconds_median(); }, true},
     {"max_staleness", "gauge", "Largest age of a row in use, in steps.", get_highest_staleness},
     {"stragglers", "gauge", "Partitions that are slow now.", count_stragglers},
     {"recoveries_total", "counter", "Restarts after a fault.",
      [](const Job& job) -> double { return job.record.totals().recovery_count(); }},
     {"rebalances_total", "counter", "Moves of partitions or shards.",
      [](const Job& job) -> double { return job.record.totals().rebalance_count(); }},
+    {"preemptions_total", "counter", "Returns to the queue for other jobs.",
+     [](const Job& job) -> double { return job.record.scheduling().preemption_count(); }},
+    {"workers", "gauge", "Workers that run the job.",
+     [](const Job& job) -> double {
+       return job.record.is_generation_running() ? job.record.members_size() : 0;
+     }},
 }};
 
 void write_header(std::string& text, std::string_view name, std::string_view type, std::string_view help) {
@@ -86,16 +96,50 @@ void write_cluster_metrics(std::string& text, const ClusterState& state) {
   text += fmt::format("halograph_leader_term {}\n", state.record.leader_term());
 }
 
+void write_job_info(std::string& text, const ClusterState& state) {
+  write_header(text, "job_info", "gauge", "Always 1; the labels describe an unfinished job.");
+  for (const std::string& job_id : state.unfinished_job_ids) {
+    const Job& job = state.jobs.at(job_id);
+    text += fmt::format("halograph_job_info{{job_id=\"{}\",owner=\"{}\",priority=\"{}\",state=\"{}\"}} 1\n",
+                        job_id, job.record.owner(), get_priority_name(get_job_priority(job)),
+                        get_job_state_name(job));
+  }
+}
+
+void write_validation_metrics(std::string& text, const ClusterState& state) {
+  std::map<std::string, std::string> samples;  // by metric
+  for (const std::string& job_id : state.unfinished_job_ids) {
+    for (const auto& [key, value] : state.jobs.at(job_id).record.summary().metrics()) {
+      // An uploaded checkpoint may have any key.
+      if (key.starts_with("validation_") &&
+          key.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == std::string::npos) {
+        samples[key] += fmt::format("halograph_job_{}{{job_id=\"{}\"}} {}\n", key, job_id, value);
+      }
+    }
+  }
+  for (const auto& [key, lines] : samples) {
+    write_header(text, "job_" + key, "gauge", "Of the latest evaluation.");
+    text += lines;
+  }
+}
+
 }  // namespace
 
 ApiResponse handle_get_metrics(ApiCall& call) {
   std::string text;
+  write_header(text, "certificate_expiry_timestamp_seconds", "gauge",
+               "When the leader's certificate expires, in seconds since the Unix epoch.");
+  text += fmt::format("halograph_certificate_expiry_timestamp_seconds {}\n",
+                      call.get_options().certificate_expiry_time);
   call.access_state([&](ClusterState& state) {
     write_cluster_metrics(text, state);
+    write_job_info(text, state);
+    write_validation_metrics(text, state);
     for (const JobMetric& metric : kJobMetrics) {
       write_header(text, fmt::format("job_{}", metric.name), metric.type, metric.help);
       for (const std::string& job_id : state.unfinished_job_ids) {
-        if (const Job& job = state.jobs.at(job_id); is_progress_confirmed(job)) {
+        if (const Job& job = state.jobs.at(job_id);
+            is_progress_confirmed(job) && (!metric.needs_step || has_training_loss(job))) {
           text += fmt::format("halograph_job_{}{{job_id=\"{}\"}} {}\n", metric.name, job_id,
                               metric.get_value(job));
         }

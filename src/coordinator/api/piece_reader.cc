@@ -2,7 +2,9 @@
 
 #include "checkpoint/piece_file.h"
 #include "checkpoint/replica_client.h"
+#include "common/api_condition.h"
 #include "common/error.h"
+#include "coordinator/leader/data_availability.h"
 
 namespace halograph {
 
@@ -16,6 +18,17 @@ PieceSources locate_piece(const ClusterState& state, const Job& job, proto::Piec
     sources.holders.push_back(state.workers.at(member.worker()).info);
   }
   return sources;
+}
+
+PieceSources locate_available_piece(const ClusterState& state, const Job& job, const proto::Piece& piece) {
+  const DataAvailability availability = compute_piece_availability(state, job, piece);
+  if (availability.state == DataState::kLost) {
+    throw ApiConditionError(ErrorCode::kConflict, kPieceLostCondition, availability.error);
+  }
+  if (availability.state == DataState::kUnavailable) {
+    throw Error(ErrorCode::kUnavailable, availability.error);
+  }
+  return locate_piece(state, job, piece);
 }
 
 Bytes read_piece_range(const CoordinatorEnvironment& environment, const PieceSources& sources,
@@ -35,11 +48,10 @@ Bytes read_piece_range(const CoordinatorEnvironment& environment, const PieceSou
 
 std::optional<proto::ModelState> download_model_state(const CoordinatorEnvironment& environment,
                                                       const PieceSources& sources) {
-  constexpr uint64_t kMaxPieceBytes = uint64_t{256} << 20;
   const uint64_t byte_count = sources.piece.byte_count();
   proto::ModelState model;
   try {
-    if (byte_count > kMaxPieceBytes ||
+    if (byte_count > kMaxDownloadedPieceBytes ||
         !model.ParseFromString(
             decode_piece(sources.piece, read_piece_range(environment, sources, 0, byte_count)))) {
       return std::nullopt;

@@ -22,7 +22,8 @@ struct CoordinatorOptions {
   std::string administrator_token_hash;  // SHA-256, in hexadecimal
   // The secret that all nodes share. It signs users' tokens and the URLs of pieces on workers.
   std::string token_signing_key;
-  std::string name;  // of this coordinator
+  std::string name;                     // of this coordinator
+  int64_t certificate_expiry_time = 0;  // seconds since the Unix epoch
 };
 
 // Asks whether an archive directory has a marker. See checkpoint/archive_marker.h.
