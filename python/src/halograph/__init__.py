@@ -5,7 +5,7 @@ The `halograph` binary does the work. It is HALOGRAPH_BINARY or, without that va
 
 from .arrays import derive_dataset, prepare_arrays, prepare_pyg_data
 from .capture import export_model
-from .cluster import Cluster, Job
+from .cluster import Cluster, Job, Sweep
 from .dataset import Dataset, prepare_files
 from .errors import (
     ApiError,
@@ -39,6 +39,7 @@ __all__ = [
     "JobFailedError",
     "Progress",
     "Results",
+    "Sweep",
     "UnsupportedModelError",
     "UsageError",
     "WaitTimeoutError",

@@ -1,8 +1,10 @@
 """Jobs on a running cluster."""
 
 import datetime
+import json
 import math
 import os
+import tempfile
 import time
 import urllib.parse
 from collections.abc import Iterator, Mapping
@@ -11,8 +13,15 @@ from typing import Any
 
 from .api import ApiClient
 from .binary import run_command
-from .errors import ClusterUnavailableError, JobCancelledError, JobFailedError, UsageError, WaitTimeoutError
-from .options import ModelChoice, StrPath
+from .errors import (
+    ApiError,
+    ClusterUnavailableError,
+    JobCancelledError,
+    JobFailedError,
+    UsageError,
+    WaitTimeoutError,
+)
+from .options import ModelChoice, StrPath, format_toml_settings
 from .progress import Priority, Progress, ProgressCallback
 from .results import Results
 
@@ -49,7 +58,29 @@ class Cluster:
 
     def submit_job(self, dataset: StrPath, **options: object) -> "Job":
         """Queues a job on `dataset`, a path or URL that every worker can read."""
+        if options.get("sweep") is not None:
+            raise UsageError("submit_job returns one job; pass sweep to submit_sweep")
         return Job(self, self._run_command("submit", dataset, options).strip())
+
+    def submit_sweep(
+        self, dataset: StrPath, sweep: StrPath | Mapping[str, object], **options: object
+    ) -> "Sweep":
+        """Queues one job per combination of the lists in `sweep`, a TOML file or a mapping of settings."""
+        with tempfile.TemporaryDirectory() as directory:
+            if isinstance(sweep, Mapping):
+                text = format_toml_settings(sweep)
+                sweep = Path(directory, "sweep.toml")
+                sweep.write_text(text, encoding="utf-8")
+            return Sweep(
+                self, self._run_command("submit", dataset, {**options, "sweep": Path(sweep)}).strip()
+            )
+
+    def get_sweep(self, sweep_id: str) -> "Sweep":
+        """Returns an earlier sweep. Raises ApiError if there is none with this ID."""
+        sweep = Sweep(self, sweep_id)
+        if not any(job.details["sweep_id"] == sweep_id for job in sweep.list_jobs()):
+            raise ApiError(f"sweep {sweep_id!r} does not exist", 404)
+        return sweep
 
     def get_job(self, job_id: str) -> "Job":
         """Returns an earlier job. Raises ApiError if there is none with this ID."""
@@ -223,3 +254,31 @@ class Job:
         }
         self._cluster._run_command("export", self.job_id, options)
         return Results(output_directory)
+
+
+class Sweep:
+    """The jobs of one call of Cluster.submit_sweep."""
+
+    def __init__(self, cluster: Cluster, sweep_id: str) -> None:
+        self.sweep_id = sweep_id
+        self._cluster = cluster
+
+    def __repr__(self) -> str:
+        return f"Sweep({self.sweep_id!r})"
+
+    def list_jobs(self, *, sort: str | None = None) -> list[Progress]:
+        """`sort="best_metric"` puts the best job first. `details["settings"]` has the differing settings."""
+        reply = json.loads(self._cluster._run_command("list", self.sweep_id, {"json": True, "sort": sort}))
+        return [Progress.parse_reply(job) for job in reply["jobs"]]
+
+    def wait_for_success(self, timeout: float | None = None) -> None:
+        """Waits for all jobs to end. Raises JobFailedError, JobCancelledError or WaitTimeoutError."""
+        self._cluster._run_command("wait", self.sweep_id, {"timeout": timeout, "quiet": True})
+
+    def cancel_jobs(self, *, save: bool = True) -> None:
+        """Cancels the unfinished jobs, as Job.cancel_job does."""
+        self._cluster._run_command("cancel", self.sweep_id, {"no_save": not save})
+
+    def delete_jobs(self) -> None:
+        """Deletes all jobs, which must have ended."""
+        self._cluster._run_command("delete", self.sweep_id, {})

@@ -2,6 +2,7 @@
 
 import datetime
 import difflib
+import json
 import os
 import re
 from collections.abc import Iterable, Mapping, Sequence
@@ -34,6 +35,22 @@ def format_flag_value(value: object) -> str:
     if isinstance(value, Sequence) and not isinstance(value, str):
         return ",".join(map(format_flag_value, value))
     return "" if value is None else str(value)
+
+
+def format_toml_settings(settings: Mapping[str, object]) -> str:
+    return "".join(
+        f"{format_toml_value(name)} = {format_toml_value(value)}\n" for name, value in settings.items()
+    )
+
+
+def format_toml_value(value: object) -> str:
+    if hasattr(value, "tolist"):
+        value = value.tolist()
+    if isinstance(value, Sequence) and not isinstance(value, str):
+        return f"[{', '.join(map(format_toml_value, value))}]"
+    return json.dumps(
+        value if isinstance(value, int | float) else format_flag_value(value), ensure_ascii=False
+    )
 
 
 def describe_unknown_options(names: Iterable[str], help_text: str) -> str:

@@ -98,6 +98,26 @@ void JobFlags::add_to_command(CLI::App& command) {
   add_scheduling_flags(command, scheduling_);
 }
 
+void JobFlags::add_settings(nlohmann::json settings) {
+  const auto& fields = get_job_config_fields();
+  for (const auto& [name, value] : settings.items()) {
+    if (format_scheduling_settings(scheduling_).contains(name) ||
+        std::ranges::count(flag_values_, name, [](const auto& flag) { return flag.first->name; }) > 0) {
+      throw_error(ErrorCode::kInvalidArgument, "{} is also set by {}; remove one of them", name,
+                  get_flag_name(name));
+    }
+  }
+  scheduling_ = extract_scheduling_settings(settings, scheduling_);
+  for (const auto& [name, value] : settings.items()) {
+    const auto field = std::ranges::find(fields, name, &JobConfigField::name);
+    if (field == fields.end()) {
+      throw_error(ErrorCode::kInvalidArgument, "{} is no job setting; `halograph submit --help` lists them",
+                  name);
+    }
+    flag_values_[&*field] = value.is_string() ? value.get<std::string>() : value.dump();
+  }
+}
+
 SchedulingSettings JobFlags::read_scheduling_settings() const {
   nlohmann::json settings = read_config_file();
   settings.update(format_scheduling_settings(scheduling_));

@@ -21,6 +21,10 @@ class JobFlags {
  public:
   void add_to_command(CLI::App& command);
 
+  // As if each had been a flag. Throws kInvalidArgument for an unknown setting, or one that has a flag
+  // already.
+  void add_settings(nlohmann::json settings);
+
   // Only the settings that the user gave: those of the TOML file, overridden by those of the flags.
   // Throws kInvalidArgument for a malformed file.
   nlohmann::json read_settings() const;
@@ -57,6 +61,7 @@ void make_archive_directory_absolute(nlohmann::json& settings, const std::filesy
 std::string get_flag_name(std::string_view setting_name);
 
 // Reads the top-level keys of a TOML file as a JSON object. Keys may use hyphens for underscores.
-nlohmann::json read_toml_settings(const std::filesystem::path& path);
+// With `is_sweep`, a list of values becomes a JSON array.
+nlohmann::json read_toml_settings(const std::filesystem::path& path, bool is_sweep = false);
 
 }  // namespace halograph

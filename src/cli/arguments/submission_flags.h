@@ -42,7 +42,14 @@ class SubmissionFlags {
   void attach_dataset(Submission& submission, const std::string& dataset_location,
                       bool is_from_input_files = false) const;
 
+  // One complete submission per combination of the lists in the TOML file `path`.
+  std::vector<Submission> read_sweep(const std::filesystem::path& path,
+                                     const std::string& dataset_location) const;
+
  private:
+  // As JobFlags::add_settings, and also for `workers`.
+  void add_settings(nlohmann::json settings);
+
   // The settings with which the job computes on `dataset` what --initial-weights computed on `training`.
   JobConfig match_initial_weights(const Submission& submission, const DatasetInfo& training,
                                   const DatasetInfo& dataset) const;

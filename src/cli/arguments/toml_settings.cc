@@ -43,11 +43,26 @@ nlohmann::json convert_toml_value(const toml::node& node) {
   return fmt::format("{}", fmt::join(numbers, ","));
 }
 
+// An array is a list of values, except that one value of class_weights is itself an array of numbers.
+nlohmann::json convert_sweep_value(std::string_view name, const toml::node& node) {
+  const toml::array* array = node.as_array();
+  if (array == nullptr || (name == "class_weights" && !array->empty() && array->front().is_number())) {
+    return convert_toml_value(node);
+  }
+  nlohmann::json values = nlohmann::json::array();
+  for (const toml::node& element : *array) {
+    if (values.emplace_back(convert_toml_value(element)).is_null()) {
+      return nullptr;
+    }
+  }
+  return values;
+}
+
 }  // namespace
 
-nlohmann::json read_toml_settings(const std::filesystem::path& path) {
+nlohmann::json read_toml_settings(const std::filesystem::path& path, bool is_sweep) {
   const Bytes text = read_file(path);
-  if (text.empty()) {
+  if (text.empty() && !is_sweep) {
     throw_error(ErrorCode::kInvalidArgument, "{} is empty; omit --config to use the defaults", path.native());
   }
   toml::table table;
@@ -60,15 +75,15 @@ nlohmann::json read_toml_settings(const std::filesystem::path& path) {
   for (const auto& [key, node] : table) {
     std::string name(key.str());
     std::ranges::replace(name, '-', '_');
-    const nlohmann::json value = convert_toml_value(node);
+    const nlohmann::json value = is_sweep ? convert_sweep_value(name, node) : convert_toml_value(node);
     if (node.is_table()) {
       throw_toml_error(path, key.source(),
                        fmt::format("'{}' is a table; write the settings as top-level keys", key.str()));
     }
     if (value.is_null()) {
-      throw_toml_error(
-          path, key.source(),
-          fmt::format("{} must be a string, a boolean, a finite number or an array of numbers", key.str()));
+      throw_toml_error(path, key.source(),
+                       fmt::format("{} must be a string, a boolean, a finite number or an array of {}",
+                                   key.str(), is_sweep ? "those" : "numbers"));
     }
     if (!settings.emplace(name, value).second) {
       throw_toml_error(path, key.source(), fmt::format("{} is set twice", name));

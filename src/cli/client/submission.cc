@@ -134,7 +134,8 @@ std::string read_local_checksum(const std::string& location) {
   }
 }
 
-std::string upload_and_submit(ApiClient& client, const Submission& submission) {
+// Also uploads the initial state.
+nlohmann::json make_submission_body(ApiClient& client, const Submission& submission) {
   nlohmann::json body = {{"dataset", submission.dataset_location},
                          {"workers", submission.worker_count},
                          {"name", submission.name},
@@ -163,12 +164,49 @@ std::string upload_and_submit(ApiClient& client, const Submission& submission) {
   } else if (submission.checkpoint && !list_remaining_replay_maps(submission.checkpoint->manifest).empty()) {
     body["partition_maps"] = list_remaining_replay_maps(submission.checkpoint->manifest);
   }
-  const HttpHeaders headers = {{"Idempotency-Key", encode_hex(generate_random_bytes(16))}};
-  const nlohmann::json reply = client.send_json("POST", "/v1/jobs", body, headers);
-  for (const std::string& note : reply.value("notes", std::vector<std::string>())) {
-    print_notice("{}", note);
+  return body;
+}
+
+// Removes the members that are equal in all `objects`, also within `config`, and returns them.
+nlohmann::json extract_shared_members(const std::vector<nlohmann::json*>& objects) {
+  nlohmann::json shared = nlohmann::json::object();
+  const nlohmann::json first = *objects.front();
+  for (const auto& member : first.items()) {
+    const std::string& key = member.key();
+    if (key == "config") {
+      std::vector<nlohmann::json*> configs;
+      std::ranges::transform(objects, std::back_inserter(configs),
+                             [&](auto* object) { return &object->at(key); });
+      shared[key] = extract_shared_members(configs);
+    } else if (std::ranges::all_of(objects, [&](const auto* object) {
+                 return object->contains(key) && object->at(key) == member.value();
+               })) {
+      shared[key] = member.value();
+      std::ranges::for_each(objects, [&](auto* object) { object->erase(key); });
+    }
   }
-  return reply.at("job_id");
+  return shared;
+}
+
+// Calls `make_body` again if one of its uploads is lost.
+nlohmann::json post_submission(ApiClient& client, const std::string& path,
+                               const std::function<nlohmann::json()>& make_body) {
+  constexpr int kMaxUploadCount = 5;
+  for (int upload_count = 1;; ++upload_count) {
+    try {
+      const HttpHeaders headers = {{"Idempotency-Key", encode_hex(generate_random_bytes(16))}};
+      nlohmann::json reply = client.send_json("POST", path, make_body(), headers);
+      for (const std::string& note : reply.value("notes", std::vector<std::string>())) {
+        print_notice("{}", note);
+      }
+      return reply;
+    } catch (const ApiConditionError& error) {
+      if (error.get_condition() != kUploadLostCondition || upload_count == kMaxUploadCount) {
+        throw;
+      }
+      print_notice("a worker failed during the upload, which starts again");
+    }
+  }
 }
 
 }  // namespace
@@ -184,17 +222,23 @@ void run_with_delay_warning(const std::string& dataset_location, const std::func
 }
 
 std::string submit_job(ApiClient& client, const Submission& submission) {
-  constexpr int kMaxUploadCount = 5;
-  for (int upload_count = 1;; ++upload_count) {
-    try {
-      return upload_and_submit(client, submission);
-    } catch (const ApiConditionError& error) {
-      if (error.get_condition() != kUploadLostCondition || upload_count == kMaxUploadCount) {
-        throw;
-      }
-      print_notice("a worker failed during the upload, which starts again");
+  return post_submission(client, "/v1/jobs", [&] { return make_submission_body(client, submission); })
+      .at("job_id");
+}
+
+std::string submit_sweep(ApiClient& client, const std::vector<Submission>& submissions) {
+  const auto make_body = [&] {
+    std::vector<nlohmann::json> jobs(submissions.size());
+    std::vector<nlohmann::json*> pointers;
+    for (size_t index = 0; index < jobs.size(); ++index) {
+      jobs[index] = make_submission_body(client, submissions[index]);
+      pointers.push_back(&jobs[index]);
     }
-  }
+    nlohmann::json body = extract_shared_members(pointers);
+    body["jobs"] = jobs;
+    return body;
+  };
+  return post_submission(client, "/v1/sweeps", make_body).at("sweep_id");
 }
 
 void check_job_dataset(ApiClient& client, const std::string& job_id, const std::string& expected_checksum) {

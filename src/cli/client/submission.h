@@ -31,6 +31,9 @@ struct Submission {
 // Returns the job ID. Retries create no second job.
 std::string submit_job(ApiClient& client, const Submission& submission);
 
+// The same for jobs on one dataset, of which none is created if one is invalid. Returns the sweep ID.
+std::string submit_sweep(ApiClient& client, const std::vector<Submission>& submissions);
+
 // Throws kConflict unless the job reads a dataset with `expected_checksum`. A job keeps the checksum that its
 // location had at the submission.
 void check_job_dataset(ApiClient& client, const std::string& job_id, const std::string& expected_checksum);

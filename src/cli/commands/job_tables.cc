@@ -149,6 +149,10 @@ void list_jobs(ApiClient& client, const TableFlags& flags) {
                                       "workers", "step",  "total_steps", "saved_step"};
   columns.insert(columns.end(), settings.begin(), settings_end);
   columns.insert(columns.end(), {"selection_metric", "best_metric", "best_step", "name"});
+  if (flags.job_ids.size() != 1 &&
+      std::ranges::any_of(jobs, [](const json& job) { return job.value("sweep_id", json()).is_string(); })) {
+    columns.insert(columns.end() - 1, "sweep_id");
+  }
   print_table(jobs, columns);
   if (settings_end != settings.end()) {
     print_notice("The jobs also differ in {}; name fewer jobs, or pass --json",
@@ -169,7 +173,7 @@ void add_table_commands(CLI::App& app) {
 
   CLI::App* list = add_client_command(
       app, "list", "List jobs, with the settings that differ and their best results", flags, list_jobs);
-  list->add_option("JOB", flags->job_ids, "Only these jobs")->type_name("");
+  list->add_option("JOB", flags->job_ids, "Only these jobs or sweeps")->type_name("");
   list->add_flag("--json", flags->prints_json, "Print JSON");
   list->add_option("--sort", flags->sort_key, "Order by this column, such as best_metric or learning_rate")
       ->type_name("COLUMN");

@@ -4,6 +4,7 @@
 #include "cli/arguments/scheduling_flags.h"
 #include "cli/arguments/submission_flags.h"
 #include "cli/client/job_progress.h"
+#include "cli/client/sweep_jobs.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/commands/client_command.h"
 #include "cli/exit_status.h"
@@ -32,11 +33,23 @@ struct JobCommandFlags {
   SchedulingSettings scheduling;
 
   std::string dataset;
+  std::optional<std::string> sweep_path;
   SubmissionFlags submission;
   ExportOptions export_options;
 };
 
 void submit_from_flags(ApiClient& client, const JobCommandFlags& flags) {
+  if (flags.sweep_path) {
+    std::vector<Submission> submissions;
+    run_with_delay_warning(flags.dataset, [&] {
+      submissions = flags.submission.read_sweep(*flags.sweep_path, resolve_location(flags.dataset));
+    });
+    const std::string sweep_id = submit_sweep(client, submissions);
+    print_notice("Queued {} jobs; `halograph list {} --sort best_metric` compares them.", submissions.size(),
+                 sweep_id);
+    fmt::print("{}\n", sweep_id);
+    return;
+  }
   Submission submission = flags.submission.read_submission();
   run_with_delay_warning(
       flags.dataset, [&] { flags.submission.attach_dataset(submission, resolve_location(flags.dataset)); });
@@ -44,7 +57,8 @@ void submit_from_flags(ApiClient& client, const JobCommandFlags& flags) {
 }
 
 void wait_from_flags(ApiClient& client, const JobCommandFlags& flags) {
-  wait_for_job(client, flags.job_id, {!flags.is_quiet, flags.timeout_seconds});
+  (is_sweep_id(flags.job_id) ? wait_for_sweep : wait_for_job)(client, flags.job_id,
+                                                              {!flags.is_quiet, flags.timeout_seconds});
 }
 
 void print_events(ApiClient& client, const JobCommandFlags& flags) {
@@ -79,6 +93,11 @@ void request_checkpoint(ApiClient& client, const JobCommandFlags& flags) {
 }
 
 void cancel_job(ApiClient& client, const JobCommandFlags& flags) {
+  if (is_sweep_id(flags.job_id)) {
+    fmt::print("All {} jobs of {} have ended.\n", cancel_sweep(client, flags.job_id, !flags.skips_save),
+               flags.job_id);
+    return;
+  }
   const auto send_cancellation = [&] {
     return client.send_json("POST", get_job_path(flags.job_id, "/cancel?wait_seconds=2"),
                             {{"save", !flags.skips_save}});
@@ -130,7 +149,11 @@ void resume_job(ApiClient& client, const JobCommandFlags& flags) {
 }
 
 void delete_job(ApiClient& client, const JobCommandFlags& flags) {
-  client.send_json("DELETE", get_job_path(flags.job_id));
+  if (is_sweep_id(flags.job_id)) {
+    delete_sweep(client, flags.job_id);
+  } else {
+    client.send_json("DELETE", get_job_path(flags.job_id));
+  }
 }
 
 void export_from_flags(ApiClient& client, const JobCommandFlags& flags) {
@@ -173,6 +196,13 @@ void add_job_commands(CLI::App& app) {
       ->type_name("")
       ->required();
   flags->submission.add_to_command(*submit);
+  submit
+      ->add_option_function<std::string>(
+          "--sweep", [flags](const std::string& path) { flags->sweep_path = path; },
+          "Queue one job per combination of a TOML file's lists, and print an ID for list, wait, cancel and "
+          "delete")
+      ->type_name("FILE")
+      ->excludes("--replay");
 
   CLI::App* wait = add_command("wait", "Wait for a job to end; exit with 0 only if it succeeded",
                                wait_from_flags, {.retry_timeout_seconds = kWaitRetrySeconds});

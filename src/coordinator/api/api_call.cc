@@ -220,12 +220,16 @@ Job& ApiCall::get_job(ClusterState& state) const {
 
 Job& ApiCall::get_owned_job(ClusterState& state) const {
   Job& job = get_job(state);
+  require_ownership(job);
+  return job;
+}
+
+void ApiCall::require_ownership(const Job& job) const {
   if (!caller_.is_administrator() && job.record.owner() != caller_.name()) {
     throw_error(ErrorCode::kPermissionDenied,
                 "job {} belongs to {}; only they or an administrator can change it", job.record.job_id(),
                 job.record.owner());
   }
-  return job;
 }
 
 ApiResponse make_json_response(const nlohmann::json& body, int status) {

@@ -76,7 +76,10 @@ class ApiCall {
   // The job that the first path parameter names. Throws kNotFound.
   Job& get_job(ClusterState& state) const;
 
-  // Like get_job, but throws kPermissionDenied unless the caller owns the job or is an administrator.
+  // Throws kPermissionDenied unless the caller owns the job or is an administrator.
+  void require_ownership(const Job& job) const;
+
+  // get_job with require_ownership.
   Job& get_owned_job(ClusterState& state) const;
 
  private:

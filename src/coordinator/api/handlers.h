@@ -7,6 +7,9 @@ namespace halograph {
 
 // submission_handlers.cc
 ApiResponse handle_submit_job(ApiCall& call);
+ApiResponse handle_submit_sweep(ApiCall& call);
+
+// resume_handler.cc
 ApiResponse handle_resume_job(ApiCall& call);
 
 // update_handler.cc
@@ -18,6 +21,7 @@ ApiResponse handle_get_job(ApiCall& call);
 ApiResponse handle_get_progress(ApiCall& call);
 ApiResponse handle_get_logs(ApiCall& call);
 ApiResponse handle_cancel_job(ApiCall& call);
+ApiResponse handle_cancel_sweep(ApiCall& call);
 ApiResponse handle_delete_job(ApiCall& call);
 ApiResponse handle_request_checkpoint(ApiCall& call);
 

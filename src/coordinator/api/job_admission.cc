@@ -202,18 +202,24 @@ void apply_scheduling_settings(ClusterState& state, Job& job, const SchedulingSe
   mark_job_changed(state, job);
 }
 
-Job& create_job(ClusterState& state, const std::string& owner, Runtime& runtime) {
+void require_job_capacity(const ClusterState& state, const std::string& owner, size_t added_count) {
   const size_t unfinished_count = std::ranges::count_if(state.jobs, [&](const auto& item) {
     const Job& job = item.second;
     return job.record.owner() == owner &&
            (is_job_unfinished(job) || job.record.state() == proto::JobRecord::UPLOADING);
   });
-  if (state.jobs.size() >= kMaxJobCount || unfinished_count >= kMaxUnfinishedJobsPerUser) {
+  if (added_count > 0 && (state.jobs.size() + added_count > kMaxJobCount ||
+                          unfinished_count + added_count > kMaxUnfinishedJobsPerUser)) {
     throw_error(ErrorCode::kResourceExhausted,
                 "the cluster has {} jobs (limit {}) and user {} has {} unfinished ones (limit {}); delete or "
-                "cancel some",
-                state.jobs.size(), kMaxJobCount, owner, unfinished_count, kMaxUnfinishedJobsPerUser);
+                "cancel some to add {}",
+                state.jobs.size(), kMaxJobCount, owner, unfinished_count, kMaxUnfinishedJobsPerUser,
+                added_count);
   }
+}
+
+Job& create_job(ClusterState& state, const std::string& owner, Runtime& runtime) {
+  require_job_capacity(state, owner, 1);
   std::string job_id;
   do {
     // The prefix keeps tools from reading the ID as a number.

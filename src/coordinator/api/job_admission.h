@@ -10,6 +10,8 @@
 
 namespace halograph {
 
+constexpr size_t kMaxLocationBytes = 4096;
+
 // Returns `location` with symbolic links and dot segments resolved. Throws kPermissionDenied, naming `key`,
 // unless the result is one of `roots` or below one. It reads the file system.
 std::string resolve_allowed_location(std::string_view key, const std::string& location,
@@ -36,7 +38,10 @@ void require_priority_permission(const proto::UserRecord& user, const Scheduling
 
 void apply_scheduling_settings(ClusterState& state, Job& job, const SchedulingSettings& settings);
 
-// Adds a job without a state. Throws kResourceExhausted if the cluster or `owner` has too many.
+// Throws kResourceExhausted if the cluster or `owner` would have too many jobs with `added_count` more.
+void require_job_capacity(const ClusterState& state, const std::string& owner, size_t added_count);
+
+// Adds a job without a state. Throws like require_job_capacity.
 Job& create_job(ClusterState& state, const std::string& owner, Runtime& runtime);
 
 // The upload of `owner` with that ID. Throws kNotFound.

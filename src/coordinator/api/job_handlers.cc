@@ -5,6 +5,7 @@
 #include "coordinator/api/job_views.h"
 #include "coordinator/leader/cancellation.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/state_persistence.h"
 
 namespace halograph {
@@ -28,6 +29,37 @@ ApiResponse wait_for_progress(ApiCall& call, double wait_seconds) {
       },
       call.get_environment().runtime.get_time() + convert_to_duration(wait_seconds));
   return make_json_response(progress);
+}
+
+struct CancellationRequest {
+  bool saves_first = true;
+  double wait_seconds = 0;
+};
+
+CancellationRequest parse_cancellation(const ApiCall& call) {
+  const json saves_first = call.parse_json_body({"save"}).value("save", json(true));
+  if (!saves_first.is_boolean()) {
+    throw_error(ErrorCode::kInvalidArgument, "save is {}, expected true or false", saves_first.dump());
+  }
+  const double wait_seconds =
+      call.get_query_number("wait_seconds", 0.0, kMaxWaitSeconds).value_or(kMaxWaitSeconds);
+  return {saves_first.get<bool>(), wait_seconds};
+}
+
+std::vector<Job*> list_owned_sweep_jobs(ClusterState& state, const ApiCall& call) {
+  std::vector<Job*> jobs;
+  for (auto& [job_id, job] : state.jobs) {
+    if (job.record.sweep_id() == call.get_path_parameter(0)) {
+      call.require_ownership(job);
+      jobs.push_back(&job);
+    }
+  }
+  if (jobs.empty()) {
+    require_initialized_store(state);
+    throw_error(ErrorCode::kNotFound, "sweep '{}' does not exist; `halograph list` shows the sweeps",
+                abbreviate_text(call.get_path_parameter(0), 100));
+  }
+  return jobs;
 }
 
 }  // namespace
@@ -64,19 +96,14 @@ ApiResponse handle_get_logs(ApiCall& call) {
 }
 
 ApiResponse handle_cancel_job(ApiCall& call) {
-  const json saves_first = call.parse_json_body({"save"}).value("save", json(true));
-  if (!saves_first.is_boolean()) {
-    throw_error(ErrorCode::kInvalidArgument, "save is {}, expected true or false", saves_first.dump());
-  }
-  const double wait_seconds =
-      call.get_query_number("wait_seconds", 0.0, kMaxWaitSeconds).value_or(kMaxWaitSeconds);
+  const CancellationRequest request = parse_cancellation(call);
   call.access_state([&](ClusterState& state) {
     if (call.is_request_applied()) {
       return;
     }
     Job& job = call.get_owned_job(state);
     if (is_job_unfinished(job)) {
-      cancel_job(state, job, call.get_caller().name(), saves_first);
+      cancel_job(state, job, call.get_caller().name(), request.saves_first);
       call.mark_request_applied(state);
     } else if (job.record.state() != proto::JobRecord::CANCELLED) {
       throw_error(ErrorCode::kConflict, "job {} has already {}", job.record.job_id(),
@@ -84,7 +111,33 @@ ApiResponse handle_cancel_job(ApiCall& call) {
     }
   });
   call.wait_for_confirmation();
-  return wait_for_progress(call, wait_seconds);
+  return wait_for_progress(call, request.wait_seconds);
+}
+
+ApiResponse handle_cancel_sweep(ApiCall& call) {
+  const CancellationRequest request = parse_cancellation(call);
+  std::vector<std::string> job_ids;
+  call.access_state([&](ClusterState& state) {
+    // Each new attempt applies, because a failover may have stored only some of the cancellations.
+    for (Job* job : list_owned_sweep_jobs(state, call)) {
+      job_ids.push_back(job->record.job_id());
+      if (is_job_unfinished(*job) && (call.is_new_attempt() || !call.is_request_applied())) {
+        cancel_job(state, *job, call.get_caller().name(), request.saves_first);
+      }
+    }
+    call.mark_request_applied(state);
+  });
+  call.wait_for_confirmation();
+  const auto count_unfinished_jobs = [&](const ClusterState& state) {
+    return std::ranges::count_if(
+        job_ids, [&](const std::string& job_id) { return state.unfinished_job_ids.contains(job_id); });
+  };
+  json reply = {{"sweep_id", call.get_path_parameter(0)}, {"job_count", job_ids.size()}};
+  call.access_state(
+      [&](ClusterState& state) { reply["unfinished_job_count"] = count_unfinished_jobs(state); },
+      [&](const ClusterState& state) { return count_unfinished_jobs(state) == 0; },
+      call.get_environment().runtime.get_time() + convert_to_duration(request.wait_seconds));
+  return make_json_response(reply);
 }
 
 ApiResponse handle_delete_job(ApiCall& call) {

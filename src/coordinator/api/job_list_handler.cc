@@ -29,7 +29,8 @@ struct JobFilter {
 
   bool matches_job(const Job& job) const {
     return job.record.state() != proto::JobRecord::UPLOADING &&
-           (job_ids.empty() || job_ids.contains(job.record.job_id())) &&
+           (job_ids.empty() || job_ids.contains(job.record.job_id()) ||
+            (!job.record.sweep_id().empty() && job_ids.contains(job.record.sweep_id()))) &&
            (owner.empty() || owner == job.record.owner()) &&
            (state.empty() || state == get_job_state_name(job) ||
             (state == kUnfinishedFilter && is_job_unfinished(job)));

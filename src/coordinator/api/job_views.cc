@@ -254,6 +254,7 @@ json report_job_progress(ClusterState& state, Job& job) {
   json progress = {{"job_id", record.job_id()},
                    {"name", record.name()},
                    {"owner", record.owner()},
+                   {"sweep_id", make_nullable(!record.sweep_id().empty(), record.sweep_id())},
                    {"submission_time", record.submission_time()},
                    {"state", get_job_state_name(job)},
                    {"reason", get_job_reason(state, job)},

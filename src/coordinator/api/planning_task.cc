@@ -42,6 +42,13 @@ void read_dataset(const CoordinatorEnvironment& environment, std::string& locati
   }
 }
 
+std::string mark_archive(const CoordinatorEnvironment& environment, std::string& directory,
+                         const std::vector<std::string>& roots, DatasetTasks::Controls& controls) {
+  ++controls.read_block_count;  // Restarts the inactivity timeout.
+  controls.has_read_timeout = false;
+  return directory.empty() ? "" : admit_archive_directory(environment, directory, roots);
+}
+
 std::any run_planning_task(ApiCall& call, const std::string& location, const std::string& expected_checksum,
                            const std::string& archive_directory,
                            std::function<std::any(DatasetTasks::Controls&)> compute_result) {

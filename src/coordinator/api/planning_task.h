@@ -11,6 +11,10 @@ namespace halograph {
 void read_dataset(const CoordinatorEnvironment& environment, std::string& location, DatasetOptions options,
                   DatasetTasks::Controls& controls, const std::function<void(const Dataset&)>& use_dataset);
 
+// Resolves `directory` and returns the ID of its marker, or an empty one if the job has no archive.
+std::string mark_archive(const CoordinatorEnvironment& environment, std::string& directory,
+                         const std::vector<std::string>& roots, DatasetTasks::Controls& controls);
+
 // As ApiCall::run_dataset_task, for a task that calls read_dataset and marks an archive. The leader resigns
 // if only it lacks either location.
 std::any run_planning_task(ApiCall& call, const std::string& location, const std::string& expected_checksum,

@@ -77,7 +77,7 @@ json make_operation(const Route& route) {
   for (const RouteField& field : route.query_fields) {
     operation["parameters"].push_back(make_parameter(field, "query"));
   }
-  if (route.handle_call == handle_submit_job) {
+  if (route.handle_call == handle_submit_job || route.handle_call == handle_submit_sweep) {
     operation["parameters"].push_back(make_parameter(
         {"Idempotency-Key", "string", "A repeated submission returns the same job"}, "header"));
   }
@@ -107,7 +107,7 @@ std::span<const Route> get_routes() {
        "List the jobs in the order of submission",
        {{"limit", "integer", "Only the latest jobs, this many"},
         {"before", "integer", "The next_before of the previous page"},
-        {"job_ids", "string", "Only these jobs, separated by commas"},
+        {"job_ids", "string", "Only these jobs or sweeps, separated by commas"},
         {"owner", "string", "Only this user's jobs"},
         {"state", "string", "Only jobs in this state, or the unfinished ones"}}},
       {.method = "POST",
@@ -216,6 +216,26 @@ std::span<const Route> get_routes() {
        .handle_call = handle_update_job,
        .summary = "Change a queued or running job",
        .body_fields = {kPriorityField, kTimeLimitField, {"workers", "integer", "New number of partitions"}}},
+      {.method = "POST",
+       .path = "/v1/sweeps",
+       .access = kUser,
+       .handle_call = handle_submit_sweep,
+       .summary = "Submit a group of jobs, or none if one is invalid",
+       .body_fields = {{"dataset", "string", "Absolute path or URL of a prepared dataset", true},
+                       {"workers", "integer", "Number of partitions, 1 to 1000"},
+                       {"name", "string", "The start of each job's name"},
+                       {"config", "object", "Settings of all jobs"},
+                       kPriorityField,
+                       kTimeLimitField,
+                       {"sweep", "object", "A list of values per setting; each combination is a job"},
+                       {"jobs", "array", "Instead of sweep: each job's own keys of a submission"}}},
+      {"POST",
+       "/v1/sweeps/{sweep_id}/cancel",
+       kUser,
+       handle_cancel_sweep,
+       "Cancel the sweep's unfinished jobs; repeat until unfinished_job_count is 0",
+       {{"wait_seconds", "number", "Wait up to this long, 20 s by default and at most, for the jobs to end"}},
+       {{"save", "boolean", "Default true; false stops the jobs at once"}}},
       {.method = "POST",
        .path = "/v1/uploads",
        .access = kUser,
