@@ -3,7 +3,7 @@
 
 python_prefix="${HALOGRAPH_PYTHON_PREFIX:-${XDG_CACHE_HOME:-$HOME/.cache}/halograph/python}"
 python_packages=(python=3.11 'pytorch=*=cpu*' pytorch_geometric numpy scipy scikit-learn safetensors pyarrow
-  pandas python-xxhash matplotlib tensorboard pytest pytest-xdist pytest-timeout ruff mypy setuptools pip wheel
+  pandas python-xxhash matplotlib tensorboardx pytest pytest-xdist pytest-timeout ruff mypy setuptools pip wheel
   auditwheel patchelf)
 
 has_python_packages() {

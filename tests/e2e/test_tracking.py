@@ -62,8 +62,24 @@ def test_followed_history_has_each_step_once_through_a_crash_and_a_failover(star
     assert records[-1]["generation"] > 1
 
 
-def test_tensorboard_reads_the_history(shared_cluster, small_dataset, tmp_path):
-    accumulator = pytest.importorskip("tensorboard.backend.event_processing.event_accumulator")
+def read_scalars(log_directory, tag):
+    """Returns the steps and values of `tag`. As in TensorBoard, a session's start discards earlier ones."""
+    from tensorboardX.proto.event_pb2 import Event
+
+    scalars = []
+    content = b"".join(path.read_bytes() for path in sorted(log_directory.glob("events.out.tfevents.*")))
+    while content:
+        # A record is its length, a checksum, the event and another checksum.
+        end = 12 + int.from_bytes(content[:8], "little")
+        event, content = Event.FromString(content[12:end]), content[end + 4 :]
+        if event.HasField("session_log"):
+            scalars = [scalar for scalar in scalars if scalar[0] < event.step]
+        scalars += [(event.step, value.simple_value) for value in event.summary.value if value.tag == tag]
+    return scalars
+
+
+def test_tensorboard_events_have_the_history(shared_cluster, small_dataset, tmp_path):
+    pytest.importorskip("tensorboardX")
     cluster = halograph.Cluster(shared_cluster.cluster_file)
     job = cluster.submit_job(small_dataset, steps=30, evaluation_interval=10, **SMALL_JOB)
 
@@ -73,13 +89,14 @@ def test_tensorboard_reads_the_history(shared_cluster, small_dataset, tmp_path):
         source.write_tensorboard(tmp_path / "repeated")
 
     for name in ("followed", "repeated"):
-        events = accumulator.EventAccumulator(str(tmp_path / name)).Reload()
         for tag, step_count in (("loss", 30), ("validation_accuracy", 3)):
-            records = [record for record in results.read_history() if tag in record]
-            assert len(records) == step_count
-            assert [event.step for event in events.Scalars(tag)] == [record["step"] for record in records]
-            values = [event.value for event in events.Scalars(tag)]
-            assert values == pytest.approx([record[tag] for record in records])
+            expected = [
+                (record["step"], pytest.approx(record[tag]))
+                for record in results.read_history()
+                if tag in record
+            ]
+            assert len(expected) == step_count
+            assert read_scalars(tmp_path / name, tag) == expected
 
 
 def test_metrics_have_owners_and_validation_but_no_loss_without_steps(

@@ -1,6 +1,7 @@
 """Jobs on a running cluster."""
 
 import datetime
+import itertools
 import json
 import math
 import os
@@ -159,7 +160,7 @@ class Job:
         """Writes the steps of read_history_pages as TensorBoard events. Needs the extra `tensorboard`."""
         from .tensorboard_events import write_events
 
-        write_events(self.read_history_pages(follow=follow), log_directory)
+        write_events(itertools.chain.from_iterable(self.read_history_pages(follow=follow)), log_directory)
 
     def get_events(self) -> list[dict[str, Any]]:
         """Returns the latest starts, checkpoints, recoveries and errors."""

@@ -39,7 +39,7 @@ class Results:
         """Writes the history as TensorBoard events. Needs the extra `tensorboard`."""
         from .tensorboard_events import write_events
 
-        write_events([self.read_history()], log_directory)
+        write_events(self.read_history(), log_directory)
 
     def read_predictions(self) -> NDArray[Any]:
         """Returns each node's class index, labels or values."""

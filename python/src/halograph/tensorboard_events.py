@@ -1,36 +1,20 @@
 """Writes a job's history as TensorBoard events. Needs the extra `tensorboard`."""
 
 import os
-import time
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-from tensorboard.compat.proto.event_pb2 import Event, SessionLog
-from tensorboard.compat.proto.summary_pb2 import Summary
-from tensorboard.summary.writer.event_file_writer import EventFileWriter
+# Unlike tensorboard itself, it needs no gRPC, whose builds constrain the versions of PyTorch and Arrow.
+from tensorboardX import SummaryWriter
 
 from .options import StrPath
 
 
-def write_events(pages: Iterable[Iterable[Mapping[str, Any]]], log_directory: StrPath) -> None:
-    """Writes each number of a step's record as a scalar, and flushes the file after each page."""
-    writer = EventFileWriter(os.fspath(log_directory))
-    try:
-        # TensorBoard then discards the steps that an earlier call wrote to this directory.
-        writer.add_event(
-            Event(wall_time=time.time(), step=0, session_log=SessionLog(status=SessionLog.START))
-        )
-        for page in pages:
-            for record in page:
-                scalars = {**record, "is_fresh": record["exchange_mode"] == "fresh"}
-                values = [
-                    Summary.Value(tag=key, simple_value=float(value))
-                    for key, value in scalars.items()
-                    if key != "step" and isinstance(value, int | float)
-                ]
-                writer.add_event(
-                    Event(wall_time=time.time(), step=record["step"], summary=Summary(value=values))
-                )
-            writer.flush()
-    finally:
-        writer.close()
+def write_events(records: Iterable[Mapping[str, Any]], log_directory: StrPath) -> None:
+    """Writes each number of a step's record as a scalar."""
+    # With purge_step, TensorBoard discards the steps that an earlier call wrote to this directory.
+    with SummaryWriter(os.path.abspath(log_directory), purge_step=0, flush_secs=1) as writer:
+        for record in records:
+            for key, value in {**record, "is_fresh": record["exchange_mode"] == "fresh"}.items():
+                if key != "step" and isinstance(value, int | float):
+                    writer.add_scalar(key, float(value), record["step"])
