@@ -213,6 +213,24 @@ TEST_F(PreemptionTest, UrgentJobDoesNotWaitForAStalledCancellation) {
   EXPECT_EQ(get_directive("c").job_id(), kOtherId);
 }
 
+TEST_F(PreemptionTest, UrgentJobPreemptsForMemoryDespiteIdleWorkers) {
+  start_workers({"c", "d"});
+  for (const auto& [name, host] : {std::pair("c", "a"), std::pair("d", "b")}) {
+    heartbeats_.at(name).mutable_worker()->set_host_id(host);
+    state_.workers.at(name).info.set_host_id(host);
+  }
+  get_job().record.mutable_layout()->set_worker_memory_bytes(kHostMemoryBytes);
+  submit_other_job(Priority::kHigh);
+  ASSERT_TRUE(is_pausing());
+  save_checkpoint(51);
+  advance_seconds(5);
+  EXPECT_TRUE(state_.jobs.at(kOtherId).record.is_generation_running());
+  EXPECT_EQ(get_progress()["state"], "queued");
+  end_other_job();
+  EXPECT_TRUE(get_job().record.is_generation_running());
+  EXPECT_EQ(get_progress()["preemption_count"], 1);
+}
+
 TEST_F(PreemptionTest, RepeatedShortJobsCannotKeepAJobLoading) {
   state_.config.time_slice_seconds = 200;
   submit_other_job(Priority::kNormal, 1, /*step_count=*/0);

@@ -219,6 +219,17 @@ TEST(SchedulingPolicyTest, SortsALongQueueOnceForAllStarts) {
   EXPECT_EQ(decide_schedule(input, {}).started_indices.size(), 1000);
 }
 
+TEST(SchedulingPolicyTest, TriesFewPlacementsForALongQueueWithoutMemory) {
+  SchedulingInput input{std::vector(20'000, make_job("a1", 1)), 10, kSliceSeconds};
+  size_t placement_count = 0;
+  input.has_memory = [&](size_t, std::span<const size_t>) {
+    ++placement_count;
+    return false;
+  };
+  EXPECT_EQ(decide_schedule(input, {}).waiting.size(), 20'000);
+  EXPECT_LE(placement_count, 200);
+}
+
 TEST(SchedulingPolicyTest, TimeSliceIsFiftySwitchesWithinItsLimits) {
   EXPECT_DOUBLE_EQ(compute_time_slice_seconds(1, 1800), 1800);
   EXPECT_DOUBLE_EQ(compute_time_slice_seconds(120, 1800), 6000);

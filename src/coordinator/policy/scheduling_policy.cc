@@ -14,6 +14,8 @@ constexpr double kMaxSwitchTimeShare = 0.02;
 constexpr double kMaxTimeSliceSeconds = 12 * 3600;
 // Only this many entries at the front of the queue may preempt, which bounds the time of a decision.
 constexpr size_t kMaxPreemptingEntryCount = 100;
+// Nor does an entry start behind this many that lack only memory, because each test visits every worker.
+constexpr size_t kMaxFailedPlacementCount = 100;
 
 class SchedulePlanner {
  public:
@@ -44,7 +46,7 @@ class SchedulePlanner {
     size_t idle_count = input_.idle_worker_count;
     for (const size_t index : queue_) {
       const SchedulingEntry& entry = entries_[index];
-      if (!is_blocked && !has_claim_ && entry.worker_count <= idle_count && input_.has_memory(index, {})) {
+      if (!is_blocked && !has_claim_ && entry.worker_count <= idle_count && test_placement(index)) {
         idle_count -= entry.worker_count;
         decision_.started_indices.push_back(index);
         input_.start_entry(index);
@@ -68,6 +70,13 @@ class SchedulePlanner {
   }
 
  private:
+  bool test_placement(size_t index) {
+    const bool has_memory =
+        failed_placement_count_ < kMaxFailedPlacementCount && input_.has_memory(index, {});
+    failed_placement_count_ += has_memory ? 0 : 1;
+    return has_memory;
+  }
+
   bool has_reservation(size_t index) const {
     return entries_[index].phase == SchedulingPhase::kQueued &&
            entries_[index].overtake_count >= kMaxOvertakeCount;
@@ -211,6 +220,7 @@ class SchedulePlanner {
   size_t free_count_;
   // No later entry starts after a claim, because it could take the claimed workers' memory.
   bool has_claim_ = false;
+  size_t failed_placement_count_ = 0;
   SchedulingDecision decision_;
 };
 
