@@ -104,7 +104,7 @@ Sixteen copies of tiny's fresh step ran at once on an idle VM with 32 vCPUs. The
 
 A simulated 16 KiB cache had promised much for sorting fewer rows together: 30% instead of 64% of the gathered rows missed it, for 7% more padding. It gained on neither processor and was dropped.
 
-The job's step of 283 ms is 910 ns per node, far above these means. Its partitions are within about 3% of their mean in nodes and edges, and 8% in halo rows. On Zen 5, 86% of such a job's CPU time is the training threads' own code. But a loop of multiply-adds, in 16 processes at once, reached 47 to 51 per ns in half of them and only 29 to 38 in the others, which probably share physical cores. A step waits for its slowest worker, and 450 ns at that ratio are 790.
+The job's step of 283 ms is 910 ns per node, far above these means. That build limited malloc to one arena, which had slowed another job by 19%. Its partitions are within about 3% of their mean in nodes and edges, and 8% in halo rows. On Zen 5, 86% of such a job's CPU time is the training threads' own code. But a loop of multiply-adds, in 16 processes at once, reached 47 to 51 per ns in half of them and only 29 to 38 in the others, which probably share physical cores. A step waits for its slowest worker, and 450 ns at that ratio are 790.
 
 ## Other models
 
