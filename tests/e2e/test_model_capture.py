@@ -1,6 +1,7 @@
 """What export_model accepts and refuses. test_user_models.py trains the results."""
 
 import copy
+import json
 import math
 
 import halograph
@@ -129,6 +130,15 @@ def test_behavior_that_one_trace_would_hide_is_refused(change, message, tmp_path
     change(module, data)
     with pytest.raises(halograph.UnsupportedModelError, match=message):
         halograph.export_model(module, data, tmp_path)
+
+
+def test_submodule_in_evaluation_mode_keeps_its_statistics(tmp_path):
+    module = geometric.nn.GraphSAGE(4, 8, 3, norm="batch_norm")
+    module.norms[0].eval()
+    program = json.loads((halograph.export_model(module, DATA, tmp_path) / "program.json").read_text())
+    assert {entry["key"].split(".module")[0] for entry in program["tensors"] if "update" in entry} == {
+        "norms.1"
+    }
 
 
 def test_module_that_amplifies_rounding_errors_is_accepted(tmp_path):

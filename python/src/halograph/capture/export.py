@@ -12,9 +12,10 @@ from typing import Any
 
 import safetensors.torch
 import torch
+from torch.utils._pytree import tree_leaves
 
 from ..errors import InputError, UnsupportedModelError
-from .module_checks import require_equal_attributes, require_plain_tensors
+from .module_checks import read_random_state, require_equal_attributes, require_plain_tensors
 from .recording import LossFunction, Recorder, Recording, select_arguments
 from .sample_graph import SampleGraph, generate_sample_graphs, select_example_subgraph
 from .tracer import describe_location
@@ -88,18 +89,29 @@ def use_default_dtype(dtype: torch.dtype) -> Iterator[None]:
 
 
 def copy_module(module: torch.nn.Module) -> torch.nn.Module:
-    return copy.deepcopy(module).to("cpu", torch.get_default_dtype())
+    """deepcopy alone refuses the computed tensors that a module keeps, such as a pruned weight."""
+    attributes = tree_leaves([vars(submodule) for submodule in module.modules()])
+    copies = {
+        id(value): value.detach().clone()
+        for value in attributes
+        if isinstance(value, torch.Tensor) and not value.is_leaf
+    }
+    return copy.deepcopy(module, copies).to("cpu", torch.get_default_dtype())
 
 
 def record_twice(
     module: torch.nn.Module, example_data: Any, loss: LossFunction | None, widths: set[int]
 ) -> Recording:
     """One copy of `module` runs on two graphs, which reveals what it keeps from the first."""
-    traced_module = copy_module(module)
+    traced_module, random_state = copy_module(module), read_random_state()
     with torch.random.fork_rng(devices=[]):
         torch.default_generator.manual_seed(0)
         graphs = generate_sample_graphs(example_data, widths, has_labels=loss is not None)
         first, second = (record_on_graph(traced_module, loss, next(graphs)) for _ in range(2))
+    if read_random_state() != random_state:
+        raise UnsupportedModelError(
+            "forward draws from random or numpy.random, but only dropout may be random"
+        )
     require_equal_attributes(module, traced_module)
     require_equal_programs(first.program, second.program)
     return second

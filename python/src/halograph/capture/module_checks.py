@@ -1,8 +1,12 @@
 """Refuses the properties of a module that neither a trace nor a copy of it shows."""
 
+import pickle
+import random
 from typing import Any
 
+import numpy as np
 import torch
+from torch.utils._pytree import tree_leaves
 
 from ..errors import UnsupportedModelError
 
@@ -24,12 +28,18 @@ def require_plain_tensors(module: torch.nn.Module) -> None:
             raise UnsupportedModelError(f"{other_key} and {key} share memory; use one Parameter for both")
 
 
+def read_random_state() -> bytes:
+    """Returns that of the global generators outside PyTorch."""
+    return pickle.dumps((random.getstate(), np.random.get_state()))
+
+
 def list_scalar_attributes(module: torch.nn.Module) -> dict[str, Any]:
     return {
-        f"{prefix}.{name}".lstrip("."): repr(value)
+        f"{prefix}.{name}".lstrip("."): repr(numbers)
         for prefix, submodule in module.named_modules()
         for name, value in vars(submodule).items()
-        if isinstance(value, int | float) and name != "training"
+        if name != "training"
+        and (numbers := [leaf for leaf in tree_leaves(value) if isinstance(leaf, int | float)])
     }
 
 

@@ -65,6 +65,10 @@ def select_arguments(
 class Recorder:
     def __init__(self, module: torch.nn.Module, loss: LossFunction | None, graph: SampleGraph) -> None:
         self._module, self._loss, self._graph = module, loss, graph
+        # Such as a batch normalization whose statistics the user has frozen.
+        self._frozen_modules = [
+            submodule for submodule in module.modules() if module.training and not submodule.training
+        ]
         self._context = SymbolicContext(graph.count_rows())
         self._builder = self._context.builder
         self._tracer = Tracer(self._context)
@@ -133,6 +137,8 @@ class Recorder:
 
     def _trace_module(self, mode: str) -> None:
         self._module.train(mode == "training")
+        for submodule in self._frozen_modules:
+            submodule.training = False
         inputs = self._bind_inputs()
         labels = inputs.pop("y", None)
         arguments = select_arguments(self._module, inputs, self._graph.other_names)
