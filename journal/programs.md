@@ -54,3 +54,20 @@ The fastest step in ms, of three alternating runs on a heavily loaded host, at 3
 | **Blocks of 64 edges instead** | 201 | 181 | 186 |
 
 The guess that the first-level cache limits the loops over edges was wrong: smaller blocks lost. The profile is flat, with 23% in matrix products, 21% in gathers and scatters, and about 8% in the interpreter. An online softmax would save one of the three loops, and was not tried.
+
+A first comparison with PyTorch Geometric, by the difference in CPU time of two jobs, gave only 1.7 and 1.8 for the transformer and GATv2. It preceded these changes and shared its cores with three clusters, and that method's results varied tenfold. [The guide](../docs/your-own-models.md#speed) has the step times.
+
+## Accuracy with stale rows
+
+22 jobs with default settings ran 400 steps on 4 workers, with three pre-normalized layers of width 16 and no dropout. The guard kept 16 synchronous, 13 of them because an early update at the rate of 0.01 raised the loss by 3% or more. The gap of the other six is their validation or test accuracy minus that of `--staleness 0`, in points, over all evaluations from step 100.
+
+| Graph | Layer | Seed | Stale steps | Gap |
+|---|---|---|---|---|
+| highcut-small | batch normalization | 1 | 271 | -0.18 to 0.05 |
+| highcut-small | batch normalization | 2 | 271 | -0.48 to 0.05 |
+| highcut-small | maximum | 1 | 68 | -0.17 to 1.08 |
+| road-small | GCN | 1 | 86 | -0.49 to 2.34 |
+| far-signal | GraphSAGE | 1 | 27 | -0.91 to 5.83 |
+| road-small | maximum | 2 | 93 | -0.92 to 18.21 |
+
+None was a point worse. The last four had alarms, and were at times over a point better. The cause of those gains was not examined; the reference lacks the guard's damping and averaging.
