@@ -60,12 +60,23 @@ def test_overfitting_model_with_loss_spikes_stays_synchronous(tmp_path):
     assert_stays_synchronous(*runs)
 
 
+def find_accuracy_drop(dataset, directory, min_drop):
+    """Returns the flags, synchronous run and record of a spike. Rounding decides which seeds have one."""
+    for seed in range(16):
+        flags = (*UNSTABLE_JOB, "--evaluation-interval", 1, "--rebalance", "off", "--seed", seed)
+        run = train_graph(dataset, directory / f"seed-{seed}", 2, *flags, "--steps", 100, "--staleness", 0)
+        history = run.read_history()
+        spike = min(history[20:], key=lambda record: record["validation_accuracy"])
+        best_accuracy = max(record["validation_accuracy"] for record in history[: spike["step"]])
+        if best_accuracy > spike["validation_accuracy"] + min_drop:
+            return flags, run, spike
+    pytest.fail(f"no seed has a drop of min_drop={min_drop} in the validation accuracy")
+
+
 def test_synchronous_job_that_ends_in_a_loss_spike_returns_its_best_model(tmp_path):
     dataset = prepare_graph(make_community_graph(node_count=3000), tmp_path)
-    flags = (*UNSTABLE_JOB, "--evaluation-interval", 1, "--rebalance", "off")
-    synchronous = train_graph(dataset, tmp_path / "synchronous", 2, *flags, "--steps", 100, "--staleness", 0)
+    flags, synchronous, spike = find_accuracy_drop(dataset, tmp_path, min_drop=0.1)
     history = synchronous.read_history()
-    spike = min(history[20:], key=lambda record: record["validation_accuracy"])
 
     archive = tmp_path / "archive"
     run = train_graph(
