@@ -21,6 +21,20 @@ class JobPauseTest : public RunningJobTest {
     commit_changes();
   }
 
+  // "b" restarts, and takes the state of "a".
+  void begin_survivor_checkpoint() {
+    start_workers({"b"});
+    for (const char* name : {"a", "b"}) {
+      proto::RunReport& run = edit_run(name);
+      run.set_phase(proto::RunReport::LOADING);
+      run.set_step(50);
+      run.set_begun_checkpoint_step(50);
+      send_heartbeat(name);
+    }
+    EXPECT_EQ(get_progress()["state"], "recovering");
+    EXPECT_EQ(get_progress()["step"], 50);
+  }
+
   void pause_for_move() {
     start_workers({"c"});
     begin_move(state_, get_job(),
@@ -84,6 +98,26 @@ TEST_F(JobPauseTest, CancellationSavesTheStepsAfterItsFirstCheckpoint) {
   request_cancellation();
   save_checkpoint_behind_workers(51, 53);
   expect_cancellation_at_checkpoint(54);
+}
+
+TEST_F(JobPauseTest, CancellationWaitsForASurvivorCheckpoint) {
+  begin_survivor_checkpoint();
+  request_cancellation();
+  ASSERT_TRUE(is_job_unfinished(get_job())) << get_reason();
+  save_checkpoint(50);
+  EXPECT_EQ(get_reason(), "cancelled by user");
+  EXPECT_EQ(get_progress()["saved_step"], 50);
+}
+
+TEST_F(JobPauseTest, ShutdownWaitsForASurvivorCheckpoint) {
+  begin_survivor_checkpoint();
+  heartbeats_["a"].set_is_shutting_down(true);
+  advance_seconds(3);
+  EXPECT_FALSE(get_directive("a").may_exit());
+  save_checkpoint(50);
+  advance_seconds(1);
+  EXPECT_EQ(get_progress()["saved_step"], 50);
+  EXPECT_TRUE(get_directive("a").may_exit());
 }
 
 TEST_F(JobPauseTest, CancellationReplacesAMove) {

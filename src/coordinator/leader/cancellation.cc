@@ -17,7 +17,7 @@ bool has_unsaved_steps(const Job& job) {
 
 // Whether the running generation may still save steps, now or once its stall or outage has ended.
 bool can_save_steps(const ClusterState& state, const Job& job) {
-  if (!is_generation_training(job)) {
+  if (!is_generation_training(job) && !has_unsaved_survivor_step(job)) {
     return false;
   }
   const std::optional<Outage>& outage = job.generation.outage;
@@ -59,8 +59,8 @@ bool is_saving_before_stop(const ClusterState& state, const Job& job) {
 }
 
 bool is_checkpoint_stalled(const Job& job) {
-  return is_generation_training(job) && !job.generation.outage && !job.stall_reason.empty() &&
-         has_unsaved_steps(job);
+  return (is_generation_training(job) || has_unsaved_survivor_step(job)) && !job.generation.outage &&
+         !job.stall_reason.empty() && has_unsaved_steps(job);
 }
 
 std::string describe_unsaved_steps(const Job& job) {

@@ -189,7 +189,8 @@ bool is_shutdown_checkpoint_pending(const ClusterState& state, const Job& job) {
     if (is_training && report->step() <= get_saved_step(job)) {
       return false;
     }
-    is_pending |= is_training || report->phase() == proto::RunReport::FINISHED;
+    is_pending |=
+        is_training || report->phase() == proto::RunReport::FINISHED || has_unsaved_survivor_step(job);
   }
   return is_pending;
 }

@@ -72,6 +72,14 @@ bool is_generation_training(const Job& job) {
          });
 }
 
+bool has_unsaved_survivor_step(const Job& job) {
+  return job.record.is_generation_running() &&
+         std::ranges::any_of(job.generation.partitions, [&](const PartitionStatus& partition) {
+           return partition.report && partition.report->phase() == proto::RunReport::LOADING &&
+                  partition.report->begun_checkpoint_step() > std::max<Step>(get_saved_step(job), 0);
+         });
+}
+
 const std::string& get_member_name(const Job& job, PartitionId partition) {
   return job.record.members(static_cast<int>(partition)).member().worker();
 }

@@ -211,6 +211,8 @@ Step compute_leading_step(const Job& job);
 
 // Whether every partition that reported has started to train.
 bool is_generation_training(const Job& job);
+// Whether the members are saving a survivor checkpoint, before which they do not train.
+bool has_unsaved_survivor_step(const Job& job);
 
 const std::string& get_member_name(const Job& job, PartitionId partition);
 
