@@ -21,8 +21,8 @@ void summarize_model_state(const auto& state, proto::StepSummary& summary) {
     summary.set_has_ended_synchronous_start(state.has_ended_synchronous_start());
   } else {
     const proto::LevelSuspension& suspension = state.accuracy_policy().stale_rows();
-    summary.set_has_ended_synchronous_start(state.step() >= suspension.end_step() ||
-                                            suspension.backoff() > 0);
+    summary.set_has_ended_synchronous_start(
+        state.has_accuracy_policy() && (state.step() >= suspension.end_step() || suspension.backoff() > 0));
   }
   if constexpr (requires { state.accuracy_policy(); }) {
     summary.set_fresh_mode_end_step(state.accuracy_policy().stale_rows().end_step());

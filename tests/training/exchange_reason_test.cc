@@ -54,6 +54,17 @@ TEST(ExchangeReasonTest, FollowsTheSynchronousStart) {
   EXPECT_THAT(reasons[10], testing::StartsWith("stale until the guard"));
 }
 
+// The leader shrinks a job before its grace period only after that end.
+TEST(ExchangeReasonTest, SummaryShowsTheEndOfTheSynchronousStart) {
+  run_job(make_memory_graph(300), {.hidden = 16, .steps = 12, .learning_rate = 1e-3, .synchronous_steps = 8},
+          3, [](Trainer& trainer, Transport& /*transport*/) {
+            const proto::ModelState& state = trainer.get_model_state();
+            proto::StepSummary summary;
+            summarize_model_state(state, summary);
+            EXPECT_EQ(summary.has_ended_synchronous_start(), state.step() >= 8) << state.step();
+          });
+}
+
 TEST(ExchangeReasonTest, GivesTheCauseAndTheEndOfAnAlarm) {
   const auto reasons =
       check_reasons({.hidden = 16, .steps = 160, .learning_rate = 0.2, .synchronous_steps = 8}, 3);
