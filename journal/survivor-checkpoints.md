@@ -13,13 +13,16 @@ step even when it shrank and so discarded that step's caches, although every sur
 | Each worker writes its model when its run is aborted | The same, and several different models of one generation on the disks |
 | **The members of the next generation agree among themselves** | Their mesh is the fence: a member offers its state only after it has left the old generation. The leader commits ordinary receipts and gains no state. A further fault is an ordinary one, which repeats the agreement |
 
-Only the last was built. It costs every recovery one all-reduce of three numbers per partition. Only partitions that lack the chosen state receive it, each from another holder.
+Only the last was built. It costs every recovery one all-reduce of two numbers per partition. Only partitions that lack the chosen state receive it, each from another holder.
 Its price is that the step stays unsaved until the new generation has loaded its shards. A loss of all survivors in that time returns the job to its saved step.
 
 ## Details that mattered
 
-- **A fault can interrupt an evaluation.** The update is then applied, but its metrics, the best model and early stopping are not. The new generation evaluates before it saves, so no stored
-  checkpoint lacks a due evaluation. A test aborts a job at each of its messages and compares the whole final state.
+- **A fault can interrupt an evaluation.** The update is then applied, but its metrics, the best model and early stopping are not. At first the new generation evaluated before it saved.
+  That rounds differently on another map, while a replay evaluates on the step's own map: with an evaluation after every step and three shrinks, two of four jobs differed from their replays.
+  A job that shrank after its last step likewise computed its results on a map that its history did not name. Recording that map would have needed replay segments without steps.
+  So a trainer copies its state before each step that has an evaluation, and offers that copy until the evaluation has ended, or if the job is finished. This repeats at most one step.
+  A test aborts a job at each of its messages and compares the whole final state with that of the undisturbed job, or of the replay.
 - **The job waits for the save.** Training on would gain one commit's latency, but a recovery would then start from a step that is not saved.
 - **Descent is checked by content:** the survivor's history must contain the restored step's generation and digest. A worker that returns from a long pause may hold a higher step of an abandoned history.
 - **The map can change twice at one step,** when a job shrinks and takes the worker back before its next checkpoint. The caches are then rebuilt although the history shows one map.

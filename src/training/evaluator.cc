@@ -21,8 +21,7 @@ ModelScore get_model_score(const ModelSpec& spec, const Metrics& metrics) {
 
 void Evaluator::evaluate_if_due(std::span<const float> weights) {
   const proto::ModelState& state = context_.state;
-  const bool is_recorded = !state.history().rbegin()->metrics().empty() || state.has_final_evaluation_undo();
-  if (!is_recorded && is_evaluation_scheduled(context_.spec.config, state.target_forecast(), state.step())) {
+  if (is_evaluation_scheduled(context_.spec.config, state.target_forecast(), state.step())) {
     record_scheduled_evaluation(context_.spec, evaluate_weights(weights, nullptr), context_.state);
   }
 }

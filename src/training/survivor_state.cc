@@ -12,12 +12,12 @@ namespace {
 
 constexpr uint8_t kSurvivorStateTag = kTransportTagCount - 1;
 
-// The step, the size and a hash. At equal steps, the larger state is the one that has its evaluation.
-using OfferKey = std::array<double, 3>;
+// The step and a hash.
+using OfferKey = std::array<double, 2>;
 
 OfferKey make_offer_key(const SurvivorState& offer) {
   constexpr int kDroppedHashBitCount = 12;  // The others fit in a double.
-  return {static_cast<double>(offer.step), static_cast<double>(offer.model_state.size()),
+  return {static_cast<double>(offer.step),
           static_cast<double>(compute_hash(offer.model_state) >> kDroppedHashBitCount)};
 }
 

@@ -10,7 +10,7 @@
 
 namespace halograph {
 
-// The state after a partition's last update, whose evaluation may still be due.
+// See Trainer::get_survivor_state.
 struct SurvivorState {
   Step step = 0;
   Bytes model_state;

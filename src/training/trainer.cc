@@ -65,6 +65,8 @@ class PartitionTrainer final : public Trainer {
 
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
                         ByteView cache_state) override {
+    is_state_resumable_ = false;
+    previous_state_.reset();
     evaluator_.reset();
     stale_exchange_.reset();
     transport_ = &transport;
@@ -88,30 +90,37 @@ class PartitionTrainer final : public Trainer {
 
   StepRequests run_step(StepRequests requests) override {
     check_invariant(!is_finished(), "run_step is not called on a finished job");
+    const Step next_step = state_.step() + 1;
+    if (next_step >= spec_.config.steps ||
+        is_evaluation_scheduled(spec_.config, state_.target_forecast(), next_step)) {
+      previous_state_ = get_survivor_state();
+    }
     const std::optional<EvaluatedLosses> evaluated_losses =
         policy_.needs_evaluated_losses() ? evaluator_->compute_losses(updater_->get_model_weights())
                                          : std::nullopt;
     const StepTotals totals = compute_gradient(requests);
+    is_state_resumable_ = false;
     const UpdateDecision decision = update_weights(totals, evaluated_losses);
     record_step(totals, decision);
-    complete_step(/*has_replay_ended=*/replay_verifier_->verify_step(state_));
+    const bool has_replay_ended = replay_verifier_->verify_step(state_);
+    evaluator_->evaluate_if_due(updater_->get_model_weights());
+    is_finished_ = continue_after_step(spec_, has_replay_ended, state_).is_finished();
+    is_state_resumable_ = !is_finished_ && !replay_verifier_->has_record();
+    if (is_state_resumable_) {
+      previous_state_.reset();
+    }
+    apply_exchange_mode();
     return totals.requests;
   }
 
-  // No wait lies between the start of update_weights and the end of record_step, so state_ and policy_ agree.
   std::optional<SurvivorState> get_survivor_state() const override {
-    if (state_.history().empty() || state_.history().rbegin()->generation() != generation_ ||
-        replay_verifier_->has_record()) {
-      return std::nullopt;
+    if (!is_state_resumable_) {
+      return previous_state_;
     }
-    proto::ModelState state = state_;
-    *state.mutable_applied_settings() = make_applied_settings(spec_.config);
-    return SurvivorState{.step = state.step(),
-                         .model_state = history_.serialize_state(state),
+    return SurvivorState{.step = state_.step(),
+                         .model_state = serialize_model_state(),
                          .has_caches = policy_.get_mode() != ExchangeMode::kFresh};
   }
-
-  void complete_survivor_step() override { complete_step(/*has_replay_ended=*/false); }
 
   Snapshot take_snapshot(Bytes spare_buffer) override {
     spare_buffer.clear();
@@ -238,12 +247,6 @@ class PartitionTrainer final : public Trainer {
     return decision;
   }
 
-  void complete_step(bool has_replay_ended) {
-    evaluator_->evaluate_if_due(updater_->get_model_weights());
-    is_finished_ = continue_after_step(spec_, has_replay_ended, state_).is_finished();
-    apply_exchange_mode();
-  }
-
   bool is_fresh_pass() const { return !stale_exchange_ || stale_exchange_->is_fresh_pass(); }
 
   void release_caches() {
@@ -314,6 +317,8 @@ class PartitionTrainer final : public Trainer {
 
   proto::ModelState state_;
   bool is_finished_ = false;
+  bool is_state_resumable_ = false;              // as a SurvivorState
+  std::optional<SurvivorState> previous_state_;  // during a step that has an evaluation
   StepHistory history_;
   std::optional<WeightUpdater> updater_;
   Bytes weights_digest_;

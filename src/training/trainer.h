@@ -66,12 +66,10 @@ class Trainer {
   // partitions' requests.
   virtual StepRequests run_step(StepRequests requests) = 0;
 
-  // The state after this generation's last update, also if kAborted ended a later call or the evaluation of
-  // that update. Returns nothing without an update, and in a replay.
+  // The state after the last step that this generation has completed, also if kAborted ended a later call. It
+  // is never one that lacks its evaluation or finishes the job, because a replay computes a step's metrics
+  // and results on that step's partition map. Returns nothing without such a step, and in a replay.
   virtual std::optional<SurvivorState> get_survivor_state() const = 0;
-
-  // Follows start_generation with a SurvivorState, and runs the evaluation that its step still lacks.
-  virtual void complete_survivor_step() = 0;
 
   // Waits for the frames in flight and copies the state. It does not change any later step. cache_state
   // reuses the memory of `spare_buffer`.

@@ -188,7 +188,6 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
   const Step step = trainer.get_model_state().step();
   if (survivor_state) {
     spdlog::info("job {}: continuing from the survivors' step {}", assignment.job_id(), step);
-    trainer.complete_survivor_step();
   } else if (step != snapshot.step) {
     throw_error(ErrorCode::kConflict, "the restored model has step={}, expected the manifest's step={}", step,
                 snapshot.step);

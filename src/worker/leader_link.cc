@@ -119,8 +119,9 @@ void LeaderLink::maintain_connections() {
 }
 
 bool LeaderLink::should_disconnect(const Coordinator& coordinator, Instant now) const {
+  // Directives may still arrive during a one-way cut.
   if (has_leader()) {
-    return false;
+    return &coordinator == leader_ && !coordinator.connection->is_host_responsive(failure_timeout_ / 2);
   }
   // A firewall may have dropped a follower's connection while it was idle.
   if (&coordinator != leader_ && coordinator.is_connected() &&

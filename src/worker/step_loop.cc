@@ -95,8 +95,7 @@ void StepLoop::run_to_completion() {
       *report.mutable_summary() = summary;
     }
   });
-  if (first_step_ > context_.run.get_assignment().restore_manifest().step() &&
-      !context_.trainer.is_finished()) {
+  if (first_step_ > context_.run.get_assignment().restore_manifest().step()) {
     save_survivor_checkpoint();
   }
   context_.checkpoint_timer.reset_baseline();

@@ -89,10 +89,7 @@ void FaultInjector::delay_reports(Node& worker) {
                              });
 }
 
-bool FaultInjector::may_caches_be_rebuilt() const {
-  const bool has_short_wait_limit = std::ranges::any_of(scenario_.jobs, [](const JobScenario& job) {
-    return job.config.rebalance && job.config.staleness > 0;
-  });
+bool FaultInjector::may_caches_be_rebuilt(bool has_short_wait_limit) const {
   // A slow return may take a third of the wait.
   return durability_checker_.has_destroyed_pieces() ||
          total_fault_time_ >= (has_short_wait_limit ? 2s : 2 * scenario_.failure_timeout);

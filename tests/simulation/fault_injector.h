@@ -18,7 +18,7 @@ class FaultInjector {
 
   // Whether a file was destroyed, or the faults lasted long enough for a leader to give up on absent
   // replicas.
-  bool may_caches_be_rebuilt() const;
+  bool may_caches_be_rebuilt(bool has_short_wait_limit) const;
 
   // The names of the events that count each kind of fault that all seeds share.
   static std::vector<std::string> list_fault_events();

@@ -49,6 +49,10 @@ class ObservedTrainer final : public Trainer {
     if (!model_state.empty() && has_defect(Defect::kRepeatedUpdate)) {
       restored_state = apply_hidden_update(transport, generation, model_state, cache_state);
     }
+    proto::ModelState state;
+    state.ParseFromString(restored_state);
+    start_.was_saved_without_caches = state.partition_map_hash() == 0;
+    start_.has_survivor_state = false;
     start_.has_restored_caches =
         trainer_->start_generation(transport, generation, restored_state, cache_state);
     first_step_ = get_model_state().step();
@@ -76,21 +80,12 @@ class ObservedTrainer final : public Trainer {
     return result;
   }
 
-  std::optional<SurvivorState> get_survivor_state() const override { return trainer_->get_survivor_state(); }
-
-  void complete_survivor_step() override {
-    record_event(start_.has_restored_caches ? "survivors' step without caches"
-                                            : "survivors' step on a new map");
-    observers_.update_checker.record_survivor_step(job_id_, first_step_, start_.partition_map);
-    const auto count_metrics = [&] { return get_model_state().history().rbegin()->metrics_size(); };
-    const int metric_count = count_metrics();
-    trainer_->complete_survivor_step();
-    if (count_metrics() > metric_count) {
-      record_event("survivors' step evaluated");
+  std::optional<SurvivorState> get_survivor_state() const override {
+    std::optional<SurvivorState> state = trainer_->get_survivor_state();
+    if (state && state->step < get_model_state().step()) {
+      record_event("survivor's evaluation interrupted");
     }
-    if (partition_ == 0) {
-      record_event(kSurvivorCheckpointEvent);
-    }
+    return state;
   }
 
   Snapshot take_snapshot(Bytes spare_buffer) override {
@@ -108,6 +103,9 @@ class ObservedTrainer final : public Trainer {
   bool is_finished() const override { return trainer_->is_finished(); }
   const proto::ModelState& get_model_state() const override { return trainer_->get_model_state(); }
   std::optional<HistorySegment> seal_history(int64_t min_record_count) override {
+    if (get_model_state().step() == first_step_) {
+      record_survivor_checkpoint();
+    }
     return trainer_->seal_history(min_record_count);
   }
   void visit_history(const StepRecordVisitor& visit_record) const override {
@@ -117,6 +115,17 @@ class ObservedTrainer final : public Trainer {
 
  private:
   bool has_defect(Defect defect) const { return observers_.scenario.defect == defect; }
+
+  // No other checkpoint seals the history before the generation's first step.
+  void record_survivor_checkpoint() {
+    start_.has_survivor_state = true;
+    record_event(start_.has_restored_caches ? "survivors' step without caches"
+                                            : "survivors' step on a new map");
+    observers_.update_checker.record_survivor_step(job_id_, first_step_, start_.partition_map);
+    if (partition_ == 0) {
+      record_event(kSurvivorCheckpointEvent);
+    }
+  }
 
   void check_step_interval() {
     // A due checkpoint waits briefly for the previous one's commit, and some messages are slow.

@@ -93,7 +93,10 @@ void run_simulation(const Scenario& scenario) {
     scheduler.run_until([&] { return fault_injector.is_finished(); });
     check_completion(scheduler, workload);
     workload.check_results(update_checker);
-    if (get_outcome().event_counts.contains(kCacheRebuildEvent) && !fault_injector.may_caches_be_rebuilt()) {
+    if (const EventCounts& counts = get_outcome().event_counts;
+        counts.contains(kCacheRebuildEvent) &&
+        !fault_injector.may_caches_be_rebuilt(
+            /*has_short_wait_limit=*/!counts.contains(kFixedMapRebuildEvent))) {
       report_violation("updates", "caches were rebuilt although their replicas survived and soon returned");
     }
     check_cleanup(scheduler, workload);

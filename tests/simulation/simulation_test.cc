@@ -215,6 +215,25 @@ TEST(SimulationTest, PauseOfTwoSecondsCausesNoRecovery) {
       expect_no_violation(draw_outages("pause of a worker", 2s, 3)).contains("graph kept in memory"));
 }
 
+// Loading takes longer than the failure timeout, which is therefore the wait limit.
+TEST(SimulationTest, BriefFaultsCauseNoRecoveryOfAJobWithASlowRestore) {
+  for (const char* kind :
+       {"pause of a worker", "isolated machine", "minority with the leader", "one-way cut"}) {
+    SCOPED_TRACE(kind);
+    std::vector<Scenario> scenarios = draw_outages(kind, 7s, 3);
+    for (Scenario& scenario : scenarios) {
+      JobScenario& job = scenario.jobs[0];
+      job.config.checkpoint_interval = 1;
+      job.config.steps = job.submitted_step_count = 10;
+      scenario.step_time = 40s;
+      scenario.fault_mix = FaultMix::kBrief;
+      scenario.fault_count = 5;
+      scenario.fault_duration -= static_cast<int64_t>(scenario.seed % 4) * 500ms;
+    }
+    expect_no_violation(scenarios);
+  }
+}
+
 // A quarter of the pauses hit the spare.
 TEST(SimulationTest, SpareReplacesASilentWorkerBeforeTheFailureTimeout) {
   const std::vector<Scenario> scenarios = draw_outages("pause of a worker", 7s, 3);
@@ -344,7 +363,7 @@ TEST(SimulationTest, SurvivorCheckpointsTolerateASecondFault) {
   }
   const EventCounts seed_counts = expect_no_violation(scenarios);
   expect_events(seed_counts, {"survivors' step on a new map", "survivors' step without caches",
-                              "survivors' step evaluated", "digest of the undisturbed run"});
+                              "survivor's evaluation interrupted", "digest of the undisturbed run"});
   for (const std::string& kind : kinds) {
     expect_events(seed_counts, {kind + " during a survivor checkpoint"});
   }

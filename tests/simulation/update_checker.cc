@@ -1,5 +1,7 @@
 #include "tests/simulation/update_checker.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include "net/memory_transport.h"
 #include "tests/simulation/outcome.h"
 #include "training/model_state.h"
@@ -25,6 +27,9 @@ Bytes train_segment(const Dataset& dataset, const Segment& segment, const Bytes&
     while (trainer->get_model_state().step() < segment.last_step) {
       trainer->run_step({});
     }
+    if (trainer->is_finished()) {
+      trainer->compute_results();
+    }
     if (transport.get_partition() == 0) {
       final_state = trainer->serialize_model_state();
     }
@@ -47,16 +52,35 @@ void check_step_counts(const proto::ModelState& state, Step step_count) {
   }
 }
 
+// Returns an empty string if only the fields named in `ignored_fields` differ.
+std::string describe_differences(const google::protobuf::Message& message,
+                                 const google::protobuf::Message& expected,
+                                 std::initializer_list<const char*> ignored_fields) {
+  std::string differences;
+  google::protobuf::util::MessageDifferencer differencer;
+  differencer.ReportDifferencesToString(&differences);
+  differencer.set_report_ignores(false);
+  differencer.set_message_field_comparison(google::protobuf::util::MessageDifferencer::EQUIVALENT);
+  for (const char* name : ignored_fields) {
+    differencer.IgnoreField(message.GetDescriptor()->FindFieldByName(name));
+  }
+  return differencer.Compare(expected, message) ? "" : differences.substr(0, 500);
+}
+
 void compare_histories(const proto::ModelState& state, const proto::ModelState& expected) {
   for (int index = 0; index < state.history_size(); ++index) {
     const proto::StepRecord& record = state.history(index);
-    if (record.step() != index + 1 || record.weights_digest() != expected.history(index).weights_digest()) {
-      report_violation("updates", "step {} of generation {} differs from step {} of the run without faults",
-                       record.step(), record.generation(), index + 1);
+    if (const std::string differences = describe_differences(record, expected.history(index), {"generation"});
+        !differences.empty()) {
+      report_violation("updates",
+                       "step {} of generation {} differs from step {} of the run without faults: {}",
+                       record.step(), record.generation(), index + 1, differences);
     }
   }
-  if (state.weights() != expected.weights() || state.second_moments() != expected.second_moments()) {
-    report_violation("updates", "the final state differs from that of the run without faults");
+  if (const std::string differences = describe_differences(state, expected, {"history", "sealed_history"});
+      !differences.empty()) {
+    report_violation("updates", "the final state differs from that of the run without faults: {}",
+                     differences);
   }
 }
 
@@ -77,6 +101,22 @@ bool UpdateChecker::has_survivor_step_on_other_map(const std::string& job_id, St
   const auto entry = survivor_maps_.find({job_id, step});
   return entry != survivor_maps_.end() &&
          std::ranges::any_of(entry->second, [&](const PartitionMap& other) { return other != map; });
+}
+
+void UpdateChecker::check_segment_start(const std::string& job_id, Step step,
+                                        const PartitionMap& previous_map,
+                                        const GenerationStart& start) const {
+  const bool is_same_map = previous_map == start.partition_map;
+  if (is_same_map && start.has_survivor_state) {
+    report_violation("updates", "the survivors of step {} discarded the caches of an unchanged map", step);
+  }
+  const bool has_map_returned = is_same_map && start.was_saved_without_caches &&
+                                has_survivor_step_on_other_map(job_id, step, previous_map);
+  if (is_same_map && !has_map_returned && !start.config.rebalance) {
+    record_event(kFixedMapRebuildEvent);
+  }
+  record_event(has_map_returned ? "map changed twice at one step"
+                                : describe_change(previous_map, start.partition_map));
 }
 
 void UpdateChecker::check_passes(const std::string& job_id, const proto::ModelState& state) const {
@@ -121,12 +161,7 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
       if (segments.empty() || !start.has_restored_caches ||
           start.partition_map != segments.back().start.partition_map) {
         if (!segments.empty()) {
-          const PartitionMap& previous_map = segments.back().start.partition_map;
-          const bool has_map_returned =
-              previous_map == start.partition_map &&
-              has_survivor_step_on_other_map(job_id, record.step() - 1, previous_map);
-          record_event(has_map_returned ? "map changed twice at one step"
-                                        : describe_change(previous_map, start.partition_map));
+          check_segment_start(job_id, record.step() - 1, segments.back().start.partition_map, start);
         }
         segments.push_back({start});
         segments.back().start.config.steps = step_count;

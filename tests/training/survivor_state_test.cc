@@ -30,9 +30,10 @@ class CrashingTransport final : public ForwardingTransport {
 
 class SurvivorStateTest : public testing::Test {
  protected:
-  std::unique_ptr<Trainer> build_trainer(Transport& transport, ThreadPool& pool) const {
-    return make_trainer({resolve_job_config(config_, 1), map_}, graph_.get_info(),
-                        graph_.read_partition(map_, transport.get_partition()), transport, pool);
+  std::unique_ptr<Trainer> build_trainer(const PartitionMap& map, Transport& transport,
+                                         ThreadPool& pool) const {
+    return make_trainer({resolve_job_config(config_, 1), map}, graph_.get_info(),
+                        graph_.read_partition(map, transport.get_partition()), transport, pool);
   }
 
   // Sets states_. Returns false if the job ends before partition 0 has sent `message_count` messages.
@@ -43,12 +44,16 @@ class SurvivorStateTest : public testing::Test {
         const PartitionId partition = transport.get_partition();
         ThreadPool pool(1);
         CrashingTransport crashing_transport(transport, partition == 0 ? message_count : INT32_MAX);
-        const auto trainer = build_trainer(transport, pool);
+        const auto trainer = build_trainer(map_, transport, pool);
         try {
           trainer->start_generation(crashing_transport, 1, {}, {});
           finish_job(*trainer);
         } catch (const Error&) {
-          states_.at(partition) = partition == 0 ? std::nullopt : trainer->get_survivor_state();
+          const std::optional<SurvivorState> state = trainer->get_survivor_state();
+          const Step step = trainer->get_model_state().step();
+          const bool has_evaluation = step == config_.steps || step % config_.evaluation_interval == 0;
+          EXPECT_GE(state ? state->step : 0, has_evaluation ? step - 1 : step);
+          states_.at(partition) = partition == 0 ? std::nullopt : state;
           throw;
         }
       });
@@ -60,24 +65,63 @@ class SurvivorStateTest : public testing::Test {
   }
 
   // The generation stays 1, so that the history is that of an undisturbed job.
-  Bytes finish_from_survivors() {
+  Bytes finish_from_survivors(const PartitionMap& map) {
     Bytes final_state;
-    run_partitions_in_memory(kPartitionCount, [&](Transport& transport) {
+    run_partitions_in_memory(map.partition_count, [&](Transport& transport) {
       ThreadPool pool(1);
-      const auto trainer = build_trainer(transport, pool);
+      const auto trainer = build_trainer(map, transport, pool);
       const std::optional<SurvivorState>& offer = states_.at(transport.get_partition());
       const std::optional<Bytes> model_state = agree_on_survivor_state(transport, offer ? &*offer : nullptr);
       trainer->start_generation(transport, 1, model_state.value_or(""), {});
       EXPECT_GE(trainer->get_model_state().step(), offer ? offer->step : 0);
-      if (model_state) {
-        trainer->complete_survivor_step();
-      }
       finish_job(*trainer);
       if (transport.get_partition() == 0) {
         final_state = trainer->serialize_model_state();
       }
     });
     return final_state;
+  }
+
+  // Changes from map_ to `map` only where the history of `final_state` does.
+  Bytes replay_job(const Bytes& final_state, const PartitionMap& map) const {
+    proto::ModelState original;
+    original.ParseFromString(final_state);
+    const auto& history = original.history();
+    const auto move_record =
+        std::ranges::find(history, map.partition_count, &proto::StepRecord::partition_count);
+    return move_record == history.end()
+               ? run_segment(map_, {}, std::nullopt)
+               : run_segment(map, run_segment(map_, {}, move_record->step() - 1), std::nullopt);
+  }
+
+  // Without `stop_step`, it finishes the job.
+  Bytes run_segment(const PartitionMap& map, const Bytes& model_state, std::optional<Step> stop_step) const {
+    Bytes last_state;
+    run_partitions_in_memory(map.partition_count, [&](Transport& transport) {
+      ThreadPool pool(1);
+      const auto trainer = build_trainer(map, transport, pool);
+      trainer->start_generation(transport, 1, model_state, {});
+      while (trainer->get_model_state().step() < stop_step) {
+        trainer->run_step({});
+      }
+      if (!stop_step) {
+        finish_job(*trainer);
+      }
+      if (transport.get_partition() == 0) {
+        last_state = trainer->serialize_model_state();
+      }
+    });
+    return last_state;
+  }
+
+  void expect_same_replay_after_each_crash() {
+    const PartitionMap map = graph_.make_partition_map(kPartitionCount - 1);
+    int message_count = 0;
+    for (; run_until_crash(message_count) && !HasFailure(); ++message_count) {
+      const Bytes final_state = finish_from_survivors(map);
+      EXPECT_TRUE(replay_job(final_state, map) == final_state) << "message_count=" << message_count;
+    }
+    EXPECT_GT(message_count, 10);
   }
 
   static void finish_job(Trainer& trainer) {
@@ -91,7 +135,7 @@ class SurvivorStateTest : public testing::Test {
     const Bytes expected = serialize_message(run_job(graph_, config_, map_).state);
     int message_count = 0;
     for (; run_until_crash(message_count) && !HasFailure(); ++message_count) {
-      EXPECT_TRUE(finish_from_survivors() == expected) << "message_count=" << message_count;
+      EXPECT_TRUE(finish_from_survivors(map_) == expected) << "message_count=" << message_count;
     }
     EXPECT_GT(message_count, 10);
   }
@@ -103,7 +147,7 @@ class SurvivorStateTest : public testing::Test {
 
   const MemoryGraph graph_ = make_memory_graph(120);
   const PartitionMap map_ = graph_.make_partition_map(kPartitionCount);
-  JobConfig config_ = {.hidden = 8, .dropout = 0.1, .steps = 4, .staleness = 0};
+  JobConfig config_ = {.hidden = 8, .dropout = 0.1, .steps = 4, .staleness = 0, .evaluation_interval = 25};
   std::array<std::optional<SurvivorState>, kPartitionCount> states_;
 };
 
@@ -117,6 +161,22 @@ TEST_F(SurvivorStateTest, AnInterruptedEvaluationStillStopsTheJob) {
   config_.target_metric = 1e-6;
   ASSERT_EQ(run_job(graph_, config_, map_).state.step(), 2);
   expect_same_state_after_each_crash();
+}
+
+// Another map rounds an evaluation differently.
+TEST_F(SurvivorStateTest, AJobThatShrinksAtAnyMessageEqualsItsReplay) {
+  config_.model = "gcn";
+  config_.evaluation_interval = 1;
+  expect_same_replay_after_each_crash();
+}
+
+TEST_F(SurvivorStateTest, AJobThatShrinksAtItsEndEqualsItsReplay) {
+  config_.steps = 2;
+  expect_same_replay_after_each_crash();
+  config_.steps = 4;
+  config_.evaluation_interval = 2;
+  config_.target_metric = 1e-6;
+  expect_same_replay_after_each_crash();
 }
 
 TEST_F(SurvivorStateTest, OnlyLaterStepsOfTheRestoredHistoryAreDescendants) {
