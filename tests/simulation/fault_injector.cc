@@ -166,8 +166,8 @@ void FaultInjector::handle_event(const std::string& name) {
     awaited_event_.clear();
     Node* node = cluster_.find_node(scheduler_.get_running_process()->get_name());
     // The later delays reach the move's checkpoint and its commit.
-    const Duration delay =
-        name == kMovePreparationEvent ? random_.draw_duration(100ms, 5s) : random_.draw_duration(1us, 20ms);
+    const Duration delay = name == kMovePreparationEvent ? random_.draw_duration(100ms, 5s)
+                                                         : random_.draw_duration(1us, kMaxTriggerDelay);
     scheduler_.schedule_action(delay, nullptr, [this, node] { inject_fault(node); });
   }
 }

@@ -1,9 +1,28 @@
 #include "tests/simulation/observed_trainer.h"
 
+#include "net/forwarding_transport.h"
 #include "tests/simulation/outcome.h"
 
 namespace halograph::simulation {
 namespace {
+
+// Delays each message of an evaluation until a fault that waits for it has been injected.
+class EvaluationDelayingTransport final : public ForwardingTransport {
+ public:
+  EvaluationDelayingTransport(Transport& base, Process& process)
+      : ForwardingTransport(base), process_(process) {}
+
+  void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
+    if (traffic == TrafficClass::kEvaluation) {
+      record_event(kEvaluationEvent);
+      process_.sleep_for(2 * kMaxTriggerDelay);
+    }
+    ForwardingTransport::send_message(peer, lane, tag, std::move(message), traffic);
+  }
+
+ private:
+  Process& process_;
+};
 
 class ObservedTrainer final : public Trainer {
  public:
@@ -53,8 +72,14 @@ class ObservedTrainer final : public Trainer {
     state.ParseFromString(restored_state);
     start_.was_saved_without_caches = state.partition_map_hash() == 0;
     start_.has_survivor_state = false;
-    start_.has_restored_caches =
-        trainer_->start_generation(transport, generation, restored_state, cache_state);
+    // The trainer may use its previous transport until start_generation.
+    std::unique_ptr<Transport> previous_transport;
+    if (observers_.scenario.trigger_event == kEvaluationEvent) {
+      previous_transport = std::exchange(
+          delaying_transport_, std::make_unique<EvaluationDelayingTransport>(transport, *node_.process));
+    }
+    start_.has_restored_caches = trainer_->start_generation(
+        delaying_transport_ ? *delaying_transport_ : transport, generation, restored_state, cache_state);
     first_step_ = get_model_state().step();
     if (first_step_ > 0) {
       record_event(start_.has_restored_caches ? "caches restored" : "caches built");
@@ -177,6 +202,7 @@ class ObservedTrainer final : public Trainer {
   bool has_pass_ = false;  // in the current step
   bool has_started_ = false;
   std::optional<Instant> last_step_time_;
+  std::unique_ptr<Transport> delaying_transport_;
   std::unique_ptr<Trainer> trainer_;
 };
 

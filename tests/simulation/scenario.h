@@ -25,6 +25,10 @@ constexpr const char* kDatasetLocation = "/simulated-datasets/graph";
 
 // The members of a new generation begin to save the step of the previous one's survivors.
 constexpr const char* kSurvivorCheckpointEvent = "survivor checkpoint";
+// Occurs only as a Scenario::trigger_event.
+constexpr const char* kEvaluationEvent = "message of an evaluation";
+// From an event to the fault that waited for it.
+constexpr Duration kMaxTriggerDelay = 20ms;
 
 enum class FaultMix : uint8_t {
   // Any faults, overlapping, for any time.

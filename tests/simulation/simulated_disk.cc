@@ -49,7 +49,9 @@ fs::path SimulatedDisk::get_path(const StoredPiece& stored) {
 
 bool SimulatedDisk::has_durable_piece(const StoredPiece& stored) {
   const std::optional<Bytes> contents = files_.read_durable_file(get_path(stored));
-  return contents && !unreadable_paths_.contains(get_path(stored)) &&
+  // A deleted file is no replica, although a power loss would restore it until its directory is synced.
+  return contents && files_.get_file_size(get_path(stored)) &&
+         !unreadable_paths_.contains(get_path(stored)) &&
          compute_checksum(*contents) == stored.piece.checksum();
 }
 

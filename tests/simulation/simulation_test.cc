@@ -363,10 +363,26 @@ TEST(SimulationTest, SurvivorCheckpointsTolerateASecondFault) {
   }
   const EventCounts seed_counts = expect_no_violation(scenarios);
   expect_events(seed_counts, {"survivors' step on a new map", "survivors' step without caches",
-                              "survivor's evaluation interrupted", "digest of the undisturbed run"});
+                              "digest of the undisturbed run"});
   for (const std::string& kind : kinds) {
     expect_events(seed_counts, {kind + " during a survivor checkpoint"});
   }
+}
+
+TEST(SimulationTest, SurvivorsRepeatAStepWhoseEvaluationWasInterrupted) {
+  std::vector<Scenario> scenarios = draw_outages("SIGKILL of a worker", 12s, 4);
+  for (Scenario& scenario : scenarios) {
+    JobScenario& job = scenario.jobs[0];
+    job.config.staleness = scenario.seed % 3 == 0 ? 0 : 4;
+    job.config.hidden = 8;
+    job.config.evaluation_interval = 3;
+    job.config.steps = job.submitted_step_count = 100;
+    scenario.trigger_event = kEvaluationEvent;
+    scenario.fault_count = 5;
+  }
+  EventCounts seed_counts = expect_no_violation(scenarios);
+  expect_events(seed_counts, {"survivors' step on a new map", "survivors' step without caches"});
+  EXPECT_GE(seed_counts["survivor's evaluation interrupted"], scenarios.size() / 2);
 }
 
 TEST(SimulationTest, StepsOfTenFailureTimeoutsExcludeNoWorker) {
