@@ -57,7 +57,7 @@ def test_archiving_resumes_after_one_machine_could_not_write(start_cluster, smal
         pytest.param("model", ("--staleness", 0, "--hidden", 700), id="model"),
         pytest.param(
             "cache-1",
-            ("--synchronous-steps", 0, "--guard", "off", "--hidden", 160, "--layers", 4),
+            ("--synchronous-steps", 0, "--guard", "off", "--hidden", 160, "--layers", 4, "--wire-bits", 32),
             id="cache",
         ),
     ],

@@ -162,6 +162,8 @@ def test_wait_outlasts_the_loss_of_each_coordinator(
     log_path = tmp_path / "wait.log"
 
     with start_halograph("wait", job_id, "--cluster", cluster.cluster_file, log_path=log_path) as process:
+        # A command that has not reached any coordinator yet has a shorter timeout.
+        wait_until(lambda: "step" in log_path.read_text(), "the first progress line")
         for name in cluster.get_process_names("coordinator"):
             cluster.kill_process(name)
             cluster.restart_process(name)
