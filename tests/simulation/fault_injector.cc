@@ -109,7 +109,7 @@ void FaultInjector::schedule_next_fault() {
   const Duration interval =
       random_.draw_duration(scenario_.max_fault_interval / 50, scenario_.max_fault_interval);
   scheduler_.schedule_action(interval, nullptr, [this] {
-    if (random_.draw_chance(0.4)) {
+    if (scenario_.trigger_event != kEvaluationEvent && random_.draw_chance(0.4)) {
       inject_fault(nullptr);
       return;
     }

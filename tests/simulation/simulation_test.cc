@@ -378,6 +378,7 @@ TEST(SimulationTest, SurvivorsRepeatAStepWhoseEvaluationWasInterrupted) {
     job.config.evaluation_interval = 3;
     job.config.steps = job.submitted_step_count = 100;
     scenario.trigger_event = kEvaluationEvent;
+    scenario.delays_faults_until_saved = false;
     scenario.fault_count = 5;
   }
   EventCounts seed_counts = expect_no_violation(scenarios);
