@@ -221,6 +221,13 @@ def test_int16_job_with_wide_features_and_many_threads_stays_within_its_reservat
     assert_within_reservation(tmp_path, arrays, *flags, "--steps", 12, "--synchronous-steps", 0)
 
 
+@pytest.mark.xfail(reason="docs/known-issues.md", strict=True, raises=AssertionError)
+def test_job_with_more_features_than_nodes_stays_within_its_reservation(tmp_path):
+    arrays = make_random_arrays(np.arange(600) % 4, 4, 32_768, 3, training_share=0.5)
+
+    assert_within_reservation(tmp_path, arrays, "--workers", 2, "--threads", 1, "--hidden", 2, "--steps", 2)
+
+
 def test_job_with_many_cut_edges_stays_within_its_reservation(tmp_path):
     arrays = make_random_arrays(np.arange(30_000) % 4, 300, 16, 30_000, training_share=0.01)
 
