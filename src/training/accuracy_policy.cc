@@ -215,7 +215,9 @@ std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
         "synchronous start",
         100 * parameters_.max_plateau_decrease);
   }
-  if (step_ == end_step && has_excess_noise_) {
+  // If the masks raise even the synchronous loss, the job amplifies any deviation, also of denoised rows.
+  const bool is_noisy = has_excess_noise_ || (denoises_rows_ && is_synchronous && signals_.has_loss_risen());
+  if (step_ == end_step && is_noisy) {
     return fmt::format("the dropout noise of the cut edges is {:.1f}% (limit {:.1f}%)", 100 * dropout_noise_,
                        100 * parameters_.max_dropout_noise);
   }

@@ -64,6 +64,9 @@ class StepSignals {
   // not apply, so a vanishing loss still falls.
   bool is_decrease_below(double share) const;
 
+  // Whether any update after the initial ones has raised the loss.
+  bool has_loss_risen() const { return state_.average_step_increase() > 0; }
+
   // Whether the loss falls by more than `share` of itself per step, both over the last staleness window and
   // over the last few steps, and has not risen since the initial updates.
   bool is_decrease_steady(double share) const;

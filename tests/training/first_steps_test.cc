@@ -99,13 +99,15 @@ TEST(FirstStepsTest, DropoutKeepsAJobFreshOnlyWithAHighCutAndAnAutomaticStart) {
   EXPECT_EQ(count_fresh_steps(run_job(make_memory_graph(kLowNoiseNodeCount), config, 3)), 129);
 }
 
-TEST(FirstStepsTest, MuchDropoutWithALowCutKeepsAJobFreshOnlyIfItsRowsCannotBeDenoised) {
-  const auto get_last_decision = [](const JobConfig& config, double cut_edge_share) {
+TEST(FirstStepsTest, StaleRowsWithMuchDropoutNeedDenoisingALowCutAndAFallingLoss) {
+  const auto get_last_decision = [](const JobConfig& config, double cut_edge_share, double loss_rise = 0) {
     AccuracyPolicy policy({.config = config}, {}, /*has_stale_rows=*/true, cut_edge_share);
     policy.restore_state({});
     std::string description;
     for (Step step = 0; step < 128; ++step) {
-      description = policy.observe_step({std::pow(0.99, step), std::vector<double>(config.layers - 1), false})
+      description = policy
+                        .observe_step({std::pow(0.99, step) + (step == 20 ? loss_rise : 0),
+                                       std::vector<double>(config.layers - 1), false})
                         .description;
     }
     return std::pair(description.substr(0, description.find(':')), policy.should_denoise_rows());
@@ -113,6 +115,7 @@ TEST(FirstStepsTest, MuchDropoutWithALowCutKeepsAJobFreshOnlyIfItsRowsCannotBeDe
   using testing::Pair;
   EXPECT_THAT(get_last_decision({.dropout = 0.1}, 0.2), Pair("returns to stale", false));
   EXPECT_THAT(get_last_decision({.dropout = 0.5}, 0.2), Pair("returns to stale", true));
+  EXPECT_THAT(get_last_decision({.dropout = 0.5}, 0.2, /*loss_rise=*/0.01), Pair("stays fresh", testing::_));
   EXPECT_THAT(get_last_decision({.dropout = 0.5}, 0.3), Pair("stays fresh", testing::_));
   for (const JobConfig& config :
        {JobConfig{.layers = 4, .dropout = 0.5}, JobConfig{.model = "gat", .dropout = 0.5},
