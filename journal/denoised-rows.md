@@ -23,9 +23,20 @@ Hidden 32, fp32 and 32-bit rows, after 128 synchronous steps, with the limit on 
 
 On denoised rows, the predictor removes 43 to 62% of the remaining error.
 
+A step's processor time on 1 million nodes and 16 partitions, in int16 with 8-bit rows, as the median and range of six runs on a busy host:
+
+| Job | With correction | `--correction off` | Synchronous |
+|---|---|---|---|
+| Dropout 0.1: the predictor | 250 ms (209 to 254) | 229 ms (196 to 252) | |
+| Dropout 0.5: the predictor and denoising | 248 ms (221 to 277) | 239 ms (204 to 249) | 284 ms (262 to 295) |
+
+So both together cost under about 10%, and these runs cannot separate them. The predictor stays on with noisy rows, although the main job's worst gap was -0.19 with it and -0.18 without; other graphs were not measured without it.
+
 ## Decision
 
 A job denoises its rows only above the limit on dropout noise. With a cut of up to 25%, it then no longer stays synchronous. That share lies between the cuts that gained and those that did not; no other was tried.
+
+**That rule alone failed [the matrix](reduced-defaults.md).** On a graph with 10,000 labels and dropout 0.4, two of seven jobs missed, by up to 1.7 points. The job must now also have a start in which no update raised the loss. With that, all ten seeds of that cell stay synchronous. Three new seeds of road-sensor with 1 million nodes and dropout 0.4 or 0.5 use stale rows from step 64, without an alarm, and their worst gaps are +0.01 to +0.08.
 
 **Wrong guess:** that denoising would remove alarms everywhere. Noise biases the measured curvature downward, and at dropout 0.1 that bias hides a real curvature of about the limit. The main job gained 0.1 points at its worst step and lost 37 stale steps, so it does not denoise.
 
