@@ -1,12 +1,24 @@
 # Reduced formats in stale steps as the default
 
+**Status.** These are candidates, not yet the defaults, because the whole matrix has not passed. Commit 0f1a1720 has them as defaults.
+
 **Problem.** [Rounding every step](default-rounding.md) cost points on unstable jobs, so the default had become fp32 with 32-bit rows. A stale row already has a far larger error than rounding adds, and only jobs with a stable start use any.
 
 **The wire alone.** On 48 jobs that use stale rows, with hidden 32 and dropout 0 or 0.1, 8-bit rows changed the mean final gap from +0.07 to +0.08 points, the worst gap at any fifth step from -0.88 to -0.90, and the mean count of fresh steps from 174 to 171 of 400.
 
+## Speed
+
+The main job on one Zen 3 host, capped, with generator seed 80263. Commit 30d9b21 and release 0.3.0 alternated, and an independent forward pass gave each accuracy.
+
+| Job | `job_seconds` | Validation accuracy | Fresh steps | Bytes sent | Peak memory of a worker |
+|---|---|---|---|---|---|
+| The candidates | 120.3, 109.5, 115.0 | 95.99% | 65 | 9.2 GB | 526 MB |
+| 0.3.0 | 266.1, 257.9, 267.3 | 96.02% | 129 | 109.8 GB | 664 MB |
+| `--staleness 0`, one run | 141.3 | 96.04% | 400 | 19.1 GB | 484 MB |
+
 ## The check
 
-The matrix ran with int16 and 8-bit stale steps, [the early end of the start](early-end-of-start.md), [denoised rows](denoised-rows.md) and [the reduced guard](guard-ablation.md) together. [Accuracy](../docs/accuracy.md#the-matrix) has the summary.
+The matrix ran with int16 and 8-bit stale steps, [the early end of the start](early-end-of-start.md), [denoised rows](denoised-rows.md) and [the reduced guard](guard-ablation.md) together.
 
 - Seeds 2001 and 2002 ran before int16 quantized the features and their aggregate as one input. Seeds from 2003 on ran on c8eb7d4c with the new defaults. Each reference is from its job's build.
 - **One candidate failed.** With denoised rows, heavy-tailed-counts with dropout 0.4 and layer normalization missed in 2 of 7 seeds, where 0.3.0 stays synchronous. fc6c2d73 keeps such jobs synchronous. That cell and the further seeds of highcut-small with 4 layers ran with it. In other cells it can only replace a stale job by its reference.

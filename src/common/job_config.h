@@ -58,7 +58,7 @@ struct JobConfig {
   bool guard = true;
   int64_t synchronous_steps = kAutomatic;  // stays automatic; the guard derives it from the optimizer
   bool rebalance = true;
-  std::string precision = "auto";
+  std::string precision = "fp32";
   int64_t threads = 0;
 
   int64_t evaluation_interval = 25;
@@ -87,10 +87,6 @@ struct JobConfigField {
   // Marks a number that parse_job_config sets to kAutomatic if it is absent or "auto". The coordinator
   // replaces that with resolve_optimizer_defaults when it admits the job.
   bool is_automatic_by_default = false;
-  // Marks a number for which parse_job_config reads "auto" as 0.
-  bool is_zero_automatic = false;
-
-  bool accepts_auto() const { return is_automatic_by_default || is_zero_automatic; }
 };
 
 std::span<const JobConfigField> get_job_config_fields();
