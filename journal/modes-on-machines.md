@@ -52,3 +52,9 @@ Its network thread used 2.5% of the core, and the tunnel 6%. The guess had been 
 
 Whether the slow machines stay the same during a job was not recorded. If they do, a partition map by measured speed
 could gain more than all three.
+
+## Second question
+
+With the tuned kernels, int16 and the shorter start, how far is the main job from five times 0.3.0, and does its start
+end early at 20 million nodes? Do the same machines stay slow during a job, so that a partition map by measured speed
+would gain? One host has neither the graph's memory nor unequal machines.
