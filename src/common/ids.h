@@ -7,6 +7,8 @@ namespace halograph {
 
 // A node's row in the user's input. Dropout masks and exported results are keyed by it.
 using InputNodeId = uint32_t;
+// A node pair's row in the user's input.
+using InputPairId = uint64_t;
 // A node's position in a dataset, where the nodes of each shard are consecutive.
 using GlobalNodeId = uint32_t;
 // A row of one partition: its owned nodes first, then its halo rows.

@@ -5,6 +5,9 @@
 #include <string_view>
 #include <vector>
 
+#include "common/ids.h"
+#include "common/large_vector.h"
+
 namespace halograph {
 
 enum class Task : uint8_t { kMulticlass, kMultilabel, kRegression };
@@ -22,6 +25,16 @@ struct NodeTargets {
   std::vector<Split> splits;
   std::vector<int32_t> classes;  // kMulticlass only. Negative means unlabeled.
   std::vector<float> values;     // Other tasks: [node_count, output_count]. NaN means unlabeled.
+};
+
+// The node pairs of an edge task or of link prediction. One entry per pair.
+struct PairData {
+  LargeVector<InputPairId> input_pair_ids;
+  // GlobalNodeIds in a ShardData, and LocalRowIds in a LocalGraph.
+  LargeVector<uint32_t> sources;
+  LargeVector<uint32_t> destinations;
+  LargeVector<float> features;  // [pair_count, pair_feature_count]
+  NodeTargets targets;
 };
 
 }  // namespace halograph

@@ -28,6 +28,14 @@ struct DatasetInfo {
   uint64_t node_count = 0;
   uint64_t edge_count = 0;
   uint32_t feature_count = 0;
+  // If not 0, the targets belong to this many node pairs, which `task` and the counts below then describe.
+  uint64_t pair_count = 0;
+  // The pairs' own features: 0 or edge_feature_count, with the columns of the edge features.
+  uint32_t pair_feature_count = 0;
+  // The task is then kMultilabel with one output: 1 for a link, and 0 for a negative pair.
+  bool is_link_prediction = false;
+  // Whether the training split of link prediction has negative pairs.
+  bool has_training_negatives = false;
   Task task = Task::kMulticlass;
   // Classes, labels or regression targets per node.
   uint32_t output_count = 0;
@@ -87,7 +95,10 @@ struct ShardData {
   LargeVector<float> edge_weights;          // [edge_count], or empty
   LargeVector<float> edge_features;         // [edge_count, edge_feature_count]
   LargeVector<float> features;              // [node_count, feature_count]
+  // In a dataset with pairs, only `splits` is filled, with kNone.
   NodeTargets targets;
+  // The pairs whose destination is in `shards`, in ascending order of destination, source and InputPairId.
+  PairData pairs;
 };
 
 // Thread-safe. Every method verifies the checksums of what it reads and throws kCorruption on a mismatch,
@@ -101,7 +112,7 @@ class Dataset {
   // Reads only `shards`, which are in ascending order.
   virtual ShardData read_shards(std::span<const ShardId> shards, ThreadPool& pool) const = 0;
 
-  // Like read_shards, but may leave input_node_ids, features and targets empty.
+  // Like read_shards, but may leave input_node_ids, features, targets and pairs empty.
   virtual ShardData read_shard_edges(std::span<const ShardId> shards, ThreadPool& pool) const {
     return read_shards(shards, pool);
   }
