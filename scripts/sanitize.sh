@@ -9,7 +9,7 @@ scratch_directory=$(mktemp --directory)
 trap 'rm -rf "$scratch_directory"' EXIT
 
 # Runs $binary. A worker that a sanitizer ends looks like a crashed one, and its job recovers. So the reports
-# in $directory decide.
+# in $directory decide, beside $expected_status.
 check_command() {
   local exit_status=0
   timeout 600 "$binary" "$@" || exit_status=$?
@@ -17,10 +17,10 @@ check_command() {
     cat "$directory"/report.* >&2
     exit_status=1
   fi
-  if ((exit_status != 0)); then
+  if ((exit_status != ${expected_status:-0})); then
     echo "Failed: $binary $*, with exit status $exit_status" >&2
+    return 1
   fi
-  return "$exit_status"
 }
 
 # $1 is the value of -fsanitize=.
@@ -45,6 +45,9 @@ check_sanitizers() {
   check_command train "$directory/dataset" --replay "$directory/int16" --output "$directory/replay"
   check_command "${train[@]}" --workers 2 --threads 2 --optimizer whitened \
     --output "$directory/whitened"
+  # The first evaluation has scores that are not finite.
+  expected_status=3 check_command "${train[@]}" --workers 2 --threads 1 --learning-rate 1e30 \
+    --evaluation-interval 1 --output "$directory/diverged"
 }
 
 check_sanitizers thread &

@@ -66,7 +66,7 @@ class LogitGroup {
     }
   }
 
-  // A row without a maximum, because it has NaN, gets class 0.
+  // The maximum of a row with NaN may match no column, or only the padding. Such a row gets class 0.
   HWY_INLINE void find_first_maxima(int32_t* classes) const {
     const FloatVector no_match = hn::Set(kFloats, std::numeric_limits<float>::infinity());
     const auto find_matches = [&](FloatVector logits, size_t row, size_t column) HALOGRAPH_INLINE {
@@ -78,8 +78,8 @@ class LogitGroup {
         reduce_logits(find_matches, [](FloatVector first, FloatVector second)
                                         HALOGRAPH_INLINE { return hn::Min(first, second); });
     int32_t results[kLaneCount];
-    hn::StoreU(hn::ConvertTo(kIntegers, hn::IfThenElseZero(hn::Lt(columns, no_match), columns)), kIntegers,
-               results);
+    const FloatMask is_class = hn::Lt(columns, hn::Set(kFloats, static_cast<float>(class_count_)));
+    hn::StoreU(hn::ConvertTo(kIntegers, hn::IfThenElseZero(is_class, columns)), kIntegers, results);
     std::copy_n(results, row_count_, classes);
   }
 

@@ -12,7 +12,8 @@ namespace halograph {
 void compute_cross_entropy(const MatrixView& logits, uint32_t class_count, const int32_t* classes,
                            const float* row_weights, float* losses);
 
-// Writes the first column with the largest logit of each row to `classes`.
+// Writes the first column with the largest logit of each row to `classes`. Each is below `class_count`, also
+// for logits that are not finite.
 void predict_classes(const MatrixView& logits, uint32_t class_count, int32_t* classes);
 
 }  // namespace halograph

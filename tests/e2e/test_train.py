@@ -245,9 +245,14 @@ def test_keeps_finished_results_unless_told_to_overwrite(small_dataset, tmp_path
     assert not (run.path / "checkpoint").exists()
 
 
-def test_a_non_finite_loss_fails_the_run_and_other_settings_are_then_accepted(small_dataset, tmp_path):
+@pytest.mark.parametrize("evaluation_interval", [1, 25])
+def test_a_non_finite_loss_fails_the_run_and_other_settings_are_then_accepted(
+    evaluation_interval, small_dataset, tmp_path
+):
     run = tmp_path / "run"
-    arguments = get_train_arguments(small_dataset, run, 2, "--steps", 20)
+    arguments = get_train_arguments(
+        small_dataset, run, 2, "--steps", 20, "--evaluation-interval", evaluation_interval
+    )
 
     assert "finite" in run_halograph(*arguments, "--learning-rate", 1e30, exit_status=3).stderr
     assert find_processes_using(run) == []

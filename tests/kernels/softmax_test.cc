@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
 #include <cmath>
+#include <limits>
 #include <vector>
 
 #include "tests/kernels/test_matrices.h"
@@ -64,6 +66,24 @@ TEST(SoftmaxTest, PredictsTheFirstLargestLogitAndIgnoresPadding) {
     std::vector<int32_t> classes(2);
     predict_classes(view_matrix(logits.data(), 2, 32), kClassCount, classes.data());
     EXPECT_THAT(classes, testing::ElementsAre(18, 3));
+  });
+}
+
+TEST(SoftmaxTest, PredictsAValidClassForEveryCombinationOfNonFiniteLogits) {
+  constexpr float kInfinity = std::numeric_limits<float>::infinity();
+  constexpr std::array kValues = {std::numeric_limits<float>::quiet_NaN(), kInfinity, -kInfinity, 1.0F};
+  constexpr uint32_t kRowCount = 256;
+  constexpr uint32_t kStride = 32;
+  std::vector<float> logits(size_t{kRowCount} * kStride);
+  for (size_t index = 0; index < logits.size(); ++index) {
+    logits[index] = kValues.at((index / kStride >> 2 * (index % 4)) % 4);
+  }
+  run_on_each_instruction_set([&] {
+    for (const int32_t class_count : {1, 2, 3, 4, 16, 19}) {
+      std::vector<int32_t> classes(kRowCount);
+      predict_classes(view_matrix(logits.data(), kRowCount, kStride), class_count, classes.data());
+      EXPECT_THAT(classes, testing::Each(testing::AllOf(testing::Ge(0), testing::Lt(class_count))));
+    }
   });
 }
 

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "dataset/partition/load_model.h"
+#include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
 #include "training/model_state.h"
 #include "training/setup_log.h"
@@ -329,6 +330,22 @@ TEST_P(RandomJobTest, RecoveryAfterTheFinalEvaluationIsBitIdentical) {
     config.evaluation_interval = 5;
     const Step snapshot_step = generator.draw_element({2, 4, 5, 9});
     expect_identical_recovery(job, snapshot_step, generator.draw_element({0, 1}));
+  });
+}
+
+TEST_P(RandomJobTest, DivergenceEndsWithANumericalError) {
+  check_jobs([](RandomJob& job, JobGenerator& generator) {
+    JobConfig& config = job.config;
+    config.steps = 6;
+    config.learning_rate = generator.draw_element({1e25, 1e30, 1e37});
+    config.staleness = generator.draw_element({0, 4});
+    config.wire_bits = generator.draw_element({4, 16, 32});
+    config.synchronous_steps = 0;
+    config.precision = generator.draw_element({"fp32", "int16"});
+    config.evaluation_interval = generator.draw_element({1, 1, 5});
+    config.metric = job.task != Task::kRegression && generator.draw_chance(2) ? "roc_auc" : "auto";
+    EXPECT_THAT([&] { WorkerGroup(job, job.map).run_generation(); },
+                throws_error(ErrorCode::kNumerical, "not finite"));
   });
 }
 
