@@ -3,11 +3,13 @@
 Usage: PYTHONPATH=python/src python -m bench.models.captured_speed [--nodes N] [--threads T] [--models ...]
 
 The graph's edges join nearby node indices and are sorted by destination, which favors neither side. The peer
-needs libjemalloc2.
+needs libjemalloc2. A model whose peer would exceed --peer-gigabytes gets a smaller graph.
 """
 
 import argparse
+import json
 import os
+import re
 import statistics
 import subprocess
 import sys
@@ -24,6 +26,7 @@ from bench.models.user_models import COMMON_LAYERS, LAYERS, build_model
 from bench.peers import ALLOCATOR_ENVIRONMENT
 
 FEATURE_COUNT, EDGE_FEATURE_COUNT, CLASS_COUNT = 32, 4, 16
+PROBE_NODE_COUNT = 50_000
 
 
 def generate_graph(node_count: int, degree: int) -> Data:
@@ -55,39 +58,57 @@ def measure_peer_step(module: torch.nn.Module, data: Data, step_count: int) -> f
     return statistics.median(seconds[1:])
 
 
+def read_peak_bytes() -> int:
+    """Unlike ru_maxrss, it excludes the peak of the parent process."""
+    return 1024 * int(re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[0])
+
+
+def run_peer(name: str, node_count: int) -> tuple[float, int]:
+    """Returns the seconds of a step and the peak bytes of the graph and the model, from a new process."""
+    command = [sys.executable, "-m", "bench.models.captured_speed", *sys.argv[1:]]
+    command += ["--peer", name, "--nodes", str(node_count)]
+    seconds, byte_count = json.loads(subprocess.check_output(command, env=os.environ | ALLOCATOR_ENVIRONMENT))
+    return seconds, byte_count
+
+
+def compare_steps(name: str, module: torch.nn.Module, options: argparse.Namespace, directory: Path) -> str:
+    bytes_per_node = run_peer(name, PROBE_NODE_COUNT)[1] / PROBE_NODE_COUNT
+    node_count = min(options.nodes, int(round(options.peer_gigabytes * 1e9 / bytes_per_node, -4)))
+    data = generate_graph(node_count, options.degree)
+    dataset = Path(halograph.prepare_pyg_data(data, directory / "dataset", quiet=True))
+    model = halograph.export_model(module, data, directory / "model")
+    flags = ("--model", model, "--threads", options.threads, "--overwrite")
+    seconds, peer_results = [], []
+    for _ in range(options.rounds):
+        seconds.append(measure_halograph(options, dataset, directory / "run", *flags))
+        peer_results.append(run_peer(name, node_count))
+    peer_seconds, peer_bytes = zip(*peer_results, strict=True)
+    return (
+        f"{name} nodes {node_count} ms: halograph {describe_seconds(seconds)} "
+        f"peer {describe_seconds(list(peer_seconds))} in {max(peer_bytes) / 1e9:.1f} GB "
+        f"ratio {statistics.median(peer_seconds) / statistics.median(seconds):.1f}"
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--models", nargs="+", choices=LAYERS, default=list(COMMON_LAYERS))
     for name, default in {"nodes": 1_000_000, "degree": 10, "width": 64, "threads": 1, "rounds": 3}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument(
-        "--peer", choices=LAYERS, help="only print the seconds of this model's step in PyTorch"
-    )
+    parser.add_argument("--peer-gigabytes", type=float, default=20)
+    parser.add_argument("--peer", choices=LAYERS, help="only measure this model's step in PyTorch")
     parser.set_defaults(clock="wall", steps=5)
     options = parser.parse_args()
     torch.set_num_threads(options.threads)
-    data = generate_graph(options.nodes, options.degree)
     sizes = (FEATURE_COUNT, EDGE_FEATURE_COUNT, CLASS_COUNT, options.width)
     if options.peer:
-        print(measure_peer_step(build_model(options.peer, *sizes), data, step_count=2))
+        initial_bytes, data = read_peak_bytes(), generate_graph(options.nodes, options.degree)
+        seconds = measure_peer_step(build_model(options.peer, *sizes), data, step_count=2)
+        print([seconds, read_peak_bytes() - initial_bytes])
         return
-    with tempfile.TemporaryDirectory() as directory:
-        dataset = halograph.prepare_pyg_data(data, Path(directory, "dataset"), quiet=True)
-        for name in options.models:
-            model = halograph.export_model(build_model(name, *sizes), data, Path(directory, "model"))
-            flags = ("--model", model, "--threads", options.threads, "--overwrite")
-            command = [sys.executable, "-m", "bench.models.captured_speed", *sys.argv[1:], "--peer", name]
-            seconds, peer_seconds = [], []
-            for _ in range(options.rounds):
-                seconds.append(measure_halograph(options, Path(dataset), Path(directory, "run"), *flags))
-                peer_seconds.append(
-                    float(subprocess.check_output(command, env=os.environ | ALLOCATOR_ENVIRONMENT))
-                )
-            print(
-                f"{name} ms: halograph {describe_seconds(seconds)} peer {describe_seconds(peer_seconds)} "
-                f"ratio {statistics.median(peer_seconds) / statistics.median(seconds):.1f}",
-                flush=True,
-            )
+    for name in options.models:
+        with tempfile.TemporaryDirectory() as directory:
+            print(compare_steps(name, build_model(name, *sizes), options, Path(directory)), flush=True)
 
 
 if __name__ == "__main__":
