@@ -25,6 +25,8 @@ struct NodeTargets {
   std::vector<Split> splits;
   std::vector<int32_t> classes;  // kMulticlass only. Negative means unlabeled.
   std::vector<float> values;     // Other tasks: [node_count, output_count]. NaN means unlabeled.
+  // Each node's finite, non-negative weight in the loss. Empty means 1.
+  std::vector<float> sample_weights;
 };
 
 // The node pairs of an edge task or of link prediction. One entry per pair.
@@ -36,5 +38,9 @@ struct PairData {
   LargeVector<float> features;  // [pair_count, pair_feature_count]
   NodeTargets targets;
 };
+
+inline float get_sample_weight(const std::vector<float>& sample_weights, size_t row) {
+  return sample_weights.empty() ? 1 : sample_weights[row];
+}
 
 }  // namespace halograph

@@ -44,6 +44,7 @@ struct DatasetInfo {
   uint64_t test_count = 0;
   bool has_edge_weights = false;
   bool has_negative_edge_weights = false;
+  bool has_sample_weights = false;
   uint32_t edge_feature_count = 0;
   bool is_symmetric = false;
   // Whether the input had its own node IDs, which NodeIdReader returns.

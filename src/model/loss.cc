@@ -8,6 +8,7 @@
 
 #include "common/error.h"
 #include "kernels/logistic.h"
+#include "kernels/rows.h"
 #include "model/class_weights.h"
 #include "model/loss_function.h"
 #include "model/metric_sums.h"
@@ -15,7 +16,7 @@
 namespace halograph {
 namespace {
 
-// The mean loss of all labeled values.
+// The mean loss of all labeled values, weighted by their nodes' sample weights.
 class ValueLoss final : public Loss {
  public:
   ValueLoss(const ModelSpec& spec, NodeTargets targets, std::span<const LocalRowId> training_rows,
@@ -33,20 +34,31 @@ class ValueLoss final : public Loss {
     const std::span positive_counts = std::span(counts).first(output_count_);
     const std::span labeled_counts = std::span(counts).last(output_count_);
     for (const LocalRowId row : training_rows) {
+      const float weight = get_sample_weight(targets_.sample_weights, row);
       visit_labels(row, [&](size_t output, float target) {
-        positive_counts[output] += target > 0 ? 1 : 0;
-        labeled_counts[output] += 1;
+        positive_counts[output] += target > 0 ? weight : 0;
+        labeled_counts[output] += weight;
       });
     }
     exchange.sum_over_partitions(counts);
-    scale_ = 1 / std::max(std::accumulate(labeled_counts.begin(), labeled_counts.end(), 0.0), 1.0);
+    const double total_weight = std::accumulate(labeled_counts.begin(), labeled_counts.end(), 0.0);
+    inverse_total_weight_ = total_weight > 0 ? 1 / total_weight : 1;
+    scale_ = targets_.sample_weights.empty() ? inverse_total_weight_ : 1;
     positive_weights_ = compute_class_weights(spec, positive_counts, labeled_counts);
     positive_weights_.resize(pad_column_count(output_count_));
   }
 
   double compute_gradient(Tile tile, const MatrixView& scores) const override {
-    const std::span<float> losses = compute_losses(
-        tile, scores, [&](uint32_t row) { return training_rows_[tile.get_rows().begin + row]; });
+    const auto get_owned_row = [&](uint32_t row) { return training_rows_[tile.get_rows().begin + row]; };
+    const std::span<float> losses = compute_losses(tile, scores, get_owned_row);
+    if (!targets_.sample_weights.empty()) {
+      const std::span<float> shares = tile.allocate_values<float>(scores.row_count);
+      for (uint32_t row = 0; row < scores.row_count; ++row) {
+        shares[row] = static_cast<float>(targets_.sample_weights[get_owned_row(row)] * inverse_total_weight_);
+        losses[row] *= shares[row];
+      }
+      copy_rows(scores, scores, {.row_scales = shares.data()});
+    }
     return std::accumulate(losses.begin(), losses.end(), 0.0) * scale_;
   }
 
@@ -55,6 +67,9 @@ class ValueLoss final : public Loss {
   void add_metric_sums(Tile tile, const MatrixView& scores, std::span<double> sums,
                        RankedScores* ranked_scores) const override {
     const LocalRowId first_row = tile.get_rows().begin;
+    const auto get_weight = [&](uint32_t row) -> double {
+      return get_sample_weight(targets_.sample_weights, first_row + row);
+    };
     const auto visit_splits = [&](const auto& body) {
       for (uint32_t row = 0; row < scores.row_count; ++row) {
         if (const Split split = targets_.splits[first_row + row]; split != Split::kNone) {
@@ -65,6 +80,7 @@ class ValueLoss final : public Loss {
     visit_splits([&](uint32_t row, std::span<double> totals) {
       visit_labels(first_row + row, [&](size_t output, float target) {
         add_label(output, scores.get_row(row)[output], target, totals);
+        totals[MetricLayout::kLossWeight] += get_weight(row);
         if (ranked_scores != nullptr && layout_.get_ranking_count() > 0) {
           ranked_scores->add_score(first_row + row, targets_.splits[first_row + row], output, target > 0,
                                    scores.get_row(row)[output]);
@@ -73,8 +89,9 @@ class ValueLoss final : public Loss {
     });
     const std::span<float> losses =
         compute_losses(tile, scores, [&](uint32_t row) { return first_row + row; });
-    visit_splits(
-        [&](uint32_t row, std::span<double> totals) { totals[MetricLayout::kLossSum] += losses[row]; });
+    visit_splits([&](uint32_t row, std::span<double> totals) {
+      totals[MetricLayout::kLossSum] += get_weight(row) * losses[row];
+    });
   }
 
  private:
@@ -88,7 +105,7 @@ class ValueLoss final : public Loss {
     }
   }
 
-  // Returns the loss of each row, and replaces `scores` with the gradient of the mean.
+  // Returns the loss of each row, and replaces `scores` with its gradient times scale_.
   template <typename GetOwnedRow>
   std::span<float> compute_losses(Tile& tile, const MatrixView& scores,
                                   const GetOwnedRow& get_owned_row) const {
@@ -134,7 +151,6 @@ class ValueLoss final : public Loss {
 
   void add_label(size_t output, float score, float target, std::span<double> totals) const {
     totals[MetricLayout::kLabelCount] += 1;
-    totals[MetricLayout::kLossWeight] += 1;
     if (is_regression_) {
       const double error = (score - target) * target_scales_[output];
       totals[MetricLayout::kAbsoluteError] += std::abs(error);
@@ -164,7 +180,8 @@ class ValueLoss final : public Loss {
   std::vector<double> target_scales_;  // from standardized values to the user's units
   NodeTargets targets_;
   std::vector<LocalRowId> training_rows_;
-  double scale_ = 0;                     // the inverse of the number of labeled training values
+  double inverse_total_weight_ = 0;      // of the labeled training values
+  double scale_ = 0;                     // the factor of the mean that all rows share
   std::vector<float> positive_weights_;  // padded
 };
 

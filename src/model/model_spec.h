@@ -25,6 +25,7 @@ struct ModelSpec {
   Task task = Task::kMulticlass;
   // Whether the dataset has edge weights, whatever config.edge_weights says.
   bool dataset_has_edge_weights = false;
+  bool has_sample_weights = false;
   // Of the dataset, whether or not the layers use them.
   uint32_t edge_feature_count = 0;
   // Already applied to the features and targets that a model receives.

@@ -1,4 +1,5 @@
 // Softmax cross-entropy or its focal loss. As in torch, the mean is weighted by the nodes' class weights.
+// Their sample weights multiply those.
 #include <algorithm>
 #include <cmath>
 #include <limits>
@@ -23,12 +24,16 @@ class MulticlassLoss final : public Loss {
         function_(spec.config),
         layout_(spec),
         splits_(std::move(targets.splits)),
-        classes_(std::move(targets.classes)) {
+        classes_(std::move(targets.classes)),
+        sample_weights_(std::move(targets.sample_weights)) {
     validate_classes();
     std::vector<double> class_sizes(class_count_);
     for (const LocalRowId row : training_rows) {
       training_classes_.push_back(classes_[row]);
-      class_sizes[classes_[row]] += 1;
+      class_sizes[classes_[row]] += get_sample_weight(sample_weights_, row);
+      if (!sample_weights_.empty()) {
+        training_weights_.push_back(sample_weights_[row]);
+      }
     }
     exchange.sum_over_partitions(class_sizes);
     const double training_count = std::accumulate(class_sizes.begin(), class_sizes.end(), 0.0);
@@ -39,7 +44,7 @@ class MulticlassLoss final : public Loss {
       throw_error(ErrorCode::kInvalidArgument, "class_weights is 0 for the class of every training node");
     }
     for (const float weight : class_weights_) {
-      class_scales_.push_back(total_weight > 0 ? static_cast<float>(weight / total_weight) : 0);
+      class_scales_.push_back(total_weight > 0 ? weight / total_weight : 0);
     }
   }
 
@@ -49,7 +54,8 @@ class MulticlassLoss final : public Loss {
     const std::span<float> row_weights = tile.allocate_values<float>(scores.row_count);
     const std::span<float> losses = tile.allocate_values<float>(scores.row_count);
     for (uint32_t row = 0; row < scores.row_count; ++row) {
-      row_weights[row] = class_scales_[classes[row]];
+      row_weights[row] = static_cast<float>(
+          class_scales_[classes[row]] * get_sample_weight(training_weights_, tile.get_rows().begin + row));
     }
     compute_losses(tile, scores, classes, row_weights, losses);
     return std::inner_product(losses.begin(), losses.end(), row_weights.begin(), 0.0);
@@ -73,9 +79,10 @@ class MulticlassLoss final : public Loss {
       if (const Split split = splits_[first_row + row]; split != Split::kNone) {
         const std::span<double> totals = layout_.select_split(sums, split);
         const int32_t actual = classes_[first_row + row];
+        const double sample_weight = get_sample_weight(sample_weights_, first_row + row);
         totals[MetricLayout::kLabelCount] += 1;
-        totals[MetricLayout::kLossSum] += class_weights_[actual] * losses[row];
-        totals[MetricLayout::kLossWeight] += class_weights_[actual];
+        totals[MetricLayout::kLossSum] += class_weights_[actual] * losses[row] * sample_weight;
+        totals[MetricLayout::kLossWeight] += class_weights_[actual] * sample_weight;
         totals[MetricLayout::get_class_offset(actual) + MetricLayout::kActual] += 1;
         totals[MetricLayout::get_class_offset(actual) + MetricLayout::kTruePositive] +=
             static_cast<int>(predictions[row] == actual);
@@ -150,9 +157,11 @@ class MulticlassLoss final : public Loss {
   MetricLayout layout_;
   std::vector<Split> splits_;
   std::vector<int32_t> classes_;
+  std::vector<float> sample_weights_;
   std::vector<int32_t> training_classes_;
+  std::vector<float> training_weights_;  // the sample weights of the training rows
   std::vector<float> class_weights_;
-  std::vector<float> class_scales_;  // class_weights_, divided by their sum over all training nodes
+  std::vector<double> class_scales_;  // class_weights_, divided by their sum over all training nodes
 };
 
 }  // namespace

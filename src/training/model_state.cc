@@ -159,6 +159,7 @@ ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& stored_dat
                     .output_count = dataset.output_count,
                     .task = dataset.task,
                     .dataset_has_edge_weights = dataset.has_edge_weights,
+                    .has_sample_weights = dataset.has_sample_weights,
                     .edge_feature_count = dataset.edge_feature_count,
                     .standardization = dataset.standardization,
                     .node_count = dataset.node_count,

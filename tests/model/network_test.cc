@@ -97,8 +97,13 @@ class NetworkTest : public testing::TestWithParam<NetworkCase> {
   }
 
   TestGraph graph_ = make_test_graph(GetParam().graph);
-  ModelSpec spec_ = {GetParam().config,     graph_.feature_count,    GetParam().graph.class_count,
-                     GetParam().graph.task, graph_.has_edge_weights, GetParam().graph.edge_feature_count};
+  ModelSpec spec_ = {GetParam().config,
+                     graph_.feature_count,
+                     GetParam().graph.class_count,
+                     GetParam().graph.task,
+                     graph_.has_edge_weights,
+                     /*has_sample_weights=*/false,
+                     GetParam().graph.edge_feature_count};
   std::vector<float> weights_ = make_initial_weights(spec_);
   NetworkReference training_;
   NetworkReference inference_;
