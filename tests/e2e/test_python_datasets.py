@@ -261,7 +261,9 @@ def test_data_frames_parquet_and_csv_give_their_columns_the_same_roles(small_gra
         halograph.prepare_parquet(
             tmp_path / "dataset", edges=edges, nodes=nodes.assign(code=small_graph.labels * 2)
         )
-    with pytest.raises(halograph.InputError, match=r"^nodes, row 0: column 'x_0' is infinite"):
+    with pytest.raises(
+        halograph.InputError, match=r'^nodes, row 0: .* "x_0" .* not finite as a 32-bit float'
+    ):
         halograph.prepare_parquet(tmp_path / "dataset", edges=edges, nodes=nodes.assign(x_0=1e300))
 
 
@@ -271,6 +273,8 @@ def test_parquet_features_take_four_bytes_each_during_the_conversion(write_parqu
         return halograph.prepare_files(directory, *arguments, **options)
 
     monkeypatch.setattr("halograph.parquet.prepare_files", measure_and_prepare)
+    # Each block has a header, which the blocks of three rows of the other tests would magnify.
+    monkeypatch.setattr("halograph.parquet_table.CHUNK_VALUE_COUNT", 1 << 15)
     features = np.random.default_rng(0).normal(size=(500, 256)).astype(np.float32)
     other_columns = {
         "postal_code": ["02139"] * 500,

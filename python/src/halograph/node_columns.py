@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -74,12 +73,13 @@ class NodeColumns:
             remedy = "pass it as missing_label for null, or text_labels=True for the text"
             check_no_ambiguous_null(parts, self.label_names, remedy, null_text=options.get("missing_label"))
 
-    def list_text_names(self) -> list[str]:
-        """Returns the columns that `write_text_table` needs."""
-        return [self.id_name, *self.label_names, *self.split_headers]
+    def open_table(self, parts: Sequence[TablePart]) -> ParquetTable:
+        return ParquetTable(
+            parts, [self.id_name, *self.label_names, *self.split_headers, *self.feature_names]
+        )
 
-    def write_text_table(self, table: ParquetTable, path: Path) -> dict[str, object]:
-        """Writes the IDs, labels and splits, and returns the flags with which `prepare` reads them."""
+    def write_table(self, table: ParquetTable, path: Path) -> dict[str, object]:
+        """Writes the result of `open_table`, and returns the flags with which `prepare` reads it."""
         labels = [flat for name in self.label_names for flat in table.get_flat_names(name)]
         table.check_single_values([self.id_name])
         if len(labels) == 1 and labels == self.label_names:
@@ -91,30 +91,23 @@ class NodeColumns:
                 raise InputError(
                     f"{table.parts[0].name}: column {name!r} holds {width} splits per node, expected one"
                 )
-        table.write_csv(path, ["id", *labels, *self.split_headers.values()], id_names=[self.id_name])
+        table.check_number_columns(self.feature_names, FEATURE_REMEDY)
+        key_header = ["id", *labels, *self.split_headers.values()]
+        header = key_header + [
+            join_lines(flat) for name in self.feature_names for flat in table.get_flat_names(name)
+        ]
+        column_count = len(table.column_names)
+        feature_indices = range(column_count - len(self.feature_names), column_count)
+        table.write_table(path, header, [self.id_name], feature_indices)
+        # Masks are recognized by their names.
+        split_columns = {(): "none", ("split",): len(key_header)}
         return {
-            "header": "edges,nodes",
+            "nodes": path,
             "id_column": 1,
             "label_columns": f"2-{1 + len(labels)}" if labels else "none",
-            "split_column": None if self.split_headers else "none",
+            "split_column": split_columns.get(tuple(self.split_headers.values())),
+            "feature_columns": f"{len(key_header) + 1}-{len(header)}" if self.feature_names else "none",
             "text_labels": any(map(table.has_text, self.label_names)),
-        }
-
-    def write_features(
-        self, parts: Sequence[TablePart], directory: Path, allows_missing: bool
-    ) -> dict[str, object]:
-        """Writes the features as an array, and returns the flags with which `prepare` reads it."""
-        if not self.feature_names:
-            return {"feature_columns": "none"}
-        table = ParquetTable(parts, self.feature_names)
-        table.check_number_columns(self.feature_names, FEATURE_REMEDY)
-        table.write_npy(directory / "features.npy", np.float32, allows_missing)
-        names = (flat for name in self.feature_names for flat in table.get_flat_names(name))
-        (directory / "names").write_text("".join(f"{join_lines(name)}\n" for name in names), encoding="utf-8")
-        return {
-            "features": directory / "features.npy",
-            "feature_names": directory / "names",
-            "array_rows": "table",
         }
 
 

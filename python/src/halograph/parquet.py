@@ -82,9 +82,6 @@ def prepare_parquet(
     header = ["source", "target", "weight"][: len(edge_columns)]
     header += [flat_name for name in edge_features for flat_name in edge_table.get_flat_names(name)]
     flags: dict[str, Any] = {
-        "delimiter": "comma",
-        "header": "edges",
-        "no_comments": True,
         "text_ids": edge_table.has_text(source_column) or edge_table.has_text(destination_column),
         "source_column": 1,
         "destination_column": 2,
@@ -93,17 +90,22 @@ def prepare_parquet(
         "missing_features": options.get("missing_features") or "mean",
     }
     with make_conversion_directory(output_directory, options) as directory:
-        tables = {directory / "edges.csv": edge_table}
+        flags["edges"] = directory / "edges.columns"
+        tables = {flags["edges"]: edge_table}
         if nodes is not None:
             parts = open_parts(nodes, "nodes", checks_parts)
             columns = select_columns(parts, selections, directory, quiet)
             columns.check_defaults(parts, {**options, **selections})
-            node_table = tables[directory / "nodes.csv"] = ParquetTable(parts, columns.list_text_names())
-            flags |= columns.write_text_table(node_table, directory / "nodes.csv")
-            flags |= columns.write_features(parts, directory, flags["missing_features"] != "refuse")
+            node_table = tables[directory / "nodes.columns"] = columns.open_table(parts)
+            flags |= columns.write_table(node_table, directory / "nodes.columns")
+            if columns.feature_names and options.get("features"):
+                raise UsageError(f"features={options['features']!r} does not apply to these tables")
+            if columns.feature_names and any(str(value).endswith(".npy") for value in options.values()):
+                flags["array_rows"] = "table"
             flags["refuse_label_copies"] = options.get("refuse_label_copies", feature_columns is None)
             flags["text_ids"] |= node_table.has_text(columns.id_name)
-        edge_table.write_csv(directory / "edges.csv", header, id_names=edge_columns[:2])
+        feature_indices = range(len(edge_columns), len(edge_columns) + len(edge_features))
+        edge_table.write_table(flags["edges"], header, edge_columns[:2], feature_indices)
         with translate_input_errors(lambda message: translate_locations(message, tables)):
             return prepare_files(directory, output_directory, quiet=quiet, **merge_options(flags, options))
 

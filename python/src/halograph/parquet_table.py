@@ -2,18 +2,17 @@
 
 import itertools
 import re
-from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.csv
 from numpy.typing import NDArray
 
+from .column_file import encode_block, encode_header
 from .column_types import get_element_type, is_list_type, is_number_type, is_text_type
 from .dataset import CHUNK_VALUE_COUNT, write_array_chunks
 from .errors import InputError
@@ -21,7 +20,7 @@ from .table_parts import TablePart, find_column_types, find_first_part, translat
 
 MAX_BATCH_ROW_COUNT = 1 << 16
 WIDTH_SEARCH_ROW_COUNT = 256
-FORMAT_THREAD_COUNT = 4
+WRITE_BUFFER_BYTES = 1 << 18
 
 
 def is_unnamed_index(name: str) -> bool:
@@ -93,37 +92,39 @@ class ParquetTable:
         index = int(np.searchsorted(np.cumsum(self.row_counts), row, side="right"))
         return f"{self.parts[index].name}, row {row - sum(self.row_counts[:index])}"
 
-    def write_csv(self, path: Path, header: Sequence[str], id_names: Sequence[str]) -> None:
-        """Row i is on line i + 2. The columns `id_names` must have a value in every row."""
-        # `prepare` skips a row that repeats the header, and no value ends with a space.
-        names = [f"{header[0]} ", *header[1:]]
+    def write_table(
+        self,
+        path: Path,
+        header: Sequence[str],
+        id_names: Sequence[str],
+        feature_indices: Collection[int] = (),
+    ) -> None:
+        """Writes a column file. The columns `id_names` must have a value in every row.
 
-        def format_batch(first_row: int, columns: list[Any]) -> Any:
-            columns = [
-                self._convert_for_csv(name, flat_column, first_row, name in id_names)
-                for name, column in zip(self.column_names, columns, strict=True)
-                for flat_column in self._flatten_column(name, column)
-            ]
-            stream = pa.BufferOutputStream()
-            options = pyarrow.csv.WriteOptions(include_header=first_row == 0)
-            pyarrow.csv.write_csv(pa.record_batch(columns, names=names), stream, options)
-            return stream.getvalue()
-
-        # Formatting numbers takes most of the time, and Arrow releases the interpreter's lock for it.
+        `feature_indices` are indices in `column_names`.
+        """
+        # Both Arrow's decoding and the writes release the interpreter's lock, so they overlap.
         with (
             translate_read_errors(self.parts[0].name, pa.ArrowException),
-            path.open("wb") as file,
-            ThreadPoolExecutor(FORMAT_THREAD_COUNT) as executor,
+            path.open("wb", WRITE_BUFFER_BYTES) as file,
+            ThreadPoolExecutor(1) as executor,
         ):
-            pending_batches: deque[Future[Any]] = deque()
-            for batch in self._read_batches(id_names):
-                pending_batches.append(executor.submit(format_batch, *batch))
-                if len(pending_batches) > FORMAT_THREAD_COUNT:
-                    file.write(pending_batches.popleft().result())
-            for pending_batch in pending_batches:
-                file.write(pending_batch.result())
+            pending_write = executor.submit(file.writelines, [encode_header(header)])
+            for first_row, columns in self._read_batches(id_names):
+                chunks = [
+                    convert_to_float32(self._flatten_column(name, column))
+                    if index in feature_indices
+                    else self._convert_keys(
+                        name, self._flatten_column(name, column), first_row, name in id_names
+                    )
+                    for index, (name, column) in enumerate(zip(self.column_names, columns, strict=True))
+                ]
+                buffers = encode_block(len(columns[0]), chunks)
+                pending_write.result()
+                pending_write = executor.submit(file.writelines, buffers)
+            pending_write.result()
 
-    def write_npy(self, path: Path, dtype: type[np.generic], allows_missing: bool = True) -> None:
+    def write_npy(self, path: Path, dtype: type[np.generic]) -> None:
         """Writes a matrix. A null becomes NaN, and is an error for an integer `dtype`."""
         self.check_number_columns(self.column_names)
         is_integer = np.issubdtype(dtype, np.integer)
@@ -132,12 +133,11 @@ class ParquetTable:
         def convert_batch(first_row: int, columns: Sequence[Any]) -> NDArray[Any]:
             pairs = zip(self.column_names, columns, strict=True)
             matrix = np.hstack([self._convert_column(name, column, dtype) for name, column in pairs])
-            is_invalid = np.isinf(matrix) if allows_missing else ~np.isfinite(matrix)
-            if is_invalid.any():
-                row, index = np.argwhere(is_invalid)[0]
-                cause = "is missing" if np.isnan(matrix[row, index]) else "is infinite as a float32"
+            if np.isinf(matrix).any():
+                row, index = np.argwhere(np.isinf(matrix))[0]
                 raise InputError(
-                    f"{self.describe_row(first_row + row)}: column {flat_names[index]!r} {cause}"
+                    f"{self.describe_row(first_row + row)}: column {flat_names[index]!r} is infinite as "
+                    "a float32"
                 )
             return matrix
 
@@ -148,10 +148,9 @@ class ParquetTable:
         width = self._list_widths.get(name, 1)
         values = column.flatten() if name in self._list_widths else column
         with translate_read_errors(f"column {name!r} of {self.parts[0].name}"):
-            if pa.types.is_decimal(values.type) and dtype is np.float32:
-                values = values.cast(pa.float64())  # Arrow's direct cast often misses the nearest float32.
-            # An unsafe cast may round, but must not truncate an ID.
-            values = values.cast(pa.from_numpy_dtype(dtype), safe=np.issubdtype(dtype, np.integer))
+            values = (
+                convert_to_float32(values) if dtype is np.float32 else values.cast(pa.from_numpy_dtype(dtype))
+            )
         rows: NDArray[Any] = values.to_numpy(zero_copy_only=False).reshape(-1, width)
         if len(rows) == len(column):
             return rows
@@ -192,7 +191,7 @@ class ParquetTable:
         first_row = 0
         for part in self.parts:
             for batch in part.read_batches(batch_size, list(set(self.column_names))):
-                columns = {name: batch[name] for name in self.column_names}
+                columns = dict(zip(batch.schema.names, batch.columns, strict=True))
                 for name, length in self._list_widths.items():
                     if pa.types.is_null(columns[name].type):
                         columns[name] = pa.nulls(len(batch), self._column_types[name])
@@ -222,19 +221,23 @@ class ParquetTable:
         if (row := pc.index(is_invalid, True).as_py()) >= 0:
             raise InputError(f"{self.describe_row(first_row + row)}: column {name!r} {cause}")
 
-    def _flatten_column(self, name: str, column: Any) -> list[Any]:
-        if width := self._list_widths.get(name):
-            # A null list is null in every flat column.
-            return [pc.list_element(column, index) for index in range(width)]
-        return [column]
+    def _flatten_column(self, name: str, column: Any) -> Any:
+        """Returns the elements of a list column, where a null list has only null elements."""
+        if name not in self._list_widths:
+            return column
+        if column.null_count == 0:
+            return column.flatten()
+        is_valid = np.repeat(column.is_valid().to_numpy(zero_copy_only=False), self._list_widths[name])
+        return column.flatten().take(pa.array(np.cumsum(is_valid) - 1, mask=~is_valid))
 
-    def _convert_for_csv(self, name: str, column: Any, first_row: int, is_required: bool) -> Any:
+    def _convert_keys(self, name: str, column: Any, first_row: int, is_required: bool) -> Any:
+        """For IDs, labels and other values that must stay exact, also as a line of text."""
         if pa.types.is_decimal(column.type):
             # Arrow writes 0 with 9 decimal places as 0E-9, and 7 as 7.000000000.
             return pc.replace_substring_regex(column.cast(pa.string()), r"^(0)E.*|\.0+$", r"\1")
         if is_text_type(column.type):
             column = column.cast(pa.string())
-            # A text table would not preserve these values.
+            # A line of node_ids.txt or a text table would not preserve these values.
             causes = {
                 r"[\r\n\x00]": "has a line end or a NUL",
                 r"^[ \t]|[ \t]$": "starts or ends with a space",
@@ -244,11 +247,19 @@ class ParquetTable:
         return column
 
 
+def convert_to_float32(values: Any) -> Any:
+    if values.type == pa.float32():
+        return values
+    if pa.types.is_decimal(values.type):
+        values = values.cast(pa.float64())  # Arrow's direct cast often misses the nearest float32.
+    return values.cast(pa.float32(), safe=False)
+
+
 def translate_locations(message: str, tables: Mapping[Path, ParquetTable]) -> str:
-    """Replaces each temporary CSV file, and its line number, with the Parquet file and row."""
-    for csv_path, table in tables.items():
-        for match in list(re.finditer(rf"{re.escape(str(csv_path))}[,:] line (\d+)\b", message)):
-            message = message.replace(match[0], table.describe_row(max(int(match[1]) - 2, 0)), 1)
-        name = table.parts[0].name if len(table.parts) == 1 else f"the {csv_path.stem} files"
-        message = message.replace(str(csv_path), name)
+    """Replaces each column file, and its line number, with the Parquet file and row."""
+    for path, table in tables.items():
+        for match in list(re.finditer(rf"{re.escape(str(path))}[,:] line (\d+)\b", message)):
+            message = message.replace(match[0], table.describe_row(max(int(match[1]) - 1, 0)), 1)
+        name = table.parts[0].name if len(table.parts) == 1 else f"the {path.stem} files"
+        message = message.replace(str(path), name)
     return message

@@ -64,11 +64,23 @@ def make_part(
     def read_batches(batch_row_count: int, column_names: list[str]) -> Iterator[Any]:
         with translate_read_errors(name):
             for batch in read_encoded_batches(batch_row_count, column_names):
-                yield pa.record_batch(list(map(decode_column, batch.columns)), names=batch.schema.names)
+                if encoded_names.isdisjoint(column_names):
+                    yield batch
+                    continue
+                columns = [
+                    decode_column(column) if column_name in encoded_names else column
+                    for column_name, column in zip(batch.schema.names, batch.columns, strict=True)
+                ]
+                yield pa.record_batch(columns, names=batch.schema.names)
 
     indices = (schema.pandas_metadata or {}).get("index_columns", [])
     index_names = [str(index.get("name")) if isinstance(index, dict) else index for index in indices]
     plain_schema = pa.schema([(column.name, decode_type(column.type)) for column in schema], schema.metadata)
+    encoded_names = {
+        column.name
+        for column, plain_type in zip(schema, plain_schema.types, strict=True)
+        if column.type != plain_type
+    }
     return TablePart(name, plain_schema, row_count, read_batches, index_names)
 
 

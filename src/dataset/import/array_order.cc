@@ -2,7 +2,7 @@
 
 #include "common/error.h"
 #include "dataset/import/matrix_writer.h"
-#include "dataset/import/node_matrix_file.h"
+#include "dataset/import/node_matrix_writer.h"
 #include "dataset/input/edge_input.h"
 #include "dataset/input/node_sets.h"
 
@@ -86,7 +86,7 @@ void reorder_matrix(fs::path path, std::span<const InputNodeId> row_nodes, const
   }
   const uint64_t column_count = array.get_column_count();
   const uint64_t rows_per_read = kValuesPerRead / (column_count + 1) + 1;
-  const NodeMatrixFile file(path, row_nodes.size(), column_count);
+  NodeRowWriter writer(path, row_nodes.size(), column_count, context);
   std::vector<float> values;
   for (uint64_t row = 0; row < row_nodes.size(); ++row) {
     if (row % rows_per_read == 0) {
@@ -95,9 +95,10 @@ void reorder_matrix(fs::path path, std::span<const InputNodeId> row_nodes, const
       context.report_file_progress(array.get_path(),
                                    static_cast<double>(row) / static_cast<double>(row_nodes.size()));
     }
-    file.write_values(row_nodes[row], 0,
-                      std::span(values).subspan(row % rows_per_read * column_count, column_count));
+    writer.add_row(row_nodes[row],
+                   std::span(values).subspan(row % rows_per_read * column_count, column_count));
   }
+  writer.finish_file();
 }
 
 // `plan --output-assignment` lists the nodes by ascending ID, whatever the order of the arrays is.

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "dataset/import/columns.h"
+#include "dataset/import/endpoint_resolver.h"
 #include "dataset/import/feature_import.h"
 #include "dataset/import/fields.h"
 #include "dataset/input/edge_input.h"
@@ -21,7 +22,7 @@ constexpr std::string_view kWeightNames = "weights?|edgeweight|w|value";
 constexpr uint64_t kElementsPerRead = uint64_t{1} << 18;
 
 struct EdgeBatch {
-  std::vector<InputNodeId> endpoints;
+  EndpointBatch endpoints;
   std::vector<float> weights;
   std::vector<float> features;
   uint64_t skipped_count = 0;
@@ -284,22 +285,15 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
     context_.findings.edge_feature_names = feature_columns.get_names();
     context_.findings.missing_edge_feature_policy = "mean";
   }
+  const EndpointResolver resolver(edges.table, edges.endpoint_columns, dictionary_, node_source_);
   const auto parse_row = [&](const Row& row, EdgeBatch& batch) {
-    const auto [source_column, destination_column] = edges.endpoint_columns;
-    const NodeKey source_key = dictionary_.parse_key(row, source_column);
-    const NodeKey destination_key = dictionary_.parse_key(row, destination_column);
-    const std::optional<InputNodeId> source = dictionary_.find_node(source_key);
-    const std::optional<InputNodeId> destination = dictionary_.find_node(destination_key);
-    if (!source || !destination) {
-      if (!skips_unknown_edges) {
-        row.throw_field_error(source ? destination_column : source_column,
-                              "is an unknown node ID: it is not in " + node_source_);
-      }
+    // The other values of a skipped edge may be invalid, so its lookups are not deferred.
+    if (!skips_unknown_edges) {
+      resolver.add_row(row, batch.endpoints);
+    } else if (!resolver.add_row_if_known(row, batch.endpoints)) {
       ++batch.skipped_count;
       return;
     }
-    batch.endpoints.push_back(*source);
-    batch.endpoints.push_back(*destination);
     feature_columns.parse_row(row, batch.features);
     if (edges.weight_column) {
       batch.weights.push_back(row.parse_finite_value(*edges.weight_column));
@@ -310,8 +304,9 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
     }
   };
   uint64_t skipped_count = 0;
-  edges.table.read_rows<EdgeBatch>(context_, parse_row, [&](const EdgeBatch& batch) {
-    endpoints_.append_values(batch.endpoints);
+  const auto finish_batch = [&](EdgeBatch& batch) { resolver.resolve_pending_rows(batch.endpoints); };
+  edges.table.read_batches<EdgeBatch>(context_, parse_row, finish_batch, [&](const EdgeBatch& batch) {
+    endpoints_.append_values(batch.endpoints.nodes);
     if (weights_) {
       weights_->append_values(batch.weights);
     }

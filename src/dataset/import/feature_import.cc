@@ -6,7 +6,7 @@
 
 #include "dataset/import/columns.h"
 #include "dataset/import/fields.h"
-#include "dataset/import/node_matrix_file.h"
+#include "dataset/import/node_matrix_writer.h"
 
 namespace halograph {
 namespace {
@@ -25,56 +25,58 @@ uint32_t parse_feature_index(const Row& row, size_t column) {
   return static_cast<uint32_t>(*index);
 }
 
-uint32_t count_sparse_features(const NodeTable& table, ImportContext& context) {
-  uint32_t feature_count = 0;
-  table.table.read_rows<uint32_t>(
-      context,
-      [&](const Row& row, uint32_t& count) {
-        count = std::max(count, parse_feature_index(row, *table.feature_index_column) + 1);
-      },
-      [&](uint32_t count) { feature_count = std::max(feature_count, count); });
-  if (feature_count == 0) {
-    table.table.refuse_table(" has no data rows");
-  }
-  return std::max(feature_count, context.min_sparse_feature_count);
-}
-
-void import_sparse_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {
-  const NodeMatrixFile file(context.output_directory / "features.npy", nodes.dictionary.get_node_count(),
-                            count_sparse_features(table, context));
+// Calls visit_entry(entry, line_number) in file order.
+template <typename VisitEntry>
+void scan_sparse_entries(const NodeTable& table, const NodeSet& nodes, ImportContext& context,
+                         const VisitEntry& visit_entry) {
   const auto parse_row = [&](const Row& row, std::vector<MatrixEntry>& entries) {
     entries.push_back({0, parse_feature_index(row, *table.feature_index_column),
                        table.feature_columns.empty() ? 1 : row.parse_finite_value(table.feature_columns[0])});
   };
-  const auto write_rows = [&](std::span<const NodeRow> rows, std::span<MatrixEntry> entries) {
+  const auto visit_rows = [&](std::span<const NodeRow> rows, std::span<MatrixEntry> entries) {
     for (size_t index = 0; index < rows.size(); ++index) {
       entries[index].row = rows[index].node;
+      visit_entry(entries[index], rows[index].line_number);
     }
-    file.merge_entries(entries, [&](size_t index, float old_value) {
-      if (old_value != 0 && old_value != entries[index].value) {
-        table.table.throw_line_error(rows[index].line_number,
-                                     fmt::format("feature {} of this node is {}, but an earlier row gave {}",
-                                                 entries[index].column, entries[index].value, old_value));
-      }
-      return entries[index].value;
-    });
   };
-  read_node_rows<MatrixEntry>(table, nodes, /*allows_duplicates=*/true, context, parse_row, write_rows);
+  read_node_rows<MatrixEntry>(table, nodes, /*allows_duplicates=*/true, context, parse_row, visit_rows);
+}
+
+void import_sparse_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {
+  std::vector<uint32_t> entry_counts(nodes.dictionary.get_node_count());
+  uint32_t feature_count = 0;
+  scan_sparse_entries(table, nodes, context, [&](const MatrixEntry& entry, uint64_t /*line_number*/) {
+    ++entry_counts[entry.row];
+    feature_count = std::max(feature_count, entry.column + 1);
+  });
+  if (feature_count == 0) {
+    table.table.refuse_table(" has no data rows");
+  }
+  NodeEntryWriter writer(context.output_directory / "features.npy", entry_counts,
+                         std::max(feature_count, context.min_sparse_feature_count), context);
+  scan_sparse_entries(table, nodes, context, std::bind_front(&NodeEntryWriter::add_entry, &writer));
+  writer.finish_file([&](const MatrixEntry& entry, uint64_t line_number, float old_value) {
+    if (old_value != 0 && old_value != entry.value) {
+      table.table.throw_line_error(
+          line_number, fmt::format("feature {} of this node is {}, but an earlier row gave {}", entry.column,
+                                   entry.value, old_value));
+    }
+    return entry.value;
+  });
 }
 
 void import_dense_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {
   FeatureColumns columns(table.table, table.feature_columns, context);
-  const NodeMatrixFile file(context.output_directory / "features.npy", nodes.dictionary.get_node_count(),
-                            columns.get_width());
-  NodeRowWriter writer(file, context.memory_limit_bytes);
+  NodeRowWriter writer(context.output_directory / "features.npy", nodes.dictionary.get_node_count(),
+                       columns.get_width(), context);
   const auto parse_row = [&](const Row& row, std::vector<float>& values) { columns.parse_row(row, values); };
   read_node_rows<float>(table, nodes, /*allows_duplicates=*/false, context, parse_row,
                         [&](std::span<const NodeRow> rows, std::span<const float> packed_values) {
                           for (const NodeRow& row : rows) {
-                            writer.add_rows({&row, 1}, columns.unpack_row(packed_values));
+                            writer.add_row(row.node, columns.unpack_row(packed_values));
                           }
                         });
-  writer.flush_rows();
+  writer.finish_file();
   context.findings.feature_names = columns.get_names();
   context.findings.missing_feature_policy = "mean";
 }
@@ -97,6 +99,11 @@ FeatureColumns::FeatureColumns(const Table& table, std::span<const size_t> colum
 
 void FeatureColumns::parse_row(const Row& row, std::vector<float>& packed_values) const {
   for (const auto& [column, width] : column_widths_) {
+    if (const float value = row.fields.find_number(column).value_or(NAN);
+        std::isfinite(value) && width == 1) {
+      packed_values.push_back(value);
+      continue;
+    }
     const size_t end = packed_values.size() + width;
     if (const std::optional<double> number = parse_number(row.fields[column]); number && width == 1) {
       packed_values.push_back(static_cast<float>(*number));
@@ -104,7 +111,7 @@ void FeatureColumns::parse_row(const Row& row, std::vector<float>& packed_values
       if (refuses_missing_values_) {
         row.throw_field_error(column, kInvalidValueCause);
       }
-      packed_values.push_back(kMissingField);
+      packed_values.push_back(width == 1 ? std::numeric_limits<float>::quiet_NaN() : kMissingField);
       continue;
     } else if (!parse_vector(row.fields[column], packed_values) || packed_values.size() != end) {
       row.throw_field_error(
@@ -121,6 +128,9 @@ void FeatureColumns::parse_row(const Row& row, std::vector<float>& packed_values
 }
 
 std::span<const float> FeatureColumns::unpack_row(std::span<const float>& packed_values) {
+  if (width_ == column_widths_.size()) {
+    return std::exchange(packed_values, packed_values.subspan(width_)).first(width_);
+  }
   unpacked_row_.clear();
   for (const auto& [column, width] : column_widths_) {
     const bool is_missing = packed_values[0] == kMissingField;

@@ -109,7 +109,7 @@ struct ImportContext {
   // An empty directory that receives the NumPy layout.
   std::filesystem::path output_directory;
   ThreadPool& pool;
-  // Bounds the dictionary of node IDs.
+  // Bounds the dictionary of node IDs and the buffers.
   uint64_t memory_limit_bytes = UINT64_MAX;
   bool allows_negative_weights = false;
   // Receives the file and the position in it as the phase, and a completed share of 0. May be empty.
@@ -129,6 +129,8 @@ struct ImportContext {
   bool ignores_labels = false;
   bool refuses_missing_features = false;
   bool replaces_missing_features = false;
+  // The memory of the finished dictionary of node IDs.
+  uint64_t dictionary_bytes = 0;
   ImportFindings findings;
 
   bool has_output(std::string_view name) const { return std::filesystem::exists(output_directory / name); }

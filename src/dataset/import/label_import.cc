@@ -10,7 +10,7 @@
 
 #include "dataset/import/columns.h"
 #include "dataset/import/fields.h"
-#include "dataset/import/node_matrix_file.h"
+#include "dataset/import/node_matrix_writer.h"
 
 namespace halograph {
 namespace {
@@ -74,7 +74,7 @@ LabelSummary summarize_labels(const Table& table, size_t column, const TableOpti
     }
   };
   LabelSummary total;
-  table.read_rows<LabelSummary>(context, parse_row, [&](LabelSummary& summary) {
+  const auto merge_summary = [&](LabelSummary& summary) {
     total.name_lines.merge(summary.name_lines);
     total.has_numbers |= summary.has_numbers;
     if (total.name_lines.size() > kMaxClassCount) {
@@ -82,7 +82,8 @@ LabelSummary summarize_labels(const Table& table, size_t column, const TableOpti
           ": column {} has more than {} distinct text labels, such as {}; check --label-columns",
           table.describe_column(column), kMaxClassCount, quote_text(total.name_lines.begin()->first));
     }
-  });
+  };
+  table.read_rows<LabelSummary>(context, parse_row, merge_summary, std::vector{column});
   return total;
 }
 
@@ -184,9 +185,7 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, Ta
   };
 
   std::vector<bool> is_labeled(nodes.dictionary.get_node_count());
-  const NodeMatrixFile file(context.output_directory / "labels.npy", is_labeled.size(), columns.size());
-  file.fill_values(kUnlabeled);
-  NodeRowWriter writer(file, context.memory_limit_bytes);
+  NodeRowWriter writer(context.output_directory / "labels.npy", is_labeled.size(), columns.size(), context);
   read_node_rows<float>(
       table, nodes, /*allows_duplicates=*/false, context,
       [&](const Row& row, std::vector<float>& values) {
@@ -195,14 +194,15 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, Ta
         }
       },
       [&](std::span<const NodeRow> rows, std::span<const float> values) {
-        writer.add_rows(rows, values);
         for (size_t index = 0; index < rows.size(); ++index) {
+          const std::span labels = values.subspan(index * columns.size(), columns.size());
+          writer.add_row(rows[index].node, labels);
           is_labeled[rows[index].node] =
-              std::ranges::any_of(values.subspan(index * columns.size(), columns.size()),
-                                  [](float value) { return !std::isnan(value); });
+              std::ranges::any_of(labels, [](float value) { return !std::isnan(value); });
         }
-      });
-  writer.flush_rows();
+      },
+      columns);
+  writer.finish_file();
   if (is_flag_unused) {
     context.findings.notes.push_back(fmt::format("warning: --missing-label {} matches no label of {}",
                                                  quote_text(options.missing_label),

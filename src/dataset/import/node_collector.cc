@@ -63,7 +63,7 @@ uint64_t NodeCollector::add_ids(const Table& table, std::span<const size_t> colu
       }
     }
   };
-  table.read_rows<NewIds>(context_, parse_row, [&](const NewIds& ids) {
+  const auto add_batch = [&](const NewIds& ids) {
     check_memory_limit(table, columns.empty() ? ids.row_count : ids.integers.size(), ids.texts.size());
     for (uint64_t index = 0; columns.empty() && index < ids.row_count; ++index) {
       dictionary_.add_key({static_cast<int64_t>(row_count + index)});
@@ -75,7 +75,8 @@ uint64_t NodeCollector::add_ids(const Table& table, std::span<const size_t> colu
     for (const auto& [text, line_number] : ids.texts) {
       add_text_id(table, text, line_number);
     }
-  });
+  };
+  table.read_rows<NewIds>(context_, parse_row, add_batch, std::vector(columns.begin(), columns.end()));
   return row_count;
 }
 

@@ -3,20 +3,23 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cctype>
 #include <charconv>
 #include <cmath>
 #include <limits>
-#include <numeric>
 
+#include "common/checksum.h"
 #include "common/error.h"
 #include "common/files.h"
+#include "common/random.h"
 #include "dataset/import/fields.h"
 
 namespace halograph {
 namespace {
 
 constexpr uint64_t kMaxNodeCount = std::numeric_limits<InputNodeId>::max();
+constexpr size_t kLookupGroupSize = 64;
 
 void check_node_count(uint64_t node_count) {
   if (node_count > kMaxNodeCount) {
@@ -50,6 +53,16 @@ std::optional<int64_t> parse_integral_float(const Row& row, size_t column) {
   return static_cast<int64_t>(*value);
 }
 
+uint32_t hash_key(const NodeKey& key) {
+  return key.text.empty() ? mix_bits(key.integer) : compute_hash(key.text);
+}
+
+// The additional memory while `values` grows by `count` elements, and holds its old array beside the new one.
+template <typename T>
+uint64_t estimate_growth_bytes(const LargeVector<T>& values, uint64_t count) {
+  return values.size() + count > values.capacity() ? 2 * (values.size() + count) * sizeof(T) : 0;
+}
+
 }  // namespace
 
 NodeDictionary NodeDictionary::make_range(uint64_t node_count, int64_t first_id) {
@@ -69,6 +82,9 @@ std::optional<int64_t> parse_canonical_integer(std::string_view text) {
 }
 
 NodeKey NodeDictionary::parse_key(const Row& row, size_t column) const {
+  if (const std::optional<int64_t> integer = row.fields.find_integer(column); integer && !has_text_ids_) {
+    return {*integer};
+  }
   const std::string_view text = row.fields[column];
   if (text.empty()) {
     row.throw_field_error(column, "is empty; expected a node ID");
@@ -84,89 +100,118 @@ NodeKey NodeDictionary::parse_key(const Row& row, size_t column) const {
   return {.text = text};
 }
 
+std::optional<uint32_t> NodeDictionary::find_key(const NodeKey& key, uint32_t hash) const {
+  return get_index(key).find_index(hash, [&](uint32_t index) {
+    return key.text.empty() ? integers_[index] == key.integer : get_text(index) == key.text;
+  });
+}
+
 bool NodeDictionary::contains_key(const NodeKey& key) const {
-  return key.text.empty() ? inserted_integers_.contains(key.integer) : text_indices_.contains(key.text);
+  return find_key(key, hash_key(key)).has_value();
 }
 
 bool NodeDictionary::add_key(const NodeKey& key) {
-  const uint64_t old_node_count = get_node_count();
-  if (key.text.empty()) {
-    integer_count_ += inserted_integers_.insert(key.integer).second ? 1 : 0;
-  } else if (!text_indices_.contains(key.text)) {
-    char* copy = static_cast<char*>(text_arena_->allocate(key.text.size(), 1));
-    key.text.copy(copy, key.text.size());
-    text_byte_count_ += key.text.size();
-    texts_.emplace_back(copy, key.text.size());
-    text_indices_.emplace(texts_.back(), texts_.size() - 1);
+  const uint32_t hash = hash_key(key);
+  if (find_key(key, hash)) {
+    return false;
   }
-  check_node_count(get_node_count());
-  return get_node_count() > old_node_count;
+  check_node_count(get_node_count() + 1);
+  if (key.text.empty()) {
+    ++integer_count_;
+    integers_.push_back(key.integer);
+    integer_index_.append_hash(hash);
+  } else {
+    text_bytes_.insert(text_bytes_.end(), key.text.begin(), key.text.end());
+    text_offsets_.push_back(text_bytes_.size());
+    text_index_.append_hash(hash);
+  }
+  return true;
+}
+
+uint64_t NodeDictionary::estimate_memory_bytes() const {
+  return (integers_.capacity() + text_offsets_.capacity()) * sizeof(uint64_t) + text_bytes_.capacity() +
+         integer_index_.get_byte_count() + text_index_.get_byte_count();
 }
 
 uint64_t NodeDictionary::estimate_peak_memory_bytes(uint64_t new_integer_count,
                                                     uint64_t new_text_count) const {
-  // A hash table that doubles holds its old slots beside the new ones. Sorting takes an array afterwards.
-  const auto estimate_table_bytes = [](const auto& table, uint64_t new_count, uint64_t sorting_bytes) {
-    const uint64_t key_count = table.size() + new_count;
-    const uint64_t slot_bytes = std::max(table.bucket_count(), key_count) * (sizeof(*table.begin()) + 1);
-    return (key_count > table.max_load() ? 3 * slot_bytes : slot_bytes + key_count * sorting_bytes);
-  };
-  return estimate_table_bytes(inserted_integers_, new_integer_count, sizeof(int64_t)) +
-         estimate_table_bytes(text_indices_, new_text_count, 2 * sizeof(uint64_t)) + text_byte_count_ +
-         texts_.size() * (sizeof(std::string_view) + 1);
-}
-
-uint64_t NodeDictionary::get_bucket(int64_t integer) const {
-  return (static_cast<uint64_t>(integer) - static_cast<uint64_t>(min_integer_)) >> bucket_shift_;
+  const uint64_t mean_text_bytes = text_bytes_.size() / text_offsets_.size() + 1;
+  return estimate_memory_bytes() + estimate_growth_bytes(integers_, new_integer_count) +
+         estimate_growth_bytes(text_offsets_, new_text_count) +
+         estimate_growth_bytes(text_bytes_, 2 * new_text_count * mean_text_bytes) +
+         integer_index_.estimate_growth_bytes(new_integer_count) +
+         text_index_.estimate_growth_bytes(new_text_count);
 }
 
 void NodeDictionary::finish_insertion() {
-  if (integer_count_ == 0) {
-    return;
-  }
-  const auto [min_integer, max_integer] = std::ranges::minmax(inserted_integers_);
-  min_integer_ = min_integer;
-  if (get_bucket(max_integer) != integer_count_ - 1) {
-    integers_.assign(inserted_integers_.begin(), inserted_integers_.end());
-  }
-  decltype(inserted_integers_)().swap(inserted_integers_);
   if (integers_.empty()) {
     return;
   }
-  std::ranges::sort(integers_);
-  while (get_bucket(max_integer) >= integer_count_) {
-    ++bucket_shift_;
+  integer_index_ = HashIndex();
+  const auto [min_integer, max_integer] = std::ranges::minmax(integers_);
+  min_integer_ = min_integer;
+  if (static_cast<uint64_t>(max_integer) - static_cast<uint64_t>(min_integer) == integer_count_ - 1) {
+    integers_ = LargeVector<int64_t>();
+    return;
   }
-  bucket_offsets_.resize(get_bucket(max_integer) + 2, 0);
-  for (const int64_t integer : integers_) {
-    ++bucket_offsets_[get_bucket(integer) + 1];
+  integers_.shrink_to_fit();
+  boost::sort::pdqsort_branchless(integers_.begin(), integers_.end());
+  integer_index_ = HashIndex(integer_count_);
+  for (size_t index = 0; index < integer_count_; ++index) {
+    integer_index_.prefetch_slot(
+        hash_key({integers_[std::min(index + kLookupGroupSize, integer_count_ - 1)]}));
+    integer_index_.append_hash(hash_key({integers_[index]}));
   }
-  std::partial_sum(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin());
+}
+
+InputNodeId NodeDictionary::find_hashed_node(const NodeKey& key, uint32_t hash) const {
+  if (key.text.empty() && integers_.empty()) {
+    const uint64_t offset = static_cast<uint64_t>(key.integer) - static_cast<uint64_t>(min_integer_);
+    return offset < integer_count_ ? offset : kUnknownNode;
+  }
+  const std::optional<uint32_t> index = find_key(key, hash);
+  return index ? *index + (key.text.empty() ? 0 : integer_count_) : kUnknownNode;
 }
 
 std::optional<InputNodeId> NodeDictionary::find_node(const NodeKey& key) const {
-  if (!key.text.empty()) {
-    const auto entry = text_indices_.find(key.text);
-    return entry == text_indices_.end() ? std::nullopt
-                                        : std::optional<InputNodeId>(integer_count_ + entry->second);
+  const InputNodeId node = find_hashed_node(key, hash_key(key));
+  return node == kUnknownNode ? std::nullopt : std::optional(node);
+}
+
+void NodeDictionary::find_nodes(std::span<const NodeKey> keys, std::span<InputNodeId> nodes) const {
+  // Each loop prefetches what the next one reads: the slots, the integers or text offsets, and the texts.
+  for (size_t first = 0; first < keys.size(); first += kLookupGroupSize) {
+    const std::span group = keys.subspan(first, std::min(kLookupGroupSize, keys.size() - first));
+    std::array<uint32_t, kLookupGroupSize> hashes{};
+    std::array<uint32_t, kLookupGroupSize> text_indices{};
+    size_t text_count = 0;
+    for (size_t index = 0; index < group.size(); ++index) {
+      hashes[index] = hash_key(group[index]);
+      get_index(group[index]).prefetch_slot(hashes[index]);
+    }
+    for (size_t index = 0; index < group.size(); ++index) {
+      const std::optional<uint32_t> candidate =
+          get_index(group[index]).find_index(hashes[index], [](uint32_t) { return true; });
+      if (candidate && group[index].text.empty()) {
+        __builtin_prefetch(&integers_[*candidate]);
+      } else if (candidate) {
+        __builtin_prefetch(&text_offsets_[*candidate]);
+        text_indices[text_count++] = *candidate;
+      }
+    }
+    for (const uint32_t text_index : std::span(text_indices).first(text_count)) {
+      __builtin_prefetch(&get_text(text_index).front());
+      __builtin_prefetch(&get_text(text_index).back());
+    }
+    for (size_t index = 0; index < group.size(); ++index) {
+      nodes[first + index] = find_hashed_node(group[index], hashes[index]);
+    }
   }
-  const uint64_t bucket = get_bucket(key.integer);
-  if (integers_.empty()) {
-    return bucket < integer_count_ ? std::optional<InputNodeId>(bucket) : std::nullopt;
-  }
-  if (bucket >= bucket_offsets_.size() - 1) {
-    return std::nullopt;
-  }
-  const auto end = integers_.begin() + bucket_offsets_[bucket + 1];
-  const auto position = std::lower_bound(integers_.begin() + bucket_offsets_[bucket], end, key.integer);
-  return position != end && *position == key.integer
-             ? std::optional<InputNodeId>(position - integers_.begin())
-             : std::nullopt;
 }
 
 std::string NodeDictionary::format_id(InputNodeId node) const {
   if (node >= integer_count_) {
-    return std::string(texts_[node - integer_count_]);
+    return std::string(get_text(node - integer_count_));
   }
   return std::to_string(integers_.empty() ? min_integer_ + node : integers_[node]);
 }

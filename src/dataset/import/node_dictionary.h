@@ -1,18 +1,16 @@
 // Maps the user's node IDs to input rows.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
-#include <deque>
 #include <filesystem>
-#include <memory_resource>
+#include <limits>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "common/ids.h"
 #include "common/large_vector.h"
+#include "dataset/import/hash_index.h"
 #include "dataset/import/table.h"
 
 namespace halograph {
@@ -22,6 +20,8 @@ struct NodeKey {
   int64_t integer = 0;
   std::string_view text;
 };
+
+constexpr InputNodeId kUnknownNode = std::numeric_limits<InputNodeId>::max();
 
 // Parses a decimal integer that has no plus sign and no leading zero.
 std::optional<int64_t> parse_canonical_integer(std::string_view text);
@@ -50,38 +50,38 @@ class NodeDictionary {
   void finish_insertion();
 
   uint64_t get_integer_count() const { return integer_count_; }
-  uint64_t get_node_count() const { return integer_count_ + texts_.size(); }
+  uint64_t get_node_count() const { return integer_count_ + text_offsets_.size() - 1; }
 
   // After finish_insertion.
   std::optional<InputNodeId> find_node(const NodeKey& key) const;
+  // Sets nodes[i] to the node of keys[i], or to kUnknownNode. The cache misses of the lookups overlap.
+  void find_nodes(std::span<const NodeKey> keys, std::span<InputNodeId> nodes) const;
+  uint64_t estimate_memory_bytes() const;
   std::string format_id(InputNodeId node) const;
-  bool are_ids_rows() const { return texts_.empty() && integers_.empty() && min_integer_ == 0; }
+  bool are_ids_rows() const { return text_bytes_.empty() && integers_.empty() && min_integer_ == 0; }
   // Writes one ID per line, unless every ID is its own row.
   void write_ids(const std::filesystem::path& path) const;
 
  private:
-  uint64_t get_bucket(int64_t integer) const;
+  std::string_view get_text(size_t index) const {
+    return {&text_bytes_[text_offsets_[index]], text_offsets_[index + 1] - text_offsets_[index]};
+  }
+  const HashIndex& get_index(const NodeKey& key) const {
+    return key.text.empty() ? integer_index_ : text_index_;
+  }
+  // The index of the key among the integers or the texts.
+  std::optional<uint32_t> find_key(const NodeKey& key, uint32_t hash) const;
+  InputNodeId find_hashed_node(const NodeKey& key, uint32_t hash) const;
 
   bool has_text_ids_;
   uint64_t integer_count_ = 0;
-  // Lookups are random accesses, so every table is on huge pages.
-  boost::unordered_flat_set<int64_t, boost::hash<int64_t>, std::equal_to<>, LargeBlockAllocator<int64_t>>
-      inserted_integers_;
   int64_t min_integer_ = 0;
-  // Sorted. Empty if the integers are consecutive.
+  // After finish_insertion, they are sorted, or empty if they are consecutive.
   LargeVector<int64_t> integers_;
-  // The integers whose offset from min_integer_, shifted right by bucket_shift_, is b start at
-  // bucket_offsets_[b].
-  LargeVector<InputNodeId> bucket_offsets_;
-  int bucket_shift_ = 0;
-
-  std::unique_ptr<std::pmr::monotonic_buffer_resource> text_arena_ =
-      std::make_unique<std::pmr::monotonic_buffer_resource>();
-  uint64_t text_byte_count_ = 0;
-  std::deque<std::string_view> texts_;
-  boost::unordered_flat_map<std::string_view, InputNodeId, std::hash<std::string_view>, std::equal_to<>,
-                            LargeBlockAllocator<std::pair<const std::string_view, InputNodeId>>>
-      text_indices_;
+  HashIndex integer_index_;
+  LargeVector<char> text_bytes_;
+  LargeVector<uint64_t> text_offsets_ = {0};
+  HashIndex text_index_;
 };
 
 }  // namespace halograph

@@ -67,14 +67,19 @@ class NodeRowResolver {
 };
 
 // As Table::read_rows, with parse_row(row, std::vector<Value>& values) and
-// consume_rows(std::span<const NodeRow> rows, std::span<const Value> values).
+// consume_rows(std::span<const NodeRow> rows, std::span<const Value> values). `used_columns` need not have
+// the ID.
 template <typename Value, typename Parse, typename Consume>
 void read_node_rows(const NodeTable& table, const NodeSet& nodes, bool allows_duplicates,
-                    ImportContext& context, const Parse& parse_row, const Consume& consume_rows) {
+                    ImportContext& context, const Parse& parse_row, const Consume& consume_rows,
+                    std::optional<std::vector<size_t>> used_columns = std::nullopt) {
   struct Batch {
     std::vector<NodeRow> rows;
     std::vector<Value> values;
   };
+  if (used_columns && table.id_column) {
+    used_columns->push_back(*table.id_column);
+  }
   NodeRowResolver resolver(table, nodes, allows_duplicates);
   table.table.read_rows<Batch>(
       context,
@@ -85,7 +90,8 @@ void read_node_rows(const NodeTable& table, const NodeSet& nodes, bool allows_du
       [&](Batch& batch) {
         resolver.accept_rows(batch.rows);
         consume_rows(batch.rows, batch.values);
-      });
+      },
+      used_columns);
   resolver.check_row_count();
 }
 
@@ -95,7 +101,8 @@ void scan_node_rows(const NodeTable& table, const NodeSet& nodes, ImportContext&
                     const Visit& visit_row) {
   read_node_rows<char>(
       table, nodes, /*allows_duplicates=*/false, context, [](const Row&, std::vector<char>&) {},
-      [&](std::span<const NodeRow> rows, std::span<const char>) { std::ranges::for_each(rows, visit_row); });
+      [&](std::span<const NodeRow> rows, std::span<const char>) { std::ranges::for_each(rows, visit_row); },
+      /*used_columns=*/std::vector<size_t>());
 }
 
 }  // namespace halograph

@@ -7,7 +7,8 @@
 #include "common/error.h"
 #include "dataset/format.h"
 #include "dataset/import/fields.h"
-#include "dataset/import/node_matrix_file.h"
+#include "dataset/import/node_matrix_writer.h"
+#include "dataset/import/table.h"
 #include "dataset/import/text_file.h"
 #include "dataset/npy.h"
 
@@ -204,20 +205,29 @@ uint64_t import_sparse_adjacency(const NpzFile& archive, const std::string& pref
 
 uint64_t import_sparse_features(const NpzFile& archive, const std::string& prefix, ImportContext& context) {
   const ScipyMatrix matrix(archive, prefix, kMaxFeatureCount, context);
-  const NodeMatrixFile file(context.output_directory / "features.npy", matrix.get_row_count(),
-                            matrix.get_column_count());
-  matrix.scan_entries([&](std::span<const MatrixEntry> entries) {
-    context.report_file_progress(archive.get_path(),
-                                 entries[0].row / static_cast<double>(matrix.get_row_count()));
-    // Repeated entries add up, as in SciPy.
-    file.merge_entries(entries,
-                       [&](size_t index, float old_value) { return old_value + entries[index].value; });
+  const auto visit_entries = [&](const auto& visit_entry) {
+    matrix.scan_entries([&](std::span<const MatrixEntry> entries) {
+      context.report_file_progress(archive.get_path(),
+                                   entries[0].row / static_cast<double>(matrix.get_row_count()));
+      std::ranges::for_each(entries, visit_entry);
+    });
+  };
+  std::vector<uint32_t> entry_counts(matrix.get_row_count());
+  visit_entries([&](const MatrixEntry& entry) { ++entry_counts[entry.row]; });
+  NodeEntryWriter writer(context.output_directory / "features.npy", entry_counts, matrix.get_column_count(),
+                         context);
+  uint64_t position = 0;
+  visit_entries([&](const MatrixEntry& entry) { writer.add_entry(entry, position++); });
+  // Repeated entries add up, as in SciPy.
+  writer.finish_file([](const MatrixEntry& entry, uint64_t /*position*/, float old_value) {
+    return old_value + entry.value;
   });
   return matrix.get_row_count();
 }
 
 bool is_matrix_market_file(const std::filesystem::path& path) {
-  return std::filesystem::is_regular_file(path) && read_first_line(path).find("%matrixmarket") <= 1;
+  return std::filesystem::is_regular_file(path) && !is_column_file(path) &&
+         read_first_line(path).find("%matrixmarket") <= 1;
 }
 
 uint64_t import_matrix_market(const std::filesystem::path& path, ImportContext& context) {

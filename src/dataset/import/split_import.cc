@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <map>
+#include <ranges>
 
 #include "common/error.h"
 #include "dataset/import/fields.h"
@@ -119,6 +120,7 @@ void SplitImporter::read_table(const NodeTable& table, std::optional<Split> list
     listed_counts[static_cast<size_t>(split)] += is_listed[row.node] ? 0 : 1;
     is_listed[row.node] = true;
   };
+  const auto columns = std::views::keys(table.split_columns);
   read_node_rows<Split>(
       table, nodes_, /*allows_duplicates=*/true, context_,
       [&](const Row& row, std::vector<Split>& splits) {
@@ -131,7 +133,8 @@ void SplitImporter::read_table(const NodeTable& table, std::optional<Split> list
             assign_split(rows[index], splits[index]);
           }
         }
-      });
+      },
+      std::vector(columns.begin(), columns.end()));
   comparison.check_columns_agree();
   // A union would train on nodes that one of the files holds out.
   for (const Split split : {Split::kTrain, Split::kValidation, Split::kTest}) {

@@ -7,6 +7,7 @@
 #include <limits>
 #include <map>
 #include <numeric>
+#include <ranges>
 #include <set>
 
 #include "common/error.h"
@@ -58,7 +59,10 @@ void Row::throw_field_error(size_t column, std::string_view cause) const {
 }
 
 float Row::parse_finite_value(size_t column) const {
-  const std::optional<double> value = parse_number_or_boolean(fields[column]);
+  std::optional<double> value = fields.find_number(column);
+  if (!value) {
+    value = parse_number_or_boolean(fields[column]);
+  }
   if (!value || !(std::abs(*value) <= std::numeric_limits<float>::max())) {
     throw_field_error(column, is_missing_value(fields[column]) ? "is NaN or missing; expected a finite number"
                               : value                          ? "is not finite as a 32-bit float"
@@ -73,7 +77,11 @@ float Row::parse_optional_value(size_t column) const {
 }
 
 Table::Table(std::filesystem::path path, TableFormat format)
-    : path_(std::move(path)), format_(std::move(format)) {
+    : path_(std::move(path)), format_(std::move(format)), is_column_file_(is_column_file(path_)) {
+  if (is_column_file_) {
+    read_column_file_layout();
+    return;
+  }
   if (std::filesystem::is_directory(path_) && !format_.skips_part_checks) {
     check_part_files({&path_, 1}, [&](const auto& part_path) { return has_data_rows(part_path, format_); });
   }
@@ -150,11 +158,13 @@ void Table::sample_empty_columns(ImportContext& context) {
     }
   };
   if (!value_counts.empty()) {
-    read_rows<Cells>(context, parse_row, [&](const Cells& cells) {
+    const auto store_cells = [&](const Cells& cells) {
       for (const auto& [column, text] : cells) {
         layout_.sample_rows[value_counts[column]++ % layout_.sample_rows.size()][column] = text;
       }
-    });
+    };
+    const auto columns = std::views::keys(value_counts);
+    read_rows<Cells>(context, parse_row, store_cells, std::vector(columns.begin(), columns.end()));
   }
 }
 
@@ -326,13 +336,42 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
                            fmt::format("{} {}", quote_text(line),
                                        describe_later_header(format_.role, !layout_.header_line.empty())));
         }
-        parse_row({*this, line_number, fields}, slot);
+        parse_row({*this, line_number, RowFields(fields)}, slot);
       });
 }
 
+std::exception_ptr Table::SlotCallbacks::fill_slot(size_t slot,
+                                                   const std::function<void()>& parse_rows) const {
+  std::exception_ptr error;
+  try {
+    parse_rows();
+  } catch (...) {
+    error = std::current_exception();
+  }
+  try {
+    finish_slot(slot);
+  } catch (...) {
+    error = std::current_exception();
+  }
+  return error;
+}
+
+void Table::read_slots(const SlotCallbacks& callbacks, const std::optional<std::vector<size_t>>& used_columns,
+                       ImportContext& context) const {
+  const auto is_copied = [&](size_t column) { return std::ranges::binary_search(copied_columns_, column); };
+  if (is_column_file_ ||
+      (!copy_path_.empty() && used_columns && std::ranges::all_of(*used_columns, is_copied))) {
+    read_column_file(used_columns, context, callbacks);
+    return;
+  }
+  NameOrders name_orders;
+  for (size_t part = 0; part < parts_.size(); ++part) {
+    read_blocks(part, context, name_orders, callbacks);
+  }
+}
+
 void Table::read_blocks(size_t part, ImportContext& context, NameOrders& name_orders,
-                        const RowCallback& parse_row,
-                        const std::function<void(size_t slot)>& consume_slot) const {
+                        const SlotCallbacks& callbacks) const {
   const size_t block_count = count_blocks_per_round(context);
   TextFile file(parts_[part].path, layout_.delimiter == kWhitespaceDelimiter);
   std::vector<std::string> blocks(block_count);
@@ -364,10 +403,14 @@ void Table::read_blocks(size_t part, ImportContext& context, NameOrders& name_or
     std::vector<std::exception_ptr> errors(block_count + 1);
     std::vector<std::vector<Comment>> comments(block_count);
     context.pool.run_tasks(block_count + 1, [&](size_t task, int /*thread_index*/) {
+      if (const size_t slot = task - 1; task > 0) {
+        errors[task] = callbacks.fill_slot(slot, [&] {
+          parse_block(blocks[slot], line_offsets[slot], slot, callbacks.parse_row, comments[slot]);
+        });
+        return;
+      }
       try {
-        task == 0
-            ? read_next_blocks()
-            : parse_block(blocks[task - 1], line_offsets[task - 1], task - 1, parse_row, comments[task - 1]);
+        read_next_blocks();
       } catch (...) {
         errors[task] = std::current_exception();
       }
@@ -380,7 +423,7 @@ void Table::read_blocks(size_t part, ImportContext& context, NameOrders& name_or
         for (const Comment& comment : comments[task - 1]) {
           check_name_order(comment, name_orders);
         }
-        consume_slot(task - 1);
+        callbacks.consume_slot(task - 1);
       }
     }
     context.report_file_progress(parts_[part].path, file.get_completed_share());

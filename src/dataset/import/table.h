@@ -1,4 +1,4 @@
-// A delimited text file, parsed in parallel and in bounded memory.
+// A delimited text file or a column file, parsed in parallel and in bounded memory.
 #pragma once
 
 #include <algorithm>
@@ -6,12 +6,14 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/error.h"
+#include "dataset/import/column_file.h"
 #include "dataset/import/import.h"
 #include "dataset/import/table_layout.h"
 
@@ -19,12 +21,37 @@ namespace halograph {
 
 class Table;
 
+// The values of a row: fields of text, or the typed values of a column file.
+class RowFields {
+ public:
+  explicit RowFields(std::span<const std::string_view> texts) : texts_(texts) {}
+  RowFields(std::span<const BlockColumn> columns, size_t row) : columns_(columns), row_(row) {}
+
+  // Valid until the next row.
+  std::string_view operator[](size_t column) const {
+    return columns_.empty() ? texts_[column] : columns_[column].format_value(row_);
+  }
+
+  // These are absent for text, and so spare only the formatting and parsing of a typed value.
+  std::optional<int64_t> find_integer(size_t column) const {
+    return columns_.empty() ? std::nullopt : columns_[column].find_integer(row_);
+  }
+  std::optional<double> find_number(size_t column) const {
+    return columns_.empty() ? std::nullopt : columns_[column].find_number(row_);
+  }
+
+ private:
+  std::span<const std::string_view> texts_;
+  std::span<const BlockColumn> columns_;
+  size_t row_ = 0;
+};
+
 // A data line with at least as many fields as the table has columns.
 struct Row {
   const Table& table;
   // The index of the part file is in the bits from kPartShift on.
   uint64_t line_number = 0;
-  std::span<const std::string_view> fields;
+  RowFields fields;
 
   // Throws kInvalidArgument with the file, the line, the column and its value, followed by `cause`.
   [[noreturn]] void throw_field_error(size_t column, std::string_view cause) const;
@@ -83,24 +110,36 @@ class Table {
 
   // Calls parse_row(row, batch) for the rows of several blocks concurrently, each block with a new Batch,
   // then consume_batch(batch) for those blocks in file order, and so on to the end of the file. The two
-  // callbacks never run at the same time. Of several bad rows, the first is reported.
+  // callbacks never run at the same time. Of several bad rows, the first is reported. With `used_columns`,
+  // the other fields may be empty.
   template <typename Batch, typename Parse, typename Consume>
-  void read_rows(ImportContext& context, const Parse& parse_row, const Consume& consume_batch) const {
+  void read_rows(ImportContext& context, const Parse& parse_row, const Consume& consume_batch,
+                 const std::optional<std::vector<size_t>>& used_columns = std::nullopt) const {
+    read_batches<Batch>(context, parse_row, [](Batch&) {}, consume_batch, used_columns);
+  }
+
+  // As read_rows, and calls finish_batch(batch) concurrently too: after a block's last row, or after the row
+  // for which parse_row throws. Its own exception takes precedence.
+  template <typename Batch, typename Parse, typename Finish, typename Consume>
+  void read_batches(ImportContext& context, const Parse& parse_row, const Finish& finish_batch,
+                    const Consume& consume_batch,
+                    const std::optional<std::vector<size_t>>& used_columns = std::nullopt) const {
     // The alignment keeps threads from writing to the same cache line.
     struct alignas(128) Slot {
       Batch batch;
     };
     std::vector<Slot> slots(count_blocks_per_round(context));
-    NameOrders name_orders;
-    for (size_t part = 0; part < parts_.size(); ++part) {
-      read_blocks(
-          part, context, name_orders, [&](const Row& row, size_t slot) { parse_row(row, slots[slot].batch); },
-          [&](size_t slot) {
-            consume_batch(slots[slot].batch);
-            slots[slot].batch = Batch();
-          });
-    }
+    read_slots({[&](const Row& row, size_t slot) { parse_row(row, slots[slot].batch); },
+                [&](size_t slot) { finish_batch(slots[slot].batch); },
+                [&](size_t slot) {
+                  consume_batch(slots[slot].batch);
+                  slots[slot].batch = Batch();
+                }},
+               used_columns, context);
   }
+
+  // Copies `columns` of a text table to a column file, which later reads of only those use.
+  void copy_columns(std::vector<size_t> columns, ImportContext& context);
 
   // The memory of the program and of read_rows, with its batches.
   static uint64_t estimate_buffer_bytes(const ImportContext& context) {
@@ -128,12 +167,26 @@ class Table {
   using NameOrders = std::map<std::vector<std::string>, std::pair<std::vector<std::string>, uint64_t>>;
   using RowCallback = std::function<void(const Row&, size_t slot)>;
 
+  struct SlotCallbacks {
+    RowCallback parse_row;
+    std::function<void(size_t slot)> finish_slot;
+    std::function<void(size_t slot)> consume_slot;
+
+    // Calls parse_rows and then finish_slot, and returns the last exception, or null.
+    std::exception_ptr fill_slot(size_t slot, const std::function<void()>& parse_rows) const;
+  };
+
   static size_t count_blocks_per_round(const ImportContext& context) {
     return std::clamp<uint64_t>(context.memory_limit_bytes >> 26, 1, 32);
   }
   void add_part(const std::filesystem::path& path);
-  void read_blocks(size_t part, ImportContext& context, NameOrders& name_orders, const RowCallback& parse_row,
-                   const std::function<void(size_t slot)>& consume_slot) const;
+  void read_column_file_layout();
+  void read_slots(const SlotCallbacks& callbacks, const std::optional<std::vector<size_t>>& used_columns,
+                  ImportContext& context) const;
+  void read_column_file(std::optional<std::vector<size_t>> used_columns, ImportContext& context,
+                        const SlotCallbacks& callbacks) const;
+  void read_blocks(size_t part, ImportContext& context, NameOrders& name_orders,
+                   const SlotCallbacks& callbacks) const;
   void parse_block(const std::string& block, uint64_t line_offset, size_t slot, const RowCallback& parse_row,
                    std::vector<Comment>& comments) const;
   // Throws if an earlier comment has the names of `comment` in another order.
@@ -154,6 +207,11 @@ class Table {
   std::vector<Part> parts_;
   // The part that decided layout_. Earlier ones have no rows.
   size_t layout_part_index_ = 0;
+  // Its row i counts as line i + 1.
+  bool is_column_file_;
+  // The file of copy_columns has the sorted copied_columns_, and then the line numbers.
+  std::filesystem::path copy_path_;
+  std::vector<size_t> copied_columns_;
 };
 
 // The format that the user's options give to the file with `role`.

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "common/error.h"
 #include "dataset/import/array_files.h"
@@ -18,6 +19,24 @@ namespace halograph {
 namespace {
 
 bool has_labels(const NodeTable& table) { return !table.label_columns.empty(); }
+
+// The IDs, labels and splits take up to four passes, which need not read and split a table's features.
+NodeTables open_tables_for_import(const TableOptions& options, ImportContext& context) {
+  constexpr size_t kMinFeatureCount = 8;
+  NodeTables tables = open_node_tables(options, context);
+  for (NodeTable& nodes : tables.tables) {
+    size_t feature_count = 0;
+    if (std::ranges::any_of(nodes.feature_columns, [&](size_t column) {
+          return (feature_count += describe_values(nodes.table, column).width) >= kMinFeatureCount;
+        })) {
+      std::vector<size_t> columns = nodes.label_columns;
+      std::ranges::copy(nodes.get_id_columns(), std::back_inserter(columns));
+      std::ranges::copy(std::views::keys(nodes.split_columns), std::back_inserter(columns));
+      nodes.table.copy_columns(std::move(columns), context);
+    }
+  }
+  return tables;
+}
 
 // Without a table that lists every node, the nodes are the IDs of the sparse features, or else of the edges,
 // and those of the labels.
@@ -146,7 +165,8 @@ void report_unused_flags(const TableOptions& options, const NodeTables& tables, 
 }  // namespace
 
 void import_node_tables(const TableOptions& options, const NodeSet& nodes, ImportContext& context) {
-  import_node_values(open_node_tables(options, context), nodes, options, context);
+  context.dictionary_bytes = nodes.dictionary.estimate_memory_bytes();
+  import_node_values(open_tables_for_import(options, context), nodes, options, context);
 }
 
 void import_tables(const std::filesystem::path& input, TableOptions options, ImportContext& context) {
@@ -155,7 +175,7 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
   const std::optional<ArrayRows> array_rows = import_array_files(options, context);
   const std::optional<EdgeTable> edges =
       options.edges_file.empty() ? std::nullopt : std::optional(open_edge_table(options, context));
-  const NodeTables tables = open_node_tables(options, context);
+  const NodeTables tables = open_tables_for_import(options, context);
   const NodeTable* node_list = tables.find_node_list();
   const bool are_rows_ids = array_rows && (!edges || node_list == nullptr || options.array_rows == "id");
   NodeSet nodes = are_rows_ids ? number_array_rows(*array_rows, tables, options, context)
@@ -164,6 +184,7 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
       options.label_columns.empty()) {
     nodes = add_label_rows(std::move(nodes), labels_file, tables, context);
   }
+  context.dictionary_bytes = nodes.dictionary.estimate_memory_bytes();
   align_array_rows(tables, nodes, options, /*has_matrix_edges=*/!edges, context);
   if (array_rows && !are_rows_ids) {
     check_row_count(array_rows->path, array_rows->node_count, nodes.dictionary.get_node_count(),

@@ -31,7 +31,7 @@ std::vector<uint64_t> NodeWriter::write_records(const std::string& file_name, ui
     const std::span block(records.words + records.offsets.front() * word_count,
                           records.get_node_count() * word_count);
     hashes[records.block_index] = compute_hash(view_bytes(block));
-    output.insert(output.end(), block.begin(), block.end());
+    append_words(block, output);
   };
   spool.write_blocks(File(directory_ / file_name, O_WRONLY | O_CREAT | O_EXCL), encode_shard);
   return hashes;
