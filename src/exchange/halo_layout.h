@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "exchange/range_map.h"
 #include "exchange/schedule.h"
 #include "exchange/slot_index.h"
 
@@ -49,8 +50,11 @@ struct HaloLayout {
   // The partitions that read a row of this one or own one of its halo rows, ascending.
   std::vector<PartitionId> neighbors;
 
-  // Halo slot i is the local row owned_count + i.
   SlotGroups halo_groups;
+  // Between halo slots and halo rows, which count from owned_count here. Both maps are the identity for the
+  // default staleness bound. The slots of one neighbor are always in the order of its rows.
+  RangeMap halo_rows_to_slots;
+  RangeMap halo_slots_to_rows;
   std::vector<LocalRowId> mean_halo_rows;  // as in LocalGraph
 
   // An owned row has one boundary slot for each partition that reads it.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <span>
 
 #include "collective/all_to_all.h"
@@ -22,14 +23,40 @@ namespace {
 constexpr size_t kOwnersPerPhase = 16;
 
 // The order of the rows is that of the gradient's sums, and unstable training amplifies their rounding. Halo
-// rows are therefore ordered by phase even without stale passes, so that the fresh passes of a default job
-// have the bits of --staleness 0.
-uint32_t get_layout_phase_count(const JobConfig& config) {
-  return get_phase_count(has_stale_schedule(config) ? config : JobConfig{});
+// rows are therefore ordered by the phases of the default bound in every job, so that fresh passes have the
+// bits of --staleness 0.
+uint32_t get_row_phase_count() { return get_phase_count(JobConfig{}); }
+
+// The node IDs that one partition reads from another, by phase. Most IDs are slightly above their
+// predecessor.
+using PhaseLists = std::vector<std::vector<GlobalNodeId>>;
+
+// Overwrites `lists` with the concatenation of `ordered_lists`, which has as many nodes in total.
+void copy_node_order(const PhaseLists& ordered_lists, PhaseLists& lists) {
+  auto nodes = lists | std::views::join;
+  std::ranges::copy(ordered_lists | std::views::join, nodes.begin());
 }
 
-// The node IDs that one partition reads from another, by phase, each ascending.
-using PhaseLists = std::vector<std::vector<GlobalNodeId>>;
+// Maps the i-th index of each neighbor in `source_groups` to its i-th index in `destination_groups`.
+RangeMap map_groups(const SlotGroups& source_groups, const SlotGroups& destination_groups) {
+  std::vector<RangeMap::Entry> entries;
+  for (uint32_t neighbor = 0; neighbor < source_groups.neighbor_count; ++neighbor) {
+    uint32_t next_destination_phase = 0;
+    RowRange destinations;
+    for (uint32_t phase = 0; phase < source_groups.phase_count; ++phase) {
+      for (RowRange sources = source_groups.get_group_slots(phase, neighbor); sources.begin < sources.end;) {
+        while (destinations.begin == destinations.end) {
+          destinations = destination_groups.get_group_slots(next_destination_phase++, neighbor);
+        }
+        entries.push_back({sources.begin, destinations.begin});
+        const uint32_t index_count = std::min(sources.get_row_count(), destinations.get_row_count());
+        sources.begin += index_count;
+        destinations.begin += index_count;
+      }
+    }
+  }
+  return RangeMap(std::move(entries));
+}
 
 Bytes encode_request(const PhaseLists& lists) {
   Bytes request;
@@ -109,19 +136,28 @@ class PartitionBuilder {
   }
 
   Partition build_partition(const JobConfig& config) && {
-    const uint32_t phase_count = get_layout_phase_count(config);
+    const uint32_t phase_count = has_stale_schedule(config) ? get_phase_count(config) : get_row_phase_count();
     if (is_linear_in_neighbors(config)) {
       detach_hub_edges(config);
     }
     const std::vector<GlobalNodeId> sources = collect_foreign_sources();
-    const std::vector<PhaseLists> halo_lists = assign_phases(group_by_owner(sources), phase_count);
+    const std::vector<std::vector<GlobalNodeId>> owner_nodes = group_by_owner(sources);
+    const std::vector<PhaseLists> row_lists = assign_phases(owner_nodes, get_row_phase_count());
+    std::vector<PhaseLists> halo_lists = assign_phases(owner_nodes, phase_count);
+    for (PartitionId owner = 0; owner < map_.partition_count; ++owner) {
+      copy_node_order(row_lists[owner], halo_lists[owner]);
+    }
     const std::vector<PhaseLists> boundary_lists = exchange_requests(halo_lists, phase_count);
     for (PartitionId partition = 0; partition < map_.partition_count; ++partition) {
       if (!halo_lists[partition].empty() || !boundary_lists[partition].empty()) {
         layout_.neighbors.push_back(partition);
       }
     }
-    const auto halo_nodes = arrange_slots(halo_lists, layout_.neighbors, phase_count, layout_.halo_groups);
+    SlotGroups row_groups;
+    const auto halo_nodes = arrange_slots(row_lists, layout_.neighbors, get_row_phase_count(), row_groups);
+    arrange_slots(halo_lists, layout_.neighbors, phase_count, layout_.halo_groups);
+    layout_.halo_rows_to_slots = map_groups(row_groups, layout_.halo_groups);
+    layout_.halo_slots_to_rows = map_groups(layout_.halo_groups, row_groups);
     const auto boundary_nodes =
         arrange_slots(boundary_lists, layout_.neighbors, phase_count, layout_.boundary_groups);
     for (const ByteView bytes :
@@ -136,7 +172,7 @@ class PartitionBuilder {
     find_boundary_rows(boundary_nodes);
     graph_.dataset_positions.insert(graph_.dataset_positions.end(), halo_nodes.begin(), halo_nodes.end());
     index_boundary_rows();
-    list_neighbor_rows();
+    list_neighbor_rows(row_groups);
     fetch_halo_node_ids();
     return {std::move(graph_), std::move(layout_)};
   }
@@ -322,15 +358,17 @@ class PartitionBuilder {
     }
   }
 
-  void list_neighbor_rows() {
+  void list_neighbor_rows(const SlotGroups& row_groups) {
     graph_.neighbors.resize(layout_.neighbors.size());
-    for (uint32_t phase = 0; phase < layout_.halo_groups.phase_count; ++phase) {
-      for (uint32_t neighbor = 0; neighbor < graph_.neighbors.size(); ++neighbor) {
-        NeighborRows& rows = graph_.neighbors[neighbor];
-        const RowRange halo_slots = layout_.halo_groups.get_group_slots(phase, neighbor);
-        for (SlotId slot = halo_slots.begin; slot < halo_slots.end; ++slot) {
-          rows.halo_rows.push_back(graph_.owned_count + slot);
+    for (uint32_t neighbor = 0; neighbor < graph_.neighbors.size(); ++neighbor) {
+      NeighborRows& rows = graph_.neighbors[neighbor];
+      for (uint32_t phase = 0; phase < row_groups.phase_count; ++phase) {
+        const RowRange halo_rows = row_groups.get_group_slots(phase, neighbor);
+        for (LocalRowId row = halo_rows.begin; row < halo_rows.end; ++row) {
+          rows.halo_rows.push_back(graph_.owned_count + row);
         }
+      }
+      for (uint32_t phase = 0; phase < layout_.boundary_groups.phase_count; ++phase) {
         const RowRange slots = layout_.boundary_groups.get_group_slots(phase, neighbor);
         rows.boundary_rows.insert(rows.boundary_rows.end(), layout_.boundary_rows.begin() + slots.begin,
                                   layout_.boundary_rows.begin() + slots.end);

@@ -27,6 +27,18 @@ std::vector<uint8_t> arrange_slot_mask(const SlotGroups& groups, std::span<const
   return mask;
 }
 
+// Calls visit_part(slots, tile) for each part of `halo_tile` whose rows have consecutive slots.
+template <typename Visitor>
+void visit_halo_slots(const HaloLayout& layout, const RowTile& halo_tile, const Visitor& visit_part) {
+  const RowRange halo_rows = {halo_tile.rows.begin - layout.owned_count,
+                              halo_tile.rows.end - layout.owned_count};
+  layout.halo_rows_to_slots.visit_ranges(halo_rows, [&](RowRange rows, RowRange slots) {
+    visit_part(slots, RowTile{{layout.owned_count + rows.begin, layout.owned_count + rows.end},
+                              halo_tile.values + (rows.begin - halo_rows.begin) * halo_tile.stride,
+                              halo_tile.stride});
+  });
+}
+
 }  // namespace
 
 StaleExchange::StaleExchange(ExchangeSettings settings, const HaloLayout& layout, AllToAll& all_to_all,
@@ -139,7 +151,10 @@ void StaleExchange::wait_for_embeddings(int point) {
 void StaleExchange::wait_for_gradients(int point) { prepare_cache(get_gradient_channel(point)); }
 
 void StaleExchange::read_halo_embeddings(int point, const RowTile& halo_tile) {
-  const RowRange slots = get_halo_slots(halo_tile);
+  visit_halo_slots(layout_, halo_tile, std::bind_front(&StaleExchange::read_embedding_slots, this, point));
+}
+
+void StaleExchange::read_embedding_slots(int point, RowRange slots, const RowTile& halo_tile) {
   const SlotRows& cache_rows = get_embedding_channel(point).cache.get_rows();
   cache_rows.prefetch_next_slots(slots);
   const MatrixView cached_rows = cache_rows.get_view().get_rows(slots);
@@ -164,14 +179,20 @@ void StaleExchange::read_halo_embeddings(int point, const RowTile& halo_tile) {
 std::vector<RowRange> StaleExchange::get_required_gradient_rows(int point) const {
   std::vector<RowRange> ranges;
   for (const RowRange slots : get_gradient_channel(point).sender.get_sent_slots()) {
-    ranges.push_back({layout_.owned_count + slots.begin, layout_.owned_count + slots.end});
+    layout_.halo_slots_to_rows.visit_ranges(slots, [&](RowRange /*slots*/, RowRange rows) {
+      ranges.push_back({layout_.owned_count + rows.begin, layout_.owned_count + rows.end});
+    });
   }
+  std::ranges::sort(ranges, {}, &RowRange::begin);
   return ranges;
 }
 
 void StaleExchange::write_halo_gradients(int point, const RowTile& halo_tile) {
+  visit_halo_slots(layout_, halo_tile, std::bind_front(&StaleExchange::write_gradient_slots, this, point));
+}
+
+void StaleExchange::write_gradient_slots(int point, RowRange slots, const RowTile& halo_tile) {
   RowSender& sender = get_gradient_channel(point).sender;
-  const RowRange slots = get_halo_slots(halo_tile);
   check_invariant(
       std::ranges::any_of(sender.get_sent_slots(),
                           [&](RowRange sent) { return slots.begin >= sent.begin && slots.end <= sent.end; }),

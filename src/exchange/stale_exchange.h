@@ -84,9 +84,10 @@ class StaleExchange final : public StaleBoundary {
 
   Channel& get_embedding_channel(int point) const { return *channels_[point]; }
   Channel& get_gradient_channel(int point) const { return *channels_[settings_.point_count + point]; }
-  RowRange get_halo_slots(const RowTile& tile) const {
-    return {tile.rows.begin - layout_.owned_count, tile.rows.end - layout_.owned_count};
-  }
+
+  // `halo_tile` holds the rows of `slots`.
+  void read_embedding_slots(int point, RowRange slots, const RowTile& halo_tile);
+  void write_gradient_slots(int point, RowRange slots, const RowTile& halo_tile);
 
   // Whether the stale rows of both directions share a round. After a later first point, enough of the pass
   // remains for all of them to travel.

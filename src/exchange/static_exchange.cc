@@ -41,13 +41,16 @@ Bytes write_rows(const HaloLayout& layout, uint32_t neighbor, Round round,
   return payload;
 }
 
-void read_rows(const SlotGroups& groups, uint32_t neighbor, Round round, ByteView payload,
+void read_rows(const HaloLayout& layout, uint32_t neighbor, Round round, ByteView payload,
                std::span<std::byte> halo_rows, size_t row_bytes) {
+  const SlotGroups& groups = layout.halo_groups;
   ByteReader reader(payload, "frame of static rows");
   for (uint32_t phase = 0; phase < groups.phase_count; ++phase) {
     const RowRange slots = round.select_slots(groups.get_group_slots(phase, neighbor));
-    const ByteView rows = reader.read_bytes(slots.get_row_count() * row_bytes);
-    rows.copy(reinterpret_cast<char*>(halo_rows.data()) + slots.begin * row_bytes, rows.size());
+    layout.halo_slots_to_rows.visit_ranges(slots, [&](RowRange /*slots*/, RowRange rows) {
+      const ByteView bytes = reader.read_bytes(rows.get_row_count() * row_bytes);
+      bytes.copy(reinterpret_cast<char*>(halo_rows.data()) + rows.begin * row_bytes, bytes.size());
+    });
   }
   reader.expect_end();
 }
@@ -74,7 +77,7 @@ void TransportStaticExchange::fetch_halo_rows(std::span<const std::byte> owned_r
     all_to_all.start_round(kStaticRowsTag, std::move(payloads), TrafficClass::kSetup);
     payloads = all_to_all.finish_round(kStaticRowsTag);
     for (uint32_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
-      read_rows(layout_.halo_groups, neighbor, round, payloads[neighbor], halo_rows, row_bytes);
+      read_rows(layout_, neighbor, round, payloads[neighbor], halo_rows, row_bytes);
     }
   }
 }

@@ -131,7 +131,6 @@ def test_job_that_becomes_unstable_after_its_synchronous_start_is_within_the_lim
     assert measure_gap(runner, "rare-labels", 8, {"seed": 2, "steps": 175}) > -1
 
 
-@pytest.mark.xfail(reason="the order of halo rows depends on the bound", strict=True, raises=AssertionError)
 def test_job_with_another_staleness_bound_starts_with_the_bits_of_its_reference(runner):
     assert runner.prepare_graph("river-network")
     job = Job("river-network", 8, {"hidden": 32, "steps": 20, "staleness": 5})

@@ -60,8 +60,11 @@ TEST(FirstStepsTest, TheSynchronousStartHasTheBitsOfSynchronousTraining) {
   const MemoryGraph graph = make_memory_graph(2'000, /*max_degree=*/3);
   for (const uint32_t partition_count : {3, 20}) {
     for (const char* model : {"sage", "gcn", "gat", "gin"}) {
-      expect_synchronous_weights(graph, {.model = model, .hidden = 32, .dropout = 0.1, .steps = 10},
-                                 partition_count);
+      for (const int64_t staleness : {5, 8, 20}) {
+        expect_synchronous_weights(
+            graph, {.model = model, .hidden = 32, .dropout = 0.1, .steps = 10, .staleness = staleness},
+            partition_count);
+      }
     }
     expect_synchronous_weights(graph, {.hidden = 32, .optimizer = "whitened", .steps = 10}, partition_count);
   }

@@ -170,6 +170,17 @@ TEST(ProgramTest, GradientDoesNotDependOnPartitionsThreadsOrExchangeMode) {
   }
 }
 
+TEST(ProgramTest, FreshGradientHasTheSameBitsWithEveryStalenessBound) {
+  const MemoryGraph graph = make_graph(400);
+  for (uint32_t seed = 0; seed < 10; ++seed) {
+    JobConfig config = make_config(ProgramGenerator(seed).generate_program(false).dump(), 1);
+    const std::vector<float> expected = compute_moments(graph, config, 3);
+    config.staleness = 4 + seed;
+    config.guard = true;
+    EXPECT_EQ(compute_moments(graph, config, 3), expected) << "seed=" << seed;
+  }
+}
+
 // Returns the loss's slope along its gradient, by central differences, divided by the gradient's norm.
 double measure_relative_slope(const MemoryGraph& graph, const JobConfig& config) {
   const ModelSpec spec = make_model_spec(config, graph.get_info());

@@ -300,13 +300,26 @@ TEST_P(RandomJobTest, FreshStepHasTheStatisticsAndOutputsOfOnePartition) {
   });
 }
 
+TEST_P(RandomJobTest, SynchronousStartHasTheBitsOfSynchronousTrainingWithEveryStalenessBound) {
+  check_jobs([](RandomJob& job, JobGenerator& generator) {
+    job.config.steps = 2;
+    job.config.staleness = 0;
+    const JobOutcome expected = WorkerGroup(job, job.map).run_generation();
+    job.config.staleness = generator.draw_element({1, 4, 5, 7, 8, 9, 20, 64});
+    job.config.precision = "auto";
+    const JobOutcome outcome = WorkerGroup(job, job.map).run_generation();
+    EXPECT_TRUE(outcome.state.first_moments() == expected.state.first_moments());
+    EXPECT_TRUE(join_node_outputs(outcome) == join_node_outputs(expected));
+  });
+}
+
 TEST_P(RandomJobTest, StaleStepsWithConstantWeightsHaveTheGradientOfOnePartition) {
-  check_jobs([](RandomJob& job, JobGenerator& /*generator*/) {
+  check_jobs([](RandomJob& job, JobGenerator& generator) {
     JobConfig& config = job.config;
     config.dropout = 0;
     config.steps = 6;
     config.learning_rate = kZeroLearningRate;
-    config.staleness = 4;
+    config.staleness = generator.draw_element({4, 4, 5, 8});
     config.wire_bits = 32;
     config.guard = false;
     const JobOutcome outcome = WorkerGroup(job, job.map).run_generation();
