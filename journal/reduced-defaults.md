@@ -16,6 +16,15 @@ The main job on one Zen 3 host, capped, with generator seed 80263. Commit 30d9b2
 | 0.3.0 | 266.1, 257.9, 267.3 | 96.02% | 129 | 109.8 GB | 664 MB |
 | `--staleness 0`, one run | 141.3 | 96.04% | 400 | 19.1 GB | 484 MB |
 
+## The decision rule
+
+This rule was committed before any job with a seed from 3001 ran. One frozen build with all candidates runs every cell, with `--first-seed 3001`. No seed is replaced or omitted.
+
+1. A cell with a miss in the seeds 3001 to 3003 runs the seeds up to 3010. It blocks the change if a missed reference moves by at most a point between 1, 2, 4, 8 and 16 workers, or if its mean final gap on either split is over 2.26 standard errors below zero.
+2. The first three seeds selected those cells by the candidates' own misses, so they are reported but do not count against release 0.3.0. Both builds run the 20 seeds from 3004 to 3023 in those cells, each against its own reference. The selection still favors cells in which the candidates are worse.
+3. Misses count as more frequent than in 0.3.0 if a one-sided sign test on the seeds in which only one build misses gives p < 0.1 over all those cells, or p < 0.01 in one. Comparing the bare counts would reject an equally good build almost every second time. The counts are reported either way.
+4. If anything blocks, its cause is fixed or its candidate is dropped, and every cell that this can affect runs again from seed 4001.
+
 ## The check
 
 The matrix ran with int16 and 8-bit stale steps, [the early end of the start](early-end-of-start.md), [denoised rows](denoised-rows.md) and [the reduced guard](guard-ablation.md) together.
