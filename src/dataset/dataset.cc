@@ -1,6 +1,7 @@
 #include "dataset/dataset.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/blocking_tasks.h"
 #include "common/checksum.h"
@@ -10,7 +11,7 @@
 namespace halograph {
 namespace {
 
-// Where the blocks of edges.bin, nodes.bin or a feature file are.
+// Where the blocks of a file with one block per shard are.
 struct BlockFile {
   std::string name;
   std::vector<uint64_t> offsets = {0};  // [shard_count + 1]
@@ -30,6 +31,7 @@ uint64_t get_word_count(const FeatureFile& layout) {
 struct ShardPosition {
   uint64_t first_node = 0;
   uint64_t first_edge = 0;
+  uint64_t first_pair = 0;
 };
 
 template <typename T>
@@ -75,6 +77,7 @@ class ShardedDataset final : public Dataset {
     for (size_t index = 0; index < manifest_.feature_files.size(); ++index) {
       feature_files_.push_back(open_feature_file(index));
     }
+    open_row_files();
   }
 
   const DatasetInfo& get_info() const override { return manifest_.info; }
@@ -97,7 +100,7 @@ class ShardedDataset final : public Dataset {
   ShardData read_shard_targets(std::span<const ShardId> shards, ThreadPool& pool) const override {
     ShardData data;
     data.shards.assign(shards.begin(), shards.end());
-    read_node_file(compute_positions(shards), pool, data);
+    read_targets(compute_positions(shards), pool, data);
     return data;
   }
 
@@ -106,7 +109,15 @@ class ShardedDataset final : public Dataset {
     ShardData data = read_shard_edges(shards, pool);
     const std::vector<ShardPosition> positions = compute_positions(shards);
     data.features.resize(positions.back().first_node * feature_count);
-    read_node_file(positions, pool, data);
+    read_targets(positions, pool, data);
+    if (const uint64_t width = get_info().pair_feature_count; width > 0) {
+      data.pairs.features.resize(positions.back().first_pair * width);
+      read_blocks(pair_feature_file_, shards, pool, [&](size_t index, ByteReader& block) {
+        read_array(block, data.pairs.features.data() + positions[index].first_pair * width,
+                   pair_counts_[shards[index]] * width);
+        return true;
+      });
+    }
     uint32_t first_column = node_layout_.feature_count;
     for (size_t file_index = 0; file_index < feature_files_.size(); ++file_index) {
       const FeatureFile& layout = manifest_.feature_files[file_index];
@@ -133,8 +144,10 @@ class ShardedDataset final : public Dataset {
         read_range({file.name, file.offsets.back() - 1, {&byte, 1}, /*content_checksum=*/"", [] {}});
       }
     };
-    read_last_byte(edge_file_);
-    read_last_byte(node_file_);
+    for (const BlockFile* file :
+         {&edge_file_, &node_file_, &pair_file_, &pair_feature_file_, &sample_weight_file_}) {
+      read_last_byte(*file);
+    }
     std::ranges::for_each(feature_files_, read_last_byte);
   }
 
@@ -206,17 +219,85 @@ class ShardedDataset final : public Dataset {
     return file;
   }
 
-  // Reads the nodes of data.shards. Skips the features if data.features is empty.
-  void read_node_file(std::span<const ShardPosition> positions, ThreadPool& pool, ShardData& data) const {
+  // The rows of a shard that have a target: its pairs or, in a dataset without any, its nodes.
+  uint64_t count_target_rows(ShardId shard) const {
+    return get_info().pair_count > 0 ? pair_counts_[shard] : table_[shard].node_count;
+  }
+
+  std::vector<RowBlock> read_row_blocks(const RowFileNames& names) const {
+    const Bytes bytes = read_auxiliary_file(names.blocks);
+    ByteReader reader(bytes, names.blocks);
+    std::vector<RowBlock> blocks(table_.size());
+    read_array(reader, blocks.data(), blocks.size());
+    reader.expect_end();
+    return blocks;
+  }
+
+  BlockFile open_row_file(const RowFileNames& names, uint64_t row_word_count) const {
+    BlockFile file{names.rows};
+    uint64_t remaining_count = count_predictions(get_info());
+    bool is_valid = true;
+    for (const RowBlock& block : read_row_blocks(names)) {
+      is_valid &=
+          block.row_count == count_target_rows(file.hashes.size()) && block.row_count <= remaining_count;
+      remaining_count -= block.row_count;
+      file.add_block(block.row_count * row_word_count, block.hash);
+    }
+    if (!is_valid || remaining_count > 0) {
+      throw_error(ErrorCode::kCorruption, "{}/{} does not match the dataset's {} rows", location_,
+                  names.blocks, count_predictions(get_info()));
+    }
+    return file;
+  }
+
+  void open_row_files() {
+    const DatasetInfo& info = get_info();
+    pair_counts_.resize(table_.size());
+    if (info.pair_count > 0) {
+      std::ranges::transform(read_row_blocks(kPairFile), pair_counts_.begin(), &RowBlock::row_count);
+      pair_file_ = open_row_file(kPairFile, kPairHeaderWordCount + get_target_word_count(info));
+    }
+    if (info.pair_feature_count > 0) {
+      pair_feature_file_ = open_row_file(kPairFeatureFile, info.pair_feature_count);
+    }
+    if (info.has_sample_weights) {
+      sample_weight_file_ = open_row_file(kSampleWeightFile, 1);
+    }
+  }
+
+  // Reads the nodes and pairs of data.shards, with the features of nodes.bin unless data.features is empty.
+  void read_targets(std::span<const ShardPosition> positions, ThreadPool& pool, ShardData& data) const {
     const DatasetInfo& info = get_info();
     const uint64_t node_count = positions.back().first_node;
     data.input_node_ids.resize(node_count);
     data.targets.splits.resize(node_count);
-    data.targets.classes.resize(info.task == Task::kMulticlass ? node_count : 0);
-    data.targets.values.resize(info.task == Task::kMulticlass ? 0 : node_count * info.output_count);
+    const bool has_pairs = info.pair_count > 0;
+    const auto first_row = has_pairs ? &ShardPosition::first_pair : &ShardPosition::first_node;
+    const uint64_t row_count = positions.back().*first_row;
+    NodeTargets& targets = has_pairs ? data.pairs.targets : data.targets;
+    targets.splits.resize(row_count);
+    targets.classes.resize(info.task == Task::kMulticlass ? row_count : 0);
+    targets.values.resize(info.task == Task::kMulticlass ? 0 : row_count * info.output_count);
     read_blocks(node_file_, data.shards, pool, [&](size_t index, ByteReader& block) {
       return decode_nodes(block, table_[data.shards[index]].node_count, positions[index].first_node, data);
     });
+    if (has_pairs) {
+      data.pairs.input_pair_ids.resize(row_count);
+      data.pairs.sources.resize(row_count);
+      data.pairs.destinations.resize(row_count);
+      read_blocks(pair_file_, data.shards, pool, [&](size_t index, ByteReader& block) {
+        return decode_pairs(block, data.shards[index], positions[index].first_pair, data.pairs);
+      });
+    }
+    if (info.has_sample_weights) {
+      targets.sample_weights.resize(row_count);
+      read_blocks(sample_weight_file_, data.shards, pool, [&](size_t index, ByteReader& block) {
+        return std::ranges::all_of(
+            read_array(block, targets.sample_weights.data() + positions[index].*first_row,
+                       count_target_rows(data.shards[index])),
+            [](float weight) { return std::isfinite(weight) && weight >= 0; });
+      });
+    }
   }
 
   void read_range(const RangeRequest& request) const {
@@ -255,8 +336,9 @@ class ShardedDataset final : public Dataset {
       check_invariant(shards[index] < table_.size() && (index == 0 || shards[index - 1] < shards[index]),
                       "shards exist and are in ascending order");
       const ShardEntry& entry = table_[shards[index]];
-      positions.push_back(
-          {positions.back().first_node + entry.node_count, positions.back().first_edge + entry.edge_count});
+      positions.push_back({positions.back().first_node + entry.node_count,
+                           positions.back().first_edge + entry.edge_count,
+                           positions.back().first_pair + pair_counts_[shards[index]]});
     }
     return positions;
   }
@@ -285,10 +367,14 @@ class ShardedDataset final : public Dataset {
       const ShardId first_shard = shards[bounds[run]];
       const ShardId end_shard = shards[bounds[run + 1] - 1] + 1;
       const uint64_t offset = file.offsets[first_shard];
+      if (file.offsets[end_shard] == offset) {
+        return;
+      }
       LargeVector<char>& buffer = buffers[thread_index];
       buffer.resize(file.offsets[end_shard] - offset);
       const auto get_block = [&](ShardId shard) {
-        return ByteView(&buffer[file.offsets[shard] - offset], file.offsets[shard + 1] - file.offsets[shard]);
+        return ByteView(buffer.data() + (file.offsets[shard] - offset),
+                        file.offsets[shard + 1] - file.offsets[shard]);
       };
       const auto hashes = std::span(file.hashes).subspan(first_shard, end_shard - first_shard);
       read_range({file.name, offset, buffer, compute_checksum(view_bytes(hashes)), [&] {
@@ -329,21 +415,44 @@ class ShardedDataset final : public Dataset {
            are_all_below(sources, get_info().node_count);
   }
 
+  bool decode_target(ByteReader& block, uint64_t row, uint32_t split, NodeTargets& targets) const {
+    const DatasetInfo& info = get_info();
+    targets.splits[row] = static_cast<Split>(split);
+    bool is_valid = split <= static_cast<uint32_t>(Split::kTest);
+    if (info.task == Task::kMulticlass) {
+      const int32_t row_class = targets.classes[row] = block.read_value<int32_t>();
+      is_valid &= row_class < static_cast<int32_t>(info.output_count) && (row_class >= 0 || split == 0);
+    } else {
+      read_array(block, &targets.values[row * info.output_count], info.output_count);
+    }
+    return is_valid;
+  }
+
+  bool decode_pairs(ByteReader& block, ShardId shard, uint64_t first_pair, PairData& pairs) const {
+    const DatasetInfo& info = get_info();
+    bool is_valid = true;
+    for (uint64_t pair = first_pair; pair < first_pair + pair_counts_[shard]; ++pair) {
+      const auto header = block.read_value<PairHeader>();
+      pairs.input_pair_ids[pair] = header.input_pair_id;
+      pairs.sources[pair] = header.source;
+      pairs.destinations[pair] = header.destination;
+      is_valid &= header.input_pair_id < info.pair_count && header.source < info.node_count &&
+                  header.destination >= info.shard_offsets[shard] &&
+                  header.destination < info.shard_offsets[shard + 1];
+      is_valid &= decode_target(block, pair, header.split, pairs.targets);
+    }
+    return is_valid;
+  }
+
   bool decode_nodes(ByteReader& block, uint64_t node_count, uint64_t first_node, ShardData& data) const {
     const DatasetInfo& info = get_info();
-    NodeTargets& targets = data.targets;
     bool is_valid = true;
     for (uint64_t node = first_node; node < first_node + node_count; ++node) {
       data.input_node_ids[node] = block.read_value<InputNodeId>();
       const auto split = block.read_value<uint32_t>();
-      targets.splits[node] = static_cast<Split>(split);
-      is_valid &= data.input_node_ids[node] < info.node_count && split <= static_cast<uint32_t>(Split::kTest);
-      if (info.task == Task::kMulticlass) {
-        const int32_t node_class = targets.classes[node] = block.read_value<int32_t>();
-        is_valid &= node_class < static_cast<int32_t>(info.output_count) && (node_class >= 0 || split == 0);
-      } else {
-        read_array(block, &targets.values[node * info.output_count], info.output_count);
-      }
+      is_valid &= data.input_node_ids[node] < info.node_count;
+      is_valid &= info.pair_count > 0 ? block.read_value<int32_t>() < 0
+                                      : decode_target(block, node, split, data.targets);
       if (data.features.empty()) {
         block.read_bytes(node_layout_.feature_count * sizeof(float));
       } else {
@@ -363,6 +472,11 @@ class ShardedDataset final : public Dataset {
   BlockFile node_file_{kNodesFileName};
   FeatureFile node_layout_;
   std::vector<BlockFile> feature_files_;
+  std::vector<uint64_t> pair_counts_;  // by shard
+  // These have no blocks if the dataset lacks the file.
+  BlockFile pair_file_;
+  BlockFile pair_feature_file_;
+  BlockFile sample_weight_file_;
 };
 
 }  // namespace

@@ -29,7 +29,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInfo, node_count, edge_count, feature_
 
 namespace {
 
-constexpr int kLatestFormatVersion = 2;
+constexpr int kLatestFormatVersion = 3;
 constexpr int kMaxManifestDepth = 8;
 constexpr const char* kFeatureNameHashesKey = "feature_name_hashes";
 constexpr const char* kEdgeFeatureNameHashesKey = "edge_feature_name_hashes";
@@ -37,6 +37,11 @@ constexpr const char* kEdgeFeatureCountKey = "edge_feature_count";
 constexpr const char* kFeatureFilesKey = "feature_files";
 constexpr const char* kStandardizationKey = "standardization";
 constexpr const char* kSplitSeedKey = "split_seed";
+constexpr const char* kPairCountKey = "pair_count";
+constexpr const char* kPairFeatureCountKey = "pair_feature_count";
+constexpr const char* kLinkPredictionKey = "is_link_prediction";
+constexpr const char* kTrainingNegativesKey = "has_training_negatives";
+constexpr const char* kSampleWeightsKey = "has_sample_weights";
 // An object with the keys below. It is part of kFeatureNameHashesKey, because release 0.2.0 would include a
 // new top-level key in the checksum, and so report every new dataset as damaged.
 constexpr const char* kPreparationKey = "preparation";
@@ -79,7 +84,8 @@ bool has_valid_counts(const DatasetManifest& manifest) {
       return false;
     }
   }
-  return manifest.feature_files.size() <= kMaxFeatureFileCount &&
+  return manifest.feature_files.size() <= kMaxFeatureFileCount && info.pair_count <= kMaxEdgeCount &&
+         (info.pair_feature_count == 0 || info.pair_feature_count == info.edge_feature_count) &&
          info.edge_feature_count <= kMaxEdgeFeatureCount && info.node_count >= 1 &&
          info.node_count <= kMaxNodeCount && info.edge_count <= kMaxEdgeCount && info.feature_count >= 1 &&
          info.feature_count <= kMaxFeatureCount && info.output_count >= 1 &&
@@ -125,16 +131,32 @@ std::string format_feature_hashes_name(size_t index) { return fmt::format("featu
 std::vector<std::string> list_dataset_file_names() {
   std::vector<std::string> names = {kManifestFileName,   kEdgesFileName,      kNodesFileName,
                                     kShardTableFileName, kShardGraphFileName, kStoredMapsFileName,
-                                    kNodeIdsFileName};
+                                    kNodeIdsFileName,    kPairNodesFileName};
+  for (const RowFileNames& file : {kPairFile, kPairFeatureFile, kSampleWeightFile}) {
+    names.insert(names.end(), {file.rows, file.blocks});
+  }
   for (size_t index = 0; index < kMaxFeatureFileCount; ++index) {
     names.insert(names.end(), {format_feature_file_name(index), format_feature_hashes_name(index)});
   }
   return names;
 }
 
+std::vector<RowFileNames> list_row_files(const DatasetInfo& info) {
+  std::vector<RowFileNames> files;
+  for (const auto& [file, is_present] :
+       {std::pair(kPairFile, info.pair_count > 0), std::pair(kPairFeatureFile, info.pair_feature_count > 0),
+        std::pair(kSampleWeightFile, info.has_sample_weights)}) {
+    if (is_present) {
+      files.push_back(file);
+    }
+  }
+  return files;
+}
+
 FeatureFile describe_node_file(const DatasetManifest& manifest) {
-  FeatureFile node_file{static_cast<uint32_t>(2 + get_target_word_count(manifest.info)),
-                        manifest.info.feature_count};
+  const DatasetInfo& info = manifest.info;
+  FeatureFile node_file{static_cast<uint32_t>(2 + (info.pair_count > 0 ? 1 : get_target_word_count(info))),
+                        info.feature_count};
   for (const FeatureFile& file : manifest.feature_files) {
     node_file.feature_count -= file.feature_count;
   }
@@ -148,6 +170,9 @@ Bytes format_dataset_manifest(const DatasetManifest& manifest) {
   if (!manifest.feature_files.empty() || manifest.info.edge_feature_count > 0) {
     object["format_version"] = 2;
     object[kFeatureFilesKey] = manifest.feature_files;
+  }
+  if (!list_row_files(manifest.info).empty()) {
+    object["format_version"] = 3;
   }
   object["task"] = get_task_name(manifest.info.task);
   object["auxiliary_files"] = manifest.auxiliary_files;
@@ -190,6 +215,15 @@ void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object
   if (info.edge_feature_count > 0) {
     object[kEdgeFeatureCountKey] = info.edge_feature_count;
   }
+  if (info.pair_count > 0) {
+    object[kPairCountKey] = info.pair_count;
+    object[kPairFeatureCountKey] = info.pair_feature_count;
+    object[kLinkPredictionKey] = info.is_link_prediction;
+    object[kTrainingNegativesKey] = info.has_training_negatives;
+  }
+  if (info.has_sample_weights) {
+    object[kSampleWeightsKey] = true;
+  }
   if (info.edge_feature_name_hashes.has_names()) {
     object[kEdgeFeatureNameHashesKey] = info.edge_feature_name_hashes;
   }
@@ -204,6 +238,13 @@ void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object
 void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info) {
   info.feature_name_hashes = object.value(kFeatureNameHashesKey, FeatureNameHashes());
   info.edge_feature_count = object.value(kEdgeFeatureCountKey, uint32_t{0});
+  info.pair_count = object.value(kPairCountKey, uint64_t{0});
+  if (info.pair_count > 0) {
+    object.at(kPairFeatureCountKey).get_to(info.pair_feature_count);
+    object.at(kLinkPredictionKey).get_to(info.is_link_prediction);
+    object.at(kTrainingNegativesKey).get_to(info.has_training_negatives);
+  }
+  info.has_sample_weights = object.value(kSampleWeightsKey, false);
   info.edge_feature_name_hashes = object.value(kEdgeFeatureNameHashesKey, FeatureNameHashes());
   if (object.contains(kStandardizationKey)) {
     info.standardization = parse_standardization(object.at(kStandardizationKey), info.feature_count,

@@ -20,6 +20,32 @@ constexpr const char* kShardTableFileName = "shards.bin";
 constexpr const char* kShardGraphFileName = "shard_graph.bin";
 constexpr const char* kStoredMapsFileName = "partition_maps.bin";
 constexpr const char* kNodeIdsFileName = "node_ids.txt";
+constexpr const char* kPairNodesFileName = "pair_nodes.bin";
+
+// A file with one block of equally long rows per shard, and the auxiliary file with each block's RowBlock.
+struct RowFileNames {
+  const char* rows;
+  const char* blocks;
+};
+
+struct RowBlock {
+  uint64_t row_count = 0;
+  uint64_t hash = 0;  // XXH3-64
+};
+
+constexpr RowFileNames kPairFile = {"pairs.bin", "pair_blocks.bin"};
+constexpr RowFileNames kPairFeatureFile = {"pair_features.bin", "pair_feature_blocks.bin"};
+constexpr RowFileNames kSampleWeightFile = {"sample_weights.bin", "sample_weight_blocks.bin"};
+
+// The start of a row of pairs.bin. The pair's target follows.
+struct PairHeader {
+  GlobalNodeId source;
+  GlobalNodeId destination;
+  InputPairId input_pair_id : 56;
+  uint64_t split : 8;
+};
+
+constexpr uint64_t kPairHeaderWordCount = sizeof(PairHeader) / sizeof(uint32_t);
 
 constexpr uint32_t kMaxNodeCount = 0x7fffffff;
 constexpr uint64_t kMaxEdgeCount = uint64_t{1} << 48;
@@ -60,6 +86,8 @@ std::string format_feature_hashes_name(size_t index);
 // Every file that a dataset may have, starting with the manifest.
 std::vector<std::string> list_dataset_file_names();
 
+std::vector<RowFileNames> list_row_files(const DatasetInfo& info);
+
 struct DatasetManifest {
   // Without shard_offsets, which follow from the shard table.
   DatasetInfo info;
@@ -75,8 +103,7 @@ Bytes format_dataset_manifest(const DatasetManifest& manifest);
 // another format version.
 DatasetManifest parse_dataset_manifest(ByteView text, const std::string& location);
 
-// Adds the name hashes, edge_feature_count, standardization, split_seed and the recorded flags of prepare to
-// `object`, if `info` has them.
+// Adds the keys that docs/dataset-format.md calls optional to `object`, if `info` has them.
 void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object);
 
 // The inverse, for an `info` that already has its task and counts.
@@ -85,12 +112,17 @@ void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info)
 // Reads and validates the shard table against `info`.
 std::vector<ShardEntry> read_shard_table(const Dataset& dataset);
 
+// The number of pairs or, in a dataset without any, of nodes.
+inline uint64_t count_predictions(const DatasetInfo& info) {
+  return info.pair_count > 0 ? info.pair_count : info.node_count;
+}
+
 // The number of regression targets.
 inline uint32_t count_targets(const DatasetInfo& info) {
   return info.task == Task::kRegression ? info.output_count : 0;
 }
 
-// The 32-bit words of one node's target: its class, or one value per output.
+// The 32-bit words of one node's or pair's target: its class, or one value per output.
 inline uint64_t get_target_word_count(const DatasetInfo& info) {
   return info.task == Task::kMulticlass ? 1 : info.output_count;
 }

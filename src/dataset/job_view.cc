@@ -26,14 +26,15 @@ void replace_outputs(const JobConfig& config, DatasetInfo& dataset) {
   }
   dataset.task = parse_task(setting.substr(0, separator));
   dataset.label_names.clear();
+  dataset.has_sample_weights = false;
   dataset.standardization.targets.clear();
   dataset.train_count = dataset.validation_count = dataset.test_count = 0;
 }
 
-NodeTargets make_unlabeled_targets(const DatasetInfo& dataset, size_t node_count) {
+NodeTargets make_unlabeled_targets(const DatasetInfo& dataset, size_t row_count) {
   const bool has_classes = dataset.task == Task::kMulticlass;
-  return {std::vector(node_count, Split::kNone), std::vector<int32_t>(has_classes ? node_count : 0, -1),
-          std::vector(has_classes ? 0 : node_count * dataset.output_count,
+  return {std::vector(row_count, Split::kNone), std::vector<int32_t>(has_classes ? row_count : 0, -1),
+          std::vector(has_classes ? 0 : row_count * dataset.output_count,
                       std::numeric_limits<float>::quiet_NaN())};
 }
 
@@ -51,6 +52,10 @@ void standardize_matrix(std::span<const ColumnScaling> scalings, size_t column_c
 }  // namespace
 
 DatasetInfo view_dataset_info(const JobConfig& config, DatasetInfo dataset) {
+  if (dataset.pair_count > 0) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the dataset has pair_count={}, but jobs support only node targets", dataset.pair_count);
+  }
   if (!config.model_outputs.empty()) {
     replace_outputs(config, dataset);
   }
@@ -71,12 +76,15 @@ DatasetInfo view_dataset_info(const JobConfig& config, DatasetInfo dataset) {
 
 void adapt_shards(const JobConfig& config, const DatasetInfo& dataset, ShardData& shards, ThreadPool& pool) {
   const DatasetInfo view = view_dataset_info(config, dataset);
+  NodeTargets& targets = view.pair_count > 0 ? shards.pairs.targets : shards.targets;
   if (!config.model_outputs.empty()) {
-    shards.targets = make_unlabeled_targets(view, shards.targets.splits.size());
+    targets = make_unlabeled_targets(view, targets.splits.size());
   }
   standardize_matrix(view.standardization.features, view.feature_count, shards.features, pool);
   standardize_matrix(view.standardization.edge_features, view.edge_feature_count, shards.edge_features, pool);
-  standardize_matrix(view.standardization.targets, view.output_count, shards.targets.values, pool);
+  standardize_matrix(view.standardization.edge_features, view.edge_feature_count, shards.pairs.features,
+                     pool);
+  standardize_matrix(view.standardization.targets, view.output_count, targets.values, pool);
 }
 
 void adapt_job_settings(const DatasetInfo& training, const DatasetInfo& dataset, JobConfig& config) {

@@ -18,7 +18,12 @@ void print_dataset_summary(const PrepareOptions& options, const DatasetInfo& inf
   if (info.edge_feature_count > 0) {
     fmt::print("  edges     {} features\n", info.edge_feature_count);
   }
-  fmt::print("  task      {}, {} outputs\n", get_task_name(info.task), info.output_count);
+  if (info.pair_count > 0) {
+    fmt::print("  targets   {} node pairs, {} features\n", info.pair_count, info.pair_feature_count);
+  }
+  fmt::print("  task      {}, {} outputs{}\n",
+             info.is_link_prediction ? "link-prediction" : get_task_name(info.task), info.output_count,
+             info.has_sample_weights ? ", with sample weights" : "");
   fmt::print("  splits    {} train, {} validation, {} test\n", info.train_count, info.validation_count,
              info.test_count);
   fmt::print("  checksum  {}\n", info.checksum);

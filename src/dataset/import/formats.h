@@ -23,9 +23,6 @@ void import_ogb_directory(const std::filesystem::path& directory, const std::str
 // `metadata_path` is the metadata.json of a homogeneous graph in DGL's chunked format.
 void import_dgl_chunks(const std::filesystem::path& metadata_path, ImportContext& context);
 
-// Whether `name` is that of a file of the NumPy layout.
-bool is_layout_name(const std::string& name);
-
 // `path` is a .npz file whose arrays have the names of the NumPy layout, of PyTorch Geometric's Data or of
 // published benchmarks.
 void import_npz_file(const std::filesystem::path& path, ImportContext& context);

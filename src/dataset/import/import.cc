@@ -6,6 +6,7 @@
 #include "dataset/import/npz_file.h"
 #include "dataset/import/part_files.h"
 #include "dataset/import/unused_input.h"
+#include "dataset/input/layout_files.h"
 
 namespace halograph {
 namespace {

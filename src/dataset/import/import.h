@@ -23,6 +23,8 @@ struct TableOptions {
   std::filesystem::path train_ids_file;
   std::filesystem::path validation_ids_file;
   std::filesystem::path test_ids_file;
+  // The node pairs to predict. It may accompany an input of any format.
+  std::filesystem::path pairs_file;
   // One name per line, for a features_file or labels_file that is an array.
   std::filesystem::path feature_names_file;
   std::filesystem::path label_names_file;
@@ -33,10 +35,18 @@ struct TableOptions {
   std::string id_column;
   std::string feature_id_column;
   std::string split_column;
+  // Of pairs_file or, without it, of edges_file, as is edge_label_columns.
+  std::string edge_split_column;
+  // Of the table that has the pairs or, without pairs, of a table of nodes.
+  std::string sample_weight_column;
+  // The source and the destination in pairs_file.
+  std::vector<std::string> pair_columns;
   // These also accept ranges such as "2-9" and patterns such as "x_*".
   std::vector<std::string> feature_columns;
   std::vector<std::string> edge_feature_columns;
+  std::vector<std::string> pair_feature_columns;
   std::vector<std::string> label_columns;
+  std::vector<std::string> edge_label_columns;
   // Columns of node tables that get no role.
   std::vector<std::string> ignored_columns;
 
@@ -49,7 +59,7 @@ struct TableOptions {
   std::string assignment_rows;
   // "comma", "tab", "semicolon", "pipe" or "space".
   std::string delimiter;
-  // Roles ("edges", "nodes", "features", "labels", "splits") whose files have a header line, no
+  // Roles ("edges", "nodes", "features", "labels", "splits", "pairs") whose files have a header line, no
   // header, or a header in a comment.
   std::vector<std::string> roles_with_header;
   std::vector<std::string> roles_without_header;
@@ -76,6 +86,8 @@ struct ImportOptions {
   bool refuses_label_copies = false;
   // Reads neither labels nor splits. Their columns still do not become features.
   bool ignores_labels = false;
+  // The targets are the edges, or pairs that are labeled 1 for a link and 0 for none.
+  bool is_link_prediction = false;
 };
 
 // What an import finds out besides the arrays.
@@ -91,6 +103,7 @@ struct ImportFindings {
   // The names of the feature columns, if they have names.
   std::vector<std::string> feature_names;
   std::vector<std::string> edge_feature_names;
+  std::vector<std::string> pair_feature_names;
   // Whether the features are a table's remaining columns, as opposed to an array or the user's selection.
   bool has_default_feature_columns = false;
   // Whether features.npy holds degrees, because the input has no features.
@@ -127,6 +140,7 @@ struct ImportContext {
   bool is_direction_stated = false;
   // As in ImportOptions.
   bool ignores_labels = false;
+  bool is_link_prediction = false;
   bool refuses_missing_features = false;
   bool replaces_missing_features = false;
   // The memory of the finished dictionary of node IDs.

@@ -1,11 +1,11 @@
 #include <map>
-#include <regex>
 
 #include "common/error.h"
 #include "dataset/import/formats.h"
 #include "dataset/import/matrix_writer.h"
 #include "dataset/import/sparse_matrices.h"
 #include "dataset/import/unused_input.h"
+#include "dataset/input/layout_files.h"
 
 namespace halograph {
 namespace {
@@ -16,6 +16,8 @@ std::string get_output_name(const std::string& member) {
                                                               {"edge_weights.npy", "edge_weight.npy"},
                                                               {"edge_attr.npy", "edge_features.npy"},
                                                               {"edge_feat.npy", "edge_features.npy"},
+                                                              {"edge_label.npy", "edge_labels.npy"},
+                                                              {"sample_weight.npy", "sample_weights.npy"},
                                                               {"x.npy", "features.npy"},
                                                               {"feat.npy", "features.npy"},
                                                               {"node_feat.npy", "features.npy"},
@@ -44,14 +46,6 @@ std::string find_matrix_prefix(const NpzFile& archive, const std::string& name) 
 }
 
 }  // namespace
-
-bool is_layout_name(const std::string& name) {
-  static const std::regex kLayoutName(
-      R"((edge_index|edge_weight|(edge_)?features|labels|(train|val|valid|validation|test)_(index|idx|mask))\.npy)"
-      R"(|(node_ids|label_names)\.txt)");
-  constexpr size_t kMaxNameBytes = 64;
-  return name.size() <= kMaxNameBytes && std::regex_match(name, kLayoutName);
-}
 
 void import_npz_file(const std::filesystem::path& path, ImportContext& context) {
   const NpzFile archive(path);

@@ -25,11 +25,8 @@ void increment_degree(LargeVector<uint32_t>& degrees, uint32_t node) {
 
 }  // namespace
 
-EdgeInput::EdgeInput(const std::filesystem::path& directory, uint32_t node_count,
-                     bool allows_negative_weights)
-    : endpoints_(directory / "edge_index.npy"),
-      node_count_(node_count),
-      allows_negative_weights_(allows_negative_weights) {
+EdgeInput::EdgeInput(const std::filesystem::path& path, uint32_t node_count)
+    : endpoints_(path), node_count_(node_count) {
   const NpyHeader& header = endpoints_.get_header();
   edge_count_ = endpoints_.get_row_count() * endpoints_.get_column_count() / 2;
   const bool has_two_rows = endpoints_.get_row_count() == 2;
@@ -40,7 +37,12 @@ EdgeInput::EdgeInput(const std::filesystem::path& directory, uint32_t node_count
   }
   check_dtype_holds_node_ids(endpoints_, node_count);
   is_interleaved_ = has_two_rows == header.is_fortran_order;
+}
 
+EdgeInput::EdgeInput(const std::filesystem::path& directory, uint32_t node_count,
+                     bool allows_negative_weights)
+    : EdgeInput(directory / "edge_index.npy", node_count) {
+  allows_negative_weights_ = allows_negative_weights;
   if (std::filesystem::exists(directory / "edge_weight.npy")) {
     weights_.emplace(directory / "edge_weight.npy");
     if (weights_->get_row_count() != edge_count_ || weights_->get_column_count() != 1) {

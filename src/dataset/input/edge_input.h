@@ -24,6 +24,10 @@ class EdgeInput {
  public:
   EdgeInput(const std::filesystem::path& directory, uint32_t node_count, bool allows_negative_weights);
 
+  // Reads an array of node pairs in the same shapes, without weights.
+  EdgeInput(const std::filesystem::path& path, uint32_t node_count);
+
+  const std::filesystem::path& get_path() const { return endpoints_.get_path(); }
   uint32_t get_node_count() const { return node_count_; }
   uint64_t get_edge_count() const { return edge_count_; }
   bool has_weights() const { return weights_.has_value(); }
@@ -37,14 +41,16 @@ class EdgeInput {
   void scan_numbered_edges(Workspace& workspace,
                            const std::function<void(std::span<InputEdge>, int, uint64_t)>& visit_edges) const;
 
- private:
+  // Thread-safe. Throws kInvalidArgument for an invalid node ID.
   void read_endpoints(uint64_t first_edge, std::span<InputEdge> edges) const;
+
+ private:
   void read_weights(uint64_t first_edge, std::span<InputEdge> edges) const;
 
   NpyReader endpoints_;
   std::optional<NpyReader> weights_;
   uint32_t node_count_;
-  bool allows_negative_weights_;
+  bool allows_negative_weights_ = false;
   uint64_t edge_count_ = 0;
   // Whether the file alternates sources and destinations, instead of having all sources first.
   bool is_interleaved_ = false;

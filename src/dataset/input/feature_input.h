@@ -26,6 +26,8 @@ struct FeatureKind {
 
 constexpr FeatureKind kNodeFeatures = {"features.npy", 1, kMaxNodeCount, kMaxFeatureCount, true};
 constexpr FeatureKind kEdgeFeatures = {"edge_features.npy", 0, kMaxEdgeCount, kMaxEdgeFeatureCount, false};
+constexpr FeatureKind kPairFeatures = {"edge_label_features.npy", 0, kMaxEdgeCount, kMaxEdgeFeatureCount,
+                                       false};
 
 // What a model's training input determines about missing values. PrepareOptions describes the fields.
 struct RecordedImputation {

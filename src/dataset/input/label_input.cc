@@ -50,7 +50,7 @@ std::string find_class_ambiguity(const LabelStatistics& statistics, bool has_flo
   if (statistics.minimum == -1 && statistics.maximum == 1 && !statistics.has_class[0]) {
     return "the labels are -1 and 1, but a negative class means unlabeled; write 0 for the class -1 or pass "
            "--text-labels for a table, or pass "
-           "--task multiclass if those nodes are unlabeled";
+           "--task multiclass if those rows are unlabeled";
   }
   const double class_count = std::ranges::count(statistics.has_class, true);
   const bool is_sparse = statistics.maximum >= std::max<double>(2 * class_count, kSmallClassCount);
@@ -66,24 +66,25 @@ std::string find_class_ambiguity(const LabelStatistics& statistics, bool has_flo
 
 }  // namespace
 
-LabelInput::LabelInput(uint32_t node_count, std::optional<Task> task, uint32_t output_count)
-    : task_(task.value_or(Task::kMulticlass)),
+LabelInput::LabelInput(uint64_t row_count, std::optional<Task> task, uint32_t output_count, LabelKind kind)
+    : kind_(std::move(kind)),
+      task_(task.value_or(Task::kMulticlass)),
       output_count_(std::max(output_count, 1U)),
-      is_labeled_(node_count) {}
+      is_labeled_(row_count) {}
 
-LabelInput::LabelInput(const std::filesystem::path& directory, uint32_t node_count, std::optional<Task> task,
-                       uint32_t output_count)
-    : LabelInput(node_count, task, output_count) {
-  if (!std::filesystem::exists(directory / "labels.npy")) {
+LabelInput::LabelInput(const std::filesystem::path& directory, uint64_t row_count, std::optional<Task> task,
+                       uint32_t output_count, LabelKind kind)
+    : LabelInput(row_count, task, output_count, std::move(kind)) {
+  if (!std::filesystem::exists(directory / kind_.file_name)) {
     return;
   }
-  labels_.emplace(directory / "labels.npy");
-  if (labels_->get_row_count() != node_count || labels_->get_column_count() < 1 ||
+  labels_.emplace(directory / kind_.file_name);
+  if (labels_->get_row_count() != row_count || labels_->get_column_count() < 1 ||
       labels_->get_column_count() > kMaxOutputCount) {
     throw_error(ErrorCode::kInvalidArgument,
-                "{} has shape {}, expected {} rows, as in features.npy, and 1 to {} columns",
-                labels_->get_path().native(), format_npy_shape(labels_->get_header().shape), node_count,
-                kMaxOutputCount);
+                "{} has shape {}, expected {} rows, as in {}, and 1 to {} columns",
+                labels_->get_path().native(), format_npy_shape(labels_->get_header().shape), row_count,
+                kind_.row_file_name, kMaxOutputCount);
   }
   const std::filesystem::path names_path = directory / "label_names.txt";
   if (std::filesystem::exists(names_path)) {

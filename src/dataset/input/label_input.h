@@ -14,29 +14,38 @@
 
 namespace halograph {
 
-// Reads labels.npy and label_names.txt. Without labels.npy, every node is unlabeled.
+// What the rows of the labels describe.
+struct LabelKind {
+  std::string file_name = "labels.npy";
+  std::string row_noun = "node";
+  // The file that defines the rows.
+  std::string row_file_name = "features.npy";
+};
+
+// Reads the labels and label_names.txt. Without the former, every row is unlabeled.
 class LabelInput {
  public:
   // Scans the labels, and infers the task unless `task` gives it. Throws kInvalidArgument for labels that
   // are ambiguous or do not fit the task, or `output_count` if that is not 0.
-  LabelInput(const std::filesystem::path& directory, uint32_t node_count, std::optional<Task> task,
-             uint32_t output_count);
+  LabelInput(const std::filesystem::path& directory, uint64_t row_count, std::optional<Task> task,
+             uint32_t output_count, LabelKind kind = {});
 
-  // Every node is unlabeled.
-  LabelInput(uint32_t node_count, std::optional<Task> task, uint32_t output_count);
+  // Every row is unlabeled.
+  LabelInput(uint64_t row_count, std::optional<Task> task, uint32_t output_count, LabelKind kind = {});
 
-  uint32_t get_node_count() const { return is_labeled_.size(); }
+  const LabelKind& get_kind() const { return kind_; }
+  uint64_t get_row_count() const { return is_labeled_.size(); }
   bool has_labels() const { return labels_.has_value(); }
   Task get_task() const { return task_; }
   uint32_t get_output_count() const { return output_count_; }
   const std::vector<std::string>& get_label_names() const { return label_names_; }
-  // Whether the node has a value for at least one output.
-  bool is_labeled(uint32_t node) const { return is_labeled_[node]; }
+  // Whether the row has a value for at least one output.
+  bool is_labeled(uint64_t row) const { return is_labeled_[row]; }
 
-  // The targets of `row_count` nodes as nodes.bin stores them. Thread-safe.
+  // The targets of `row_count` rows as a dataset stores them. Thread-safe.
   std::vector<uint32_t> read_target_words(uint64_t first_row, uint64_t row_count) const;
 
-  // For the badly scaled targets of a regression task, from the training nodes alone.
+  // For the badly scaled targets of a regression task, from the training rows alone.
   std::vector<ColumnScaling> compute_scalings(std::span<const Split> splits) const;
 
  private:
@@ -44,12 +53,13 @@ class LabelInput {
   template <typename VisitRow>
   void scan_rows(uint64_t begin, uint64_t end, const VisitRow& visit_row) const;
   Task infer_task() const;
-  // Returns -1 for an unlabeled node.
+  // Returns -1 for an unlabeled row.
   int32_t convert_to_class(uint64_t row, std::span<const double> values) const;
   // Returns NaN for a missing value.
   float convert_to_target(uint64_t row, double value) const;
   void count_outputs(uint32_t min_class_count);
 
+  LabelKind kind_;
   std::optional<NpyReader> labels_;
   std::vector<std::string> label_names_;
   Task task_;

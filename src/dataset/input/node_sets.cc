@@ -31,30 +31,33 @@ void scan_elements(const NpyReader& reader, const VisitValue& visit_value) {
   }
 }
 
-void check_row_count(const fs::path& path, uint64_t row_count, uint32_t node_count) {
-  if (row_count != node_count) {
-    throw_error(ErrorCode::kInvalidArgument, "{} has {} rows, expected one for each of the {} nodes",
-                path.native(), row_count, node_count);
+void check_row_count(const fs::path& path, uint64_t row_count, uint64_t expected_count,
+                     std::string_view row_noun) {
+  if (row_count != expected_count) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has {} rows, expected one for each of the {} {}s",
+                path.native(), row_count, expected_count, row_noun);
   }
 }
 
-// Calls visit_value(node, value) for a mask of shape [N], or for one mask of [N, S] or [S, N].
+// Calls visit_value(row, value) for a mask of shape [N], or for one mask of [N, S] or [S, N].
 template <typename VisitValue>
-void scan_mask(const NpyReader& reader, uint32_t node_count, std::optional<uint32_t> split_index,
+void scan_mask(const NpyReader& reader, const LabelInput& labels, std::optional<uint32_t> split_index,
                const VisitValue& visit_value) {
-  const bool has_node_rows = reader.get_row_count() == node_count || reader.get_column_count() != node_count;
-  if (has_node_rows) {
-    check_row_count(reader.get_path(), reader.get_row_count(), node_count);
+  const uint64_t row_count = labels.get_row_count();
+  const bool has_split_columns =
+      reader.get_row_count() == row_count || reader.get_column_count() != row_count;
+  if (has_split_columns) {
+    check_row_count(reader.get_path(), reader.get_row_count(), row_count, labels.get_kind().row_noun);
   }
-  const uint64_t split_count = has_node_rows ? reader.get_column_count() : reader.get_row_count();
+  const uint64_t split_count = has_split_columns ? reader.get_column_count() : reader.get_row_count();
   if (split_count != 1 && split_index.value_or(split_count) >= split_count) {
     throw_error(ErrorCode::kInvalidArgument, "{} holds {} splits; select one with --split-index, from 0",
                 reader.get_path().native(), split_count);
   }
-  const bool is_interleaved = has_node_rows != reader.get_header().is_fortran_order;
+  const bool is_interleaved = has_split_columns != reader.get_header().is_fortran_order;
   scan_elements(reader, [&](uint64_t index, int64_t value) {
-    if (split_count == 1 || (is_interleaved ? index % split_count : index / node_count) == split_index) {
-      visit_value(is_interleaved ? index / split_count : index % node_count, value);
+    if (split_count == 1 || (is_interleaved ? index % split_count : index / row_count) == split_index) {
+      visit_value(is_interleaved ? index / split_count : index % row_count, value);
     }
   });
 }
@@ -88,33 +91,33 @@ void read_split_file(const std::array<fs::path, 4>& paths, Split split, const La
   if (!is_mask && reader.get_row_count() > 0) {
     check_dtype_holds_node_ids(reader, splits.size());
   }
-  const auto add_node = [&](uint64_t row, int64_t value) {
-    const uint64_t node = is_mask ? row : value;
+  const LabelKind& kind = labels.get_kind();
+  const auto add_member = [&](uint64_t row, int64_t value) {
+    const uint64_t member = is_mask ? row : value;
     std::string cause;
     if (is_mask && value == 0) {
       return;
     }
     if (is_mask && value != 1) {
       cause = fmt::format("mask value {} is not 0 or 1", value);
-    } else if (node >= splits.size()) {
-      cause = fmt::format("node {} is not in the range from 0 to {}", value, splits.size() - 1);
-    } else if (splits[node] == split) {
-      cause = fmt::format("node {} is listed twice; a mask needs dtype bool or a name that ends in _mask.npy",
-                          node);
-    } else if (splits[node] != Split::kNone) {
-      cause = fmt::format("the splits overlap: node {} is also in {}", node,
-                          paths[static_cast<size_t>(splits[node])].filename().native());
-    } else if (!labels.is_labeled(node)) {
-      cause = fmt::format(
-          "node {} has no label: {}", node,
-          labels.has_labels() ? "labels.npy has NaN or a negative class" : "labels.npy is missing");
+    } else if (member >= splits.size()) {
+      cause = fmt::format("{} {} is not in the range from 0 to {}", kind.row_noun, value, splits.size() - 1);
+    } else if (splits[member] == split) {
+      cause = fmt::format("{} {} is listed twice; a mask needs dtype bool or a name that ends in _mask.npy",
+                          kind.row_noun, member);
+    } else if (splits[member] != Split::kNone) {
+      cause = fmt::format("the splits overlap: {} {} is also in {}", kind.row_noun, member,
+                          paths[static_cast<size_t>(splits[member])].filename().native());
+    } else if (!labels.is_labeled(member)) {
+      cause = fmt::format("{} {} has no label: {} {}", kind.row_noun, member, kind.file_name,
+                          labels.has_labels() ? "has NaN or a negative class" : "is missing");
     } else {
-      splits[node] = split;
+      splits[member] = split;
       return;
     }
     throw_error(ErrorCode::kInvalidArgument, "{}: row {}: {}", path.native(), row, cause);
   };
-  is_mask ? scan_mask(reader, splits.size(), split_index, add_node) : scan_integers(reader, add_node);
+  is_mask ? scan_mask(reader, labels, split_index, add_member) : scan_integers(reader, add_member);
 }
 
 }  // namespace
@@ -127,24 +130,36 @@ void scan_integers(const NpyReader& reader, const std::function<void(uint64_t, i
   scan_elements(reader, visit_value);
 }
 
+void scan_node_id_hashes(const fs::path& directory, uint32_t node_count,
+                         const std::function<void(uint32_t, uint64_t)>& visit_hash) {
+  if (!fs::exists(directory / kNodeIdsFileName)) {
+    for (uint32_t node = 0; node < node_count; ++node) {
+      visit_hash(node, compute_hash(std::to_string(node)));
+    }
+    return;
+  }
+  scan_text_lines(directory / kNodeIdsFileName, [&](uint64_t line_number, std::string_view id) {
+    if (line_number <= node_count) {
+      visit_hash(line_number - 1, compute_hash(id));
+    }
+  });
+}
+
+Split draw_split(uint64_t id_hash, std::optional<uint64_t> seed, const SplitPercentages& percentages) {
+  const uint32_t percentile = seed ? convert_to_index(hash_keys(*seed, id_hash), 100) : 0;
+  return percentile < percentages[0]                    ? Split::kTrain
+         : percentile < percentages[0] + percentages[1] ? Split::kValidation
+                                                        : Split::kTest;
+}
+
 LargeVector<Split> draw_splits(const fs::path& directory, const LabelInput& labels,
                                std::optional<uint64_t> seed) {
-  constexpr std::array kSplits = {Split::kTrain, Split::kTrain, Split::kTrain, Split::kValidation,
-                                  Split::kTest};
-  LargeVector<Split> splits(labels.get_node_count(), Split::kNone);
-  const auto draw_split = [&](uint64_t node, std::string_view id) {
-    if (node < splits.size() && labels.is_labeled(node)) {
-      splits[node] = kSplits[seed ? convert_to_index(hash_keys(*seed, compute_hash(id)), kSplits.size()) : 0];
+  LargeVector<Split> splits(labels.get_row_count(), Split::kNone);
+  scan_node_id_hashes(directory, splits.size(), [&](uint32_t node, uint64_t id_hash) {
+    if (labels.is_labeled(node)) {
+      splits[node] = draw_split(id_hash, seed, kDefaultSplitPercentages);
     }
-  };
-  if (fs::exists(directory / kNodeIdsFileName)) {
-    scan_text_lines(directory / kNodeIdsFileName,
-                    [&](uint64_t line_number, std::string_view id) { draw_split(line_number - 1, id); });
-  } else {
-    for (uint32_t node = 0; node < splits.size(); ++node) {
-      draw_split(node, std::to_string(node));
-    }
-  }
+  });
   return splits;
 }
 
@@ -166,10 +181,11 @@ LargeVector<Split> read_splits(const fs::path& directory, const LabelInput& labe
                 directory.native());
   }
   if (paths[static_cast<size_t>(Split::kValidation)].empty()) {
-    notes.emplace_back(
-        "The input has no valid_index.npy or valid_mask.npy, so there are no validation nodes.");
+    notes.push_back(
+        fmt::format("The input has no valid_index.npy or valid_mask.npy, so there are no validation {}s.",
+                    labels.get_kind().row_noun));
   }
-  LargeVector<Split> splits(labels.get_node_count(), Split::kNone);
+  LargeVector<Split> splits(labels.get_row_count(), Split::kNone);
   for (const Split split : {Split::kTrain, Split::kValidation, Split::kTest}) {
     if (!paths[static_cast<size_t>(split)].empty()) {
       read_split_file(paths, split, labels, split_index, splits);
@@ -205,7 +221,7 @@ LargeVector<uint32_t> read_assignment(const fs::path& path, uint32_t node_count)
       add_part("line", line_number, is_integer ? part : -1);
     });
   }
-  check_row_count(path, row_count, node_count);
+  check_row_count(path, row_count, node_count, "node");
   return parts;
 }
 

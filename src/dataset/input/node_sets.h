@@ -1,6 +1,7 @@
-// The per-node choices that a user may supply: the splits and a partition.
+// The subsets that a user may supply: the splits of the nodes or pairs, and a partition.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -22,8 +23,19 @@ void scan_integers(const NpyReader& reader, const std::function<void(uint64_t, i
 LargeVector<Split> read_splits(const std::filesystem::path& directory, const LabelInput& labels,
                                std::optional<uint32_t> split_index, std::vector<std::string>& notes);
 
-// Draws each labeled node's split with probabilities 60/20/20, from nothing but `seed` and the node's ID: its
-// line of node_ids.txt in `directory`, or else its row in decimal. Without a seed, all are training nodes.
+// Of train, validation and test.
+using SplitPercentages = std::array<uint32_t, 3>;
+constexpr SplitPercentages kDefaultSplitPercentages = {60, 20, 20};
+
+// Calls visit_hash(node, hash) with the hash of each node's ID: its line of node_ids.txt in `directory`, or
+// else its row in decimal.
+void scan_node_id_hashes(const std::filesystem::path& directory, uint32_t node_count,
+                         const std::function<void(uint32_t, uint64_t)>& visit_hash);
+
+// A function of its arguments. Without a seed, the result is Split::kTrain.
+Split draw_split(uint64_t id_hash, std::optional<uint64_t> seed, const SplitPercentages& percentages);
+
+// Draws each labeled node's split from its ID, with kDefaultSplitPercentages.
 LargeVector<Split> draw_splits(const std::filesystem::path& directory, const LabelInput& labels,
                                std::optional<uint64_t> seed);
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "dataset/input/label_copy.h"
+#include "dataset/input/layout_files.h"
 #include "dataset/input/node_sets.h"
 #include "dataset/prepare/auxiliary_file_writer.h"
 #include "dataset/prepare/derived_input.h"
@@ -65,6 +66,9 @@ class Derivation {
     for (const std::string name : {kEdgesFileName, kNodesFileName}) {
       shared_files_[name] = name;
     }
+    for (const RowFileNames& file : list_row_files(manifest_.info)) {
+      shared_files_[file.rows] = file.rows;
+    }
     for (size_t index = 0; index < manifest_.feature_files.size(); ++index) {
       shared_files_.erase(format_feature_hashes_name(index));
       manifest_.auxiliary_files.erase(format_feature_hashes_name(index));
@@ -97,7 +101,9 @@ class Derivation {
     workspace_.get_progress().begin_phase("syncing to disk", 1, 1);
     write_file_atomically(directory_ / kManifestFileName, format_dataset_manifest(manifest_));
     const std::unique_ptr<Dataset> dataset = open_dataset(directory_);
-    report_label_copies(*dataset, staging_.get_scratch_path(), findings_.notes);
+    if (!has_pairs()) {
+      report_label_copies(*dataset, staging_.get_scratch_path(), findings_.notes);
+    }
     staging_.publish_files();
     return {dataset->get_info(), std::move(findings_.notes)};
   }
@@ -182,13 +188,43 @@ class Derivation {
     return splits;
   }
 
+  bool has_pairs() const { return parent_.get_info().pair_count > 0 || has_pair_files(import_directory_); }
+
+  // Leaves these files of the parent out of the new dataset.
+  void omit_files(std::initializer_list<const char*> names) {
+    for (const char* name : names) {
+      shared_files_.erase(name);
+      manifest_.auxiliary_files.erase(name);
+    }
+  }
+
+  // The parent's sample weights belong to its labels.
+  TargetInput replace_node_targets(std::span<const Split> parent_splits, const NodeWriter& writer) {
+    TargetInput targets{read_labels()};
+    targets.splits = choose_splits(targets.labels, parent_splits);
+    targets.split_seed = manifest_.info.split_seed;
+    targets.open_sample_weights(import_directory_);
+    describe_targets(targets, manifest_.info, findings_.notes);
+    if (!targets.sample_weights && options_.import_options.tables.labels_file.empty()) {
+      manifest_.info.has_sample_weights = parent_.get_info().has_sample_weights;
+      return targets;
+    }
+    omit_files({kSampleWeightFile.rows, kSampleWeightFile.blocks});
+    if (targets.sample_weights) {
+      writer.write_sample_weights(*targets.sample_weights, manifest_);
+    } else if (parent_.get_info().has_sample_weights) {
+      findings_.notes.emplace_back(
+          "warning: the sample weights are dropped with the labels that they belong to");
+    }
+    return targets;
+  }
+
   void write_targets(std::span<const Split> parent_splits, const NodeWriter& writer) {
-    const LabelInput labels = read_labels();
-    const LargeVector<Split> splits = choose_splits(labels, parent_splits);
-    describe_targets(labels, splits, manifest_.info, findings_.notes);
-    workspace_.get_progress().begin_phase("writing labels", 0.7, 2 * splits.size());
+    const TargetInput targets = has_pairs() ? make_unlabeled_nodes(parent_splits.size())
+                                            : replace_node_targets(parent_splits, writer);
+    workspace_.get_progress().begin_phase("writing labels", 0.7, 2 * parent_splits.size());
     std::vector<ShardEntry> shard_table = read_shard_table(parent_.get_dataset());
-    writer.write_node_file(labels, splits, /*features=*/nullptr, shard_table);
+    writer.write_node_file(targets, /*features=*/nullptr, shard_table);
     write_shard_table(shard_table, directory_, manifest_);
     shared_files_.erase(kNodesFileName);
     shared_files_.erase(kShardTableFileName);

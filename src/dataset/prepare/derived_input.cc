@@ -135,6 +135,11 @@ void validate_derivation(const PrepareOptions& options) {
 void import_derived_input(const PrepareOptions& options, const ParentDataset& parent,
                           ImportContext& context) {
   TableOptions tables = options.import_options.tables;
+  if (parent.get_info().pair_count > 0 && changes_targets(options)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the targets of {} are node pairs, so labels and splits of nodes do not apply; pass --pairs",
+                parent.get_directory().native());
+  }
   if (!options.added_features_file.empty()) {
     tables.features_file = options.added_features_file;
   }

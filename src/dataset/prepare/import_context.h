@@ -29,7 +29,8 @@ inline ImportContext make_import_context(const PrepareOptions& options,
           .assignment_file = options.assignment_file,
           .uses_legacy_values = options.uses_legacy_values,
           .is_direction_stated = options.is_undirected.has_value(),
-          .ignores_labels = options.import_options.ignores_labels};
+          .ignores_labels = options.import_options.ignores_labels,
+          .is_link_prediction = options.import_options.is_link_prediction};
 }
 
 inline ImportFindings finish_import(const PrepareOptions& options, ImportContext& context) {

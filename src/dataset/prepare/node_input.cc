@@ -1,34 +1,12 @@
 #include "dataset/prepare/node_input.h"
 
 #include <algorithm>
-#include <regex>
 
 #include "dataset/input/label_copy.h"
-#include "dataset/input/node_sets.h"
+#include "dataset/input/layout_files.h"
 
 namespace halograph {
 namespace {
-
-// A drawn split would train on the user's test nodes.
-void check_no_split_is_ignored(const ImportFindings& findings) {
-  if (!findings.possible_split_columns.empty()) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "the input has no recognized split, but column {} may be one; name masks train_mask, "
-                "valid_mask and test_mask, give one column the values train, valid and test, or pass "
-                "--split-column none to get a random split",
-                findings.possible_split_columns[0]);
-  }
-  const std::regex split_name("(^|[^a-z])(train(?!ed)|split|mask)", std::regex::icase);
-  for (const std::string& name : findings.other_names) {
-    if (std::regex_search(name, split_name)) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "the input has no recognized split, but {:?} may be one; name arrays train_index or "
-                  "train_mask (likewise valid and test), select text files with --train-ids or --splits, or "
-                  "pass --split-column none to get a random split",
-                  name);
-    }
-  }
-}
 
 // Features that the user selected, and a table's only one, are used as given.
 void check_no_label_copy(const FeatureInput& features, const LabelInput& labels, ImportFindings& findings) {
@@ -45,61 +23,34 @@ void check_no_label_copy(const FeatureInput& features, const LabelInput& labels,
   findings.notes.push_back("warning: " + cause);
 }
 
-}  // namespace
-
-void add_scaling_note(std::string_view subject, std::span<const ColumnScaling> scalings,
-                      std::span<const std::string> names, std::vector<std::string>& notes) {
-  std::vector<uint32_t> columns;
-  for (const ColumnScaling& scaling : scalings) {
-    for (uint32_t column = scaling.begin; column < scaling.end; ++column) {
-      columns.push_back(column);
-    }
+TargetInput read_node_targets(const std::filesystem::path& directory, uint32_t node_count,
+                              const PrepareOptions& options, ImportFindings& findings) {
+  if (has_pair_files(directory)) {
+    return make_unlabeled_nodes(node_count);
   }
-  if (!columns.empty()) {
-    notes.push_back(
-        fmt::format("The {} {} are badly scaled, so jobs standardize them unless --standardize is off.",
-                    subject, describe_matrix_columns(columns, names)));
-  }
+  return read_targets(directory, node_count, LabelKind(), options, findings,
+                      [&](const LabelInput& labels, std::optional<uint64_t> seed) {
+                        return draw_splits(directory, labels, seed);
+                      });
 }
+
+}  // namespace
 
 NodeInput::NodeInput(const std::filesystem::path& directory, const PrepareOptions& options,
                      ImportFindings& findings)
     : features(directory, findings.feature_names, findings.missing_feature_policy, kNodeFeatures,
                {options.uses_legacy_values, options.derived_missing_features, options.feature_replacements,
                 options.requires_recorded_means}),
-      labels(options.import_options.ignores_labels
-                 ? LabelInput(features.get_row_count(), options.task, options.output_count)
-                 : LabelInput(directory, features.get_row_count(), options.task, options.output_count)) {
-  if (!options.import_options.ignores_labels) {
-    splits = read_splits(directory, labels, options.split_index, findings.notes);
+      targets(read_node_targets(directory, features.get_row_count(), options, findings)) {
+  if (targets.labels.has_labels()) {
+    check_no_label_copy(features, targets.labels, findings);
   }
-  if (!labels.has_labels()) {
-    splits.assign(features.get_row_count(), Split::kNone);
-    findings.notes.emplace_back(
-        "The input has no labels, so the dataset serves `plan` and `predict`, but not training.");
-    return;
-  }
-  check_no_label_copy(features, labels, findings);
-  if (!splits.empty()) {
-    return;
-  }
-  if (options.import_options.tables.split_column != "none") {
-    check_no_split_is_ignored(findings);
-  }
-  if (options.draws_split) {
-    split_seed = options.seed;
-    findings.notes.push_back(
-        fmt::format("The input has no split, so the labeled nodes were split about 60/20/20 "
-                    "into train, validation and test by their IDs, with seed {}.",
-                    options.seed));
-  }
-  splits = draw_splits(directory, labels, split_seed);
 }
 
 DatasetInfo NodeInput::describe_nodes(std::vector<std::string>& notes) const {
-  DatasetInfo info{.node_count = features.get_row_count(), .split_seed = split_seed};
+  DatasetInfo info{.node_count = features.get_row_count()};
   append_feature_columns(features, info, notes);
-  describe_targets(labels, splits, info, notes);
+  describe_targets(targets, info, notes);
   return info;
 }
 
@@ -128,18 +79,6 @@ void append_feature_columns(const FeatureInput& features, DatasetInfo& info,
                 info.feature_count, info.standardization.features.size(), kMaxFeatureCount, kMaxScalingCount);
   }
   add_scaling_note("features", scalings, features.get_names(), notes);
-}
-
-void describe_targets(const LabelInput& labels, std::span<const Split> splits, DatasetInfo& info,
-                      std::vector<std::string>& notes) {
-  info.task = labels.get_task();
-  info.output_count = labels.get_output_count();
-  info.label_names = labels.get_label_names();
-  info.train_count = std::ranges::count(splits, Split::kTrain);
-  info.validation_count = std::ranges::count(splits, Split::kValidation);
-  info.test_count = std::ranges::count(splits, Split::kTest);
-  info.standardization.targets = labels.compute_scalings(splits);
-  add_scaling_note("targets", info.standardization.targets, info.label_names, notes);
 }
 
 std::string describe_label_copies(std::span<const uint32_t> columns, std::span<const std::string> names) {

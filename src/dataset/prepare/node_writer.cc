@@ -37,20 +37,21 @@ std::vector<uint64_t> NodeWriter::write_records(const std::string& file_name, ui
   return hashes;
 }
 
-void NodeWriter::write_node_file(const LabelInput& labels, std::span<const Split> splits,
-                                 const FeatureInput* features, std::span<ShardEntry> shard_table) const {
+void NodeWriter::write_node_file(const TargetInput& targets, const FeatureInput* features,
+                                 std::span<ShardEntry> shard_table) const {
+  const LabelInput& labels = targets.labels;
   const uint64_t target_word_count =
       get_target_word_count({.task = labels.get_task(), .output_count = labels.get_output_count()});
   const uint64_t feature_count = features != nullptr ? features->get_column_count() : 0;
   const auto add_records = [&](uint64_t first_row, uint64_t row_count, const AddRecord& add_record) {
     const std::vector<float> values =
         features != nullptr ? features->read_rows(first_row, row_count) : std::vector<float>();
-    const std::vector<uint32_t> targets = labels.read_target_words(first_row, row_count);
+    const std::vector<uint32_t> target_words = labels.read_target_words(first_row, row_count);
     for (uint64_t row = 0; row < row_count; ++row) {
       uint32_t* record = add_record(first_row + row);
       *record++ = first_row + row;
-      *record++ = static_cast<uint32_t>(splits[first_row + row]);
-      record = std::copy_n(&targets[row * target_word_count], target_word_count, record);
+      *record++ = static_cast<uint32_t>(targets.splits[first_row + row]);
+      record = std::copy_n(&target_words[row * target_word_count], target_word_count, record);
       if (features != nullptr) {
         std::memcpy(record, &values[row * feature_count], feature_count * sizeof(float));
       }
@@ -76,6 +77,19 @@ void NodeWriter::add_feature_file(const FeatureInput& features, DatasetManifest&
   const std::vector<uint64_t> hashes =
       write_records(format_feature_file_name(index), feature_count, add_records);
   register_feature_file({.feature_count = feature_count}, view_bytes(hashes), directory_, manifest);
+}
+
+void NodeWriter::write_sample_weights(const SampleWeightInput& weights, DatasetManifest& manifest) const {
+  const auto add_records = [&](uint64_t row, uint64_t row_count, const AddRecord& add_record) {
+    for (const float weight : weights.read_rows(row, row_count)) {
+      std::memcpy(add_record(row++), &weight, sizeof(weight));
+    }
+  };
+  std::vector<RowBlock> blocks;
+  for (const uint64_t hash : write_records(kSampleWeightFile.rows, /*word_count=*/1, add_records)) {
+    blocks.push_back({shard_offsets_[blocks.size() + 1] - shard_offsets_[blocks.size()], hash});
+  }
+  AuxiliaryFileWriter(directory_, kSampleWeightFile.blocks, manifest).finish_file(view_bytes(blocks));
 }
 
 void register_feature_file(const FeatureFile& file, ByteView block_hashes,

@@ -10,7 +10,7 @@
 #include "dataset/external/workspace.h"
 #include "dataset/format.h"
 #include "dataset/input/feature_input.h"
-#include "dataset/input/label_input.h"
+#include "dataset/prepare/target_input.h"
 
 namespace halograph {
 
@@ -26,11 +26,13 @@ class NodeWriter {
         workspace_(workspace) {}
 
   // Writes nodes.bin, with `features` unless that is null, and fills the node members of `shard_table`.
-  void write_node_file(const LabelInput& labels, std::span<const Split> splits, const FeatureInput* features,
+  void write_node_file(const TargetInput& targets, const FeatureInput* features,
                        std::span<ShardEntry> shard_table) const;
 
   // Writes the next file of manifest.feature_files.
   void add_feature_file(const FeatureInput& features, DatasetManifest& manifest) const;
+
+  void write_sample_weights(const SampleWeightInput& weights, DatasetManifest& manifest) const;
 
  private:
   // Returns the record of an input row, for the caller to fill before the next call.

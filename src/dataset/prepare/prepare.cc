@@ -5,6 +5,7 @@
 
 #include "dataset/byte_source.h"
 #include "dataset/import/unused_input.h"
+#include "dataset/input/layout_files.h"
 #include "dataset/input/node_sets.h"
 #include "dataset/input/text_lines.h"
 #include "dataset/partition/stored_maps.h"
@@ -13,6 +14,7 @@
 #include "dataset/prepare/import_context.h"
 #include "dataset/prepare/node_input.h"
 #include "dataset/prepare/node_writer.h"
+#include "dataset/prepare/pair_writer.h"
 #include "dataset/prepare/shard_writer.h"
 #include "dataset/staging_directory.h"
 
@@ -102,18 +104,21 @@ void write_nodes(const PrepareOptions& options, const NodeInput& nodes, const No
   const DatasetInfo& info = manifest.info;
   const bool has_feature_file =
       info.node_count * info.feature_count * sizeof(float) >= options.min_feature_file_bytes;
-  writer.write_node_file(nodes.labels, nodes.splits, has_feature_file ? nullptr : &nodes.features,
-                         shard_table);
+  writer.write_node_file(nodes.targets, has_feature_file ? nullptr : &nodes.features, shard_table);
   if (has_feature_file) {
     writer.add_feature_file(nodes.features, manifest);
+  }
+  if (nodes.targets.sample_weights) {
+    writer.write_sample_weights(*nodes.targets.sample_weights, manifest);
   }
 }
 
 // Writes the shards, the shard table and the shard graph, and completes `manifest` with the facts of the
-// edges.
-void write_shards(const PrepareOptions& options, const NodeInput& nodes, const EdgeInput& edges,
-                  const FeatureInput* edge_features, const fs::path& directory, DatasetManifest& manifest,
-                  Workspace& workspace) {
+// edges. Returns the global ID of each input node.
+LargeVector<GlobalNodeId> write_shards(const PrepareOptions& options, const NodeInput& nodes,
+                                       const EdgeInput& edges, const FeatureInput* edge_features,
+                                       const fs::path& directory, DatasetManifest& manifest,
+                                       Workspace& workspace) {
   DatasetInfo& info = manifest.info;
   ProgressMeter& progress = workspace.get_progress();
   LargeVector<uint32_t> assignment;
@@ -149,6 +154,7 @@ void write_shards(const PrepareOptions& options, const NodeInput& nodes, const E
   sharding.shard_graph.graph.node_weights = compute_shard_loads(shard_table);
   sharding.shard_graph.halo_sample = std::move(written.halo_sample);
   write_partition_files(shard_table, sharding.shard_graph, directory, manifest, workspace);
+  return std::move(sharding.global_ids);
 }
 
 void add_edge_notes(const PrepareOptions& options, uint64_t input_edge_count, PrepareResult& result) {
@@ -201,7 +207,8 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   const EdgeInput edges(input_directory, node_count, options.allows_negative_weights);
   Workspace workspace(
       staging.get_scratch_path(), get_thread_count(options), options.memory_limit_bytes,
-      compute_reserved_bytes(edges, NpyReader(input_directory / kNodeFeatures.file_name).get_column_count()),
+      compute_reserved_bytes(edges, NpyReader(input_directory / kNodeFeatures.file_name).get_column_count()) +
+          compute_pair_memory_bytes(input_directory, options),
       options.report_progress);
 
   ImportFindings findings = input.findings;
@@ -219,8 +226,13 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   const std::optional<FeatureInput> edge_features =
       open_edge_features(input_directory, edges, options, findings, manifest.info);
   copy_node_ids(input_directory, staging.get_path(), manifest);
-  write_shards(options, nodes, edges, edge_features ? &*edge_features : nullptr, staging.get_path(), manifest,
-               workspace);
+  std::optional<PairInput> pairs;
+  if (has_pair_files(input_directory)) {
+    pairs.emplace(input_directory, node_count, options, findings, workspace);
+  }
+  const LargeVector<GlobalNodeId> global_ids =
+      write_shards(options, nodes, edges, edge_features ? &*edge_features : nullptr, staging.get_path(),
+                   manifest, workspace);
   DatasetInfo& info = manifest.info;
   info.has_legacy_values = options.uses_legacy_values;
   info.has_corrected_features = (findings.has_generated_features && !options.uses_legacy_values &&
@@ -235,17 +247,25 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   }
   info.derived_missing_features = options.derived_missing_features;
   info.matrix_first_id = findings.matrix_first_id;
-  PrepareResult result{.notes = std::move(findings.notes)};
   nodes.features.record_replacements(/*first_column=*/0, info.feature_replacements);
-  nodes.features.report_missing_values(result.notes);
+  nodes.features.report_missing_values(findings.notes);
   if (edge_features) {
     edge_features->record_replacements(/*first_column=*/0, info.edge_feature_replacements);
-    edge_features->report_missing_values(result.notes);
+    edge_features->report_missing_values(findings.notes);
+  }
+  const auto write_manifest = [&] {
+    write_file_atomically(staging.get_path() / kManifestFileName, format_dataset_manifest(manifest));
+    return open_dataset(staging.get_path());
+  };
+  if (pairs) {
+    workspace.get_progress().begin_phase("writing pairs", 0.99, 4 * pairs->endpoints.get_edge_count());
+    const bool is_aligned = edge_features && pairs->matches_edges(edges, workspace);
+    write_pairs(*pairs, {*write_manifest(), global_ids, is_aligned ? &*edge_features : nullptr}, options,
+                staging.get_path(), manifest, findings, workspace);
   }
 
   workspace.get_progress().begin_phase("syncing to disk", 1, 1);
-  write_file_atomically(staging.get_path() / kManifestFileName, format_dataset_manifest(manifest));
-  result.info = open_dataset(staging.get_path())->get_info();
+  PrepareResult result{write_manifest()->get_info(), std::move(findings.notes)};
   staging.publish_files();
   add_edge_notes(options, edges.get_edge_count(), result);
   return result;

@@ -25,6 +25,8 @@ struct PrepareOptions {
   std::optional<Task> task;
   // If not 0, the dataset has exactly this many outputs, as a model trained elsewhere needs. Requires `task`.
   uint32_t output_count = 0;
+  // Whether the pairs get features, as a trained model needs. If absent, they do if all of them have any.
+  std::optional<bool> has_pair_features;
   // Sparse features get at least this many columns, although the highest indices may not occur.
   uint32_t min_sparse_feature_count = 0;
   // The names of this many last features are not recorded, as a model has none for them.
@@ -64,6 +66,8 @@ struct PrepareOptions {
   // Only for a derived dataset: columns that follow the input's features, and whether to draw a new split.
   std::filesystem::path added_features_file;
   bool redraws_split = false;
+  // A derived dataset that is deleted after one job gets hard links to the input's files instead of copies.
+  bool is_temporary = false;
   uint64_t memory_limit_bytes = uint64_t{4} << 30;
   // Features of at least this size are stored outside nodes.bin. Only tests change it.
   uint64_t min_feature_file_bytes = uint64_t{4} << 30;

@@ -20,6 +20,21 @@ class StoredGraph:
     labels: NDArray[Any]
     splits: NDArray[Any]
     edge_features: NDArray[Any]
+    # The input row of each global ID.
+    input_rows: NDArray[Any]
+    sample_weights: NDArray[Any] | None
+
+
+@dataclass
+class StoredPairs:
+    """Nodes are input rows, and the per-pair arrays are in input order."""
+
+    graph: StoredGraph
+    index: NDArray[Any]
+    labels: NDArray[Any]
+    splits: NDArray[Any]
+    features: NDArray[Any] | None
+    sample_weights: NDArray[Any] | None
 
 
 def read_dataset(directory: Path) -> StoredGraph:
@@ -51,4 +66,31 @@ def read_dataset(directory: Path) -> StoredGraph:
         targets[:, 0].view("<i4") if manifest["task"] == "multiclass" else targets.view("<f4"),
         nodes[:, 1],
         edge_features.view("<f4").reshape(len(sources), edge_feature_count),
+        input_rows,
+        np.fromfile(directory / "sample_weights.bin", "<f4")[np.argsort(input_rows)]
+        if manifest.get("has_sample_weights") and "pair_count" not in manifest
+        else None,
+    )
+
+
+def read_pairs(directory: Path) -> StoredPairs:
+    graph = read_dataset(directory)
+    manifest = graph.manifest
+
+    def read_rows(name: str, dtype: str) -> NDArray[Any]:
+        return np.fromfile(directory / name, dtype).reshape(manifest["pair_count"], -1)
+
+    pairs = read_rows("pairs.bin", "<u4")
+    np.testing.assert_array_equal(np.lexsort(pairs[:, [2, 0, 1]].T), np.arange(len(pairs)))
+    order = np.argsort(pairs[:, 2])
+    pairs = pairs[order]
+    np.testing.assert_array_equal(pairs[:, 2], np.arange(len(pairs)))
+    np.testing.assert_array_equal(graph.input_rows[pairs[:, :2]], read_rows("pair_nodes.bin", "<u4"))
+    return StoredPairs(
+        graph,
+        graph.input_rows[pairs[:, :2]].T,
+        pairs[:, 4].view("<i4") if manifest["task"] == "multiclass" else pairs[:, 4:].view("<f4"),
+        pairs[:, 3] >> 24,
+        read_rows("pair_features.bin", "<f4")[order] if manifest["pair_feature_count"] else None,
+        read_rows("sample_weights.bin", "<f4")[order, 0] if manifest.get("has_sample_weights") else None,
     )

@@ -1,0 +1,27 @@
+// The file names of the NumPy layout.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+namespace halograph {
+
+constexpr const char* kPairIndexInputName = "edge_label_index.npy";
+constexpr const char* kPairLabelsInputName = "edge_labels.npy";
+
+// Whether `name` is that of a file of the NumPy layout.
+bool is_layout_name(const std::string& name);
+
+// Whether that file describes what to predict, as opposed to the graph.
+bool is_target_file_name(const std::string& name);
+
+// Whether the targets in `directory` belong to node pairs.
+bool has_pair_files(const std::filesystem::path& directory);
+
+// Creates a symbolic link in `output_directory` for each file of the NumPy layout in `directory`.
+void link_layout_files(const std::filesystem::path& directory, const std::filesystem::path& output_directory);
+
+// Removes the files of `directory` that have an is_target_file_name.
+void remove_target_files(const std::filesystem::path& directory);
+
+}  // namespace halograph

@@ -1,0 +1,110 @@
+#include "dataset/prepare/target_input.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <regex>
+
+#include "dataset/input/feature_input.h"
+
+namespace halograph {
+namespace {
+
+// A drawn split would train on the user's test nodes.
+void check_no_split_is_ignored(const ImportFindings& findings) {
+  if (!findings.possible_split_columns.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the input has no recognized split, but column {} may be one; name masks train_mask, "
+                "valid_mask and test_mask, give one column the values train, valid and test, or pass "
+                "--split-column none to get a random split",
+                findings.possible_split_columns[0]);
+  }
+  const std::regex split_name("(^|[^a-z])(train(?!ed)|split|mask)", std::regex::icase);
+  for (const std::string& name : findings.other_names) {
+    if (std::regex_search(name, split_name)) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "the input has no recognized split, but {:?} may be one; name arrays train_index or "
+                  "train_mask (likewise valid and test), select text files with --train-ids or --splits, or "
+                  "pass --split-column none to get a random split",
+                  name);
+    }
+  }
+}
+
+}  // namespace
+
+void TargetInput::open_sample_weights(const std::filesystem::path& directory) {
+  if (std::filesystem::exists(directory / kSampleWeightsInputName)) {
+    sample_weights.emplace(directory, labels, splits);
+  }
+}
+
+TargetInput read_targets(const std::filesystem::path& directory, uint64_t row_count, const LabelKind& kind,
+                         const PrepareOptions& options, ImportFindings& findings,
+                         const DrawSplits& draw_row_splits) {
+  const ImportOptions& import_options = options.import_options;
+  const std::optional<Task> task = import_options.is_link_prediction ? Task::kMultilabel : options.task;
+  const uint32_t output_count = import_options.is_link_prediction ? 1 : options.output_count;
+  TargetInput targets{import_options.ignores_labels
+                          ? LabelInput(row_count, task, output_count, kind)
+                          : LabelInput(directory, row_count, task, output_count, kind)};
+  if (!import_options.ignores_labels) {
+    targets.splits = read_splits(directory, targets.labels, options.split_index, findings.notes);
+  }
+  if (!targets.labels.has_labels()) {
+    targets.splits.assign(row_count, Split::kNone);
+    findings.notes.emplace_back(
+        "The input has no labels, so the dataset serves `plan` and `predict`, but not training.");
+    return targets;
+  }
+  if (targets.splits.empty()) {
+    if (import_options.tables.split_column != "none") {
+      check_no_split_is_ignored(findings);
+    }
+    if (options.draws_split) {
+      targets.split_seed = options.seed;
+      findings.notes.push_back(
+          fmt::format("The input has no split, so the labeled {}s were split about {} "
+                      "into train, validation and test by their IDs, with seed {}.",
+                      kind.row_noun, fmt::join(get_split_percentages(options), "/"), options.seed));
+    }
+    targets.splits = draw_row_splits(targets.labels, targets.split_seed);
+  }
+  targets.open_sample_weights(directory);
+  return targets;
+}
+
+TargetInput make_unlabeled_nodes(uint32_t node_count) {
+  return {LabelInput(node_count, Task::kMulticlass, /*output_count=*/1),
+          LargeVector<Split>(node_count, Split::kNone)};
+}
+
+void describe_targets(const TargetInput& targets, DatasetInfo& info, std::vector<std::string>& notes) {
+  info.task = targets.labels.get_task();
+  info.output_count = targets.labels.get_output_count();
+  info.label_names = targets.labels.get_label_names();
+  info.train_count = std::ranges::count(targets.splits, Split::kTrain);
+  info.validation_count = std::ranges::count(targets.splits, Split::kValidation);
+  info.test_count = std::ranges::count(targets.splits, Split::kTest);
+  info.split_seed = targets.split_seed;
+  info.has_sample_weights = targets.sample_weights.has_value();
+  info.standardization.targets = targets.labels.compute_scalings(targets.splits);
+  add_scaling_note("targets", info.standardization.targets, info.label_names, notes);
+}
+
+void add_scaling_note(std::string_view subject, std::span<const ColumnScaling> scalings,
+                      std::span<const std::string> names, std::vector<std::string>& notes) {
+  std::vector<uint32_t> columns;
+  for (const ColumnScaling& scaling : scalings) {
+    for (uint32_t column = scaling.begin; column < scaling.end; ++column) {
+      columns.push_back(column);
+    }
+  }
+  if (!columns.empty()) {
+    notes.push_back(
+        fmt::format("The {} {} are badly scaled, so jobs standardize them unless --standardize is off.",
+                    subject, describe_matrix_columns(columns, names)));
+  }
+}
+
+}  // namespace halograph
