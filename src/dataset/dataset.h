@@ -19,6 +19,7 @@
 #include "common/task.h"
 #include "dataset/feature_names.h"
 #include "dataset/missing_values.h"
+#include "dataset/vocabulary.h"
 
 namespace halograph {
 
@@ -73,6 +74,7 @@ struct DatasetInfo {
   std::map<uint32_t, std::string> derived_missing_features;
   ReplacementRecord feature_replacements;
   ReplacementRecord edge_feature_replacements;
+  Vocabularies vocabularies;
   // The ID of the first row, 0 or 1, if the edges were a Matrix Market file.
   std::optional<int64_t> matrix_first_id;
   // Shard s holds the GlobalNodeIds in [shard_offsets[s], shard_offsets[s + 1]).

@@ -21,6 +21,8 @@ void from_json(const nlohmann::json& object, FeatureNameHashes& hashes) {
             object.value("unnamed_count", 0U)};
 }
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vocabulary, column, categories)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vocabularies, nodes, edges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FeatureFile, skipped_word_count, feature_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuxiliaryFile, byte_count, block_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInfo, node_count, edge_count, feature_count, output_count,
@@ -54,6 +56,7 @@ constexpr const char* kMatrixFirstIdKey = "matrix_first_id";
 constexpr const char* kMissingFeaturesKey = "missing_features";
 constexpr const char* kFeatureReplacementsKey = "feature_replacements";
 constexpr const char* kEdgeFeatureReplacementsKey = "edge_feature_replacements";
+constexpr const char* kVocabulariesKey = "vocabularies";
 
 std::string compute_manifest_checksum(nlohmann::json object) {
   for (const char* key : {"checksum", kFeatureNameHashesKey, kEdgeFeatureNameHashesKey, kSplitSeedKey}) {
@@ -209,6 +212,9 @@ void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object
       {kFeatureReplacementsKey, info.feature_replacements},
       {kEdgeFeatureReplacementsKey, info.edge_feature_replacements},
       {kDerivedMissingFeaturesKey, info.derived_missing_features}};
+  if (!info.vocabularies.is_empty()) {
+    object[kFeatureNameHashesKey][kPreparationKey][kVocabulariesKey] = info.vocabularies;
+  }
   if (info.matrix_first_id) {
     object[kFeatureNameHashesKey][kPreparationKey][kMatrixFirstIdKey] = *info.matrix_first_id;
   }
@@ -264,6 +270,7 @@ void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info)
   info.missing_features = preparation.value(kMissingFeaturesKey, "");
   info.feature_replacements = preparation.value(kFeatureReplacementsKey, ReplacementRecord());
   info.edge_feature_replacements = preparation.value(kEdgeFeatureReplacementsKey, ReplacementRecord());
+  info.vocabularies = preparation.value(kVocabulariesKey, Vocabularies());
   if (preparation.contains(kMatrixFirstIdKey)) {
     info.matrix_first_id = preparation.at(kMatrixFirstIdKey) == 0 ? 0 : 1;
   }

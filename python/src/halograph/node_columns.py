@@ -42,6 +42,8 @@ FEATURE_REMEDY = "convert it, leave it out with ignore_columns, or select the fe
 class NodeColumns:
     id_name: str
     feature_names: list[str]
+    # Among feature_names.
+    categorical_names: list[str]
     label_names: list[str]
     # The header under which `prepare` recognizes each column of splits.
     split_headers: dict[str, str]
@@ -91,14 +93,17 @@ class NodeColumns:
                 raise InputError(
                     f"{table.parts[0].name}: column {name!r} holds {width} splits per node, expected one"
                 )
-        table.check_number_columns(self.feature_names, FEATURE_REMEDY)
+        table.check_single_values(self.categorical_names)
+        table.check_number_columns(
+            [name for name in self.feature_names if name not in self.categorical_names], FEATURE_REMEDY
+        )
         key_header = ["id", *labels, *self.split_headers.values()]
         header = key_header + [
             join_lines(flat) for name in self.feature_names for flat in table.get_flat_names(name)
         ]
         column_count = len(table.column_names)
         feature_indices = range(column_count - len(self.feature_names), column_count)
-        table.write_table(path, header, [self.id_name], feature_indices)
+        table.write_table(path, header, [self.id_name], feature_indices, self.categorical_names)
         # Masks are recognized by their names.
         split_columns = {(): "none", ("split",): len(key_header)}
         return {
@@ -240,8 +245,9 @@ def select_columns(
             headers |= {name: f"{split}_mask" for split, name in selection.items()}
         elif selection is not None:
             items = [selection] if isinstance(selection, str | int) else list(selection)
+            prefix = "nodes:" if flag == "categorical_columns" else ""
             flags[flag] = [
-                names.index(item) + 1 if item in names else item for item in map(str, items)
+                f"{prefix}{names.index(item) + 1 if item in names else item}" for item in map(str, items)
             ] or "none"
     path = directory / "sample"
     write_sample(parts, headers, path)
@@ -277,7 +283,9 @@ def select_columns(
         return select_without_columns(other_names)
     # A directory such as bucket=3 describes the storage, so its key is a feature only if it is selected.
     partition_keys = [
-        name for name in get_names("features") if any(name in item.partition_values for item in parts)
+        name
+        for name in get_names("features")
+        if name not in get_names("categorical") and any(name in item.partition_values for item in parts)
     ]
     if partition_keys and selections.get("feature_columns") is None:
         if not quiet:
@@ -317,6 +325,7 @@ def select_columns(
     return NodeColumns(
         id_name,
         get_names("features"),
+        get_names("categorical"),
         get_names("labels"),
         split_headers,
         result["possible_split_columns"],

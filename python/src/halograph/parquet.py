@@ -36,6 +36,7 @@ def prepare_parquet(
     edge_feature_columns: Columns = (),
     id_column: str | None = None,
     feature_columns: Columns | None = None,
+    categorical_columns: Columns = (),
     label_columns: Columns | None = None,
     ignore_columns: Columns | None = None,
     split_column: str | MaskColumns | None = None,
@@ -46,11 +47,12 @@ def prepare_parquet(
 
     The columns of `nodes` get their roles as those of a text table do. IDs and labels are numbers or strings,
     and a feature or label column may hold lists of one length. `split_column` names a column of "train",
-    "valid", "test" or null, or maps these names to bool columns.
+    "valid", "test" or null, or maps these names to bool columns. `categorical_columns` of either table become
+    one-hot features; the prefix "nodes:" or "edges:" selects one table.
     """
     from .node_columns import select_columns
     from .parquet_table import ParquetTable, translate_locations
-    from .table_parts import check_no_ambiguous_null, open_parts
+    from .table_parts import check_no_ambiguous_null, find_column_types, open_parts
 
     selections = {
         "id_column": id_column,
@@ -62,18 +64,31 @@ def prepare_parquet(
     if nodes is None and (feature_columns or label_columns or split_column):
         raise UsageError("feature_columns, label_columns and split_column need a table of nodes")
     edge_columns = [source_column, destination_column, *([weight_column] if weight_column else [])]
-    edge_features = (
-        [edge_feature_columns] if isinstance(edge_feature_columns, str) else list(edge_feature_columns)
-    )
+    edge_features = list_columns(edge_feature_columns)
+    selectors = list_columns(categorical_columns)
+    if options.get("categories_from") and not selectors:
+        raise UsageError("categories_from needs the categorical_columns of the training input")
     checks_parts = not options.get("skip_part_checks")
-    used_names = [*edge_columns, *edge_features]
-    edge_table = ParquetTable(open_parts(edges, "edges", checks_parts, used_names), used_names)
-    edge_table.check_single_values(edge_columns)
+    edge_selectors = {selector: selector.removeprefix("edges:") for selector in selectors}
+    edge_parts = open_parts(
+        edges, "edges", checks_parts, [*edge_columns, *edge_features, *edge_selectors.values()]
+    )
+    edge_categories = [name for name in find_column_types(edge_parts) if name in edge_selectors.values()]
+    for selector, name in edge_selectors.items():
+        if name in edge_columns[:2] or (name not in edge_categories and (nodes is None or name != selector)):
+            raise InputError(
+                f"categorical_columns: {name!r} is an endpoint or no column of {edge_parts[0].name}"
+            )
+    edge_features += [name for name in edge_categories if name not in edge_features]
+    edge_table = ParquetTable(edge_parts, [*edge_columns, *edge_features])
+    edge_table.check_single_values([*edge_columns, *edge_categories])
     if not options.get("text_ids"):
         check_no_ambiguous_null(
             edge_table.parts, edge_columns, "remove it, or pass text_ids=True for the text"
         )
-    edge_table.check_number_columns(edge_table.column_names[2:])
+    edge_table.check_number_columns(
+        [*edge_columns[2:], *(name for name in edge_features if name not in edge_categories)]
+    )
     if not quiet and (unused_names := edge_table.list_unused_names()):
         print(
             f"{edge_table.parts[0].name}: unused columns: {', '.join(map(repr, unused_names))}",
@@ -87,6 +102,9 @@ def prepare_parquet(
         "destination_column": 2,
         "weight_column": 3 if weight_column else "none",
         "edge_feature_columns": f"{len(edge_columns) + 1}-{len(header)}" if edge_features else None,
+        "categorical_columns": [
+            f"edges:{position}" for position in edge_table.list_positions(edge_categories)
+        ],
         "missing_features": options.get("missing_features") or "mean",
     }
     with make_conversion_directory(output_directory, options) as directory:
@@ -94,10 +112,18 @@ def prepare_parquet(
         tables = {flags["edges"]: edge_table}
         if nodes is not None:
             parts = open_parts(nodes, "nodes", checks_parts)
+            selections["categorical_columns"] = [
+                selector.removeprefix("nodes:")
+                for selector, name in edge_selectors.items()
+                if name not in edge_categories or selector in find_column_types(parts)
+            ]
             columns = select_columns(parts, selections, directory, quiet)
             columns.check_defaults(parts, {**options, **selections})
             node_table = tables[directory / "nodes.columns"] = columns.open_table(parts)
             flags |= columns.write_table(node_table, directory / "nodes.columns")
+            flags["categorical_columns"] += [
+                f"nodes:{position}" for position in node_table.list_positions(columns.categorical_names)
+            ]
             if columns.feature_names and options.get("features"):
                 raise UsageError(f"features={options['features']!r} does not apply to these tables")
             if columns.feature_names and any(str(value).endswith(".npy") for value in options.values()):
@@ -105,9 +131,13 @@ def prepare_parquet(
             flags["refuse_label_copies"] = options.get("refuse_label_copies", feature_columns is None)
             flags["text_ids"] |= node_table.has_text(columns.id_name)
         feature_indices = range(len(edge_columns), len(edge_columns) + len(edge_features))
-        edge_table.write_table(flags["edges"], header, edge_columns[:2], feature_indices)
+        edge_table.write_table(flags["edges"], header, edge_columns[:2], feature_indices, edge_categories)
         with translate_input_errors(lambda message: translate_locations(message, tables)):
             return prepare_files(directory, output_directory, quiet=quiet, **merge_options(flags, options))
+
+
+def list_columns(columns: Columns | None) -> list[str]:
+    return [columns] if isinstance(columns, str) else [] if columns is None else list(columns)
 
 
 def merge_options(flags: Mapping[str, object], options: Mapping[str, object]) -> dict[str, object]:

@@ -61,7 +61,7 @@ class ParquetTable:
                 f"them; {remedy}"
             )
             if is_text_type(element_type):
-                message += "; strings are never read as numbers"
+                message += "; strings are never read as numbers, but categorical_columns encodes them"
             elif pa.types.is_struct(element_type):
                 message += "; vector_to_array converts a vector of Spark"
             raise InputError(message)
@@ -87,6 +87,12 @@ class ParquetTable:
             return [f"{name}[{index}]" for index in range(self._list_widths[name])]
         return [name]
 
+    def list_positions(self, names: Sequence[str]) -> list[int]:
+        """Returns the last position, from 1, that each of `names` has among the flat columns."""
+        ends = itertools.accumulate(self._list_widths.get(name, 1) for name in self.column_names)
+        positions = dict(zip(self.column_names, ends, strict=True))
+        return [positions[name] for name in names]
+
     def describe_row(self, row: int) -> str:
         """Returns the file of a row of the table, and the row's index in that file, from 0."""
         index = int(np.searchsorted(np.cumsum(self.row_counts), row, side="right"))
@@ -98,11 +104,23 @@ class ParquetTable:
         header: Sequence[str],
         id_names: Sequence[str],
         feature_indices: Collection[int] = (),
+        categorical_names: Collection[str] = (),
     ) -> None:
         """Writes a column file. The columns `id_names` must have a value in every row.
 
-        `feature_indices` are indices in `column_names`.
+        `feature_indices` are indices in `column_names`. Of those columns, all but `categorical_names`
+        become float32.
         """
+
+        def convert_column(index: int, column: Any, first_row: int) -> Any:
+            name = self.column_names[index]
+            values = self._flatten_column(name, column)
+            if index in feature_indices and name not in categorical_names:
+                return convert_to_float32(values)
+            if index in feature_indices and is_text_type(values.type):
+                values = pc.utf8_trim(values.cast(pa.string()), " \t")  # As in a text table.
+            return self._convert_keys(name, values, first_row, name in id_names)
+
         # Both Arrow's decoding and the writes release the interpreter's lock, so they overlap.
         with (
             translate_read_errors(self.parts[0].name, pa.ArrowException),
@@ -111,14 +129,7 @@ class ParquetTable:
         ):
             pending_write = executor.submit(file.writelines, [encode_header(header)])
             for first_row, columns in self._read_batches(id_names):
-                chunks = [
-                    convert_to_float32(self._flatten_column(name, column))
-                    if index in feature_indices
-                    else self._convert_keys(
-                        name, self._flatten_column(name, column), first_row, name in id_names
-                    )
-                    for index, (name, column) in enumerate(zip(self.column_names, columns, strict=True))
-                ]
+                chunks = [convert_column(index, column, first_row) for index, column in enumerate(columns)]
                 buffers = encode_block(len(columns[0]), chunks)
                 pending_write.result()
                 pending_write = executor.submit(file.writelines, buffers)

@@ -47,6 +47,10 @@ void add_column_flags(CLI::App& command, TableOptions& options) {
                   "Features in the edge list")
       ->type_name("COLUMNS")
       ->group(group);
+  add_list_option(command, "--categorical-columns", options.categorical_columns,
+                  "Features to one-hot encode, such as district,edges:highway")
+      ->type_name("COLUMNS")
+      ->group(group);
   add_list_option(command, "--label-columns", options.label_columns, "One column, or one per label or target")
       ->type_name("COLUMNS")
       ->group(group);

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "cli/arguments/import_flags.h"
+#include "cli/export/model_input.h"
 #include "cli/interruption.h"
 #include "cli/notice.h"
 #include "common/error.h"
@@ -55,6 +56,15 @@ void add_prepare_flags(CLI::App& command, PrepareOptions& options) {
       ->group(group);
   command
       .add_option("--split-index", options.split_index, "Selects from masks that hold several splits, from 0")
+      ->group(group);
+  command
+      .add_option_function<std::string>(
+          "--categories-from",
+          [&options](const std::string& location) {
+            options.known_vocabularies = read_recorded_vocabularies(location);
+          },
+          "Encode categorical columns as for this RUN_DIR, weights file or dataset")
+      ->type_name("PATH")
       ->group(group);
   add_import_flags(command, options.import_options);
 }

@@ -17,6 +17,9 @@ void print_columns(const TableOptions& options) {
   ImportContext context{.pool = pool};
   const NodeTables tables = open_node_tables(options, context);
   const NodeTable& nodes = tables.tables.at(0);
+  std::vector<std::string> selectors = options.categorical_columns;
+  remove_matched_selectors(nodes.table, nodes.vocabularies, selectors);
+  refuse_unmatched_selectors(selectors);
   nlohmann::json roles = nlohmann::json::object();
   const auto add_role = [&](const char* role, std::span<const size_t> columns) {
     for (const size_t column : columns) {
@@ -25,6 +28,9 @@ void print_columns(const TableOptions& options) {
   };
   add_role("id", nodes.get_id_columns());
   add_role("features", nodes.feature_columns);
+  for (const auto& [column, vocabulary] : nodes.vocabularies) {
+    add_role("categorical", {&column, 1});
+  }
   add_role("labels", nodes.label_columns);
   add_role("ignored", nodes.ignored_columns);
   for (const auto& [column, split] : nodes.split_columns) {

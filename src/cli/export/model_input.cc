@@ -60,6 +60,33 @@ void compare_replacements(std::string_view subject, const ReplacementRecord& tra
   }
 }
 
+// Features that the user has encoded already have no vocabulary, and are compared by their names.
+void compare_vocabularies(std::span<const Vocabulary> training, std::span<const Vocabulary> graph,
+                          bool has_equal_feature_count) {
+  if (graph.empty() && has_equal_feature_count) {
+    return;
+  }
+  for (const Vocabulary& expected : training) {
+    const auto has_name = [&](const Vocabulary& other) {
+      return normalize_name(other.column) == normalize_name(expected.column);
+    };
+    if (std::ranges::none_of(graph, has_name)) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "the graph lacks the model's categorical column {:?}; supply a column of that name, and "
+                  "prepare a dataset with --categories-from RUN_DIR",
+                  expected.column);
+    }
+    if (std::ranges::none_of(graph, [&](const Vocabulary& other) {
+          return has_name(other) && other.categories == expected.categories;
+        })) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "the dataset has other categories in column {:?} than the model; pass the input files "
+                  "instead of a dataset, or prepare it with --categories-from RUN_DIR",
+                  expected.column);
+    }
+  }
+}
+
 bool uses_unrecorded_replacement(const ReplacementRecord& training, const ReplacementRecord& graph) {
   for (size_t column = 0; column < graph.columns.size(); ++column) {
     if (graph.columns[column].is_used && !training.find_value(column)) {
@@ -113,6 +140,18 @@ DatasetInfo read_input_description(const std::filesystem::path& weights_path) {
   return training;
 }
 
+Vocabularies read_recorded_vocabularies(const std::string& location) {
+  const std::filesystem::path path = location;
+  const DatasetInfo info =
+      is_prepared_dataset(location)
+          ? open_dataset(location)->get_info()
+          : read_input_description(std::filesystem::is_directory(path) ? path / kModelFileName : path);
+  if (info.vocabularies.is_empty()) {
+    throw_error(ErrorCode::kInvalidArgument, "--categories-from {} has no categorical columns", location);
+  }
+  return info.vocabularies;
+}
+
 nlohmann::json read_architecture(const std::filesystem::path& weights_path) {
   const Bytes file = read_file(weights_path);
   try {
@@ -160,6 +199,9 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
   options.min_sparse_feature_count = training.feature_count;
   options.unnamed_feature_count = training.feature_name_hashes.unnamed_count;
   options.model_class_names = training.label_names;
+  if (options.known_vocabularies.is_empty()) {
+    options.known_vocabularies = training.vocabularies;
+  }
   options.model_matrix_first_id = training.matrix_first_id;
   // A cluster of release 0.2.0 keeps the feature names of a later dataset, but not its has_legacy_values.
   const FeatureNameHashes& names = training.feature_name_hashes;
@@ -223,6 +265,8 @@ void check_preparation_release(const DatasetInfo& training, const DatasetInfo& g
 }
 
 void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) {
+  compare_vocabularies(training.vocabularies.nodes, graph.vocabularies.nodes,
+                       training.feature_count == graph.feature_count);
   // The releases name equal generated features differently.
   if (graph.checksum == training.checksum && training.has_legacy_values != graph.has_legacy_values) {
     return;
@@ -266,8 +310,12 @@ void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) 
 }
 
 void check_edge_feature_names(const ModelSpec& spec, const DatasetInfo& training, const DatasetInfo& graph) {
-  if (uses_edge_features(spec) &&
-      graph.edge_feature_name_hashes.differs_from(training.edge_feature_name_hashes)) {
+  if (!uses_edge_features(spec)) {
+    return;
+  }
+  compare_vocabularies(training.vocabularies.edges, graph.vocabularies.edges,
+                       training.edge_feature_count == graph.edge_feature_count);
+  if (graph.edge_feature_name_hashes.differs_from(training.edge_feature_name_hashes)) {
     throw_error(
         ErrorCode::kInvalidArgument,
         "the graph's edge features have other names or another order than the model's; repeat "

@@ -16,6 +16,9 @@ namespace halograph {
 // same. The files of releases up to 0.2.0 lack the edges' direction, so their RUN_DIR's summary supplies it.
 DatasetInfo read_input_description(const std::filesystem::path& weights_path);
 
+// Those of a dataset, a RUN_DIR or a safetensors file. Throws kInvalidArgument if it has none.
+Vocabularies read_recorded_vocabularies(const std::string& location);
+
 // The known part of the describe_architecture of a safetensors file. Files of releases up to 0.3.0 get it
 // from their RUN_DIR's summary. Without either, it has only what the tensors determine.
 nlohmann::json read_architecture(const std::filesystem::path& weights_path);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "dataset/format.h"
 #include "dataset/import/columns.h"
 #include "dataset/import/endpoint_resolver.h"
 #include "dataset/import/feature_import.h"
@@ -158,6 +159,7 @@ std::vector<size_t> select_edge_columns(EdgeTable& edges, const ColumnRole& sour
   const Table& table = edges.table;
   edges.weight_column = find_column(table, weight);
   edges.feature_columns = select_columns(table, "--edge-feature-columns", options.edge_feature_columns);
+  append_categorical_columns(edges.vocabularies, edges.feature_columns);
   const auto is_feature = [&](std::optional<size_t> column) {
     return std::ranges::count(edges.feature_columns, column) > 0;
   };
@@ -167,7 +169,8 @@ std::vector<size_t> select_edge_columns(EdgeTable& edges, const ColumnRole& sour
   }
   edges.endpoint_columns = select_endpoint_columns(edges, source, destination);
   if (std::ranges::any_of(edges.endpoint_columns, is_feature)) {
-    table.refuse_table(": --edge-feature-columns includes the edge's source or destination");
+    table.refuse_table(
+        ": --categorical-columns or --edge-feature-columns includes the edge's source or destination");
   }
   check_positional_columns(edges, options);
 
@@ -226,6 +229,9 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
       column && table.is_empty_column(*column)) {
     edges.table.sample_empty_columns(context);
   }
+  if (std::ranges::count(options.edge_feature_columns, kNoColumn) == 0) {
+    edges.vocabularies = select_categorical_columns(table, options, context);
+  }
   const std::vector<size_t> other_columns = select_edge_columns(edges, source, destination, weight, options);
   if (source.selector.empty()) {
     edges.table.set_name_conflict_check([=, columns = edges.endpoint_columns](
@@ -255,6 +261,7 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
       edges.feature_columns.empty() ? ""
                                     : "; edge features: " + describe_columns(table, edges.feature_columns),
       other_columns.empty() ? "" : "; unused columns: " + describe_columns(table, other_columns)));
+  read_vocabularies(table, edges.feature_columns, edges.vocabularies, context);
   return edges;
 }
 
@@ -278,8 +285,13 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
   if (edges.weight_column && !weights_) {
     weights_.emplace(context_.output_directory / "edge_weight.npy");
   }
-  FeatureColumns feature_columns(edges.table, edges.feature_columns, context_);
+  FeatureColumns feature_columns(edges.table, edges.feature_columns, context_, edges.vocabularies);
   feature_count_ = feature_columns.get_width();
+  if (feature_count_ > kMaxEdgeFeatureCount) {
+    edges.table.refuse_table(
+        " has {} edge features with its vectors and categories, expected at most {} columns", feature_count_,
+        kMaxEdgeFeatureCount);
+  }
   if (feature_count_ > 0 && !features_) {
     features_.emplace(context_.output_directory / "edge_features.npy");
     context_.findings.edge_feature_names = feature_columns.get_names();

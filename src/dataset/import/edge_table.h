@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "dataset/import/categorical_columns.h"
 #include "dataset/import/node_dictionary.h"
 #include "dataset/import/table.h"
 #include "dataset/npy.h"
@@ -19,6 +20,8 @@ struct EdgeTable {
   std::array<size_t, 2> endpoint_columns = {0, 1};
   std::optional<size_t> weight_column;
   std::vector<size_t> feature_columns;
+  // Of the categorical feature_columns.
+  ColumnVocabularies vocabularies;
 };
 
 // Opens options.edges_file and selects its columns.

@@ -66,7 +66,7 @@ void import_sparse_features(const NodeTable& table, const NodeSet& nodes, Import
 }
 
 void import_dense_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {
-  FeatureColumns columns(table.table, table.feature_columns, context);
+  FeatureColumns columns(table.table, table.feature_columns, context, table.vocabularies);
   NodeRowWriter writer(context.output_directory / "features.npy", nodes.dictionary.get_node_count(),
                        columns.get_width(), context);
   const auto parse_row = [&](const Row& row, std::vector<float>& values) { columns.parse_row(row, values); };
@@ -84,21 +84,30 @@ void import_dense_features(const NodeTable& table, const NodeSet& nodes, ImportC
 }  // namespace
 
 FeatureColumns::FeatureColumns(const Table& table, std::span<const size_t> columns,
-                               const ImportContext& context)
-    : refuses_missing_values_(context.refuses_missing_features) {
+                               const ImportContext& context, ColumnVocabularies vocabularies)
+    : refuses_missing_values_(context.refuses_missing_features), vocabularies_(std::move(vocabularies)) {
   for (const size_t column : columns) {
-    const size_t width = std::max<size_t>(describe_values(table, column).width, 1);
-    column_widths_.emplace_back(column, width);
+    const bool is_categorical = vocabularies_.contains(column);
+    const size_t width = is_categorical ? vocabularies_.at(column).categories.size()
+                                        : std::max<size_t>(describe_values(table, column).width, 1);
+    columns_.push_back({column, width, is_categorical});
     width_ += width;
     for (size_t index = 0; table.has_header() && index < width; ++index) {
       const std::string& name = table.get_layout().column_names[column];
-      names_.push_back(width == 1 ? name : fmt::format("{}[{}]", name, index));
+      names_.push_back(is_categorical ? fmt::format("{}={}", name, vocabularies_.at(column).categories[index])
+                       : width == 1   ? name
+                                      : fmt::format("{}[{}]", name, index));
     }
   }
 }
 
 void FeatureColumns::parse_row(const Row& row, std::vector<float>& packed_values) const {
-  for (const auto& [column, width] : column_widths_) {
+  for (const auto& [column, width, is_categorical] : columns_) {
+    if (is_categorical) {
+      packed_values.push_back(
+          static_cast<float>(find_category(vocabularies_.at(column), row.fields[column]).value_or(width)));
+      continue;
+    }
     if (const float value = row.fields.find_number(column).value_or(NAN);
         std::isfinite(value) && width == 1) {
       packed_values.push_back(value);
@@ -128,16 +137,27 @@ void FeatureColumns::parse_row(const Row& row, std::vector<float>& packed_values
 }
 
 std::span<const float> FeatureColumns::unpack_row(std::span<const float>& packed_values) {
-  if (width_ == column_widths_.size()) {
+  if (width_ == columns_.size() && vocabularies_.empty()) {
     return std::exchange(packed_values, packed_values.subspan(width_)).first(width_);
   }
   unpacked_row_.clear();
-  for (const auto& [column, width] : column_widths_) {
-    const bool is_missing = packed_values[0] == kMissingField;
-    for (size_t index = 0; index < width; ++index) {
-      unpacked_row_.push_back(is_missing ? std::numeric_limits<float>::quiet_NaN() : packed_values[index]);
+  unpacked_row_.resize(width_);
+  for (auto output = unpacked_row_.begin(); const auto& [column, width, is_categorical] : columns_) {
+    const float first_value = packed_values[0];
+    size_t packed_count = 1;
+    if (is_categorical) {
+      if (const auto index = static_cast<size_t>(first_value); index < width) {
+        output[index] = 1;
+      }
+    } else if (first_value == kMissingField) {
+      std::fill_n(output, width, std::numeric_limits<float>::quiet_NaN());
+    } else if (width == 1) {
+      *output = first_value;
+    } else {
+      std::ranges::copy(packed_values.first(packed_count = width), output);
     }
-    packed_values = packed_values.subspan(is_missing ? 1 : width);
+    output += width;
+    packed_values = packed_values.subspan(packed_count);
   }
   return unpacked_row_;
 }

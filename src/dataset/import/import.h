@@ -9,6 +9,7 @@
 
 #include "common/parallel.h"
 #include "dataset/progress.h"
+#include "dataset/vocabulary.h"
 
 namespace halograph {
 
@@ -47,6 +48,8 @@ struct TableOptions {
   std::vector<std::string> pair_feature_columns;
   std::vector<std::string> label_columns;
   std::vector<std::string> edge_label_columns;
+  // Features of nodes or edges that are one-hot encoded. The prefix "nodes:" or "edges:" selects one table.
+  std::vector<std::string> categorical_columns;
   // Columns of node tables that get no role.
   std::vector<std::string> ignored_columns;
 
@@ -104,6 +107,7 @@ struct ImportFindings {
   std::vector<std::string> feature_names;
   std::vector<std::string> edge_feature_names;
   std::vector<std::string> pair_feature_names;
+  Vocabularies vocabularies;
   // Whether the features are a table's remaining columns, as opposed to an array or the user's selection.
   bool has_default_feature_columns = false;
   // Whether features.npy holds degrees, because the input has no features.
@@ -130,6 +134,7 @@ struct ImportContext {
   // As in PrepareOptions.
   uint32_t min_sparse_feature_count = 0;
   std::vector<std::string> model_class_names;
+  Vocabularies known_vocabularies;
   std::optional<int64_t> model_matrix_first_id;
   bool requires_known_first_id = false;
   // As in PrepareOptions.

@@ -96,7 +96,8 @@ std::vector<size_t> list_unused_columns(const NodeTable& nodes, bool are_empty =
   }
   std::vector<size_t> columns = list_other_columns(nodes.table, used_columns);
   std::erase_if(columns, [&](size_t column) {
-    return column == nodes.feature_index_column || nodes.table.is_empty_column(column) != are_empty;
+    return column == nodes.feature_index_column || nodes.vocabularies.contains(column) ||
+           nodes.table.is_empty_column(column) != are_empty;
   });
   return columns;
 }
@@ -269,7 +270,7 @@ void find_possible_split_columns(const NodeTable& nodes, const TableOptions& opt
     columns.insert(columns.end(), nodes.feature_columns.begin(), nodes.feature_columns.end());
   }
   for (const size_t column : columns) {
-    if (may_hold_split(nodes.table, column)) {
+    if (!nodes.vocabularies.contains(column) && may_hold_split(nodes.table, column)) {
       findings.possible_split_columns.push_back(nodes.table.describe_column(column));
     }
   }
@@ -284,6 +285,9 @@ void select_feature_columns(NodeTable& nodes, const TableOptions& options, const
       nodes.feature_index_column = find_sparse_index_column(nodes);
     }
   }
+  if (nodes.feature_index_column) {
+    nodes.vocabularies.clear();
+  }
   if (options.feature_columns.empty()) {
     nodes.feature_columns = list_unused_columns(nodes);
     std::erase_if(nodes.feature_columns, [&](size_t column) {
@@ -292,8 +296,11 @@ void select_feature_columns(NodeTable& nodes, const TableOptions& options, const
              has_column_name(table, column, "(split|fold)(id|idx|index|code|num)?") ||
              is_identifier(table, column);
     });
+    append_categorical_columns(nodes.vocabularies, nodes.feature_columns);
+    std::ranges::sort(nodes.feature_columns);
   } else {
     nodes.feature_columns = select_columns(table, "--feature-columns", options.feature_columns);
+    append_categorical_columns(nodes.vocabularies, nodes.feature_columns);
     std::erase_if(nodes.feature_columns,
                   [&](size_t column) { return std::ranges::count(nodes.ignored_columns, column) > 0; });
   }
@@ -373,6 +380,9 @@ void select_value_columns(NodeTables& tables, const TableOptions& options, bool 
         check_text_columns(nodes, findings);
       }
     }
+    if (!nodes.has_features()) {
+      nodes.vocabularies.clear();
+    }
     nodes.label_columns.resize(&nodes == label_table ? nodes.label_columns.size() : 0);
     if (!options.split_column.empty()) {
       nodes.split_columns.clear();
@@ -410,6 +420,10 @@ NodeTable open_table(const std::string& role, const std::filesystem::path& path,
   nodes.table.sample_empty_columns(context);
   nodes.id_column = select_id_column(nodes.table, id_role);
   nodes.ignored_columns = match_columns(nodes.table, options.ignored_columns);
+  nodes.vocabularies = select_categorical_columns(nodes.table, options, context);
+  for (const size_t column : nodes.ignored_columns) {
+    nodes.vocabularies.erase(column);
+  }
   return nodes;
 }
 

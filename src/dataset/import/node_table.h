@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/task.h"
+#include "dataset/import/categorical_columns.h"
 #include "dataset/import/node_dictionary.h"
 #include "dataset/import/table.h"
 
@@ -26,6 +27,8 @@ struct NodeTable {
   // The split of each mask column, and Split::kNone for a column of split names.
   std::map<size_t, Split> split_columns;
   std::vector<size_t> ignored_columns;
+  // Of the categorical feature_columns.
+  ColumnVocabularies vocabularies;
 
   bool has_features() const { return feature_index_column || !feature_columns.empty(); }
   std::span<const size_t> get_id_columns() const {

@@ -20,20 +20,37 @@ namespace {
 
 bool has_labels(const NodeTable& table) { return !table.label_columns.empty(); }
 
-// The IDs, labels and splits take up to four passes, which need not read and split a table's features.
-NodeTables open_tables_for_import(const TableOptions& options, ImportContext& context) {
+// The IDs, categories, labels and splits take up to five passes, which need not read and split a table's
+// features.
+void copy_narrow_columns(NodeTable& nodes, ImportContext& context) {
   constexpr size_t kMinFeatureCount = 8;
+  size_t feature_count = 0;
+  if (std::ranges::any_of(nodes.feature_columns, [&](size_t column) {
+        return (feature_count += describe_values(nodes.table, column).width) >= kMinFeatureCount;
+      })) {
+    std::vector<size_t> columns = nodes.label_columns;
+    std::ranges::copy(nodes.get_id_columns(), std::back_inserter(columns));
+    std::ranges::copy(std::views::keys(nodes.split_columns), std::back_inserter(columns));
+    append_categorical_columns(nodes.vocabularies, columns);
+    nodes.table.copy_columns(std::move(columns), context);
+  }
+}
+
+// `edges` may be null.
+NodeTables open_tables_for_import(const TableOptions& options, const EdgeTable* edges,
+                                  ImportContext& context) {
   NodeTables tables = open_node_tables(options, context);
+  std::vector<std::string> selectors = options.categorical_columns;
+  if (edges != nullptr) {
+    remove_matched_selectors(edges->table, edges->vocabularies, selectors);
+  }
+  for (const NodeTable& nodes : tables.tables) {
+    remove_matched_selectors(nodes.table, nodes.vocabularies, selectors);
+  }
+  refuse_unmatched_selectors(selectors);
   for (NodeTable& nodes : tables.tables) {
-    size_t feature_count = 0;
-    if (std::ranges::any_of(nodes.feature_columns, [&](size_t column) {
-          return (feature_count += describe_values(nodes.table, column).width) >= kMinFeatureCount;
-        })) {
-      std::vector<size_t> columns = nodes.label_columns;
-      std::ranges::copy(nodes.get_id_columns(), std::back_inserter(columns));
-      std::ranges::copy(std::views::keys(nodes.split_columns), std::back_inserter(columns));
-      nodes.table.copy_columns(std::move(columns), context);
-    }
+    copy_narrow_columns(nodes, context);
+    read_vocabularies(nodes.table, nodes.feature_columns, nodes.vocabularies, context);
   }
   return tables;
 }
@@ -166,7 +183,7 @@ void report_unused_flags(const TableOptions& options, const NodeTables& tables, 
 
 void import_node_tables(const TableOptions& options, const NodeSet& nodes, ImportContext& context) {
   context.dictionary_bytes = nodes.dictionary.estimate_memory_bytes();
-  import_node_values(open_tables_for_import(options, context), nodes, options, context);
+  import_node_values(open_tables_for_import(options, /*edges=*/nullptr, context), nodes, options, context);
 }
 
 void import_tables(const std::filesystem::path& input, TableOptions options, ImportContext& context) {
@@ -175,7 +192,7 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
   const std::optional<ArrayRows> array_rows = import_array_files(options, context);
   const std::optional<EdgeTable> edges =
       options.edges_file.empty() ? std::nullopt : std::optional(open_edge_table(options, context));
-  const NodeTables tables = open_tables_for_import(options, context);
+  const NodeTables tables = open_tables_for_import(options, edges ? &*edges : nullptr, context);
   const NodeTable* node_list = tables.find_node_list();
   const bool are_rows_ids = array_rows && (!edges || node_list == nullptr || options.array_rows == "id");
   NodeSet nodes = are_rows_ids ? number_array_rows(*array_rows, tables, options, context)

@@ -62,7 +62,8 @@ void write_default_features(uint64_t node_count, bool is_requested, ImportContex
   }
   if (!context.findings.text_column_description.empty()) {
     throw_error(ErrorCode::kInvalidArgument,
-                "the input has no numeric node features, but {}; convert the features to numbers, or pass "
+                "the input has no numeric node features, but {}; convert the features to numbers, encode "
+                "them with --categorical-columns, or pass "
                 "--feature-columns none to use degrees instead",
                 context.findings.text_column_description);
   }

@@ -237,7 +237,9 @@ class Derivation {
       info.feature_name_hashes = {};
       info.standardization.features.clear();
       info.derived_missing_features.clear();
+      info.vocabularies.nodes.clear();
     }
+    std::ranges::copy(findings_.vocabularies.nodes, std::back_inserter(info.vocabularies.nodes));
     const uint32_t first_column = info.feature_count;
     const FeatureInput features(import_directory_, findings_.feature_names, findings_.missing_feature_policy);
     append_feature_columns(features, info, findings_.notes);

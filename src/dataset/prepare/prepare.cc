@@ -246,6 +246,7 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
     info.missing_features = "mean";
   }
   info.derived_missing_features = options.derived_missing_features;
+  info.vocabularies = findings.vocabularies;
   info.matrix_first_id = findings.matrix_first_id;
   nodes.features.record_replacements(/*first_column=*/0, info.feature_replacements);
   nodes.features.report_missing_values(findings.notes);

@@ -33,6 +33,8 @@ struct PrepareOptions {
   uint32_t unnamed_feature_count = 0;
   // If every text label of a table is one of these, it gets the class index that it has in a trained model.
   std::vector<std::string> model_class_names;
+  // A table's columns of these names are categorical, and get these categories instead of their own.
+  Vocabularies known_vocabularies;
   // The user's own partition: a .npy file, or a text file with one integer per line, in input order.
   std::filesystem::path assignment_file;
   // Adds the reverse of every edge whose reverse is missing. Absent means false, except that OGB input, whose

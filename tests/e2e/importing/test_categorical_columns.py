@@ -1,0 +1,139 @@
+"""--categorical-columns one-hot encodes columns, and a model's later input reuses their vocabulary."""
+
+import halograph
+import numpy as np
+import pytest
+from e2e_support import RunDirectory, run_halograph, train_graph
+from e2e_support.dataset_reader import read_dataset
+from e2e_support.importing import import_graph, read_refusal, run_prepare
+from e2e_support.tables import EDGES, FEATURES, LABELS, NODE_COLUMNS, NODE_IDS, write_rows, write_tables
+
+ZONES = np.array(["urban", "rural", "", "none"])[NODE_IDS % 4]
+ROADS = np.array(["primary", "ramp"])[EDGES.sum(axis=1) % 2]
+
+
+def encode_values(values, categories):
+    return np.asarray(values)[:, None] == np.array(categories)
+
+
+def write_road_tables(directory, roads=ROADS, **changes):
+    write_tables(directory, **{"zone": ZONES, **changes})
+    write_rows(directory / "edges.csv", "source,target,road", zip(*EDGES.T, roads, strict=True))
+    return directory
+
+
+def get_vocabularies(stored):
+    return stored.manifest["feature_name_hashes"]["preparation"]["vocabularies"]
+
+
+def test_node_and_edge_columns_get_one_feature_per_category(graph):
+    stored = import_graph(write_road_tables(graph), "--categorical-columns=zone,road")
+
+    zone_features = encode_values(ZONES, ["none", "rural", "urban"])
+    np.testing.assert_array_equal(stored.features, np.hstack([FEATURES, zone_features]).astype(np.float32))
+    np.testing.assert_array_equal(stored.edge_features, np.eye(2)[stored.edge_index.sum(axis=0) % 2])
+    assert get_vocabularies(stored) == {
+        "nodes": [{"column": "zone", "categories": ["none", "rural", "urban"]}],
+        "edges": [{"column": "road", "categories": ["primary", "ramp"]}],
+    }
+    selected = import_graph(graph, "--categorical-columns=zone", "--feature-columns=zone,flow")
+    np.testing.assert_array_equal(selected.features, stored.features[:, [2, 3, 4, 1]])
+
+
+def test_spellings_of_one_value_are_one_category(graph):
+    codes = np.array(["7", "7.0", "True", "true", "NaN", "07", "7.10", "70"])[NODE_IDS % 8]
+    # A column of this name would otherwise be a second label.
+    stored = import_graph(write_tables(graph, category=codes), "--categorical-columns=category")
+
+    assert get_vocabularies(stored)["nodes"][0]["categories"] == ["07", "7", "7.10", "70", "true"]
+    np.testing.assert_array_equal(stored.features[:8, 2:], encode_values([1, 1, 4, 4, -1, 0, 2, 3], range(5)))
+
+
+@pytest.mark.parametrize(
+    ("selector", "feature_counts"), [("road", (5, 2)), ("nodes:road", (5, 0)), ("edges:3", (2, 2))]
+)
+def test_a_prefix_selects_one_table(graph, selector, feature_counts):
+    stored = import_graph(write_road_tables(graph, road=ZONES), "--categorical-columns", selector)
+    assert (stored.features.shape[1], stored.edge_features.shape[1]) == feature_counts
+
+
+@pytest.mark.parametrize(
+    ("changes", "flags", "cause"),
+    [
+        ({}, ["zones"], 'no column matches "zones"'),
+        ({}, ["zone", "--feature-columns=none"], 'no column matches "zone"'),
+        ({}, ["3"], "pass nodes:3 or edges:3"),
+        ({}, ["source"], "source or destination"),
+        ({}, ["zone", "--label-columns=zone"], "is a label and a feature"),
+        ({}, ["zone", "--missing-features=refuse"], 'line 4: "" in column "zone" is a missing category'),
+        ({"zone": [""] * len(ZONES)}, ["zone"], "has no values"),
+        ({"zone": [f"class {label}" for label in LABELS]}, ["zone"], "a copy or a code of the labels"),
+        ({"zone": [f"{node:x>100}" for node in NODE_IDS]}, ["zone"], "expected at most 32768"),
+        ({"roads": range(len(EDGES))}, ["road"], "more than 256 categories"),
+    ],
+)
+def test_invalid_categorical_columns_are_refused(graph, changes, flags, cause):
+    assert cause in read_refusal(write_road_tables(graph, **changes), "--categorical-columns", *flags)
+
+
+def test_predict_reuses_the_vocabulary_and_encodes_unseen_values_as_missing_ones(graph, tmp_path):
+    job = ("--model", "gine", "--hidden", 8, "--layers", 2, "--steps", 5, "--scores")
+    run = train_graph(write_road_tables(graph), tmp_path / "run", 1, *job, "--categorical-columns=zone,road")
+    predicted = RunDirectory(tmp_path / "predicted")
+
+    def run_predict(path, exit_status=0):
+        flags = ("--scores", "--output", predicted.path, "--overwrite")
+        return run_halograph("predict", run.path, path, *flags, exit_status=exit_status).stderr
+
+    run_predict(graph)
+    np.testing.assert_allclose(predicted.read_array("scores"), run.read_array("scores"), atol=1e-4)
+    # Its own vocabulary would shift every category.
+    notes = run_predict(write_road_tables(graph, zone=np.where(ZONES == "", "harbor", ZONES)))
+    assert '100 values outside its vocabulary, such as "harbor"' in notes
+    np.testing.assert_allclose(predicted.read_array("scores"), run.read_array("scores"), atol=1e-4)
+    run_prepare(graph, "--categories-from", run.path)
+    run_predict(tmp_path / "dataset")
+    np.testing.assert_allclose(predicted.read_array("scores"), run.read_array("scores"), atol=1e-4)
+
+    run_prepare(write_road_tables(graph, roads=np.char.upper(ROADS)), "--categorical-columns=zone,road")
+    assert 'other categories in column "road"' in run_predict(tmp_path / "dataset", exit_status=1)
+    assert 'categorical column "zone"' in run_predict(write_road_tables(graph, zone=None), exit_status=1)
+
+
+def test_a_derived_dataset_keeps_the_vocabularies_of_its_features(graph, tmp_path):
+    run_prepare(write_road_tables(graph), "--categorical-columns=zone")
+    added = write_rows(tmp_path / "added.csv", "id,side", zip(NODE_IDS, NODE_IDS % 2, strict=True))
+    for flag, expected_columns in {"--add-features": ["zone", "side"], "--features": ["side"]}.items():
+        run_halograph("prepare", "dataset", flag, added, "--categorical-columns=side", "--output=derived")
+        vocabularies = get_vocabularies(read_dataset(tmp_path / "derived"))["nodes"]
+        assert [vocabulary["column"] for vocabulary in vocabularies] == expected_columns
+
+
+def test_parquet_and_csv_give_the_same_encoding(graph, tmp_path):
+    pandas = pytest.importorskip("pandas")
+    lanes = np.array([1, 2, np.nan, 10, 2])[NODE_IDS % 5]
+    nodes = pandas.DataFrame(
+        {**NODE_COLUMNS, "zone": pandas.Categorical(ZONES), "lanes": lanes, "is_lit": NODE_IDS % 7 == 0}
+    )
+    edges = pandas.DataFrame({"source": EDGES[:, 0], "destination": EDGES[:, 1], "road": ROADS})
+    edges["road"] += " "
+    nodes.to_csv(graph / "nodes.csv", index=False)
+    edges.to_csv(graph / "edges.csv", index=False)
+    nodes.to_parquet(
+        "nodes.parquet", partition_cols=["is_lit"], index=False, basename_template="part-{i}.parquet"
+    )
+    columns = ["road", "lanes", "nodes:zone", "is_lit"]
+    expected = import_graph(graph, "--categorical-columns", ",".join(columns))
+
+    def prepare_tables(nodes, **options):
+        options = {"categorical_columns": columns, **options}
+        return read_dataset(halograph.prepare_parquet("other", edges=edges, nodes=nodes, **options).directory)
+
+    assert prepare_tables(nodes).manifest == expected.manifest
+    assert prepare_tables("nodes.parquet").manifest == expected.manifest
+    stored = prepare_tables(nodes.assign(zone="urban"), categories_from=tmp_path / "dataset")
+    assert get_vocabularies(stored) == get_vocabularies(expected)
+    assert (stored.features[:, 2:5] == [0, 0, 1]).all()
+    for selector in ("zones", "edges:zone"):
+        with pytest.raises(halograph.InputError, match="no column"):
+            prepare_tables(nodes, categorical_columns=selector)
