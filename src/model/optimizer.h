@@ -56,6 +56,10 @@ class Optimizer {
   // bit-identical on every instruction set and for every thread count.
   virtual void apply_update(const ReducedSums& sums, double learning_rate_factor, OptimizerState& state,
                             std::span<float> weights) const = 0;
+
+  // The part of that update that overwrites the tensors which a pass computes, such as running statistics and
+  // counters. It is idempotent, so it can undo a filter that is meant for the parameters.
+  virtual void assign_buffers(const ReducedSums& /*sums*/, std::span<float> /*weights*/) const {}
 };
 
 // Whether the optimizer needs statistics of the layers' inputs, halo rows included.

@@ -27,10 +27,19 @@ class ProgramOptimizer final : public Optimizer {
     for (size_t index = 0; index < layouts_.size(); ++index) {
       if (const program::Tensor& tensor = program_->tensors[index];
           program_->gradients[index] == program::kNoValue) {
-        const float* source = tensor.storage_index != index        ? weights.data()
-                              : tensor.update != program::kNoValue ? sums.gradient.data()
-                                                                   : previous_weights.data();
+        const float* source = tensor.storage_index != index ? weights.data() : previous_weights.data();
         std::copy_n(source + layouts_[tensor.storage_index].offset, tensor.element_count,
+                    &weights[layouts_[index].offset]);
+      }
+    }
+    assign_buffers(sums, weights);
+  }
+
+  void assign_buffers(const ReducedSums& sums, std::span<float> weights) const override {
+    for (size_t index = 0; index < layouts_.size(); ++index) {
+      if (const uint32_t storage_index = program_->tensors[index].storage_index;
+          program_->tensors[storage_index].update != program::kNoValue) {
+        std::copy_n(&sums.gradient[layouts_[storage_index].offset], layouts_[index].element_count,
                     &weights[layouts_[index].offset]);
       }
     }

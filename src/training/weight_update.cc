@@ -58,6 +58,8 @@ void WeightUpdater::apply_update(const ReducedSums& sums, const UpdateDecision& 
     average_step_.clear();
   }
   update_model_weights(decision.averaging_rate);
+  optimizer_.assign_buffers(sums, parameters_.weights);
+  optimizer_.assign_buffers(sums, model_weights_);
 }
 
 // Also updates average_step_.

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "model/adam.h"
+#include "model/program_spec.h"
 #include "tests/support/error_matchers.h"
 
 namespace halograph {
@@ -66,6 +67,29 @@ TEST(WeightUpdaterTest, TheStoredModelIsTheAverageAndTrainingContinuesFromTheLat
   state.add_training_weights(0);
   EXPECT_THAT([&] { WeightUpdater(kSpec, *optimizer, state); },
               throws_error(ErrorCode::kCorruption, "training_weights"));
+}
+
+TEST(WeightUpdaterTest, BuffersAreNeitherAveragedNorCompensated) {
+  ModelSpec spec = kSpec;
+  spec.config.model = kProgramModel;
+  spec.config.program =
+      R"({"version": 1, "class": "Counter", "training": {"scores": 2}, "evaluation": {"scores": 2},
+      "tensors": [{"key": "a", "shape": [2, 1], "trainable": true}, {"key": "b", "shape": [], "update": 3},
+                  {"key": "c", "shape": [], "alias_of": 1}],
+      "values": [["features", "node", 1, []], ["tensor", "global", 2, [], [0]], ["linear", "node", 2, [0, 1]],
+                 ["sum_rows", "global", 1, [0]]]})";
+  attach_program(spec);
+  ThreadPool pool(1);
+  const std::unique_ptr<Optimizer> optimizer = make_optimizer(spec, pool);
+  WeightUpdater updater(spec, *optimizer, parse_model_state(spec, {}));
+  for (const float buffer : {1.0F, 100.0F, 2.0F}) {
+    updater.apply_update({std::vector<float>{1, 1, buffer, 0}},
+                         {.averaging_rate = 0.5, .compensation_gain = 1});
+    const std::vector<float>& weights = updater.get_parameters().weights;
+    EXPECT_THAT(weights, testing::ElementsAre(testing::_, testing::_, buffer, buffer));
+    EXPECT_THAT(std::vector(updater.get_model_weights().begin(), updater.get_model_weights().end()),
+                testing::ElementsAre(testing::Gt(weights[0]), testing::Gt(weights[1]), buffer, buffer));
+  }
 }
 
 }  // namespace
