@@ -53,7 +53,7 @@ struct Architecture {
   // program.
   std::unique_ptr<LayerFactory> (*make_factory)(const ModelContext& context, CsrMatrix in_edges,
                                                 StaticExchange& exchange);
-  // Returns the layer's output for the input `rows`; see layer_program.h. May be null.
+  // Returns the layer's output for the input `rows`; see layer_program.h.
   program::Term (*build_layer)(const LayerBuilder& layer, program::Term rows) = nullptr;
   // The tensors that map the aggregate and the own row to pre-activations, and the name of a dense layer that
   // follows within the graph layer, if any.

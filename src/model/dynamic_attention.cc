@@ -2,8 +2,8 @@
 #include <cmath>
 
 #include "model/architecture.h"
+#include "model/attention_program.h"
 #include "model/dense_layer.h"
-#include "model/layer_program.h"
 
 namespace halograph {
 namespace {
@@ -17,54 +17,6 @@ using program::Term;
 // A hidden layer concatenates its heads, and an output layer averages them.
 uint32_t get_message_width(const ModelSpec& spec, int layer_index) {
   return is_hidden_layer(spec, layer_index) ? spec.config.hidden : spec.config.heads * spec.output_count;
-}
-
-// One column per head.
-Term sum_within_heads(const LayerBuilder& layer, Term rows) {
-  const auto head_count = static_cast<uint32_t>(layer.get_spec().config.heads);
-  return add_term(*rows.graph, {Opcode::kSumColumns,
-                                rows->domain,
-                                head_count,
-                                {rows.id},
-                                {0, 1.0 * head_count, 1, 1.0 * rows->width / head_count, 0}});
-}
-
-Term combine_heads(const LayerBuilder& layer, Term rows) {
-  const uint32_t width = get_output_width(layer.get_spec(), layer.get_layer_index());
-  if (rows->width == width) {
-    return rows;
-  }
-  const auto head_count = static_cast<double>(layer.get_spec().config.heads);
-  const Term sum =
-      add_term(*rows.graph,
-               {Opcode::kSumColumns, Domain::kNode, width, {rows.id}, {0, head_count, 0, 1.0 * width, 1}});
-  return sum / make_constant_like(sum, head_count);
-}
-
-struct Messages {
-  Term logits;  // one column per head
-  Term rows;
-};
-
-// The softmax-weighted sum of each node's messages from `edges` and, if it is present, from its own `loop`.
-Term attend_to_messages(const LayerBuilder& layer, const Messages& edges, const Messages& loop = {}) {
-  Term maximum = change_domain(Opcode::kMaxEdges, edges.logits, Domain::kNode, {kDestination});
-  maximum = loop.logits ? apply_operator(Opcode::kMaximum, {maximum, loop.logits}) : maximum;
-  maximum = apply_operator(Opcode::kStopGradient, {maximum});
-  const Term weights = apply_operator(
-      Opcode::kExp, {edges.logits - gather_endpoint(maximum, edges.rows->domain, kDestination)});
-  Term total = sum_edges(weights);
-  Term sum =
-      sum_edges(scale_columns(edges.rows, layer.apply_dropout(weights, LayerBuilder::Mask::kEdgeAttention)));
-  const Term one = make_constant_like(total, 1);
-  if (loop.logits) {
-    const Term weight = apply_operator(Opcode::kExp, {loop.logits - maximum});
-    total = total + weight;
-    sum = sum + scale_columns(loop.rows, layer.apply_dropout(weight, LayerBuilder::Mask::kLoopAttention));
-  } else {
-    total = apply_operator(Opcode::kSelect, {total, total, one});
-  }
-  return combine_heads(layer, scale_columns(sum, one / total));
 }
 
 std::vector<TensorSpec> list_gatv2_tensors(const ModelSpec& spec, int layer_index) {
@@ -84,7 +36,7 @@ std::vector<TensorSpec> list_gatv2_tensors(const ModelSpec& spec, int layer_inde
   return tensors;
 }
 
-// Each node has exactly one self-loop, whose features are the mean of those of its other in-edges.
+// Each node has exactly one self-loop.
 Term build_gatv2_layer(const LayerBuilder& layer, Term rows) {
   const Term left = layer.apply_linear_map("lin_l", rows);
   const Term right = layer.apply_linear_map("lin_r", rows);
@@ -93,15 +45,13 @@ Term build_gatv2_layer(const LayerBuilder& layer, Term rows) {
   Term loop_sums = left + right;
   if (uses_edge_features(layer.get_spec())) {
     const Term features = layer.read_edge_features(Domain::kNonLoop);
-    const Term inverse_degree = invert_nonzero_values(sum_edges(make_ones(*rows.graph, Domain::kNonLoop)));
     edge_sums = edge_sums + layer.apply_linear_map("lin_edge", features);
-    loop_sums =
-        loop_sums + layer.apply_linear_map("lin_edge", scale_columns(sum_edges(features), inverse_degree));
+    loop_sums = loop_sums + layer.apply_linear_map("lin_edge", compute_loop_features(layer));
   }
   const Term attention = layer.read_tensor("att");
   const auto compute_logits = [&](Term sums) {
-    constexpr double kNegativeSlope = 0.2;
-    return sum_within_heads(layer, apply_operator(Opcode::kLeakyRelu, {sums}, {kNegativeSlope}) * attention);
+    return sum_within_heads(
+        layer, apply_operator(Opcode::kLeakyRelu, {sums}, {kAttentionNegativeSlope}) * attention);
   };
   const Messages edges = {compute_logits(edge_sums), sources};
   const Term output = attend_to_messages(layer, edges, {compute_logits(loop_sums), left});

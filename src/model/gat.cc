@@ -10,6 +10,7 @@
 #include "kernels/rows.h"
 #include "kernels/sparse_features.h"
 #include "model/architecture.h"
+#include "model/attention_program.h"
 #include "model/destinations.h"
 #include "model/edge_attention.h"
 #include "model/edge_features.h"
@@ -289,12 +290,40 @@ std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatri
   return std::make_unique<AttentionFactory>(context, std::move(in_edges));
 }
 
+program::Term build_layer(const LayerBuilder& layer, program::Term rows) {
+  using program::Domain, program::kDestination, program::kSource, program::Term;
+  const auto compute_scores = [&](Term values, std::string_view name) {
+    return sum_within_heads(layer, values * layer.read_tensor(name));
+  };
+  const Term messages = layer.apply_weight("lin", rows);
+  const Term sources = gather_endpoint(messages, Domain::kNonLoop, kSource);
+  const Term source_scores = compute_scores(messages, "att_src");
+  const Term destination_scores = compute_scores(messages, "att_dst");
+  Term edge_scores = gather_endpoint(source_scores, Domain::kNonLoop, kSource);
+  edge_scores = edge_scores + gather_endpoint(destination_scores, Domain::kNonLoop, kDestination);
+  Term loop_scores = source_scores + destination_scores;
+  if (uses_edge_features(layer.get_spec())) {
+    edge_scores = edge_scores +
+                  compute_scores(layer.apply_weight("lin_edge", layer.read_edge_features(Domain::kNonLoop)),
+                                 "att_edge");
+    loop_scores = loop_scores +
+                  compute_scores(layer.apply_weight("lin_edge", compute_loop_features(layer)), "att_edge");
+  }
+  const auto compute_logits = [](Term scores) {
+    return apply_operator(program::Opcode::kLeakyRelu, {scores}, {kAttentionNegativeSlope});
+  };
+  const Messages edges = {compute_logits(edge_scores), sources};
+  const Term output = attend_to_messages(layer, edges, {compute_logits(loop_scores), messages});
+  return output + layer.read_tensor("bias");
+}
+
 }  // namespace
 
 const Architecture kGatArchitecture = {.name = "gat",
                                        .class_name = "GAT",
                                        .list_tensors = list_tensors,
                                        .make_factory = make_factory,
+                                       .build_layer = build_layer,
                                        .keys = {.neighbor_weight = "lin.weight", .bias = "bias"},
                                        .edge_weights = EdgeWeightSupport::kNone,
                                        .edge_features = EdgeFeatureUse::kAttention,

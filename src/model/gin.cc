@@ -8,6 +8,7 @@
 #include "model/edges.h"
 #include "model/layer_decorator.h"
 #include "model/layer_norm.h"
+#include "model/layer_program.h"
 
 namespace halograph {
 namespace {
@@ -61,6 +62,28 @@ std::unique_ptr<LayerFactory> make_gine_factory(const ModelContext& context, Csr
                          add_second_linear);
 }
 
+// `rows` are the outputs of the first linear map.
+program::Term build_second_linear(const LayerBuilder& layer, program::Term rows) {
+  rows = layer.get_spec().config.layer_norm ? layer.apply_layer_norm(kNormName, rows) : rows;
+  return layer.apply_linear_map(kSecondLinearName, apply_operator(program::Opcode::kLeakyRelu, {rows}, {0}));
+}
+
+program::Term build_layer(const LayerBuilder& layer, program::Term rows) {
+  const program::Term messages = layer.apply_weight(kEdgeKeys.output_linear, rows);
+  const program::Term sums = messages + sum_edges(layer.apply_edge_weights(gather_endpoint(
+                                            messages, program::Domain::kEdge, program::kSource)));
+  return build_second_linear(layer, sums + layer.read_tensor(kKeys.bias));
+}
+
+program::Term build_gine_layer(const LayerBuilder& layer, program::Term rows) {
+  const program::Term sources = gather_endpoint(rows, program::Domain::kEdge, program::kSource);
+  const program::Term messages =
+      sources +
+      layer.apply_linear_map(kEdgeKeys.edge_linear, layer.read_edge_features(program::Domain::kEdge));
+  const program::Term sums = rows + sum_edges(apply_operator(program::Opcode::kLeakyRelu, {messages}, {0}));
+  return build_second_linear(layer, layer.apply_linear_map(kEdgeKeys.output_linear, sums));
+}
+
 void validate_spec(const ModelSpec& spec) {
   if (spec.output_count == 1 && !has_linear_head(spec)) {
     throw_error(ErrorCode::kInvalidArgument,
@@ -76,6 +99,7 @@ const Architecture kGinArchitecture = {.name = "gin",
                                        .class_name = "GIN",
                                        .list_tensors = list_tensors,
                                        .make_factory = make_factory,
+                                       .build_layer = build_layer,
                                        .keys = kKeys,
                                        .dense_name = kSecondLinearName,
                                        .prefers_linear_head = true,
@@ -86,6 +110,7 @@ const Architecture kGineArchitecture = {.name = "gine",
                                         .class_name = "GINE",
                                         .list_tensors = list_gine_tensors,
                                         .make_factory = make_gine_factory,
+                                        .build_layer = build_gine_layer,
                                         .keys = kKeys,
                                         .dense_name = kSecondLinearName,
                                         .edge_weights = EdgeWeightSupport::kNone,

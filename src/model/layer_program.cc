@@ -34,10 +34,7 @@ program::Outputs build_outputs(const ModelSpec& spec, bool is_training, program:
     }
     rows = output;
     if (has_layer_norm(spec, index)) {
-      const std::string name = format_norm_name(index);
-      rows = apply_operator(Opcode::kNormalize, {rows});
-      rows = rows * model.read_tensor(name + ".weight");
-      rows = rows + model.read_tensor(name + ".bias");
+      rows = model.apply_layer_norm(format_norm_name(index), rows);
     }
     if (is_hidden_layer(spec, index)) {
       rows = activate_rows(layer, rows, LayerBuilder::Mask::kHidden);
@@ -56,11 +53,6 @@ bool needs_layer_program(const JobConfig& config) {
 }
 
 program::Program build_layer_program(const ModelSpec& spec) {
-  if (get_architecture(spec).build_layer == nullptr) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "model {} does not support pre_norm; choose another, or use halograph.export_model",
-                spec.config.model);
-  }
   program::Program program;
   for (const TensorLayout& layout : get_tensor_layouts(spec)) {
     program.tensors.push_back({.key = layout.key,
@@ -112,6 +104,12 @@ Term LayerBuilder::apply_linear_map(std::string_view name, Term rows) const {
   const Term product = apply_weight(name, rows);
   const std::string bias_name = fmt::format("{}.bias", name);
   return find_tensor(bias_name) != nullptr ? product + read_tensor(bias_name) : product;
+}
+
+Term LayerBuilder::apply_layer_norm(std::string_view name, Term rows) const {
+  rows = apply_operator(Opcode::kNormalize, {rows});
+  rows = rows * read_tensor(fmt::format("{}.weight", name));
+  return rows + read_tensor(fmt::format("{}.bias", name));
 }
 
 Term LayerBuilder::apply_dropout(Term rows, Mask mask) const {

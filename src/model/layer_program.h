@@ -11,7 +11,6 @@ namespace halograph {
 // Whether the built-in model runs as a program.
 bool needs_layer_program(const JobConfig& config);
 
-// Throws kInvalidArgument if the layer type has no Architecture::build_layer.
 program::Program build_layer_program(const ModelSpec& spec);
 
 // Adds the values of one layer, in training or in evaluation, to a program that has the model's tensors.
@@ -43,6 +42,7 @@ class LayerBuilder {
   Term apply_weight(std::string_view name, Term rows) const;
   // Also adds "<name>.bias" if the model has it.
   Term apply_linear_map(std::string_view name, Term rows) const;
+  Term apply_layer_norm(std::string_view name, Term rows) const;
 
   enum class Mask : uint8_t { kInput, kHidden, kEdgeAttention, kLoopAttention, kCount };
   Term apply_dropout(Term rows, Mask mask) const;

@@ -181,6 +181,9 @@ def list_combinations():
         "--model sage --pre-norm --edge-weights off --linear-head on",
         "--model gcn --pre-norm --input-projection --linear-head on",
         "--model gcn --pre-norm --edge-weights off",
+        "--model gat --pre-norm --edge-weights off --heads 4 --layers 4",
+        "--model gin --pre-norm",
+        "--model gine --pre-norm --edge-weights off",
     ]:
         yield pytest.param(next(tasks), options.split(), id=options.replace(" ", ""))
 
