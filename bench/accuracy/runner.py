@@ -53,6 +53,10 @@ class Runner:
             self.graphs[name] = graph
         return graph is not None
 
+    def make_flags(self, job: Job) -> list[object]:
+        moves = [argument for move in job.moves for argument in ("--move", *move)]
+        return ["--workers", job.worker_count, "--config", json.dumps(job.settings), *moves]
+
     def run_job(self, job: Job) -> Outcome:
         key = json.dumps(astuple(job), sort_keys=True)
         path = self._outcome_directory / f"{hashlib.sha256(key.encode()).hexdigest()[:24]}.json"
@@ -60,9 +64,7 @@ class Runner:
             # Cells share their references, so another thread may be running this job.
             fcntl.flock(file, fcntl.LOCK_EX)
             if path.stat().st_size == 0:
-                flags = ["--workers", job.worker_count, "--config", json.dumps(job.settings)]
-                flags += [argument for move in job.moves for argument in ("--move", *move)]
-                output = run_command(self._program, self.graphs[job.graph].dataset, *flags)
+                output = run_command(self._program, self.graphs[job.graph].dataset, *self.make_flags(job))
                 file.write(json.dumps({"job": key, **json.loads(output)}))
         outcome: Outcome = json.loads(path.read_text())
         return outcome

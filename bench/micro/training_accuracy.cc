@@ -12,11 +12,13 @@
 #include <nlohmann/json.hpp>
 
 #include "collective/all_reduce.h"
+#include "common/files.h"
 #include "common/median.h"
 #include "dataset/partition/partition_map.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
 #include "model/adam.h"
+#include "model/export.h"
 #include "model/metrics.h"
 #include "model/model.h"
 #include "net/memory_transport.h"
@@ -172,12 +174,14 @@ int main(int argument_count, char** arguments) {
   std::string location;
   uint32_t partition_count = 0;
   std::string config = "{}";
+  std::string weights_path;
   bool ignores_cut_edges = false;
   std::vector<int64_t> moves;  // pairs of a step and a partition count
   CLI::App application("Trains one job in this process and prints its metrics as JSON.");
   application.add_option("dataset", location, "A prepared dataset")->required();
   application.add_option("--workers", partition_count, "Number of partitions")->required();
   application.add_option("--config", config, "Job settings as a JSON object");
+  application.add_option("--initial-weights", weights_path, "A safetensors file");
   application.add_flag("--ignore-cut-edges", ignores_cut_edges,
                        "Use zeros for the halo rows of the hidden layers");
   application
@@ -192,6 +196,11 @@ int main(int argument_count, char** arguments) {
     nlohmann::json settings = {{"rebalance", false}};
     settings.update(nlohmann::json::parse(config));
     GenerationPlan plan = {{resolve_job_config(parse_job_config(settings), 1)}};
+    if (!weights_path.empty()) {
+      const ModelSpec spec = make_model_spec(plan.options.config, dataset->get_info());
+      plan.options.config = spec.config;
+      plan.model_state = make_initial_model_state(spec, decode_safetensors(spec, read_file(weights_path)));
+    }
     moves.insert(moves.begin(), partition_count);
     moves.push_back(std::numeric_limits<Step>::max());
     JobOutcome outcome;

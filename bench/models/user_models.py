@@ -82,7 +82,7 @@ def build_mlp(input_width: int, width: int) -> nn.Module:
 
 
 # Each takes the width and the number of edge features.
-COMMON_LAYERS: dict[str, Callable[[int, int], nn.Module]] = {
+COMMON_LAYERS: dict[str, Callable[[int, Any], nn.Module]] = {
     "sage": lambda width, _: geometric.SAGEConv(width, width),
     "sage_max": lambda width, _: geometric.SAGEConv(width, width, aggr="max"),
     "gcn": lambda width, _: geometric.GCNConv(width, width),
@@ -131,7 +131,11 @@ class PreNormNetwork(nn.Module):
         self.uses_edge_weights = uses_edge_weights
 
     def forward(
-        self, x: Tensor, edge_index: Tensor, edge_attr: Tensor, edge_weight: Tensor | None = None
+        self,
+        x: Tensor,
+        edge_index: Tensor,
+        edge_attr: Tensor | None = None,
+        edge_weight: Tensor | None = None,
     ) -> Any:
         inputs: dict[str, Tensor | None] = {"edge_index": edge_index, "edge_attr": edge_attr}
         if self.uses_edge_weights:
@@ -146,7 +150,7 @@ class PreNormNetwork(nn.Module):
 def build_model(
     name: str,
     feature_count: int,
-    edge_feature_count: int,
+    edge_feature_count: int | None,
     output_count: int,
     width: int = 12,
     layer_count: int = 2,
