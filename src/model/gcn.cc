@@ -68,7 +68,7 @@ std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatri
 program::Term build_layer(const LayerBuilder& layer, program::Term rows) {
   using program::Domain, program::Opcode, program::Term;
   const Term loop_count = sum_edges(make_ones(*rows.graph, Domain::kLoop));
-  const Term given_weight = change_domain(Opcode::kMaxEdges, layer.read_edge_weights(Domain::kLoop),
+  const Term given_weight = change_domain(Opcode::kSingleLoop, layer.read_edge_weights(Domain::kLoop),
                                           Domain::kNode, {program::kDestination});
   const Term loop_weight =
       apply_operator(Opcode::kSelect, {loop_count, given_weight, make_constant_like(loop_count, 1)});

@@ -30,20 +30,6 @@ program::PartitionGraph take_partition_graph(const ModelSpec& spec, LocalGraph& 
           std::move(graph.edge_features)};
 }
 
-// `output` is a row of zeros.
-void copy_node_input(const program::Value& input, const LocalGraph& graph, size_t row, float* output) {
-  const NodeTargets& targets = graph.targets;
-  if (input.opcode == Opcode::kFeatures) {
-    std::copy_n(&graph.features[row * input.width], input.width, output);
-  } else if (input.opcode == Opcode::kTrainingMask) {
-    *output = targets.splits[row] == Split::kTrain ? 1 : 0;
-  } else if (targets.values.empty()) {
-    *output = static_cast<float>(targets.classes[row]);
-  } else {
-    std::copy_n(&targets.values[row * input.width], input.width, output);
-  }
-}
-
 template <typename Exchange>
 void sum_global_value(const program::Value& value, const MatrixView& row, Exchange& exchange) {
   std::vector<double> sums(row.get_row(0), row.get_row(0) + value.width);
@@ -63,7 +49,15 @@ class ProgramModel final : public Model {
         loss_masks_(exchange_.make_full_masks()),
         splits_(graph.targets.splits),
         training_rows_(find_training_rows(graph.targets)),
+        loss_weights_(program_.training.losses != kNoValue &&
+                              program_.get_input_width(Opcode::kSampleWeights) == 0
+                          ? graph.targets.sample_weights
+                          : std::vector<float>()),
         executor_(program_, take_partition_graph(spec, graph), spec.config.steps != 0, pool) {
+    for (const LocalRowId row : training_rows_) {
+      training_weight_ += get_sample_weight(loss_weights_, row);
+    }
+    exchange.sum_over_partitions({&training_weight_, 1});
     for (const ValueId id : program_.list_used_values(spec.config.steps != 0)) {
       if (program_.graph[id].opcode == Opcode::kTensor) {
         tensor_values_.push_back(id);
@@ -100,7 +94,8 @@ class ProgramModel final : public Model {
     if (program_.training.losses != kNoValue) {
       const MatrixView losses = executor_.get_rows(schedule, program_.training.losses);
       for (const LocalRowId row : training_rows_) {
-        loss += *losses.get_row(row) / static_cast<double>(spec_.train_count);
+        const double share = get_training_share(row);
+        loss += share > 0 ? share * *losses.get_row(row) : 0;
       }
     }
     return loss;
@@ -130,6 +125,27 @@ class ProgramModel final : public Model {
   }
 
  private:
+  // `output` is a row of zeros.
+  void copy_node_input(const program::Value& input, const LocalGraph& graph, size_t row,
+                       float* output) const {
+    const NodeTargets& targets = graph.targets;
+    if (input.opcode == Opcode::kFeatures) {
+      std::copy_n(&graph.features[row * input.width], input.width, output);
+    } else if (input.opcode == Opcode::kSampleWeights) {
+      *output = get_sample_weight(targets.sample_weights, row);
+    } else if (input.opcode == Opcode::kTrainingShares) {
+      *output = splits_[row] == Split::kTrain ? static_cast<float>(get_training_share(row)) : 0;
+    } else if (targets.values.empty()) {
+      *output = static_cast<float>(targets.classes[row]);
+    } else {
+      std::copy_n(&targets.values[row * input.width], input.width, output);
+    }
+  }
+
+  double get_training_share(size_t row) const {
+    return get_sample_weight(loss_weights_, row) / training_weight_;
+  }
+
   void load_node_input(ValueId id, const LocalGraph& graph) {
     const MatrixView rows = executor_.get_rows(program_.setup_schedule, id);
     scheduler_.run_tiles({0, graph.owned_count}, [&](const Tile& tile) {
@@ -182,16 +198,17 @@ class ProgramModel final : public Model {
     return std::accumulate(chunk_losses.begin(), chunk_losses.end(), 0.0);
   }
 
-  // Makes the loss of each split the mean of its nodes' captured `losses`.
+  // Makes the loss of each split the weighted mean of its nodes' captured `losses`.
   void replace_loss_sums(const MatrixView& losses, std::span<double> sums) const {
     const MetricLayout layout(spec_);
     for (const Split split : {Split::kTrain, Split::kValidation, Split::kTest}) {
       const std::span<double> totals = layout.select_split(sums, split);
       totals[MetricLayout::kLossSum] = totals[MetricLayout::kLossWeight] = 0;
       for (size_t row = 0; row < splits_.size(); ++row) {
-        if (splits_[row] == split) {
-          totals[MetricLayout::kLossSum] += *losses.get_row(row);
-          totals[MetricLayout::kLossWeight] += 1;
+        if (const double weight = get_sample_weight(loss_weights_, row);
+            splits_[row] == split && weight > 0) {
+          totals[MetricLayout::kLossSum] += weight * *losses.get_row(row);
+          totals[MetricLayout::kLossWeight] += weight;
         }
       }
     }
@@ -206,6 +223,9 @@ class ProgramModel final : public Model {
   RowMasks loss_masks_;
   std::vector<Split> splits_;
   std::vector<LocalRowId> training_rows_;
+  // The sample weights of the captured losses, unless the program applies them itself.
+  std::vector<float> loss_weights_;
+  double training_weight_ = 0;  // their sum over the training nodes of all partitions
   program::Executor executor_;
   std::vector<ValueId> tensor_values_;
   std::unique_ptr<Loss> loss_;

@@ -76,6 +76,10 @@ void validate_program_spec(const ModelSpec& spec) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the captured model reads edge_weight, but the dataset has none");
   }
+  if (program.get_input_width(Opcode::kSampleWeights) > 0 && !spec.has_sample_weights && config.steps != 0) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the captured loss reads sample weights, but the dataset has none");
+  }
   if (config.output_embeddings && get_embedding_width(spec) == 0) {
     throw_error(ErrorCode::kInvalidArgument,
                 "output_embeddings needs a linear layer on node rows, but the captured model has none");

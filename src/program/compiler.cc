@@ -22,15 +22,13 @@ enum RootIndex : uint8_t {
   kFirstUpdate
 };
 
-// The loss is the mean of `losses` over the training nodes or, without those, the job's built-in loss.
+// The loss is the weighted mean of `losses` over the training nodes or, without those, the job's built-in
+// loss.
 std::vector<ValueId> add_loss_gradients(Term scores, Term losses, std::span<const Tensor> tensors) {
   if (!losses) {
     return add_gradients(scores, apply_operator(Opcode::kTaskLossGradient, {scores}), tensors);
   }
-  const Term mask = add_term(*losses.graph, {Opcode::kTrainingMask, Domain::kNode});
-  const Term count =
-      apply_operator(Opcode::kSumPartitions, {change_domain(Opcode::kSumRows, mask, Domain::kGlobal)});
-  return add_gradients(losses, mask / count, tensors);
+  return add_gradients(losses, add_term(*losses.graph, {Opcode::kTrainingShares, Domain::kNode}), tensors);
 }
 
 // A StaleBoundary needs each point's rows in ascending order, and then each one's gradients in descending

@@ -8,6 +8,7 @@
 #include "kernels/prefetch.h"
 #include "kernels/rows.h"
 #include "program/operators.h"
+#include "program/self_loops.h"
 
 namespace halograph::program {
 namespace {
@@ -255,6 +256,7 @@ Executor::Executor(const CompiledProgram& program, PartitionGraph graph, bool ha
       halo_rows_{owned_rows_.end, owned_rows_.end + graph.halo_count},
       global_values_(program.graph.get_value_count()),
       scratch_(pool.get_thread_count()) {
+  validate_self_loops(program.graph, graph);
   bool has_edge_dropout = false;
   for (const ValueId id : program.list_used_values(has_training)) {
     const Value& value = program.graph[id];

@@ -19,6 +19,7 @@ class Executor {
   using RunCollective = std::function<void(const Value& value, const MatrixView& rows)>;
 
   // `program` and `pool` must outlive the executor. Without `has_training`, training_schedule must not run.
+  // Throws as validate_self_loops does.
   Executor(const CompiledProgram& program, PartitionGraph graph, bool has_training, ThreadPool& pool);
 
   // The memory of a global value, or of an input or output of `schedule`. The caller writes the node inputs

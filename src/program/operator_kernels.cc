@@ -5,6 +5,7 @@
 #include "kernels/column_groups.h"
 #include "kernels/normalization.h"
 #include "kernels/rows.h"
+#include "program/element_functions.h"
 
 namespace halograph::program {
 namespace {
@@ -26,17 +27,23 @@ ColumnView get_column_view(const Value& value) {
 }
 
 void copy_input(const Operands& operands, size_t index, const MatrixView& output) {
-  apply_element_function(ElementFunction::kCopy, operands.inputs.subspan(index), 0, output.column_count,
-                         output);
+  apply_element_function(Opcode::kBroadcast, operands.inputs.subspan(index), 0, output.column_count, output);
 }
 
 }  // namespace
 
 Reduction get_reduction(const Value& value) {
   return value.opcode == Opcode::kMaxColumns || value.opcode == Opcode::kMaxEdges ||
-                 value.opcode == Opcode::kReturnMaxima
+                 value.opcode == Opcode::kSingleLoop || value.opcode == Opcode::kReturnMaxima
              ? Reduction::kMaximum
              : Reduction::kSum;
+}
+
+void evaluate_elements(const Operands& operands) {
+  const Value& value = operands.value;
+  apply_element_function(value.opcode, operands.inputs,
+                         value.attributes.empty() ? 0 : static_cast<float>(value.attributes[0]), value.width,
+                         operands.output);
 }
 
 void evaluate_edge_input(const Operands& operands) {

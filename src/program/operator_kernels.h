@@ -4,7 +4,6 @@
 #include <array>
 #include <span>
 
-#include "kernels/element_functions.h"
 #include "kernels/gemm.h"
 #include "kernels/indexing.h"
 #include "kernels/sparse_matrix.h"
@@ -38,17 +37,10 @@ struct Operands {
   const SparseMatrix* adjacency = nullptr;
 };
 
-template <ElementFunction kFunction>
-void evaluate_elements(const Operands& operands) {
-  const Value& value = operands.value;
-  apply_element_function(kFunction, operands.inputs,
-                         value.attributes.empty() ? 0 : static_cast<float>(value.attributes[0]), value.width,
-                         operands.output);
-}
-
 // That of an operator that reduces columns, edges or halo rows.
 Reduction get_reduction(const Value& value);
 
+void evaluate_elements(const Operands& operands);
 void evaluate_edge_input(const Operands& operands);
 void evaluate_constant(const Operands& operands);
 void evaluate_normalization(const Operands& operands);

@@ -9,7 +9,6 @@ namespace halograph::program {
 namespace {
 
 using enum Opcode;
-using Function = ElementFunction;
 
 constexpr OperatorTraits kTotal = {.is_total = true};
 constexpr OperatorTraits kActivation = {.is_total = true, .is_activation = true};
@@ -93,118 +92,136 @@ Term derive_linear_map(const Derivation& rule) {
 }
 
 // docs/program-format.md has the inputs and attributes of the operators with a type rule.
-constexpr auto kOperators = std::to_array<Operator>({
-    {kTensor, "tensor", Access::kInput, is_tensor, nullptr},
-    {kFeatures, "features", Access::kInput, is_node_input, nullptr},
-    {kLabels, "labels", Access::kInput, is_node_input, nullptr},
-    {kTrainingMask, "training_mask", Access::kInput, is_node_input, nullptr},
-    {kEdgeFeatures, "edge_features", Access::kRowWise, is_edge_input, evaluate_edge_input},
-    {kEdgeWeights, "edge_weights", Access::kRowWise, is_edge_input, evaluate_edge_input},
-    {kConstant, "constant", Access::kRowWise, is_constant, evaluate_constant},
-    {kBroadcast, "broadcast", Access::kRowWise, is_broadcast, evaluate_elements<Function::kCopy>,
-     [](const Derivation& rule) { return rule.gradient; }},
-    {kStopGradient, "stop_gradient", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kCopy>},
-    {kAdd, "add", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kAdd>,
-     [](const Derivation& rule) { return rule.gradient; }, kTotal},
-    {kSubtract, "subtract", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kSubtract>,
-     [](const Derivation& rule) {
-       return rule.input_index == 0 ? rule.gradient : scale_term(rule.gradient, -1);
-     },
-     kTotal},
-    {kMultiply, "multiply", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kMultiply>,
-     [](const Derivation& rule) { return rule.gradient * rule.result.get_input(1 - rule.input_index); },
-     kTotal},
-    {kDivide, "divide", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kDivide>,
-     [](const Derivation& rule) {
-       const Term quotient = rule.gradient / rule.result.get_input(1);
-       return rule.input_index == 0 ? quotient : scale_term(quotient * rule.result, -1);
-     }},
-    {kMaximum, "maximum", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kMaximum>,
-     derive_maximum, kTotal},
-    {kGreater, "greater", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kGreater>},
-    {kEqual, "equal", Access::kRowWise, is_elementwise<2>, evaluate_elements<Function::kEqual>},
-    {kSelect, "select", Access::kRowWise, is_elementwise<3>, evaluate_elements<Function::kSelect>,
-     derive_selection},
-    {kExp, "exp", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kExp>,
-     [](const Derivation& rule) { return rule.gradient * rule.result; }},
-    {kLog, "log", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kLog>,
-     [](const Derivation& rule) { return rule.gradient / rule.get_input(); }},
-    {kSqrt, "sqrt", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kSqrt>,
-     [](const Derivation& rule) { return rule.gradient / (rule.result + rule.result); }},
-    {kPower, "power", Access::kRowWise, is_elementwise<1, 1>, evaluate_elements<Function::kPower>,
-     [](const Derivation& rule) {
-       const double exponent = rule.result->attributes[0];
-       return rule.gradient *
-              scale_term(apply_operator(kPower, {rule.get_input()}, {exponent - 1}), exponent);
-     }},
-    {kSin, "sin", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kSin>,
-     [](const Derivation& rule) { return rule.gradient * apply_operator(kCos, {rule.get_input()}); },
-     kActivation},
-    {kCos, "cos", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kCos>,
-     [](const Derivation& rule) {
-       return scale_term(rule.gradient * apply_operator(kSin, {rule.get_input()}), -1);
-     },
-     kActivation},
-    {kSigmoid, "sigmoid", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kSigmoid>,
-     [](const Derivation& rule) {
-       return rule.gradient * rule.result * (make_constant_like(rule.result, 1) - rule.result);
-     },
-     kActivation},
-    {kTanh, "tanh", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kTanh>,
-     [](const Derivation& rule) {
-       return rule.gradient * (make_constant_like(rule.result, 1) - rule.result * rule.result);
-     },
-     kActivation},
-    {kLeakyRelu, "leaky_relu", Access::kRowWise, is_elementwise<1, 1>,
-     evaluate_elements<Function::kLeakyRelu>, derive_by_operator<kLeakyReluGradient>, kActivation},
-    {kGelu, "gelu", Access::kRowWise, is_elementwise<1>, evaluate_elements<Function::kGelu>,
-     derive_by_operator<kGeluGradient>, kActivation},
-    {kNormalize, "normalize", Access::kRowWise, is_elementwise<1>, evaluate_normalization,
-     derive_by_operator<kNormalizeGradient>, kActivation},
-    {kDropout, "dropout", Access::kRowWise, is_dropout, evaluate_dropout, derive_by_transpose<kDropout>,
-     OperatorTraits{.is_activation = true}},
-    {kView, "view", Access::kRowWise, is_view, evaluate_view, derive_by_transpose<kSumColumns>, kTotal},
-    {kSumColumns, "sum_columns", Access::kRowWise, is_column_reduction, evaluate_column_reduction,
-     derive_by_transpose<kView>, kTotal},
-    {kMaxColumns, "max_columns", Access::kRowWise, is_column_reduction, evaluate_column_reduction,
-     derive_reduced_maximum<kView, kSumColumns>},
-    {kConcatenate, "concatenate", Access::kRowWise, is_concatenation, evaluate_concatenation,
-     derive_concatenation},
-    {kLinear, "linear", Access::kRowWise, is_linear_map, evaluate_linear_map, derive_linear_map, kProduct},
-    {kGather, "gather", Access::kGather, is_gather, evaluate_gather, derive_by_transpose<kSumEdges>},
-    {kSumEdges, "sum_edges", Access::kScatter, is_edge_reduction, evaluate_edge_reduction,
-     derive_by_transpose<kGather>},
-    {kMaxEdges, "max_edges", Access::kScatter, is_edge_reduction, evaluate_edge_reduction,
-     derive_reduced_maximum<kGather, kSumEdges>},
-    {kSumRows, "sum_rows", Access::kRowSum, is_row_sum, evaluate_row_sum, derive_by_transpose<kBroadcast>},
+constexpr auto
+    kOperators =
+        std::to_array<Operator>(
+            {
+                {kTensor, "tensor", Access::kInput, is_tensor, nullptr},
+                {kFeatures, "features", Access::kInput, is_node_input, nullptr},
+                {kLabels, "labels", Access::kInput, is_node_input, nullptr},
+                {kSampleWeights, "sample_weights", Access::kInput, is_node_input, nullptr},
+                {kTrainingShares, "training_shares", Access::kInput, is_node_input, nullptr},
+                {kEdgeFeatures, "edge_features", Access::kRowWise, is_edge_input, evaluate_edge_input},
+                {kEdgeWeights, "edge_weights", Access::kRowWise, is_edge_input, evaluate_edge_input},
+                {kConstant, "constant", Access::kRowWise, is_constant, evaluate_constant},
+                {kBroadcast, "broadcast", Access::kRowWise, is_broadcast, evaluate_elements,
+                 [](const Derivation& rule) { return rule.gradient; }},
+                {kStopGradient, "stop_gradient", Access::kRowWise, is_elementwise<1>, evaluate_elements},
+                {kAdd, "add", Access::kRowWise, is_elementwise<2>, evaluate_elements,
+                 [](const Derivation& rule) { return rule.gradient; }, kTotal},
+                {kSubtract, "subtract", Access::kRowWise, is_elementwise<2>, evaluate_elements,
+                 [](const Derivation& rule) {
+                   return rule.input_index == 0 ? rule.gradient : scale_term(rule.gradient, -1);
+                 },
+                 kTotal},
+                {kMultiply, "multiply", Access::kRowWise, is_elementwise<2>, evaluate_elements,
+                 [](const Derivation& rule) {
+                   return rule.gradient * rule.result.get_input(1 - rule.input_index);
+                 },
+                 kTotal},
+                {kDivide, "divide", Access::kRowWise, is_elementwise<2>, evaluate_elements,
+                 [](const Derivation& rule) {
+                   const Term quotient = rule.gradient / rule.result.get_input(1);
+                   return rule.input_index == 0 ? quotient : scale_term(quotient * rule.result, -1);
+                 }},
+                {kMaximum, "maximum", Access::kRowWise, is_elementwise<2>, evaluate_elements, derive_maximum,
+                 kTotal},
+                {kGreater, "greater", Access::kRowWise, is_elementwise<2>, evaluate_elements},
+                {kEqual, "equal", Access::kRowWise, is_elementwise<2>, evaluate_elements},
+                {kSelect, "select", Access::kRowWise, is_elementwise<3>, evaluate_elements, derive_selection},
+                {kExp, "exp", Access::kRowWise, is_elementwise<1>, evaluate_elements,
+                 [](const Derivation& rule) { return rule.gradient * rule.result; }},
+                {kLog, "log", Access::kRowWise, is_elementwise<1>, evaluate_elements,
+                 [](const Derivation& rule) { return rule.gradient / rule.get_input(); }},
+                {kSqrt, "sqrt", Access::kRowWise, is_elementwise<1>, evaluate_elements,
+                 [](const Derivation& rule) { return rule.gradient / (rule.result + rule.result); }},
+                {kPower, "power", Access::kRowWise, is_elementwise<1, 1>, evaluate_elements,
+                 [](const Derivation& rule) {
+                   const double exponent = rule.result->attributes[0];
+                   return rule.gradient *
+                          scale_term(apply_operator(kPower, {rule.get_input()}, {exponent - 1}), exponent);
+                 }},
+                {kSin, "sin", Access::kRowWise, is_elementwise<1>, evaluate_elements,
+                 [](const Derivation& rule) {
+                   return rule.gradient * apply_operator(kCos, {rule.get_input()});
+                 },
+                 kActivation},
+                {kCos, "cos", Access::kRowWise, is_elementwise<1>, evaluate_elements,
+                 [](const Derivation& rule) {
+                   return scale_term(rule.gradient * apply_operator(kSin, {rule.get_input()}), -1);
+                 },
+                 kActivation},
+                {kSigmoid, "sigmoid", Access::kRowWise, is_elementwise<1>, evaluate_elements,
+                 [](const Derivation& rule) {
+                   return rule.gradient * rule.result * (make_constant_like(rule.result, 1) - rule.result);
+                 },
+                 kActivation},
+                {kTanh, "tanh", Access::kRowWise, is_elementwise<1>, evaluate_elements,
+                 [](const Derivation& rule) {
+                   return rule.gradient * (make_constant_like(rule.result, 1) - rule.result * rule.result);
+                 },
+                 kActivation},
+                {kLeakyRelu, "leaky_relu", Access::kRowWise, is_elementwise<1, 1>, evaluate_elements,
+                 derive_by_operator<kLeakyReluGradient>, kActivation},
+                {kGelu, "gelu", Access::kRowWise, is_elementwise<1>, evaluate_elements,
+                 derive_by_operator<kGeluGradient>, kActivation},
+                {kNormalize, "normalize", Access::kRowWise, is_elementwise<1>, evaluate_normalization,
+                 derive_by_operator<kNormalizeGradient>, kActivation},
+                {kDropout, "dropout", Access::kRowWise, is_dropout, evaluate_dropout,
+                 derive_by_transpose<kDropout>, OperatorTraits{.is_activation = true}},
+                {kView, "view", Access::kRowWise, is_view, evaluate_view, derive_by_transpose<kSumColumns>,
+                 kTotal},
+                {kSumColumns, "sum_columns", Access::kRowWise, is_column_reduction, evaluate_column_reduction,
+                 derive_by_transpose<kView>, kTotal},
+                {kMaxColumns, "max_columns", Access::kRowWise, is_column_reduction, evaluate_column_reduction,
+                 derive_reduced_maximum<kView, kSumColumns>},
+                {kConcatenate, "concatenate", Access::kRowWise, is_concatenation, evaluate_concatenation,
+                 derive_concatenation},
+                {kLinear, "linear", Access::kRowWise, is_linear_map, evaluate_linear_map, derive_linear_map,
+                 kProduct},
+                {kGather, "gather", Access::kGather, is_gather, evaluate_gather,
+                 derive_by_transpose<kSumEdges>},
+                {kSumEdges, "sum_edges", Access::kScatter, is_edge_reduction, evaluate_edge_reduction,
+                 derive_by_transpose<kGather>},
+                {kMaxEdges, "max_edges", Access::kScatter, is_edge_reduction, evaluate_edge_reduction,
+                 derive_reduced_maximum<kGather, kSumEdges>},
+                {kSingleLoop, "single_loop", Access::kScatter, is_single_loop, evaluate_edge_reduction,
+                 derive_by_transpose<kGather>},
+                {kSumRows, "sum_rows", Access::kRowSum, is_row_sum, evaluate_row_sum,
+                 derive_by_transpose<kBroadcast>},
 
-    {kLeakyReluGradient, "leaky_relu_gradient", Access::kRowWise, nullptr,
-     evaluate_elements<Function::kLeakyReluGradient>},
-    {kGeluGradient, "gelu_gradient", Access::kRowWise, nullptr, evaluate_elements<Function::kGeluGradient>},
-    {kNormalizeGradient, "normalize_gradient", Access::kRowWise, nullptr, evaluate_normalization_gradient},
-    {kTransposedLinear, "transposed_linear", Access::kRowWise, nullptr, evaluate_linear_map, nullptr,
-     kProduct},
-    {kSumOuterProducts, "sum_outer_products", Access::kRowSum, nullptr, evaluate_outer_products},
-    // kMultiply by a kView that repeats each column, and the transposed kSumColumns of a kMultiply.
-    {kScaleGroups, "scale_groups", Access::kRowWise, nullptr, evaluate_group_scaling},
-    {kGroupProducts, "group_products", Access::kRowWise, nullptr, evaluate_group_products},
-    // kSumEdges of a kGather from the other endpoint. The second attribute is the Domain of the edges.
-    {kAggregate, "aggregate", Access::kGather, nullptr, evaluate_aggregation, nullptr, kProduct},
-    // From Domain::kLocal to Domain::kNode, and back.
-    {kOwnedRows, "owned_rows", Access::kRowWise, nullptr, evaluate_elements<Function::kCopy>,
-     derive_by_transpose<kZeroHalo>},
-    {kZeroHalo, "zero_halo", Access::kRowWise, nullptr, evaluate_zero_halo},
-    // Copies rows from their owners to the halo. The next two reduce halo rows into their owners' rows.
-    // Unless the value is static, the attribute is the exchange point.
-    {kFetchHalo, "fetch_halo", Access::kCollective, nullptr, nullptr, derive_by_transpose<kReturnSums>},
-    {kReturnSums, "return_sums", Access::kCollective, nullptr, nullptr, derive_by_transpose<kFetchHalo>},
-    {kReturnMaxima, "return_maxima", Access::kCollective, nullptr, nullptr, derive_returned_maxima},
-    // The gradient of a global value is one partition's share, so this sum is its own transpose.
-    {kSumPartitions, "sum_partitions", Access::kCollective, nullptr, nullptr,
-     derive_by_transpose<kSumPartitions>},
-    // Maps the scores to their gradient under the job's built-in loss.
-    {kTaskLossGradient, "task_loss_gradient", Access::kCollective, nullptr, nullptr},
-});
+                {kLeakyReluGradient, "leaky_relu_gradient", Access::kRowWise, nullptr, evaluate_elements},
+                {kGeluGradient, "gelu_gradient", Access::kRowWise, nullptr, evaluate_elements},
+                {kNormalizeGradient, "normalize_gradient", Access::kRowWise, nullptr,
+                 evaluate_normalization_gradient},
+                {kTransposedLinear, "transposed_linear", Access::kRowWise, nullptr, evaluate_linear_map,
+                 nullptr, kProduct},
+                {kSumOuterProducts, "sum_outer_products", Access::kRowSum, nullptr, evaluate_outer_products},
+                // kMultiply by a kView that repeats each column, and the transposed kSumColumns of a
+                // kMultiply.
+                {kScaleGroups, "scale_groups", Access::kRowWise, nullptr, evaluate_group_scaling},
+                {kGroupProducts, "group_products", Access::kRowWise, nullptr, evaluate_group_products},
+                // kSumEdges of a kGather from the other endpoint. The second attribute is the Domain of the
+                // edges.
+                {kAggregate, "aggregate", Access::kGather, nullptr, evaluate_aggregation, nullptr, kProduct},
+                // From Domain::kLocal to Domain::kNode, and back.
+                {kOwnedRows, "owned_rows", Access::kRowWise, nullptr, evaluate_elements,
+                 derive_by_transpose<kZeroHalo>},
+                {kZeroHalo, "zero_halo", Access::kRowWise, nullptr, evaluate_zero_halo},
+                // Copies rows from their owners to the halo. The next two reduce halo rows into their owners'
+                // rows. Unless the value is static, the attribute is the exchange point.
+                {kFetchHalo, "fetch_halo", Access::kCollective, nullptr, nullptr,
+                 derive_by_transpose<kReturnSums>},
+                {kReturnSums, "return_sums", Access::kCollective, nullptr, nullptr,
+                 derive_by_transpose<kFetchHalo>},
+                {kReturnMaxima, "return_maxima", Access::kCollective, nullptr, nullptr,
+                 derive_returned_maxima},
+                // The gradient of a global value is one partition's share, so this sum is its own transpose.
+                {kSumPartitions, "sum_partitions", Access::kCollective, nullptr, nullptr,
+                 derive_by_transpose<kSumPartitions>},
+                // Maps the scores to their gradient under the job's built-in loss.
+                {kTaskLossGradient, "task_loss_gradient", Access::kCollective, nullptr, nullptr},
+            });
 
 static_assert(kOperators.size() == static_cast<size_t>(kTaskLossGradient) + 1 &&
               std::ranges::is_sorted(kOperators, {}, &Operator::opcode));

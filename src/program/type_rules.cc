@@ -52,7 +52,7 @@ bool is_tensor(const ValueGraph& /*graph*/, const Value& value) {
 
 bool is_node_input(const ValueGraph& /*graph*/, const Value& value) {
   return has_counts(value, 0, 0) && value.domain == Domain::kNode &&
-         (value.opcode != Opcode::kTrainingMask || value.width == 1);
+         (value.opcode == Opcode::kFeatures || value.opcode == Opcode::kLabels || value.width == 1);
 }
 
 bool is_edge_input(const ValueGraph& /*graph*/, const Value& value) {
@@ -112,6 +112,11 @@ bool is_gather(const ValueGraph& graph, const Value& value) {
 bool is_edge_reduction(const ValueGraph& graph, const Value& value) {
   return keeps_width(graph, value, 1) && is_endpoint(value.attributes[0]) &&
          is_edge_domain(graph[value.inputs[0]].domain) && value.domain == Domain::kNode;
+}
+
+bool is_single_loop(const ValueGraph& graph, const Value& value) {
+  return is_edge_reduction(graph, value) && graph[value.inputs[0]].domain == Domain::kLoop &&
+         value.attributes[0] == kDestination;
 }
 
 bool is_row_sum(const ValueGraph& graph, const Value& value) {

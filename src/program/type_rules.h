@@ -29,6 +29,7 @@ bool is_concatenation(const ValueGraph& graph, const Value& value);
 bool is_linear_map(const ValueGraph& graph, const Value& value);
 bool is_gather(const ValueGraph& graph, const Value& value);
 bool is_edge_reduction(const ValueGraph& graph, const Value& value);
+bool is_single_loop(const ValueGraph& graph, const Value& value);
 bool is_row_sum(const ValueGraph& graph, const Value& value);
 
 }  // namespace halograph::program

@@ -19,7 +19,8 @@ ValueId ValueGraph::add_value(const Value& value) {
                        value.opcode != Opcode::kTaskLossGradient &&
                        std::ranges::all_of(value.inputs, [&](ValueId input) { return is_static(input); }));
   using enum Opcode;
-  constexpr std::array kPartialFunctions = {kDivide, kExp, kLog, kSqrt, kPower, kMaxEdges, kSelect};
+  constexpr std::array kPartialFunctions = {kDivide, kExp,      kLog,        kSqrt,
+                                            kPower,  kMaxEdges, kSingleLoop, kSelect};
   may_be_non_finite_.push_back(
       std::ranges::count(kPartialFunctions, value.opcode) > 0 ||
       (value.opcode != kLinear &&

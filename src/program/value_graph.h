@@ -30,7 +30,8 @@ enum class Opcode : uint8_t {
   kTensor,
   kFeatures,
   kLabels,
-  kTrainingMask,
+  kSampleWeights,
+  kTrainingShares,
   kEdgeFeatures,
   kEdgeWeights,
   kConstant,
@@ -64,6 +65,7 @@ enum class Opcode : uint8_t {
   kGather,
   kSumEdges,
   kMaxEdges,
+  kSingleLoop,
   kSumRows,
   // Only the compiler emits the rest.
   kLeakyReluGradient,

@@ -94,7 +94,7 @@ def test_cached_graph_is_refused(has_run, tmp_path):
     [
         (lambda scores, labels: scores[:, 0] / labels.sum(), "each row by itself"),
         (functional.cross_entropy, "reduction='none'"),
-        (lambda scores, labels, weights: scores[:, 0] * labels * weights, "no sample weights"),
+        (lambda scores: scores[:, 0], "expected scores, labels and optionally sample weights"),
     ],
 )
 def test_loss_of_another_form_is_refused(loss, message, tmp_path):

@@ -1,12 +1,13 @@
 """Stock layers and unusual modules train as in PyTorch, unless export_model refuses them."""
 
+import copy
 import random
 
 import halograph
 import numpy as np
 import pytest
 import test_user_models
-from e2e_support import RunDirectory, run_halograph
+from e2e_support import RunDirectory, prepare_graph, run_halograph
 from test_model_capture import ReversedGradient
 from test_user_models import (
     CLASS_COUNT,
@@ -18,6 +19,7 @@ from test_user_models import (
     assert_first_step,
     compute_cross_entropy,
     compute_scores,
+    convert_graph,
     functional,
     geometric,
     load_weights,
@@ -195,13 +197,39 @@ def test_layer_has_the_outputs_and_gradients_of_pytorch(name, dataset, run_job, 
     assert_first_step(run, module, compute_cross_entropy(module))
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="the program keeps the largest self-loop weight"
+class FeatureWeightedConv(layers.GCNConv):
+    def forward(self, x, edge_index, edge_attr):
+        return super().forward(x, edge_index, edge_attr[:, 0].abs())
+
+
+@pytest.mark.parametrize(
+    ("build_layer", "message"),
+    [
+        (lambda: layers.GCNConv(WIDTH, WIDTH), "different weights"),
+        (lambda: FeatureWeightedConv(WIDTH, WIDTH), "different edge features"),
+        (lambda: layers.PDNConv(WIDTH, WIDTH, edge_dim=3, hidden_channels=5), "learned or random weights"),
+    ],
 )
-def test_duplicate_self_loops_keep_the_weight_that_pytorch_keeps(dataset, run_job, tmp_path):
-    module = build_network(lambda: layers.PDNConv(WIDTH, WIDTH, edge_dim=3, hidden_channels=5), layer_count=2)
-    example = DATA.edge_subgraph(DATA.edge_index[0] != DATA.edge_index[1])
-    run = run_job(dataset, "--model", halograph.export_model(module, example, tmp_path), *GRADIENT_FLAGS)
+def test_ambiguous_self_loops_are_refused_until_merged(
+    build_layer, message, shared_cluster, run_job, tmp_path, monkeypatch
+):
+    graph, module = copy.deepcopy(GRAPH), build_network(build_layer, layer_count=2)
+    loop_indices = np.flatnonzero(graph.edge_index[0] == graph.edge_index[1])
+    graph.edge_weight[loop_indices] = np.linspace(2, 1, len(loop_indices))
+    ambiguous_dataset = prepare_graph(graph, tmp_path / "ambiguous")
+    with pytest.raises(halograph.UnsupportedModelError, match="several self-loops"):
+        halograph.export_model(module, convert_graph(graph), tmp_path / "model")
+    unique_indices = np.unique(graph.edge_index, axis=1, return_index=True)[1]
+    graph.edge_index = graph.edge_index[:, unique_indices]
+    graph.edge_weight = graph.edge_weight[unique_indices]
+    graph.edge_features = graph.edge_features[unique_indices]
+    monkeypatch.setattr(test_user_models, "DATA", convert_graph(graph))
+    model = halograph.export_model(module, convert_graph(graph), tmp_path / "model")
+
+    job_id = shared_cluster.submit_job(ambiguous_dataset, 4, "--model", model)
+    result = shared_cluster.run_command("wait", job_id, exit_status=3)
+    assert f"several self-loops with {message}" in result.stderr
+    run = run_job(prepare_graph(graph, tmp_path / "merged"), "--model", model, *GRADIENT_FLAGS)
     assert_first_step(run, module, compute_cross_entropy(module))
 
 

@@ -19,8 +19,9 @@ def export_model(
     """Writes the computation and the present weights of `module`, for the job setting `model`.
 
     The parameters of `module.forward` select `x`, `edge_index`, `edge_weight` and `edge_attr` of the `Data`
-    object `example_data`. `loss(scores, labels)` returns one value per row. Raises UnsupportedModelError
-    unless the program has the module's outputs and gradients on a generated graph. Needs the extra `torch`.
+    object `example_data`. `loss(scores, labels)` or `loss(scores, labels, sample_weights)` returns one value
+    per row. Raises UnsupportedModelError unless the program has the module's outputs and gradients on a
+    generated graph. Needs the extra `torch`.
     """
     from .export import capture_model, write_model
 

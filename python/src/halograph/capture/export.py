@@ -35,13 +35,28 @@ def initialize_lazy_tensors(module: torch.nn.Module, example_data: Any) -> None:
             submodule.training = is_training
 
 
-def require_loss_signature(loss: LossFunction) -> None:
-    try:
-        inspect.signature(loss).bind("scores", "labels")
-    except TypeError as error:
-        raise UnsupportedModelError(
-            f"loss must accept just scores and labels, because datasets have no sample weights: {error}"
-        ) from None
+def adapt_loss(loss: LossFunction, example_data: Any) -> LossFunction:
+    """Returns a function of the scores, the labels and the sample weights, which `loss` need not accept."""
+    signature = inspect.signature(loss.forward if isinstance(loss, torch.nn.Module) else loss)
+
+    def accepts_arguments(count: int) -> bool:
+        try:
+            signature.bind(*range(count))
+        except TypeError:
+            return False
+        return True
+
+    # Another optional parameter, such as `weight` of cross_entropy, has another meaning.
+    for name in signature.parameters.keys() & {"sample_weight", "sample_weights"}:
+        if getattr(example_data, "sample_weight", None) is not None or not accepts_arguments(2):
+            return lambda scores, labels, weights, name=name: loss(scores, labels, **{name: weights})
+    if accepts_arguments(2):
+        return lambda scores, labels, _: loss(scores, labels)
+    if accepts_arguments(3):
+        return loss
+    raise UnsupportedModelError(
+        f"loss has the parameters {signature}, expected scores, labels and optionally sample weights"
+    )
 
 
 @torch.no_grad()
@@ -132,7 +147,7 @@ def capture_model(module: torch.nn.Module, example_data: Any, loss: LossFunction
                 f"example_data has no attribute {name}, expected a Data object with it"
             )
     if loss is not None:
-        require_loss_signature(loss)
+        loss = adapt_loss(loss, example_data)
     initialize_lazy_tensors(module, example_data)
     require_plain_tensors(module)
     widths = set(example_data.x.shape[1:]).union(*(tensor.shape for tensor in module.state_dict().values()))

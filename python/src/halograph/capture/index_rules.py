@@ -10,7 +10,7 @@ from typing import Any
 
 import torch
 
-from .program import UnsupportedOperationError, Value
+from .program import DESTINATION, UnsupportedOperationError, Value
 from .reduction_rules import compute_sum, sum_rows
 from .rules import Call, register_rule
 from .shape_rules import require_column_axes
@@ -228,5 +228,8 @@ def assign_rows(
         return replace_domains(call, target, index, rows)
     if index.domains != ("loop",):
         raise UnsupportedOperationError("it assigns by index, which only the weights of self-loops may do")
-    # PyTorch does not define which of a node's self-loops is assigned last.
-    return scatter_rows(call, target, axis, index, rows, "amax", include_self=False)
+    require_node_axis(target, axis)
+    context, count = call.context, count_indexed_rows(call, rows, index)
+    value = context.builder.change_domain("single_loop", context.build_rows(rows), "node", (DESTINATION,))
+    assigned = Symbol(make_references(value, rows.references.shape), rows.row_axis, ("node",))
+    return context.apply_operator("select", count, assigned, target)

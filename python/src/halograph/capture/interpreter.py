@@ -38,7 +38,13 @@ ROW_FUNCTIONS: dict[str, Callable[..., Tensor]] = {
     "sum_rows": lambda rows: rows.sum(dim=0, keepdim=True),
 }
 # The attribute of `Data` that each input operator reads.
-INPUT_NAMES = {"features": "x", "labels": "y", "edge_features": "edge_attr", "edge_weights": "edge_weight"}
+INPUT_NAMES = {
+    "features": "x",
+    "labels": "y",
+    "sample_weights": "sample_weight",
+    "edge_features": "edge_attr",
+    "edge_weights": "edge_weight",
+}
 
 
 def list_columns(layout: Sequence[int]) -> Tensor:
@@ -49,7 +55,7 @@ def list_columns(layout: Sequence[int]) -> Tensor:
 
 
 def reduce_by_index(operator: str, rows: Tensor, index: Tensor, row_count: int) -> Tensor:
-    identity, reduction = (-math.inf, "amax") if operator.startswith("max") else (0, "sum")
+    identity, reduction = (0, "sum") if operator.startswith("sum") else (-math.inf, "amax")
     initial = rows.new_full((row_count, rows.shape[1]), identity)
     return initial.scatter_reduce(0, index.unsqueeze(1).expand_as(rows), rows, reduction)
 
@@ -86,7 +92,7 @@ class Interpreter:
             return torch.tensor(
                 [[number * math.inf if abs(number) == INFINITY else number for number in attributes]]
             )
-        if operator == "training_mask":
+        if operator == "training_shares":
             return torch.ones(self._graph.node_count, 1)
         rows = self._graph.tensors[INPUT_NAMES[operator]]
         rows = rows.reshape(len(rows), rows.shape[1:].numel()).to(torch.get_default_dtype())

@@ -140,7 +140,7 @@ class Recorder:
         for submodule in self._frozen_modules:
             submodule.training = False
         inputs = self._bind_inputs()
-        labels = inputs.pop("y", None)
+        labels, weights = inputs.pop("y", None), inputs.pop("sample_weight", None)
         arguments = select_arguments(self._module, inputs, self._graph.other_names)
         with FunctionMode(self._tracer), self._tracer:
             scores = self._module(**arguments)
@@ -150,13 +150,13 @@ class Recorder:
         symbol, scores = self._tracer.get_symbol(scores), scores.clone()
         if mode == "training":
             # This discards the gradient of other nodes, which is NaN where they have no label.
-            mask = self._builder.add_value(Value("training_mask", "node", 1))
+            mask = self._builder.add_value(Value("training_shares", "node", 1))
             mask_symbol = Symbol(make_references(mask, [1] * symbol.rank), 0, ("node",))
             symbol = self._context.apply_operator("select", mask_symbol, symbol, 0)
         self._tracer.bind_symbol(scores, symbol)
         self._builder.forbids_row_sums = True
         with FunctionMode(self._tracer), self._tracer:
-            losses = self._loss(scores, labels)
+            losses = self._loss(scores, labels, weights)
         self._builder.forbids_row_sums = False
         self._add_output(mode, "losses", losses)
 

@@ -83,6 +83,8 @@ def generate_sample_graphs(
             for name, row_count in (row_counts | ({"y": node_count} if has_labels else {})).items()
             if getattr(example_data, name, None) is not None
         }
+        if has_labels:
+            tensors["sample_weight"] = torch.rand(node_count) + 0.5
         yield SampleGraph(
             node_count,
             {"edge_index": generate_edges(node_count, non_loop_count, loop_count), **tensors},

@@ -26,7 +26,8 @@ def require_close(subject: str, actual: Tensor, expected: Tensor, min_norm: floa
         raise UnsupportedModelError(
             f"{subject} of the captured program has a relative error of {error:.2g}, expected at most "
             f"{TOLERANCE}; the module may have a custom autograd.Function or a gradient hook, compute "
-            "outside PyTorch, or depend on the graph's size or the order of its edges"
+            "outside PyTorch, or depend on the graph's size or the order of its edges, as when it keeps "
+            "one of a node's several self-loops"
         )
 
 
@@ -80,7 +81,8 @@ def verify_evaluation(module: torch.nn.Module, program: dict[str, Any], graph: S
         expected = module.eval()(**select_arguments(module, copy.deepcopy(graph.tensors)))
         if expected.isfinite().all() and all(entry[0] != "dropout" for entry in entries):
             labeled_graph = SampleGraph(
-                graph.node_count, graph.tensors | {"y": torch.zeros(graph.node_count)}
+                graph.node_count,
+                graph.tensors | dict.fromkeys(["y", "sample_weight"], torch.zeros(graph.node_count)),
             )
             actual = Interpreter(labeled_graph, tensors, []).evaluate_values(entries)[-1]
             require_close("the tensor of scores on example_data", actual, expected)
