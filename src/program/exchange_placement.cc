@@ -24,6 +24,8 @@ struct Requirement {
   // Whether such an operator lies between the edge reductions that the reader lacks and the node value.
   bool follows_activation = false;
   bool follows_dropout = false;
+  // Whether the node value has a term, without a later activation, that reduces edges after their dropout.
+  bool has_edge_masks = false;
 };
 
 bool is_source_gather(const Value& value) {
@@ -31,8 +33,16 @@ bool is_source_gather(const Value& value) {
 }
 
 Requirement find_requirement(ValueId id, const Value& value, std::span<const Requirement> requirements) {
-  if (get_access(value) == Access::kScatter) {
-    return {id};
+  const bool has_edge_masks =
+      std::ranges::any_of(value.inputs, [&](ValueId input) { return requirements[input].has_edge_masks; });
+  if (is_edge_domain(value.domain)) {
+    return {.has_edge_masks = value.opcode == kDropout || (has_edge_masks && value.opcode != kGather)};
+  }
+  // Such rows carry masks anyway, so the dropout of a self-loop's message does not separate it from the
+  // others.
+  if (get_access(value) == Access::kScatter ||
+      (has_edge_masks && !get_operator(value.opcode).traits.is_activation)) {
+    return {.value = id, .has_edge_masks = has_edge_masks};
   }
   Requirement result = {kNoValue, get_operator(value.opcode).traits.is_activation, value.opcode == kDropout};
   for (const ValueId input : value.inputs) {
@@ -58,7 +68,7 @@ void provide_halo_rows(const ValueGraph& graph, ValueId target, std::vector<Halo
   };
   std::vector<Requirement> requirements(target + 1);
   for (ValueId id = 0; id <= target; ++id) {
-    if (is_missing(id) && !graph.is_static(id)) {
+    if ((is_missing(id) || is_edge_domain(graph[id].domain)) && !graph.is_static(id)) {
       requirements[id] = find_requirement(id, graph[id], requirements);
     }
   }

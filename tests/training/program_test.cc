@@ -1,12 +1,14 @@
 // Random programs, well-typed and damaged. tests/e2e/test_user_models.py compares programs with PyTorch.
 #include <gmock/gmock.h>
 
+#include <bitset>
 #include <nlohmann/json.hpp>
 #include <random>
 
 #include "exchange/partition_builder.h"
+#include "model/architecture.h"
 #include "model/model.h"
-#include "program/program.h"
+#include "program/compiler.h"
 #include "tests/support/error_matchers.h"
 #include "tests/support/idle_boundary.h"
 #include "tests/support/instruction_sets.h"
@@ -217,6 +219,30 @@ TEST(ProgramTest, GradientMatchesFiniteDifferences) {
     run_on_each_instruction_set([&] {
       EXPECT_NEAR(measure_relative_slope(graph, make_config(text, 1)), 1, 0.02) << "seed=" << seed;
     });
+  }
+}
+
+TEST(ProgramTest, BuiltInProgramHasOneExchangePointPerHiddenLayerWithAnyOptions) {
+  constexpr size_t kOptionCount = 8;
+  for (const Architecture* architecture : list_architectures()) {
+    for (uint32_t combination = 0; combination < 1U << kOptionCount; ++combination) {
+      const std::bitset<kOptionCount> options(combination);
+      DatasetInfo dataset = make_graph(20).get_info();
+      dataset.edge_feature_count = options[0] ? 2 : 0;
+      dataset.has_edge_weights = options[1];
+      JobConfig config = {.model = std::string(architecture->name), .layers = 3, .hidden = 8};
+      config.heads = architecture->has_own_dropout ? 2 : 1;
+      config.dropout = options[2] ? 0.5 : 0;
+      config.pre_norm = options[3];
+      config.layer_norm = options[4];
+      config.residual = options[5];
+      config.input_projection = options[6];
+      config.linear_head = options[7] ? "on" : "off";
+      if (const ModelSpec spec = make_model_spec(config, dataset); spec.program) {
+        EXPECT_THAT(spec.program->cached_point_widths, testing::ElementsAre(8, 8))
+            << config.model << " options=" << options;
+      }
+    }
   }
 }
 
