@@ -92,6 +92,7 @@ void move_boundary_rows_first(LocalGraph& graph, std::span<LocalRowId> boundary_
   permute_rows(graph.targets.splits, old_rows, pool);
   permute_rows(graph.targets.classes, old_rows, pool);
   permute_rows(graph.targets.values, old_rows, pool);
+  permute_rows(graph.targets.sample_weights, old_rows, pool);
 }
 
 }  // namespace halograph

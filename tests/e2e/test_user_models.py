@@ -42,7 +42,9 @@ def make_graph():
 def convert_graph(graph):
     arrays = {"x": graph.features, "edge_index": graph.edge_index, "y": graph.labels}
     arrays |= {"edge_weight": graph.edge_weight, "edge_attr": graph.edge_features}
-    return geometric.data.Data(**{name: torch.as_tensor(array) for name, array in arrays.items()})
+    return geometric.data.Data(
+        **{name: torch.as_tensor(array) for name, array in arrays.items() if array is not None}
+    )
 
 
 GRAPH = make_graph()

@@ -22,6 +22,7 @@ class Graph:
     test_index: NDArray[Any] | None = None
     edge_weight: NDArray[Any] | None = None
     edge_features: NDArray[Any] | None = None
+    sample_weights: NDArray[Any] | None = None
 
     def write_files(self, directory: Path) -> Path:
         directory.mkdir(parents=True, exist_ok=True)
