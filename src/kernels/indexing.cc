@@ -90,6 +90,16 @@ void fill_columns(float value, uint32_t width, MatrixView rows) {
   }
 }
 
+void prefetch_indexed_rows(IndexedRows rows) {
+  visit_column_blocks(rows.matrix.column_count, [=]<size_t kWidth>(size_t first_column) HALOGRAPH_INLINE {
+    for (size_t row = 0; row < rows.matrix.row_count; ++row) {
+      prefetch_columns<kWidth>(rows.get_row(row + kIndexLookahead) + first_column);
+      // GCC deletes a loop whose only effect is a prefetch.
+      asm volatile("");
+    }
+  });
+}
+
 void gather_indexed_rows(MatrixView source, const uint32_t* indices, MatrixView output) {
   visit_column_blocks(output.column_count, [=]<size_t kWidth>(size_t first_column) HALOGRAPH_INLINE {
     for (size_t row = 0; row < output.row_count; ++row) {
@@ -103,10 +113,10 @@ void gather_indexed_rows(MatrixView source, const uint32_t* indices, MatrixView 
   });
 }
 
-void scatter_indexed_rows(Reduction reduction, MatrixView rows, const uint32_t* indices, const uint8_t* mask,
+void scatter_indexed_rows(Reduction reduction, IndexedRows rows, const uint32_t* indices, const uint8_t* mask,
                           MatrixView output) {
-  visit_column_blocks(rows.column_count, [=]<size_t kWidth>(size_t first_column) HALOGRAPH_INLINE {
-    for (size_t row = 0; row < rows.row_count; ++row) {
+  visit_column_blocks(rows.matrix.column_count, [=]<size_t kWidth>(size_t first_column) HALOGRAPH_INLINE {
+    for (size_t row = 0; row < rows.matrix.row_count; ++row) {
       if (mask != nullptr && mask[row] == 0) {
         continue;
       }
@@ -127,6 +137,16 @@ void scatter_indexed_rows(Reduction reduction, MatrixView rows, const uint32_t* 
 void gather_viewed_columns(MatrixView input, const ColumnView& view, MatrixView output) {
   const uint32_t size = view.dimensions[view.rank - 1].size;
   const size_t stride = view.dimensions[view.rank - 1].stride;
+  if (view.rank == 1 && stride == 1) {
+    for (uint32_t column = 0; column < output.column_count; column += kLaneCount) {
+      const FloatMask is_used = hn::FirstN(kFloats, HWY_MIN(size - HWY_MIN(size, column), kLaneCount));
+      for (uint32_t row = 0; row < output.row_count; ++row) {
+        const FloatVector values = hn::LoadU(kFloats, input.get_row(row) + view.offset + column);
+        hn::StoreU(hn::IfThenElseZero(is_used, values), kFloats, output.get_row(row) + column);
+      }
+    }
+    return;
+  }
   fill_columns(0, 0, output.get_columns(output.column_count - kColumnAlignment, kColumnAlignment));
   if (stride == 0) {
     visit_runs(output, view, input, [=](float* results, const float* values) HALOGRAPH_INLINE {
@@ -184,6 +204,7 @@ HWY_AFTER_NAMESPACE();
 namespace halograph {
 
 HWY_EXPORT(fill_columns);
+HWY_EXPORT(prefetch_indexed_rows);
 HWY_EXPORT(gather_indexed_rows);
 HWY_EXPORT(scatter_indexed_rows);
 HWY_EXPORT(gather_viewed_columns);
@@ -194,11 +215,13 @@ void fill_with_identity(Reduction reduction, uint32_t width, const MatrixView& r
   HALOGRAPH_DISPATCH(fill_columns)(identity, width, rows);
 }
 
+void prefetch_later_rows(const IndexedRows& rows) { HALOGRAPH_DISPATCH(prefetch_indexed_rows)(rows); }
+
 void gather_rows(const MatrixView& source, const uint32_t* indices, const MatrixView& output) {
   HALOGRAPH_DISPATCH(gather_indexed_rows)(source, indices, output);
 }
 
-void scatter_rows(Reduction reduction, const MatrixView& rows, const uint32_t* indices, const uint8_t* mask,
+void scatter_rows(Reduction reduction, const IndexedRows& rows, const uint32_t* indices, const uint8_t* mask,
                   const MatrixView& output) {
   HALOGRAPH_DISPATCH(scatter_indexed_rows)(reduction, rows, indices, mask, output);
 }

@@ -17,12 +17,24 @@ void fill_with_identity(Reduction reduction, uint32_t width, const MatrixView& r
 // An array of row indices has this many more valid entries than are used, for prefetching.
 constexpr uint32_t kIndexLookahead = 32;
 
+// An input whose row i is row indices[i] of `matrix`, or row i if `indices` is null. i is below
+// matrix.row_count, which does not bound the indices.
+struct IndexedRows {
+  MatrixView matrix;
+  const uint32_t* indices = nullptr;
+
+  const float* get_row(size_t row) const { return matrix.get_row(indices != nullptr ? indices[row] : row); }
+};
+
+// Prefetches row i + kIndexLookahead for each row i.
+void prefetch_later_rows(const IndexedRows& rows);
+
 // output[i] = source[indices[i]]
 void gather_rows(const MatrixView& source, const uint32_t* indices, const MatrixView& output);
 
 // Reduces rows[i] into output[indices[i]], in order. Unless `mask` is null, it skips each i with mask[i] ==
 // 0.
-void scatter_rows(Reduction reduction, const MatrixView& rows, const uint32_t* indices, const uint8_t* mask,
+void scatter_rows(Reduction reduction, const IndexedRows& rows, const uint32_t* indices, const uint8_t* mask,
                   const MatrixView& output);
 
 // A strided view of a row. Element (i, j, ...) of the view, in row-major order, is the column

@@ -72,7 +72,8 @@ void ProgramExchange::exchange_static_rows(const program::Value& value, const Ma
       const MatrixView values = tile.allocate_rows(ElementType::kFloat32, value.width);
       std::memcpy(values.data, &payloads[neighbor][(tile.get_rows().begin - slots.begin) * row_bytes],
                   values.get_bytes().size());
-      scatter_rows(get_reduction(value), values, &boundary_slots_.rows[tile.get_rows().begin], nullptr, rows);
+      scatter_rows(get_reduction(value), {values}, &boundary_slots_.rows[tile.get_rows().begin], nullptr,
+                   rows);
     });
   }
 }
@@ -99,7 +100,7 @@ void ProgramExchange::exchange_fresh_rows(const program::Value& value, const Mat
       boundary.read_rows(list_slots(tile), values);
       const LocalRowId* indices = &received.rows[tile.get_rows().begin];
       is_fetch ? copy_rows(values, rows, {.destination_rows = indices})
-               : scatter_rows(get_reduction(value), values, indices, nullptr, rows);
+               : scatter_rows(get_reduction(value), {values}, indices, nullptr, rows);
     });
   }
   boundary.finish_round();

@@ -21,6 +21,17 @@ size_t assign_scratch_columns(const ValueGraph& graph, Stage& stage) {
   std::map<uint32_t, std::vector<size_t>> free_columns;  // by padded width
   for (Instruction& instruction : stage.instructions) {
     const Value& value = graph[instruction.value];
+    const auto release_inputs = [&](uint32_t min_width) {
+      for (const ValueId input : value.inputs) {
+        if (last_users[input] == instruction.value && live_columns.contains(input) &&
+            graph[input].width >= min_width) {
+          free_columns[pad_column_count(graph[input].width)].push_back(live_columns.extract(input).mapped());
+        }
+      }
+    };
+    if (may_overwrite_input(value)) {
+      release_inputs(value.width);
+    }
     if (!instruction.is_stored) {
       std::vector<size_t>& candidates = free_columns[pad_column_count(value.width)];
       if (candidates.empty()) {
@@ -30,11 +41,7 @@ size_t assign_scratch_columns(const ValueGraph& graph, Stage& stage) {
       live_columns[instruction.value] = instruction.scratch_column = candidates.back();
       candidates.pop_back();
     }
-    for (const ValueId input : value.inputs) {
-      if (last_users[input] == instruction.value && live_columns.contains(input)) {
-        free_columns[pad_column_count(graph[input].width)].push_back(live_columns.extract(input).mapped());
-      }
-    }
+    release_inputs(0);
   }
   return column_count;
 }

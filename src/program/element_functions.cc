@@ -64,22 +64,27 @@ HWY_INLINE NormalDistribution compute_normal_distribution(FloatVector argument) 
           hn::IfThenElse(hn::Lt(argument, hn::Zero(kFloats)), tail, hn::Sub(broadcast_value(1), tail))};
 }
 
+template <typename Function, typename... Pointers>
+HWY_INLINE void map_whole_vectors(size_t count, float* output, Function function, Pointers... inputs) {
+  for (size_t index = 0; index < count; index += kLaneCount) {
+    hn::StoreU(function(hn::LoadU(kFloats, inputs + index)...), kFloats, output + index);
+  }
+}
+
 template <typename Function, typename... Views>
-HWY_INLINE void map_row_group(uint32_t width, MatrixView output, Function function, Views... inputs) {
-  if (width == output.stride && ((inputs.stride == width) && ...)) {
-    output = output.get_flattened();
-    width = output.column_count;
+HWY_INLINE void map_row_group(RowRange rows, uint32_t width, MatrixView output, Function function,
+                              Views... inputs) {
+  if (width == output.stride && ((inputs.matrix.stride == width && inputs.indices == nullptr) && ...)) {
+    return map_whole_vectors(size_t{rows.get_row_count()} * width, output.get_row(rows.begin), function,
+                             inputs.get_row(rows.begin)...);
   }
   const uint32_t whole_width = width / kLaneCount * kLaneCount;
-  for (uint32_t row = 0; row < output.row_count && whole_width > 0; ++row) {
-    for (size_t column = 0; column < whole_width; column += kLaneCount) {
-      hn::StoreU(function(hn::LoadU(kFloats, inputs.get_row(row) + column)...), kFloats,
-                 output.get_row(row) + column);
-    }
+  for (uint32_t row = rows.begin; row < rows.end && whole_width > 0; ++row) {
+    map_whole_vectors(whole_width, output.get_row(row), function, inputs.get_row(row)...);
   }
   for (uint32_t column = whole_width; column < output.column_count; column += kLaneCount) {
     const FloatMask is_used = hn::FirstN(kFloats, width - HWY_MIN(width, column));
-    for (uint32_t row = 0; row < output.row_count; ++row) {
+    for (uint32_t row = rows.begin; row < rows.end; ++row) {
       hn::StoreU(hn::IfThenElseZero(is_used, function(hn::LoadU(kFloats, inputs.get_row(row) + column)...)),
                  kFloats, output.get_row(row) + column);
     }
@@ -92,12 +97,12 @@ HWY_NOINLINE void map_vectors(uint32_t width, MatrixView output, Function functi
   for (uint32_t row = 0; row < output.row_count; row += kGroupRowCount) {
     const RowRange rows = {row, HWY_MIN(row + kGroupRowCount, output.row_count)};
     get_prefetch_queue().prefetch_lines(size_t{2} * rows.get_row_count() * output.column_count / kLaneCount);
-    map_row_group(width, output.get_rows(rows), function, inputs.get_rows(rows)...);
+    map_row_group(rows, width, output, function, inputs...);
   }
 }
 
 template <typename Function>
-void map_scalars(uint32_t width, MatrixView output, MatrixView input, Function function) {
+void map_scalars(uint32_t width, MatrixView output, IndexedRows input, Function function) {
   for (uint32_t row = 0; row < output.row_count; ++row) {
     for (uint32_t column = 0; column < width; ++column) {
       output.get_row(row)[column] = function(input.get_row(row)[column]);
@@ -108,8 +113,8 @@ void map_scalars(uint32_t width, MatrixView output, MatrixView input, Function f
 
 }  // namespace
 
-void map_elements(program::Opcode opcode, std::span<const MatrixView> inputs, float parameter, uint32_t width,
-                  MatrixView output) {
+void map_elements(program::Opcode opcode, std::span<const IndexedRows> inputs, float parameter,
+                  uint32_t width, MatrixView output) {
   using enum program::Opcode;
   using Vector = FloatVector;
   const auto map_unary = [&](auto body) { map_vectors(width, output, body, inputs[0]); };
@@ -184,7 +189,7 @@ namespace halograph {
 
 HWY_EXPORT(map_elements);
 
-void apply_element_function(program::Opcode opcode, std::span<const MatrixView> inputs, float parameter,
+void apply_element_function(program::Opcode opcode, std::span<const IndexedRows> inputs, float parameter,
                             uint32_t width, const MatrixView& output) {
   HALOGRAPH_DISPATCH(map_elements)(opcode, inputs, parameter, width, output);
 }

@@ -1,6 +1,7 @@
 #include "program/executor.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/compute_progress.h"
 #include "common/numa.h"
@@ -29,12 +30,13 @@ void run_tiles(RowRange rows, ThreadPool& pool, const RunTile& run_tile) {
 
 // Where an operand is.
 struct Location {
-  enum Kind : uint8_t { kScratch, kTileOfBuffer, kRepeatedRow, kWholeBuffer, kChunkSums };
+  enum Kind : uint8_t { kScratch, kTileOfBuffer, kRepeatedRow, kWholeBuffer, kChunkSums, kEndpointRows };
 
   Kind kind = kScratch;
   // For kScratch it has no data, and for kChunkSums it is the first chunk's.
   MatrixView rows;
   size_t scratch_column = 0;
+  uint32_t endpoint = 0;
 
   MatrixView resolve_rows(RowRange tile_rows, size_t chunk_index, float* scratch) const {
     MatrixView view = rows;
@@ -46,6 +48,12 @@ struct Location {
           kind == kScratch ? scratch + scratch_column * view.row_count : rows.get_row(tile_rows.begin);
     }
     return view;
+  }
+
+  // A block of edges starts at row 0.
+  IndexedRows resolve_input(const RowBlock& block, float* scratch) const {
+    return {resolve_rows(block.rows, 0, scratch),
+            kind == kEndpointRows ? block.endpoints[endpoint] : nullptr};
   }
 };
 
@@ -75,6 +83,11 @@ class Executor::StageRun {
         chunk_count_(domain_ == Domain::kGlobal ? 1
                      : domain_ == Domain::kNode ? get_node_chunk_count(executor.pool_.get_thread_count())
                                                 : executor.edges_.get_chunk_count()) {
+    for (const Instruction& instruction : stage.instructions) {
+      if (const Value& value = graph_[instruction.value]; !reads_indexed_rows(value)) {
+        contiguous_ids_.insert(value.inputs.begin(), value.inputs.end());
+      }
+    }
     instructions_.reserve(stage.instructions.size());
     for (const Instruction& instruction : stage.instructions) {
       bind_instruction(instruction);
@@ -106,6 +119,10 @@ class Executor::StageRun {
 
  private:
   Location locate_value(ValueId id) const {
+    if (const Value& value = graph_[id]; value.opcode == Opcode::kGather && !contiguous_ids_.contains(id)) {
+      return {Location::kEndpointRows, executor_.get_rows(schedule_, value.inputs[0]), 0,
+              value.get_integer(0)};
+    }
     if (const auto entry = scratch_columns_.find(id); entry != scratch_columns_.end()) {
       return {Location::kScratch,
               view_matrix(static_cast<float*>(nullptr), 0, pad_column_count(graph_[id].width)),
@@ -128,6 +145,9 @@ class Executor::StageRun {
         BoundInstruction{instruction, &value, get_operator(value.opcode).evaluate_tile});
     bound.output = locate_value(instruction.value);
     if (get_access(value) == Access::kGather) {
+      if (bound.output.kind == Location::kEndpointRows) {
+        bound.evaluate_tile = prefetch_gather;
+      }
       bound.gathered_rows = &executor_.buffers_[schedule_.buffers[value.inputs[0]]];
       bound.adjacency =
           value.opcode == Opcode::kAggregate ? &executor_.adjacencies_.at(value.attributes) : nullptr;
@@ -222,14 +242,14 @@ class Executor::StageRun {
   void run_block(const RowBlock& block, size_t chunk_index, int thread_index) const {
     record_task_start();
     float* scratch = executor_.scratch_[thread_index].data();
-    thread_local std::vector<MatrixView> inputs;
+    thread_local std::vector<IndexedRows> inputs;
     for (const BoundInstruction& bound : instructions_) {
       if (block.is_secondary && !bound.instruction.has_secondary_rows) {
         continue;
       }
       inputs.clear();
       for (const Location& input : bound.inputs) {
-        inputs.push_back(input.resolve_rows(block.rows, chunk_index, scratch));
+        inputs.push_back(input.resolve_input(block, scratch));
       }
       bound.evaluate_tile({graph_, *bound.value, block, inputs,
                            bound.output.resolve_rows(block.rows, chunk_index, scratch), dropout_seed_,
@@ -245,6 +265,7 @@ class Executor::StageRun {
   uint64_t dropout_seed_;
   uint32_t chunk_count_;
   bool has_secondary_rows_ = false;
+  std::set<ValueId> contiguous_ids_;  // A gather copies its rows only for these.
   std::map<ValueId, size_t> scratch_columns_;
   std::vector<BoundInstruction> instructions_;
 };

@@ -27,7 +27,16 @@ ColumnView get_column_view(const Value& value) {
 }
 
 void copy_input(const Operands& operands, size_t index, const MatrixView& output) {
+  if (operands.inputs[index].matrix.data == output.data) {
+    return;
+  }
   apply_element_function(Opcode::kBroadcast, operands.inputs.subspan(index), 0, output.column_count, output);
+}
+
+// Of an operator whose second input has the factors.
+ColumnGroups get_scaled_groups(const Operands& operands) {
+  const uint32_t count = operands.graph[operands.value.inputs[1]].width;
+  return {count, operands.value.width / count};
 }
 
 }  // namespace
@@ -88,13 +97,13 @@ void evaluate_dropout(const Operands& operands) {
 }
 
 void evaluate_view(const Operands& operands) {
-  gather_columns(operands.inputs[0], get_column_view(operands.value), operands.output);
+  gather_columns(operands.inputs[0].matrix, get_column_view(operands.value), operands.output);
 }
 
 void evaluate_column_reduction(const Operands& operands) {
   const Value& value = operands.value;
   fill_with_identity(get_reduction(value), value.width, operands.output);
-  scatter_columns(get_reduction(value), operands.inputs[0], get_column_view(value), operands.output);
+  scatter_columns(get_reduction(value), operands.inputs[0].matrix, get_column_view(value), operands.output);
 }
 
 void evaluate_concatenation(const Operands& operands) {
@@ -102,13 +111,13 @@ void evaluate_concatenation(const Operands& operands) {
   ColumnView view;
   for (size_t index = 0; index < operands.inputs.size(); ++index) {
     view.dimensions[0] = {operands.graph[operands.value.inputs[index]].width, 1};
-    scatter_columns(Reduction::kSum, operands.inputs[index], view, operands.output);
+    scatter_columns(Reduction::kSum, operands.inputs[index].matrix, view, operands.output);
     view.offset += view.dimensions[0].size;
   }
 }
 
 void evaluate_linear_map(const Operands& operands) {
-  multiply_rows(operands.inputs[0], *operands.weights, operands.output,
+  multiply_rows(operands.inputs[0].matrix, *operands.weights, operands.output,
                 {.bias = operands.inputs.size() > 2 ? operands.inputs[2].get_row(0) : nullptr});
 }
 
@@ -117,19 +126,32 @@ void evaluate_gather(const Operands& operands) {
               operands.output);
 }
 
+void prefetch_gather(const Operands& operands) {
+  // The destinations ascend, so the processor prefetches them.
+  if (operands.value.get_integer(0) == kSource) {
+    prefetch_later_rows({operands.output, operands.block.endpoints[kSource]});
+  }
+}
+
 void evaluate_edge_reduction(const Operands& operands) {
   const uint32_t endpoint = operands.value.get_integer(0);
-  scatter_rows(get_reduction(operands.value), operands.inputs[0], operands.block.endpoints[endpoint],
-               endpoint == kSource ? operands.block.source_mask : nullptr, operands.output);
+  const LocalRowId* indices = operands.block.endpoints[endpoint];
+  const uint8_t* mask = endpoint == kSource ? operands.block.source_mask : nullptr;
+  if (operands.inputs.size() == 1) {
+    scatter_rows(get_reduction(operands.value), operands.inputs[0], indices, mask, operands.output);
+  } else {
+    scatter_scaled_groups(operands.inputs[0], operands.inputs[1], get_scaled_groups(operands), indices, mask,
+                          operands.output);
+  }
 }
 
 void evaluate_row_sum(const Operands& operands) {
-  add_column_sums(operands.inputs[0], operands.output.get_row(0));
+  add_column_sums(operands.inputs[0].matrix, operands.output.get_row(0));
 }
 
 void evaluate_outer_products(const Operands& operands) {
-  const MatrixView& left = operands.inputs[0];
-  const MatrixView& right = operands.inputs[1];
+  const MatrixView& left = operands.inputs[0].matrix;
+  const MatrixView& right = operands.inputs[1].matrix;
   const size_t left_count = get_packed_word_count(left.type, left.row_count, left.column_count);
   const std::span words = get_temporary_values<uint32_t>(
       left_count + get_packed_word_count(right.type, right.row_count, right.column_count));
@@ -138,9 +160,7 @@ void evaluate_outer_products(const Operands& operands) {
 }
 
 void evaluate_group_scaling(const Operands& operands) {
-  const uint32_t count = operands.graph[operands.value.inputs[1]].width;
-  scale_groups(operands.inputs[0], operands.inputs[1], {count, operands.value.width / count},
-               operands.output);
+  scale_groups(operands.inputs[0], operands.inputs[1], get_scaled_groups(operands), operands.output);
 }
 
 void evaluate_group_products(const Operands& operands) {

@@ -27,8 +27,9 @@ struct Operands {
   const ValueGraph& graph;
   const Value& value;
   const RowBlock& block;
-  // The block's rows. A global input has a stride of 0.
-  std::span<const MatrixView> inputs;
+  // The block's rows. A global input has a stride of 0. Only an operator with reads_indexed_rows gets
+  // indices.
+  std::span<const IndexedRows> inputs;
   // The block's rows, or all rows for Access::kScatter, or the chunk's sums for Access::kRowSum.
   MatrixView output;
   uint64_t dropout_seed = 0;
@@ -51,6 +52,8 @@ void evaluate_column_reduction(const Operands& operands);
 void evaluate_concatenation(const Operands& operands);
 void evaluate_linear_map(const Operands& operands);
 void evaluate_gather(const Operands& operands);
+// Replaces evaluate_gather where the output is the gathered matrix itself.
+void prefetch_gather(const Operands& operands);
 void evaluate_edge_reduction(const Operands& operands);
 void evaluate_row_sum(const Operands& operands);
 void evaluate_outer_products(const Operands& operands);

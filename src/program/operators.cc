@@ -181,6 +181,7 @@ constexpr auto
                  kProduct},
                 {kGather, "gather", Access::kGather, is_gather, evaluate_gather,
                  derive_by_transpose<kSumEdges>},
+                // The compiler may fuse a kScaleGroups into it, whose two inputs it then has.
                 {kSumEdges, "sum_edges", Access::kScatter, is_edge_reduction, evaluate_edge_reduction,
                  derive_by_transpose<kGather>},
                 {kMaxEdges, "max_edges", Access::kScatter, is_edge_reduction, evaluate_edge_reduction,
@@ -229,6 +230,18 @@ static_assert(kOperators.size() == static_cast<size_t>(kTaskLossGradient) + 1 &&
 }  // namespace
 
 const Operator& get_operator(Opcode opcode) { return kOperators[static_cast<size_t>(opcode)]; }
+
+bool reads_indexed_rows(const Value& value) {
+  return get_operator(value.opcode).evaluate_tile == evaluate_elements ||
+         get_access(value) == Access::kScatter || value.opcode == kScaleGroups ||
+         value.opcode == kGroupProducts;
+}
+
+bool may_overwrite_input(const Value& value) {
+  constexpr std::array kOtherOpcodes = {kScaleGroups, kDropout, kNormalize, kNormalizeGradient};
+  return get_operator(value.opcode).evaluate_tile == evaluate_elements ||
+         std::ranges::count(kOtherOpcodes, value.opcode) > 0;
+}
 
 std::optional<Opcode> find_opcode(std::string_view name) {
   const auto* entry = std::ranges::find(kOperators, name, &Operator::name);

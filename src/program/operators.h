@@ -55,6 +55,12 @@ const Operator& get_operator(Opcode opcode);
 
 inline Access get_access(const Value& value) { return get_operator(value.opcode).access; }
 
+// Whether its kernel can read an edge's endpoint from the node value, without a copy.
+bool reads_indexed_rows(const Value& value);
+
+// Whether its kernel can write over an input of its own width.
+bool may_overwrite_input(const Value& value);
+
 // Finds only the operators that a program may contain.
 std::optional<Opcode> find_opcode(std::string_view name);
 

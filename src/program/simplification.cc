@@ -190,6 +190,8 @@ ValueGraph fuse_operators(const ValueGraph& graph, std::span<ValueId> roots) {
       value.opcode = kAggregate;
       value.inputs = input->inputs;
       value.attributes.push_back(static_cast<double>(input->domain));
+    } else if (value.opcode == kSumEdges && input->opcode == kScaleGroups) {
+      value.inputs = input->inputs;
     } else if (value.opcode == kAdd && input->opcode == kLinear && input->inputs.size() == 2 &&
                input->domain == value.domain && use_counts[graph[id].inputs[0]] == 1 &&
                result[value.inputs[1]].domain == Domain::kGlobal) {
