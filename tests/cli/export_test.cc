@@ -17,9 +17,9 @@ namespace {
 class RowSorterTest : public testing::Test {
  protected:
   // Row i holds {i, -i}.
-  static void add_rows(RowSorter& sorter, const std::vector<InputNodeId>& row_indexes) {
+  static void add_rows(RowSorter& sorter, const std::vector<uint64_t>& row_indexes) {
     std::vector<float> values;
-    for (const InputNodeId index : row_indexes) {
+    for (const uint64_t index : row_indexes) {
       values.insert(values.end(), {static_cast<float>(index), -static_cast<float>(index)});
     }
     sorter.add_rows(row_indexes, view_bytes(values));
@@ -36,7 +36,7 @@ class RowSorterTest : public testing::Test {
 TEST_F(RowSorterTest, OrdersShuffledRowsFromConcurrentWriters) {
   constexpr size_t kWriterCount = 7;
   constexpr size_t kRowsPerWriter = 143;
-  std::vector<InputNodeId> order(kWriterCount * kRowsPerWriter);
+  std::vector<uint64_t> order(kWriterCount * kRowsPerWriter);
   std::iota(order.begin(), order.end(), 0);
   std::shuffle(order.begin(), order.end(), std::mt19937(1));
   for (const uint64_t region_bytes : {1, 1000, 1000000}) {
@@ -57,7 +57,7 @@ TEST_F(RowSorterTest, OrdersShuffledRowsFromConcurrentWriters) {
 }
 
 TEST_F(RowSorterTest, RefusesMissingRepeatedAndForeignRows) {
-  const std::pair<std::vector<InputNodeId>, const char*> cases[] = {
+  const std::pair<std::vector<uint64_t>, const char*> cases[] = {
       {{0, 2}, "only 2 of the 3 rows"}, {{0, 2, 2}, "row 2 twice"}, {{0, 1, 2, 1}, "twice"}, {{3}, "row 3"}};
   for (const auto& test_case : cases) {
     const auto write_file = [&] {

@@ -366,22 +366,17 @@ class TrainingRun {
     }
   }
 
-  // The user may replace a dataset while the job runs, and the results need its node IDs. Returns the path of
-  // the copy, or an empty one.
-  std::filesystem::path save_node_ids(const std::string& dataset_location) const {
-    const std::unique_ptr<Dataset> dataset =
-        open_dataset(dataset_location, {.expected_checksum = settings_.at(kDatasetChecksumKey)});
-    if (!dataset->get_info().has_node_ids) {
-      return {};
-    }
-    copy_node_ids(*dataset, state_.get_node_ids_path());
-    return state_.get_node_ids_path();
+  // The user may replace a dataset while the job runs, and the results need its node IDs and pairs. Returns
+  // the directory of the copies.
+  std::filesystem::path save_id_files(const std::string& dataset_location) const {
+    write_id_files(*open_dataset(dataset_location, {.expected_checksum = settings_.at(kDatasetChecksumKey)}), state_.get_id_directory());
+    return state_.get_id_directory();
   }
 
   void run_job(Submission& submission) const {
     ExportOptions options = flags_.export_options;
     if (flags_.input.is_prepared()) {
-      options.node_ids_file = save_node_ids(submission.dataset_location);
+      options.id_directory = save_id_files(submission.dataset_location);
     } else {
       state_.adopt_new_dataset();
       submission.dataset_location = resolve_location(state_.get_dataset_directory());

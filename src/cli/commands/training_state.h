@@ -26,7 +26,7 @@ class TrainingState {
   std::filesystem::path get_dataset_directory() const;
   // Where this command prepares its input, so that a refusal leaves the run's dataset as it is.
   std::filesystem::path get_new_dataset_directory() const { return directory_ / "new-dataset"; }
-  std::filesystem::path get_node_ids_path() const { return directory_ / "node_ids.txt"; }
+  std::filesystem::path get_id_directory() const { return directory_; }
 
   // Whether the cluster directory holds the training job, as opposed to nothing or an inference job.
   bool has_unfinished_job() const;

@@ -1,20 +1,22 @@
+#include <fcntl.h>
+
 #include <algorithm>
 #include <charconv>
-#include <fstream>
-#include <functional>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "cli/export/node_results.h"
 #include "cli/export/text_writer.h"
 #include "cli/interruption.h"
 #include "cli/notice.h"
-#include "dataset/node_ids.h"
+#include "common/arithmetic.h"
 #include "dataset/npy.h"
 
 namespace halograph {
 namespace {
 
-constexpr uint64_t kValuesPerChunk = 1 << 18;
+constexpr uint64_t kValuesPerChunk = 1 << 14;
+constexpr int kMaxThreadCount = 16;
 
 bool is_number(std::string_view text) {
   double number = 0;
@@ -22,128 +24,176 @@ bool is_number(std::string_view text) {
   return result.ec == std::errc() && result.ptr == text.end();
 }
 
-bool is_formula(std::string_view text) { return text.find_first_of("=+-@\t\r") == 0 && !is_number(text); }
+bool is_formula(std::string_view text) { return text.substr(0, 1).find_first_of("=+-@\t\r") == 0 && !is_number(text); }
 
-std::string format_header_row(const DatasetInfo& dataset, const std::vector<std::string>& label_fields) {
-  if (dataset.task == Task::kMulticlass || (label_fields.empty() && dataset.output_count == 1)) {
-    return "node_id,prediction";
-  }
-  std::string row = "node_id";
-  for (uint32_t index = 0; index < dataset.output_count; ++index) {
-    row += label_fields.empty() ? fmt::format(",prediction_{}", index) : "," + label_fields.at(index);
-  }
-  return row;
-}
+struct PredictionRow {
+  std::span<const std::string> ids;
+  std::span<const float> values;
+  // The logit of a link, if the results have it.
+  std::span<const float> scores;
+};
 
-using ReadNextId = std::function<std::string()>;
-// Starts a pass over the user's node IDs. Empty if there are none.
-using OpenNodeIds = std::function<ReadNextId()>;
-
-// Calls visit_row(node_id, values) for each row of predictions.npy. Without `open_ids`, an ID is the row.
-template <typename VisitRow>
-void scan_predictions(const OpenNodeIds& open_ids, const std::filesystem::path& directory,
-                      const VisitRow& visit_row) {
-  const NpyReader predictions(directory / kPredictionsFileName);
-  const uint64_t column_count = predictions.get_column_count();
-  const uint64_t rows_per_chunk = kValuesPerChunk / column_count + 1;
-  const ReadNextId read_next_id = open_ids ? open_ids() : nullptr;
-  std::vector<float> values;
-  for (uint64_t row = 0; row < predictions.get_row_count(); ++row) {
-    if (row % rows_per_chunk == 0) {
-      throw_if_interrupted();
-      values.resize(std::min(rows_per_chunk, predictions.get_row_count() - row) * column_count);
-      predictions.read_rows(row, std::span(values));
+// Writes the rows of predictions.npy as text, with their IDs.
+class PredictionFormatter {
+ public:
+  PredictionFormatter(const DatasetInfo& dataset, const std::vector<std::string>& label_names,
+                      const std::filesystem::path& directory)
+      : dataset_(dataset),
+        label_names_(label_names),
+        directory_(directory),
+        has_class_names_(dataset.task == Task::kMulticlass && !label_names.empty()),
+        ids_(dataset, directory),
+        predictions_(directory / kPredictionsFileName) {
+    if (dataset.is_link_prediction && std::filesystem::exists(directory / kScoresFileName)) {
+      scores_.emplace(directory / kScoresFileName);
     }
-    visit_row(read_next_id ? read_next_id() : std::to_string(row),
-              std::span(values).subspan(row % rows_per_chunk * column_count, column_count));
   }
-}
 
-// Returns the number of node IDs that got an apostrophe, and sets `example` to one of them.
-uint64_t write_prediction_table(const DatasetInfo& info, const OpenNodeIds& open_ids,
-                                const std::vector<std::string>& label_names,
-                                const std::filesystem::path& directory, std::string& example) {
-  std::vector<std::string> label_fields(label_names.size());
-  std::ranges::transform(label_names, label_fields.begin(), format_csv_field);
-  const bool has_class_names = info.task == Task::kMulticlass && !label_fields.empty();
-  TextWriter table(directory / kPredictionTableFileName);
-  std::optional<TextWriter> id_file;
-  if (open_ids) {
-    id_file.emplace(directory / kNodeIdsFileName);
+  // Returns the number of node IDs that got an apostrophe, and sets `example` to the smallest of them.
+  uint64_t write_table(std::string& example) const {
+    std::vector<std::string> label_fields(label_names_.size());
+    std::ranges::transform(label_names_, label_fields.begin(), format_csv_field);
+    std::mutex mutex;
+    uint64_t formula_count = 0;
+    TextWriter table(directory_ / kPredictionTableFileName);
+    table.write_line(format_header_row(label_fields));
+    write_rows(table, [&](const PredictionRow& row, std::string& text) {
+      for (const std::string& id : row.ids) {
+        if (!dataset_.has_node_ids) {
+          text.append(id).push_back(',');
+          continue;
+        }
+        if (is_formula(id)) {
+          const std::lock_guard lock(mutex);
+          example = formula_count++ == 0 ? id : std::min(example, id);
+        }
+        text.append(format_csv_field(id)).push_back(',');
+      }
+      for (const float value : row.values) {
+        text.append(has_class_names_ ? label_fields.at(static_cast<size_t>(value)) : fmt::to_string(value)).push_back(',');
+      }
+      for (const float score : row.scores) {
+        text.append(fmt::to_string(score)).push_back(',');
+      }
+      text.pop_back();
+    });
+    return formula_count;
   }
-  table.write_line(format_header_row(info, label_fields));
-  uint64_t formula_count = 0;
-  std::string line;
-  scan_predictions(open_ids, directory, [&](const std::string& node_id, std::span<const float> values) {
-    if (id_file) {
-      id_file->write_line(node_id);
-    }
-    if (id_file && is_formula(node_id) && formula_count++ == 0) {
-      example = node_id;
-    }
-    line.clear();
-    line += format_csv_field(node_id);
-    for (const float value : values) {
-      line += ',';
-      line += has_class_names ? label_fields.at(static_cast<size_t>(value)) : fmt::to_string(value);
-    }
-    table.write_line(line);
-  });
-  table.finish_file();
-  if (id_file) {
-    id_file->finish_file();
-  }
-  return formula_count;
-}
 
-void write_exact_predictions(Task task, const OpenNodeIds& open_ids,
-                             const std::vector<std::string>& label_names,
-                             const std::filesystem::path& directory) {
-  TextWriter file(directory / kExactPredictionsFileName);
-  scan_predictions(open_ids, directory, [&](const std::string& node_id, std::span<const float> values) {
-    nlohmann::json prediction = nlohmann::json::array();
-    for (const float value : values) {
-      if (task == Task::kRegression) {
-        prediction.push_back(value);
-      } else if (task == Task::kMulticlass && !label_names.empty()) {
-        prediction.push_back(label_names.at(static_cast<size_t>(value)));
-      } else {
-        prediction.push_back(static_cast<int>(value));
+  void write_exact_predictions() const {
+    const std::vector<std::string> id_names = ids_.list_column_names();
+    TextWriter file(directory_ / kExactPredictionsFileName);
+    write_rows(file, [&](const PredictionRow& row, std::string& text) {
+      nlohmann::json prediction = nlohmann::json::array();
+      for (const float value : row.values) {
+        if (dataset_.task == Task::kRegression) {
+          prediction.push_back(value);
+        } else if (has_class_names_) {
+          prediction.push_back(label_names_.at(static_cast<size_t>(value)));
+        } else {
+          prediction.push_back(static_cast<int>(value));
+        }
+      }
+      nlohmann::json record = {{"prediction", row.values.size() == 1 ? prediction[0] : prediction}};
+      for (size_t column = 0; column < id_names.size(); ++column) {
+        record[id_names[column]] = row.ids[column];
+      }
+      if (scores_) {
+        record["score"] = row.scores[0];
+      }
+      text += record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    });
+  }
+
+ private:
+  std::string format_header_row(const std::vector<std::string>& label_fields) const {
+    std::vector<std::string> names = ids_.list_column_names();
+    if (dataset_.task == Task::kMulticlass || (label_fields.empty() && dataset_.output_count == 1)) {
+      names.emplace_back("prediction");
+    } else {
+      for (uint32_t index = 0; index < dataset_.output_count; ++index) {
+        names.push_back(label_fields.empty() ? fmt::format("prediction_{}", index) : label_fields.at(index));
       }
     }
-    const nlohmann::json record = {{"node_id", node_id},
-                                   {"prediction", values.size() == 1 ? prediction[0] : prediction}};
-    file.write_line(record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-  });
-  file.finish_file();
-}
-
-ReadNextId open_id_file(const std::filesystem::path& path) {
-  return [path, stream = std::make_shared<std::ifstream>(path)] {
-    std::string node_id;
-    if (!std::getline(*stream, node_id)) {
-      throw_error(ErrorCode::kIo, "cannot read the ID of every node from {}", path.native());
-    }
-    return node_id;
-  };
-}
-
-OpenNodeIds find_node_ids(const SavedJob& job, const std::filesystem::path& node_ids_file) {
-  if (!node_ids_file.empty()) {
-    return [node_ids_file] { return open_id_file(node_ids_file); };
+    return fmt::format("{}{}", fmt::join(names, ","), scores_ ? ",score" : "");
   }
+
+  // Returns the lines of the rows, without the last line break.
+  template <typename AppendRow>
+  std::string format_rows(uint64_t first_row, uint64_t row_count, const AppendRow& append_row) const {
+    const std::vector<std::string> ids = ids_.read_ids(first_row, row_count);
+    std::vector<float> values(row_count * predictions_.get_column_count());
+    predictions_.read_rows(first_row, std::span(values));
+    std::vector<float> scores(scores_ ? row_count : 0);
+    if (scores_) {
+      scores_->read_rows(first_row, std::span(scores));
+    }
+    std::string text;
+    for (uint64_t row = 0; row < row_count; ++row) {
+      const auto get_row = [&](const auto& matrix) {
+        const size_t width = matrix.size() / row_count;
+        return std::span(matrix).subspan(row * width, width);
+      };
+      append_row({get_row(ids), get_row(values), get_row(scores)}, text);
+      text.push_back('\n');
+    }
+    text.pop_back();
+    return text;
+  }
+
+  // Calls append_row(row, text) on several threads, and finishes `file`.
+  template <typename AppendRow>
+  void write_rows(TextWriter& file, const AppendRow& append_row) const {
+    const uint64_t row_count = predictions_.get_row_count();
+    const uint64_t rows_per_chunk = std::max<uint64_t>(kValuesPerChunk / predictions_.get_column_count(), 1);
+    ThreadPool pool(std::min(kMaxThreadCount, get_core_count()));
+    std::vector<std::string> chunks;
+    for (uint64_t row = 0; row < row_count; row += chunks.size() * rows_per_chunk) {
+      throw_if_interrupted();
+      chunks.resize(std::min<uint64_t>(kMaxThreadCount, divide_rounding_up(row_count - row, rows_per_chunk)));
+      pool.run_tasks(chunks.size(), [&](size_t index, int /*thread_index*/) {
+        const uint64_t first_row = row + index * rows_per_chunk;
+        chunks[index] = format_rows(first_row, std::min(rows_per_chunk, row_count - first_row), append_row);
+      });
+      for (const std::string& lines : chunks) {
+        file.write_line(lines);
+      }
+    }
+    file.finish_file();
+  }
+
+  const DatasetInfo& dataset_;
+  const std::vector<std::string>& label_names_;
+  const std::filesystem::path& directory_;
+  bool has_class_names_;
+  RowIdReader ids_;
+  NpyReader predictions_;
+  std::optional<NpyReader> scores_;
+};
+
+// Returns false, after a warning, if the dataset cannot be opened.
+bool try_write_id_files(const SavedJob& job, const std::filesystem::path& directory,
+                        const std::filesystem::path& id_directory) {
+  const std::vector<std::string> names = list_id_file_names(job.dataset);
+  if (names.empty() || !id_directory.empty()) {
+    for (const std::string& name : names) {
+      std::filesystem::copy_file(id_directory / name, directory / name);
+      File(directory / name, O_RDONLY).sync_to_disk();
+    }
+    return true;
+  }
+  std::unique_ptr<Dataset> dataset;
   try {
-    const std::shared_ptr<Dataset> dataset =
-        open_dataset(job.dataset_location, {.expected_checksum = job.dataset.checksum});
-    return
-        [dataset] { return [reader = NodeIdReader(*dataset)]() mutable { return reader.read_next_id(); }; };
+    dataset = open_dataset(job.dataset_location, {.expected_checksum = job.dataset.checksum});
   } catch (const Error& error) {
     print_notice(
         "warning: {} and {} are not written, because the node IDs are in the dataset: {}. Pass "
         "--dataset to export with its location on this host.",
-        kNodeIdsFileName, kPredictionTableFileName, error.what());
-    return nullptr;
+        fmt::join(names, ", "), kPredictionTableFileName, error.what());
+    return false;
   }
+  write_id_files(*dataset, directory);
+  return true;
 }
 
 }  // namespace
@@ -163,33 +213,22 @@ std::string format_csv_field(std::string_view text) {
   return quoted_field + '"';
 }
 
-void copy_node_ids(const Dataset& dataset, const std::filesystem::path& path) {
-  std::filesystem::remove(path);
-  TextWriter file(path);
-  NodeIdReader reader(dataset);
-  for (uint64_t row = 0; row < dataset.get_info().node_count; ++row) {
-    throw_if_interrupted();
-    file.write_line(reader.read_next_id());
-  }
-  file.finish_file();
-}
-
 void write_named_results(const SavedJob& job, const std::vector<std::string>& label_names,
-                         const std::filesystem::path& directory, const std::filesystem::path& node_ids_file) {
+                         const std::filesystem::path& directory, const std::filesystem::path& id_directory) {
   if (!label_names.empty()) {
     write_file_atomically(directory / kLabelNamesFileName, fmt::format("{}\n", fmt::join(label_names, "\n")));
   }
-  const OpenNodeIds open_ids = job.dataset.has_node_ids ? find_node_ids(job, node_ids_file) : nullptr;
-  if (job.dataset.has_node_ids && !open_ids) {
+  if (!try_write_id_files(job, directory, id_directory)) {
     return;
   }
+  const PredictionFormatter formatter(job.dataset, label_names, directory);
   const auto label_name = std::ranges::find_if(label_names, is_formula);
   std::string example = label_name == label_names.end() ? "" : *label_name;
   const uint64_t formula_count =
       std::ranges::count_if(label_names, is_formula) +
-      write_prediction_table(job.dataset, open_ids, label_names, directory, example);
+      formatter.write_table(example);
   if (formula_count > 0) {
-    write_exact_predictions(job.dataset.task, open_ids, label_names, directory);
+    formatter.write_exact_predictions();
     print_notice(
         "warning: {} has an apostrophe before {} node IDs or label names, such as {:?}, so that a "
         "spreadsheet "

@@ -1,4 +1,4 @@
-// The files of a RUN_DIR that have one row per node, in the order of the input.
+// The files of a RUN_DIR that have one row per node or pair, in the order of the input.
 #pragma once
 
 #include <array>
@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/export/row_ids.h"
 #include "cli/export/saved_job.h"
 #include "dataset/format.h"
 
@@ -17,23 +18,20 @@ constexpr const char* kEmbeddingsFileName = "embeddings.npy";
 constexpr const char* kPredictionTableFileName = "predictions.csv";
 constexpr const char* kExactPredictionsFileName = "predictions.jsonl";
 constexpr const char* kLabelNamesFileName = "label_names.txt";
-constexpr std::array<std::string_view, 7> kNodeFileNames = {
+constexpr std::array<std::string_view, 8> kNodeFileNames = {
     kExactPredictionsFileName, kPredictionsFileName, kScoresFileName,    kEmbeddingsFileName,
-    kPredictionTableFileName,  kNodeIdsFileName,     kLabelNamesFileName};
+    kPredictionTableFileName,  kNodeIdsFileName,     kLabelNamesFileName, kPairIndexFileName};
 
 // Writes predictions.npy and, where the finished `job` saved them, scores.npy and embeddings.npy.
 void download_node_results(ApiClient& client, const SavedJob& job, const std::filesystem::path& directory);
 
-// From predictions.npy, writes predictions.csv and the user's own names, if there are any: node_ids.txt and
-// label_names.txt. Warns instead if the node IDs are in a dataset that this host cannot read. If
-// predictions.csv has to alter a name, also writes predictions.jsonl and warns. `node_ids_file`, unless it is
-// empty, is a result of copy_node_ids that replaces the dataset.
+// Writes the files of write_id_files, label_names.txt if there are names and, from predictions.npy,
+// predictions.csv. Warns instead if the IDs are in a dataset that this host cannot read. If predictions.csv has
+// to alter a name, also writes predictions.jsonl and warns. `id_directory`, unless it is empty, has a result of
+// write_id_files that replaces the dataset.
 void write_named_results(const SavedJob& job, const std::vector<std::string>& label_names,
                          const std::filesystem::path& directory,
-                         const std::filesystem::path& node_ids_file = {});
-
-// Writes the node IDs of `dataset` to `path`, one per line.
-void copy_node_ids(const Dataset& dataset, const std::filesystem::path& path);
+                         const std::filesystem::path& id_directory = {});
 
 // Quotes `text` where CSV requires it. Text that a spreadsheet would run as a formula gets an apostrophe.
 std::string format_csv_field(std::string_view text);

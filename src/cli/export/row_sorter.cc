@@ -24,7 +24,7 @@ RowSorter::RowSorter(const std::filesystem::path& path, NpyHeader header, uint64
     : header_(std::move(header)),
       row_count_(header_.shape.front()),
       row_bytes_(compute_row_bytes(header_)),
-      rows_per_region_(std::max<uint64_t>(region_bytes / (row_bytes_ + sizeof(InputNodeId)), 1)),
+      rows_per_region_(std::max<uint64_t>(region_bytes / (row_bytes_ + sizeof(uint64_t)), 1)),
       file_(path, O_RDWR | O_CREAT | O_TRUNC),
       index_file_(path.native() + ".indexes", O_RDWR | O_CREAT | O_TRUNC),
       added_row_counts_(divide_rounding_up(row_count_, rows_per_region_)) {
@@ -35,12 +35,12 @@ uint64_t RowSorter::get_region_row_count(size_t region_index) const {
   return std::min(rows_per_region_, row_count_ - region_index * rows_per_region_);
 }
 
-void RowSorter::add_rows(std::span<const InputNodeId> row_indexes, ByteView rows) {
+void RowSorter::add_rows(std::span<const uint64_t> row_indexes, ByteView rows) {
   check_invariant(rows.size() == row_indexes.size() * row_bytes_, "one row per index");
-  std::vector<std::vector<InputNodeId>> region_indexes(added_row_counts_.size());
+  std::vector<std::vector<uint64_t>> region_indexes(added_row_counts_.size());
   std::vector<Bytes> region_rows(added_row_counts_.size());
   for (size_t position = 0; position < row_indexes.size(); ++position) {
-    const InputNodeId row_index = row_indexes[position];
+    const uint64_t row_index = row_indexes[position];
     if (row_index >= row_count_) {
       throw_error(ErrorCode::kCorruption, "{} got row {}, expected one below {}", file_.get_path().native(),
                   row_index, row_count_);
@@ -55,7 +55,7 @@ void RowSorter::add_rows(std::span<const InputNodeId> row_indexes, ByteView rows
       throw_error(ErrorCode::kCorruption, "{} got a row twice", file_.get_path().native());
     }
     const uint64_t first_row = region_index * rows_per_region_ + earlier_row_count;
-    index_file_.write_at(first_row * sizeof(InputNodeId), view_bytes(region_indexes[region_index]));
+    index_file_.write_at(first_row * sizeof(uint64_t), view_bytes(region_indexes[region_index]));
     file_.write_at(kNpyHeaderBytes + first_row * row_bytes_, region_rows[region_index]);
   }
 }
@@ -67,9 +67,9 @@ void RowSorter::sort_region(size_t region_index) const {
     throw_error(ErrorCode::kCorruption, "{} got only {} of the {} rows from {} on", file_.get_path().native(),
                 added_row_counts_[region_index].load(), row_count, first_row);
   }
-  std::vector<InputNodeId> row_indexes(row_count);
-  index_file_.read_at(first_row * sizeof(InputNodeId),
-                      {reinterpret_cast<char*>(row_indexes.data()), row_count * sizeof(InputNodeId)});
+  std::vector<uint64_t> row_indexes(row_count);
+  index_file_.read_at(first_row * sizeof(uint64_t),
+                      {reinterpret_cast<char*>(row_indexes.data()), row_count * sizeof(uint64_t)});
   Bytes rows(row_count * row_bytes_, '\0');
   file_.read_at(kNpyHeaderBytes + first_row * row_bytes_, rows);
 

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "common/files.h"
-#include "common/ids.h"
 #include "dataset/npy.h"
 
 namespace halograph {
@@ -25,7 +24,7 @@ class RowSorter {
   uint64_t get_row_bytes() const { return row_bytes_; }
 
   // `rows` holds one row per index. Thread-safe. Throws kCorruption for an index out of range.
-  void add_rows(std::span<const InputNodeId> row_indexes, ByteView rows);
+  void add_rows(std::span<const uint64_t> row_indexes, ByteView rows);
 
   // Orders the rows and syncs the file. Throws kCorruption unless every row was added exactly once.
   void finish_file();

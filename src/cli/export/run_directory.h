@@ -27,8 +27,8 @@ struct ExportOptions {
   bool overwrites = false;
   // Where this host can read the dataset's node IDs, if not at the job's location.
   std::string dataset_location;
-  // If not empty, the result of copy_node_ids, which is read instead of the dataset.
-  std::filesystem::path node_ids_file;
+  // If not empty, it has the result of write_id_files, which is read instead of the dataset.
+  std::filesystem::path id_directory;
 };
 
 // Returns the contents of summary.json. Results that the job did not save are computed by a further job.

@@ -1,0 +1,46 @@
+// The IDs of the node or pair to which each row of the results belongs.
+#pragma once
+
+#include <boost/iostreams/device/mapped_file.hpp>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "dataset/dataset.h"
+#include "dataset/npy.h"
+
+namespace halograph {
+
+constexpr const char* kPairIndexFileName = "pair_index.npy";
+
+// Those of node_ids.txt and pair_index.npy that the results of `dataset` have.
+std::vector<std::string> list_id_file_names(const DatasetInfo& dataset);
+
+// Writes and syncs these files.
+void write_id_files(const Dataset& dataset, const std::filesystem::path& directory);
+
+// Reads a result of write_id_files. Thread-safe.
+class RowIdReader {
+ public:
+  RowIdReader(const DatasetInfo& dataset, const std::filesystem::path& directory);
+
+  // "node_id", or "source" and "destination".
+  std::vector<std::string> list_column_names() const;
+
+  // Row by row, with one ID per column.
+  std::vector<std::string> read_ids(uint64_t first_row, uint64_t row_count) const;
+
+ private:
+  // Advances `offset` to the next line.
+  std::string_view read_line(uint64_t& offset) const;
+
+  std::optional<NpyReader> pairs_;
+  // Not open if a node's ID is its row.
+  boost::iostreams::mapped_file_source lines_;
+  // Only pairs need random access, so for nodes most offsets are left out.
+  uint64_t lines_per_offset_ = 4096;
+  LargeVector<uint64_t> line_offsets_;
+};
+
+}  // namespace halograph
