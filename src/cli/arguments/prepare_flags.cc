@@ -15,8 +15,13 @@ void add_prepare_flags(CLI::App& command, PrepareOptions& options) {
   const std::string group = "Input";
   command
       .add_option_function<std::string>(
-          "--task", [&options](const std::string& name) { options.task = parse_task(name); },
-          "multiclass, multilabel or regression (default: inferred from the labels)")
+          "--task",
+          [&options](const std::string& name) {
+            options.import_options.is_link_prediction = name == "link-prediction";
+            options.task = options.import_options.is_link_prediction ? Task::kMultilabel : parse_task(name);
+          },
+          "What to predict (default: inferred from the labels)")
+      ->check(CLI::IsMember({"multiclass", "multilabel", "regression", "link-prediction"}))
       ->group(group);
   // A count is negative for the value off, which CLI11's excludes would refuse too.
   const auto add_direction_flag = [&, counts = std::make_shared<std::array<int64_t, 2>>()](

@@ -369,7 +369,8 @@ class TrainingRun {
   // The user may replace a dataset while the job runs, and the results need its node IDs and pairs. Returns
   // the directory of the copies.
   std::filesystem::path save_id_files(const std::string& dataset_location) const {
-    write_id_files(*open_dataset(dataset_location, {.expected_checksum = settings_.at(kDatasetChecksumKey)}), state_.get_id_directory());
+    write_id_files(*open_dataset(dataset_location, {.expected_checksum = settings_.at(kDatasetChecksumKey)}),
+                   state_.get_id_directory());
     return state_.get_id_directory();
   }
 

@@ -24,7 +24,9 @@ bool is_number(std::string_view text) {
   return result.ec == std::errc() && result.ptr == text.end();
 }
 
-bool is_formula(std::string_view text) { return text.substr(0, 1).find_first_of("=+-@\t\r") == 0 && !is_number(text); }
+bool is_formula(std::string_view text) {
+  return text.substr(0, 1).find_first_of("=+-@\t\r") == 0 && !is_number(text);
+}
 
 struct PredictionRow {
   std::span<const std::string> ids;
@@ -70,7 +72,8 @@ class PredictionFormatter {
         text.append(format_csv_field(id)).push_back(',');
       }
       for (const float value : row.values) {
-        text.append(has_class_names_ ? label_fields.at(static_cast<size_t>(value)) : fmt::to_string(value)).push_back(',');
+        text.append(has_class_names_ ? label_fields.at(static_cast<size_t>(value)) : fmt::to_string(value))
+            .push_back(',');
       }
       for (const float score : row.scores) {
         text.append(fmt::to_string(score)).push_back(',');
@@ -225,8 +228,7 @@ void write_named_results(const SavedJob& job, const std::vector<std::string>& la
   const auto label_name = std::ranges::find_if(label_names, is_formula);
   std::string example = label_name == label_names.end() ? "" : *label_name;
   const uint64_t formula_count =
-      std::ranges::count_if(label_names, is_formula) +
-      formatter.write_table(example);
+      std::ranges::count_if(label_names, is_formula) + formatter.write_table(example);
   if (formula_count > 0) {
     formatter.write_exact_predictions();
     print_notice(

@@ -25,9 +25,8 @@ NpyHeader get_predictions_header(const DatasetInfo& dataset) {
     case Task::kRegression:
       break;
   }
-  return dataset.output_count == 1
-             ? NpyHeader{get_npy_type<float>(), {row_count}}
-             : NpyHeader{get_npy_type<float>(), {row_count, dataset.output_count}};
+  return dataset.output_count == 1 ? NpyHeader{get_npy_type<float>(), {row_count}}
+                                   : NpyHeader{get_npy_type<float>(), {row_count, dataset.output_count}};
 }
 
 uint64_t read_varint(PieceDownload& download) {
@@ -61,19 +60,23 @@ void copy_rows(PieceDownload& download, std::span<const uint64_t> row_ids, RowSo
 
 // A partition's embeddings can exceed both memory and protobuf's 2 GiB limit, so the message is read field by
 // field. The IDs come first.
-void read_results_piece(PieceDownload& download, const std::string& piece_name, bool has_pairs, SortersByField& sorters) {
+void read_results_piece(PieceDownload& download, const std::string& piece_name, bool has_pairs,
+                        SortersByField& sorters) {
   download.read_bytes(kPieceHeaderBytes);
   LargeVector<uint64_t> node_ids;
   LargeVector<uint64_t> pair_ids;
   while (download.get_remaining_size() > 0) {
     const uint64_t tag = read_varint(download);
     const uint64_t byte_count = read_varint(download);
-    const uint64_t field_number = tag % 8 == kLengthDelimitedWireType && byte_count <= download.get_remaining_size() ? tag / 8 : 0;
+    const uint64_t field_number =
+        tag % 8 == kLengthDelimitedWireType && byte_count <= download.get_remaining_size() ? tag / 8 : 0;
     const auto sorter = sorters.find(field_number);
-    const auto& row_ids = has_pairs && field_number != NodeResults::kEmbeddingsFieldNumber ? pair_ids : node_ids;
+    const auto& row_ids =
+        has_pairs && field_number != NodeResults::kEmbeddingsFieldNumber ? pair_ids : node_ids;
     if (field_number == NodeResults::kInputNodeIdsFieldNumber && byte_count % sizeof(InputNodeId) == 0) {
       node_ids = read_row_ids<InputNodeId>(download, byte_count);
-    } else if (field_number == NodeResults::kInputPairIdsFieldNumber && byte_count % sizeof(InputPairId) == 0) {
+    } else if (field_number == NodeResults::kInputPairIdsFieldNumber &&
+               byte_count % sizeof(InputPairId) == 0) {
       pair_ids = read_row_ids<InputPairId>(download, byte_count);
     } else if (sorter != sorters.end() && byte_count == row_ids.size() * sorter->second.get_row_bytes()) {
       copy_rows(download, row_ids, sorter->second);
@@ -90,15 +93,18 @@ void download_node_results(ApiClient& client, const SavedJob& job, const std::fi
   SortersByField sorters;
   sorters.try_emplace(NodeResults::kPredictionsFieldNumber, directory / kPredictionsFileName,
                       get_predictions_header(job.dataset));
-  const auto add_matrix = [&](int field_number, const char* file_name, uint64_t row_count, uint64_t column_count) {
+  const auto add_matrix = [&](int field_number, const char* file_name, uint64_t row_count,
+                              uint64_t column_count) {
     sorters.try_emplace(field_number, directory / file_name,
                         NpyHeader{get_npy_type<float>(), {row_count, column_count}});
   };
   if (job.spec.config.output_scores) {
-    add_matrix(NodeResults::kScoresFieldNumber, kScoresFileName, count_predictions(job.dataset), job.dataset.output_count);
+    add_matrix(NodeResults::kScoresFieldNumber, kScoresFileName, count_predictions(job.dataset),
+               job.dataset.output_count);
   }
   if (job.spec.config.output_embeddings) {
-    add_matrix(NodeResults::kEmbeddingsFieldNumber, kEmbeddingsFileName, job.dataset.node_count, get_embedding_width(job.spec));
+    add_matrix(NodeResults::kEmbeddingsFieldNumber, kEmbeddingsFileName, job.dataset.node_count,
+               get_embedding_width(job.spec));
   }
 
   std::vector<proto::Piece> pieces;

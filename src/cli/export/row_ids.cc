@@ -44,9 +44,10 @@ void write_id_files(const Dataset& dataset, const std::filesystem::path& directo
     copy_auxiliary_file(dataset, kNodeIdsFileName, /*header=*/"", directory / kNodeIdsFileName);
   }
   if (info.pair_count > 0) {
-    copy_auxiliary_file(dataset, kPairNodesFileName,
-                        format_npy_header({get_npy_type<int32_t>(), {2, info.pair_count}, /*is_fortran_order=*/true}),
-                        directory / kPairIndexFileName);
+    copy_auxiliary_file(
+        dataset, kPairNodesFileName,
+        format_npy_header({get_npy_type<int32_t>(), {2, info.pair_count}, /*is_fortran_order=*/true}),
+        directory / kPairIndexFileName);
   }
 }
 

@@ -216,7 +216,7 @@ nlohmann::json write_node_files(ApiClient& client, SavedJob job, const std::vect
   if (!options.dataset_location.empty()) {
     job.dataset_location = options.dataset_location;
   }
-  write_named_results(job, job.dataset.label_names, directory, options.node_ids_file);
+  write_named_results(job, job.dataset.label_names, directory, options.id_directory);
   return metrics;
 }
 

@@ -108,6 +108,8 @@ struct ImportFindings {
   std::vector<std::string> edge_feature_names;
   std::vector<std::string> pair_feature_names;
   Vocabularies vocabularies;
+  // The file from which the pairs were imported, if any.
+  std::filesystem::path pair_source;
   // Whether the features are a table's remaining columns, as opposed to an array or the user's selection.
   bool has_default_feature_columns = false;
   // Whether features.npy holds degrees, because the input has no features.

@@ -49,6 +49,7 @@ std::string find_matrix_prefix(const NpzFile& archive, const std::string& name) 
 
 void import_npz_file(const std::filesystem::path& path, ImportContext& context) {
   const NpzFile archive(path);
+  context.findings.pair_source = path;
   std::map<std::string, std::string> members_by_output;
   std::vector<std::string> members = archive.list_members();
   const auto claim_matrix = [&](const char* name, const char* output_name) {

@@ -40,7 +40,13 @@ TargetInput read_pair_targets(const fs::path& directory, const EdgeInput& endpoi
 PairInput::PairInput(const fs::path& directory, uint32_t node_count, const PrepareOptions& options,
                      ImportFindings& findings, Workspace& workspace)
     : endpoints(find_pair_index(directory), node_count),
-      targets(read_pair_targets(directory, endpoints, options, findings, workspace)) {}
+      targets(read_pair_targets(directory, endpoints, options, findings, workspace)),
+      source_name(findings.pair_source.empty() ? endpoints.get_path() : findings.pair_source) {
+  if (fs::exists(directory / LabelKind().file_name)) {
+    findings.notes.emplace_back(
+        "warning: the input has node pairs, so the node labels are unused and the splits index the pairs");
+  }
+}
 
 bool PairInput::matches_edges(const EdgeInput& edges, Workspace& workspace) const {
   std::atomic<bool> is_equal = endpoints.get_edge_count() == edges.get_edge_count();
@@ -58,7 +64,7 @@ bool PairInput::matches_edges(const EdgeInput& edges, Workspace& workspace) cons
 
 uint64_t compute_pair_memory_bytes(const fs::path& directory, const PrepareOptions& options) {
   // A pair's split, whether it is labeled, and the negatives and edge flags of link prediction.
-  constexpr uint64_t kBitsPerPair = 12;
+  constexpr uint64_t kBitsPerPair = 14;
   if (!has_pair_files(directory) && !options.import_options.is_link_prediction) {
     return 0;
   }

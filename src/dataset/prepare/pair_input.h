@@ -22,6 +22,8 @@ struct PairInput {
 
   EdgeInput endpoints;
   TargetInput targets;
+  // Names the user's file of the pairs in messages.
+  std::string source_name;
 };
 
 // The memory outside the buffers for the pairs in `directory`, if it has any or gets them from its edges.

@@ -312,14 +312,11 @@ std::optional<FeatureInput> open_pair_features(const fs::path& directory, const 
 }
 
 // For pairs that have no features of their own. Returns whether they keep those of the edges.
-bool accept_edge_features(const EdgeInput& pairs, const PairStatistics& statistics,
+bool accept_edge_features(const PairInput& pairs, const PairStatistics& statistics,
                           const PrepareOptions& options, std::vector<std::string>& notes) {
-  if (statistics.first_pair_without_edge < pairs.get_edge_count()) {
-    const fs::path& table_path = options.import_options.tables.pairs_file;
-    const std::string cause =
-        fmt::format("{}: pair {} (from 0) is not an edge",
-                    (table_path.empty() ? pairs.get_path().filename() : table_path).native(),
-                    statistics.first_pair_without_edge);
+  if (statistics.first_pair_without_edge < pairs.endpoints.get_edge_count()) {
+    const std::string cause = fmt::format("{}: pair {} (from 0) is not an edge", pairs.source_name,
+                                          statistics.first_pair_without_edge);
     const std::string remedy =
         fmt::format("supply the pairs' features with --pair-feature-columns or {}", kPairFeatures.file_name);
     if (options.has_pair_features == true) {
@@ -365,7 +362,7 @@ void write_pairs(const PairInput& pairs, const PairGraph& graph, const PrepareOp
   PairBlockWriter writer(pairs, graph, features, info, directory, workspace);
   const PairStatistics statistics = writer.write_blocks();
   if (features == nullptr && info.pair_feature_count > 0 &&
-      !accept_edge_features(pairs.endpoints, statistics, options, notes)) {
+      !accept_edge_features(pairs, statistics, options, notes)) {
     info.pair_feature_count = 0;
   }
   writer.finish_files(manifest);

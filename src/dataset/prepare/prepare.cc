@@ -12,6 +12,7 @@
 #include "dataset/prepare/auxiliary_file_writer.h"
 #include "dataset/prepare/derive.h"
 #include "dataset/prepare/import_context.h"
+#include "dataset/prepare/link_split.h"
 #include "dataset/prepare/node_input.h"
 #include "dataset/prepare/node_writer.h"
 #include "dataset/prepare/pair_writer.h"
@@ -184,6 +185,10 @@ void omit_last_feature_names(std::span<const std::string> names, uint32_t unname
   }
 }
 
+fs::path get_import_directory(const StagingDirectory& staging) {
+  return staging.get_scratch_path() / "import";
+}
+
 struct ConvertedInput {
   // Has the NumPy layout: the input itself, or the directory of the import.
   fs::path directory;
@@ -197,14 +202,28 @@ ConvertedInput convert_input(const PrepareOptions& options, const fs::path& impo
   return {std::move(directory), finish_import(options, context)};
 }
 
+// The import counted the rows of the edge list, including the held-out ones that `edges` lacks if
+// `has_removed_edges`.
+void update_degree_features(const fs::path& directory, const EdgeInput& edges, bool has_removed_edges,
+                            const PrepareOptions& options, Workspace& workspace) {
+  workspace.get_progress().begin_phase("counting degrees", 0.005, 4 * edges.get_edge_count());
+  if (options.is_undirected.value_or(false) && !options.uses_legacy_values) {
+    write_degree_features(count_undirected_degrees(edges, workspace), directory);
+  } else if (has_removed_edges) {
+    EdgeSummary summary = summarize_edges(edges, workspace);
+    std::ranges::transform(summary.in_degrees, summary.out_degrees, summary.in_degrees.begin(), std::plus());
+    write_degree_features(summary.in_degrees, directory);
+  }
+}
+
 PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput& input,
                                    StagingDirectory& staging) {
   if (!input.findings.reordered_assignment_file.empty()) {
     options.assignment_file = input.findings.reordered_assignment_file;
   }
-  const fs::path& input_directory = input.directory;
+  fs::path input_directory = input.directory;
   const uint32_t node_count = count_nodes(input_directory);
-  const EdgeInput edges(input_directory, node_count, options.allows_negative_weights);
+  EdgeInput edges(input_directory, node_count, options.allows_negative_weights);
   Workspace workspace(
       staging.get_scratch_path(), get_thread_count(options), options.memory_limit_bytes,
       compute_reserved_bytes(edges, NpyReader(input_directory / kNodeFeatures.file_name).get_column_count()) +
@@ -212,12 +231,19 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
       options.report_progress);
 
   ImportFindings findings = input.findings;
+  // Pairs without labels are only scored, so the graph keeps its edges.
+  const bool splits_links = options.import_options.is_link_prediction &&
+                            !(options.import_options.ignores_labels && has_pair_files(input_directory));
+  std::optional<uint64_t> link_split_seed;
+  if (splits_links) {
+    workspace.get_progress().begin_phase("splitting links", 0.004, 6 * edges.get_edge_count());
+    input_directory = get_import_directory(staging) / "training_graph";
+    link_split_seed = split_links(input.directory, edges, input_directory, options, findings, workspace);
+    edges = EdgeInput(input_directory, node_count, options.allows_negative_weights);
+  }
   if (findings.has_generated_features) {
     findings.feature_names = list_generated_feature_names(options.uses_legacy_values);
-    if (options.is_undirected.value_or(false) && !options.uses_legacy_values) {
-      workspace.get_progress().begin_phase("counting degrees", 0.005, 4 * edges.get_edge_count());
-      write_degree_features(count_undirected_degrees(edges, workspace), input_directory);
-    }
+    update_degree_features(input_directory, edges, splits_links, options, workspace);
   }
   workspace.get_progress().begin_phase("reading labels", 0.01, 1);
   const NodeInput nodes(input_directory, options, findings);
@@ -263,6 +289,9 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
     const bool is_aligned = edge_features && pairs->matches_edges(edges, workspace);
     write_pairs(*pairs, {*write_manifest(), global_ids, is_aligned ? &*edge_features : nullptr}, options,
                 staging.get_path(), manifest, findings, workspace);
+    if (splits_links) {
+      info.split_seed = link_split_seed;
+    }
   }
 
   workspace.get_progress().begin_phase("syncing to disk", 1, 1);
@@ -275,7 +304,7 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
 // The user never sees the imported files, so a message names what they came from.
 std::string replace_imported_paths(std::string message, const fs::path& import_directory,
                                    const fs::path& input_path) {
-  for (const fs::directory_entry& entry : fs::directory_iterator(import_directory)) {
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(import_directory)) {
     if (entry.is_symlink()) {
       boost::replace_all(message, entry.path().native(), fs::read_symlink(entry).native());
     }
@@ -288,7 +317,7 @@ std::string replace_imported_paths(std::string message, const fs::path& import_d
 
 PrepareResult prepare_dataset(const PrepareOptions& options) {
   StagingDirectory staging(options.output_directory, list_dataset_file_names());
-  const fs::path import_directory = staging.get_scratch_path() / "import";
+  const fs::path import_directory = get_import_directory(staging);
   fs::create_directory(import_directory);
   const bool is_derived = is_prepared_dataset(options.input_path);
   if (!is_derived && (!options.added_features_file.empty() || options.redraws_split)) {

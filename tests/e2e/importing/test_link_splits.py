@@ -1,0 +1,146 @@
+"""`prepare --task link-prediction`."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+from e2e_support.importing import read_refusal, run_prepare
+from e2e_support.pairs import EDGE_COUNT, EDGES, NODE_COUNT, import_pairs, write_layout
+from numpy.testing import assert_array_equal
+
+LINKS = "--task=link-prediction"
+# Without self-loops and reverses.
+SIMPLE_EDGES = EDGES[:, EDGES[0] < EDGES[1]]
+SIMPLE_COUNT = SIMPLE_EDGES.shape[1]
+
+
+def list_pairs(index):
+    return list(map(tuple, index.T.tolist()))
+
+
+def list_unordered_pairs(index):
+    return list_pairs(np.sort(index, axis=0))
+
+
+@pytest.mark.parametrize("direction", ["directed", "undirected", "symmetric"])
+@pytest.mark.parametrize(("node_count", "edge_count"), [(30, 400), (40_000, 70_000)])
+def test_held_out_links_carry_no_messages(tmp_path, direction, node_count, edge_count):
+    generator = np.random.default_rng(node_count)
+    edges = generator.integers(node_count, size=(2, edge_count))
+    edges[0, : edge_count // 10] = 0  # A hub.
+    edges = np.hstack([edges, edges[:, ::7], edges[::-1, ::5], [[1], [1]]])
+    edges = np.hstack([edges, edges[::-1]]) if direction == "symmetric" else edges
+    layout = write_layout(
+        tmp_path,
+        edge_index=edges,
+        features=np.ones((node_count, 1)),
+        edge_weight=edges.sum(0),
+        edge_features=np.sort(edges.T),
+        labels=np.arange(node_count) % 2,
+        train_index=np.arange(5),
+    )
+    pairs = import_pairs(layout, LINKS, *(["--undirected"] if direction == "undirected" else []))
+
+    is_link = pairs.labels[:, 0] == 1
+    list_links = list_pairs if direction == "directed" else list_unordered_pairs
+    assert list_links(pairs.index[:, is_link]) == list(
+        dict.fromkeys(list_links(edges[:, edges[0] != edges[1]]))
+    )
+    held_out = set(list_unordered_pairs(pairs.index[:, pairs.splits > 1]))
+    assert held_out.isdisjoint(list_unordered_pairs(pairs.index[:, pairs.splits == 1]))
+    expected = Counter(edge for edge in list_pairs(edges) if tuple(sorted(edge)) not in held_out)
+    if direction == "undirected":
+        expected |= Counter({edge[::-1]: count for edge, count in expected.items()})
+    graph = pairs.graph
+    assert Counter(list_pairs(graph.edge_index)) == expected
+    assert_array_equal(graph.edge_weight, graph.edge_index.sum(0))
+    assert_array_equal(graph.edge_features, np.sort(graph.edge_index.T))
+    assert pairs.features is None
+
+    negatives = list_unordered_pairs(pairs.index[:, ~is_link])
+    assert len(set(negatives) - set(list_unordered_pairs(edges))) == len(negatives)
+    assert all(source != destination for source, destination in negatives)
+    link_counts = np.bincount(pairs.splits[is_link])
+    assert_array_equal(np.bincount(pairs.splits[~is_link]), link_counts * [0, 0, 1, 1])
+    assert link_counts / is_link.sum() == pytest.approx([0, 0.85, 0.05, 0.1], abs=1.5 / edge_count**0.5)
+    assert (graph.manifest["is_link_prediction"], graph.manifest["has_training_negatives"]) == (True, False)
+
+
+def test_order_of_the_endpoints_does_not_reveal_undirected_links(tmp_path):
+    pairs = import_pairs(write_layout(tmp_path, edge_index=SIMPLE_EDGES), LINKS, "--undirected")
+    assert np.less(*pairs.index[:, :SIMPLE_COUNT]).mean() == pytest.approx(0.5, abs=0.06)
+
+
+def test_seed_selects_the_split(tmp_path):
+    layout = write_layout(tmp_path)
+    first, second, third = (import_pairs(layout, LINKS, f"--seed={seed}") for seed in (1, 1, 2))
+    assert first.graph.manifest == second.graph.manifest
+    assert first.graph.manifest["split_seed"] == 1
+    assert (first.splits[:100] != third.splits[:100]).any()
+
+
+@pytest.mark.parametrize("direction", ["--directed", "--undirected"])
+def test_generated_degrees_omit_the_held_out_edges(tmp_path, direction):
+    np.savetxt(tmp_path / "edges.csv", EDGES.T, "%d", ",", header="source,target", comments="")
+    graph = import_pairs(tmp_path / "edges.csv", LINKS, direction).graph
+    degrees = np.bincount(graph.edge_index.ravel(), minlength=NODE_COUNT)
+    np.testing.assert_allclose(graph.features[:, 1], np.log1p(degrees), rtol=1e-6)
+
+
+def test_negatives_are_drawn_only_for_a_split_without_any(tmp_path):
+    own_negatives = np.array([[0, 1, 2], [0, 1, 2]])
+    index = np.hstack([own_negatives, SIMPLE_EDGES[::-1, :30]])
+    labels = np.arange(33) >= 3
+    splits = np.array([1, 1, 2] + [1, 2, 3] * 10)
+    masks = {f"{name}_mask": splits == split for split, name in enumerate(["train", "val", "test"], 1)}
+    layout = write_layout(
+        tmp_path,
+        edge_index=SIMPLE_EDGES,
+        edge_label_index=index,
+        edge_labels=labels,
+        sample_weights=np.arange(33),
+        **masks,
+    )
+    assert "20 validation or test pairs with label 1 are edges" in run_prepare(layout, "--undirected")
+    pairs = import_pairs(layout, LINKS)
+    assert_array_equal(pairs.index[:, :33], index)
+    assert_array_equal(pairs.labels[:, 0], [*labels, *[0] * 10])
+    assert_array_equal(pairs.splits, [*splits, *[3] * 10])
+    assert_array_equal(pairs.sample_weights, [*range(33), *[1] * 10])
+    assert pairs.graph.manifest["has_training_negatives"]
+    remaining = np.delete(SIMPLE_EDGES, np.flatnonzero(splits[3:] > 1), axis=1)
+    assert sorted(list_pairs(pairs.graph.edge_index)) == sorted(list_pairs(remaining))
+
+
+def test_pairs_without_labels_are_links(tmp_path):
+    pairs = import_pairs(write_layout(tmp_path, edge_label_index=SIMPLE_EDGES), LINKS)
+    assert_array_equal(pairs.index[:, pairs.labels[:, 0] == 1], SIMPLE_EDGES)
+
+
+def test_edges_with_label_0_are_only_negatives(tmp_path):
+    labels = np.arange(EDGE_COUNT) % 2
+    pairs = import_pairs(write_layout(tmp_path, edge_labels=labels, train_index=np.arange(EDGE_COUNT)), LINKS)
+    assert sorted(list_pairs(pairs.graph.edge_index)) == sorted(list_pairs(EDGES[:, 1::2]))
+
+
+@pytest.mark.parametrize(
+    ("arrays", "message"),
+    [
+        ({"edge_index": np.array([[1, 2, 3], [1, 2, 3]])}, "no edge joins two different nodes"),
+        (
+            {"edge_index": np.stack(np.triu_indices(20)), "features": np.ones((20, 1))},
+            "fewer than 2 pairs are unlinked",
+        ),
+        ({"edge_labels": np.arange(EDGE_COUNT)}, "edge_labels.npy: row 2: label 2 is not 0 or 1"),
+        (
+            {
+                "edge_label_index": np.array([[1, 5, 2], [2, 6, 1]]),
+                "train_index": np.array([0, 1]),
+                "test_index": np.array([2]),
+            },
+            "edge_label_index.npy: the splits overlap: pairs 0 and 2 (from 0) are the same undirected link",
+        ),
+    ],
+)
+def test_invalid_links_are_refused(tmp_path, arrays, message):
+    assert message in read_refusal(write_layout(tmp_path, **arrays), LINKS, "--undirected")
