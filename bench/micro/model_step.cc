@@ -74,6 +74,7 @@ struct BenchmarkOptions {
   SyntheticOptions graph;
   JobConfig config = {.hidden = 32, .dropout = 0.1, .steps = 20, .precision = "fp32", .threads = 1};
   bool is_fresh = false;
+  bool recomputes_activations = false;
   std::string dataset_location;
   uint32_t partition_count = 1;
 };
@@ -99,7 +100,8 @@ void run_benchmark(const BenchmarkOptions& options) {
   TimingBoundary boundary({graph.owned_count, graph.owned_count + graph.halo_count});
 
   const double setup_start = get_seconds();
-  const std::unique_ptr<Model> model = make_model(spec, std::move(graph), boundary, pool);
+  const std::unique_ptr<Model> model = make_model(
+      options.recomputes_activations ? enable_recomputation(spec) : spec, std::move(graph), boundary, pool);
   const double setup_seconds = get_seconds() - setup_start;
 
   std::vector<float> weights = make_initial_weights(spec);
@@ -172,6 +174,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--steps", options.config.steps)->check(CLI::PositiveNumber);
   app.add_option("--precision", options.config.precision)->check(CLI::IsMember({"fp32", "auto", "int16"}));
   app.add_option("--threads", options.config.threads);
+  app.add_flag("--recompute-activations", options.recomputes_activations);
   app.add_flag("--fresh", options.is_fresh, "Time fresh passes instead of stale ones");
   CLI11_PARSE(app, argument_count, arguments);
   halograph::run_benchmark(options);

@@ -198,6 +198,13 @@ std::span<const JobConfigField> get_job_config_fields() {
        {"auto", "fp32", "int16", "bf16", "int8"}},
       {"threads", &Config::threads, "Threads per worker; 0 is the worker's share of its machine's cores", 0,
        1024},
+      {"recompute_activations",
+       &Config::recompute_activations,
+       "Save memory by computing hidden layers again, with identical results; auto does if the job would not "
+       "fit otherwise",
+       0,
+       0,
+       {"auto", "on", "off"}},
       make_automatic({"evaluation_interval", &Config::evaluation_interval,
                       "Steps between evaluations; auto is 25 for adam", 1, kMaxSteps}),
       {"checkpoint_interval", &Config::checkpoint_interval,

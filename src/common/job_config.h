@@ -60,6 +60,7 @@ struct JobConfig {
   bool rebalance = true;
   std::string precision = "fp32";
   int64_t threads = 0;
+  std::string recompute_activations = "auto";  // stays automatic; the leader decides for each generation
 
   int64_t evaluation_interval = 25;
   int64_t checkpoint_interval = 0;

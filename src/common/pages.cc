@@ -1,6 +1,7 @@
 #include "common/pages.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <span>
 
@@ -46,9 +47,17 @@ void reserve_large_bytes(Bytes& bytes, size_t capacity, ThreadPool& pool) {
   }
 }
 
+void release_pages(std::span<std::byte> bytes) {
+  static const auto page_bytes = static_cast<size_t>(::sysconf(_SC_PAGESIZE));
+  const size_t prefix_bytes = -reinterpret_cast<uintptr_t>(bytes.data()) % page_bytes;
+  if (prefix_bytes < bytes.size()) {
+    ::madvise(&bytes[prefix_bytes], (bytes.size() - prefix_bytes) / page_bytes * page_bytes, MADV_DONTNEED);
+  }
+}
+
 void discard_contents(LargeVector<std::byte>& bytes) {
   if (should_release_pages(bytes.size())) {
-    ::madvise(bytes.data(), bytes.size(), MADV_DONTNEED);
+    release_pages(bytes);
   }
 }
 

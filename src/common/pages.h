@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 
 #include "common/arithmetic.h"
 #include "common/bytes.h"
@@ -30,7 +31,10 @@ void reserve_large_bytes(Bytes& bytes, size_t capacity, ThreadPool& pool);
 // use, since it adds little to the peak and its job has short steps.
 constexpr bool should_release_pages(size_t byte_count) { return byte_count >= size_t{64} << 20; }
 
-// Makes the contents of `bytes` unspecified, and returns its pages to the system if should_release_pages.
+// Makes the contents of `bytes` unspecified, and returns the whole pages within it to the system.
+void release_pages(std::span<std::byte> bytes);
+
+// The same if should_release_pages.
 void discard_contents(LargeVector<std::byte>& bytes);
 
 // Touches no page of a block that is mapped directly.

@@ -7,6 +7,7 @@
 
 #include "common/checksum.h"
 #include "common/error.h"
+#include "common/heap.h"
 
 namespace halograph {
 namespace {
@@ -16,6 +17,7 @@ class SystemThread final : public Thread {
   SystemThread(const std::string& name, std::function<void()> body)
       : thread_([name = name.substr(0, kMaxNameLength), body = std::move(body)] {
           pthread_setname_np(pthread_self(), name.c_str());
+          register_thread_arena();
           body();
         }) {}
 

@@ -162,6 +162,18 @@ void standardize_rows(MatrixView rows, uint32_t width, float* inverse_deviations
   });
 }
 
+void map_normalized_rows(MatrixView normalized, NormalizationWeights weights, MatrixView output) {
+  for (size_t row = 0; row < output.row_count; ++row) {
+    get_prefetch_queue().prefetch_lines(output.column_count / kColumnAlignment);
+    for (size_t column = 0; column < output.column_count; column += kLaneCount) {
+      const FloatVector result =
+          hn::MulAdd(hn::LoadU(kFloats, normalized.get_row(row) + column),
+                     load_or_fill(weights.weight, column, 1), load_or_fill(weights.bias, column, 0));
+      hn::StoreU(result, kFloats, output.get_row(row) + column);
+    }
+  }
+}
+
 void project_gradient(MatrixView normalized, uint32_t width, const float* inverse_deviations,
                       MatrixView gradient, NormalizationWeights weights) {
   if (weights.weight != nullptr) {
@@ -211,11 +223,17 @@ HWY_AFTER_NAMESPACE();
 namespace halograph {
 
 HWY_EXPORT(standardize_rows);
+HWY_EXPORT(map_normalized_rows);
 HWY_EXPORT(project_gradient);
 
 void normalize_rows(const MatrixView& rows, uint32_t width, float* inverse_deviations,
                     const NormalizationWeights& weights, NormalizedRows normalized) {
   HALOGRAPH_DISPATCH(standardize_rows)(rows, width, inverse_deviations, weights, normalized);
+}
+
+void apply_affine_map(const MatrixView& normalized, const NormalizationWeights& weights,
+                      const MatrixView& output) {
+  HALOGRAPH_DISPATCH(map_normalized_rows)(normalized, weights, output);
 }
 
 void apply_normalization_derivative(const MatrixView& normalized, uint32_t width,

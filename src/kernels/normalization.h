@@ -26,6 +26,10 @@ struct NormalizedRows {
 void normalize_rows(const MatrixView& rows, uint32_t width, float* inverse_deviations,
                     const NormalizationWeights& weights = {}, NormalizedRows normalized = {});
 
+// Repeats the result of normalize_rows, with the same bits, from its NormalizedRows.
+void apply_affine_map(const MatrixView& normalized, const NormalizationWeights& weights,
+                      const MatrixView& output);
+
 // Replaces the gradient of the result with that of the original rows. `normalized` precedes the affine map.
 void apply_normalization_derivative(const MatrixView& normalized, uint32_t width,
                                     const float* inverse_deviations, const MatrixView& gradient,

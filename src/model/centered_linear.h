@@ -22,6 +22,8 @@ class CenteredLinear {
   // Precedes ParameterStore::load_weights in every pass. Only fp32 passes use `spare_memory`, which is the
   // same in every call.
   void start_pass(std::span<const float> weights, std::span<const std::span<std::byte>> spare_memory);
+  // Follows any other change of that memory.
+  void invalidate_cache() { is_cache_filled_ = false; }
 
   // Whether this is an int16 pass and the input suits that format. The following methods need that.
   bool is_active() const { return context_.is_int16_pass() && input_->is_accurate(); }

@@ -181,9 +181,9 @@ class SourceSideConvolution final : public Convolution {
       : Convolution(context, options, aggregations),
         transforms_first_(transforms_first),
         messages_(kFloat32, transforms_first ? input_.get_view().row_count : 0, output_width_),
-        gradients_(options.reusable_output
-                       ? options.reusable_output->share_memory()
-                       : Matrix(kFloat32, aggregations.stale.get_gradient_row_count(), output_width_)) {}
+        own_gradients_(kFloat32, options.reusable_output ? 0 : aggregations.stale.get_gradient_row_count(),
+                       output_width_),
+        gradients_(options.reusable_output ? *options.reusable_output : own_gradients_) {}
 
   bool has_message_pass() const override { return transforms_first_; }
   uint32_t get_message_width() const override { return transforms_first_ ? output_width_ : 0; }
@@ -295,7 +295,8 @@ class SourceSideConvolution final : public Convolution {
 
   bool transforms_first_;
   Matrix messages_;
-  Matrix gradients_;
+  Matrix own_gradients_;
+  const Matrix& gradients_;
 };
 
 // An output layer with few destinations. All dense products run on the destination side, so the sources

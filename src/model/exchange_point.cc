@@ -20,9 +20,7 @@ std::span<const uint32_t> list_slots(Tile& tile) {
 }
 
 HiddenRows::HiddenRows(const ModelContext& context)
-    : activations(
-          context.make_pass_matrix(context.owned_count + context.halo_count, context.spec.config.hidden)),
-      active_mask(context.owned_count *
+    : active_mask(context.owned_count *
                   (pad_column_count(context.spec.config.hidden) / kMaskColumnsPerByte)) {}
 
 ExchangePoint::ExchangePoint(const PointContext& context)
@@ -42,15 +40,32 @@ void ExchangePoint::compute_local_tiles(RowRange rows) const {
 }
 
 void ExchangePoint::apply_deferred_dropout() {
-  dropout_ = deferred_dropout_;
   for (const RowRange rows : {RowRange{0, context_.owned_count}, context_.grid.halo}) {
-    context_.scheduler.run_tiles(rows, [&](Tile tile) {
+    context_.scheduler.run_tiles(rows, [&](const Tile& tile) {
       tile.prefetch_next_rows(activations_);
-      const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
-      copy_rows(activations_.get_rows(tile.get_rows()), values);
-      store_halo_tile(tile, values);
+      apply_deferred_dropout(tile);
     });
   }
+}
+
+void ExchangePoint::apply_deferred_dropout(Tile tile) const {
+  if (deferred_dropout_) {
+    const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
+    copy_rows(activations_.get_rows(tile.get_rows()), values);
+    store_halo_tile(tile, values, *deferred_dropout_);
+  }
+}
+
+void ExchangePoint::restore_activations() {
+  is_restoring_ = true;
+  context_.scheduler.run_tiles(context_.grid.owned_tiles, [&](const Tile& tile) {
+    compute_tile(tile);
+    apply_deferred_dropout(tile);
+  });
+  context_.scheduler.run_tiles(get_halo_rows(), [&](const Tile& tile) {
+    read_halo_tile(tile);
+    apply_deferred_dropout(tile);
+  });
 }
 
 void ExchangePoint::propagate_local_tiles(RowRange rows) const {
@@ -66,6 +81,7 @@ void ExchangePoint::compute_tile(Tile tile, const MatrixView* values, uint8_t* a
       .rows = activations_.get_rows(rows),
       .keeps_values = values != nullptr,
       .bypasses_cache = context_.scheduler.should_bypass_cache(activations_) &&
+                        !(is_restoring_ && deferred_dropout_) &&
                         !(context_.is_int16_pass() && consumer_.has_message_pass()),
       .active_mask = active_mask};
   MatrixView activations = output.rows;
@@ -76,17 +92,18 @@ void ExchangePoint::compute_tile(Tile tile, const MatrixView* values, uint8_t* a
     output.cached_rows = activations.get_row(0);
   }
   tile.prefetch_next_values(context_.input_node_ids);
-  producer_.compute_activations(tile, output);
+  is_restoring_ ? producer_.restore_activations(tile, output) : producer_.compute_activations(tile, output);
   if (embeddings_ != nullptr) {
     export_rows(activations, rows.begin, hidden_width_, *embeddings_);
   }
   consumer_.compute_messages(tile, activations);
 }
 
-void ExchangePoint::store_halo_tile(const Tile& tile, const MatrixView& values) const {
+void ExchangePoint::store_halo_tile(const Tile& tile, const MatrixView& values,
+                                    const Dropout& dropout) const {
   const RowRange rows = tile.get_rows();
   const MatrixView activations = activations_.get_rows(rows);
-  apply_relu_and_dropout(values, dropout_, &context_.input_node_ids[rows.begin], activations);
+  apply_relu_and_dropout(values, dropout, &context_.input_node_ids[rows.begin], activations);
   for (const LocalRowId row : context_.partial_means.find_halo_rows(rows)) {
     const RowRange mean{row - rows.begin, row - rows.begin + 1};
     apply_relu_and_dropout(values.get_rows(mean), Dropout(), nullptr, activations.get_rows(mean));

@@ -24,7 +24,13 @@ std::span<const uint32_t> list_slots(Tile& tile);
 struct HiddenRows {
   explicit HiddenRows(const ModelContext& context);
 
+  // These share the memory of the buffers that the ActivationSchedule assigns to the point.
   Matrix activations;  // after dropout
+  Matrix normalized;   // see LayerOptions::normalized_output
+  // If set, a training pass calls restore_activations, and keeps for it the halo rows that arrive within the
+  // pass.
+  bool is_restored = false;
+  Matrix received_rows;
   // In a stale pass, where the ReLU is active in the owned rows that other partitions read.
   LargeVector<uint8_t> active_mask;
 };
@@ -64,6 +70,10 @@ class ExchangePoint {
   // The consumer's pass 4 and the producer's pass 3.
   virtual void run_backward_pass() const = 0;
 
+  // Writes the activations of this step's forward pass again, without any exchange. It follows defer_dropout
+  // if that pass did, because int16 rows are then rounded twice.
+  void restore_activations();
+
   // Makes run_forward_pass store the activations without dropout.
   void defer_dropout() { deferred_dropout_ = std::exchange(dropout_, Dropout()); }
   // Applies it to the stored activations, and repeats the consumer's pass 1. Partial means remain without it.
@@ -71,6 +81,10 @@ class ExchangePoint {
 
  protected:
   explicit ExchangePoint(const PointContext& context);
+
+  // The halo rows that the consumer reads, and the forward pass for a tile of them.
+  virtual RowRange get_halo_rows() const { return context_.grid.halo; }
+  virtual void read_halo_tile(Tile tile) const = 0;
 
   // Both passes for rows that no other partition reads.
   void compute_local_tiles(RowRange rows) const;
@@ -82,7 +96,7 @@ class ExchangePoint {
   void compute_tile(Tile tile, const MatrixView* values = nullptr, uint8_t* active_mask = nullptr) const;
 
   // Continues the forward pass from halo rows before their ReLU. Partial means already have their dropout.
-  void store_halo_tile(const Tile& tile, const MatrixView& values) const;
+  void store_halo_tile(const Tile& tile, const MatrixView& values, const Dropout& dropout) const;
 
   // The consumer's pass 4. Returns the gradient of the activations, in the tile's memory.
   MatrixView compute_activation_gradient(Tile& tile,
@@ -97,10 +111,13 @@ class ExchangePoint {
   MatrixPool& gradient_buffers_;
   Dropout dropout_;
   uint32_t hidden_width_;
+  bool is_restoring_ = false;
 
  private:
+  void apply_deferred_dropout(Tile tile) const;
+
   LargeVector<float>* embeddings_;
-  Dropout deferred_dropout_;
+  std::optional<Dropout> deferred_dropout_;
 };
 
 // Exchanges the rows of `plan` within the pass. With `allows_messages`, those are the consumer's messages if

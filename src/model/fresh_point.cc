@@ -12,7 +12,14 @@ class FreshPoint : public ExchangePoint {
         plan_(plan),
         messages_(allows_messages && consumer_.get_message_width() < hidden_width_ ? consumer_.get_messages()
                                                                                    : nullptr),
-        width_(messages_ ? consumer_.get_message_width() : hidden_width_) {}
+        width_(messages_ ? consumer_.get_message_width() : hidden_width_) {
+    if (HiddenRows& rows = context.hidden_rows; rows.is_restored && context_.training_step) {
+      if (rows.received_rows.get_view().data == nullptr) {
+        rows.received_rows = Matrix(ElementType::kFloat32, plan.halo_slots.size(), hidden_width_);
+      }
+      received_rows_ = &rows.received_rows;
+    }
+  }
 
   void run_forward_pass() const override {
     compute_local_tiles(context_.grid.boundary);
@@ -50,7 +57,7 @@ class FreshPoint : public ExchangePoint {
   }
 
  protected:
-  virtual RowRange get_halo_rows() const {
+  RowRange get_halo_rows() const override {
     return {context_.owned_count, static_cast<LocalRowId>(context_.owned_count + plan_.halo_slots.size())};
   }
 
@@ -59,12 +66,25 @@ class FreshPoint : public ExchangePoint {
         .subspan(tile.get_rows().begin - context_.owned_count, tile.get_row_count());
   }
 
-  virtual void read_halo_tile(Tile tile) const {
+  // Overwrites the rows of `values` that travel. While restoring, it repeats the whole tile instead.
+  void receive_rows(const Tile& tile, const MatrixView& values) const {
+    const RowRange rows{tile.get_rows().begin - context_.owned_count,
+                        tile.get_rows().end - context_.owned_count};
+    if (is_restoring_) {
+      return copy_rows(received_rows_->get_rows(rows), values);
+    }
+    boundary_.read_rows(get_halo_slots(tile), values);
+    if (received_rows_ != nullptr) {
+      copy_rows(values, received_rows_->get_rows(rows));
+    }
+  }
+
+  void read_halo_tile(Tile tile) const override {
     const Matrix& storage = messages_ ? *messages_ : activations_;
     const MatrixView values = storage.get_rows(tile.get_rows());
     tile.prefetch_next_rows(storage);
     fill_with_zeros(values);
-    boundary_.read_rows(get_halo_slots(tile), values);
+    receive_rows(tile, values);
     if (messages_ == nullptr) {
       consumer_.compute_messages(tile, values);
     }
@@ -101,6 +121,7 @@ class FreshPoint : public ExchangePoint {
   const RowPlan& plan_;
   const Matrix* messages_;  // null if activations travel
   uint32_t width_;
+  const Matrix* received_rows_ = nullptr;  // null unless the point is restored
 };
 
 class ComputedPoint final : public ExchangePoint {
@@ -117,6 +138,9 @@ class ComputedPoint final : public ExchangePoint {
       context_.scheduler.run_tiles(*tiles, [&](const Tile& tile) { propagate_local_tile(tile); });
     }
   }
+
+ private:
+  void read_halo_tile(Tile tile) const override { compute_tile(tile); }
 };
 
 class ComputedPointWithMeans final : public FreshPoint {
@@ -131,9 +155,11 @@ class ComputedPointWithMeans final : public FreshPoint {
       return compute_tile(tile);
     }
     const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
-    producer_.compute_output(tile, values);
-    boundary_.read_rows(get_halo_slots(tile), values);
-    store_halo_tile(tile, values);
+    if (!is_restoring_) {
+      producer_.compute_output(tile, values);
+    }
+    receive_rows(tile, values);
+    store_halo_tile(tile, values, dropout_);
   }
 
   void write_halo_gradient(Tile tile) const override {

@@ -34,7 +34,10 @@ std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {
 std::unique_ptr<Layer> add_second_linear(const ModelContext& context, const LayerOptions& options,
                                          std::unique_ptr<Layer> layer) {
   if (context.spec.config.layer_norm) {
-    layer = add_layer_norm(context, options, std::move(layer), format_layer_key(options.index, kNormName));
+    LayerOptions norm_options = options;
+    norm_options.normalized_output = nullptr;
+    layer =
+        add_layer_norm(context, norm_options, std::move(layer), format_layer_key(options.index, kNormName));
   }
   return add_dense_layer(context, options, std::move(layer),
                          format_layer_key(options.index, kSecondLinearName),

@@ -31,6 +31,10 @@ class InputProjection final : public Layer {
 
   void compute_output(Tile tile, const MatrixView& output) override { inner_->compute_output(tile, output); }
 
+  void restore_activations(Tile tile, const ActivationOutput& output) override {
+    inner_->restore_activations(tile, output);
+  }
+
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
     inner_->accept_output_gradient(tile, gradient);
   }

@@ -51,6 +51,12 @@ class Layer {
     write_activations(output);
   }
 
+  // Repeats compute_activations before pass 3, with the same bits. A layer that has written
+  // LayerOptions::normalized_output reads only that.
+  virtual void restore_activations(Tile tile, const ActivationOutput& output) {
+    compute_activations(tile, output);
+  }
+
   // May overwrite `gradient`.
   virtual void accept_output_gradient(Tile tile, const MatrixView& gradient) = 0;
 
@@ -89,12 +95,15 @@ class Layer {
   virtual std::vector<const Matrix*> list_dense_inputs() const { return {}; }
 };
 
+// The driver may move the matrices to other memory between two passes.
 struct LayerOptions {
   int index = 0;
   // owned_count + halo_count rows: the features, or the previous layer's output after dropout.
   const Matrix* input = nullptr;
   // For a hidden layer, the next layer's input. In pass 3 the layer may overwrite the tile's rows of it.
   const Matrix* reusable_output = nullptr;
+  // For a hidden layer, where its normalization saves its rows. It has no data in a pass that saves none.
+  const Matrix* normalized_output = nullptr;
   // If set, destination i is ModelContext::training_rows[i]. Otherwise it is owned row i.
   bool computes_training_rows = false;
   // If set, the halo rows are destinations too; see halo_inputs.h.

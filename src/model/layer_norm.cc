@@ -14,19 +14,28 @@ class LayerNorm final : public LayerDecorator {
         weight_(context.parameters.get_vector(fmt::format("{}.weight", name))),
         bias_(context.parameters.get_vector(fmt::format("{}.bias", name))),
         width_(weight_.layout.element_count),
-        normalized_(ElementType::kFloat32, destinations_.get_count(), width_),
+        own_normalized_(ElementType::kFloat32, options.normalized_output ? 0 : destinations_.get_count(),
+                        width_),
+        normalized_(options.normalized_output ? *options.normalized_output : own_normalized_),
         inverse_deviations_(destinations_.get_count()) {}
 
   void compute_output(Tile tile, const MatrixView& output) override {
     inner_->compute_output(tile, output);
     NormalizedRows normalized;
-    if (context_.training_step) {
+    if (context_.training_step && normalized_.get_view().data != nullptr) {
       normalized = {normalized_.get_view().get_row(tile.get_rows().begin),
                     context_.scheduler.should_bypass_cache(normalized_)};
     }
     tile.prefetch_next_values(inverse_deviations_);
     normalize_rows(output, width_, &inverse_deviations_[tile.get_rows().begin],
                    {weight_.values.data(), bias_.values.data()}, normalized);
+  }
+
+  void restore_activations(Tile tile, const ActivationOutput& output) override {
+    tile.prefetch_next_rows(normalized_);
+    apply_affine_map(normalized_.get_rows(tile.get_rows()), {weight_.values.data(), bias_.values.data()},
+                     output.values);
+    write_activations(output);
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
@@ -46,7 +55,8 @@ class LayerNorm final : public LayerDecorator {
   VectorParameter& weight_;
   VectorParameter& bias_;
   uint32_t width_;
-  Matrix normalized_;
+  Matrix own_normalized_;
+  const Matrix& normalized_;
   LargeVector<float> inverse_deviations_;
 };
 

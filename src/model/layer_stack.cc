@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/pages.h"
 #include "model/architecture.h"
 #include "model/optimizer.h"
 
@@ -27,7 +28,9 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
                .scheduler = scheduler,
                .parameters = parameters_,
                .has_halo_outputs = rows.has_halo_outputs && setup != nullptr,
-               .setup = setup} {
+               .setup = setup},
+      inference_schedule_(make_inference_schedule(spec)),
+      training_schedule_(setup != nullptr ? make_training_schedule(spec) : ActivationSchedule()) {
   if (is_whitened(spec.config) && setup != nullptr) {
     context_.input_sampler = &input_sampler_.emplace(context_);
   }
@@ -36,17 +39,42 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
   }
   factory_ = make_layer_factory(context_, std::move(in_edges), exchange);
   context_.setup = nullptr;
+  allocate_buffers();
   make_layers();
+}
+
+void LayerStack::allocate_buffers() {
+  const uint32_t row_count = context_.owned_count + context_.halo_count;
+  const uint32_t width = context_.spec.config.hidden;
+  activation_buffers_.resize(
+      std::max(inference_schedule_.activation_buffer_count, training_schedule_.activation_buffer_count));
+  for (Matrix& buffer : activation_buffers_) {
+    buffer = context_.make_pass_matrix(row_count, width);
+    spare_memory_.push_back(buffer.get_spare_bytes());
+  }
+  normalized_buffers_.resize(training_schedule_.normalized_buffer_count);
+  for (Matrix& buffer : normalized_buffers_) {
+    buffer = Matrix(ElementType::kFloat32, context_.owned_count, width);
+  }
+  for (const PointTask& task : training_schedule_.backward_tasks) {
+    if (task.point < get_first_cached_point() && task.normalized_buffer != PointTask::kNoBuffer) {
+      normalized_buffers_[task.normalized_buffer] = Matrix(ElementType::kFloat32, row_count, width);
+    }
+  }
 }
 
 void LayerStack::make_layers() {
   hidden_rows_.reserve(last_index_);
   LayerOptions options{.input = &context_.features, .computes_halo_rows = context_.has_halo_outputs};
   for (; options.index < last_index_; ++options.index) {
-    options.reusable_output = &hidden_rows_.emplace_back(context_).activations;
-    spare_memory_.push_back(options.reusable_output->get_spare_bytes());
+    HiddenRows& rows = hidden_rows_.emplace_back(context_);
+    rows.is_restored = training_schedule_.is_restored(options.index);
+    assign_buffers(inference_schedule_.forward_tasks[options.index]);
+    options.reusable_output = &rows.activations;
+    options.normalized_output = &rows.normalized;
     hidden_layers_.push_back(factory_->make_layer(options));
     options.computes_halo_rows = false;
+    options.normalized_output = nullptr;
     options.input = std::exchange(options.reusable_output, nullptr);
   }
   for (const PassKind kind : {PassKind::kInference, PassKind::kFreshTraining, PassKind::kStaleTraining}) {
@@ -56,6 +84,31 @@ void LayerStack::make_layers() {
       output_layers_[static_cast<size_t>(kind)] = factory_->make_layer(options);
     }
   }
+}
+
+void LayerStack::assign_buffers(const PointTask& task) {
+  const auto share_buffer = [](const std::vector<Matrix>& buffers, int index) {
+    return index == PointTask::kNoBuffer ? Matrix() : buffers[index].share_memory();
+  };
+  hidden_rows_[task.point].activations = share_buffer(activation_buffers_, task.activation_buffer);
+  hidden_rows_[task.point].normalized = share_buffer(normalized_buffers_, task.normalized_buffer);
+}
+
+void LayerStack::release_fresh_buffers() {
+  gradient_buffers_.release_matrices();
+  for (HiddenRows& rows : hidden_rows_) {
+    rows.received_rows = Matrix();
+  }
+  if (accepts_int16(context_.spec)) {
+    std::ranges::for_each(spare_memory_, release_pages);
+  }
+  if (centered_linear_ != nullptr) {
+    centered_linear_->invalidate_cache();
+  }
+}
+
+bool LayerStack::defers_dropout(int point, const Boundary& boundary) const {
+  return boundary.stale != nullptr && boundary.denoises_rows && point + 1 < last_index_;
 }
 
 // The optimizer's statistics need the layer's input.
@@ -100,14 +153,12 @@ void LayerStack::run_feature_pass(const Body& body) {
 }
 
 Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optional<Step> training_step,
-                                      const Boundary& boundary, LargeVector<float>* embeddings) {
+                                      const Boundary& boundary, LargeVector<float>* embeddings,
+                                      std::span<float> statistics) {
   training_step_ = training_step;
   pass_kind_ = !training_step   ? PassKind::kInference
                : boundary.stale ? PassKind::kStaleTraining
                                 : PassKind::kFreshTraining;
-  if (training_step && std::exchange(training_kind_, pass_kind_) != pass_kind_) {
-    gradient_buffers_.release_matrices();
-  }
   context_.is_stale_pass = boundary.stale != nullptr;
   context_.head_embeddings = has_linear_head(context_.spec) ? std::exchange(embeddings, nullptr) : nullptr;
   context_.pass_type = context_.is_stale_pass ? precision_.select_stale_type(weights) : ElementType::kFloat32;
@@ -120,31 +171,54 @@ Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optio
   });
   std::unique_ptr<ExchangePoint> deferred_point;
   for (int point = 0; point < last_index_; ++point) {
+    assign_buffers((training_step ? training_schedule_ : inference_schedule_).forward_tasks[point]);
     const bool is_last = point + 1 == last_index_;
     auto current_point =
         make_exchange_point(point, boundary, is_last ? embeddings : nullptr, deferred_point.get());
-    const bool defers_dropout = boundary.stale != nullptr && boundary.denoises_rows && !is_last;
-    if (defers_dropout) {
+    if (defers_dropout(point, boundary)) {
       current_point->defer_dropout();
     }
     current_point->run_forward_pass();
-    deferred_point = defers_dropout ? std::move(current_point) : nullptr;
+    sample_layer(point, statistics);
+    deferred_point = defers_dropout(point, boundary) ? std::move(current_point) : nullptr;
   }
   return get_layer(last_index_);
 }
 
-void LayerStack::sample_inputs(std::span<float> statistics) const {
-  check_invariant(input_sampler_.has_value(), "only the whitened optimizer has statistics");
-  for (int index = 0; index <= last_index_; ++index) {
+void LayerStack::sample_layer(int index, std::span<float> statistics) const {
+  if (!statistics.empty()) {
+    check_invariant(input_sampler_.has_value(), "only the whitened optimizer has statistics");
     input_sampler_->sample_layer(index, get_layer(index),
                                  index == 0 ? context_.features : hidden_rows_[index - 1].activations,
                                  statistics);
   }
 }
 
+void LayerStack::compute_normalized_rows(int point) {
+  const auto compute_tile = [&](Tile tile) {
+    const MatrixView output = tile.allocate_rows(ElementType::kFloat32, context_.spec.config.hidden);
+    get_layer(point).compute_output(tile, output);
+  };
+  context_.scheduler.run_tiles(context_.grid.owned_tiles, compute_tile);
+  if (point < get_first_cached_point()) {
+    context_.scheduler.run_tiles(context_.grid.halo, compute_tile);
+  }
+}
+
 void LayerStack::run_backward_passes(const Boundary& boundary, std::span<float> gradient) {
-  for (int point = last_index_ - 1; point >= 0; --point) {
-    make_exchange_point(point, boundary)->run_backward_pass();
+  for (const PointTask& task : training_schedule_.backward_tasks) {
+    assign_buffers(task);
+    if (task.kind == PointTask::Kind::kNormalize) {
+      compute_normalized_rows(task.point);
+    } else if (task.kind == PointTask::Kind::kRestore) {
+      const auto point = make_exchange_point(task.point, boundary);
+      if (defers_dropout(task.point, boundary)) {
+        point->defer_dropout();
+      }
+      point->restore_activations();
+    } else {
+      make_exchange_point(task.point, boundary)->run_backward_pass();
+    }
   }
   run_feature_pass([](Layer& layer, const Tile& tile) { layer.propagate_gradient(tile, {}); });
   parameters_.collect_gradient(gradient);

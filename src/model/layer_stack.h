@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "kernels/sparse_matrix.h"
+#include "model/activation_schedule.h"
 #include "model/boundary.h"
 #include "model/centered_linear.h"
 #include "model/exchange_point.h"
@@ -49,19 +50,29 @@ class LayerStack {
 
   // Runs everything before the output layer's pass 2 (see Layer), and returns that layer. Without
   // `training_step` this is inference. Unless `embeddings` is null, it receives the last hidden layer.
+  // `statistics` is empty, or receives the optimizer's statistics of the hidden layers.
   Layer& run_forward_passes(std::span<const float> weights, std::optional<Step> training_step,
-                            const Boundary& boundary, LargeVector<float>* embeddings);
+                            const Boundary& boundary, LargeVector<float>* embeddings,
+                            std::span<float> statistics = {});
 
-  // Writes the optimizer's statistics. It follows the output layer's pass 3.
-  void sample_inputs(std::span<float> statistics) const;
+  // Adds the statistics of the output layer, after its pass 3.
+  void sample_output_layer(std::span<float> statistics) const { sample_layer(last_index_, statistics); }
 
   // Runs everything after the output layer's pass 3.
   void run_backward_passes(const Boundary& boundary, std::span<float> gradient);
 
+  // See Model.
+  void release_fresh_buffers();
+
  private:
   enum class PassKind : uint8_t { kInference, kFreshTraining, kStaleTraining };
 
+  void allocate_buffers();
   void make_layers();
+  void assign_buffers(const PointTask& task);
+  void sample_layer(int index, std::span<float> statistics) const;
+  bool defers_dropout(int point, const Boundary& boundary) const;
+  void compute_normalized_rows(int point);
   bool allows_messages(PassKind kind) const;
   // The variant for the current pass.
   Layer& get_layer(int index) const;
@@ -79,13 +90,16 @@ class LayerStack {
   ParameterStore parameters_;
   std::optional<Step> training_step_;
   ModelContext context_;
+  ActivationSchedule inference_schedule_;
+  ActivationSchedule training_schedule_;  // empty with is_inference_only
+  std::vector<Matrix> activation_buffers_;
+  std::vector<Matrix> normalized_buffers_;
   std::vector<HiddenRows> hidden_rows_;
   std::optional<InputSampler> input_sampler_;
   std::unique_ptr<LayerFactory> factory_;
   std::vector<std::unique_ptr<Layer>> hidden_layers_;
   std::array<std::unique_ptr<Layer>, 3> output_layers_;  // by PassKind
   PassKind pass_kind_ = PassKind::kInference;
-  PassKind training_kind_ = PassKind::kFreshTraining;  // of the last training pass
   MatrixPool gradient_buffers_;
 };
 

@@ -95,11 +95,13 @@ class TiledModel final : public Model {
 
   const RowMasks& get_loss_masks() const override { return rows_.loss_masks; }
 
+  void release_fresh_buffers() override { layers_->release_fresh_buffers(); }
+
   double compute_gradient(std::span<const float> weights, Step step, const Boundary& boundary,
                           std::span<float> gradient, std::span<float> statistics) override {
     check_invariant(has_training_passes(spec_.config), "compute_gradient needs config.steps != 0");
     LayerStack& layers = *layers_;
-    Layer& output_layer = layers.run_forward_passes(weights, step, boundary, nullptr);
+    Layer& output_layer = layers.run_forward_passes(weights, step, boundary, nullptr, statistics);
     std::ranges::fill(chunk_losses_, 0);
     scheduler_.run_tiles(training_tiles_, [&](Tile tile) {
       const MatrixView scores = tile.allocate_rows(kFloat32, spec_.output_count);
@@ -108,7 +110,7 @@ class TiledModel final : public Model {
       output_layer.accept_output_gradient(tile, scores);
     });
     if (!statistics.empty()) {
-      layers.sample_inputs(statistics);
+      layers.sample_output_layer(statistics);
       if (step == 0) {
         std::ranges::copy_backward(target_statistics_, statistics.end());
       }

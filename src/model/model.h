@@ -34,6 +34,9 @@ class Model {
   // The rows of the last exchange point on which the training loss depends.
   virtual const RowMasks& get_loss_masks() const = 0;
 
+  // Frees the memory that stale passes do not need, so that the caches can take it. It changes no result.
+  virtual void release_fresh_buffers() {}
+
   // Runs the forward and backward pass with the dropout masks of `step`. Overwrites `gradient` with this
   // partition's share of the gradient and returns its share of the loss. Both are already divided by global
   // counts, so their sums over the partitions are those of the mean training loss. `statistics` is empty or

@@ -11,6 +11,7 @@
 #include "model/loss_function.h"
 #include "model/metrics.h"
 #include "model/whitened_optimizer.h"
+#include "program/recomputation.h"
 
 namespace halograph {
 namespace {
@@ -20,6 +21,14 @@ size_t count_elements(const TensorSpec& tensor) {
 }
 
 }  // namespace
+
+ModelSpec enable_recomputation(ModelSpec spec) {
+  if (spec.config.recompute_activations != "off" && !std::exchange(spec.recomputes_activations, true) &&
+      spec.program) {
+    spec.program = std::make_shared<program::CompiledProgram>(add_recomputation(*spec.program));
+  }
+  return spec;
+}
 
 void validate_model_spec(const ModelSpec& spec) {
   const JobConfig& config = spec.config;

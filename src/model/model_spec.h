@@ -36,7 +36,12 @@ struct ModelSpec {
   uint64_t validation_count = 0;
   // Null for a model that consists of Layers; see program_spec.h.
   std::shared_ptr<const program::CompiledProgram> program;
+  bool recomputes_activations = false;  // see enable_recomputation
 };
+
+// The same model with the same results, in less memory and more time, unless config.recompute_activations is
+// "off".
+ModelSpec enable_recomputation(ModelSpec spec);
 
 // Throws kInvalidArgument for settings that the model would ignore or that PyTorch Geometric cannot load.
 void validate_model_spec(const ModelSpec& spec);

@@ -123,6 +123,11 @@ void ProgramExchange::fetch_cached_rows(int point, const MatrixView& rows, Stale
   });
   boundary.send_embeddings(point);
   boundary.wait_for_embeddings(point);
+  read_cached_rows(point, rows, boundary, cached_width);
+}
+
+void ProgramExchange::read_cached_rows(int point, const MatrixView& rows, StaleBoundary& boundary,
+                                       uint32_t cached_width) const {
   scheduler_.run_tiles(grid_.halo, [&](const Tile& tile) {
     use_widened_tile(tile, rows, cached_width,
                      [&](const RowTile& values) { boundary.read_halo_embeddings(point, values); });

@@ -26,6 +26,9 @@ class ProgramExchange {
   // The caches have `cached_width` columns, at least value.width. They cannot return maxima.
   void exchange_cached_rows(const program::Value& value, const MatrixView& rows, StaleBoundary& boundary,
                             uint32_t cached_width) const;
+  // Repeats the result of that for the kFetchHalo of `point`, later in its pass. This call is local.
+  void read_cached_rows(int point, const MatrixView& rows, StaleBoundary& boundary,
+                        uint32_t cached_width) const;
 
  private:
   // One end of the slots that this partition shares with its neighbors.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "common/random.h"
 #include "model/exchange_point.h"
@@ -164,11 +165,15 @@ class ProgramModel final : public Model {
       std::copy_n(&weights[layout.offset], layout.element_count, executor_.get_rows(schedule, id).get_row(0));
     }
     double loss = 0;
+    std::set<const program::Value*> exchanged_values;
     executor_.run_schedule(schedule, dropout_seed, [&](const program::Value& value, const MatrixView& rows) {
       if (value.opcode == Opcode::kTaskLossGradient) {
         loss = apply_task_loss(rows);
       } else if (value.opcode == Opcode::kSumPartitions) {
         sum_global_value(value, rows, boundary.fresh);
+      } else if (boundary.stale != nullptr && !exchanged_values.insert(&value).second) {
+        exchange_.read_cached_rows(static_cast<int>(value.get_integer(0)), rows, *boundary.stale,
+                                   spec_.config.hidden);
       } else if (boundary.stale != nullptr) {
         exchange_.exchange_cached_rows(value, rows, *boundary.stale, spec_.config.hidden);
       } else {

@@ -94,12 +94,12 @@ class StalePoint final : public ExchangePoint {
     boundary_.write_embeddings(boundary_point_, make_row_tile(tile.get_rows(), values));
   }
 
-  void read_halo_tile(Tile tile) const {
+  void read_halo_tile(Tile tile) const override {
     const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
     tile.prefetch_next_values(context_.input_node_ids);
     tile.prefetch_next_rows(activations_);
     boundary_.read_halo_embeddings(boundary_point_, make_row_tile(tile.get_rows(), values));
-    store_halo_tile(tile, values);
+    store_halo_tile(tile, values, dropout_);
   }
 
   void propagate_halo_tiles() const {

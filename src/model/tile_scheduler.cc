@@ -9,6 +9,8 @@ namespace {
 
 // A tile's scratch memory holds this many fp32 tiles of the widest rows.
 constexpr size_t kScratchTileCount = 16;
+// A weight gradient writes that many of them: the packed forms of two inputs and of the output's gradient.
+constexpr size_t kTouchedTileCount = 3;
 constexpr uint32_t kTileRowCount = 128;
 constexpr size_t kMinTilesPerChunk = 8;
 constexpr size_t kMinPrefetchedMatrixBytes = size_t{1} << 20;
@@ -34,8 +36,10 @@ size_t estimate_scheduler_bytes(const ModelSpec& spec, LocalRowId owned_count) {
   const size_t thread_count = std::max<int64_t>(spec.config.threads, 1);
   const size_t tile_row_count = kTileRowCount;
   const size_t chunk_count = choose_chunk_count(spec, owned_count / tile_row_count, thread_count);
+  const size_t busy_thread_count = std::min<size_t>(thread_count, owned_count / tile_row_count + 1);
+  const size_t touched_tile_count = std::max(thread_count, kTouchedTileCount * busy_thread_count);
   return sizeof(float) *
-         (chunk_count * get_weight_count(spec) + thread_count * tile_row_count * get_max_width(spec));
+         (chunk_count * get_weight_count(spec) + touched_tile_count * tile_row_count * get_max_width(spec));
 }
 
 TileScheduler::TileScheduler(const ModelSpec& spec, LocalRowId owned_count, ThreadPool& pool)

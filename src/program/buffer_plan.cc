@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "program/operators.h"
 
@@ -53,19 +54,25 @@ class BufferAllocator {
       : graph_(graph),
         buffers_(schedule.buffers),
         widths_(widths),
-        value_read_counts_(graph.get_value_count()),
+        value_read_counts_(graph.get_value_count(), {0}),
         buffer_read_counts_(widths.size()) {
     buffers_.assign(graph.get_value_count(), kNoBuffer);
+    std::set<ValueId> defined_ids;
     for (const Stage& stage : schedule.stages) {
-      visit_inputs(stage, [&](ValueId input) { ++value_read_counts_[input]; });
+      for (const Instruction& instruction : stage.instructions) {
+        if (instruction.is_stored && !defined_ids.insert(instruction.value).second) {
+          value_read_counts_[instruction.value].push_back(0);
+        }
+      }
+      visit_inputs(graph, stage, [&](ValueId input) { ++value_read_counts_[input].back(); });
     }
     for (const ValueId id : schedule.outputs) {
-      ++value_read_counts_[id];
+      ++value_read_counts_[id].back();
     }
   }
 
   void reserve_buffer(ValueId id, uint32_t buffer) {
-    ++value_read_counts_[id];
+    ++value_read_counts_[id].back();
     bind_buffer(id, buffer);
   }
 
@@ -90,7 +97,7 @@ class BufferAllocator {
   }
 
   void release_inputs(const Stage& stage) {
-    visit_inputs(stage, [&](ValueId input) {
+    visit_inputs(graph_, stage, [&](ValueId input) {
       if (buffers_[input] != kNoBuffer) {
         --buffer_read_counts_[buffers_[input]];
       }
@@ -98,22 +105,18 @@ class BufferAllocator {
   }
 
  private:
-  template <typename Visitor>
-  void visit_inputs(const Stage& stage, const Visitor& visit_input) const {
-    for (const Instruction& instruction : stage.instructions) {
-      std::ranges::for_each(graph_[instruction.value].inputs, visit_input);
-    }
-  }
-
   void bind_buffer(ValueId id, uint32_t buffer) {
     buffers_[id] = buffer;
-    buffer_read_counts_[buffer] += value_read_counts_[id];
+    std::vector<uint32_t>& counts = value_read_counts_[id];
+    buffer_read_counts_[buffer] += counts.front();
+    counts.erase(counts.begin());
   }
 
   const ValueGraph& graph_;
   std::vector<uint32_t>& buffers_;
   std::vector<uint32_t>& widths_;
-  std::vector<uint32_t> value_read_counts_;
+  // By ID, for each remaining time that the schedule stores the value.
+  std::vector<std::vector<uint32_t>> value_read_counts_;
   std::vector<uint32_t> buffer_read_counts_;
 };
 
@@ -134,9 +137,10 @@ void assign_buffers(const ValueGraph& graph, const Schedule* setup, Schedule& sc
     }
   }
   for (Stage& stage : schedule.stages) {
-    for (const Instruction& instruction : stage.instructions) {
+    for (Instruction& instruction : stage.instructions) {
       if (instruction.is_stored && graph[instruction.value].domain != Domain::kGlobal) {
         allocator.allocate_buffer(instruction.value);
+        instruction.buffer = schedule.buffers[instruction.value];
       }
     }
     allocator.release_inputs(stage);

@@ -336,12 +336,17 @@ void Executor::run_collective_stage(const Schedule& schedule, ValueId id,
 
 void Executor::run_schedule(const Schedule& schedule, uint64_t dropout_seed,
                             const RunCollective& run_collective) {
+  // A recomputed value may have another buffer than it had at first.
+  Schedule current{.buffers = schedule.buffers};
   for (const Stage& stage : schedule.stages) {
+    for (const Instruction& instruction : stage.instructions) {
+      current.buffers[instruction.value] = instruction.buffer;
+    }
     if (const ValueId id = stage.instructions[0].value;
         get_access(program_.graph[id]) == Access::kCollective) {
-      run_collective_stage(schedule, id, run_collective);
+      run_collective_stage(current, id, run_collective);
     } else {
-      StageRun(*this, schedule, stage, dropout_seed).run_stage();
+      StageRun(*this, current, stage, dropout_seed).run_stage();
     }
   }
 }

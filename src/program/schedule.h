@@ -4,6 +4,7 @@
 // again, and so is a cheap function of one node value. Other node values are stored.
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct Instruction {
   bool has_secondary_rows = false;
   // Unless is_stored, its offset in the scratch memory, in columns.
   size_t scratch_column = 0;
+  uint32_t buffer = kNoBuffer;  // of a stored node value, from this instruction on
 };
 
 // A collective has a stage of its own.
@@ -29,10 +31,17 @@ struct Stage {
   std::vector<Instruction> instructions;  // in the order of their IDs
 };
 
+template <typename Visitor>
+void visit_inputs(const ValueGraph& graph, const Stage& stage, const Visitor& visit_input) {
+  for (const Instruction& instruction : stage.instructions) {
+    std::ranges::for_each(graph[instruction.value].inputs, visit_input);
+  }
+}
+
 struct Schedule {
   std::vector<ValueId> outputs;
   std::vector<Stage> stages;
-  // By ID, the buffer of each stored node value, and otherwise kNoBuffer. See buffer_plan.h.
+  // By ID, the last buffer of each stored node value, and otherwise kNoBuffer. See buffer_plan.h.
   std::vector<uint32_t> buffers;
 };
 

@@ -4,6 +4,7 @@
 
 #include "common/pages.h"
 #include "exchange/static_exchange.h"
+#include "model/activation_schedule.h"
 #include "model/architecture.h"
 #include "model/centered_input.h"
 #include "model/convolution.h"
@@ -17,8 +18,9 @@ namespace halograph {
 namespace {
 
 // These were fitted to the runs in journal/plan.md.
-constexpr double kProcessBytes = 24 << 20;
+constexpr double kProcessBytes = 30 << 20;
 constexpr double kBytesPerWeight = 64;
+constexpr double kBytesPerPaddingWeight = 8;  // in the packed weights and in their gradient's sums
 constexpr double kIndexBytesPerNode = 30;
 constexpr double kIndexBytesPerSlot = 30;
 constexpr double kBytesPerListedEdge = 5;
@@ -130,36 +132,60 @@ LayerValues count_layer_values(const JobShape& job, int index, PassKind kind) {
       job.is_convolution && get_architecture(spec).dense_name.empty() && !is_last;
   const bool has_residual = has_linear_residual(spec) || (config.residual && is_hidden);
   values.per_destination +=
-      (config.layer_norm && is_hidden ? outputs : 0) + (is_last && is_hidden ? outputs : 0) +
+      (is_last && is_hidden ? (config.layer_norm ? 2 : 1) * outputs : 0) +
       (has_residual && has_hidden_input(spec, index) && !keeps_output_gradient ? inputs : 0);
   values.per_source += index == 0 && config.input_projection ? job.hidden : 0;
   return values;
 }
 
-// The rows of all hidden layers' outputs. Halo rows that no pass writes stay unmapped.
-double count_activation_rows(const JobShape& job) {
+// Of the first linear map: the features, and their aggregate.
+double count_input_columns(const JobShape& job) {
+  return job.features * (get_architecture(job.spec).keys.self_weight.empty() ? 1 : 2);
+}
+
+// The buffers of an ActivationSchedule in a pass of `kind`, as fp32 rows. Rows that no pass writes stay
+// unmapped.
+double count_activation_rows(const JobShape& job, PassKind kind) {
+  const ActivationSchedule schedule = make_training_schedule(job.spec);
+  const double buffer_count = schedule.activation_buffer_count;
+  const double computed_rows = job.computes_halo_outputs ? job.received.all : 0;
+  double row_count =
+      schedule.normalized_buffer_count * job.owned_rows + (job.spec.config.layer_norm ? computed_rows : 0);
+  if (kind == PassKind::kStaleStep) {
+    // Evaluations and the first layer's codes share the other halves of int16 buffers. The weights may select
+    // fp32.
+    const double spare_count =
+        job.uses_int16 && !job.is_upper_bound
+            ? std::min(buffer_count, std::max(2.0, count_input_columns(job) / job.hidden))
+            : buffer_count;
+    return row_count + (buffer_count + spare_count) / 2 * job.rows;
+  }
   const double fresh_rows = job.get_fresh_rows(job.received);
-  const double unmapped_rows =
-      job.exchanged_points * job.received.all -
-      job.sum_over_points(fresh_rows, job.loss_width < job.hidden_width ? 0 : fresh_rows);
-  return job.points * job.rows - (job.is_stale ? 0 : unmapped_rows);
+  if (schedule.count_tasks(PointTask::Kind::kRestore) == 0) {
+    return row_count + buffer_count * job.owned_rows + computed_rows +
+           job.sum_over_points(fresh_rows, job.loss_width < job.hidden_width ? 0 : fresh_rows);
+  }
+  for (int point = job.computes_halo_outputs ? 1 : 0; point < job.points; ++point) {
+    row_count += schedule.is_restored(point) ? fresh_rows : 0;
+  }
+  return row_count + buffer_count * job.rows;
 }
 
 // int16 rows are in the memory of fp32 ones. The activations' scales are not, nor are the first layer's
 // outliers, its sample, and one int16 and two fp32 copies of its weights.
 double estimate_int16_bytes(const JobShape& job) {
-  const double columns = job.features * (get_architecture(job.spec).keys.self_weight.empty() ? 1 : 2);
+  const double columns = count_input_columns(job);
   const double outlier_bytes = job.is_upper_bound ? kMaxOutlierShare * sizeof(Outlier) * job.rows : 0;
   const double sample_rows =
       std::min<double>(job.rows, static_cast<double>(get_max_sample_row_count(static_cast<size_t>(columns))));
   return 4 * job.rows * job.points + columns * (outlier_bytes + 4 * sample_rows + 10 * job.hidden);
 }
 
-double estimate_training_layer_bytes(const JobShape& job) {
+double estimate_training_layer_bytes(const JobShape& job, PassKind step_kind) {
   const double first_layer_rows = job.computes_halo_outputs ? job.rows : job.owned_rows;
   const double aggregate_values =
       is_linear_in_neighbors(job.spec.config) ? first_layer_rows * job.features : 0;
-  double value_count = aggregate_values + count_activation_rows(job) * job.hidden;
+  double value_count = aggregate_values + count_activation_rows(job, step_kind) * job.hidden;
   const auto add_layer = [&](int index, PassKind kind, double destination_count) {
     const LayerValues values = count_layer_values(job, index, kind);
     value_count += values.per_source * job.rows + values.per_destination * destination_count;
@@ -179,12 +205,12 @@ double estimate_training_layer_bytes(const JobShape& job) {
 
 // The layers of a job without steps.
 double estimate_inference_layer_bytes(const JobShape& job) {
-  double columns = job.points * job.hidden;
+  double columns = make_inference_schedule(job.spec).activation_buffer_count * job.hidden;
   for (int index = 0; index <= job.points; ++index) {
     columns += count_layer_values(job, index, PassKind::kInference).per_source;
   }
   const double unmapped_rows =
-      job.points > 0 && job.evaluation_width < job.hidden_width ? job.received.all : 0;
+      job.points > 0 && job.points <= 2 && job.evaluation_width < job.hidden_width ? job.received.all : 0;
   return 4 * (job.rows * columns - unmapped_rows * job.hidden) + get_edge_list_bytes(job);
 }
 
@@ -212,13 +238,17 @@ double estimate_saved_state_bytes(const JobShape& job) {
   return job.get_saved_cache_bytes() + kPredictorBytesPerSavedByte * job.get_saved_predictor_bytes();
 }
 
-double estimate_exchange_bytes(const JobShape& job) {
+PassKind get_last_step_kind(const JobShape& job) {
+  return job.is_stale ? PassKind::kStaleStep : PassKind::kFreshStep;
+}
+
+double estimate_exchange_bytes(const JobShape& job, PassKind step_kind) {
   const double fresh_frame_bytes = estimate_fresh_frame_bytes(job);
-  if (!job.is_stale) {
+  if (step_kind == PassKind::kFreshStep) {
     const double gradient_values =
         (job.exchanged_points > 1 ? job.get_fresh_rows(job.sent) * job.hidden : 0) +
         (job.exchanged_points > 0 ? job.get_fresh_loss_rows(job.sent) * job.loss_width : 0);
-    return 4 * gradient_values + fresh_frame_bytes;
+    return 4 * gradient_values + fresh_frame_bytes + estimate_saved_state_bytes(job);
   }
   // Each row has a reference at its sender and a cache at its receiver, and so has its gradient.
   const double cache_bytes = 2 * job.exchanged_points * (job.received.all + job.sent.all) *
@@ -243,8 +273,8 @@ double estimate_final_pass_bytes(const JobShape& job) {
       job.spec.config.output_scores && !job.is_upper_bound ? 0 : 4 * job.owned_rows * job.outputs;
   const double output_bytes = score_bytes + 2 * job.get_result_bytes();
   if (has_steps) {
-    return estimate_training_layer_bytes(job) + output_bytes + estimate_saved_state_bytes(job) +
-           estimate_fresh_frame_bytes(job);
+    return estimate_training_layer_bytes(job, get_last_step_kind(job)) + output_bytes +
+           estimate_saved_state_bytes(job) + estimate_fresh_frame_bytes(job);
   }
   // Layers for inference alone exchange all halo rows at every point.
   const double width = job.points > 1 ? job.hidden_width : job.points * job.evaluation_width;
@@ -280,8 +310,11 @@ double estimate_permanent_bytes(const JobShape& job) {
   const double feature_frame_bytes =
       count_frame_copies(job) *
       std::min<double>(4 * get_max_slot_count(job) * job.features, kMaxStaticRoundBytes);
-  return kProcessBytes + feature_frame_bytes + kBytesPerWeight * job.weights + input_bytes + index_bytes +
-         metric_bytes + setup_log_bytes +
+  const double weight_bytes = kBytesPerWeight * job.weights + kBytesPerPaddingWeight *
+                                                                  count_input_columns(job) *
+                                                                  (job.hidden - job.hidden_width);
+  return kProcessBytes + feature_frame_bytes + weight_bytes + input_bytes + index_bytes + metric_bytes +
+         setup_log_bytes +
          static_cast<double>(estimate_scheduler_bytes(spec, static_cast<LocalRowId>(job.owned_rows)));
 }
 
@@ -295,8 +328,8 @@ double estimate_program_bytes(const JobShape& job) {
   const double feature_bytes = 4 * job.rows * job.features;
   return cost.fixed_bytes + cost.bytes_per_edge * job.edges +
          std::max(feature_bytes + 3 * (get_edge_list_bytes(job) - get_edge_feature_bytes(job)),
-                  cost.bytes_per_row * job.rows + estimate_exchange_bytes(job) + output_bytes -
-                      feature_bytes - get_edge_feature_bytes(job));
+                  cost.bytes_per_row * job.rows + estimate_exchange_bytes(job, get_last_step_kind(job)) +
+                      output_bytes - feature_bytes - get_edge_feature_bytes(job));
 }
 
 }  // namespace
@@ -305,8 +338,13 @@ double estimate_memory_bytes(const JobShape& job) {
   if (job.spec.program) {
     return estimate_permanent_bytes(job) + estimate_program_bytes(job);
   }
+  const auto estimate_step_bytes = [&](PassKind kind) {
+    return estimate_training_layer_bytes(job, kind) + estimate_exchange_bytes(job, kind);
+  };
   const double training_bytes =
-      job.spec.config.steps != 0 ? estimate_training_layer_bytes(job) + estimate_exchange_bytes(job) : 0;
+      job.spec.config.steps != 0
+          ? std::max(estimate_step_bytes(PassKind::kFreshStep), estimate_step_bytes(get_last_step_kind(job)))
+          : 0;
   return estimate_permanent_bytes(job) +
          std::max({estimate_setup_bytes(job), training_bytes, estimate_final_pass_bytes(job)});
 }

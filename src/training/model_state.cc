@@ -167,7 +167,7 @@ ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& stored_dat
                     .validation_count = dataset.validation_count};
   attach_program(spec);
   spec.config = resolve_optimizer_defaults(spec);
-  return spec;
+  return config.recompute_activations == "on" ? enable_recomputation(std::move(spec)) : spec;
 }
 
 Bytes make_initial_model_state(const ModelSpec& spec, std::span<const float> weights) {

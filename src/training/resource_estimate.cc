@@ -7,6 +7,7 @@
 #include "collective/all_reduce.h"
 #include "collective/all_to_all.h"
 #include "kernels/instruction_set.h"
+#include "model/activation_schedule.h"
 #include "model/optimizer.h"
 #include "model/whitening_layout.h"
 #include "training/job_shape.h"
@@ -22,6 +23,8 @@ constexpr double kSecondsPerActivationByte = 2.2e-10;
 constexpr double kSecondsPerCodedValue = 3.5e-10;
 // Of the products, the aggregation and the activations (docs/kernels.md).
 constexpr double kRelativeInt16Time = 0.65;
+// Of restoring a layer's activations, relative to its two passes (journal/activation-recomputation.md).
+constexpr double kRelativeRestoreTime = 0.38;
 // For captured models, after the step times in journal/programs.md.
 constexpr double kSecondsPerComputedValue = 3e-11;
 constexpr double kSecondsPerTransferredValue = 1.5e-10;
@@ -182,7 +185,9 @@ double estimate_core_seconds(const JobShape& job) {
   const double model_seconds = kSecondsPerMultiplyAdd * multiply_adds * get_relative_product_time() +
                                kSecondsPerAggregatedByte * aggregated_values * sizeof(float) +
                                kSecondsPerActivationByte * job.rows * job.hidden * job.points * sizeof(float);
-  return model_seconds * (job.uses_int16 ? kRelativeInt16Time : 1) +
+  const double restore_count = make_training_schedule(job.spec).count_tasks(PointTask::Kind::kRestore);
+  return model_seconds * (1 + kRelativeRestoreTime * restore_count / (job.points + 1)) *
+             (job.uses_int16 ? kRelativeInt16Time : 1) +
          kSecondsPerCodedValue * coded_values * (1 + 4 / job.phases);
 }
 

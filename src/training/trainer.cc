@@ -261,6 +261,7 @@ class PartitionTrainer final : public Trainer {
     if (policy_.get_mode() == ExchangeMode::kFresh) {
       release_caches();
     } else if (!stale_exchange_) {
+      model_->release_fresh_buffers();
       const JobConfig& config = spec_.config;
       const ExchangeSettings settings = {.first_point = model_->get_first_cached_point(),
                                          .point_count = count_cached_points(),
@@ -331,7 +332,10 @@ class PartitionTrainer final : public Trainer {
 
 std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const DatasetInfo& dataset,
                                       ShardData shards, Transport& transport, ThreadPool& pool) {
-  const ModelSpec spec = make_model_spec(options.config, dataset);
+  ModelSpec spec = make_model_spec(options.config, dataset);
+  if (options.recomputes_activations) {
+    spec = enable_recomputation(std::move(spec));
+  }
   validate_model_spec(spec);
   check_invariant(options.config.wire_bits != 0, "options.config is resolved");
   std::unique_ptr<Optimizer> optimizer = make_optimizer(spec, pool);

@@ -42,6 +42,7 @@ struct TrainerOptions {
   PartitionMap partition_map;
   // With config.trace_rows, receives one JSON line for each frame sent and for each channel's rows in use.
   std::function<void(std::string_view line)> write_trace_line;
+  bool recomputes_activations = false;  // the value of config.recompute_activations if that is "auto"
 };
 
 // Every method that is not const is a collective call: all partitions make the same calls in the same order.

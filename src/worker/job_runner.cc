@@ -224,6 +224,7 @@ const SurvivorState* JobRunner::select_survivor_offer(const proto::Assignment& a
 void JobRunner::prepare_graph(RunState& run, PeerMesh& mesh, const JobConfig& config) {
   const proto::Assignment& assignment = run.get_assignment();
   const bool can_keep = graph_ && graph_->partition == assignment.partition() && graph_->config == config &&
+                        graph_->recomputes_activations == assignment.recomputes_activations() &&
                         graph_->dataset_checksum == assignment.dataset_checksum() &&
                         graph_->partition_map == get_partition_map(assignment);
   const std::vector<bool> is_building =
@@ -253,7 +254,10 @@ void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& confi
   run.throw_if_aborted();
 
   graph.input_description = format_input_description(shards.dataset);
-  TrainerOptions trainer_options{config, graph.partition_map};
+  graph.recomputes_activations = assignment.recomputes_activations();
+  TrainerOptions trainer_options{.config = config,
+                                 .partition_map = graph.partition_map,
+                                 .recomputes_activations = graph.recomputes_activations};
   if (config.trace_rows) {
     trainer_options.write_trace_line = [this](std::string_view line) { trace_writer_.write_line(line); };
   }

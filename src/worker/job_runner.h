@@ -42,6 +42,7 @@ class JobRunner {
     std::unique_ptr<Trainer> trainer;
     SetupLog setup_log;
     std::string input_description;
+    bool recomputes_activations = false;
   };
 
   // This worker's last update of the job, and what it was computed with.

@@ -1,7 +1,6 @@
 #include "worker/operating_system.h"
 
 #include <fcntl.h>
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -16,6 +15,7 @@
 #include "common/checksum.h"
 #include "common/cpu_affinity.h"
 #include "common/files.h"
+#include "common/heap.h"
 #include "common/random.h"
 #include "kernels/instruction_set.h"
 
@@ -77,15 +77,8 @@ uint64_t get_process_peak_memory_bytes() {
   return position == Bytes::npos ? 0 : std::stoull(status.substr(position + kLabel.size())) << 10;
 }
 
-void retain_freed_pages() {
-  // The upper limits of glibc's dynamic thresholds. Those follow the size of one block, not that of a round.
-  constexpr int kMaxHeapBlockBytes = 32 << 20;
-  ::mallopt(M_MMAP_THRESHOLD, kMaxHeapBlockBytes);
-  ::mallopt(M_TRIM_THRESHOLD, 2 * kMaxHeapBlockBytes);
-}
-
 void release_process_memory() {
-  ::malloc_trim(0);
+  release_freed_pages();
   try {
     // proc(5): the value 5 resets the peak resident set size.
     File("/proc/self/clear_refs", O_WRONLY).write_at(0, "5");

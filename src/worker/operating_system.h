@@ -17,9 +17,6 @@ proto::WorkerInfo describe_host();
 // Sets core_count and core_set_id from the present CPU affinity and quota.
 void describe_cores(proto::WorkerInfo& info);
 
-// Makes malloc keep the pages of freed messages for the next round, until release_process_memory.
-void retain_freed_pages();
-
 // The largest resident size of this process since its start or the last release_process_memory.
 uint64_t get_process_peak_memory_bytes();
 

@@ -52,6 +52,18 @@ TEST_F(OutdatedEstimateTest, BlockedDatasetDelaysOtherJobsForTheGracePeriod) {
   expect_stall("still reading the dataset");
 }
 
+TEST_F(LeaderTest, JobIsEstimatedAgainIfItsWorkersGiveItMoreThreads) {
+  submit_job(2);
+  get_job().record.mutable_layout()->set_thread_count(1);
+  start_workers({"a", "b"});
+  EXPECT_EQ(get_job().record.generation(), 0);
+  EXPECT_EQ(get_job().record.layout().thread_count(), state_.workers.at("a").info.core_count());
+  ASSERT_THAT(state_.pending.layout_request_job_ids, testing::ElementsAre(kJobId));
+  apply_move_layout(state_, get_job(), make_test_layout(2, 1000), "");
+  commit_changes();
+  EXPECT_EQ(get_job().record.generation(), 1);
+}
+
 TEST_F(RunningJobTest, JobThatContinuesAfterAnUpgradeIsEstimatedAgain) {
   get_job().record.mutable_layout()->clear_version();
   start_workers({"a"});

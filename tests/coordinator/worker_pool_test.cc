@@ -1,6 +1,7 @@
 // How the memory of hosts and cgroups limits the workers that a job gets.
 #include "coordinator/leader/worker_pool.h"
 
+#include "coordinator/leader/job_moves.h"
 #include "tests/coordinator/leader_fixture.h"
 
 namespace halograph {
@@ -36,6 +37,34 @@ TEST_F(WorkerPoolTest, CgroupsTogetherHaveAtMostTheMemoryOfTheirHost) {
   const ClusterCapacity capacity(state_);
   EXPECT_EQ(capacity.count_fitting_workers(3 * kGibibyte), 2U);
   EXPECT_LT(capacity.count_fitting_workers(5 * kGibibyte), 2U);
+}
+
+TEST_F(RunningJobTest, JobRecomputesActivationsOnlyWhileAMemberLacksTheirMemory) {
+  get_job().record.mutable_layout()->set_worker_memory_bytes(kGibibyte);
+  get_job().record.mutable_layout()->set_activation_memory_bytes(2 * kGibibyte);
+  for (const uint64_t limit_bytes : {3 * kGibibyte, 3 * kGibibyte - 1, 3 * kGibibyte}) {
+    heartbeats_.at("b").mutable_worker()->set_memory_limit_bytes(limit_bytes);
+    start_workers({"b"});
+    const bool lacks_memory = limit_bytes < 3 * kGibibyte;
+    EXPECT_EQ(get_job().record.layout().recomputes_activations(), lacks_memory);
+    EXPECT_EQ(get_reserved_memory_bytes(get_job().record.layout()), lacks_memory ? kGibibyte : limit_bytes);
+    advance_seconds(1);
+  }
+}
+
+TEST_F(RunningJobTest, ShrunkenJobRecomputesActivationsInsteadOfStalling) {
+  start_workers({"c"});
+  submit_job(1, {}, "other");
+  EXPECT_FALSE(get_directive("a").assignment().recomputes_activations());
+  lose_worker("b");
+  advance_seconds(30);
+  ASSERT_TRUE(get_job().generation.move);
+  proto::Layout layout = make_test_layout(1, kHostMemoryBytes);
+  layout.set_activation_memory_bytes(1);
+  apply_move_layout(state_, get_job(), layout, "");
+  advance_seconds(1);
+  EXPECT_EQ(get_directive("a").assignment().members_size(), 1);
+  EXPECT_TRUE(get_directive("a").assignment().recomputes_activations());
 }
 
 TEST_F(RunningJobTest, WorkerThatReturnsWithTooLittleMemoryIsReplacedIfASpareFits) {

@@ -31,9 +31,6 @@ def test_automatic_threads_reserve_as_much_as_explicit_ones(start_cluster, small
     assert automatic["estimated_worker_memory_bytes"] == explicit["estimated_worker_memory_bytes"]
 
 
-@pytest.mark.xfail(
-    reason="journal/automatic-threads-reserved-no-memory.md", strict=True, raises=AssertionError
-)
 def test_job_submitted_before_a_worker_joins_reserves_for_its_threads(start_cluster, small_dataset, tmp_path):
     cores = sorted(os.sched_getaffinity(0))
     cluster = start_cluster(machines=3)
@@ -221,7 +218,6 @@ def test_int16_job_with_wide_features_and_many_threads_stays_within_its_reservat
     assert_within_reservation(tmp_path, arrays, *flags, "--steps", 12, "--synchronous-steps", 0)
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md", strict=True, raises=AssertionError)
 def test_job_with_more_features_than_nodes_stays_within_its_reservation(tmp_path):
     arrays = make_random_arrays(np.arange(600) % 4, 4, 32_768, 3, training_share=0.5)
 
@@ -263,7 +259,6 @@ def test_plan_and_reservation_hold_when_one_partition_has_the_training_nodes(tmp
     assert plan["reserved_memory_bytes"] == pytest.approx(summary["estimated_worker_memory_bytes"], rel=0.02)
 
 
-@pytest.mark.xfail(reason="journal/worker-retains-memory-of-earlier-jobs.md", raises=AssertionError)
 def test_job_after_larger_jobs_stays_within_its_reservation(start_cluster, tmp_path):
     np.savez(
         tmp_path / "graph.npz", **make_random_arrays(np.arange(60_000) % 4, 4, 8, 60, training_share=0.6)

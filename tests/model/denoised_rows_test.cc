@@ -40,7 +40,8 @@ struct PassResult {
 };
 
 PassResult run_stale_pass(const JobConfig& config, bool denoises_rows) {
-  const ModelSpec spec{config, 1, 2};
+  ModelSpec spec{config, 1, 2};
+  spec.recomputes_activations = config.recompute_activations == "on";
   RecordingBoundary boundary;
   ThreadPool pool(1);
   std::vector<float> gradient(get_weight_count(spec));
@@ -64,6 +65,18 @@ TEST(DenoisedRowsTest, SentRowsHaveNoDropoutAndTheOwnersPassIsUnchanged) {
                   testing::Pointwise(testing::FloatNear(1e-6),
                                      run_stale_pass(config, /*denoises_rows=*/false).sent_values));
     }
+  }
+}
+
+TEST(DenoisedRowsTest, RecomputationRepeatsBothRoundingsOfInt16Activations) {
+  for (const bool has_layer_norm : {false, true}) {
+    JobConfig config = {
+        .layers = 8, .hidden = 24, .dropout = 0.3, .layer_norm = has_layer_norm, .precision = "int16"};
+    const PassResult expected = run_stale_pass(config, /*denoises_rows=*/true);
+    config.recompute_activations = "on";
+    const PassResult result = run_stale_pass(config, /*denoises_rows=*/true);
+    EXPECT_EQ(result.gradient, expected.gradient);
+    EXPECT_EQ(result.sent_values, expected.sent_values);
   }
 }
 

@@ -36,6 +36,7 @@ constexpr uint64_t kTlsConnectionBytes = 192 << 10;
 // The estimates whose maximum over the partitions is reported.
 constexpr std::array kByteCountKeys = {"memory_bytes",
                                        "reserved_memory_bytes",
+                                       "min_reserved_memory_bytes",
                                        "checkpoint_bytes",
                                        "result_bytes",
                                        "boundary_bytes_per_step",
@@ -60,6 +61,7 @@ struct PlanOptions {
 struct PlannedJob {
   ModelSpec spec;
   JobLayout layout;
+  ModelSpec recomputing_spec = enable_recomputation(spec);
   std::optional<StepCalibration> calibration;
 };
 
@@ -94,23 +96,27 @@ Json describe_partition(const PlanOptions& options, const PlannedJob& job, Parti
   const double step_seconds = std::max(compute_seconds, seconds_per_byte * estimate.boundary_bytes_per_step) +
                               seconds_per_byte * estimate.all_reduce_bytes_per_step;
   const uint64_t connection_bytes = options.uses_loopback ? kLoopbackConnectionBytes : kTlsConnectionBytes;
-  return {{"partition", partition},
-          {"node_count", size.node_count},
-          {"edge_count", size.edge_count},
-          {"cut_edge_count", size.cut_edge_count},
-          {"halo_row_count", size.halo_row_count},
-          {"neighbor_count", size.neighbor_count},
-          {"load", size.load},
-          {"memory_bytes", estimate.memory_bytes + estimate.connection_count * connection_bytes},
-          {"reserved_memory_bytes", estimate.reserved_memory_bytes},
-          {"checkpoint_bytes", estimate.checkpoint_bytes},
-          {"result_bytes", estimate.result_bytes},
-          {"boundary_bytes_per_step", estimate.boundary_bytes_per_step},
-          {"boundary_bytes_per_fresh_step", estimate.boundary_bytes_per_fresh_step},
-          {"boundary_bytes_per_evaluation", estimate.boundary_bytes_per_evaluation},
-          {"all_reduce_bytes_per_step", estimate.all_reduce_bytes_per_step},
-          {"compute_seconds_per_step", compute_seconds},
-          {"step_seconds", step_seconds}};
+  return {
+      {"partition", partition},
+      {"node_count", size.node_count},
+      {"edge_count", size.edge_count},
+      {"cut_edge_count", size.cut_edge_count},
+      {"halo_row_count", size.halo_row_count},
+      {"neighbor_count", size.neighbor_count},
+      {"load", size.load},
+      {"memory_bytes", estimate.memory_bytes + estimate.connection_count * connection_bytes},
+      {"reserved_memory_bytes", estimate.reserved_memory_bytes},
+      {"min_reserved_memory_bytes",
+       std::min(estimate.reserved_memory_bytes,
+                estimate_resources(job.recomputing_spec, size, job.layout, counts).reserved_memory_bytes)},
+      {"checkpoint_bytes", estimate.checkpoint_bytes},
+      {"result_bytes", estimate.result_bytes},
+      {"boundary_bytes_per_step", estimate.boundary_bytes_per_step},
+      {"boundary_bytes_per_fresh_step", estimate.boundary_bytes_per_fresh_step},
+      {"boundary_bytes_per_evaluation", estimate.boundary_bytes_per_evaluation},
+      {"all_reduce_bytes_per_step", estimate.all_reduce_bytes_per_step},
+      {"compute_seconds_per_step", compute_seconds},
+      {"step_seconds", step_seconds}};
 }
 
 double sum_column(const Json& partitions, const char* key) {

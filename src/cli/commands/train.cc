@@ -252,6 +252,8 @@ class TrainingRun {
     if (flags_.resumes) {
       previous.erase(kLearningRateKey);
     }
+    // It changes no result, and may be what a run that ran out of memory needs.
+    previous.erase(get_flag_name("recompute_activations"));
     // Release 0.1.0, which had no --optimizer, had other defaults for these. Its runs keep them.
     for (const char* name : {"learning_rate", "layer_norm"}) {
       if (!settings_.contains("--optimizer") && !flags_.submission.has_setting(name)) {

@@ -13,6 +13,7 @@
 #include "common/cluster_config.h"
 #include "common/directory_lock.h"
 #include "common/files.h"
+#include "common/heap.h"
 #include "common/host_resolver.h"
 #include "common/parallel.h"
 #include "common/worker_name.h"

@@ -9,6 +9,7 @@
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/scheduling_state.h"
+#include "coordinator/leader/worker_pool.h"
 #include "dataset/format.h"
 #include "net/transport.h"
 #include "training/exchange_reason.h"
@@ -342,7 +343,9 @@ json format_job_summary(const ClusterState& state, const Job& job) {
                                     find_job_stop_reason(job) != StopReason::kReplayEnd},
           {"archive_error", job.record.archive_error()},
           {"peak_worker_memory_bytes", statistics.peak_memory_bytes()},
-          {"estimated_worker_memory_bytes", job.record.layout().worker_memory_bytes()},
+          {"estimated_worker_memory_bytes", get_reserved_memory_bytes(job.record.layout())},
+          {"recomputes_activations",
+           job.config.recompute_activations == "on" || job.record.layout().recomputes_activations()},
           {"bytes_sent", format_sent_bytes(statistics)},
           {"boundary_bytes_per_stale_step",
            format_bytes_per_step(statistics.stale_step_boundary_bytes(), statistics.stale_step_count())},

@@ -31,6 +31,7 @@ proto::Assignment make_assignment(const ClusterState& state, const Job& job, Gen
   assignment.set_partition(partition);
   assignment.set_stop_step(get_replay_stop_step(job));
   assignment.set_config_json(job.record.config_json());
+  assignment.set_recomputes_activations(job.record.layout().recomputes_activations());
   assignment.set_archive_marker_id(job.record.archive_marker_id());
   assignment.set_dataset_location(job.record.dataset_location());
   assignment.mutable_dataset_roots()->Assign(state.config.dataset_roots.begin(),

@@ -5,6 +5,7 @@
 #include "checkpoint/piece_file.h"
 #include "common/backoff.h"
 #include "common/build_info.h"
+#include "common/byte_count.h"
 #include "common/error.h"
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/job_statistics.h"
@@ -46,17 +47,6 @@ bool has_undeliverable_cache(const Job& job) {
   constexpr size_t kMaxAttemptCount = 2;
   return std::ranges::any_of(job.failures.undelivered_caches,
                              [](const auto& item) { return item.second.size() >= kMaxAttemptCount; });
-}
-
-// Freezes the automatic settings.
-void resolve_automatic_settings(const ClusterState& state, Job& job,
-                                const std::vector<std::string>& workers) {
-  const std::map<std::string, uint32_t> core_shares = compute_core_shares(state);
-  uint32_t core_count = UINT32_MAX;
-  for (const std::string& name : workers) {
-    core_count = std::min(core_count, core_shares.at(name));
-  }
-  set_job_config(job, resolve_job_config(job.config, static_cast<int>(core_count)));
 }
 
 void record_numerical_changes(ClusterState& state, Job& job, const std::vector<std::string>& workers,
@@ -176,12 +166,19 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   }
   drop_excluded_members(state, job);
   end_generation(state, job);
-  resolve_automatic_settings(state, job, workers);
+  set_job_config(job, resolve_config_for_workers(state, job, workers));
   record_numerical_changes(state, job, workers, layout);
   assign_members(state, job, workers);
   raise_generation(job);
   reset_generation_status(state, job, workers.size());
   job.generation.start_cause = cause;
+  choose_recomputation(state, job, workers, layout);
+  if (layout.recomputes_activations() && !job.record.layout().recomputes_activations()) {
+    add_job_event(
+        state, job,
+        fmt::format("recomputing activations, because its workers do not have {} of free memory each",
+                    format_byte_count(layout.worker_memory_bytes() + layout.activation_memory_bytes())));
+  }
   *job.record.mutable_layout() = std::move(layout);
   if (job.record.layout().version() != get_version()) {
     state.pending.layout_request_job_ids.push_back(job.record.job_id());

@@ -104,6 +104,7 @@ void update_memory_reservation(ClusterState& state, Job& job, const proto::Layou
     // A reservation above the members' memory would also refuse every equal spare.
     if (has_memory_for_layout(state, job, workers, layout)) {
       job.record.mutable_layout()->set_worker_memory_bytes(layout.worker_memory_bytes());
+      job.record.mutable_layout()->set_activation_memory_bytes(layout.activation_memory_bytes());
     } else {
       add_job_event(state, job,
                     fmt::format("this release would reserve {} per worker, which its workers do not have; if "

@@ -27,8 +27,8 @@ void advance_move(ClusterState& state, Job& job);
 // Whether `worker`, which belongs to the job's move, has to read shards for it.
 bool needs_move_preparation(const Job& job, const Worker& worker);
 
-// Whether the job has never started and another release estimated its memory. This release resolves its
-// automatic settings, such as the precision, which may need much more.
+// Whether the job has never started and its memory was estimated by another release or for fewer threads.
+// This release resolves its automatic settings, such as the precision, which may need much more.
 bool has_outdated_estimate(const Job& job);
 
 // Has the planner estimate such a job's layout again, as a move without workers.

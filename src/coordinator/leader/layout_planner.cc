@@ -47,6 +47,7 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
                           std::span<const PartitionTarget> targets) {
   proto::Layout layout;
   layout.set_version(std::string(get_version()));
+  layout.set_thread_count(config.threads);
   layout.set_node_count(dataset.get_info().node_count);
   layout.mutable_partition_map()->set_partition_count(map.partition_count);
   layout.mutable_partition_map()->mutable_shard_partitions()->Add(map.shard_partitions.begin(),
@@ -55,12 +56,20 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
   const std::vector<PartitionSize> sizes =
       estimate_partition_sizes(dataset, map, is_linear_in_neighbors(config));
   const JobLayout job_layout = make_job_layout(dataset.get_info(), sizes);
+  const ModelSpec recomputing_spec = enable_recomputation(spec);
+  uint64_t reserved_bytes = 0;
+  uint64_t recomputing_bytes = 0;
   for (PartitionId partition = 0; partition < map.partition_count; ++partition) {
     const ResourceEstimate estimate = estimate_resources(spec, sizes[partition], job_layout);
     layout.add_expected_seconds(static_cast<float>(estimate.core_seconds_per_step));
     layout.add_relative_speeds(targets.empty() ? 1 : static_cast<float>(targets[partition].relative_speed));
-    layout.set_worker_memory_bytes(std::max(layout.worker_memory_bytes(), estimate.reserved_memory_bytes));
+    recomputing_bytes =
+        std::max(recomputing_bytes,
+                 estimate_resources(recomputing_spec, sizes[partition], job_layout).reserved_memory_bytes);
+    reserved_bytes = std::max(reserved_bytes, estimate.reserved_memory_bytes);
   }
+  layout.set_worker_memory_bytes(std::min(reserved_bytes, recomputing_bytes));
+  layout.set_activation_memory_bytes(reserved_bytes - layout.worker_memory_bytes());
   return layout;
 }
 
@@ -84,7 +93,8 @@ LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const p
         record.dataset_location(), {.expected_checksum = record.dataset_checksum(), .roots = dataset_roots});
     const PartitionMap previous = decode_partition_map(record.layout().partition_map());
     if (targets.empty()) {
-      return {make_layout(*dataset, resolve_job_config(config, /*cores_per_worker=*/1), previous)};
+      return {make_layout(
+          *dataset, resolve_job_config(config, static_cast<int>(record.layout().thread_count())), previous)};
     }
     return {make_layout(*dataset, config,
                         choose_partition_map(*dataset, previous, targets, is_linear_in_neighbors(config)),

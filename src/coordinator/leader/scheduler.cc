@@ -119,9 +119,25 @@ void examine_queued_job(ClusterState& state, Job& job, const ClusterCapacity& ca
   handle_worker_shortage(state, job, fitting_count);
 }
 
+void wait_for_new_estimate(ClusterState& state, Job& job) {
+  request_new_estimate(state, job);
+  job.queue_position = 1;
+  job.queue_reason = job.generation.move->cause;
+}
+
 bool try_start_job(ClusterState& state, Job& job) {
   std::vector<std::string> workers(get_planned_partition_count(job));
   if (!fill_vacancies(state, job, workers)) {
+    return false;
+  }
+  // Workers that joined after the submission may give the job more threads than its estimate assumed.
+  if (const int64_t thread_count = resolve_config_for_workers(state, job, workers).threads;
+      job.config.threads == 0 && job.record.generation() == 0 &&
+      thread_count > job.record.layout().thread_count()) {
+    job.record.mutable_layout()->set_thread_count(thread_count);
+    job.record.mutable_layout()->clear_version();
+    mark_job_changed(state, job);
+    wait_for_new_estimate(state, job);
     return false;
   }
   const bool is_recovery = has_job_run(job);
@@ -186,9 +202,7 @@ void start_entry(ClusterState& state, SchedulingInput& input, size_t index) {
   input.idle_worker_count -= entry.worker_count;
   Job& job = state.jobs.at(entry.job_id);
   if (has_outdated_estimate(job)) {
-    request_new_estimate(state, job);
-    job.queue_position = 1;
-    job.queue_reason = job.generation.move->cause;
+    wait_for_new_estimate(state, job);
   } else if (job.record.is_generation_running()) {
     if (count_workers_to_add(state, job) > 0 && try_begin_resize(state, job)) {
       set_overtake_count(state, job, 0);

@@ -63,7 +63,7 @@ std::map<std::string, uint64_t> compute_free_memory(const ClusterState& state, c
     if (worker.status != WorkerStatus::kLost && !worker.job_id.empty() &&
         worker.job_id != job.record.job_id() && !released_job_ids.contains(worker.job_id)) {
       subtract_memory(free_bytes[get_memory_pool(worker.info)],
-                      state.jobs.at(worker.job_id).record.layout().worker_memory_bytes());
+                      get_reserved_memory_bytes(state.jobs.at(worker.job_id).record.layout()));
     }
   }
   return free_bytes;
@@ -200,6 +200,19 @@ bool has_memory_for_layout(const ClusterState& state, const Job& job, const std:
              .size() == workers.size();
 }
 
+void choose_recomputation(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
+                          proto::Layout& layout) {
+  proto::Layout full_layout;
+  full_layout.set_worker_memory_bytes(layout.worker_memory_bytes() + layout.activation_memory_bytes());
+  layout.set_recomputes_activations(layout.activation_memory_bytes() > 0 &&
+                                    !has_memory_for_layout(state, job, workers, full_layout));
+}
+
+uint64_t get_reserved_memory_bytes(const proto::Layout& layout) {
+  return layout.worker_memory_bytes() +
+         (layout.recomputes_activations() ? 0 : layout.activation_memory_bytes());
+}
+
 std::map<std::string, uint32_t> compute_core_shares(const ClusterState& state) {
   std::map<CoreSet, uint32_t> worker_counts;
   for (const auto& [name, worker] : state.workers) {
@@ -210,6 +223,16 @@ std::map<std::string, uint32_t> compute_core_shares(const ClusterState& state) {
     core_shares[name] = worker.info.core_count() / worker_counts[get_core_set(worker)];
   }
   return core_shares;
+}
+
+JobConfig resolve_config_for_workers(const ClusterState& state, const Job& job,
+                                     const std::vector<std::string>& workers) {
+  const std::map<std::string, uint32_t> core_shares = compute_core_shares(state);
+  uint32_t core_count = UINT32_MAX;
+  for (const std::string& name : workers) {
+    core_count = std::min(core_count, core_shares.at(name));
+  }
+  return resolve_job_config(job.config, static_cast<int>(core_count));
 }
 
 uint64_t get_memory_limit(const proto::WorkerInfo& info) {

@@ -36,9 +36,20 @@ void record_cached_partitions(ClusterState& state, const Job& job);
 bool has_memory_for_layout(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
                            const proto::Layout& layout);
 
+// Sets layout.recomputes_activations if the hosts of `workers` can hold `layout` only then.
+void choose_recomputation(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
+                          proto::Layout& layout);
+
+// What each member of a job with `layout` takes from its pool.
+uint64_t get_reserved_memory_bytes(const proto::Layout& layout);
+
 // Each worker's cores divided by the workers that share them. Workers that are lost count too, so a crash
 // does not change a job's threads.
 std::map<std::string, uint32_t> compute_core_shares(const ClusterState& state);
+
+// The job's settings, with the automatic ones as its first start on `workers` freezes them.
+JobConfig resolve_config_for_workers(const ClusterState& state, const Job& job,
+                                     const std::vector<std::string>& workers);
 
 // The memory of the worker's cgroup, or of its host.
 uint64_t get_memory_limit(const proto::WorkerInfo& info);
