@@ -9,26 +9,10 @@ namespace {
 // The version of a group before its first frame. It is older than any bound allows.
 constexpr Step kNoVersion = std::numeric_limits<int32_t>::min();
 
-// Calls visit_run(RowRange) for each maximal range of `slots` whose rows travel.
-template <typename Visitor>
-void visit_slot_runs(SlotMask mask, RowRange slots, const Visitor& visit_run) {
-  if (mask.empty()) {
-    visit_run(slots);
-    return;
-  }
-  const auto find_slot = [&](SlotId first_slot, uint8_t value) -> SlotId {
-    return std::find(mask.begin() + first_slot, mask.begin() + slots.end, value) - mask.begin();
-  };
-  for (RowRange run = {slots.begin, slots.begin}; (run.begin = find_slot(run.end, 1)) < slots.end;) {
-    run.end = find_slot(run.begin, 0);
-    visit_run(run);
-  }
-}
-
 }  // namespace
 
 RowSender::RowSender(const SlotGroups& groups, RowFormat format, SlotMask mask)
-    : groups_(groups), format_(format), mask_(mask), references_(groups, format) {}
+    : groups_(groups), format_(format), mask_(mask), references_(groups, format, mask) {}
 
 void RowSender::start_pass(const PassPlan& plan) {
   format_.wire_bits = plan.wire_bits;
@@ -116,7 +100,7 @@ RowCache::RowCache(const SlotGroups& groups, RowFormat format, SlotMask mask)
     : groups_(groups),
       format_(format),
       mask_(mask),
-      rows_(groups, format),
+      rows_(groups, format, mask),
       versions_(groups.offsets.size() - 1, kNoVersion) {}
 
 void RowCache::apply_section(uint32_t neighbor, const PassPlan& plan, Step version, ByteReader& reader) {
@@ -164,9 +148,7 @@ void RowCache::save_state(ByteWriter& writer) const {
   writer.write_sized(versions_);
   const RowRange slots = {0, groups_.get_slot_count()};
   writer.write_varint((slots.end - std::ranges::count(mask_, 0)) * format_.get_stored_bytes());
-  visit_slot_runs(mask_, slots, [&](RowRange run) {
-    writer.write_bytes(view_bytes(std::span(rows_.get_row(run.begin), rows_.get_row(run.end))));
-  });
+  visit_slot_runs(mask_, slots, [&](RowRange run) { writer.write_bytes(rows_.view_slots(run)); });
 }
 
 void RowCache::restore_state(ByteReader& reader) {

@@ -22,10 +22,6 @@ struct PassPlan {
   uint32_t wire_bits = 32;
 };
 
-// By slot, 1 for a row that travels and 0 for one that keeps its value. Empty if all rows travel. It must
-// outlive its users.
-using SlotMask = std::span<const uint8_t>;
-
 // Encodes rows against its copy of each receiver's cache. `groups` must outlive it.
 class RowSender {
  public:

@@ -9,11 +9,6 @@
 
 namespace halograph {
 
-ByteView SlotRows::view_group(uint32_t phase, uint32_t neighbor) const {
-  const RowRange slots = groups_.get_group_slots(phase, neighbor);
-  return view_bytes(std::span(get_row(slots.begin), get_row(slots.end)));
-}
-
 SlotSample sample_scheduled_slots(const SlotGroups& groups, Step step, uint32_t max_slot_count) {
   const auto phase = static_cast<uint32_t>(step % groups.phase_count);
   RowRange slots = groups.get_phase_slots({phase, phase + 1});
@@ -53,7 +48,7 @@ void SlotRows::initialize_rows(ThreadPool& pool) {
 uint64_t SlotRows::hash_neighbor_rows(uint32_t neighbor) const {
   uint64_t hash = 0;
   for (uint32_t phase = 0; phase < groups_.phase_count; ++phase) {
-    hash = compute_hash(view_group(phase, neighbor), hash);
+    hash = compute_hash(view_slots(groups_.get_group_slots(phase, neighbor)), hash);
   }
   return hash;
 }
@@ -62,15 +57,17 @@ void SlotRows::write_neighbor_rows(uint32_t neighbor, Bytes& output) const {
   reserve_large_bytes(
       output, output.size() + groups_.count_neighbor_slots({0, groups_.phase_count}, neighbor) * row_bytes_);
   for (uint32_t phase = 0; phase < groups_.phase_count; ++phase) {
-    output.append(view_group(phase, neighbor));
+    visit_slot_runs(mask_, groups_.get_group_slots(phase, neighbor),
+                    [&](RowRange run) { output.append(view_slots(run)); });
   }
 }
 
 void SlotRows::read_neighbor_rows(uint32_t neighbor, ByteReader& reader) {
   for (uint32_t phase = 0; phase < groups_.phase_count; ++phase) {
-    const RowRange slots = groups_.get_group_slots(phase, neighbor);
-    const ByteView rows = reader.read_bytes(slots.get_row_count() * row_bytes_);
-    rows.copy(reinterpret_cast<char*>(get_row(slots.begin)), rows.size());
+    visit_slot_runs(mask_, groups_.get_group_slots(phase, neighbor), [&](RowRange run) {
+      const ByteView rows = reader.read_bytes(run.get_row_count() * row_bytes_);
+      rows.copy(reinterpret_cast<char*>(get_row(run.begin)), rows.size());
+    });
   }
 }
 

@@ -1,6 +1,7 @@
 // The stored rows of one end of a channel.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "common/bytes.h"
@@ -9,6 +10,26 @@
 #include "exchange/row_codec.h"
 
 namespace halograph {
+
+// By slot, 1 for a row that travels and 0 for one that keeps its value. Empty if all rows travel. It must
+// outlive its users.
+using SlotMask = std::span<const uint8_t>;
+
+// Calls visit_run(RowRange) for each maximal range of `slots` whose rows travel.
+template <typename Visitor>
+void visit_slot_runs(SlotMask mask, RowRange slots, const Visitor& visit_run) {
+  if (mask.empty()) {
+    visit_run(slots);
+    return;
+  }
+  const auto find_slot = [&](SlotId first_slot, uint8_t value) -> SlotId {
+    return std::find(mask.begin() + first_slot, mask.begin() + slots.end, value) - mask.begin();
+  };
+  for (RowRange run = {slots.begin, slots.begin}; (run.begin = find_slot(run.end, 1)) < slots.end;) {
+    run.end = find_slot(run.begin, 0);
+    visit_run(run);
+  }
+}
 
 // Evenly spaced slots of one phase.
 struct SlotSample {
@@ -27,9 +48,10 @@ SlotSample sample_scheduled_slots(const SlotGroups& groups, Step step, uint32_t 
 // One row per slot, initially zero. `groups` must outlive the object.
 class SlotRows {
  public:
-  SlotRows(const SlotGroups& groups, RowFormat format)
+  SlotRows(const SlotGroups& groups, RowFormat format, SlotMask mask = {})
       : groups_(groups),
         format_(format),
+        mask_(mask),
         row_bytes_(format.get_stored_bytes()),
         bytes_(allocate_zero_bytes(groups.get_slot_count() * row_bytes_)) {}
 
@@ -47,6 +69,10 @@ class SlotRows {
   std::byte* get_row(SlotId slot) { return bytes_.data() + slot * row_bytes_; }
   const std::byte* get_row(SlotId slot) const { return bytes_.data() + slot * row_bytes_; }
 
+  ByteView view_slots(RowRange slots) const {
+    return view_bytes(std::span(get_row(slots.begin), get_row(slots.end)));
+  }
+
   std::span<std::byte> get_bytes() { return bytes_; }
   std::span<const std::byte> get_bytes() const { return bytes_; }
 
@@ -60,16 +86,15 @@ class SlotRows {
   // Sets every row to zero.
   void initialize_rows(ThreadPool& pool);
 
-  // These three cover the slots of one neighbor in every phase.
+  // These three cover the slots of one neighbor in every phase. The last two skip those outside the mask.
   uint64_t hash_neighbor_rows(uint32_t neighbor) const;
   void write_neighbor_rows(uint32_t neighbor, Bytes& output) const;
   void read_neighbor_rows(uint32_t neighbor, ByteReader& reader);
 
  private:
-  ByteView view_group(uint32_t phase, uint32_t neighbor) const;
-
   const SlotGroups& groups_;
   RowFormat format_;
+  SlotMask mask_;
   size_t row_bytes_;
   LargeVector<std::byte> bytes_;
 };

@@ -78,6 +78,13 @@ StalenessEffects StaleExchange::take_effects() {
   return std::exchange(effects_, {.curvatures = std::vector<double>(effects_.curvatures.size())});
 }
 
+void StaleExchange::initialize_rows() {
+  for (Channel* channel : channels_) {
+    channel->sender.get_references().initialize_rows(pool_);
+    channel->cache.get_rows().initialize_rows(pool_);
+  }
+}
+
 void StaleExchange::start_pass(Step step, const RowTrace* trace) {
   check_invariant(!has_rows_ || step == plan_.step + 1, "passes have consecutive steps");
   const uint32_t phase_count = layout_.halo_groups.phase_count;
@@ -88,10 +95,8 @@ void StaleExchange::start_pass(Step step, const RowTrace* trace) {
            .is_immediate = step < first_stale_step_,
            .phases = get_sent_phases(step, first_stale_step_, phase_count),
            .wire_bits = has_rows_ ? settings_.wire_bits : std::max(settings_.wire_bits, kMinFirstPassBits)};
-  // The threads share the first touch of the pages.
-  for (size_t index = 0; index < channels_.size() && !has_rows_; ++index) {
-    channels_[index]->sender.get_references().initialize_rows(pool_);
-    channels_[index]->cache.get_rows().initialize_rows(pool_);
+  if (!has_rows_) {
+    initialize_rows();
   }
   has_rows_ = true;
   trace_ = trace;
@@ -368,6 +373,7 @@ void StaleExchange::restore_state(Step step, ByteReader& reader) {
   for (DriftPredictor& predictor : predictors_) {
     predictor.restore_state(reader);
   }
+  initialize_rows();
   for (Channel* channel : channels_) {
     channel->cache.restore_state(reader);
   }

@@ -93,6 +93,8 @@ class StaleExchange final : public StaleBoundary {
   // remains for all of them to travel.
   bool has_single_round() const { return settings_.first_point > 0 || all_to_all_.is_relayed(); }
 
+  // The threads share the first touch of the pages.
+  void initialize_rows();
   void start_round(uint8_t tag, std::span<Channel* const> channels);
   void trace_frames(std::string_view event, const Round& round, std::span<const Bytes> frames) const;
   void apply_oldest_round();
