@@ -59,10 +59,13 @@ class ApiClient:
         headers = {"Authorization": f"Bearer {self._access.token}", "Content-Type": "application/json"}
         if idempotency_key:
             headers["Idempotency-Key"] = idempotency_key
+        content = None if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+        if isinstance(body, bytes):
+            content, body, headers["Content-Type"] = body, None, "application/octet-stream"
         connection = self._connections[url]
         request_time = time.time()
         try:
-            connection.request(method, path, None if body is None else json.dumps(body), headers)
+            connection.request(method, path, content, headers)
             response = connection.getresponse()
             reply = Reply(response.status, json.loads(response.read()))
         except (OSError, http.client.HTTPException) as error:

@@ -152,6 +152,7 @@ def build_parser() -> argparse.ArgumentParser:
                 "slow-workers",
                 "main",
                 "guarded-int16",
+                "captured",
                 "hubs",
                 "long",
                 "heavy",

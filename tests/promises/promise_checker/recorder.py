@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from .api_client import ApiClient, ClusterAccess
+from .initial_state import encode_initial_state
 from .records import RecordWriter
 
 REFERENCE_SETTINGS = {"rebalance": False, "trace_rows": False, "archive_directory": ""}
@@ -37,6 +38,8 @@ class Workload:
     dataset: str
     workers: int
     config: dict[str, Any]
+    # Of a captured model, whose program is in `config`.
+    model_directory: str = ""
 
 
 @dataclass(frozen=True)
@@ -149,6 +152,11 @@ class JobRecorder:
             "name": f"{workload.label}, {role}",
             "config": workload.config | ROLE_SETTINGS[role],
         }
+        if workload.model_directory:
+            state = encode_initial_state(Path(workload.model_directory))
+            body["initial_state_upload"] = self._client.retry_request("POST", "/v1/uploads", state).body[
+                "upload_id"
+            ]
         key = str(uuid.uuid4())
         reply = self._client.retry_request("POST", "/v1/jobs", body, key)
         if "job_id" not in reply.body:
@@ -254,6 +262,8 @@ class JobRecorder:
             replay_directory = run_directory.with_name("replay")
             command = [str(self._options.binary), "train", self._workload.dataset]
             command += ["--replay", str(run_directory), "--output", str(replay_directory)]
+            if self._workload.model_directory:
+                command += ["--model", self._workload.model_directory]
             process = subprocess.run(command, capture_output=True, text=True)
             self._record_run("replay", job_id, process, replay_directory)
             self._evaluate_best_model(job_id, run_directory)

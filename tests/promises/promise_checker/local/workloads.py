@@ -31,6 +31,21 @@ def make_hub_graph(seed: int) -> Graph:
     return replace(graph, edge_index=np.hstack([graph.edge_index, *hub_edges]))
 
 
+def export_attention_model(directory: Path, seed: int) -> Path:
+    """Exports a model for make_low_cut_graph that has buffers, global sums and dropout on the edges."""
+    import halograph
+    import torch
+    import torch_geometric
+
+    torch.manual_seed(seed)
+    graph = make_low_cut_graph(seed)
+    example = torch_geometric.data.Data(torch.as_tensor(graph.features), torch.as_tensor(graph.edge_index))
+    module = torch_geometric.nn.GAT(
+        example.num_features, 16, 3, int(graph.labels.max()) + 1, dropout=0.1, norm="batch_norm", heads=2
+    )
+    return halograph.export_model(module, example, directory)
+
+
 @dataclass(frozen=True)
 class Shape:
     make_graph: Callable[[int], Graph]
@@ -41,6 +56,7 @@ class Shape:
     config: dict[str, Any] = field(default_factory=dict)
     # These workers run a quarter of the time during all faults.
     slow_worker_indexes: tuple[int, ...] = ()
+    export_model: Callable[[Path, int], Path] | None = None
 
 
 SHAPES = {
@@ -67,6 +83,14 @@ SHAPES = {
         config={"model": "sage", "precision": "int16", "staleness": 8, "dropout": 0}
         | {"learning_rate": 0.0007, "guard": True, "synchronous_steps": 8},
         slow_worker_indexes=SLOW_WORKER_INDEXES,
+    ),
+    # It needs PyTorch Geometric.
+    "captured": Shape(
+        make_low_cut_graph,
+        (400,),
+        worker_counts=(4, 3),
+        slow_worker_indexes=SLOW_WORKER_INDEXES,
+        export_model=export_attention_model,
     ),
     # Fresh rounds of partial means within stale steps.
     "hubs": Shape(make_hub_graph, (400,), config={"model": "sage", "synchronous_steps": 16}),
@@ -104,6 +128,7 @@ def make_workloads(
 ) -> list[Workload]:
     """One job whose digest must hold, and one that may switch modes and move. Two seeds cover every model."""
     generator = random.Random(seed)
+    model_directory = str(shape.export_model(dataset.with_name("model"), seed)) if shape.export_model else ""
 
     def draw_config(model_index: int, **settings: object) -> dict[str, Any]:
         drawn_settings = {
@@ -119,11 +144,22 @@ def make_workloads(
         # On these graphs, most losses level off during an automatic start, so that no row would be stale.
         if seed % 4 != 1 and settings.get("guard", True):
             drawn_settings["synchronous_steps"] = 128
+        if model_directory:
+            drawn_settings |= {
+                "model": "program",
+                "program": Path(model_directory, "program.json").read_text(),
+            }
         return COMMON_CONFIG | drawn_settings | settings | shape.config
 
     fixed_formats, elastic_formats = ({}, ROUNDED_FORMATS) if seed % 2 else (ROUNDED_FORMATS, {})
     fixed_config = draw_config(seed, rebalance=False, guard=seed % 3 == 2, **fixed_formats)
     return [
-        Workload("fixed", str(dataset), shape.worker_counts[0], fixed_config),
-        Workload("elastic", str(dataset), shape.worker_counts[1], draw_config(seed + 2, **elastic_formats)),
+        Workload("fixed", str(dataset), shape.worker_counts[0], fixed_config, model_directory),
+        Workload(
+            "elastic",
+            str(dataset),
+            shape.worker_counts[1],
+            draw_config(seed + 2, **elastic_formats),
+            model_directory,
+        ),
     ]
