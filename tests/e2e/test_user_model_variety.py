@@ -284,9 +284,23 @@ def test_optional_parameter_for_an_unsupported_attribute_of_the_example_is_refus
         halograph.export_model(PositionalConv(DATA.num_features, CLASS_COUNT), example, tmp_path)
 
 
-def test_state_dict_saved_by_pytorch_serves_as_initial_weights(dataset, run_job, tmp_path):
+def test_module_with_the_keys_of_a_built_in_model_predicts(dataset, shared_cluster, run_job, tmp_path):
+    model = halograph.export_model(test_user_models.build_dropout_model(), DATA, tmp_path / "model")
+    run, output = run_job(dataset, "--model", model, "--steps", 2), tmp_path / "predicted"
+    shared_cluster.run_command("predict", run.path, dataset, "--output", output, "--workers", 2, "--scores")
+    assert_close(np.load(output / "scores.npy"), torch.tensor(run.read_array("scores")))
+
+
+@pytest.mark.parametrize(
+    "build_module",
+    [
+        lambda: layers.GraphSAGE(DATA.num_features, WIDTH, 2, CLASS_COUNT, norm="batch_norm"),
+        lambda: build_network(SUPPORTED_LAYERS["tag"]),
+    ],
+)
+def test_state_dict_saved_by_pytorch_serves_as_initial_weights(build_module, dataset, run_job, tmp_path):
     torch.manual_seed(0)
-    module = layers.GraphSAGE(DATA.num_features, WIDTH, 2, CLASS_COUNT, norm="batch_norm")
+    module = build_module()
     model, weights_path = halograph.export_model(module, DATA, tmp_path), tmp_path / "trained.safetensors"
     train_module(module, loss=None)
     safetensors.save_file(module.state_dict(), weights_path)

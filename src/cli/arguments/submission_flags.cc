@@ -38,15 +38,6 @@ void attach_replay_record(Submission& submission) {
   submission.initial_model_state = serialize_message(state);
 }
 
-// A captured model replaces the built-in one that the keys of its weights may suggest.
-nlohmann::json read_initial_architecture(const std::filesystem::path& weights_path,
-                                         const nlohmann::json& settings) {
-  const nlohmann::json architecture = read_architecture(weights_path);
-  return settings.value("model", nlohmann::json()) == kProgramModel && !architecture.contains("program")
-             ? nlohmann::json{{"standardize", "off"}}
-             : architecture;
-}
-
 // The value of standardize that gives `graph` the units of `training`. Those of other outputs fit no target.
 std::string adapt_standardization(DatasetInfo training, const DatasetInfo& graph, bool has_new_output_layer) {
   if (has_new_output_layer || (training.feature_count > 0 && (training.task != graph.task ||
@@ -127,7 +118,9 @@ Submission SubmissionFlags::read_submission(const std::string& model_checksum) c
   }
   settings.update(job_flags_.read_settings());
   if (!initial_weights_path_.empty()) {
-    settings = merge_architecture(read_initial_architecture(initial_weights_path_, settings), settings);
+    settings = merge_architecture(
+        read_architecture(initial_weights_path_, settings.value("model", nlohmann::json()) == kProgramModel),
+        settings);
   }
   submission.config = job_flags_.make_config(settings);
   submission.scheduling = job_flags_.read_scheduling_settings();
@@ -196,7 +189,8 @@ JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, c
   if (settings.value("standardize", nlohmann::json()) == "auto") {
     settings.erase("standardize");
   }
-  nlohmann::json architecture = read_initial_architecture(initial_weights_path_, settings);
+  nlohmann::json architecture =
+      read_architecture(initial_weights_path_, settings.value("model", nlohmann::json()) == kProgramModel);
   if (training.feature_count > 0 || architecture.value("standardize", nlohmann::json()) == "off") {
     JobConfig config = submission.config;
     config.standardize = "auto";

@@ -92,8 +92,9 @@ std::vector<float> read_run_weights(const PredictFlags& flags, const JobConfig& 
       flags.run_directory / (flags.selection.model == "best" ? kBestModelFileName : kModelFileName);
   const ModelSpec spec = make_model_spec(config, training);
   std::vector<float> weights = read_weights_file(spec, path);
-  const std::string conflict =
-      match_architecture(read_architecture(path), describe_architecture(spec), training).conflict;
+  const std::string conflict = match_architecture(read_architecture(path, is_captured(spec.config)),
+                                                  describe_architecture(spec), training)
+                                   .conflict;
   if (!conflict.empty()) {
     throw_error(ErrorCode::kInvalidArgument, "{} does not belong to the {} beside it, because {}",
                 path.native(), kSummaryFileName, conflict);

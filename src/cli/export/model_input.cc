@@ -152,16 +152,24 @@ Vocabularies read_recorded_vocabularies(const std::string& location) {
   return info.vocabularies;
 }
 
-nlohmann::json read_architecture(const std::filesystem::path& weights_path) {
+nlohmann::json read_architecture(const std::filesystem::path& weights_path, bool is_for_captured_model) {
   const Bytes file = read_file(weights_path);
   try {
     const WeightsHeader header = decode_weights_header(file);
+    nlohmann::json recorded = parse_architecture(header.architecture.empty() ? "{}" : header.architecture);
+    // The keys of a captured model may be those of a built-in one, or any others.
+    if (recorded.contains("program")) {
+      return recorded;
+    }
+    if (is_for_captured_model) {
+      return {{"standardize", "off"}};
+    }
     nlohmann::json architecture = infer_architecture(header.shapes);
     if (header.is_native && header.input_description.empty()) {
       architecture["standardize"] = "off";  // Release 0.1.0 had no standardization.
     }
     if (!header.architecture.empty()) {
-      architecture.update(parse_architecture(header.architecture));
+      architecture.update(recorded);
     } else if (header.is_native) {
       architecture.update(read_architecture_from_summary(weights_path, compute_tensor_digest(file, header)));
     }

@@ -21,7 +21,7 @@ Vocabularies read_recorded_vocabularies(const std::string& location);
 
 // The known part of the describe_architecture of a safetensors file. Files of releases up to 0.3.0 get it
 // from their RUN_DIR's summary. Without either, it has only what the tensors determine.
-nlohmann::json read_architecture(const std::filesystem::path& weights_path);
+nlohmann::json read_architecture(const std::filesystem::path& weights_path, bool is_for_captured_model);
 
 // Throws kInvalidArgument for a file of release 0.3.0 or earlier in the directory of another run.
 void check_unrecorded_weights_are_of_run(const std::filesystem::path& weights_path);
