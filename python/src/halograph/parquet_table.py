@@ -134,6 +134,7 @@ class ParquetTable:
                 pending_write.result()
                 pending_write = executor.submit(file.writelines, buffers)
             pending_write.result()
+        pa.default_memory_pool().release_unused()
 
     def write_npy(self, path: Path, dtype: type[np.generic]) -> None:
         """Writes a matrix. A null becomes NaN, and is an error for an integer `dtype`."""

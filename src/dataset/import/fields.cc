@@ -55,6 +55,9 @@ bool FieldSplitter::split_line(std::string_view line) {
       return false;
     }
     const size_t begin = position;
+    if (delimiter_ != kWhitespaceDelimiter) {
+      position = std::min(line.find(delimiter_, position), line.size());
+    }
     while (position < line.size() && !is_delimiter(line[position])) {
       ++position;
     }

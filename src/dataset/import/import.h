@@ -150,6 +150,8 @@ struct ImportContext {
   bool is_link_prediction = false;
   bool refuses_missing_features = false;
   bool replaces_missing_features = false;
+  // May throw once the nodes are known, so that a graph with too many is not imported first. May be empty.
+  std::function<void(uint64_t node_count)> check_node_count;
   // The memory of the finished dictionary of node IDs.
   uint64_t dictionary_bytes = 0;
   ImportFindings findings;

@@ -201,6 +201,9 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
       options.label_columns.empty()) {
     nodes = add_label_rows(std::move(nodes), labels_file, tables, context);
   }
+  if (context.check_node_count) {
+    context.check_node_count(nodes.dictionary.get_node_count());
+  }
   context.dictionary_bytes = nodes.dictionary.estimate_memory_bytes();
   align_array_rows(tables, nodes, options, /*has_matrix_edges=*/!edges, context);
   if (array_rows && !are_rows_ids) {

@@ -31,9 +31,12 @@ constexpr uint64_t kBytesPerShardGraphEdge = 100;
 // A feature column's statistics.
 constexpr uint64_t kBytesPerFeature = 56;
 
-uint64_t compute_reserved_bytes(const EdgeInput& edges, uint64_t feature_count) {
-  return kProgramBytes + kBytesPerFeature * feature_count + kBytesPerNode * edges.get_node_count() +
-         kBytesPerShardGraphEdge * std::min(2 * edges.get_edge_count(), kMaxShardGraphEdgeCount);
+// The rest is for the page cache and for a calling program.
+constexpr double kMaxCgroupMemoryShare = 0.8;
+
+uint64_t compute_reserved_bytes(uint64_t node_count, uint64_t edge_count, uint64_t feature_count) {
+  return kProgramBytes + kBytesPerFeature * feature_count + kBytesPerNode * node_count +
+         kBytesPerShardGraphEdge * std::min(2 * edge_count, kMaxShardGraphEdgeCount);
 }
 
 uint32_t count_nodes(const fs::path& directory) {
@@ -198,6 +201,14 @@ struct ConvertedInput {
 ConvertedInput convert_input(const PrepareOptions& options, const fs::path& import_directory) {
   ThreadPool pool(get_thread_count(options));
   ImportContext context = make_import_context(options, import_directory, pool);
+  context.check_node_count = [&](uint64_t node_count) {
+    if (compute_reserved_bytes(node_count, /*edge_count=*/0, /*feature_count=*/0) >
+        options.memory_limit_bytes) {
+      throw_memory_limit_too_low(
+          options.memory_limit_bytes,
+          compute_reserved_bytes(node_count, kMaxShardGraphEdgeCount, /*feature_count=*/0));
+    }
+  };
   fs::path directory = import_input(options.input_path, options.import_options, context);
   return {std::move(directory), finish_import(options, context)};
 }
@@ -226,7 +237,8 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   EdgeInput edges(input_directory, node_count, options.allows_negative_weights);
   Workspace workspace(
       staging.get_scratch_path(), get_thread_count(options), options.memory_limit_bytes,
-      compute_reserved_bytes(edges, NpyReader(input_directory / kNodeFeatures.file_name).get_column_count()) +
+      compute_reserved_bytes(node_count, edges.get_edge_count(),
+                             NpyReader(input_directory / kNodeFeatures.file_name).get_column_count()) +
           compute_pair_memory_bytes(input_directory, options),
       options.report_progress);
 
@@ -313,9 +325,7 @@ std::string replace_imported_paths(std::string message, const fs::path& import_d
   return boost::replace_all_copy(message, import_directory.native(), input_path.native());
 }
 
-}  // namespace
-
-PrepareResult prepare_dataset(const PrepareOptions& options) {
+PrepareResult prepare_within_limit(const PrepareOptions& options) {
   StagingDirectory staging(options.output_directory, list_dataset_file_names());
   const fs::path import_directory = get_import_directory(staging);
   fs::create_directory(import_directory);
@@ -333,6 +343,27 @@ PrepareResult prepare_dataset(const PrepareOptions& options) {
       throw;
     }
     throw Error(error.get_code(), replace_imported_paths(error.what(), import_directory, options.input_path));
+  }
+}
+
+}  // namespace
+
+PrepareResult prepare_dataset(const PrepareOptions& options) {
+  const double max_bytes = kMaxCgroupMemoryShare * options.cgroup_memory_bytes;
+  if (static_cast<double>(options.memory_limit_bytes) <= max_bytes) {
+    return prepare_within_limit(options);
+  }
+  PrepareOptions limited_options = options;
+  limited_options.memory_limit_bytes = static_cast<uint64_t>(max_bytes);
+  try {
+    return prepare_within_limit(limited_options);
+  } catch (const Error& error) {
+    if (std::string_view(error.what()).find("--memory-limit") == std::string_view::npos) {
+      throw;
+    }
+    throw_error(error.get_code(),
+                "{}, and raise the cgroup's limit of {:.0f} MiB, of which prepare uses at most {:.0f}%",
+                error.what(), options.cgroup_memory_bytes / (1 << 20), 100 * kMaxCgroupMemoryShare);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/cgroup.h"
 #include "common/task.h"
 #include "dataset/dataset.h"
 #include "dataset/import/import.h"
@@ -71,6 +72,8 @@ struct PrepareOptions {
   // A derived dataset that is deleted after one job gets hard links to the input's files instead of copies.
   bool is_temporary = false;
   uint64_t memory_limit_bytes = uint64_t{4} << 30;
+  // A share of it bounds memory_limit_bytes. Only tests change it.
+  double cgroup_memory_bytes = get_cgroup_limits().memory_bytes.value;
   // Features of at least this size are stored outside nodes.bin. Only tests change it.
   uint64_t min_feature_file_bytes = uint64_t{4} << 30;
   // 0 uses every core. Neither this nor the memory limit changes the dataset.
