@@ -69,7 +69,8 @@ class NodeColumns:
         if self.unused_text_names and options["feature_columns"] is None and not has_features:
             raise InputError(
                 f"{parts[0].name} has no features, because the columns {self.unused_text_names} are not "
-                'numbers; convert them, or pass feature_columns="none" for degree features'
+                "numbers; convert them, encode them with categorical_columns, "
+                'or pass feature_columns="none" for degree features'
             )
         if not options.get("text_labels"):
             remedy = "pass it as missing_label for null, or text_labels=True for the text"

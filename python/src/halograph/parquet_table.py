@@ -214,7 +214,7 @@ class ParquetTable:
                 first_row += len(batch)
 
     def _convert_ids(self, name: str, column: Any, first_row: int) -> Any:
-        """Refuses nulls and floats that may have been rounded. Whole floats become integers."""
+        """Refuses nulls and floats that may have been rounded. Whole floats become integers, others text."""
         self._refuse_rows(column.is_null(), first_row, name, "is null")
         if not pa.types.is_floating(column.type):
             return column
@@ -227,7 +227,11 @@ class ParquetTable:
             f"is an ID of at least 2^{exact_bit_count}, which {values.dtype} may have rounded; export IDs as "
             "integers or text",
         )
-        return pa.array(values.astype(np.int64)) if (values == np.trunc(values)).all() else column
+        return (
+            pa.array(values.astype(np.int64))
+            if (values == np.trunc(values)).all()
+            else column.cast(pa.string())
+        )
 
     def _refuse_rows(self, is_invalid: Any, first_row: int, name: str, cause: str) -> None:
         if (row := pc.index(is_invalid, True).as_py()) >= 0:

@@ -86,6 +86,8 @@ void add_syntax_flags(CLI::App& command, TableOptions& options) {
            command.add_flag("--text-ids", options.has_text_ids,
                             "Accept any text as a node ID, and never compare IDs as numbers"),
            command.add_flag("--text-labels", options.has_text_labels, "Make every distinct label a class"),
+           command.add_flag("--allow-similar-categories", options.allows_similar_categories,
+                            "Accept categories that differ only in letter case or Unicode form"),
            command.add_flag_callback(
                "--no-comments", [&options] { options.has_comments = false; },
                "Read lines that start with # or % as data"),

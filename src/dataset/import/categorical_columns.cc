@@ -120,6 +120,18 @@ std::vector<NewValues> find_new_values(const Table& table, const ColumnVocabular
   return totals;
 }
 
+void check_spellings(const Table& table, size_t column, std::span<const std::string> categories) {
+  std::map<std::string, std::string_view> first_spellings;
+  for (const std::string& category : categories) {
+    if (const auto [entry, is_new] = first_spellings.emplace(fold_spelling(category), category); !is_new) {
+      table.refuse_table(
+          ": the categories {} and {} of column {} differ only in letter case, Unicode form or a final "
+          "period; correct one, or pass --allow-similar-categories",
+          quote_text(entry->second), quote_text(category), table.describe_column(column));
+    }
+  }
+}
+
 }  // namespace
 
 ColumnVocabularies select_categorical_columns(const Table& table, const TableOptions& options,
@@ -181,6 +193,9 @@ void read_vocabularies(const Table& table, std::span<const size_t> feature_colum
         fmt::format("{}: column {}", table.get_path().native(), table.describe_column(column));
     if (vocabulary.categories.empty()) {
       vocabulary.categories.assign(categories.begin(), categories.end());
+      if (!context.allows_similar_categories) {
+        check_spellings(table, column, vocabulary.categories);
+      }
     } else if (count > 0) {
       context.findings.notes.push_back(fmt::format(
           "warning: {} has {} values outside its vocabulary, such as {}; all of their features are 0",

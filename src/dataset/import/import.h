@@ -72,6 +72,7 @@ struct TableOptions {
   bool has_comments = true;
   bool has_text_ids = false;
   bool has_text_labels = false;
+  bool allows_similar_categories = false;
   bool skips_unknown_edges = false;
   bool skips_part_checks = false;
 
@@ -147,6 +148,7 @@ struct ImportContext {
   bool is_direction_stated = false;
   // As in ImportOptions.
   bool ignores_labels = false;
+  bool allows_similar_categories = false;
   bool is_link_prediction = false;
   bool refuses_missing_features = false;
   bool replaces_missing_features = false;

@@ -127,12 +127,13 @@ const NodeTable* find_flag_table(const NodeTables& tables, std::string_view role
 
 void select_split_columns(NodeTable& nodes, const TableOptions& options) {
   const Table& table = nodes.table;
-  const std::vector<size_t> feature_columns = match_columns(table, options.feature_columns);
+  std::vector<size_t> feature_columns = match_columns(table, options.feature_columns);
+  std::ranges::sort(feature_columns);
   for (const size_t column : list_unused_columns(nodes)) {
     for (const SplitColumnRule& rule : kSplitColumnRules) {
       if (has_column_name(table, column, rule.names) ||
           (has_column_name(table, column, rule.names_given_values) &&
-           std::ranges::count(feature_columns, column) == 0 &&
+           !std::ranges::binary_search(feature_columns, column) &&
            std::ranges::all_of(table.get_layout().sample_rows, [&](auto& row) {
              return parse_split(row[column], rule.split).has_value();
            }))) {

@@ -31,6 +31,7 @@ inline ImportContext make_import_context(const PrepareOptions& options,
           .uses_legacy_values = options.uses_legacy_values,
           .is_direction_stated = options.is_undirected.has_value(),
           .ignores_labels = options.import_options.ignores_labels,
+          .allows_similar_categories = options.import_options.tables.allows_similar_categories,
           .is_link_prediction = options.import_options.is_link_prediction};
 }
 

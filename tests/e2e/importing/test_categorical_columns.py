@@ -49,6 +49,13 @@ def test_spellings_of_one_value_are_one_category(graph):
     np.testing.assert_array_equal(stored.features[:8, 2:], encode_values([1, 1, 4, 4, -1, 0, 2, 3], range(5)))
 
 
+def test_similar_categories_need_a_flag(graph):
+    write_tables(graph, zone=["Urban", *ZONES[1:]])
+    assert '"Urban" and "urban"' in read_refusal(graph, "--categorical-columns=zone")
+    stored = import_graph(graph, "--categorical-columns=zone", "--allow-similar-categories")
+    assert get_vocabularies(stored)["nodes"][0]["categories"] == ["Urban", "none", "rural", "urban"]
+
+
 @pytest.mark.parametrize(
     ("selector", "feature_counts"), [("road", (5, 2)), ("nodes:road", (5, 0)), ("edges:3", (2, 2))]
 )
