@@ -67,16 +67,25 @@ void import_sparse_features(const NodeTable& table, const NodeSet& nodes, Import
 
 void import_dense_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {
   FeatureColumns columns(table.table, table.feature_columns, context, table.vocabularies);
-  NodeRowWriter writer(context.output_directory / "features.npy", nodes.dictionary.get_node_count(),
-                       columns.get_width(), context);
   const auto parse_row = [&](const Row& row, std::vector<float>& values) { columns.parse_row(row, values); };
-  read_node_rows<float>(table, nodes, /*allows_duplicates=*/false, context, parse_row,
-                        [&](std::span<const NodeRow> rows, std::span<const float> packed_values) {
-                          for (const NodeRow& row : rows) {
-                            writer.add_row(row.node, columns.unpack_row(packed_values));
-                          }
-                        });
-  writer.finish_file();
+  const auto write_rows = [&](auto writer) {
+    read_node_rows<float>(table, nodes, /*allows_duplicates=*/false, context, parse_row,
+                          [&](std::span<const NodeRow> rows, std::span<const float> packed_values) {
+                            for (const NodeRow& row : rows) {
+                              writer.add_row(row.node, columns.unpack_row(packed_values));
+                            }
+                          });
+    writer.finish_file();
+  };
+  const std::filesystem::path path = context.output_directory / "features.npy";
+  const uint64_t node_count = nodes.dictionary.get_node_count();
+  // A feature file has no labels, so its own sort can take the rows in any order.
+  if (node_count * columns.get_width() * sizeof(float) >= context.min_feature_file_bytes) {
+    context.findings.feature_nodes_file = context.output_directory / "feature_nodes.npy";
+    write_rows(UnsortedRowWriter(path, context.findings.feature_nodes_file, node_count, columns.get_width()));
+  } else {
+    write_rows(NodeRowWriter(path, node_count, columns.get_width(), context));
+  }
   context.findings.feature_names = columns.get_names();
   context.findings.missing_feature_policy = "mean";
 }

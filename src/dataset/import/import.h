@@ -119,6 +119,8 @@ struct ImportFindings {
   std::optional<int64_t> matrix_first_id;
   // ImportContext::assignment_file in the order of the nodes; empty if it already is.
   std::filesystem::path reordered_assignment_file;
+  // A .npy file with the node of each row of features.npy; empty if row i is node i.
+  std::filesystem::path feature_nodes_file;
   // ImportOptions::missing_features, or its default for this input.
   std::string missing_feature_policy = "refuse";
   std::string missing_edge_feature_policy = "refuse";
@@ -152,6 +154,8 @@ struct ImportContext {
   bool is_link_prediction = false;
   bool refuses_missing_features = false;
   bool replaces_missing_features = false;
+  // As in PrepareOptions. A table's features of at least this size keep the order of its rows.
+  uint64_t min_feature_file_bytes = UINT64_MAX;
   // May throw once the nodes are known, so that a graph with too many is not imported first. May be empty.
   std::function<void(uint64_t node_count)> check_node_count;
   // The memory of the finished dictionary of node IDs.

@@ -46,22 +46,46 @@ Workspace create_workspace(const std::filesystem::path& path, uint64_t node_coun
 
 }  // namespace
 
+RowAppender::RowAppender(const std::filesystem::path& path, uint64_t node_count, uint64_t column_count)
+    : file_(create_matrix_file(path, node_count, column_count)) {}
+
+void RowAppender::append_row(std::span<const float> values) {
+  constexpr size_t kValuesPerWrite = size_t{1} << 18;
+  values_.insert(values_.end(), values.begin(), values.end());
+  if (values_.size() >= kValuesPerWrite) {
+    flush_rows();
+  }
+}
+
+uint64_t RowAppender::flush_rows() {
+  file_.write_at(offset_, view_bytes(values_));
+  offset_ += view_bytes(values_).size();
+  values_.clear();
+  return offset_;
+}
+
+UnsortedRowWriter::UnsortedRowWriter(const std::filesystem::path& path, std::filesystem::path nodes_path,
+                                     uint64_t node_count, uint64_t column_count)
+    : rows_(path, node_count, column_count), nodes_path_(std::move(nodes_path)) {
+  nodes_.reserve(node_count);
+}
+
+void UnsortedRowWriter::add_row(InputNodeId node, std::span<const float> values) {
+  nodes_.push_back(node);
+  rows_.append_row(values);
+}
+
+void UnsortedRowWriter::finish_file() {
+  rows_.flush_rows();
+  write_npy_file(nodes_path_, nodes_);
+}
+
 NodeRowWriter::NodeRowWriter(const std::filesystem::path& path, uint64_t node_count, uint64_t column_count,
                              const ImportContext& context)
-    : file_(create_matrix_file(path, node_count, column_count)),
+    : ordered_rows_(path, node_count, column_count),
       node_count_(node_count),
       column_count_(column_count),
       workspace_(create_workspace(path, node_count, context)) {}
-
-uint64_t NodeRowWriter::get_offset(uint64_t node) const {
-  return kNpyHeaderBytes + node * column_count_ * sizeof(float);
-}
-
-void NodeRowWriter::flush_ordered_rows() {
-  const ByteView bytes = view_bytes(ordered_values_);
-  file_.write_at(get_offset(ordered_row_count_) - bytes.size(), bytes);
-  ordered_values_.clear();
-}
 
 void NodeRowWriter::create_spool() {
   const uint64_t rows_per_block = kSpoolBlockSize / (column_count_ + 1) + 1;
@@ -74,13 +98,9 @@ void NodeRowWriter::create_spool() {
 }
 
 void NodeRowWriter::add_row(InputNodeId node, std::span<const float> values) {
-  constexpr size_t kValuesPerWrite = size_t{1} << 18;
   if (!spool_ && node == ordered_row_count_) {
     ++ordered_row_count_;
-    ordered_values_.insert(ordered_values_.end(), values.begin(), values.end());
-    if (ordered_values_.size() >= kValuesPerWrite) {
-      flush_ordered_rows();
-    }
+    ordered_rows_.append_row(values);
     return;
   }
   if (!spool_) {
@@ -91,7 +111,7 @@ void NodeRowWriter::add_row(InputNodeId node, std::span<const float> values) {
 }
 
 void NodeRowWriter::finish_file() {
-  flush_ordered_rows();
+  const uint64_t offset = ordered_rows_.flush_rows();
   if (ordered_row_count_ == node_count_) {
     return;
   }
@@ -109,7 +129,7 @@ void NodeRowWriter::finish_file() {
       }
     }
   };
-  spool_->write_blocks(file_, encode_block, get_offset(ordered_row_count_));
+  spool_->write_blocks(ordered_rows_.get_file(), encode_block, offset);
 }
 
 // A node's dense row counts as records, so that the spool's memory estimate covers the encoding.

@@ -11,8 +11,41 @@
 #include "common/ids.h"
 #include "dataset/external/record_spool.h"
 #include "dataset/import/import.h"
+#include "dataset/npy.h"
 
 namespace halograph {
+
+// Appends rows through a buffer.
+class RowAppender {
+ public:
+  // Throws kResourceExhausted if the disk cannot hold the matrix.
+  RowAppender(const std::filesystem::path& path, uint64_t node_count, uint64_t column_count);
+
+  const File& get_file() const { return file_; }
+  void append_row(std::span<const float> values);
+  // Returns the file offset of the next row.
+  uint64_t flush_rows();
+
+ private:
+  File file_;
+  uint64_t offset_ = kNpyHeaderBytes;
+  std::vector<float> values_;
+};
+
+// Keeps the rows in their order, and writes the node of each to `nodes_path`. Every node needs one row.
+class UnsortedRowWriter {
+ public:
+  UnsortedRowWriter(const std::filesystem::path& path, std::filesystem::path nodes_path, uint64_t node_count,
+                    uint64_t column_count);
+
+  void add_row(InputNodeId node, std::span<const float> values);
+  void finish_file();
+
+ private:
+  RowAppender rows_;
+  std::filesystem::path nodes_path_;
+  LargeVector<InputNodeId> nodes_;
+};
 
 class NodeRowWriter {
  public:
@@ -27,17 +60,14 @@ class NodeRowWriter {
   void finish_file();
 
  private:
-  uint64_t get_offset(uint64_t node) const;
-  void flush_ordered_rows();
   void create_spool();
 
-  File file_;
+  RowAppender ordered_rows_;
   uint64_t node_count_;
   uint64_t column_count_;
   Workspace workspace_;
   // The first rows bypass the sort while they are those of the nodes 0, 1, 2 and so on.
   uint64_t ordered_row_count_ = 0;
-  std::vector<float> ordered_values_;
   // Its node 0 is the node ordered_row_count_.
   std::optional<RecordSpool> spool_;
 };

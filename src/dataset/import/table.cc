@@ -364,18 +364,19 @@ void Table::read_slots(const SlotCallbacks& callbacks, const std::optional<std::
     read_column_file(used_columns, context, callbacks);
     return;
   }
-  NameOrders name_orders;
+  TextReadState state;
   for (size_t part = 0; part < parts_.size(); ++part) {
-    read_blocks(part, context, name_orders, callbacks);
+    read_blocks(part, context, state, callbacks);
   }
 }
 
-void Table::read_blocks(size_t part, ImportContext& context, NameOrders& name_orders,
+void Table::read_blocks(size_t part, ImportContext& context, TextReadState& state,
                         const SlotCallbacks& callbacks) const {
   const size_t block_count = count_blocks_per_round(context);
   TextFile file(parts_[part].path, layout_.delimiter == kWhitespaceDelimiter);
-  std::vector<std::string> blocks(block_count);
-  std::vector<std::string> next_blocks(block_count);
+  auto& [name_orders, blocks, next_blocks] = state;
+  blocks.resize(block_count);
+  next_blocks.resize(block_count);
   const auto read_next_blocks = [&] {
     // Long lines make long blocks, so the bytes of a round are bounded too.
     size_t byte_count = 0;

@@ -167,6 +167,13 @@ class Table {
   using NameOrders = std::map<std::vector<std::string>, std::pair<std::vector<std::string>, uint64_t>>;
   using RowCallback = std::function<void(const Row&, size_t slot)>;
 
+  // What the parts of one read share.
+  struct TextReadState {
+    NameOrders name_orders;
+    std::vector<std::string> blocks;
+    std::vector<std::string> next_blocks;
+  };
+
   struct SlotCallbacks {
     RowCallback parse_row;
     std::function<void(size_t slot)> finish_slot;
@@ -185,7 +192,7 @@ class Table {
                   ImportContext& context) const;
   void read_column_file(std::optional<std::vector<size_t>> used_columns, ImportContext& context,
                         const SlotCallbacks& callbacks) const;
-  void read_blocks(size_t part, ImportContext& context, NameOrders& name_orders,
+  void read_blocks(size_t part, ImportContext& context, TextReadState& state,
                    const SlotCallbacks& callbacks) const;
   void parse_block(const std::string& block, uint64_t line_offset, size_t slot, const RowCallback& parse_row,
                    std::vector<Comment>& comments) const;

@@ -5,18 +5,25 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numeric>
+
+#include "dataset/input/node_sets.h"
 
 namespace halograph {
 
 FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
                            const std::string& missing_value_policy, const FeatureKind& kind,
-                           const RecordedImputation& recorded)
+                           const RecordedImputation& recorded, const std::filesystem::path& nodes_path)
     : reader_(directory / kind.file_name), names_(std::move(names)) {
   if (reader_.get_row_count() < kind.min_row_count || reader_.get_row_count() > kind.max_row_count ||
       reader_.get_column_count() < 1 || reader_.get_column_count() > kind.max_column_count) {
     throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected {} to {} rows and 1 to {} columns",
                 reader_.get_path().native(), format_npy_shape(reader_.get_header().shape), kind.min_row_count,
                 kind.max_row_count, kind.max_column_count);
+  }
+  if (!nodes_path.empty()) {
+    row_nodes_.emplace(nodes_path);
+    find_sample_rows();
   }
   const std::map<uint32_t, std::string>& derived_policies = recorded.derived_policies;
   missing_counts_ = std::vector<std::atomic<uint32_t>>(get_column_count());
@@ -156,18 +163,49 @@ void FeatureInput::scan_sample(
   scan_batches(/*is_sample=*/true, visit_rows);
 }
 
-void FeatureInput::scan_batches(bool is_sample,
-                                const std::function<void(uint64_t, std::span<float>)>& visit_rows) const {
+std::vector<int64_t> FeatureInput::read_row_nodes(uint64_t first_row, uint64_t row_count) const {
+  std::vector<int64_t> nodes(row_count);
+  if (row_nodes_) {
+    row_nodes_->read_rows(first_row, std::span(nodes));
+  } else {
+    std::iota(nodes.begin(), nodes.end(), first_row);
+  }
+  return nodes;
+}
+
+std::pair<uint64_t, uint64_t> FeatureInput::compute_batch_layout(bool is_sample) const {
   constexpr uint64_t kValuesPerBatch = 1 << 18;
   constexpr uint64_t kMaxRowsPerBatch = 128;
   constexpr uint64_t kBatchCount = 512;
   const uint64_t batch_size = std::clamp<uint64_t>(kValuesPerBatch / get_column_count(), 1,
                                                    is_sample ? kMaxRowsPerBatch : kValuesPerBatch);
-  const uint64_t stride = std::max(batch_size, is_sample ? get_row_count() / kBatchCount : 0);
+  return {batch_size, std::max(batch_size, is_sample ? get_row_count() / kBatchCount : 0)};
+}
+
+void FeatureInput::find_sample_rows() {
+  const auto [batch_size, stride] = compute_batch_layout(/*is_sample=*/true);
+  sample_rows_.resize((get_row_count() / stride + 1) * batch_size);
+  scan_integers(*row_nodes_, [&](uint64_t row, uint64_t node) {
+    if (node % stride < batch_size) {
+      sample_rows_[node / stride * batch_size + node % stride] = row;
+    }
+  });
+}
+
+void FeatureInput::scan_batches(bool is_sample,
+                                const std::function<void(uint64_t, std::span<float>)>& visit_rows) const {
+  const auto [batch_size, stride] = compute_batch_layout(is_sample);
   std::vector<float> values;
   for (uint64_t first_row = 0; first_row < get_row_count(); first_row += stride) {
     values.resize(std::min(batch_size, get_row_count() - first_row) * get_column_count());
-    reader_.read_rows(first_row, std::span(values));
+    if (is_sample && row_nodes_) {
+      for (size_t index = 0; index < values.size() / get_column_count(); ++index) {
+        reader_.read_rows(sample_rows_[first_row / stride * batch_size + index],
+                          std::span(values).subspan(index * get_column_count(), get_column_count()));
+      }
+    } else {
+      reader_.read_rows(first_row, std::span(values));
+    }
     std::ranges::replace_if(
         values, [](float value) { return std::isinf(value); }, std::numeric_limits<float>::quiet_NaN());
     visit_rows(first_row, values);

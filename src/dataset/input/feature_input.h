@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -40,10 +41,10 @@ struct RecordedImputation {
 class FeatureInput {
  public:
   // Opens kind.file_name. `names` is empty or has one name per column. `missing_value_policy` says what
-  // replaces NaN: "mean", "zero" or "refuse".
+  // replaces NaN: "mean", "zero" or "refuse". `nodes_path` is an ImportFindings::feature_nodes_file.
   FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
                const std::string& missing_value_policy, const FeatureKind& kind = kNodeFeatures,
-               const RecordedImputation& recorded = {});
+               const RecordedImputation& recorded = {}, const std::filesystem::path& nodes_path = {});
 
   uint64_t get_row_count() const { return reader_.get_row_count(); }
   uint32_t get_column_count() const { return reader_.get_column_count(); }
@@ -52,8 +53,12 @@ class FeatureInput {
   // Returns finite values, or throws kInvalidArgument. Thread-safe.
   std::vector<float> read_rows(uint64_t first_row, uint64_t row_count) const;
 
+  // The node of each of those rows. Thread-safe.
+  std::vector<int64_t> read_row_nodes(uint64_t first_row, uint64_t row_count) const;
+  bool are_rows_nodes() const { return !row_nodes_; }
+
   // Calls visit_rows(first_row, values) for all rows of a small matrix, or for evenly spaced batches of a
-  // large one. A value that is not finite is NaN.
+  // large one, in the order of the nodes. A value that is not finite is NaN.
   void scan_sample(const std::function<void(uint64_t, std::span<const float>)>& visit_rows) const;
 
   std::vector<ColumnScaling> compute_scalings() const;
@@ -71,12 +76,18 @@ class FeatureInput {
   bool has_corrected_means() const;
 
  private:
+  // The row count of a batch, and the distance between the first rows of two batches.
+  std::pair<uint64_t, uint64_t> compute_batch_layout(bool is_sample) const;
+  void find_sample_rows();
   void scan_batches(bool is_sample, const std::function<void(uint64_t, std::span<float>)>& visit_rows) const;
   // Visits the values that the statistics cover. All others are NaN.
   void scan_statistics_rows(const VisitRows& visit_rows) const;
   std::vector<ColumnMoments> compute_moments(bool samples_all_columns) const;
 
   NpyReader reader_;
+  std::optional<NpyReader> row_nodes_;
+  // With row_nodes_, the row of each sampled node.
+  std::vector<uint32_t> sample_rows_;
   std::vector<std::string> names_;
   // Whether a column's replacement is its mean.
   std::vector<bool> uses_mean_;

@@ -241,7 +241,8 @@ class Derivation {
     }
     std::ranges::copy(findings_.vocabularies.nodes, std::back_inserter(info.vocabularies.nodes));
     const uint32_t first_column = info.feature_count;
-    const FeatureInput features(import_directory_, findings_.feature_names, findings_.missing_feature_policy);
+    const FeatureInput features(import_directory_, findings_.feature_names, findings_.missing_feature_policy,
+                                kNodeFeatures, /*recorded=*/{}, findings_.feature_nodes_file);
     append_feature_columns(features, info, findings_.notes);
     workspace_.get_progress().begin_phase("writing features", 0.9, 2 * info.node_count);
     writer.add_feature_file(features, manifest_);

@@ -32,7 +32,8 @@ inline ImportContext make_import_context(const PrepareOptions& options,
           .is_direction_stated = options.is_undirected.has_value(),
           .ignores_labels = options.import_options.ignores_labels,
           .allows_similar_categories = options.import_options.tables.allows_similar_categories,
-          .is_link_prediction = options.import_options.is_link_prediction};
+          .is_link_prediction = options.import_options.is_link_prediction,
+          .min_feature_file_bytes = options.min_feature_file_bytes};
 }
 
 inline ImportFindings finish_import(const PrepareOptions& options, ImportContext& context) {

@@ -40,7 +40,8 @@ NodeInput::NodeInput(const std::filesystem::path& directory, const PrepareOption
                      ImportFindings& findings)
     : features(directory, findings.feature_names, findings.missing_feature_policy, kNodeFeatures,
                {options.uses_legacy_values, options.derived_missing_features, options.feature_replacements,
-                options.requires_recorded_means}),
+                options.requires_recorded_means},
+               findings.feature_nodes_file),
       targets(read_node_targets(directory, features.get_row_count(), options, findings)) {
   if (targets.labels.has_labels()) {
     check_no_label_copy(features, targets.labels, findings);

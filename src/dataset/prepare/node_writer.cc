@@ -42,6 +42,8 @@ void NodeWriter::write_node_file(const TargetInput& targets, const FeatureInput*
   const LabelInput& labels = targets.labels;
   const uint64_t target_word_count =
       get_target_word_count({.task = labels.get_task(), .output_count = labels.get_output_count()});
+  check_invariant(features == nullptr || features->are_rows_nodes(),
+                  "the features of nodes.bin are in the order of the labels");
   const uint64_t feature_count = features != nullptr ? features->get_column_count() : 0;
   const auto add_records = [&](uint64_t first_row, uint64_t row_count, const AddRecord& add_record) {
     const std::vector<float> values =
@@ -69,8 +71,9 @@ void NodeWriter::add_feature_file(const FeatureInput& features, DatasetManifest&
   const uint32_t feature_count = features.get_column_count();
   const auto add_records = [&](uint64_t first_row, uint64_t row_count, const AddRecord& add_record) {
     const std::vector<float> values = features.read_rows(first_row, row_count);
+    const std::vector<int64_t> nodes = features.read_row_nodes(first_row, row_count);
     for (uint64_t row = 0; row < row_count; ++row) {
-      std::memcpy(add_record(first_row + row), &values[row * feature_count], feature_count * sizeof(float));
+      std::memcpy(add_record(nodes[row]), &values[row * feature_count], feature_count * sizeof(float));
     }
   };
   const size_t index = manifest.feature_files.size();
