@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <utility>
 
 namespace halograph {
 namespace {
@@ -17,15 +18,20 @@ struct CutEdge {
   EdgeIndex entry = 0;
 };
 
-// The edges from one neighbor. Those of slot i end at slot_ends[i].
+// The edges from one neighbor. They share a slot by source or by destination, whichever needs fewer.
 struct NeighborSlots {
-  std::vector<CutEdge> edges;
-  std::vector<size_t> slot_ends;
-  bool has_means = false;
+  bool has_means() const { return destination_count < source_count; }
+
+  size_t edge_count = 0;
+  size_t source_count = 0;
+  size_t destination_count = 0;
+  uint32_t last_destination = UINT32_MAX;
+  LargeVector<CutEdge> edges;  // by slot
 };
 
-// By neighbor, in ascending order of destination.
-std::vector<NeighborSlots> list_cut_edges(const ModelContext& context, const CsrMatrix& edges) {
+// Calls visit_edge(neighbor, CutEdge) in ascending order of destination.
+template <typename Visitor>
+void visit_cut_edges(const ModelContext& context, const CsrMatrix& edges, const Visitor& visit_edge) {
   const std::span<const NeighborRows> neighbors = context.setup->neighbors;
   std::vector<std::pair<uint32_t, uint32_t>> neighbors_and_sources(context.halo_count);
   for (uint32_t neighbor = 0; neighbor < neighbors.size(); ++neighbor) {
@@ -33,39 +39,42 @@ std::vector<NeighborSlots> list_cut_edges(const ModelContext& context, const Csr
       neighbors_and_sources[neighbors[neighbor].halo_rows[source] - context.owned_count] = {neighbor, source};
     }
   }
-  std::vector<NeighborSlots> slots(neighbors.size());
   for (uint32_t destination = 0; destination < edges.get_row_count(); ++destination) {
     for (EdgeIndex entry = edges.offsets[destination]; entry < edges.offsets[destination + 1]; ++entry) {
       if (edges.columns[entry] >= context.owned_count) {
         const auto [neighbor, source] = neighbors_and_sources[edges.columns[entry] - context.owned_count];
-        slots[neighbor].edges.push_back({destination, source, entry});
+        visit_edge(neighbor, CutEdge{destination, source, entry});
       }
     }
   }
+}
+
+// By neighbor, without the edges, which would take several times the memory of `edges` on a high cut.
+std::vector<NeighborSlots> count_slots(const ModelContext& context, const CsrMatrix& edges) {
+  std::vector<NeighborSlots> slots(context.setup->neighbors.size());
+  std::vector<uint8_t> is_read(context.halo_count);
+  visit_cut_edges(context, edges, [&](uint32_t neighbor, const CutEdge& edge) {
+    NeighborSlots& counts = slots[neighbor];
+    ++counts.edge_count;
+    counts.source_count +=
+        std::exchange(is_read[edges.columns[edge.entry] - context.owned_count], 1) == 0 ? 1 : 0;
+    counts.destination_count +=
+        std::exchange(counts.last_destination, edge.destination) != edge.destination ? 1 : 0;
+  });
   return slots;
 }
 
-// The end of each run of edges with an equal `key`.
-std::vector<size_t> find_run_ends(std::span<const CutEdge> edges, uint32_t CutEdge::* key) {
-  std::vector<size_t> ends;
-  for (size_t end = 1; end <= edges.size(); ++end) {
-    if (end == edges.size() || edges[end].*key != edges[end - 1].*key) {
-      ends.push_back(end);
+void list_cut_edges(const ModelContext& context, const CsrMatrix& edges, std::span<NeighborSlots> slots) {
+  for (NeighborSlots& neighbor_slots : slots) {
+    neighbor_slots.edges.reserve(neighbor_slots.edge_count);
+  }
+  visit_cut_edges(context, edges,
+                  [&](uint32_t neighbor, const CutEdge& edge) { slots[neighbor].edges.push_back(edge); });
+  context.scheduler.get_pool().run_tasks(slots.size(), [&](size_t neighbor, int /*thread_index*/) {
+    if (!slots[neighbor].has_means()) {
+      std::ranges::sort(slots[neighbor].edges, {}, &CutEdge::source);
     }
-  }
-  return ends;
-}
-
-void choose_smaller_side(NeighborSlots& slots) {
-  std::vector<CutEdge> edges_by_source = slots.edges;
-  std::ranges::sort(edges_by_source, {}, &CutEdge::source);
-  std::vector<size_t> source_ends = find_run_ends(edges_by_source, &CutEdge::source);
-  slots.slot_ends = find_run_ends(slots.edges, &CutEdge::destination);
-  slots.has_means = slots.slot_ends.size() < source_ends.size();
-  if (!slots.has_means) {
-    slots.edges = std::move(edges_by_source);
-    slots.slot_ends = std::move(source_ends);
-  }
+  });
 }
 
 // A request is one list of terms per slot.
@@ -100,11 +109,14 @@ std::vector<RequestedTerm> list_mean_terms(std::span<CutEdge> slot_edges, LargeV
 // Points the edges of each slot at the halo row `next_row`, which it increments, and returns the request.
 Bytes request_slots(NeighborSlots slots, CsrMatrix& edges, LocalRowId& next_row) {
   Bytes request;
-  size_t begin = 0;
-  for (const size_t end : slots.slot_ends) {
-    const std::span slot_edges = std::span(slots.edges).subspan(begin, end - begin);
-    ByteWriter(request).write_sized(slots.has_means ? list_mean_terms(slot_edges, edges.weights)
-                                                    : std::vector{RequestedTerm{slot_edges.front().source}});
+  const auto key = slots.has_means() ? &CutEdge::destination : &CutEdge::source;
+  for (auto begin = slots.edges.begin(); begin != slots.edges.end();) {
+    const auto end =
+        std::find_if(begin, slots.edges.end(), [&](const CutEdge& edge) { return edge.*key != *begin.*key; });
+    const std::span slot_edges(begin, end);
+    ByteWriter(request).write_sized(slots.has_means()
+                                        ? list_mean_terms(slot_edges, edges.weights)
+                                        : std::vector{RequestedTerm{slot_edges.front().source}});
     for (const CutEdge& edge : slot_edges) {
       edges.columns[edge.entry] = next_row;
     }
@@ -131,19 +143,19 @@ bool should_condense_edges(double slot_count, double halo_count) {
 
 std::optional<CondensedEdges> condense_edges(const ModelContext& context, const CsrMatrix& edges) {
   const TrainingSetup& setup = *context.setup;
-  std::vector<NeighborSlots> slots = list_cut_edges(context, edges);
-  context.scheduler.get_pool().run_tasks(
-      slots.size(), [&](size_t neighbor, int /*thread_index*/) { choose_smaller_side(slots[neighbor]); });
+  std::vector<NeighborSlots> slots = count_slots(context, edges);
   std::array<double, 2> counts = {0, static_cast<double>(context.halo_count)};
   auto& [slot_count, halo_count] = counts;
   for (const NeighborSlots& neighbor_slots : slots) {
-    slot_count += static_cast<double>(neighbor_slots.slot_ends.size());
+    slot_count +=
+        static_cast<double>(std::min(neighbor_slots.source_count, neighbor_slots.destination_count));
   }
   setup.exchange.sum_over_partitions(counts);
   if (!should_condense_edges(slot_count, halo_count)) {
     return std::nullopt;
   }
 
+  list_cut_edges(context, edges, slots);
   CondensedEdges condensed = {edges};
   std::vector<Bytes> requests;
   std::vector<LocalRowId> first_rows = {context.owned_count};
@@ -155,7 +167,7 @@ std::optional<CondensedEdges> condense_edges(const ModelContext& context, const 
   requests = setup.exchange.exchange_payloads(std::move(requests));
   RowPlanBuilder builder(context.grid, context.partial_means);
   for (size_t neighbor = 0; neighbor < requests.size(); ++neighbor) {
-    accept_request(requests[neighbor], setup.neighbors[neighbor], builder);
+    accept_request(std::exchange(requests[neighbor], {}), setup.neighbors[neighbor], builder);
     for (LocalRowId row = first_rows[neighbor]; row < first_rows[neighbor + 1]; ++row) {
       builder.add_received_slot(row);
     }

@@ -178,7 +178,8 @@ double estimate_int16_bytes(const JobShape& job) {
   const double outlier_bytes = job.is_upper_bound ? kMaxOutlierShare * sizeof(Outlier) * job.rows : 0;
   const double sample_rows =
       std::min<double>(job.rows, static_cast<double>(get_max_sample_row_count(static_cast<size_t>(columns))));
-  return 4 * job.rows * job.points + columns * (outlier_bytes + 4 * sample_rows + 10 * job.hidden);
+  return 4 * job.rows * make_training_schedule(job.spec).activation_buffer_count +
+         columns * (outlier_bytes + 4 * sample_rows + 10 * job.hidden);
 }
 
 double estimate_training_layer_bytes(const JobShape& job, PassKind step_kind) {
@@ -253,7 +254,7 @@ double estimate_exchange_bytes(const JobShape& job, PassKind step_kind) {
   // Each row has a reference at its sender and a cache at its receiver, and so has its gradient.
   const double cache_bytes = 2 * job.exchanged_points * (job.received.all + job.sent.all) *
                              static_cast<double>(job.stale_format.get_stored_bytes());
-  const double mask_bytes = job.exchanged_points * job.owned_rows * job.hidden / 8;
+  const double mask_bytes = job.exchanged_points * std::min(job.owned_rows, job.sent.all) * job.hidden / 8;
   // A start-up pass encodes every row, with at least 8 bits per value.
   const double row_bytes = std::max(static_cast<double>(job.stale_format.get_wire_bytes()), job.hidden);
   const double max_channel_bytes = row_bytes * get_max_slot_count(job);
@@ -282,13 +283,29 @@ double estimate_final_pass_bytes(const JobShape& job) {
   return estimate_inference_layer_bytes(job) + frame_bytes + output_bytes;
 }
 
-// Set-up holds a second copy of the features, and later one more list of the edges.
+// Of one round that carries the halo's features or their aggregate.
+double estimate_setup_frame_bytes(const JobShape& job) {
+  return count_frame_copies(job) *
+         std::min<double>(4 * get_max_slot_count(job) * job.features, kMaxStaticRoundBytes);
+}
+
+// Set-up holds a second copy of the features, then one more list of the edges, and then fetches the
+// aggregate.
 double estimate_setup_bytes(const JobShape& job) {
-  const double edge_bytes =
-      job.spec.config.steps == 0
-          ? get_edge_list_bytes(job)
-          : estimate_edge_bytes(job) + (may_condense_edges(job) ? kSetupBytesPerCutEdge * job.cut_edges : 0);
-  return get_edge_list_bytes(job) + std::max(4 * job.rows * job.features, edge_bytes);
+  const double list_bytes = get_edge_list_bytes(job);
+  const double feature_bytes = 4 * job.rows * job.features;
+  if (job.spec.config.steps == 0) {
+    return estimate_setup_frame_bytes(job) + list_bytes + std::max(feature_bytes, list_bytes);
+  }
+  const double condensed_share = !may_condense_edges(job)                    ? 0
+                                 : job.condenses_edges || job.is_upper_bound ? 1
+                                 : job.condenses_loss_edges                  ? job.training_share
+                                                                             : 0;
+  const double temporary_bytes =
+      std::max(list_bytes + kSetupBytesPerCutEdge * condensed_share * job.cut_edges,
+               job.computes_halo_outputs ? feature_bytes : 0);
+  return estimate_setup_frame_bytes(job) +
+         std::max(list_bytes + feature_bytes, estimate_edge_bytes(job) + temporary_bytes);
 }
 
 // What a worker holds from set-up to the end.
@@ -306,15 +323,10 @@ double estimate_permanent_bytes(const JobShape& job) {
   const double setup_log_bytes = std::min<double>(
       job.sent.all * (4.0 * spec.feature_count + (job.computes_halo_outputs ? 4 * job.features : 0)),
       kMaxSetupLogBytes);
-  // The heap retains the frames that carried the halo's features.
-  const double feature_frame_bytes =
-      count_frame_copies(job) *
-      std::min<double>(4 * get_max_slot_count(job) * job.features, kMaxStaticRoundBytes);
   const double weight_bytes = kBytesPerWeight * job.weights + kBytesPerPaddingWeight *
                                                                   count_input_columns(job) *
                                                                   (job.hidden - job.hidden_width);
-  return kProcessBytes + feature_frame_bytes + weight_bytes + input_bytes + index_bytes + metric_bytes +
-         setup_log_bytes +
+  return kProcessBytes + weight_bytes + input_bytes + index_bytes + metric_bytes + setup_log_bytes +
          static_cast<double>(estimate_scheduler_bytes(spec, static_cast<LocalRowId>(job.owned_rows)));
 }
 
@@ -327,7 +339,8 @@ double estimate_program_bytes(const JobShape& job) {
   const double output_bytes = 4 * job.owned_rows * job.outputs + 2 * job.get_result_bytes();
   const double feature_bytes = 4 * job.rows * job.features;
   return cost.fixed_bytes + cost.bytes_per_edge * job.edges +
-         std::max(feature_bytes + 3 * (get_edge_list_bytes(job) - get_edge_feature_bytes(job)),
+         std::max(estimate_setup_frame_bytes(job) + feature_bytes +
+                      3 * (get_edge_list_bytes(job) - get_edge_feature_bytes(job)),
                   cost.bytes_per_row * job.rows + estimate_exchange_bytes(job, get_last_step_kind(job)) +
                       output_bytes - feature_bytes - get_edge_feature_bytes(job));
 }

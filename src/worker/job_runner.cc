@@ -159,6 +159,7 @@ void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
     trace_writer_.open_trace(assignment);
   }
   restore_trainer(run, mesh, config);
+  environment_.release_freed_pages();  // Steps would not reuse most of what the set-up has freed.
   checkpoint_writer_.start_generation(make_destination(assignment, config));
   StepLoop({environment_.runtime, run, *graph_->trainer, mesh, checkpoint_writer_,
             graph_->pool->get_thread_count(), config.checkpoint_interval, options_.checkpoint_period,

@@ -53,6 +53,8 @@ struct WorkerEnvironment {
   std::function<uint64_t()> get_peak_memory_bytes = [] { return uint64_t{0}; };
   // Returns freed memory to the system. Called between jobs.
   std::function<void()> release_memory = [] {};
+  // The same without resetting the peak.
+  std::function<void()> release_freed_pages = [] {};
   // Sets core_count and core_set_id to their present values.
   std::function<void(proto::WorkerInfo&)> describe_cores = [](proto::WorkerInfo& /*info*/) {};
   // The totals of the calling thread.

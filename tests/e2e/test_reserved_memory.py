@@ -273,3 +273,25 @@ def test_job_after_larger_jobs_stays_within_its_reservation(start_cluster, tmp_p
         summary = cluster.export_job(job_id, tmp_path / "run", "--overwrite").read_summary()
 
     assert summary["peak_worker_memory_bytes"] <= summary["estimated_worker_memory_bytes"]
+
+
+@pytest.mark.parametrize("model_flags", ["--residual --layer-norm", "--model gatv2"])
+def test_recomputation_saves_memory_as_planned_and_changes_no_weight(tmp_path, model_flags):
+    np.savez(
+        tmp_path / "graph.npz", **make_random_arrays(np.arange(40_000) % 4, 2, 16, 500, training_share=0.5)
+    )
+    run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
+    flags = f"--workers 2 --threads 1 --layers 16 --steps 2 --guard off {model_flags}".split()
+    summaries = {}
+
+    for value in ("auto", "on"):
+        job = (tmp_path / "dataset", *flags, "--recompute-activations", value)
+        plan = json.loads(run_halograph("plan", *job, "--loopback", "--skip-timing", "--json").stdout)
+        run_halograph("train", *job, "--output", tmp_path / value)
+        summary = summaries[value] = RunDirectory(tmp_path / value).read_summary()
+        assert summary["recomputes_activations"] == (value == "on")
+        assert summary["peak_worker_memory_bytes"] <= summary["estimated_worker_memory_bytes"]
+        assert plan["memory_bytes"] == pytest.approx(summary["peak_worker_memory_bytes"], rel=0.15)
+
+    assert summaries["on"]["weights_digest"] == summaries["auto"]["weights_digest"]
+    assert summaries["on"]["peak_worker_memory_bytes"] <= 0.6 * summaries["auto"]["peak_worker_memory_bytes"]

@@ -153,6 +153,7 @@ void run_worker(const WorkerArguments& arguments) {
       make_worker_environment(get_system_runtime(), *network, get_system_file_system());
   environment.get_peak_memory_bytes = get_process_peak_memory_bytes;
   environment.release_memory = release_process_memory;
+  environment.release_freed_pages = release_freed_pages;
   environment.describe_cores = describe_cores;
   environment.get_thread_times = read_thread_times;
   WorkerOptions options = make_worker_options(arguments, cluster);
