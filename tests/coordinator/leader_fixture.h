@@ -162,7 +162,7 @@ class LeaderTest : public testing::Test {
     layout.mutable_expected_seconds()->Resize(static_cast<int>(partition_count), 1);
     layout.mutable_relative_speeds()->Resize(static_cast<int>(partition_count), 1);
     layout.set_worker_memory_bytes(worker_memory_bytes);
-    layout.set_thread_count(UINT32_MAX);
+    layout.set_thread_count(1);
     return layout;
   }
 

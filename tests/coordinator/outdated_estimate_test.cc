@@ -54,7 +54,7 @@ TEST_F(OutdatedEstimateTest, BlockedDatasetDelaysOtherJobsForTheGracePeriod) {
 
 TEST_F(LeaderTest, JobIsEstimatedAgainIfItsWorkersGiveItMoreThreads) {
   submit_job(2);
-  get_job().record.mutable_layout()->set_thread_count(1);
+  get_job().record.mutable_layout()->set_thread_count(0);  // The workers have one core each.
   start_workers({"a", "b"});
   EXPECT_EQ(get_job().record.generation(), 0);
   EXPECT_EQ(get_job().record.layout().thread_count(), state_.workers.at("a").info.core_count());

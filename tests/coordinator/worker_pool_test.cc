@@ -42,9 +42,10 @@ TEST_F(WorkerPoolTest, CgroupsTogetherHaveAtMostTheMemoryOfTheirHost) {
 TEST_F(RunningJobTest, JobRecomputesActivationsOnlyWhileAMemberLacksTheirMemory) {
   get_job().record.mutable_layout()->set_worker_memory_bytes(kGibibyte);
   get_job().record.mutable_layout()->set_activation_memory_bytes(2 * kGibibyte);
-  for (const uint64_t limit_bytes : {3 * kGibibyte, 3 * kGibibyte - 1, 3 * kGibibyte}) {
-    heartbeats_.at("b").mutable_worker()->set_memory_limit_bytes(limit_bytes);
-    start_workers({"b"});
+  for (const auto& [name, limit_bytes] :
+       {std::pair{"a", 3 * kGibibyte}, {"b", 3 * kGibibyte - 1}, {"b", 3 * kGibibyte}}) {
+    heartbeats_.at(name).mutable_worker()->set_memory_limit_bytes(limit_bytes);
+    start_workers({name});
     const bool lacks_memory = limit_bytes < 3 * kGibibyte;
     EXPECT_EQ(get_job().record.layout().recomputes_activations(), lacks_memory);
     EXPECT_EQ(get_reserved_memory_bytes(get_job().record.layout()), lacks_memory ? kGibibyte : limit_bytes);
