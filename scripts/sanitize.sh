@@ -45,6 +45,8 @@ check_sanitizers() {
   check_command train "$directory/dataset" --replay "$directory/int16" --output "$directory/replay"
   check_command "${train[@]}" --workers 2 --threads 2 --optimizer whitened \
     --output "$directory/whitened"
+  check_command train "$directory/dataset" --model gatv2 --heads 2 --hidden 16 --layers 2 --dropout 0.1 \
+    --steps 4 --guard off --workers 2 --threads 3 --output "$directory/program"
   # The first evaluation has scores that are not finite.
   expected_status=3 check_command "${train[@]}" --workers 2 --threads 1 --learning-rate 1e30 \
     --evaluation-interval 1 --output "$directory/diverged"

@@ -20,6 +20,7 @@ class GroupScaler {
     for (size_t part = 0; part < kCount; ++part, column += kLaneCount) {
       is_used_[part] = hn::FirstN(kFloats, HWY_MIN(width - HWY_MIN(width, column), kLaneCount));
       first_groups_[part] = HWY_MIN(column / groups.width, groups.count - 1);
+      has_factor_[part] = hn::FirstN(kFloats, HWY_MIN(groups.count - first_groups_[part], kLaneCount));
       const FloatVector offsets = hn::Iota(kFloats, static_cast<float>(column % groups.width));
       const FloatVector lanes = hn::Div(offsets, hn::Set(kFloats, static_cast<float>(groups.width)));
       lanes_[part] =
@@ -28,8 +29,8 @@ class GroupScaler {
   }
 
   HWY_INLINE FloatVector scale_values(const float* values, const float* factors, size_t part) const {
-    const FloatVector scales =
-        hn::TableLookupLanes(hn::LoadU(kFloats, factors + first_groups_[part]), lanes_[part]);
+    const FloatVector scales = hn::TableLookupLanes(
+        hn::MaskedLoad(has_factor_[part], kFloats, factors + first_groups_[part]), lanes_[part]);
     return hn::IfThenElseZero(is_used_[part],
                               hn::Mul(hn::LoadU(kFloats, values + column_ + part * kLaneCount), scales));
   }
@@ -37,6 +38,7 @@ class GroupScaler {
  private:
   decltype(hn::IndicesFromVec(kFloats, WordVector())) lanes_[kCount];
   FloatMask is_used_[kCount];
+  FloatMask has_factor_[kCount];
   size_t first_groups_[kCount];
   size_t column_;
 };
@@ -101,9 +103,9 @@ void multiply_column_groups(IndexedRows left, IndexedRows right, ColumnGroups gr
         const FloatMask is_used = hn::FirstN(kFloats, HWY_MIN(end - column, kLaneCount));
         HALOGRAPH_UNROLL
         for (size_t lane = 0; lane < kLaneCount; ++lane) {
-          const FloatVector products = hn::Mul(hn::LoadU(kFloats, left_rows[lane] + column),
-                                               hn::LoadU(kFloats, right_rows[lane] + column));
-          sums[lane] = hn::Add(sums[lane], hn::IfThenElseZero(is_used, products));
+          const FloatVector products = hn::Mul(hn::MaskedLoad(is_used, kFloats, left_rows[lane] + column),
+                                               hn::MaskedLoad(is_used, kFloats, right_rows[lane] + column));
+          sums[lane] = hn::Add(sums[lane], products);
         }
       }
       float totals[kLaneCount];

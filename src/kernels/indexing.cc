@@ -54,6 +54,12 @@ HWY_INLINE void visit_runs(MatrixView dense, const ColumnView& view, MatrixView 
   }
 }
 
+// Zeros replace the columns from `size` on, which may be in a row that another thread writes.
+HWY_INLINE FloatVector load_run_values(const float* values, size_t column, size_t size) {
+  return hn::MaskedLoad(hn::FirstN(kFloats, HWY_MIN(size - HWY_MIN(size, column), kLaneCount)), kFloats,
+                        values + column);
+}
+
 // Stores get_values(column) for the first `size` columns of `output`.
 template <typename GetValues>
 HWY_INLINE void store_run(uint32_t size, float* output, GetValues get_values) {
@@ -68,13 +74,8 @@ HWY_INLINE void store_run(uint32_t size, float* output, GetValues get_values) {
 
 HWY_INLINE float sum_run(uint32_t size, const float* values) {
   FloatVector sum = hn::Zero(kFloats);
-  size_t column = 0;
-  for (; column + kLaneCount <= size; column += kLaneCount) {
-    sum = hn::Add(sum, hn::LoadU(kFloats, values + column));
-  }
-  if (column < size) {
-    sum = hn::Add(
-        sum, hn::IfThenElseZero(hn::FirstN(kFloats, size % kLaneCount), hn::LoadU(kFloats, values + column)));
+  for (size_t column = 0; column < size; column += kLaneCount) {
+    sum = hn::Add(sum, load_run_values(values, column, size));
   }
   return hn::GetLane(hn::SumOfLanes(kFloats, sum));
 }
@@ -139,10 +140,9 @@ void gather_viewed_columns(MatrixView input, const ColumnView& view, MatrixView 
   const size_t stride = view.dimensions[view.rank - 1].stride;
   if (view.rank == 1 && stride == 1) {
     for (uint32_t column = 0; column < output.column_count; column += kLaneCount) {
-      const FloatMask is_used = hn::FirstN(kFloats, HWY_MIN(size - HWY_MIN(size, column), kLaneCount));
       for (uint32_t row = 0; row < output.row_count; ++row) {
-        const FloatVector values = hn::LoadU(kFloats, input.get_row(row) + view.offset + column);
-        hn::StoreU(hn::IfThenElseZero(is_used, values), kFloats, output.get_row(row) + column);
+        hn::StoreU(load_run_values(input.get_row(row) + view.offset, column, size), kFloats,
+                   output.get_row(row) + column);
       }
     }
     return;
@@ -156,7 +156,7 @@ void gather_viewed_columns(MatrixView input, const ColumnView& view, MatrixView 
   } else if (stride == 1) {
     visit_runs(output, view, input, [=](float* results, const float* values) HALOGRAPH_INLINE {
       store_run(size, results,
-                [&](size_t column) HALOGRAPH_INLINE { return hn::LoadU(kFloats, values + column); });
+                [&](size_t column) HALOGRAPH_INLINE { return load_run_values(values, column, size); });
     });
   } else {
     visit_runs(output, view, input, [=](float* results, const float* values) HALOGRAPH_INLINE {
@@ -178,9 +178,7 @@ void scatter_viewed_columns(Reduction reduction, MatrixView input, const ColumnV
   } else if (reduction == Reduction::kSum && stride == 1) {
     visit_runs(input, view, output, [=](const float* values, float* results) HALOGRAPH_INLINE {
       store_run(size, results, [&](size_t column) HALOGRAPH_INLINE {
-        return hn::Add(hn::LoadU(kFloats, values + column),
-                       hn::MaskedLoad(hn::FirstN(kFloats, HWY_MIN(size - column, kLaneCount)), kFloats,
-                                      results + column));
+        return hn::Add(load_run_values(values, column, size), load_run_values(results, column, size));
       });
     });
   } else {
