@@ -1,7 +1,7 @@
 // The names and formats of metrics. A key is "validation_" and a name, as in a job's selection_metric.
 import { formatCount, formatNumber, formatPercent } from "./format.js";
 
-const LABELS = { accuracy: "accuracy", f1: "F1", roc_auc: "ROC AUC", mae: "MAE", rmse: "RMSE" };
+const LABELS = { accuracy: "accuracy", f1: "F1", roc_auc: "ROC AUC", mae: "MAE", rmse: "RMSE", mrr: "MRR" };
 
 // The metric that selects the job's best model.
 export function getJobMetric(job) {

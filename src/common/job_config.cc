@@ -123,7 +123,13 @@ std::span<const JobConfigField> get_job_config_fields() {
        {"auto", "on", "off"}},
       {"edge_weights", &Config::edge_weights, "Use the dataset's edge weights, if it has any"},
       {"edge_features", &Config::edge_features,
-       "Use the dataset's edge features, if it has any and the layers can"},
+       "Use the dataset's edge features, if it has any and the layers or the decoder can"},
+      {"decoder",
+       &Config::decoder,
+       "How the scores of a node pair follow from its endpoints' embeddings",
+       0,
+       0,
+       {"mlp", "dot"}},
       {"standardize", &Config::standardize,
        "Standardize badly scaled features and targets: on, off, or the JSON of a model's standardization; "
        "auto is on, or that of --initial-weights"},
@@ -164,6 +170,10 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"focal_gamma", &Config::focal_gamma, "Exponent of loss focal", 0, 100},
       {"class_weights", &Config::class_weights,
        "Loss weights: 'balanced', or one number per class with commas"},
+      make_automatic({"negative_edges", &Config::negative_edges,
+                      "Negative pairs that each step draws per training link; auto is 1, or 0 if the dataset "
+                      "has its own",
+                      0, 1000}),
       make_automatic({"early_stopping_evaluations", &Config::early_stopping_evaluations,
                       "Stop after this many evaluations without a better validation metric; 0, which is auto "
                       "for adam, disables",
@@ -173,10 +183,11 @@ std::span<const JobConfigField> get_job_config_fields() {
        "Validation metric that selects the best model; auto follows the task",
        0,
        0,
-       {"auto", "accuracy", "f1", "roc_auc", "mae", "rmse"}},
+       {"auto", "accuracy", "f1", "roc_auc", "mae", "rmse", "mrr", "hits_at_1", "hits_at_10", "hits_at_20",
+        "hits_at_50", "hits_at_100"}},
       {"target_metric", &Config::target_metric,
        "Stop once the validation metric is this good, such as 0.95 for an accuracy; 0 disables", 0, 1e30},
-      {"seed", &Config::seed, "Seed of the initial weights and dropout masks", 0, 1e15},
+      {"seed", &Config::seed, "Seed of the initial weights, dropout masks and negative pairs", 0, 1e15},
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
       {"wire_bits", &Config::wire_bits,
@@ -215,7 +226,7 @@ std::span<const JobConfigField> get_job_config_fields() {
        "Shared directory for checkpoint copies that outlive the cluster"},
       {"trace_rows", &Config::trace_rows,
        "Log the version stamps of the rows that each worker sends and uses"},
-      {"output_scores", &Config::output_scores, "Save the final class scores of every node"},
+      {"output_scores", &Config::output_scores, "Save the final class scores of every node or pair"},
       {"output_embeddings", &Config::output_embeddings, "Save the final last hidden layer of every node"},
   };
   return fields;

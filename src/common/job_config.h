@@ -31,6 +31,7 @@ struct JobConfig {
   std::string linear_head = "auto";
   bool edge_weights = true;
   bool edge_features = true;
+  std::string decoder = "mlp";
   std::string standardize = "auto";
   std::string model_outputs;
   std::string program;
@@ -47,6 +48,7 @@ struct JobConfig {
   double huber_delta = 1;
   double focal_gamma = 2;
   std::string class_weights;
+  int64_t negative_edges = kAutomatic;  // stays automatic; see count_drawn_negatives
   int64_t early_stopping_evaluations = 0;
   std::string metric = "auto";
   double target_metric = 0;

@@ -97,6 +97,8 @@ class ShardedDataset final : public Dataset {
     return data;
   }
 
+  uint64_t count_shard_pairs(ShardId shard) const override { return pair_counts_[shard]; }
+
   ShardData read_shard_targets(std::span<const ShardId> shards, ThreadPool& pool) const override {
     ShardData data;
     data.shards.assign(shards.begin(), shards.end());
@@ -483,6 +485,10 @@ class ShardedDataset final : public Dataset {
 
 std::unique_ptr<Dataset> open_dataset(const std::string& location, const DatasetOptions& options) {
   return std::make_unique<ShardedDataset>(location, options);
+}
+
+ShardId find_shard(const DatasetInfo& dataset, GlobalNodeId node) {
+  return std::ranges::upper_bound(dataset.shard_offsets, node) - dataset.shard_offsets.begin() - 1;
 }
 
 std::vector<ShardId> get_partition_shards(const PartitionMap& map, PartitionId partition) {

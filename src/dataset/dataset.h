@@ -125,6 +125,8 @@ class Dataset {
     return read_shards(shards, pool);
   }
 
+  virtual uint64_t count_shard_pairs(ShardId /*shard*/) const { return 0; }
+
   // Throws kNotFound or kCorruption if a local file that read_shards needs is absent or truncated.
   virtual void verify_file_sizes() const {}
 
@@ -154,6 +156,9 @@ struct DatasetOptions {
 
 // `location` is a directory or an http:// or https:// URL.
 std::unique_ptr<Dataset> open_dataset(const std::string& location, const DatasetOptions& options = {});
+
+// The shard that holds `node`.
+ShardId find_shard(const DatasetInfo& dataset, GlobalNodeId node);
 
 // The shards of `partition`, in ascending order.
 std::vector<ShardId> get_partition_shards(const PartitionMap& map, PartitionId partition);

@@ -52,10 +52,6 @@ void standardize_matrix(std::span<const ColumnScaling> scalings, size_t column_c
 }  // namespace
 
 DatasetInfo view_dataset_info(const JobConfig& config, DatasetInfo dataset) {
-  if (dataset.pair_count > 0) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "the dataset has pair_count={}, but jobs support only node targets", dataset.pair_count);
-  }
   if (!config.model_outputs.empty()) {
     replace_outputs(config, dataset);
   }

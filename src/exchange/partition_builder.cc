@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <optional>
 #include <ranges>
 #include <span>
 
@@ -10,7 +11,9 @@
 #include "dataset/job_view.h"
 #include "dataset/partition/load_model.h"
 #include "exchange/hub_splitter.h"
+#include "exchange/node_requests.h"
 #include "exchange/node_set.h"
+#include "exchange/pair_endpoints.h"
 #include "exchange/row_order.h"
 #include "exchange/static_exchange.h"
 #include "model/architecture.h"
@@ -27,9 +30,8 @@ constexpr size_t kOwnersPerPhase = 16;
 // bits of --staleness 0.
 uint32_t get_row_phase_count() { return get_phase_count(JobConfig{}); }
 
-// The node IDs that one partition reads from another, by phase. Most IDs are slightly above their
-// predecessor.
-using PhaseLists = std::vector<std::vector<GlobalNodeId>>;
+// The node IDs that one partition reads from another, by phase.
+using PhaseLists = NodeLists;
 
 // Overwrites `lists` with the concatenation of `ordered_lists`, which has as many nodes in total.
 void copy_node_order(const PhaseLists& ordered_lists, PhaseLists& lists) {
@@ -56,32 +58,6 @@ RangeMap map_groups(const SlotGroups& source_groups, const SlotGroups& destinati
     }
   }
   return RangeMap(std::move(entries));
-}
-
-Bytes encode_request(const PhaseLists& lists) {
-  Bytes request;
-  ByteWriter writer(request);
-  for (const std::vector<GlobalNodeId>& nodes : lists) {
-    writer.write_varint(nodes.size());
-    GlobalNodeId previous_node = 0;
-    for (const GlobalNodeId node : nodes) {
-      writer.write_varint(node - previous_node);
-      previous_node = node;
-    }
-  }
-  return request;
-}
-
-PhaseLists decode_request(ByteReader& reader, uint32_t phase_count) {
-  PhaseLists lists(reader.get_remaining_size() == 0 ? 0 : phase_count);
-  for (std::vector<GlobalNodeId>& nodes : lists) {
-    GlobalNodeId node = 0;
-    for (uint64_t remaining_count = reader.read_varint(); remaining_count > 0; --remaining_count) {
-      node += reader.read_varint();
-      nodes.push_back(node);
-    }
-  }
-  return lists;
 }
 
 // Returns the node of every slot. `lists` is indexed by partition, and is empty for one without rows.
@@ -135,13 +111,13 @@ class PartitionBuilder {
     graph_.targets = std::move(shards.targets);
   }
 
-  Partition build_partition(const JobConfig& config) && {
+  Partition build_partition(const JobConfig& config, std::optional<PairEndpoints> endpoints) && {
     const uint32_t phase_count = has_stale_schedule(config) ? get_phase_count(config) : get_row_phase_count();
     if (is_linear_in_neighbors(config)) {
       detach_hub_edges(config);
     }
     const std::vector<GlobalNodeId> sources = collect_foreign_sources();
-    const std::vector<std::vector<GlobalNodeId>> owner_nodes = group_by_owner(sources);
+    const std::vector<std::vector<GlobalNodeId>> owner_nodes = list_halo_nodes(sources);
     const std::vector<PhaseLists> row_lists = assign_phases(owner_nodes, get_row_phase_count());
     std::vector<PhaseLists> halo_lists = assign_phases(owner_nodes, phase_count);
     for (PartitionId owner = 0; owner < map_.partition_count; ++owner) {
@@ -149,7 +125,8 @@ class PartitionBuilder {
     }
     const std::vector<PhaseLists> boundary_lists = exchange_requests(halo_lists, phase_count);
     for (PartitionId partition = 0; partition < map_.partition_count; ++partition) {
-      if (!halo_lists[partition].empty() || !boundary_lists[partition].empty()) {
+      if (!halo_lists[partition].empty() || !boundary_lists[partition].empty() ||
+          (endpoints && endpoints->is_neighbor(partition))) {
         layout_.neighbors.push_back(partition);
       }
     }
@@ -174,6 +151,10 @@ class PartitionBuilder {
     index_boundary_rows();
     list_neighbor_rows(row_groups);
     fetch_halo_node_ids();
+    if (endpoints) {
+      std::move(*endpoints)
+          .attach_pairs(layout_.neighbors, std::bind_front(&PartitionBuilder::find_owned_rows, this), graph_);
+    }
     return {std::move(graph_), std::move(layout_)};
   }
 
@@ -217,22 +198,9 @@ class PartitionBuilder {
     return foreign_sources_.rank_members();
   }
 
-  // The index of the shard that holds `node`.
-  ShardId find_shard(GlobalNodeId node) const {
-    return std::ranges::upper_bound(dataset_.shard_offsets, node) - dataset_.shard_offsets.begin() - 1;
-  }
-
-  std::vector<std::vector<GlobalNodeId>> group_by_owner(std::span<const GlobalNodeId> sources) const {
-    std::vector<std::vector<GlobalNodeId>> owner_nodes(map_.partition_count);
-    ShardId shard = 0;
-    for (const GlobalNodeId node : sources) {
-      if (node >= dataset_.shard_offsets[shard + 1]) {
-        shard = find_shard(node);
-      }
-      if (map_.shard_partitions[shard] != transport_.get_partition()) {
-        owner_nodes[map_.shard_partitions[shard]].push_back(node);
-      }
-    }
+  NodeLists list_halo_nodes(std::span<const GlobalNodeId> sources) const {
+    NodeLists owner_nodes = group_by_owner(dataset_, map_, sources);
+    owner_nodes[transport_.get_partition()] = std::vector<GlobalNodeId>();
     for (PartitionId owner = 0; owner < map_.partition_count; ++owner) {
       std::ranges::copy(hub_splitter_.get_request(owner).mean_nodes, std::back_inserter(owner_nodes[owner]));
     }
@@ -293,7 +261,7 @@ class PartitionBuilder {
     RowRange shard_rows;
     for (const GlobalNodeId node : nodes) {
       if (node - first_node >= shard_rows.get_row_count()) {
-        const ShardId shard = find_shard(node);
+        const ShardId shard = find_shard(dataset_, node);
         const size_t index = std::ranges::lower_bound(shards_, shard) - shards_.begin();
         if (index == shards_.size() || shards_[index] != shard) {
           throw_error(ErrorCode::kCorruption, "halo request names node={}, which partition={} does not own",
@@ -399,12 +367,18 @@ class PartitionBuilder {
 }  // namespace
 
 Partition build_partition(const JobConfig& config, const DatasetInfo& dataset, const PartitionMap& map,
-                          ShardData shards, Transport& transport, ThreadPool& pool) {
+                          ShardData shards, Transport& transport, ThreadPool& pool,
+                          std::span<const GlobalNodeId> negative_candidates) {
   check_invariant(map.partition_count == transport.get_partition_count() &&
                       map.shard_partitions.size() + 1 == dataset.shard_offsets.size(),
                   "the partition map matches the transport and the dataset");
   adapt_shards(config, dataset, shards, pool);
-  return PartitionBuilder(dataset, map, std::move(shards), transport, pool).build_partition(config);
+  std::optional<PairEndpoints> endpoints;
+  if (dataset.pair_count > 0) {
+    endpoints.emplace(dataset, map, std::move(shards.pairs), negative_candidates, transport, pool);
+  }
+  return PartitionBuilder(dataset, map, std::move(shards), transport, pool)
+      .build_partition(config, std::move(endpoints));
 }
 
 }  // namespace halograph

@@ -16,8 +16,10 @@ struct Partition {
 };
 
 // A collective call. `shards` holds the shards that `map` assigns to the transport's partition. Owned rows
-// keep the order of `shards`, except that the boundary rows come first.
+// keep the order of `shards`, except that the boundary rows come first. `negative_candidates` is the result
+// of sample_negative_candidates.
 Partition build_partition(const JobConfig& config, const DatasetInfo& dataset, const PartitionMap& map,
-                          ShardData shards, Transport& transport, ThreadPool& pool);
+                          ShardData shards, Transport& transport, ThreadPool& pool,
+                          std::span<const GlobalNodeId> negative_candidates = {});
 
 }  // namespace halograph

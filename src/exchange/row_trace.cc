@@ -4,10 +4,13 @@
 
 #include "common/checksum.h"
 
+#include "model/boundary.h"
+
 namespace halograph {
 
 std::string format_channel_name(int point, bool has_gradients) {
-  return fmt::format("{}-{}", has_gradients ? "gradients" : "embeddings", point);
+  return fmt::format("{}-{}", has_gradients ? "gradients" : "embeddings",
+                     point == kPairPoint ? "pairs" : std::to_string(point));
 }
 
 void RowTrace::trace_frame(std::string_view event, PhaseSet phases,

@@ -11,6 +11,7 @@
 #include "model/layer_decorator.h"
 #include "model/layer_norm.h"
 #include "model/layer_program.h"
+#include "model/pair_spec.h"
 #include "model/program_spec.h"
 #include "model/residual.h"
 
@@ -107,7 +108,7 @@ std::vector<std::string> describe_unused_settings(const ModelSpec& spec) {
         "--residual has no effect, because no layer has a hidden input and a hidden output; "
         "--linear-residual applies to every layer.");
   }
-  if (spec.edge_feature_count > 0 && config.edge_features && !uses_edge_features(spec)) {
+  if (spec.edge_feature_count > 0 && config.edge_features && !reads_edge_feature_columns(spec)) {
     notes.push_back(fmt::format(
         "Model {} ignores the dataset's edge features; --model gat, gatv2, transformer and gine use them.",
         config.model));
@@ -115,7 +116,7 @@ std::vector<std::string> describe_unused_settings(const ModelSpec& spec) {
   return notes;
 }
 
-std::vector<TensorSpec> list_model_tensors(const ModelSpec& spec) {
+std::vector<TensorSpec> list_encoder_tensors(const ModelSpec& spec) {
   if (is_captured(spec.config)) {
     return list_program_tensors(spec);
   }
@@ -134,9 +135,15 @@ std::vector<TensorSpec> list_model_tensors(const ModelSpec& spec) {
     append_dense_tensors(kInputProjectionName, spec.feature_count, spec.config.hidden, tensors);
   }
   if (has_linear_head(spec)) {
-    append_dense_tensors(kHeadName, spec.config.hidden, spec.output_count, tensors);
+    append_dense_tensors(kHeadName, spec.config.hidden, get_node_output_width(spec), tensors);
   }
   std::ranges::sort(tensors, {}, &TensorSpec::key);
+  return tensors;
+}
+
+std::vector<TensorSpec> list_model_tensors(const ModelSpec& spec) {
+  std::vector<TensorSpec> tensors = list_encoder_tensors(spec);
+  std::ranges::move(list_decoder_tensors(spec), std::back_inserter(tensors));
   return tensors;
 }
 
@@ -184,6 +191,10 @@ bool uses_edge_features(const ModelSpec& spec) {
          get_architecture(spec).edge_features != EdgeFeatureUse::kNone;
 }
 
+bool reads_edge_feature_columns(const ModelSpec& spec) {
+  return uses_edge_features(spec) || count_decoder_features(spec) > 0;
+}
+
 bool uses_edge_weights(const ModelSpec& spec) {
   return spec.dataset_has_edge_weights && spec.config.edge_weights;
 }
@@ -199,7 +210,7 @@ bool uses_residual(const ModelSpec& spec) {
 
 Standardization get_used_standardization(const ModelSpec& spec) {
   Standardization standardization = spec.standardization;
-  if (!uses_edge_features(spec)) {
+  if (!reads_edge_feature_columns(spec)) {
     standardization.edge_features.clear();
   }
   return standardization;
@@ -254,7 +265,7 @@ uint32_t get_input_width(const ModelSpec& spec, int layer_index) {
 }
 
 uint32_t get_output_width(const ModelSpec& spec, int layer_index) {
-  return is_hidden_layer(spec, layer_index) ? spec.config.hidden : spec.output_count;
+  return is_hidden_layer(spec, layer_index) ? spec.config.hidden : get_node_output_width(spec);
 }
 
 Dropout make_hidden_dropout(const ModelSpec& spec, Step step, int layer_index) {

@@ -99,6 +99,8 @@ void validate_architecture(const ModelSpec& spec);
 std::vector<std::string> describe_unused_settings(const ModelSpec& spec);
 
 // The tensors of every layer and option, sorted by key.
+std::vector<TensorSpec> list_encoder_tensors(const ModelSpec& spec);
+// Those, followed by the tensors of the pair decoder.
 std::vector<TensorSpec> list_model_tensors(const ModelSpec& spec);
 
 enum class AffineInput : uint8_t {
@@ -126,6 +128,9 @@ bool uses_edge_weights(const ModelSpec& spec);
 bool uses_edge_features(const ModelSpec& spec);
 bool uses_layer_norm(const ModelSpec& spec);
 bool uses_residual(const ModelSpec& spec);
+
+// Whether the layers read the features of the edges, or the decoder those of the pairs.
+bool reads_edge_feature_columns(const ModelSpec& spec);
 
 // spec.standardization without that of unused edge features.
 Standardization get_used_standardization(const ModelSpec& spec);

@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "model/architecture.h"
+#include "model/pair_spec.h"
 
 namespace halograph {
 namespace {
@@ -36,9 +37,7 @@ const Architecture* find_layer_type(const TensorShapes& shapes) {
   return best_match;
 }
 
-}  // namespace
-
-json describe_architecture(const ModelSpec& spec) {
+json describe_layers(const ModelSpec& spec) {
   const JobConfig& config = spec.config;
   const bool has_own_residual = get_architecture(spec).has_own_residual;
   const Standardization standardization = get_used_standardization(spec);
@@ -58,13 +57,23 @@ json describe_architecture(const ModelSpec& spec) {
           {"input_projection", config.input_projection},
           {"linear_head", has_linear_head(spec) ? "on" : "off"},
           {"edge_weights", uses_edge_weights(spec)},
-          {"edge_features", uses_edge_features(spec)},
+          {"edge_features", reads_edge_feature_columns(spec)},
           {"standardize", standardize}};
+}
+
+}  // namespace
+
+json describe_architecture(const ModelSpec& spec) {
+  json architecture = describe_layers(spec);
+  if (spec.pairs) {
+    architecture["decoder"] = spec.config.decoder;
+  }
+  return architecture;
 }
 
 bool is_architecture_setting(std::string_view name) {
   static const json settings = describe_architecture({});
-  return settings.contains(name) || name == "program";
+  return settings.contains(name) || name == "program" || name == "decoder";
 }
 
 json parse_architecture(std::string_view text) {
@@ -88,7 +97,7 @@ json parse_architecture(std::string_view text) {
 
 std::vector<std::string> list_architecture_conflicts(const ModelSpec& trained, const ModelSpec& job) {
   json expected = describe_architecture(trained);
-  if (!is_hidden_layer(trained, 0) && !has_hidden_input(trained, 0)) {
+  if (!is_hidden_layer(trained, 0) && !has_hidden_input(trained, 0) && !trained.pairs) {
     expected.erase("hidden");
   }
   const json actual = describe_architecture(job);
@@ -125,8 +134,9 @@ json infer_architecture(const TensorShapes& shapes) {
       {"linear_residual", has_residual_weight && !layer_type->has_own_residual},
       {"input_projection", shapes.contains("lin_in.weight")},
       {"linear_head", has_head ? "on" : "off"},
-      {"edge_features",
-       layer_type->edge_features == EdgeFeatureUse::kMessages || shapes.contains("convs.0.lin_edge.weight")}};
+      {"edge_features", layer_type->edge_features == EdgeFeatureUse::kMessages ||
+                            shapes.contains("convs.0.lin_edge.weight") ||
+                            shapes.contains(format_decoder_key("lin_edge.weight"))}};
   if (layer_type->has_own_residual) {
     settings["residual"] = has_residual_weight;
   }

@@ -23,7 +23,9 @@ struct RowTile {
 // The largest RowTile that a model passes to a StaleBoundary.
 constexpr LocalRowId kMaxTileRows = 256;
 
-// Exchange point k, for k in [0, layer_count - 1), carries the output of layer k.
+// Exchange point k, for k in [0, layer_count - 1), carries the output of layer k. This one carries the
+// embeddings of the pairs' endpoints.
+constexpr int kPairPoint = -1;
 
 constexpr uint32_t kNoSlot = UINT32_MAX;
 

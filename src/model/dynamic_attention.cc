@@ -16,7 +16,8 @@ using program::Term;
 
 // A hidden layer concatenates its heads, and an output layer averages them.
 uint32_t get_message_width(const ModelSpec& spec, int layer_index) {
-  return is_hidden_layer(spec, layer_index) ? spec.config.hidden : spec.config.heads * spec.output_count;
+  return is_hidden_layer(spec, layer_index) ? spec.config.hidden
+                                            : spec.config.heads * get_node_output_width(spec);
 }
 
 std::vector<TensorSpec> list_gatv2_tensors(const ModelSpec& spec, int layer_index) {

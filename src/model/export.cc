@@ -9,6 +9,7 @@
 
 #include "common/error.h"
 #include "model/architecture.h"
+#include "model/pair_spec.h"
 #include "program/compiler.h"
 
 namespace halograph {
@@ -129,18 +130,44 @@ void require_exact_coverage(std::vector<std::pair<uint64_t, uint64_t>> ranges, u
   }
 }
 
+bool has_decoder_tensors(const json& header) { return header.contains(format_decoder_key("lin_out.weight")); }
+
 // The key prefixes of the output layers of `spec` and of the model whose tensors `header` lists.
 std::vector<std::string> list_output_prefixes(const ModelSpec& spec, const json& header) {
+  const std::string decoder_prefix(kDecoderKeyPrefix);
+  if (spec.pairs && has_decoder_tensors(header)) {
+    return {decoder_prefix};
+  }
   if (is_captured(spec.config)) {
     throw_error(
         ErrorCode::kInvalidArgument,
         "--new-output-layer does not apply to a captured model; change the module and export it again");
   }
   if (has_linear_head(spec) && header.contains("lin.weight")) {
-    return {"lin."};
+    return {decoder_prefix, "lin."};
   }
   const int last_index = static_cast<int>(spec.config.layers) - 1;
-  return {"lin.", format_layer_key(last_index, ""), fmt::format("norms.{}.", last_index)};
+  return {decoder_prefix, "lin.", format_layer_key(last_index, ""), fmt::format("norms.{}.", last_index)};
+}
+
+// With pairs, the decoder restores the units of the targets.
+Standardization get_encoder_standardization(const ModelSpec& spec) {
+  Standardization standardization = get_used_standardization(spec);
+  if (spec.pairs) {
+    standardization.targets.clear();
+  }
+  return standardization;
+}
+
+// The constructor arguments of halograph.torch_models.PairDecoder.
+json describe_decoder(const ModelSpec& spec) {
+  Standardization standardization = get_used_standardization(spec);
+  standardization.features.clear();
+  return {{"kind", spec.config.decoder},
+          {"in_channels", get_node_output_width(spec)},
+          {"out_channels", spec.output_count},
+          {"edge_dim", count_decoder_features(spec)},
+          {"standardization", format_standardization(standardization)}};
 }
 
 // The constructor arguments that only the classes of halograph.torch_models have.
@@ -157,11 +184,57 @@ json describe_extensions(const ModelSpec& spec) {
   if (config.input_projection) {
     arguments["input_projection"] = true;
   }
-  const Standardization standardization = get_used_standardization(spec);
+  const Standardization standardization = get_encoder_standardization(spec);
   if (!standardization.is_identity()) {
     arguments["standardization"] = format_standardization(standardization);
   }
   return arguments;
+}
+
+json describe_encoder(const ModelSpec& spec) {
+  if (is_captured(spec.config)) {
+    return {{"library", "halograph.export_model"},
+            {"class", spec.program->class_name},
+            {"standardization", format_standardization(get_encoder_standardization(spec))},
+            {"uses_edge_weights", uses_edge_weights(spec)},
+            {"task", get_task_name(spec.task)}};
+  }
+  const JobConfig& config = spec.config;
+  const Architecture& architecture = get_architecture(spec);
+  json arguments = {{"in_channels", spec.feature_count},
+                    {"hidden_channels", config.hidden},
+                    {"num_layers", config.layers},
+                    {"out_channels", get_node_output_width(spec)},
+                    {"dropout", config.dropout}};
+  if (config.heads != 1) {
+    arguments["heads"] = config.heads;
+  }
+  if (config.layer_norm) {
+    arguments.update({{"norm", "layer_norm"}, {"norm_kwargs", {{"mode", "node"}}}});
+  }
+  if (architecture.has_own_residual && has_linear_residual(spec)) {
+    arguments["residual"] = true;
+  }
+  if (has_linear_head(spec)) {
+    arguments["jk"] = "last";
+  }
+  if (uses_edge_features(spec)) {
+    arguments["edge_dim"] = spec.edge_feature_count;
+  }
+  const json extensions = describe_extensions(spec);
+  arguments.update(extensions);
+  // PyTorch Geometric's own class may load these weights too, and would silently compute other outputs.
+  const bool is_extended =
+      !extensions.empty() || spec.program || architecture.edge_features == EdgeFeatureUse::kMessages ||
+      (uses_edge_weights(spec) && architecture.edge_weights == EdgeWeightSupport::kExtended);
+  return {{"library", "torch_geometric"},
+          {"version", "2.7.0"},
+          {"class",
+           fmt::format("{}{}", is_extended ? "halograph.torch_models.Extended" : "torch_geometric.nn.models.",
+                       architecture.class_name)},
+          {"arguments", arguments},
+          {"uses_edge_weights", uses_edge_weights(spec)},
+          {"task", get_task_name(spec.task)}};
 }
 
 }  // namespace
@@ -217,8 +290,12 @@ WeightsHeader decode_weights_header(ByteView file) {
 std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file, OutputLayer output_layer) {
   json header = read_header(file);
   header.erase(std::string(kMetadataKey));
-  const std::vector<std::string> new_prefixes =
+  std::vector<std::string> new_prefixes =
       output_layer == OutputLayer::kNew ? list_output_prefixes(spec, header) : std::vector<std::string>();
+  // A captured module is the encoder alone.
+  if (is_captured(spec.config) && spec.pairs && spec.config.steps != 0 && !has_decoder_tensors(header)) {
+    new_prefixes.emplace_back(kDecoderKeyPrefix);
+  }
   const auto is_new = [&](const std::string& key) {
     return std::ranges::any_of(new_prefixes,
                                [&](const std::string& prefix) { return key.starts_with(prefix); });
@@ -251,49 +328,11 @@ std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file, Outp
 }
 
 json describe_model(const ModelSpec& spec) {
-  if (is_captured(spec.config)) {
-    return {{"library", "halograph.export_model"},
-            {"class", spec.program->class_name},
-            {"standardization", format_standardization(get_used_standardization(spec))},
-            {"uses_edge_weights", uses_edge_weights(spec)},
-            {"task", get_task_name(spec.task)}};
+  json description = describe_encoder(spec);
+  if (spec.pairs) {
+    description["pair_decoder"] = describe_decoder(spec);
   }
-  const JobConfig& config = spec.config;
-  const Architecture& architecture = get_architecture(spec);
-  json arguments = {{"in_channels", spec.feature_count},
-                    {"hidden_channels", config.hidden},
-                    {"num_layers", config.layers},
-                    {"out_channels", spec.output_count},
-                    {"dropout", config.dropout}};
-  if (config.heads != 1) {
-    arguments["heads"] = config.heads;
-  }
-  if (config.layer_norm) {
-    arguments.update({{"norm", "layer_norm"}, {"norm_kwargs", {{"mode", "node"}}}});
-  }
-  if (architecture.has_own_residual && has_linear_residual(spec)) {
-    arguments["residual"] = true;
-  }
-  if (has_linear_head(spec)) {
-    arguments["jk"] = "last";
-  }
-  if (uses_edge_features(spec)) {
-    arguments["edge_dim"] = spec.edge_feature_count;
-  }
-  const json extensions = describe_extensions(spec);
-  arguments.update(extensions);
-  // PyTorch Geometric's own class may load these weights too, and would silently compute other outputs.
-  const bool is_extended =
-      !extensions.empty() || spec.program || architecture.edge_features == EdgeFeatureUse::kMessages ||
-      (uses_edge_weights(spec) && architecture.edge_weights == EdgeWeightSupport::kExtended);
-  return {{"library", "torch_geometric"},
-          {"version", "2.7.0"},
-          {"class",
-           fmt::format("{}{}", is_extended ? "halograph.torch_models.Extended" : "torch_geometric.nn.models.",
-                       architecture.class_name)},
-          {"arguments", arguments},
-          {"uses_edge_weights", uses_edge_weights(spec)},
-          {"task", get_task_name(spec.task)}};
+  return description;
 }
 
 }  // namespace halograph

@@ -24,7 +24,8 @@ namespace {
 constexpr ElementType kFloat32 = ElementType::kFloat32;
 
 uint32_t get_head_width(const ModelSpec& spec, int layer_index) {
-  return is_hidden_layer(spec, layer_index) ? spec.config.hidden / spec.config.heads : spec.output_count;
+  return is_hidden_layer(spec, layer_index) ? spec.config.hidden / spec.config.heads
+                                            : get_node_output_width(spec);
 }
 
 std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {

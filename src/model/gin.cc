@@ -88,7 +88,7 @@ program::Term build_gine_layer(const LayerBuilder& layer, program::Term rows) {
 }
 
 void validate_spec(const ModelSpec& spec) {
-  if (spec.output_count == 1 && !has_linear_head(spec)) {
+  if (get_node_output_width(spec) == 1 && !has_linear_head(spec)) {
     throw_error(ErrorCode::kInvalidArgument,
                 "with 1 output and linear_head off, the last layer of model {} has a single ReLU unit and "
                 "usually learns a constant; pass --linear-head on",

@@ -54,7 +54,7 @@ bool needs_layer_program(const JobConfig& config) {
 
 program::Program build_layer_program(const ModelSpec& spec) {
   program::Program program;
-  for (const TensorLayout& layout : get_tensor_layouts(spec)) {
+  for (const TensorLayout& layout : get_encoder_layouts(spec)) {
     program.tensors.push_back({.key = layout.key,
                                .shape = layout.shape,
                                .element_count = static_cast<uint32_t>(layout.element_count),

@@ -24,6 +24,16 @@ struct NeighborRows {
   std::vector<LocalRowId> boundary_rows;
 };
 
+// The pairs whose destination a partition owns. Their rows from owned_count on are a halo of their own, with
+// the endpoints in other partitions, so that the hidden layers neither compute nor cache those nodes.
+struct LocalPairs : PairData {
+  std::vector<LocalRowId> candidate_rows;  // see negative_pairs.h
+  LocalRowId halo_count = 0;
+  // For each of LocalGraph::neighbors: the endpoints of all pairs, and those of the training pairs.
+  std::vector<NeighborRows> neighbors;
+  std::vector<NeighborRows> training_neighbors;
+};
+
 // Rows [0, owned_count) are owned nodes, and the next halo_count rows are copies of other partitions' nodes.
 struct LocalGraph {
   LocalRowId owned_count = 0;
@@ -45,6 +55,8 @@ struct LocalGraph {
   uint32_t feature_count = 0;
   LargeVector<float> features;  // [owned_count, feature_count]
   NodeTargets targets;          // of the owned rows
+  // With pairs, `targets` has only the splits: kTrain for each row on which the training loss depends.
+  LocalPairs pairs;
 
   std::vector<NeighborRows> neighbors;
 

@@ -8,6 +8,7 @@
 
 #include "common/error.h"
 #include "model/metric_sums.h"
+#include "model/pair_spec.h"
 
 namespace halograph {
 namespace {
@@ -155,10 +156,14 @@ Metrics compute_metrics(const ModelSpec& spec, std::span<const double> sums) {
   return metrics;
 }
 
+bool is_link_metric(std::string_view name) { return name == "mrr" || name.starts_with("hits_at_"); }
+
 SelectionMetric get_selection_metric(const ModelSpec& spec) {
   const bool is_regression = spec.task == Task::kRegression;
   std::string name = spec.config.metric;
-  if (name == "auto") {
+  if (name == "auto" && has_binary_pairs(spec)) {
+    name = "roc_auc";
+  } else if (name == "auto") {
     const char* classification_name = spec.task == Task::kMulticlass ? "accuracy" : "f1";
     name = is_regression ? "rmse" : classification_name;
   }

@@ -28,6 +28,9 @@ constexpr std::string_view kConstantMetricPrefix = "constant_";
 // bins; see model/roc_auc.h.
 Metrics compute_metrics(const ModelSpec& spec, std::span<const double> sums);
 
+// Whether `name`, without a split, is that of a metric that only pairs with two labels have.
+bool is_link_metric(std::string_view name);
+
 // The metric that selects the best model and drives early stopping.
 struct SelectionMetric {
   std::string key;

@@ -14,6 +14,7 @@
 #include "model/layer_stack.h"
 #include "model/loss.h"
 #include "model/node_evaluation.h"
+#include "model/pair_decoder.h"
 #include "model/program_model.h"
 
 namespace halograph {
@@ -77,7 +78,8 @@ class TiledModel final : public Model {
               make_row_plan(graph.neighbors, nullptr, rows_.grid, rows_.partial_means, scheduler_)},
         training_tiles_(sort_training_tiles(graph, rows_.training_rows, scheduler_)),
         target_statistics_(compute_target_statistics(spec, graph.targets)),
-        loss_(make_loss(spec_, std::move(graph.targets), rows_.training_rows, exchange)),
+        decoder_(make_pair_decoder(spec_, graph, exchange, pool)),
+        loss_(decoder_ ? nullptr : make_loss(spec_, std::move(graph.targets), rows_.training_rows, exchange)),
         chunk_losses_(scheduler_.get_chunk_count()) {
     CsrMatrix in_edges{std::move(graph.edge_offsets), std::move(graph.edge_sources),
                        std::move(graph.edge_weights)};
@@ -102,13 +104,8 @@ class TiledModel final : public Model {
     check_invariant(has_training_passes(spec_.config), "compute_gradient needs config.steps != 0");
     LayerStack& layers = *layers_;
     Layer& output_layer = layers.run_forward_passes(weights, step, boundary, nullptr, statistics);
-    std::ranges::fill(chunk_losses_, 0);
-    scheduler_.run_tiles(training_tiles_, [&](Tile tile) {
-      const MatrixView scores = tile.allocate_rows(kFloat32, spec_.output_count);
-      output_layer.compute_output(tile, scores);
-      chunk_losses_[tile.get_chunk_index()] += loss_->compute_gradient(tile, scores);
-      output_layer.accept_output_gradient(tile, scores);
-    });
+    const double loss = decoder_ ? apply_pair_loss(output_layer, weights, step, boundary.fresh)
+                                 : apply_node_loss(output_layer);
     if (!statistics.empty()) {
       layers.sample_output_layer(statistics);
       if (step == 0) {
@@ -116,12 +113,22 @@ class TiledModel final : public Model {
       }
     }
     layers.run_backward_passes(boundary, gradient);
-    return std::accumulate(chunk_losses_.begin(), chunk_losses_.end(), 0.0);
+    if (decoder_) {
+      decoder_->collect_gradient(gradient);
+    }
+    return loss;
   }
 
   std::vector<double> evaluate_nodes(std::span<const float> weights, FreshBoundary& boundary,
                                      NodeOutputs* outputs, RankedScores* ranked_scores) override {
     LayerStack& layers = *layers_;
+    if (decoder_) {
+      Layer& output_layer = layers.run_forward_passes(weights, std::nullopt, {boundary}, nullptr);
+      scheduler_.run_tiles(rows_.grid.owned_tiles, [&](const Tile& tile) {
+        output_layer.compute_output(tile, decoder_->get_embeddings().get_rows(tile.get_rows()));
+      });
+      return decoder_->evaluate_pairs(weights, boundary, outputs, ranked_scores);
+    }
     const bool includes_embeddings = outputs != nullptr && outputs->include_embeddings;
     check_invariant(!includes_embeddings || is_hidden_layer(spec_, 0),
                     "only a model with a hidden layer has embeddings");
@@ -135,6 +142,36 @@ class TiledModel final : public Model {
   }
 
  private:
+  // Both run the output layer's passes 2 and 3, and return this partition's share of the loss.
+  double apply_node_loss(Layer& output_layer) {
+    std::ranges::fill(chunk_losses_, 0);
+    scheduler_.run_tiles(training_tiles_, [&](Tile tile) {
+      const MatrixView scores = tile.allocate_rows(kFloat32, spec_.output_count);
+      output_layer.compute_output(tile, scores);
+      chunk_losses_[tile.get_chunk_index()] += loss_->compute_gradient(tile, scores);
+      output_layer.accept_output_gradient(tile, scores);
+    });
+    return std::accumulate(chunk_losses_.begin(), chunk_losses_.end(), 0.0);
+  }
+
+  double apply_pair_loss(Layer& output_layer, std::span<const float> weights, Step step,
+                         FreshBoundary& boundary) {
+    const MatrixView embeddings = decoder_->get_embeddings();
+    scheduler_.run_tiles(training_tiles_, [&](Tile tile) {
+      const MatrixView values = tile.allocate_rows(kFloat32, embeddings.column_count);
+      output_layer.compute_output(tile, values);
+      copy_rows(values, embeddings, {.destination_rows = &rows_.training_rows[tile.get_rows().begin]});
+    });
+    const double loss = decoder_->compute_gradient(weights, step, boundary);
+    scheduler_.run_tiles(training_tiles_, [&](Tile tile) {
+      const MatrixView gradient = tile.allocate_rows(kFloat32, embeddings.column_count);
+      copy_rows(decoder_->get_embedding_gradients(), gradient,
+                {.source_rows = &rows_.training_rows[tile.get_rows().begin]});
+      output_layer.accept_output_gradient(tile, gradient);
+    });
+    return loss;
+  }
+
   void agree_on_halo_outputs(const LocalGraph& graph, StaticExchange& exchange) {
     std::array<double, 3> totals = {1.0 * graph.owned_count, 1.0 * graph.halo_count, 1.0 * graph.mean_count};
     exchange.sum_over_partitions(totals);
@@ -151,6 +188,8 @@ class TiledModel final : public Model {
   PartitionRows rows_;
   TileOrder training_tiles_;
   std::vector<float> target_statistics_;
+  // One of the two is null.
+  std::unique_ptr<PairDecoder> decoder_;
   std::unique_ptr<Loss> loss_;
   std::vector<double> chunk_losses_;
   std::unique_ptr<LayerStack> layers_;

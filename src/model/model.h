@@ -16,7 +16,8 @@
 
 namespace halograph {
 
-// What an inference pass computes for each owned row, in row order.
+// What an inference pass computes for each owned row, in row order. With pairs, `scores` has a row for each
+// of LocalGraph::pairs instead, and `embeddings` are the decoder's inputs.
 struct NodeOutputs {
   bool include_embeddings = false;  // Set by the caller.
   LargeVector<float> scores;        // [owned_count, output_count]: logits or regression values

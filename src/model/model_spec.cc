@@ -10,7 +10,9 @@
 #include "model/class_weights.h"
 #include "model/loss_function.h"
 #include "model/metrics.h"
+#include "model/pair_spec.h"
 #include "model/whitened_optimizer.h"
+#include "program/compiler.h"
 #include "program/recomputation.h"
 
 namespace halograph {
@@ -18,6 +20,16 @@ namespace {
 
 size_t count_elements(const TensorSpec& tensor) {
   return std::accumulate(tensor.shape.begin(), tensor.shape.end(), size_t{1}, std::multiplies());
+}
+
+std::vector<TensorLayout> lay_out_tensors(const std::vector<TensorSpec>& tensors) {
+  std::vector<TensorLayout> layouts;
+  size_t offset = 0;
+  for (const TensorSpec& tensor : tensors) {
+    layouts.push_back({tensor.key, tensor.shape, offset, count_elements(tensor), tensor.is_constant_zero});
+    offset += layouts.back().element_count;
+  }
+  return layouts;
 }
 
 }  // namespace
@@ -30,6 +42,14 @@ ModelSpec enable_recomputation(ModelSpec spec) {
   return spec;
 }
 
+uint32_t get_node_output_width(const ModelSpec& spec) {
+  if (!spec.pairs) {
+    return spec.output_count;
+  }
+  return is_captured(spec.config) ? spec.program->graph[spec.program->evaluation.scores].width
+                                  : spec.config.hidden;
+}
+
 void validate_model_spec(const ModelSpec& spec) {
   const JobConfig& config = spec.config;
   if (spec.feature_count == 0 || spec.output_count == 0) {
@@ -37,7 +57,7 @@ void validate_model_spec(const ModelSpec& spec) {
                 "feature_count is {} and output_count is {}, expected at least 1 each", spec.feature_count,
                 spec.output_count);
   }
-  if (config.output_embeddings && !is_captured(config) && !is_hidden_layer(spec, 0)) {
+  if (config.output_embeddings && !is_captured(config) && !spec.pairs && !is_hidden_layer(spec, 0)) {
     throw_error(ErrorCode::kInvalidArgument,
                 "output_embeddings needs at least 2 layers or a linear head, but layers is 1");
   }
@@ -47,6 +67,7 @@ void validate_model_spec(const ModelSpec& spec) {
                 : config.pre_norm   ? "pre_norm"
                                     : "model " + config.model);
   }
+  validate_pair_spec(spec);
   validate_architecture(spec);
   validate_loss(spec);
   validate_class_weights(spec);
@@ -58,13 +79,11 @@ void validate_model_spec(const ModelSpec& spec) {
 }
 
 std::vector<TensorLayout> get_tensor_layouts(const ModelSpec& spec) {
-  std::vector<TensorLayout> layouts;
-  size_t offset = 0;
-  for (const TensorSpec& tensor : list_model_tensors(spec)) {
-    layouts.push_back({tensor.key, tensor.shape, offset, count_elements(tensor), tensor.is_constant_zero});
-    offset += layouts.back().element_count;
-  }
-  return layouts;
+  return lay_out_tensors(list_model_tensors(spec));
+}
+
+std::vector<TensorLayout> get_encoder_layouts(const ModelSpec& spec) {
+  return lay_out_tensors(list_encoder_tensors(spec));
 }
 
 size_t get_weight_count(const ModelSpec& spec) {

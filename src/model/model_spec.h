@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -17,6 +18,15 @@ namespace halograph {
 namespace program {
 struct CompiledProgram;
 }  // namespace program
+
+// The node pairs of a dataset; see pair_spec.h.
+struct PairSpec {
+  uint64_t pair_count = 0;
+  uint32_t feature_count = 0;
+  bool is_link_prediction = false;
+  // Whether all training pairs are links.
+  bool lacks_training_negatives = false;
+};
 
 struct ModelSpec {
   JobConfig config;
@@ -34,6 +44,8 @@ struct ModelSpec {
   uint64_t node_count = 0;
   uint64_t train_count = 0;
   uint64_t validation_count = 0;
+  // If present, `task`, `output_count` and the splits describe pairs instead of nodes.
+  std::optional<PairSpec> pairs;
   // Null for a model that consists of Layers; see program_spec.h.
   std::shared_ptr<const program::CompiledProgram> program;
   bool recomputes_activations = false;  // see enable_recomputation
@@ -42,6 +54,9 @@ struct ModelSpec {
 // The same model with the same results, in less memory and more time, unless config.recompute_activations is
 // "off".
 ModelSpec enable_recomputation(ModelSpec spec);
+
+// The values that the model's last layer computes per node: its scores or, with pairs, its embedding.
+uint32_t get_node_output_width(const ModelSpec& spec);
 
 // Throws kInvalidArgument for settings that the model would ignore or that PyTorch Geometric cannot load.
 void validate_model_spec(const ModelSpec& spec);
@@ -54,8 +69,12 @@ struct TensorLayout {
   bool is_constant_zero = false;  // Marks a scalar that the layers do not read.
 };
 
-// The weights of a model are one fp32 array: these row-major tensors, sorted by key, without padding.
+// The weights of a model are one fp32 array: these row-major tensors, sorted by key, without padding. Those
+// of a pair decoder come last.
 std::vector<TensorLayout> get_tensor_layouts(const ModelSpec& spec);
+
+// The same without those of the decoder.
+std::vector<TensorLayout> get_encoder_layouts(const ModelSpec& spec);
 
 // The length of that array.
 size_t get_weight_count(const ModelSpec& spec);

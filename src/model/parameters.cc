@@ -177,8 +177,12 @@ void ParameterStore::load_weights(std::span<const float> weights, bool is_traini
 }
 
 void ParameterStore::collect_gradient(std::span<float> gradient) {
-  check_invariant(gradient.size() == weight_count_, "gradient has get_weight_count values");
   std::ranges::fill(gradient, 0);
+  write_gradients(gradient);
+}
+
+void ParameterStore::write_gradients(std::span<float> gradient) {
+  check_invariant(gradient.size() == weight_count_, "gradient has get_weight_count values");
   for (auto& [key, linear] : linears_) {
     if (!linear.is_replaced) {
       linear.gradient.collect_gradient(gradient, scheduler_.get_pool());

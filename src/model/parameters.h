@@ -109,6 +109,8 @@ class ParameterStore {
   void load_weights(std::span<const float> weights, bool is_training,
                     ElementType pass_type = ElementType::kFloat32);
   void collect_gradient(std::span<float> gradient);
+  // The same, but it leaves the tensors that nobody has requested as they are.
+  void write_gradients(std::span<float> gradient);
 
   const TensorLayout& find_layout(const std::string& key) const;
 

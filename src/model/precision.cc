@@ -16,7 +16,7 @@ bool accepts_int16(const ModelSpec& spec) {
   return config.precision != "fp32" && (is_faster || config.precision == "int16") && has_int16_kernels() &&
          !spec.program && get_architecture(spec).supports_int16 &&
          std::max<int64_t>({int64_t{2} * pad_column_count(spec.feature_count), config.hidden,
-                            spec.output_count}) <= kMaxInt16ColumnCount;
+                            get_node_output_width(spec)}) <= kMaxInt16ColumnCount;
 }
 
 PrecisionSelector::PrecisionSelector(const ModelSpec& spec) : spec_(spec) {

@@ -26,24 +26,16 @@ void use_widened_tile(Tile tile, const MatrixView& rows, uint32_t width, const U
 }  // namespace
 
 ProgramExchange::ProgramExchange(LocalGraph& graph, TileScheduler& scheduler)
-    : scheduler_(scheduler), grid_(graph, scheduler) {
-  const auto list_rows = [&](std::vector<LocalRowId> NeighborRows::* member, Slots& slots) {
-    for (const NeighborRows& neighbor : graph.neighbors) {
-      std::ranges::copy(neighbor.*member, std::back_inserter(slots.rows));
-      slots.offsets.push_back(slots.rows.size());
-    }
-    slots.rows.resize(slots.rows.size() + kIndexLookahead);
-  };
-  list_rows(&NeighborRows::halo_rows, halo_slots_);
-  list_rows(&NeighborRows::boundary_rows, boundary_slots_);
+    : scheduler_(scheduler), grid_(graph, scheduler), transfer_(graph.neighbors) {
   graph.neighbors.clear();
 }
 
 RowMasks ProgramExchange::make_full_masks() const {
   RowMasks masks;
   for (size_t neighbor = 0; neighbor < get_neighbor_count(); ++neighbor) {
-    masks.halo_masks.emplace_back(halo_slots_.get_neighbor_slots(neighbor).get_row_count(), 1);
-    masks.boundary_masks.emplace_back(boundary_slots_.get_neighbor_slots(neighbor).get_row_count(), 1);
+    masks.halo_masks.emplace_back(transfer_.halo_slots.get_neighbor_slots(neighbor).get_row_count(), 1);
+    masks.boundary_masks.emplace_back(transfer_.boundary_slots.get_neighbor_slots(neighbor).get_row_count(),
+                                      1);
   }
   return masks;
 }
@@ -57,23 +49,24 @@ void ProgramExchange::exchange_static_rows(const program::Value& value, const Ma
   }
   std::vector<Bytes> payloads(get_neighbor_count());
   for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
-    const RowRange slots = halo_slots_.get_neighbor_slots(neighbor);
+    const RowRange slots = transfer_.halo_slots.get_neighbor_slots(neighbor);
     payloads[neighbor].reserve(slots.get_row_count() * row_bytes);
     for (uint32_t slot = slots.begin; slot < slots.end; ++slot) {
-      payloads[neighbor].append(view_bytes(std::span(rows.get_row(halo_slots_.rows[slot]), rows.stride)));
+      payloads[neighbor].append(
+          view_bytes(std::span(rows.get_row(transfer_.halo_slots.rows[slot]), rows.stride)));
     }
   }
   payloads = exchange.exchange_payloads(std::move(payloads));
   for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
-    const RowRange slots = boundary_slots_.get_neighbor_slots(neighbor);
+    const RowRange slots = transfer_.boundary_slots.get_neighbor_slots(neighbor);
     check_invariant(payloads[neighbor].size() == slots.get_row_count() * row_bytes,
                     "a neighbor returns one row per boundary slot");
     scheduler_.run_tiles(slots, [&](Tile tile) {
       const MatrixView values = tile.allocate_rows(ElementType::kFloat32, value.width);
       std::memcpy(values.data, &payloads[neighbor][(tile.get_rows().begin - slots.begin) * row_bytes],
                   values.get_bytes().size());
-      scatter_rows(get_reduction(value), {values}, &boundary_slots_.rows[tile.get_rows().begin], nullptr,
-                   rows);
+      scatter_rows(get_reduction(value), {values}, &transfer_.boundary_slots.rows[tile.get_rows().begin],
+                   nullptr, rows);
     });
   }
 }
@@ -81,29 +74,9 @@ void ProgramExchange::exchange_static_rows(const program::Value& value, const Ma
 void ProgramExchange::exchange_fresh_rows(const program::Value& value, const MatrixView& rows,
                                           FreshBoundary& boundary) const {
   const bool is_fetch = value.opcode == program::Opcode::kFetchHalo;
-  const Slots& sent = is_fetch ? boundary_slots_ : halo_slots_;
-  const Slots& received = is_fetch ? halo_slots_ : boundary_slots_;
-  boundary.start_round({static_cast<int>(value.get_integer(0)), /*has_gradients=*/!is_fetch, value.width,
-                        sent.offsets, received.offsets});
-  scheduler_.run_tiles({0, sent.offsets.back()}, [&](Tile tile) {
-    const MatrixView values = tile.allocate_rows(ElementType::kFloat32, value.width);
-    gather_rows(rows, &sent.rows[tile.get_rows().begin], values);
-    boundary.write_rows(list_slots(tile), values);
-  });
-  boundary.send_rows();
-  boundary.wait_for_rows();
-  // The slots of one neighbor have different rows, so its tiles can run concurrently.
-  for (size_t neighbor = 0; neighbor < get_neighbor_count(); ++neighbor) {
-    scheduler_.run_tiles(received.get_neighbor_slots(neighbor), [&](Tile tile) {
-      const MatrixView values = tile.allocate_rows(ElementType::kFloat32, value.width);
-      fill_with_zeros(values);
-      boundary.read_rows(list_slots(tile), values);
-      const LocalRowId* indices = &received.rows[tile.get_rows().begin];
-      is_fetch ? copy_rows(values, rows, {.destination_rows = indices})
-               : scatter_rows(get_reduction(value), {values}, indices, nullptr, rows);
-    });
-  }
-  boundary.finish_round();
+  transfer_.transfer_rows(static_cast<int>(value.get_integer(0)), value.width,
+                          is_fetch ? std::nullopt : std::optional(get_reduction(value)), rows, boundary,
+                          scheduler_);
 }
 
 void ProgramExchange::exchange_cached_rows(const program::Value& value, const MatrixView& rows,

@@ -5,6 +5,7 @@
 
 #include "model/boundary.h"
 #include "model/row_sums.h"
+#include "model/row_transfer.h"
 #include "program/value_graph.h"
 
 namespace halograph {
@@ -31,15 +32,7 @@ class ProgramExchange {
                         uint32_t cached_width) const;
 
  private:
-  // One end of the slots that this partition shares with its neighbors.
-  struct Slots {
-    std::vector<uint32_t> offsets = {0};  // as in FreshRound
-    std::vector<LocalRowId> rows;         // by slot, followed by kIndexLookahead zeros
-
-    RowRange get_neighbor_slots(size_t neighbor) const { return {offsets[neighbor], offsets[neighbor + 1]}; }
-  };
-
-  size_t get_neighbor_count() const { return halo_slots_.offsets.size() - 1; }
+  size_t get_neighbor_count() const { return transfer_.halo_slots.get_neighbor_count(); }
   void fetch_cached_rows(int point, const MatrixView& rows, StaleBoundary& boundary,
                          uint32_t cached_width) const;
   void return_cached_rows(int point, const MatrixView& rows, StaleBoundary& boundary,
@@ -47,8 +40,7 @@ class ProgramExchange {
 
   TileScheduler& scheduler_;
   RowGrid grid_;
-  Slots halo_slots_;
-  Slots boundary_slots_;
+  RowTransfer transfer_;
 };
 
 }  // namespace halograph

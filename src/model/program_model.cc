@@ -8,6 +8,7 @@
 #include "model/exchange_point.h"
 #include "model/metric_sums.h"
 #include "model/node_evaluation.h"
+#include "model/pair_decoder.h"
 #include "model/program_exchange.h"
 #include "model/program_spec.h"
 #include "program/executor.h"
@@ -43,7 +44,7 @@ class ProgramModel final : public Model {
   ProgramModel(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool)
       : spec_(spec),
         program_(*spec.program),
-        layouts_(get_tensor_layouts(spec)),
+        layouts_(get_encoder_layouts(spec)),
         owns_first_node_(std::ranges::count(std::span(graph.input_node_ids).first(graph.owned_count), 0) > 0),
         scheduler_(spec, graph.owned_count, pool),
         exchange_(graph, scheduler_),
@@ -67,7 +68,8 @@ class ProgramModel final : public Model {
       }
     }
     graph.features = LargeVector<float>();
-    loss_ = make_loss(spec_, std::move(graph.targets), training_rows_, exchange);
+    decoder_ = make_pair_decoder(spec_, graph, exchange, pool);
+    loss_ = decoder_ ? nullptr : make_loss(spec_, std::move(graph.targets), training_rows_, exchange);
     executor_.run_schedule(
         program_.setup_schedule, 0, [&](const program::Value& value, const MatrixView& rows) {
           value.opcode == Opcode::kSumPartitions ? sum_global_value(value, rows, exchange)
@@ -82,8 +84,11 @@ class ProgramModel final : public Model {
   double compute_gradient(std::span<const float> weights, Step step, const Boundary& boundary,
                           std::span<float> gradient, std::span<float> /*statistics*/) override {
     const program::Schedule& schedule = program_.training_schedule;
-    double loss = run_pass(schedule, weights, hash_keys(spec_.config.seed, step), boundary);
+    double loss = run_pass(schedule, weights, step, boundary);
     std::ranges::fill(gradient, 0);
+    if (decoder_) {
+      decoder_->collect_gradient(gradient);
+    }
     for (size_t index = 0; index < layouts_.size(); ++index) {
       // Every partition has the same update, and the sum over them must be exact; see program_optimizer.h.
       const ValueId update = owns_first_node_ ? program_.tensors[index].update : kNoValue;
@@ -106,6 +111,11 @@ class ProgramModel final : public Model {
                                      NodeOutputs* outputs, RankedScores* ranked_scores) override {
     const program::Schedule& schedule = program_.evaluation_schedule;
     run_pass(schedule, weights, 0, {boundary});
+    const MatrixView all_scores = executor_.get_rows(schedule, program_.evaluation.scores);
+    if (decoder_) {
+      copy_owned_rows(all_scores, decoder_->get_embeddings());
+      return decoder_->evaluate_pairs(weights, boundary, outputs, ranked_scores);
+    }
     const auto owned_count = static_cast<LocalRowId>(splits_.size());
     if (outputs != nullptr && outputs->include_embeddings) {
       const size_t width = get_embedding_width(spec_);
@@ -113,7 +123,6 @@ class ProgramModel final : public Model {
       export_rows(executor_.get_rows(schedule, program_.evaluation.embeddings).get_rows({0, owned_count}), 0,
                   width, outputs->embeddings);
     }
-    const MatrixView all_scores = executor_.get_rows(schedule, program_.evaluation.scores);
     std::vector<double> sums = evaluate_scores(
         {spec_, *loss_, scheduler_, TileOrder(RowRange{0, owned_count}), outputs, ranked_scores},
         [&](const Tile& tile, const MatrixView& scores) {
@@ -158,7 +167,7 @@ class ProgramModel final : public Model {
   }
 
   // Returns this partition's share of the built-in loss, or 0 if the schedule does not compute it.
-  double run_pass(const program::Schedule& schedule, std::span<const float> weights, uint64_t dropout_seed,
+  double run_pass(const program::Schedule& schedule, std::span<const float> weights, Step step,
                   const Boundary& boundary) {
     for (const ValueId id : tensor_values_) {
       const TensorLayout& layout = layouts_[program_.graph[id].get_integer(0)];
@@ -166,20 +175,37 @@ class ProgramModel final : public Model {
     }
     double loss = 0;
     std::set<const program::Value*> exchanged_values;
-    executor_.run_schedule(schedule, dropout_seed, [&](const program::Value& value, const MatrixView& rows) {
-      if (value.opcode == Opcode::kTaskLossGradient) {
-        loss = apply_task_loss(rows);
-      } else if (value.opcode == Opcode::kSumPartitions) {
-        sum_global_value(value, rows, boundary.fresh);
-      } else if (boundary.stale != nullptr && !exchanged_values.insert(&value).second) {
-        exchange_.read_cached_rows(static_cast<int>(value.get_integer(0)), rows, *boundary.stale,
-                                   spec_.config.hidden);
-      } else if (boundary.stale != nullptr) {
-        exchange_.exchange_cached_rows(value, rows, *boundary.stale, spec_.config.hidden);
-      } else {
-        exchange_.exchange_fresh_rows(value, rows, boundary.fresh);
-      }
+    executor_.run_schedule(
+        schedule, hash_keys(spec_.config.seed, step),
+        [&](const program::Value& value, const MatrixView& rows) {
+          if (value.opcode == Opcode::kTaskLossGradient) {
+            loss = decoder_ ? apply_pair_loss(rows, weights, step, boundary.fresh) : apply_task_loss(rows);
+          } else if (value.opcode == Opcode::kSumPartitions) {
+            sum_global_value(value, rows, boundary.fresh);
+          } else if (boundary.stale != nullptr && !exchanged_values.insert(&value).second) {
+            exchange_.read_cached_rows(static_cast<int>(value.get_integer(0)), rows, *boundary.stale,
+                                       spec_.config.hidden);
+          } else if (boundary.stale != nullptr) {
+            exchange_.exchange_cached_rows(value, rows, *boundary.stale, spec_.config.hidden);
+          } else {
+            exchange_.exchange_fresh_rows(value, rows, boundary.fresh);
+          }
+        });
+    return loss;
+  }
+
+  void copy_owned_rows(const MatrixView& source, const MatrixView& destination) {
+    scheduler_.run_tiles({0, static_cast<LocalRowId>(splits_.size())}, [&](const Tile& tile) {
+      copy_rows(source.get_rows(tile.get_rows()), destination.get_rows(tile.get_rows()));
     });
+  }
+
+  // Replaces the owned rows of `embeddings` with their gradient.
+  double apply_pair_loss(const MatrixView& embeddings, std::span<const float> weights, Step step,
+                         FreshBoundary& boundary) {
+    copy_owned_rows(embeddings, decoder_->get_embeddings());
+    const double loss = decoder_->compute_gradient(weights, step, boundary);
+    copy_owned_rows(decoder_->get_embedding_gradients(), embeddings);
     return loss;
   }
 
@@ -233,6 +259,8 @@ class ProgramModel final : public Model {
   double training_weight_ = 0;  // their sum over the training nodes of all partitions
   program::Executor executor_;
   std::vector<ValueId> tensor_values_;
+  // One of the two is null.
+  std::unique_ptr<PairDecoder> decoder_;
   std::unique_ptr<Loss> loss_;
 };
 

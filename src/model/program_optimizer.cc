@@ -10,7 +10,7 @@ namespace {
 class ProgramOptimizer final : public Optimizer {
  public:
   ProgramOptimizer(const ModelSpec& spec, std::unique_ptr<Optimizer> optimizer)
-      : program_(spec.program), layouts_(get_tensor_layouts(spec)), optimizer_(std::move(optimizer)) {}
+      : program_(spec.program), layouts_(get_encoder_layouts(spec)), optimizer_(std::move(optimizer)) {}
 
   OptimizerTraits get_traits() const override { return optimizer_->get_traits(); }
 

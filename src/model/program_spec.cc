@@ -69,7 +69,8 @@ void validate_program_spec(const ModelSpec& spec) {
   require_equal_counts("features", program.get_input_width(Opcode::kFeatures), spec.feature_count);
   require_equal_counts("edge features", program.get_input_width(Opcode::kEdgeFeatures),
                        spec.edge_feature_count);
-  require_equal_counts("outputs", program.graph[program.evaluation.scores].width, spec.output_count);
+  require_equal_counts("outputs", program.graph[program.evaluation.scores].width,
+                       get_node_output_width(spec));
   require_equal_counts("labels per node", program.get_input_width(Opcode::kLabels),
                        spec.task == Task::kMulticlass ? 1 : spec.output_count);
   if (config.edge_weights && !spec.dataset_has_edge_weights) {
@@ -115,6 +116,9 @@ std::vector<TensorSpec> list_program_tensors(const ModelSpec& spec) {
 }
 
 uint32_t get_embedding_width(const ModelSpec& spec) {
+  if (spec.pairs) {
+    return get_node_output_width(spec);
+  }
   if (!spec.program) {
     return is_hidden_layer(spec, 0) ? spec.config.hidden : 0;
   }

@@ -1,5 +1,3 @@
-// Each round divides intervals of scores and sums their counts. A positive and a negative node that end in
-// the same interval count as a tie, so only intervals with many such pairs are divided again.
 #include "model/roc_auc.h"
 
 #include <algorithm>
@@ -7,96 +5,37 @@
 #include <bit>
 #include <cmath>
 
+#include "model/link_ranks.h"
+
 namespace halograph {
 namespace {
-
-constexpr int kBitsPerRound = 2;
-constexpr uint32_t kPartCount = 1U << kBitsPerRound;
-// Bounds the memory and the messages: a curve divides at most 0.5 / kMaxRocAucError intervals per round.
-constexpr size_t kCurvesPerBatch = 96;
 
 // The negatives and the positives of each split. A row without a label has this value as its group.
 constexpr uint8_t kGroupCount = 2 * kSplitPrefixes.size();
 
-using SumOverPartitions = std::function<void(std::span<double>)>;
+// A positive and a negative that end in the same interval count as a tie. Ties err by at most half the
+// product of the interval's shares, and the shares of all intervals add up to 2.
+bool has_many_ties(const ScoreInterval& interval) {
+  const double negative_share = interval.counts.negatives / interval.curve_counts.negatives;
+  const double positive_share = interval.counts.positives / interval.curve_counts.positives;
+  return negative_share * positive_share > kMaxRocAucError * (negative_share + positive_share);
+}
 
-// One ranking within one split, over all partitions.
 struct Curve {
-  double negative_count = 0;
-  double positive_count = 0;
+  double pair_count = 0;
   double ordered_pair_count = 0;
 };
 
-// This partition's keys of a curve that share their leading bits.
-struct Interval {
-  Curve* curve = nullptr;
-  std::span<uint32_t> negatives;
-  std::span<uint32_t> positives;
-};
-
-// Removes the keys that have `digit` at `shift` from `keys`, and returns them.
-std::span<uint32_t> extract_keys(std::span<uint32_t>& keys, int shift, uint32_t digit) {
-  const auto others =
-      std::ranges::partition(keys, [&](uint32_t key) { return (key >> shift) % kPartCount == digit; });
-  const std::span extracted = keys.first(keys.size() - others.size());
-  keys = keys.last(others.size());
-  return extracted;
-}
-
-// Adds the pairs of different parts to the curves, and returns the parts that need another round.
-std::vector<Interval> divide_intervals(const std::vector<Interval>& intervals, int shift,
-                                       const SumOverPartitions& sum_over_partitions) {
-  std::vector<Interval> parts;
-  std::vector<double> counts;
-  for (Interval interval : intervals) {
-    for (uint32_t digit = 0; digit < kPartCount; ++digit) {
-      parts.push_back({interval.curve, extract_keys(interval.negatives, shift, digit),
-                       extract_keys(interval.positives, shift, digit)});
-      counts.push_back(static_cast<double>(parts.back().negatives.size()));
-      counts.push_back(static_cast<double>(parts.back().positives.size()));
-    }
-  }
-  sum_over_partitions(counts);
-  std::vector<Interval> unresolved_parts;
-  double lower_negative_count = 0;
-  for (size_t index = 0; index < parts.size(); ++index) {
-    Curve& curve = *parts[index].curve;
-    const double negative_count = counts[2 * index];
-    const double positive_count = counts[2 * index + 1];
-    lower_negative_count = index % kPartCount == 0 ? 0 : lower_negative_count + counts[2 * index - 2];
-    curve.ordered_pair_count += positive_count * lower_negative_count;
-    // Ties err by at most half the product of the shares, and the shares of all parts add up to 2.
-    const double negative_share = negative_count / curve.negative_count;
-    const double positive_share = positive_count / curve.positive_count;
-    if (shift > 0 && negative_share * positive_share > kMaxRocAucError * (negative_share + positive_share)) {
-      unresolved_parts.push_back(parts[index]);
-    } else {
-      curve.ordered_pair_count += positive_count * negative_count / 2;
-    }
-  }
-  return unresolved_parts;
-}
-
-// `keys` has the negatives and then the positives of each curve.
 std::vector<Curve> compute_curves(const std::vector<std::span<uint32_t>>& keys,
                                   const SumOverPartitions& sum_over_partitions) {
-  std::vector<double> counts(keys.size());
-  std::ranges::transform(keys, counts.begin(),
-                         [](const auto& list) { return static_cast<double>(list.size()); });
-  sum_over_partitions(counts);
   std::vector<Curve> curves(keys.size() / 2);
-  for (size_t begin = 0; begin < curves.size(); begin += kCurvesPerBatch) {
-    std::vector<Interval> intervals;
-    for (size_t index = begin; index < std::min(begin + kCurvesPerBatch, curves.size()); ++index) {
-      curves[index] = {counts[2 * index], counts[2 * index + 1]};
-      if (curves[index].negative_count > 0 && curves[index].positive_count > 0) {
-        intervals.push_back({&curves[index], keys[2 * index], keys[2 * index + 1]});
-      }
-    }
-    for (int shift = 32 - kBitsPerRound; !intervals.empty(); shift -= kBitsPerRound) {
-      intervals = divide_intervals(intervals, shift, sum_over_partitions);
-    }
-  }
+  visit_score_intervals(keys, sum_over_partitions, has_many_ties, [&](const ScoreInterval& interval) {
+    Curve& curve = curves[interval.curve_index];
+    curve.pair_count = interval.curve_counts.negatives * interval.curve_counts.positives;
+    curve.ordered_pair_count +=
+        interval.counts.positives *
+        (interval.curve_counts.negatives - interval.higher_negative_count - interval.counts.negatives / 2);
+  });
   return curves;
 }
 
@@ -137,18 +76,22 @@ std::vector<std::span<uint32_t>> RankedScores::group_keys() {
   return parts;
 }
 
-void RankedScores::refine_metrics(const SumOverPartitions& sum_over_partitions, Metrics& metrics) {
+void RankedScores::refine_metrics(const SumOverPartitions& sum_over_partitions, Metrics& metrics,
+                                  bool ranks_links) {
   if (ranking_count_ == 0) {
     return;
   }
-  const std::vector<Curve> curves = compute_curves(group_keys(), sum_over_partitions);
+  const std::vector<std::span<uint32_t>> keys = group_keys();
+  if (ranks_links) {
+    add_link_metrics(keys, sum_over_partitions, metrics);
+  }
+  const std::vector<Curve> curves = compute_curves(keys, sum_over_partitions);
   for (const auto& [split, prefix] : kSplitPrefixes) {
     double sum = 0;
     double defined_count = 0;
     for (size_t index = static_cast<size_t>(split) - 1; index < curves.size();
          index += kSplitPrefixes.size()) {
-      if (const double pair_count = curves[index].negative_count * curves[index].positive_count;
-          pair_count > 0) {
+      if (const double pair_count = curves[index].pair_count; pair_count > 0) {
         sum += curves[index].ordered_pair_count / pair_count;
         defined_count += 1;
       }

@@ -2,13 +2,13 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <span>
 #include <vector>
 
 #include "common/large_vector.h"
 #include "common/task.h"
 #include "model/metrics.h"
+#include "model/score_intervals.h"
 
 namespace halograph {
 
@@ -27,8 +27,10 @@ class RankedScores {
   void add_score(size_t row, Split split, size_t ranking, bool is_positive, float score);
 
   // A collective call; sum_over_partitions replaces its argument with the sums. Replaces the estimates of
-  // ROC-AUC in `metrics` by values that are within kMaxRocAucError of the exact ones. Call it once.
-  void refine_metrics(const std::function<void(std::span<double>)>& sum_over_partitions, Metrics& metrics);
+  // ROC-AUC in `metrics` by values that are within kMaxRocAucError of the exact ones. With `ranks_links`, it
+  // also adds the metrics of link_ranks.h. Call it once.
+  void refine_metrics(const SumOverPartitions& sum_over_partitions, Metrics& metrics,
+                      bool ranks_links = false);
 
  private:
   // Reorders keys_, and returns its parts: [ranking][split][is_positive].

@@ -17,8 +17,10 @@ constexpr size_t kMinPrefetchedMatrixBytes = size_t{1} << 20;
 constexpr size_t kMaxGradientSumBytes = size_t{256} << 20;
 
 uint32_t get_max_width(const ModelSpec& spec) {
-  return pad_column_count(std::max<int64_t>(
-      {spec.feature_count, spec.config.hidden, spec.config.heads * pad_column_count(spec.output_count)}));
+  return pad_column_count(
+      std::max<int64_t>({spec.feature_count, spec.config.hidden,
+                         spec.config.heads * pad_column_count(get_node_output_width(spec)), spec.output_count,
+                         spec.pairs ? spec.pairs->feature_count : 0}));
 }
 
 uint32_t choose_chunk_count(const ModelSpec& spec, size_t tile_count, size_t thread_count) {

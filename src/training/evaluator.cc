@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "collective/all_reduce.h"
+#include "model/pair_spec.h"
 #include "training/evaluation_schedule.h"
 #include "training/model_state.h"
 #include "training/non_finite_error.h"
@@ -78,14 +79,15 @@ Metrics Evaluator::evaluate_weights(std::span<const float> weights, NodeOutputs*
   const auto sum_over_partitions = [&](std::span<double> values) {
     all_reduce(context_.transport, values, TrafficClass::kEvaluation);
   };
-  const bool refines_roc_auc = outputs != nullptr || context_.spec.config.metric == "roc_auc";
+  const bool ranks_links = has_binary_pairs(context_.spec);
+  const bool refines_roc_auc = ranks_links || outputs != nullptr || context_.spec.config.metric == "roc_auc";
   context_.exchange.start_pass(context_.state.step(), TrafficClass::kEvaluation, nullptr);
   RankedScores ranked_scores;
   std::vector<double> sums = context_.model.evaluate_nodes(weights, context_.exchange, outputs,
                                                            refines_roc_auc ? &ranked_scores : nullptr);
   sum_over_partitions(sums);
   Metrics metrics = derive_metrics(sums, context_.state.step());
-  ranked_scores.refine_metrics(sum_over_partitions, metrics);
+  ranked_scores.refine_metrics(sum_over_partitions, metrics, ranks_links);
   return metrics;
 }
 

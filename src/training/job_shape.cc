@@ -20,17 +20,18 @@ JobShape::JobShape(const ModelSpec& model_spec, const PartitionSize& partition, 
       sent(counts.sent),
       owned_rows(static_cast<double>(partition.node_count)),
       rows(owned_rows + received.all),
+      pairs(static_cast<double>(partition.pair_count)),
       training_share(counts.training_share),
       edges(static_cast<double>(partition.edge_count)),
       cut_edges(static_cast<double>(partition.cut_edge_count)),
       weights(static_cast<double>(get_weight_count(spec))),
       features(pad_column_count(spec.feature_count)),
       hidden(pad_column_count(spec.config.hidden)),
-      outputs(pad_column_count(spec.output_count)),
+      outputs(pad_column_count(get_node_output_width(spec))),
       is_convolution(get_architecture(spec).has_linear_aggregation && !spec.program),
       hidden_width(static_cast<double>(spec.config.hidden)),
       evaluation_width(is_convolution && !has_linear_head(spec)
-                           ? std::min<double>(hidden_width, spec.output_count)
+                           ? std::min<double>(hidden_width, get_node_output_width(spec))
                            : hidden_width),
       loss_width(is_whitened(spec.config) ? hidden_width : evaluation_width),
       computes_halo_outputs(spec.config.steps != 0 &&
@@ -73,9 +74,10 @@ double JobShape::get_saved_predictor_bytes() const {
 double JobShape::get_result_bytes() const {
   const double prediction_bytes =
       spec.task == Task::kMulticlass ? 4 : (spec.task == Task::kMultilabel ? 1.0 : 4.0) * spec.output_count;
-  const int64_t value_count = (spec.config.output_scores ? spec.output_count : 0) +
-                              (spec.config.output_embeddings ? get_embedding_width(spec) : 0);
-  return owned_rows * (4 + prediction_bytes + 4 * static_cast<double>(value_count));
+  const double output_bytes = prediction_bytes + (spec.config.output_scores ? 4.0 * spec.output_count : 0);
+  const double embedding_bytes = spec.config.output_embeddings ? 4.0 * get_embedding_width(spec) : 0;
+  return owned_rows * (4 + embedding_bytes) +
+         (spec.pairs ? pairs * (8 + output_bytes) : owned_rows * output_bytes);
 }
 
 }  // namespace halograph

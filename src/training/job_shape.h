@@ -36,6 +36,7 @@ struct JobShape {
   RowCounts sent;
   double owned_rows;
   double rows;  // with the halo
+  double pairs;
   double training_share;
   double edges;
   double cut_edges;

@@ -119,7 +119,8 @@ LayerValues count_layer_values(const JobShape& job, int index, PassKind kind) {
   if (job.is_convolution) {
     values = count_convolution_values(job, index, kind);
   } else if (config.model == "gat") {
-    const double messages = is_hidden ? outputs : pad_column_count(config.heads * spec.output_count);
+    const double messages =
+        is_hidden ? outputs : pad_column_count(config.heads * get_node_output_width(spec));
     const double terms = (8 * static_cast<double>(config.heads) + 20) / 4;
     values = {messages + 2 * terms, 2 * messages + 2 * terms};
   } else {
@@ -270,8 +271,9 @@ double estimate_exchange_bytes(const JobShape& job, PassKind step_kind) {
 // The caches are released before the final pass.
 double estimate_final_pass_bytes(const JobShape& job) {
   const bool has_steps = job.spec.config.steps != 0;
-  const double score_bytes =
-      job.spec.config.output_scores && !job.is_upper_bound ? 0 : 4 * job.owned_rows * job.outputs;
+  const double score_bytes = job.spec.pairs || (job.spec.config.output_scores && !job.is_upper_bound)
+                                 ? 0
+                                 : 4 * job.owned_rows * job.outputs;
   const double output_bytes = score_bytes + 2 * job.get_result_bytes();
   if (has_steps) {
     return estimate_training_layer_bytes(job, get_last_step_kind(job)) + output_bytes +
@@ -311,8 +313,9 @@ double estimate_setup_bytes(const JobShape& job) {
 // What a worker holds from set-up to the end.
 double estimate_permanent_bytes(const JobShape& job) {
   const ModelSpec& spec = job.spec;
-  const double input_bytes = 4 * job.rows * job.features + get_edge_feature_bytes(job) +
-                             (spec.task == Task::kMulticlass ? 0 : 4 * job.owned_rows * spec.output_count);
+  const double input_bytes =
+      4 * job.rows * job.features + get_edge_feature_bytes(job) +
+      (spec.task == Task::kMulticlass || spec.pairs ? 0 : 4 * job.owned_rows * spec.output_count);
   const double index_bytes =
       kIndexBytesPerNode * job.owned_rows + kIndexBytesPerSlot * (job.received.all + job.sent.all);
   // The sums of each thread's chunks, the buffers of their reduction, and the scores that ROC AUC ranks.

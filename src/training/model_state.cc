@@ -116,11 +116,14 @@ void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::Mod
   record.mutable_metrics()->insert(metrics.begin(), metrics.end());
   const SelectionMetric selection = get_selection_metric(spec);
   const auto metric = metrics.find(selection.key);
-  // Whether roc_auc is defined depends on the labels alone, so no later evaluation would have it.
-  if (metric == metrics.end() && spec.config.metric == "roc_auc" && metrics.contains("validation_loss")) {
+  // Whether these are defined depends on the labels alone, so no later evaluation would have them.
+  if (const std::string& name = spec.config.metric; metric == metrics.end() &&
+                                                    (name == "roc_auc" || is_link_metric(name)) &&
+                                                    metrics.contains("validation_loss")) {
     throw_error(ErrorCode::kInvalidArgument,
-                "metric is roc_auc, which is undefined, because no output has both positive and negative "
-                "validation nodes; change the split or the metric");
+                "metric is {}, which is undefined, because no output has both positive and negative "
+                "validation {}; change the split or the metric",
+                name, spec.pairs ? "pairs" : "nodes");
   }
   if (metric == metrics.end() || std::isnan(metric->second)) {
     return;
@@ -165,6 +168,10 @@ ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& stored_dat
                     .node_count = dataset.node_count,
                     .train_count = dataset.train_count,
                     .validation_count = dataset.validation_count};
+  if (dataset.pair_count > 0) {
+    spec.pairs = {dataset.pair_count, dataset.pair_feature_count, dataset.is_link_prediction,
+                  dataset.is_link_prediction && !dataset.has_training_negatives};
+  }
   attach_program(spec);
   spec.config = resolve_optimizer_defaults(spec);
   return config.recompute_activations == "on" ? enable_recomputation(std::move(spec)) : spec;

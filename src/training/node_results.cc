@@ -37,11 +37,12 @@ Bytes encode_predictions(const ModelSpec& spec, std::span<const float> scores) {
 }  // namespace
 
 Bytes encode_node_results(const ModelSpec& spec, std::span<const InputNodeId> input_node_ids,
-                          const NodeOutputs& outputs) {
+                          const NodeOutputs& outputs, std::span<const InputPairId> input_pair_ids) {
   using Results = proto::NodeResults;
   const Bytes predictions = encode_predictions(spec, outputs.scores);
-  const std::array<std::pair<int, ByteView>, 4> fields = {
+  const std::array<std::pair<int, ByteView>, 5> fields = {
       {{Results::kInputNodeIdsFieldNumber, view_bytes(input_node_ids)},
+       {Results::kInputPairIdsFieldNumber, view_bytes(input_pair_ids)},
        {Results::kPredictionsFieldNumber, predictions},
        {Results::kScoresFieldNumber, spec.config.output_scores ? view_bytes(outputs.scores) : ""},
        {Results::kEmbeddingsFieldNumber,

@@ -12,6 +12,7 @@
 #include "model/whitening_layout.h"
 #include "training/job_shape.h"
 #include "training/memory_estimate.h"
+#include "training/pair_estimate.h"
 
 namespace halograph {
 namespace {
@@ -191,6 +192,11 @@ double estimate_core_seconds(const JobShape& job) {
          kSecondsPerCodedValue * coded_values * (1 + 4 / job.phases);
 }
 
+double estimate_pair_seconds(const PairEstimate& pairs) {
+  return kSecondsPerMultiplyAdd * pairs.multiply_adds_per_step * get_relative_product_time() +
+         kSecondsPerTransferredValue * pairs.gathered_values_per_step;
+}
+
 // The optimizer's, the model state's, a snapshot's, and the statistics with the buffers of their reduction.
 constexpr double kPreconditionerCopyCount = 6;
 
@@ -248,23 +254,32 @@ ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& 
   const double model_state_bytes = (is_whitened(spec.config) ? 20 : 16) * job.weights + whitening.state_bytes;
   const double preconditioner_bytes = kPreconditionerCopyCount * whitening.state_bytes;
   const double connection_count = estimate_connection_count(job, layout);
+  const PairEstimate pairs = estimate_pair_costs(spec, partition, /*is_upper_bound=*/false);
+  const double max_pair_bytes = estimate_pair_costs(spec, partition, /*is_upper_bound=*/true).memory_bytes;
+  const auto endpoint_bytes = static_cast<uint64_t>(pairs.fetched_bytes_per_pass);
   const PassTraffic fresh_traffic = estimate_fresh_step_traffic(job, layout);
-  return {.memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(job) + preconditioner_bytes),
-          .reserved_memory_bytes = static_cast<uint64_t>(
-              kMemoryMarginFactor * (bound_memory_bytes(spec, partition, layout) + preconditioner_bytes) +
-              kBytesPerConnection * connection_count),
-          .checkpoint_bytes = static_cast<uint64_t>(model_state_bytes + job.get_saved_predictor_bytes() +
-                                                    job.get_saved_cache_bytes()),
-          .result_bytes = static_cast<uint64_t>(job.get_result_bytes()),
-          .boundary_bytes_per_step = estimate_sent_bytes(
-              job, layout, job.is_stale ? estimate_stale_step_traffic(job, layout) : fresh_traffic),
-          .boundary_bytes_per_fresh_step = estimate_sent_bytes(job, layout, fresh_traffic),
-          .boundary_bytes_per_evaluation =
-              estimate_sent_bytes(job, layout, estimate_evaluation_traffic(job, layout)),
-          .all_reduce_bytes_per_step = 8 * (get_weight_count(spec) + whitening.statistics_per_step) *
-                                       (layout.partition_count - 1) / layout.partition_count,
-          .connection_count = static_cast<uint64_t>(connection_count),
-          .core_seconds_per_step = estimate_core_seconds(job) * get_relative_step_time(spec.config)};
+  return {
+      .memory_bytes =
+          static_cast<uint64_t>(estimate_memory_bytes(job) + preconditioner_bytes + pairs.memory_bytes),
+      .reserved_memory_bytes =
+          static_cast<uint64_t>(kMemoryMarginFactor * (bound_memory_bytes(spec, partition, layout) +
+                                                       preconditioner_bytes + max_pair_bytes) +
+                                kBytesPerConnection * connection_count),
+      .checkpoint_bytes = static_cast<uint64_t>(model_state_bytes + job.get_saved_predictor_bytes() +
+                                                job.get_saved_cache_bytes()),
+      .result_bytes = static_cast<uint64_t>(job.get_result_bytes()),
+      .boundary_bytes_per_step =
+          2 * endpoint_bytes +
+          estimate_sent_bytes(job, layout,
+                              job.is_stale ? estimate_stale_step_traffic(job, layout) : fresh_traffic),
+      .boundary_bytes_per_fresh_step = 2 * endpoint_bytes + estimate_sent_bytes(job, layout, fresh_traffic),
+      .boundary_bytes_per_evaluation =
+          endpoint_bytes + estimate_sent_bytes(job, layout, estimate_evaluation_traffic(job, layout)),
+      .all_reduce_bytes_per_step = 8 * (get_weight_count(spec) + whitening.statistics_per_step) *
+                                   (layout.partition_count - 1) / layout.partition_count,
+      .connection_count = static_cast<uint64_t>(connection_count),
+      .core_seconds_per_step =
+          estimate_core_seconds(job) * get_relative_step_time(spec.config) + estimate_pair_seconds(pairs)};
 }
 
 }  // namespace halograph

@@ -10,6 +10,7 @@
 #include "exchange/partition_builder.h"
 #include "exchange/stale_exchange.h"
 #include "exchange/static_exchange.h"
+#include "model/negative_pairs.h"
 #include "training/cut_edge_share.h"
 #include "training/evaluation_schedule.h"
 #include "training/evaluator.h"
@@ -57,6 +58,7 @@ class PartitionTrainer final : public Trainer {
         layout_(std::move(partition.layout)),
         input_node_ids_(partition.graph.input_node_ids.begin(),
                         partition.graph.input_node_ids.begin() + layout_.owned_count),
+        input_pair_ids_(partition.graph.pairs.input_pair_ids),
         uses_stale_rows_(uses_stale_rows(spec_.config, transport)),
         partition_map_(options.partition_map) {
     TransportStaticExchange static_exchange(layout_, transport);
@@ -141,7 +143,7 @@ class PartitionTrainer final : public Trainer {
     release_caches();
     record_arithmetic_change(arithmetic_hash_, state_);
     record_build(state_.step(), state_);
-    return encode_node_results(spec_, input_node_ids_, evaluator_->evaluate_result());
+    return encode_node_results(spec_, input_node_ids_, evaluator_->evaluate_result(), input_pair_ids_);
   }
 
   bool is_finished() const override { return is_finished_; }
@@ -303,6 +305,7 @@ class PartitionTrainer final : public Trainer {
   ThreadPool& pool_;
   const HaloLayout layout_;
   const std::vector<InputNodeId> input_node_ids_;
+  const LargeVector<InputPairId> input_pair_ids_;
   const bool uses_stale_rows_;
   const PartitionMap partition_map_;
   std::unique_ptr<Model> model_;
@@ -339,8 +342,8 @@ std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const Datas
   validate_model_spec(spec);
   check_invariant(options.config.wire_bits != 0, "options.config is resolved");
   std::unique_ptr<Optimizer> optimizer = make_optimizer(spec, pool);
-  Partition partition =
-      build_partition(options.config, dataset, options.partition_map, std::move(shards), transport, pool);
+  Partition partition = build_partition(options.config, dataset, options.partition_map, std::move(shards),
+                                        transport, pool, sample_negative_candidates(spec));
   return std::make_unique<PartitionTrainer>(options, spec, std::move(optimizer), std::move(partition),
                                             transport, pool);
 }

@@ -3,8 +3,12 @@
 Call a model as ``model(x, edge_index)``. Add ``edge_weight`` if the description's ``uses_edge_weights`` is
 true, and ``edge_attr`` if its arguments have ``edge_dim``. A call that lacks one of them, or has one that the
 model does not use, raises ValueError.
+
+The model of a job on node pairs returns the nodes' embeddings ``z``. Its scores are
+``model.pair_decoder(z, edge_label_index)``.
 """
 
+import copy
 import functools
 import hashlib
 import json
@@ -35,6 +39,11 @@ def standardize_columns(values: Tensor, scalings: Scalings) -> Tensor:
     for begin, end, offset, scale in scalings:
         result[:, begin:end] = (values[:, begin:end].double() - offset) / scale
     return result
+
+
+def standardize_edge_attr(edge_attr: Tensor, dtype: torch.dtype, standardization: Standardization) -> Tensor:
+    columns = edge_attr[:, None] if edge_attr.ndim == 1 else edge_attr
+    return standardize_columns(columns.to(dtype), standardization.get("edge_features", []))
 
 
 def restore_units(values: Tensor, scalings: Scalings) -> Tensor:
@@ -102,10 +111,7 @@ class ExtendedGNN(BasicGNN):  # type: ignore[misc]
     ) -> Tensor:
         x = standardize_columns(x, self.standardization["features"])
         if edge_attr is not None:
-            columns = edge_attr[:, None] if edge_attr.ndim == 1 else edge_attr
-            edge_attr = standardize_columns(
-                columns.to(x.dtype), self.standardization.get("edge_features", [])
-            )
+            edge_attr = standardize_edge_attr(edge_attr, x.dtype, self.standardization)
         if self.lin_in is not None:
             x = self.dropout(self.act(self.lin_in(x)))
         has_head = self.jk_mode is not None
@@ -199,6 +205,54 @@ class ExtendedGINE(ExtendedGNN, models.GIN):  # type: ignore[misc]
         return GINEConv(super().init_conv(in_channels, out_channels).nn, edge_dim=edge_dim)
 
 
+class PairDecoder(torch.nn.Module):
+    """Computes the scores of node pairs from the nodes' embeddings, as ``--decoder`` ``kind`` does.
+
+    With ``standardization``, the pairs' features and regression outputs are in the user's units.
+    """
+
+    def __init__(
+        self,
+        kind: Literal["mlp", "dot"],
+        in_channels: int,
+        out_channels: int,
+        edge_dim: int = 0,
+        standardization: Standardization | None = None,
+    ) -> None:
+        super().__init__()
+        if kind not in ("mlp", "dot"):
+            raise ValueError(f"kind is {kind!r}, expected 'mlp' or 'dot'")
+        self.kind = kind
+        self.out_channels = out_channels
+        self.standardization = standardization or NO_STANDARDIZATION
+        self.lin_edge = torch.nn.Linear(edge_dim, in_channels, bias=False) if edge_dim else None
+        if kind == "mlp":
+            self.lin_src = torch.nn.Linear(in_channels, in_channels)
+            self.lin_dst = torch.nn.Linear(in_channels, in_channels, bias=False)
+            self.lin_product = torch.nn.Linear(in_channels, in_channels, bias=False)
+            self.lin_out = torch.nn.Linear(in_channels, out_channels)
+
+    def forward(self, z: Tensor, edge_label_index: Tensor, pair_attr: Tensor | None = None) -> Tensor:
+        """Returns the scores of each column of ``edge_label_index``, whose features are ``pair_attr``."""
+        if pair_attr is None and self.lin_edge is not None:
+            raise ValueError("pair_attr is None, but the decoder was trained with the pairs' features")
+        if pair_attr is not None and self.lin_edge is None:
+            raise ValueError("pair_attr is given, but the decoder was trained without the pairs' features")
+        sources, destinations = z[edge_label_index[0]], z[edge_label_index[1]]
+        products = sources * destinations
+        if self.kind == "dot":
+            # With two classes, the logit of class 0 is 0.
+            scores = torch.nn.functional.pad(products.sum(dim=1, keepdim=True), (self.out_channels - 1, 0))
+        else:
+            hidden = self.lin_src(sources) + self.lin_dst(destinations) + self.lin_product(products)
+            if self.lin_edge is not None and pair_attr is not None:
+                hidden = hidden + self.lin_edge(
+                    standardize_edge_attr(pair_attr, z.dtype, self.standardization)
+                )
+            scores = self.lin_out(hidden.relu())
+        return restore_units(scores, self.standardization["targets"])
+
+
 MODEL_CLASSES: dict[str, type[torch.nn.Module]] = {
     "torch_geometric.nn.models.GAT": models.GAT,
     "torch_geometric.nn.models.GCN": models.GCN,
@@ -232,13 +286,17 @@ def check_edge_arguments(
             raise ValueError(f"{name} is given, but the model was trained without {subject}")
 
 
-def build_model(description: Mapping[str, Any]) -> torch.nn.Module:
-    """Returns a model with random weights, given the contents of model.json."""
+def build_encoder(description: Mapping[str, Any]) -> torch.nn.Module:
     class_name = description.get("class")
     if description.get("library") == "halograph.export_model":
+        remedy = (
+            "pass it as encoder"
+            if "pair_decoder" in description
+            else "call its load_state_dict with safetensors.torch.load_file of model.safetensors"
+        )
         raise ValueError(
             f"the run is of a captured model, whose code it does not hold; construct your {class_name} "
-            "and call its load_state_dict with safetensors.torch.load_file of model.safetensors"
+            f"and {remedy}"
         )
     if class_name not in MODEL_CLASSES:
         raise ValueError(f"the model's class is {class_name!r}, expected one of {', '.join(MODEL_CLASSES)}")
@@ -248,10 +306,25 @@ def build_model(description: Mapping[str, Any]) -> torch.nn.Module:
     return model
 
 
+def build_model(description: Mapping[str, Any], encoder: torch.nn.Module | None = None) -> torch.nn.Module:
+    """Returns a model with random weights, given the contents of model.json.
+
+    The model of a captured module is a copy of ``encoder``, an instance of its class.
+    """
+    model = build_encoder(description) if encoder is None else copy.deepcopy(encoder)
+    if "pair_decoder" in description:
+        model.add_module("pair_decoder", PairDecoder(**description["pair_decoder"]))
+    return model
+
+
 def check_description(path: Path, recorded: Mapping[str, Any], description: Mapping[str, Any]) -> None:
     """Raises ValueError if `description` gives the weights in `path` another function than `recorded`."""
     expected, actual = (
-        {**entry["arguments"], "uses_edge_weights": bool(entry.get("uses_edge_weights"))}
+        {
+            **entry.get("arguments", {}),
+            "uses_edge_weights": bool(entry.get("uses_edge_weights")),
+            "pair_decoder": entry.get("pair_decoder"),
+        }
         for entry in (recorded, description)
     )
     # A user may remove the standardization, to apply it outside a stock class.
@@ -288,15 +361,20 @@ def check_unrecorded_weights(path: Path) -> None:
 
 
 def load_model(
-    run_directory: str | os.PathLike[str], weights: Literal["final", "best"] = "final"
+    run_directory: str | os.PathLike[str],
+    weights: Literal["final", "best"] = "final",
+    encoder: torch.nn.Module | None = None,
 ) -> torch.nn.Module:
-    """Returns the model of a run in evaluation mode. Every tensor must match its key and shape."""
+    """Returns the model of a run in evaluation mode. Every tensor must match its key and shape.
+
+    A captured model needs ``encoder``, an instance of its class, which stays unchanged.
+    """
     if weights not in WEIGHT_FILE_NAMES:
         raise ValueError(f"weights is {weights!r}, expected 'final' or 'best'")
     directory = Path(run_directory)
     path = directory / WEIGHT_FILE_NAMES[weights]
     description = json.loads((directory / "model.json").read_text(encoding="utf-8"))
-    model: Any = build_model(description)
+    model: Any = build_model(description, encoder)
     model.load_state_dict(load_file(path), strict=True)
     with safe_open(path, framework="pt") as file:
         model.halograph_metadata = file.metadata() or {}

@@ -75,6 +75,10 @@ Replay read_replay(const std::filesystem::path& run_directory) {
     if (summary.value("exported_model", "") == "best") {
       best_model_spec = ModelSpec{
           .config = config, .task = parse_task(summary.at("dataset_info").at("task").get<std::string>())};
+      // The automatic metric also depends on whether the targets are pairs.
+      if (summary.value("selection_metric", "") == "validation_roc_auc") {
+        best_model_spec->config.metric = "roc_auc";
+      }
     }
     proto::TargetForecast forecast;
     std::ifstream history(run_directory / "history.jsonl");

@@ -105,6 +105,9 @@ void require_valid_continuation(const StoredCheckpoint& checkpoint, const JobCon
   ModelSpec spec = {.config = replace_automatic_numbers(config, saved),
                     .task = find_validated_task({state.best_metrics().begin(), state.best_metrics().end()})};
   spec.config.metric = state.best_metrics().empty() ? "auto" : saved.metric;
+  if (spec.config.metric == "auto" && state.best_metrics().contains("validation_mrr")) {
+    spec.config.metric = "roc_auc";
+  }
   require_accepted(continue_from_checkpoint(spec, state));
 }
 

@@ -68,7 +68,7 @@ JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, c
                 "training input, such as --feature-columns and --label-columns",
                 training.feature_count, graph.feature_count);
   }
-  config.edge_features = uses_edge_features(make_model_spec(config, training));
+  config.edge_features = reads_edge_feature_columns(make_model_spec(config, training));
   if (config.edge_features && graph.edge_feature_count != training.edge_feature_count) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the model has {} edge features, but the dataset has {}; repeat --edge-feature-columns of "

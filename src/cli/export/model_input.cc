@@ -254,7 +254,7 @@ void check_missing_value_replacements(const ModelSpec& spec, const DatasetInfo& 
                                       const DatasetInfo& graph) {
   check_missing_value_policy_is_known(training, graph);
   compare_replacements("feature", training.feature_replacements, graph.feature_replacements);
-  if (uses_edge_features(spec)) {
+  if (reads_edge_feature_columns(spec)) {
     compare_replacements("edge feature", training.edge_feature_replacements, graph.edge_feature_replacements);
   }
 }
@@ -318,7 +318,7 @@ void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) 
 }
 
 void check_edge_feature_names(const ModelSpec& spec, const DatasetInfo& training, const DatasetInfo& graph) {
-  if (!uses_edge_features(spec)) {
+  if (!reads_edge_feature_columns(spec)) {
     return;
   }
   compare_vocabularies(training.vocabularies.edges, graph.vocabularies.edges,

@@ -5,6 +5,7 @@
 
 #include "common/arithmetic.h"
 #include "dataset/partition/load_model.h"
+#include "dataset/partition/pair_counts.h"
 #include "dataset/partition/partition_statistics.h"
 
 namespace halograph {
@@ -77,6 +78,7 @@ PlannedGraph measure_dataset(const std::string& location, int worker_count, bool
     write_assignment_files(*dataset, map, assignment_directory, pool);
   }
   PartitionStatistics statistics = measure_partitions(*dataset, map, pool, splits_hubs);
+  add_pair_counts(*dataset, map, statistics.partitions);
   const PartitionId typical_index = find_typical_partition(statistics.partitions);
   return {
       dataset->get_info(),

@@ -44,7 +44,11 @@ std::vector<ShardId> choose_shards(const DatasetInfo& info, std::span<const Shar
 }  // namespace
 
 PartitionSize SamplePartition::get_size() const {
-  return {get_node_count(), data.edge_sources.size(), cut_edge_count, halo_row_count};
+  return {.node_count = get_node_count(),
+          .edge_count = data.edge_sources.size(),
+          .cut_edge_count = cut_edge_count,
+          .halo_row_count = halo_row_count,
+          .pair_count = data.pairs.sources.size()};
 }
 
 SamplePartition read_sample_partition(const Dataset& dataset, const PartitionMap& map, PartitionId partition,
@@ -68,16 +72,22 @@ SamplePartition read_sample_partition(const Dataset& dataset, const PartitionMap
     first_rows[shard] = row;
     row += info.shard_offsets[shard + 1] - info.shard_offsets[shard];
   }
+  const auto find_sample_row = [&](GlobalNodeId node) {
+    const ShardId shard = find_shard(info, node);
+    const uint32_t row = first_rows[shard] + (node - info.shard_offsets[shard]);
+    return row < node_count ? row : convert_to_index(mix_bits(node), node_count);
+  };
+  PairData& pairs = data.pairs;
+  std::ranges::transform(pairs.sources, pairs.sources.begin(), find_sample_row);
+  std::ranges::transform(pairs.destinations, pairs.destinations.begin(), find_sample_row);
   std::unordered_map<GlobalNodeId, uint32_t> halo_indices;
   for (GlobalNodeId& source : data.edge_sources) {
-    const ShardId shard =
-        std::ranges::upper_bound(info.shard_offsets, source) - info.shard_offsets.begin() - 1;
+    const ShardId shard = find_shard(info, source);
     if (map.shard_partitions[shard] != partition) {
       ++sample.cut_edge_count;
       source = node_count + halo_indices.try_emplace(source, halo_indices.size()).first->second;
     } else {
-      const uint32_t row = first_rows[shard] + (source - info.shard_offsets[shard]);
-      source = row < node_count ? row : convert_to_index(mix_bits(source), node_count);
+      source = find_sample_row(source);
     }
   }
   sample.halo_row_count = halo_indices.size();
@@ -89,8 +99,11 @@ PartitionSize scale_partition_size(const PartitionSize& size, uint64_t node_coun
   const auto scale_count = [&](uint64_t count) {
     return static_cast<uint64_t>(std::llround(scale * static_cast<double>(count)));
   };
-  return {node_count, scale_count(size.edge_count), scale_count(size.cut_edge_count),
-          scale_count(size.halo_row_count)};
+  return {.node_count = node_count,
+          .edge_count = scale_count(size.edge_count),
+          .cut_edge_count = scale_count(size.cut_edge_count),
+          .halo_row_count = scale_count(size.halo_row_count),
+          .pair_count = scale_count(size.pair_count)};
 }
 
 SamplePartition generate_sample_partition(const DatasetInfo& info, const PartitionSize& size,

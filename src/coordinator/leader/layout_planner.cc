@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/build_info.h"
+#include "dataset/partition/pair_counts.h"
 #include "dataset/partition/shard_graph.h"
 #include "dataset/partition/stored_maps.h"
 #include "model/architecture.h"
@@ -53,8 +54,8 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
   layout.mutable_partition_map()->mutable_shard_partitions()->Add(map.shard_partitions.begin(),
                                                                   map.shard_partitions.end());
   const ModelSpec spec = make_model_spec(config, dataset.get_info());
-  const std::vector<PartitionSize> sizes =
-      estimate_partition_sizes(dataset, map, is_linear_in_neighbors(config));
+  std::vector<PartitionSize> sizes = estimate_partition_sizes(dataset, map, is_linear_in_neighbors(config));
+  add_pair_counts(dataset, map, sizes);
   const JobLayout job_layout = make_job_layout(dataset.get_info(), sizes);
   const ModelSpec recomputing_spec = enable_recomputation(spec);
   uint64_t reserved_bytes = 0;

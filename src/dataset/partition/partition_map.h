@@ -39,6 +39,9 @@ struct PartitionSize {
   // partitions with which it exchanges rows.
   std::optional<uint64_t> boundary_slot_count;
   uint32_t neighbor_count = 0;
+  // Only add_pair_counts sets these: the node pairs, and those whose source is in another partition.
+  uint64_t pair_count = 0;
+  uint64_t cut_pair_count = 0;
 };
 
 // The value of PartitionSize::load for the other members.

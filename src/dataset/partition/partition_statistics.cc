@@ -44,7 +44,8 @@ LargeVector<PartitionId> get_node_partitions(const DatasetInfo& info, const Part
 std::vector<bool> find_training_nodes(const Dataset& dataset, std::span<const ShardId> shards,
                                       size_t node_count, ThreadPool& pool) {
   const DatasetInfo& info = dataset.get_info();
-  const bool reads_split = sizeof(float) * info.node_count * info.feature_count <= kMaxReadFeatureBytes;
+  const bool reads_split =
+      info.pair_count == 0 && sizeof(float) * info.node_count * info.feature_count <= kMaxReadFeatureBytes;
   const NodeTargets targets = reads_split ? dataset.read_shard_targets(shards, pool).targets : NodeTargets{};
   std::vector<bool> is_training(node_count);
   for (size_t row = 0; row < node_count; ++row) {
@@ -111,7 +112,9 @@ void RowCounts::add_counts(const RowCounts& other, double factor) {
 }
 
 double get_training_share(const DatasetInfo& info) {
-  return static_cast<double>(info.train_count) / std::max(static_cast<double>(info.node_count), 1.0);
+  const uint64_t node_count =
+      info.pair_count > 0 ? std::min(2 * info.train_count, info.node_count) : info.train_count;
+  return static_cast<double>(node_count) / std::max(static_cast<double>(info.node_count), 1.0);
 }
 
 PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMap& map, ThreadPool& pool,

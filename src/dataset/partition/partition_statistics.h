@@ -34,7 +34,7 @@ struct PartitionStatistics {
   uint64_t boundary_node_count = 0;
 };
 
-// The share of the nodes that are training nodes.
+// The share of the nodes that are training nodes, or an upper bound of the endpoints of training pairs.
 double get_training_share(const DatasetInfo& info);
 
 // Streams the edges. Needs 5 bytes per node, and two bits per node and thread. The split is stored with the

@@ -1,6 +1,6 @@
 """Small graphs in the NumPy layout."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -23,12 +23,15 @@ class Graph:
     edge_weight: NDArray[Any] | None = None
     edge_features: NDArray[Any] | None = None
     sample_weights: NDArray[Any] | None = None
+    # With it, the labels, splits and sample weights are those of these pairs.
+    edge_label_index: NDArray[Any] | None = None
 
     def write_files(self, directory: Path) -> Path:
         directory.mkdir(parents=True, exist_ok=True)
         for name, array in vars(self).items():
             if array is not None:
-                np.save(directory / f"{name}.npy", array)
+                prefix = "edge_" if name == "labels" and self.edge_label_index is not None else ""
+                np.save(directory / f"{prefix}{name}.npy", array)
         return directory
 
 
@@ -62,6 +65,15 @@ def make_high_cut_graph() -> Graph:
     is_rewired = random.random(graph.edge_index.shape[1]) < 0.4
     graph.edge_index[0, is_rewired] = random.integers(len(graph.labels), size=np.count_nonzero(is_rewired))
     return graph
+
+
+def move_targets_to_pairs(graph: Graph, pairs: NDArray[Any], labels: NDArray[Any]) -> Graph:
+    """Replaces the node targets. A tenth of the pairs are in no split."""
+    order = np.random.default_rng(2).permutation(len(labels))
+    train, valid, test, _ = np.split(order, [len(labels) * tenths // 10 for tenths in (5, 7, 9)])
+    return replace(
+        graph, edge_label_index=pairs, labels=labels, train_index=train, valid_index=valid, test_index=test
+    )
 
 
 def prepare_graph(graph: Graph, directory: Path, *flags: object) -> Path:

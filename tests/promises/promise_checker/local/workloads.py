@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 from e2e_support import Graph, make_community_graph, make_high_cut_graph
+from e2e_support.graphs import move_targets_to_pairs
 
 from ..recorder import Workload
 
@@ -44,6 +45,14 @@ def export_attention_model(directory: Path, seed: int) -> Path:
         example.num_features, 16, 3, int(graph.labels.max()) + 1, dropout=0.1, norm="batch_norm", heads=2
     )
     return halograph.export_model(module, example, directory)
+
+
+def make_pair_graph(seed: int) -> Graph:
+    """The targets are half of the edges and some random pairs. A class is the larger one of the endpoints."""
+    graph = make_low_cut_graph(seed)
+    random_pairs = np.random.default_rng(seed).integers(len(graph.labels), size=(2, 5000))
+    pairs = np.unique(np.hstack([graph.edge_index[:, ::2], random_pairs]), axis=1)
+    return move_targets_to_pairs(graph, pairs, graph.labels[pairs].max(axis=0))
 
 
 @dataclass(frozen=True)
@@ -94,6 +103,8 @@ SHAPES = {
     ),
     # Fresh rounds of partial means within stale steps.
     "hubs": Shape(make_hub_graph, (400,), config={"model": "sage", "synchronous_steps": 16}),
+    # Fresh rounds of the pairs' endpoints within stale steps.
+    "pairs": Shape(make_pair_graph, (400,), config={"synchronous_steps": 128}),
     # Two history pieces.
     "long": Shape(make_low_cut_graph, (17_000,), config={"checkpoint_interval": 230, "trace_rows": False}),
     # The guard's changes of mode, sliced all-reduces, and pieces of over 4 MiB, which bypass the page cache.

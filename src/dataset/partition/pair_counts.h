@@ -1,0 +1,12 @@
+// How a partition map divides the node pairs of a dataset.
+#pragma once
+
+#include "dataset/partition/partition_map.h"
+
+namespace halograph {
+
+// Sets pair_count and cut_pair_count of each partition. The latter follows from the pairs of a sample of the
+// shards, so the time does not grow with the dataset.
+void add_pair_counts(const Dataset& dataset, const PartitionMap& map, std::span<PartitionSize> partitions);
+
+}  // namespace halograph
