@@ -58,3 +58,46 @@ could gain more than all three.
 With the tuned kernels, int16 and the shorter start, how far is the main job from five times 0.3.0, and does its start
 end early at 20 million nodes? Do the same machines stay slow during a job, so that a partition map by measured speed
 would gain? One host has neither the graph's memory nor unequal machines.
+
+Commit 0f1a1720 ran on 64 one-core Zen 5 machines with generator seed 4483. It took 107.8 and 114.3 s, with equal digests,
+and 0.3.0 took 434.1 s between them. That is **4.0 and 3.8 times**. The start ended at step 64. Of the 107.8 s, stale
+steps took about 64, fresh steps 26, evaluations 6.3, loading and set-up 4.1 and the results 1.6.
+
+### Where a step's time goes
+
+A test build recorded every worker's times in two jobs of 100 steps, the second with 4 bits. Cells are ms, for both jobs.
+
+| | Fresh step | Stale step |
+|---|---|---|
+| Median step | 387, 437 | 207, 193 |
+| The training thread's CPU time, mean of the workers | 114, 116 | 87, 86 |
+| The same for the worker that reaches the all-reduce last, median | 139, 170 | 127, 128 |
+| That worker's pass, median | 377, 429 | 194, 176 |
+| Its waits for rows, mean | 109, 116 | 2, 0 |
+| Its all-reduce | 8 | 8 |
+| Mean pass of each step's fastest, median, third slowest and slowest worker | | 60, 100, 156, 229; 62, 95, 146, 226 |
+
+**The slowest machine of each step is the limit.** A stale step waits for no row, and the all-reduce is 4% of it. Equal
+partitions (`load_imbalance` 1.007) take 59 to 134 ms of CPU time on these machines, and single machines are four times
+slower for seconds, or lose 200 ms to their host. The mean worker is idle for about half of the job. The kernels alone
+take 58 ms on the development host, a third of it in products at their roofline, and their profile is otherwise flat.
+
+A **wrong guess** was that the slowest worker's all-reduce message queues behind its rows. They leave much earlier.
+
+| Option | Gain in a stale step | Outcome |
+|---|---|---|
+| Keep the idle processor spinning, against wake-up latency | -79%, measured | Rejected |
+| 4-bit rows | 7% in the median and 1% in the mean, measured once | Within the noise; it would need its own accuracy matrix |
+| Shares by the CPU time of the fresh steps | 8 and 22%, simulated on the two traces; 6% on the busy times of a whole job | Not built. The move costs 4 to 5 s, and two runs of one job would no longer have the same weights |
+| Shares by each machine's true mean, as an upper bound | 23 and 26%, simulated | |
+| Apply each gradient one step late, so that a delay is absorbed | 20 and 17%, simulated | Not built: it changes the optimizer |
+| Equal machines | 53 and 54%, simulated | What the quorum of 0.2.0 approximated, at a cost in accuracy |
+
+The two traces were noisier than the timed jobs, so the simulated gains are probably too high.
+
+### Faults
+
+| Fault, one run each | `job_seconds` | Course |
+|---|---|---|
+| Two busy loops on one worker's core from the start | 134.2 | Its work moved at step 15. Another machine became five times slower by itself, and its work moved at step 143 |
+| One machine cut off at step 173, without a spare | 152.6 | The job continued on 63 workers after 9.5 s and repeated no step. The fleet was slower by then: a stale step took 270 ms before the fault |
