@@ -101,3 +101,8 @@ The two traces were noisier than the timed jobs, so the simulated gains are prob
 |---|---|---|
 | Two busy loops on one worker's core from the start | 134.2 | Its work moved at step 15. Another machine became five times slower by itself, and its work moved at step 143 |
 | One machine cut off at step 173, without a spare | 152.6 | The job continued on 63 workers after 9.5 s and repeated no step. The fleet was slower by then: a stale step took 270 ms before the fault |
+
+## Third question
+
+What do the released defaults take, alternating with 0.3.0 three times on a new graph, and what do a lost machine and a
+slow one cost on the same cluster? [Benchmarks](../docs/benchmarks.md) has the answer.
