@@ -3,7 +3,7 @@
 The `halograph` binary does the work. It is HALOGRAPH_BINARY or, without that variable, the one on PATH.
 """
 
-from .arrays import derive_dataset, prepare_arrays, prepare_pyg_data
+from .arrays import derive_dataset, prepare_arrays
 from .capture import export_model
 from .cluster import Cluster, Job, Sweep
 from .dataset import Dataset, prepare_files
@@ -21,8 +21,9 @@ from .errors import (
 )
 from .parquet import prepare_dgl_chunks, prepare_parquet
 from .progress import Progress
+from .pyg_data import prepare_pyg_data
 from .results import Results
-from .training import predict_nodes, train_model
+from .training import predict_nodes, predict_pairs, train_model
 
 __version__ = "0.4.0"
 
@@ -46,6 +47,7 @@ __all__ = [
     "derive_dataset",
     "export_model",
     "predict_nodes",
+    "predict_pairs",
     "prepare_arrays",
     "prepare_dgl_chunks",
     "prepare_files",

@@ -24,13 +24,6 @@ from .options import StrPath
 
 Names: TypeAlias = Sequence[int] | Sequence[str] | NDArray[Any]
 
-SPLIT_PREFIXES = {
-    "train_index": ["train"],
-    "valid_index": ["valid", "val", "validation"],
-    "test_index": ["test"],
-}
-SPLIT_NAME_PATTERN = re.compile(r"(^|[^a-z])(train(?!ed)|split|mask)", re.IGNORECASE)
-
 
 def prepare_arrays(
     output_directory: StrPath,
@@ -43,6 +36,10 @@ def prepare_arrays(
     test_index: ArrayLike | None = None,
     edge_weight: ArrayLike | None = None,
     edge_features: ArrayLike | None = None,
+    edge_label_index: ArrayLike | None = None,
+    edge_labels: ArrayLike | None = None,
+    edge_label_features: ArrayLike | None = None,
+    sample_weights: ArrayLike | None = None,
     node_ids: Names | None = None,
     label_names: Names | None = None,
     quiet: bool = False,
@@ -52,6 +49,7 @@ def prepare_arrays(
 
     `edge_index` and the splits hold row indices; a split may also be a bool mask. `node_ids` names the rows,
     and `label_names` the classes or output columns. `labels` may be strings, where None and "" are unlabeled.
+    With `edge_label_index` or `edge_labels`, the splits and `sample_weights` refer to those node pairs.
     """
     arrays = {
         "edge_index": edge_index,
@@ -62,6 +60,10 @@ def prepare_arrays(
         "test_index": test_index,
         "edge_weight": edge_weight,
         "edge_features": edge_features,
+        "edge_label_index": edge_label_index,
+        "edge_labels": edge_labels,
+        "edge_label_features": edge_label_features,
+        "sample_weights": sample_weights,
     }
     names = {"node_ids": node_ids, "label_names": label_names}
     with write_layout(output_directory, arrays, names, options) as directory:
@@ -117,11 +119,12 @@ def write_layout(
     options: Mapping[str, object],
 ) -> Iterator[Path]:
     """Yields a directory with a file for each value that is not None. Errors name the key of such a file."""
-    labels = arrays["labels"]
+    label_key = "labels" if arrays.get("edge_labels") is None else "edge_labels"
+    labels = arrays[label_key]
     if labels is not None and not is_tensor(labels) and np.asarray(labels).dtype.kind in "OSUT":
-        check_no_masked_values("labels", labels)
+        check_no_masked_values(label_key, labels)
         classes, class_names = encode_text_labels(np.asarray(labels, dtype=object), names["label_names"])
-        arrays, names = {**arrays, "labels": classes}, {**names, "label_names": class_names}
+        arrays, names = {**arrays, label_key: classes}, {**names, "label_names": class_names}
     with make_conversion_directory(output_directory, options) as directory:
         for name, values in arrays.items():
             if values is not None:
@@ -132,84 +135,6 @@ def write_layout(
         file_pattern = re.compile(rf"{re.escape(str(directory))}/(\w+)\.(?:npy|txt)")
         with translate_input_errors(lambda message: file_pattern.sub(r"\1", message)):
             yield directory
-
-
-def prepare_pyg_data(
-    data: Any,
-    output_directory: StrPath,
-    *,
-    split_index: int | None = None,
-    node_ids: Names | None = None,
-    label_names: Names | None = None,
-    quiet: bool = False,
-    **options: object,
-) -> Dataset:
-    """Prepares x, edge_index, y, edge_weight, edge_attr and the split of a torch_geometric.data.Data.
-
-    `split_index` selects a column of masks that hold several splits.
-    """
-    if hasattr(data, "node_types"):
-        raise InputError("data is heterogeneous; convert it with to_homogeneous()")
-    for name in ("x", "edge_index"):
-        if getattr(data, name, None) is None:
-            raise InputError(f"data.{name} is missing; expected a Data object with x and edge_index")
-    split_names = {
-        parameter: find_split_name(data, prefixes) for parameter, prefixes in SPLIT_PREFIXES.items()
-    }
-    used_names = {"x", "edge_index", "y", "edge_weight", "edge_attr", "num_nodes", *split_names.values()}
-    unused_names = sorted(set(data.keys()) - used_names) if hasattr(data, "keys") else []
-    if (
-        getattr(data, "y", None) is not None
-        and not any(split_names.values())
-        and options.get("split_column") != "none"
-    ):
-        for name in filter(SPLIT_NAME_PATTERN.search, unused_names):
-            raise InputError(
-                f"data has no recognized split, but data.{name} may be one; name it train_mask or train_idx "
-                '(likewise val and test), or pass split_column="none" to get a random split'
-            )
-    if unused_names and not quiet:
-        print(f"warning: unused attributes of data: {', '.join(unused_names)}", file=sys.stderr)
-    splits = {
-        parameter: select_mask(data, name, split_index) if name.endswith("_mask") else getattr(data, name)
-        for parameter, name in split_names.items()
-        if name is not None
-    }
-    return prepare_arrays(
-        output_directory,
-        edge_index=data.edge_index,
-        features=data.x,
-        labels=getattr(data, "y", None),
-        train_index=splits.get("train_index"),
-        valid_index=splits.get("valid_index"),
-        test_index=splits.get("test_index"),
-        edge_weight=getattr(data, "edge_weight", None),
-        edge_features=getattr(data, "edge_attr", None),
-        node_ids=node_ids,
-        label_names=label_names,
-        quiet=quiet,
-        **options,
-    )
-
-
-def find_split_name(data: Any, prefixes: Sequence[str]) -> str | None:
-    names = (f"{prefix}_{form}" for form in ("mask", "idx", "index") for prefix in prefixes)
-    return next((name for name in names if getattr(data, name, None) is not None), None)
-
-
-def select_mask(data: Any, name: str, split_index: int | None) -> Any:
-    mask = getattr(data, name)
-    if mask.ndim == 2:
-        split_count = mask.shape[1]
-        if (split_index is None and split_count > 1) or not 0 <= (split_index or 0) < split_count:
-            raise InputError(
-                f"data.{name} has {split_count} splits and split_index is {split_index}, "
-                f"expected 0 to {split_count - 1}"
-            )
-        mask = mask[:, split_index or 0]
-    if ((mask != 0) & (mask != 1)).any():
-        raise InputError(f"data.{name} has values other than 0 and 1, expected a mask")
-    return mask != 0
 
 
 def is_tensor(values: object) -> bool:
@@ -278,7 +203,9 @@ def write_names(path: Path, names: Any) -> None:
 def encode_text_labels(labels: NDArray[Any], label_names: Names | None) -> tuple[NDArray[Any], Names]:
     """Returns class indices and class names. Without `label_names`, the classes are sorted."""
     if labels.ndim != 1:
-        raise InputError(f"labels has shape {labels.shape} and is not numeric, expected one string per node")
+        raise InputError(
+            f"labels has shape {labels.shape} and is not numeric, expected one string per node or pair"
+        )
     if label_names is None:
         label_names = sorted({label for label in labels if isinstance(label, str) and label})
     class_indices = {name: index for index, name in enumerate(label_names)}

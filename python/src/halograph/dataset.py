@@ -32,6 +32,7 @@ class Dataset:
             self.edge_count: int = manifest["edge_count"]
             self.feature_count: int = manifest["feature_count"]
             self.edge_feature_count: int = manifest.get("edge_feature_count", 0)
+            self.pair_count: int = manifest.get("pair_count", 0)
             self.output_count: int = manifest["output_count"]
             self.task: str = manifest["task"]
             self.label_names: list[str] = manifest["label_names"]

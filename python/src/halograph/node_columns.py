@@ -45,6 +45,8 @@ class NodeColumns:
     # Among feature_names.
     categorical_names: list[str]
     label_names: list[str]
+    # At most one.
+    sample_weight_names: list[str]
     # The header under which `prepare` recognizes each column of splits.
     split_headers: dict[str, str]
     # The quoted names of other columns that may be a split.
@@ -78,13 +80,20 @@ class NodeColumns:
 
     def open_table(self, parts: Sequence[TablePart]) -> ParquetTable:
         return ParquetTable(
-            parts, [self.id_name, *self.label_names, *self.split_headers, *self.feature_names]
+            parts,
+            [
+                self.id_name,
+                *self.label_names,
+                *self.sample_weight_names,
+                *self.split_headers,
+                *self.feature_names,
+            ],
         )
 
     def write_table(self, table: ParquetTable, path: Path) -> dict[str, object]:
         """Writes the result of `open_table`, and returns the flags with which `prepare` reads it."""
         labels = [flat for name in self.label_names for flat in table.get_flat_names(name)]
-        table.check_single_values([self.id_name])
+        table.check_single_values([self.id_name, *self.sample_weight_names])
         if len(labels) == 1 and labels == self.label_names:
             table.check_single_values(labels)
         else:
@@ -98,7 +107,7 @@ class NodeColumns:
         table.check_number_columns(
             [name for name in self.feature_names if name not in self.categorical_names], FEATURE_REMEDY
         )
-        key_header = ["id", *labels, *self.split_headers.values()]
+        key_header = ["id", *labels, *self.sample_weight_names, *self.split_headers.values()]
         header = key_header + [
             join_lines(flat) for name in self.feature_names for flat in table.get_flat_names(name)
         ]
@@ -111,6 +120,7 @@ class NodeColumns:
             "nodes": path,
             "id_column": 1,
             "label_columns": f"2-{1 + len(labels)}" if labels else "none",
+            **({"sample_weight_column": 2 + len(labels)} if self.sample_weight_names else {}),
             "split_column": split_columns.get(tuple(self.split_headers.values())),
             "feature_columns": f"{len(key_header) + 1}-{len(header)}" if self.feature_names else "none",
             "text_labels": any(map(table.has_text, self.label_names)),
@@ -328,6 +338,7 @@ def select_columns(
         get_names("features"),
         get_names("categorical"),
         get_names("labels"),
+        get_names("sample_weight"),
         split_headers,
         result["possible_split_columns"],
         unused_text_names,

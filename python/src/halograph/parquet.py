@@ -40,6 +40,12 @@ def prepare_parquet(
     label_columns: Columns | None = None,
     ignore_columns: Columns | None = None,
     split_column: str | MaskColumns | None = None,
+    sample_weight_column: str | None = None,
+    edge_label_columns: Columns = (),
+    edge_split_column: str | None = None,
+    pairs: TableSource | None = None,
+    pair_columns: Sequence[str] = (),
+    pair_feature_columns: Columns = (),
     quiet: bool = False,
     **options: object,
 ) -> Dataset:
@@ -48,9 +54,11 @@ def prepare_parquet(
     The columns of `nodes` get their roles as those of a text table do. IDs and labels are numbers or strings,
     and a feature or label column may hold lists of one length. `split_column` names a column of "train",
     "valid", "test" or null, or maps these names to bool columns. `categorical_columns` of either table become
-    one-hot features; the prefix "nodes:" or "edges:" selects one table.
+    one-hot features; the prefix "nodes:" or "edges:" selects one table. `edge_label_columns` and
+    `edge_split_column` are columns of `pairs` or, without that table, of `edges`.
     """
     from .node_columns import select_columns
+    from .pair_tables import PairTargets, write_pair_table
     from .parquet_table import ParquetTable, translate_locations
     from .table_parts import check_no_ambiguous_null, find_column_types, open_parts
 
@@ -70,9 +78,16 @@ def prepare_parquet(
         raise UsageError("categories_from needs the categorical_columns of the training input")
     checks_parts = not options.get("skip_part_checks")
     edge_selectors = {selector: selector.removeprefix("edges:") for selector in selectors}
-    edge_parts = open_parts(
-        edges, "edges", checks_parts, [*edge_columns, *edge_features, *edge_selectors.values()]
+    targets = PairTargets(list_columns(edge_label_columns), edge_split_column, sample_weight_column)
+    has_edge_targets = pairs is None and bool(
+        edge_label_columns or edge_split_column or options.get("task") == "link-prediction"
     )
+    if pairs is None and not has_edge_targets:
+        if nodes is None and sample_weight_column:
+            raise UsageError("sample_weight_column needs a table of nodes, or edge_label_columns")
+        selections["sample_weight_column"] = sample_weight_column
+    used_names = [*edge_columns, *edge_features, *edge_selectors.values()]
+    edge_parts = open_parts(edges, "edges", checks_parts, None if has_edge_targets else used_names)
     edge_categories = [name for name in find_column_types(edge_parts) if name in edge_selectors.values()]
     for selector, name in edge_selectors.items():
         if name in edge_columns[:2] or (name not in edge_categories and (nodes is None or name != selector)):
@@ -80,7 +95,8 @@ def prepare_parquet(
                 f"categorical_columns: {name!r} is an endpoint or no column of {edge_parts[0].name}"
             )
     edge_features += [name for name in edge_categories if name not in edge_features]
-    edge_table = ParquetTable(edge_parts, [*edge_columns, *edge_features])
+    target_names = targets.list_names(edge_parts, edge_columns + edge_features) if has_edge_targets else []
+    edge_table = ParquetTable(edge_parts, [*edge_columns, *edge_features, *target_names])
     edge_table.check_single_values([*edge_columns, *edge_categories])
     if not options.get("text_ids"):
         check_no_ambiguous_null(
@@ -96,12 +112,16 @@ def prepare_parquet(
         )
     header = ["source", "target", "weight"][: len(edge_columns)]
     header += [flat_name for name in edge_features for flat_name in edge_table.get_flat_names(name)]
+    target_header = [flat_name for name in target_names for flat_name in edge_table.get_flat_names(name)]
+    header += target_header
     flags: dict[str, Any] = {
         "text_ids": edge_table.has_text(source_column) or edge_table.has_text(destination_column),
         "source_column": 1,
         "destination_column": 2,
         "weight_column": 3 if weight_column else "none",
-        "edge_feature_columns": f"{len(edge_columns) + 1}-{len(header)}" if edge_features else None,
+        "edge_feature_columns": f"{len(edge_columns) + 1}-{len(header) - len(target_header)}"
+        if edge_features
+        else None,
         "categorical_columns": [
             f"edges:{position}" for position in edge_table.list_positions(edge_categories)
         ],
@@ -110,6 +130,17 @@ def prepare_parquet(
     with make_conversion_directory(output_directory, options) as directory:
         flags["edges"] = directory / "edges.columns"
         tables = {flags["edges"]: edge_table}
+        if pairs is not None:
+            parts = open_parts(pairs, "pairs", checks_parts)
+            if not pair_columns and {source_column, destination_column} <= find_column_types(parts).keys():
+                pair_columns = [source_column, destination_column]
+            path = directory / "pairs.columns"
+            tables[path], pair_flags = write_pair_table(
+                parts, path, pair_columns, list_columns(pair_feature_columns), targets
+            )
+            flags |= pair_flags
+        elif has_edge_targets:
+            flags |= targets.make_flags(edge_table)
         if nodes is not None:
             parts = open_parts(nodes, "nodes", checks_parts)
             selections["categorical_columns"] = [

@@ -15,7 +15,7 @@ if TYPE_CHECKING:
 
 
 class Results:
-    """Per-node arrays are read-only memory maps, with rows in the order of read_node_ids or of the input."""
+    """Arrays are read-only memory maps, with rows in the order of read_node_ids or of read_pair_ids."""
 
     def __init__(self, directory: StrPath) -> None:
         self.directory = Path(directory).absolute()
@@ -42,11 +42,15 @@ class Results:
         write_events(self.read_history(), log_directory)
 
     def read_predictions(self) -> NDArray[Any]:
-        """Returns each node's class index, labels or values."""
+        """Returns each node's or pair's class index, labels or values."""
         return self._map_array("predictions.npy", "the job had not finished when it was exported")
 
     def read_predictions_by_id(self) -> dict[str, Any]:
         """Returns each node's class name or index, labels or values, under its exact ID."""
+        if self.has_pairs():
+            raise InputError(
+                f"{self.directory} has predictions of pairs, which may repeat; use read_pair_ids"
+            )
         predictions = self.read_predictions()
         if predictions.dtype == np.int32 and self._has_file("label_names.txt"):
             predictions = np.array(self.read_label_names(), dtype=object)[predictions]
@@ -65,8 +69,45 @@ class Results:
         # A dataset stores no IDs if they equal the row indices. An export that could not read stored IDs
         # has neither of these files.
         if self._has_file("predictions.csv") and not self._has_file("node_ids.txt"):
-            return [str(row) for row in range(len(self.read_predictions()))]
+            return [str(row) for row in range(self._read_description()["node_count"])]
         return self._read_lines("node_ids.txt", "export the finished job where its dataset can be read")
+
+    def has_pairs(self) -> bool:
+        """Returns whether the predictions and scores belong to node pairs. Embeddings never do."""
+        return "pair_count" in self._read_description()
+
+    def read_pair_index(self) -> NDArray[np.int32]:
+        """Returns the source and destination of each pair in the shape [2, K], as rows of read_node_ids."""
+        return self._map_array("pair_index.npy", "export a job on node pairs where its dataset can be read")
+
+    def read_pair_ids(self) -> list[tuple[str, str]]:
+        """Returns the user's IDs of the source and destination of each pair."""
+        pairs, ids = self.read_pair_index(), self.read_node_ids()
+        return [(ids[source], ids[destination]) for source, destination in pairs.T.tolist()]
+
+    def write_parquet(self, path: StrPath, *, text_ids: bool = False) -> None:
+        """Writes the columns of predictions.csv, and any scores and embeddings. Needs the extra `parquet`.
+
+        The IDs are integers if all are, unless `text_ids` is true.
+        """
+        from .result_tables import read_id_array, write_result_table
+
+        arrays = {"prediction": self.read_predictions()}
+        if self._has_file("scores.npy"):
+            arrays["score"] = self.read_scores()
+        if self._has_file("embeddings.npy") and not self.has_pairs():
+            arrays["embedding"] = self.read_embeddings()
+        self._find_file("predictions.csv", "export the finished job where its dataset can be read")
+        write_result_table(
+            Path(path),
+            arrays,
+            read_id_array(self.directory / "node_ids.txt", text_ids)
+            if self._has_file("node_ids.txt")
+            else None,
+            self.read_pair_index() if self.has_pairs() else None,
+            self.read_label_names() if self._has_file("label_names.txt") else [],
+            text_ids,
+        )
 
     def read_label_names(self) -> list[str]:
         """Returns the name of each class or output column."""
@@ -80,6 +121,11 @@ class Results:
         if weights in WEIGHT_FILE_NAMES:
             self._refuse_foreign_file(WEIGHT_FILE_NAMES[weights], f"the job has no {weights} weights")
         return load_model(self.directory, weights)
+
+    def _read_description(self) -> dict[str, Any]:
+        """Returns the part of the summary that has the dataset's counts."""
+        summary = self.read_summary()
+        return dict(summary.get("dataset_info", summary))
 
     def _has_file(self, name: str) -> bool:
         """A summary of release 0.2.0 or earlier has no key `files`, and stands for every file."""

@@ -1,11 +1,19 @@
 """Jobs on a temporary cluster on this host."""
 
+import os
+from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
+
+from numpy.typing import ArrayLike
 
 from .api import ApiClient
+from .arrays import write_array
 from .binary import run_command
-from .errors import HalographError
+from .dataset import convert_command_errors, make_conversion_directory, translate_input_errors
+from .errors import HalographError, UsageError
 from .options import ModelChoice, StrPath
+from .parquet import Columns, TableSource, list_columns
 from .progress import Progress, ProgressCallback
 from .results import Results
 
@@ -96,3 +104,64 @@ def predict_nodes(
     }
     run_command("predict", [run_directory, dataset], flags, quiet=quiet)
     return Results(output_directory)
+
+
+def predict_pairs(
+    run_directory: StrPath,
+    dataset: StrPath,
+    output_directory: StrPath,
+    *,
+    pairs: TableSource | None = None,
+    edge_label_index: ArrayLike | None = None,
+    pair_columns: Sequence[str] = (),
+    pair_feature_columns: Columns = (),
+    edge_label_columns: Columns = (),
+    **options: Any,
+) -> Results:
+    """Runs `halograph predict --pairs`, with the `options` of `predict_nodes`.
+
+    `pairs` is a text or Parquet table or a DataFrame, with node IDs. `edge_label_index` has rows instead, in
+    the shape [2, K]. Without either, the pairs are those of `dataset`.
+    """
+
+    def run_prediction(**flags: Any) -> Results:
+        with convert_command_errors():
+            return predict_nodes(run_directory, dataset, output_directory, **flags, **options)
+
+    if hasattr(pairs, "__dlpack__") or (pairs is not None and edge_label_index is not None):
+        raise UsageError("pass either a table of node IDs as pairs, or an array of rows as edge_label_index")
+    with make_conversion_directory(output_directory) as directory:
+        if edge_label_index is not None:
+            pairs = directory / "edge_label_index.npy"
+            write_array(pairs, edge_label_index)
+        if pairs is None or not needs_arrow(pairs):
+            return run_prediction(
+                pairs=pairs,
+                pair_columns=pair_columns,
+                pair_feature_columns=pair_feature_columns,
+                edge_label_columns=edge_label_columns,
+            )
+
+        from .pair_tables import PairTargets, write_pair_table
+        from .parquet_table import translate_locations
+        from .table_parts import open_parts
+
+        path = directory / "pairs.columns"
+        parts = open_parts(pairs, "pairs", not options.get("skip_part_checks"))
+        targets = PairTargets(
+            list_columns(edge_label_columns),
+            options.pop("edge_split_column", None),
+            options.pop("sample_weight_column", None),
+        )
+        table, flags = write_pair_table(
+            parts, path, pair_columns, list_columns(pair_feature_columns), targets
+        )
+        with translate_input_errors(lambda message: translate_locations(message, {path: table})):
+            return run_prediction(**flags)
+
+
+def needs_arrow(table: TableSource) -> bool:
+    """Whether `table` is a DataFrame or in Parquet, which the binary does not read."""
+    if not isinstance(table, str | os.PathLike):
+        return True
+    return any(path.suffix.lower() in (".parquet", ".pq") for path in [Path(table), *Path(table).rglob("*")])

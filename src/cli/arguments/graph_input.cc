@@ -25,6 +25,10 @@ void GraphInput::add_to_command(CLI::App& command) {
 
 bool GraphInput::is_prepared() const { return is_prepared_dataset(location_); }
 
+bool GraphInput::replaces_pairs() const {
+  return can_replace_pairs_ && is_prepared() && !prepare_options_.import_options.tables.pairs_file.empty();
+}
+
 void GraphInput::check_files_are_kept(const std::filesystem::path& output_directory) const {
   check_input_is_kept(output_directory, location_);
   for (const CLI::Option* flag : prepare_flags_) {
@@ -36,7 +40,8 @@ void GraphInput::check_files_are_kept(const std::filesystem::path& output_direct
 
 std::string GraphInput::make_dataset(const std::filesystem::path& scratch_directory,
                                      PrepareOptions options) const {
-  if (!is_prepared()) {
+  if (!is_prepared() || replaces_pairs()) {
+    options.is_temporary = true;
     options.input_path = location_;
     options.output_directory = scratch_directory;
     run_prepare(options);

@@ -17,10 +17,15 @@ namespace halograph {
 // Like JobFlags, it must not move once it has been added to a command.
 class GraphInput {
  public:
+  // If it `can_replace_pairs`, --pairs applies to a dataset too.
+  explicit GraphInput(bool can_replace_pairs = false) : can_replace_pairs_(can_replace_pairs) {}
+
   // Adds the positional argument and the flags of prepare.
   void add_to_command(CLI::App& command);
 
   bool is_prepared() const;
+  // Whether make_dataset derives a dataset from the prepared one.
+  bool replaces_pairs() const;
   const PrepareOptions& get_prepare_options() const { return prepare_options_; }
 
   // Throws kConflict if results in `output_directory` could replace or remove one of the input's files.
@@ -35,6 +40,7 @@ class GraphInput {
   }
 
  private:
+  bool can_replace_pairs_;
   std::string location_;
   PrepareOptions prepare_options_;
   std::vector<CLI::Option*> prepare_flags_;

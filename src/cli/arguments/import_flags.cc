@@ -23,6 +23,8 @@ void add_file_flags(CLI::App& command, TableOptions& options) {
   add_file("--train-ids", options.train_ids_file, "One training node ID per line");
   add_file("--valid-ids", options.validation_ids_file, "One validation node ID per line");
   add_file("--test-ids", options.test_ids_file, "One test node ID per line");
+  add_file("--pairs", options.pairs_file,
+           "The node pairs to predict: source, destination, and any labels and split");
   add_file("--feature-names", options.feature_names_file, "One line per column of a --features array");
   add_file("--label-names", options.label_names_file, "One line per class or column of a --labels array");
 }
@@ -40,6 +42,18 @@ void add_column_flags(CLI::App& command, TableOptions& options) {
   add_column("--feature-id-column", options.feature_id_column,
              "Node IDs of --features; none: row i is node i");
   add_column("--split-column", options.split_column, "Split names");
+  add_column("--edge-split-column", options.edge_split_column,
+             "Split names of --pairs, or else of the edges");
+  add_column("--sample-weight-column", options.sample_weight_column,
+             "Each node's or pair's weight in the loss");
+  for (const auto& [flag, columns, description] :
+       {std::tuple("--edge-label-columns", &options.edge_label_columns,
+                   "Labels of --pairs, or else of the edges"),
+        std::tuple("--pair-columns", &options.pair_columns, "The source and the destination of --pairs"),
+        std::tuple("--pair-feature-columns", &options.pair_feature_columns,
+                   "The edge features of --pairs that are not edges")}) {
+    add_list_option(command, flag, *columns, description)->type_name("COLUMNS")->group(group);
+  }
   add_list_option(command, "--feature-columns", options.feature_columns, "Features, such as age,x_*,5-9")
       ->type_name("COLUMNS")
       ->group(group);
@@ -61,7 +75,7 @@ void add_column_flags(CLI::App& command, TableOptions& options) {
 }
 
 void add_syntax_flags(CLI::App& command, TableOptions& options) {
-  const CLI::IsMember is_role({"edges", "nodes", "features", "labels", "splits"});
+  const CLI::IsMember is_role({"edges", "nodes", "features", "labels", "splits", "pairs"});
   for (CLI::Option* option : {
            command.add_option("--delimiter", options.delimiter, "Overrides the detected delimiter")
                ->check(CLI::IsMember({"comma", "tab", "semicolon", "pipe", "space"})),

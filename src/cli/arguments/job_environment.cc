@@ -10,7 +10,7 @@ JobEnvironment::JobEnvironment(const GraphInput& input, const PrepareOptions& pr
                                const std::filesystem::path& scratch_parent)
     : scratch_directory_(scratch_parent) {
   if (!client_options.cluster_file.empty()) {
-    if (!input.is_prepared()) {
+    if (!input.is_prepared() || input.replaces_pairs()) {
       throw CommandExit(
           kExitUsage,
           "--cluster requires a dataset that its workers can read; run `halograph prepare` first");

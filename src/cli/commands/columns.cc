@@ -32,6 +32,7 @@ void print_columns(const TableOptions& options) {
     add_role("categorical", {&column, 1});
   }
   add_role("labels", nodes.label_columns);
+  add_role("sample_weight", nodes.sample_weight_columns);
   add_role("ignored", nodes.ignored_columns);
   for (const auto& [column, split] : nodes.split_columns) {
     add_role(kSplitRoles[static_cast<size_t>(split)], {&column, 1});

@@ -14,6 +14,7 @@
 #include "common/checksum.h"
 #include "dataset/job_view.h"
 #include "model/architecture.h"
+#include "model/pair_spec.h"
 #include "training/initial_architecture.h"
 #include "training/trainer.h"
 
@@ -22,7 +23,7 @@ namespace {
 
 struct PredictFlags {
   std::filesystem::path run_directory;
-  GraphInput input;
+  GraphInput input{/*can_replace_pairs=*/true};
   std::filesystem::path output_directory;
   int worker_count = 1;
   ResultSelection selection;
@@ -41,11 +42,33 @@ void check_graph_matches_training(const DatasetInfo& training, const DatasetInfo
   }
 }
 
+// Returns `options` with the kind of targets that `training` has.
+PrepareOptions adapt_targets(PrepareOptions options, const DatasetInfo& training) {
+  options.task = options.task.value_or(training.task);
+  options.output_count = training.output_count;
+  options.draws_split = training.split_seed.has_value();
+  ImportOptions& import_options = options.import_options;
+  import_options.is_link_prediction = training.is_link_prediction;
+  if (training.pair_count > 0) {
+    options.model_pair_feature_count = training.pair_feature_count;
+  }
+  if (TableOptions& tables = import_options.tables; !tables.pairs_file.empty()) {
+    if (training.pair_count == 0) {
+      throw_error(ErrorCode::kInvalidArgument, "the model predicts nodes, so --pairs does not apply");
+    }
+    // A held-out pair may be an edge of this graph, so its metrics need a request.
+    import_options.ignores_labels = tables.edge_label_columns.empty();
+    options.draws_split = false;
+    tables.edge_split_column = tables.edge_split_column.empty() ? "none" : tables.edge_split_column;
+  }
+  return options;
+}
+
 // Returns the options with which input files get the shape and the edge directions of `training`.
 PrepareOptions adapt_prepare_options(const PredictFlags& flags, const DatasetInfo& training) {
   const GraphInput& input = flags.input;
   if (input.is_prepared()) {
-    return input.get_prepare_options();
+    return adapt_targets(input.get_prepare_options(), training);
   }
   PrepareOptions options = repeat_preparation(training, input.get_prepare_options());
   options.requires_recorded_means =
@@ -53,11 +76,29 @@ PrepareOptions adapt_prepare_options(const PredictFlags& flags, const DatasetInf
   // Release 0.2.0 did not record whether the training graph was a Matrix Market file.
   options.requires_known_first_id =
       options.uses_legacy_values && !training.has_node_ids && !flags.allows_mismatch;
-  options.task = options.task.value_or(training.task);
-  options.output_count = training.output_count;
-  options.draws_split = training.split_seed.has_value();
   options.is_undirected = options.is_undirected.value_or(false);
-  return options;
+  return adapt_targets(std::move(options), training);
+}
+
+void check_pairs_match_training(const DatasetInfo& training, const DatasetInfo& graph) {
+  if ((training.pair_count > 0) != (graph.pair_count > 0)) {
+    throw_error(ErrorCode::kInvalidArgument, "{}",
+                graph.pair_count > 0
+                    ? "the model predicts nodes, but the graph's targets are node pairs"
+                    : "the model predicts node pairs, but the dataset has none; pass --pairs");
+  }
+}
+
+// `spec` is that of the job on `graph`.
+void check_pair_features_match_training(const ModelSpec& spec, const DatasetInfo& training,
+                                        const DatasetInfo& graph) {
+  if (count_decoder_features(spec) != training.pair_feature_count) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "the model's pairs have {} features, but the dataset's have {}; pass --pairs or the input files, "
+        "with the --edge-feature-columns of the training input",
+        training.pair_feature_count, graph.pair_feature_count);
+  }
 }
 
 // Returns the settings with which the model computes on `graph` what it computed on `training`.
@@ -161,8 +202,9 @@ void run_predict_command(const PredictFlags& flags) {
                 flags.run_directory.native());
   }
   const JobConfig config = parse_job_config(training_summary.at("config"));
-  const DatasetInfo training =
-      view_dataset_info(config, parse_dataset_info(training_summary.at("dataset_info")));
+  DatasetInfo training = view_dataset_info(config, parse_dataset_info(training_summary.at("dataset_info")));
+  // A decoder that ignores the edge's features can score pairs that are not edges.
+  training.pair_feature_count = count_decoder_features(make_model_spec(config, training));
   const std::vector<float> weights = read_run_weights(flags, config, training);
   check_no_training_results(flags.output_directory);
   flags.input.check_files_are_kept(flags.output_directory);
@@ -175,6 +217,7 @@ void run_predict_command(const PredictFlags& flags) {
       make_environment(flags, adapt_prepare_options(flags, training), staging.get_path().parent_path());
   const std::string& location = environment->get_dataset_location();
   const DatasetInfo graph = open_dataset(location)->get_info();
+  check_pairs_match_training(training, graph);
   if (!flags.allows_mismatch) {
     check_edge_feature_names(make_model_spec(config, training), training, graph);
     check_graph_matches_training(training, graph, flags.input.is_prepared());
@@ -185,9 +228,13 @@ void run_predict_command(const PredictFlags& flags) {
     }
   }
   const ModelSpec spec = make_model_spec(adapt_config_to_graph(config, training, graph), graph);
+  check_pair_features_match_training(spec, training, graph);
+  ResultSelection selection = flags.selection;
+  // Links are ranked by their scores.
+  selection.has_scores |= training.is_link_prediction;
   const SavedJob job =
       run_inference(environment->get_client(),
-                    {location, graph.checksum, flags.worker_count, "predict", spec, weights, flags.selection},
+                    {location, graph.checksum, flags.worker_count, "predict", spec, weights, selection},
                     staging.get_path());
   write_named_results(job, training.label_names, staging.get_path());
 
@@ -195,10 +242,14 @@ void run_predict_command(const PredictFlags& flags) {
                             {"dataset_checksum", graph.checksum},
                             {"node_count", graph.node_count},
                             {"selection_metric", training_summary.at("selection_metric")}};
+  if (graph.pair_count > 0) {
+    summary["pair_count"] = graph.pair_count;
+  }
   summary.update(select_metrics(job, training, graph));
   staging.publish_files(summary);
-  fmt::print("Wrote the predictions of {} nodes to {}: {}\n", graph.node_count,
-             flags.output_directory.native(), describe_metrics(summary));
+  fmt::print("Wrote the predictions of {} {} to {}: {}\n", count_predictions(graph),
+             graph.pair_count > 0 ? "pairs" : "nodes", flags.output_directory.native(),
+             describe_metrics(summary));
 }
 
 void add_predict_command(CLI::App& app) {

@@ -52,7 +52,7 @@ void check_preparation_release(const DatasetInfo& training, const DatasetInfo& g
 // Throws kInvalidArgument where the features of `graph` probably do not mean what those of `training` did.
 void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph);
 
-// The same for the edge features, if the layers of `spec` use them.
+// The same for the edge features, if the layers of `spec` or the pairs use them.
 void check_edge_feature_names(const ModelSpec& spec, const DatasetInfo& training, const DatasetInfo& graph);
 
 // Whether the class indices of `graph` may be meant as the numbers that name the classes of `training`.

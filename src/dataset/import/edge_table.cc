@@ -9,6 +9,8 @@
 #include "dataset/import/feature_import.h"
 #include "dataset/import/fields.h"
 #include "dataset/input/edge_input.h"
+#include "dataset/input/feature_input.h"
+#include "dataset/input/layout_files.h"
 
 namespace halograph {
 namespace {
@@ -26,8 +28,44 @@ struct EdgeBatch {
   EndpointBatch endpoints;
   std::vector<float> weights;
   std::vector<float> features;
+  PairTargetWriter::Batch targets;
   uint64_t skipped_count = 0;
 };
+
+const char* get_endpoint_flags(const Table& table) {
+  return table.get_role() == "pairs" ? "--pair-columns" : "--source-column and --destination-column";
+}
+
+// The features and the targets.
+std::vector<size_t> list_value_columns(const EdgeTable& edges) {
+  std::vector<size_t> columns = edges.targets.list_columns();
+  columns.insert(columns.end(), edges.feature_columns.begin(), edges.feature_columns.end());
+  return columns;
+}
+
+// The model must not see a label as its input.
+void check_labels_have_no_other_role(const EdgeTable& edges) {
+  for (const size_t column : edges.targets.labels) {
+    if (column == edges.weight_column || std::ranges::count(edges.feature_columns, column) > 0 ||
+        std::ranges::count(edges.endpoint_columns, column) > 0) {
+      edges.table.refuse_table(
+          ": column {} is a label, and also a feature, the weight or an endpoint; see --edge-label-columns",
+          edges.table.describe_column(column));
+    }
+  }
+}
+
+TableFormat make_endpoint_format(const std::string& role, const ColumnRole& source,
+                                 const ColumnRole& destination, const TableOptions& options) {
+  TableFormat format = make_table_format(role, options);
+  format.is_known_header = [=](std::span<const std::string> fields) {
+    return source.is_named_in(fields) && destination.is_named_in(fields);
+  };
+  format.starts_with_id_names = [has_id_names = format.is_known_header](std::span<const std::string> names) {
+    return names.size() >= 2 && has_id_names(names.first(2));
+  };
+  return format;
+}
 
 // Whether the numbers may be dates such as 20240131, Unix times or years.
 bool has_date_range(const ColumnValues& values) {
@@ -62,9 +100,9 @@ void check_endpoints_are_not_times(const Table& table, size_t source, size_t des
                                 (pair[1] < source && has_column_name(table, source, "start")))) {
     table.refuse_table(
         ": columns {} may be the edge's endpoints, or times beside the endpoints {}; select the endpoints "
-        "with "
-        "--source-column and --destination-column",
-        describe_columns(table, std::array{source, destination}), describe_columns(table, {pair, 2}));
+        "with {}",
+        describe_columns(table, std::array{source, destination}), describe_columns(table, {pair, 2}),
+        get_endpoint_flags(table));
   }
 }
 
@@ -96,8 +134,8 @@ void check_names_agree_with_positions(const Table& table, size_t source, size_t 
   if (table.has_header() && has_reversed_names(names[source], names[destination])) {
     table.refuse_table(
         ": column {} is the edge's source by its position, but its destination by its name; select the "
-        "endpoints with --source-column and --destination-column",
-        table.describe_column(source));
+        "endpoints with {}",
+        table.describe_column(source), get_endpoint_flags(table));
   }
 }
 
@@ -107,7 +145,7 @@ std::array<size_t, 2> select_endpoint_columns(const EdgeTable& edges, const Colu
   const Table& table = edges.table;
   const std::optional<size_t> source = find_column(table, source_role);
   const std::optional<size_t> destination = find_column(table, destination_role);
-  std::vector<size_t> columns = list_other_columns(table, edges.feature_columns);
+  std::vector<size_t> columns = list_other_columns(table, list_value_columns(edges));
   std::erase(columns, edges.weight_column);
   if (source && destination && source != destination) {
     if (source_role.selector.empty() && destination_role.selector.empty()) {
@@ -136,7 +174,7 @@ void check_positional_columns(const EdgeTable& edges, const TableOptions& option
   const bool is_counter = third.is_ascending && third.distinct_count >= kMinEvidenceRowCount;
   const bool has_times =
       has_date_range(third) || (!third.has_fraction && (third.maximum >= 1e5 || is_counter));
-  if (options.weight_column.empty() && edges.feature_columns.empty() &&
+  if (options.weight_column.empty() && list_value_columns(edges).empty() &&
       (has_times || table.get_column_count() > 3)) {
     throw_missing_column(table, "is known to be the edge's weight rather than a time",
                          "--weight-column (or pass none)");
@@ -163,8 +201,11 @@ std::vector<size_t> select_edge_columns(EdgeTable& edges, const ColumnRole& sour
   const auto is_feature = [&](std::optional<size_t> column) {
     return std::ranges::count(edges.feature_columns, column) > 0;
   };
+  const auto is_value = [columns = list_value_columns(edges)](size_t column) {
+    return std::ranges::count(columns, column) > 0;
+  };
   if (edges.weight_column && weight.selector.empty() &&
-      (is_feature(edges.weight_column) || table.is_empty_column(*edges.weight_column))) {
+      (is_value(*edges.weight_column) || table.is_empty_column(*edges.weight_column))) {
     edges.weight_column.reset();
   }
   edges.endpoint_columns = select_endpoint_columns(edges, source, destination);
@@ -172,10 +213,11 @@ std::vector<size_t> select_edge_columns(EdgeTable& edges, const ColumnRole& sour
     table.refuse_table(
         ": --categorical-columns or --edge-feature-columns includes the edge's source or destination");
   }
+  check_labels_have_no_other_role(edges);
   check_positional_columns(edges, options);
 
   std::vector<size_t> other_columns = list_other_columns(table, edges.endpoint_columns);
-  std::erase_if(other_columns, is_feature);
+  std::erase_if(other_columns, is_value);
   if (!table.has_header() && weight.selector.empty() && other_columns == std::vector<size_t>{2} &&
       describe_values(table, 2).width > 0) {
     edges.weight_column = 2;
@@ -200,20 +242,49 @@ void check_first_row_is_an_edge(const Table& table, uint64_t node_count, uint64_
   }
 }
 
+// A comment may be a header that puts the endpoints in other columns.
+void refuse_contradicting_comments(EdgeTable& edges, const ColumnRole& source,
+                                   const ColumnRole& destination) {
+  edges.table.set_name_conflict_check([=, columns = edges.endpoint_columns](
+                                          std::string_view comment, std::span<const std::string> names) {
+    if (names.empty()) {
+      std::vector<std::string> words = split_words(comment);
+      if (columns[0] > columns[1]) {
+        std::ranges::reverse(words);
+      }
+      return has_adjacent_reversed_names(words);
+    }
+    const bool has_spaces = trim_spaces(comment).find(' ') != std::string_view::npos;
+    const std::string& source_name = names[columns[0]];
+    const std::string& destination_name = names[columns[1]];
+    const bool has_moved_endpoints =
+        source.is_named_in(names) && destination.is_named_in(names) &&
+        !(source.is_named_in({&source_name, 1}) && destination.is_named_in({&destination_name, 1}));
+    return has_moved_endpoints || has_reversed_names(source_name, destination_name) ||
+           (!has_spaces &&
+            (matches_name(source_name, kDestinationNames) || matches_name(destination_name, kSourceNames)));
+  });
+}
+
+void report_roles(const EdgeTable& edges, std::span<const size_t> other_columns, ImportContext& context) {
+  const Table& table = edges.table;
+  context.findings.notes.push_back(fmt::format(
+      "{}: {} lead from column {} to column {}{}{}{}{}.", table.get_path().native(), table.get_role(),
+      table.describe_column(edges.endpoint_columns[0]), table.describe_column(edges.endpoint_columns[1]),
+      edges.weight_column ? ", with weights in column " + table.describe_column(*edges.weight_column) : "",
+      edges.feature_columns.empty() ? ""
+                                    : "; edge features: " + describe_columns(table, edges.feature_columns),
+      edges.targets.describe_roles(table),
+      other_columns.empty() ? "" : "; unused columns: " + describe_columns(table, other_columns)));
+}
+
 }  // namespace
 
 EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   const ColumnRole source{"--source-column", options.source_column, kSourceNames};
   const ColumnRole destination{"--destination-column", options.destination_column, kDestinationNames};
   const ColumnRole weight{"--weight-column", options.weight_column, kWeightNames};
-  TableFormat format = make_table_format("edges", options);
-  format.is_known_header = [=](std::span<const std::string> fields) {
-    return source.is_named_in(fields) && destination.is_named_in(fields);
-  };
-  format.starts_with_id_names = [has_id_names = format.is_known_header](std::span<const std::string> names) {
-    return names.size() >= 2 && has_id_names(names.first(2));
-  };
-  EdgeTable edges{Table(options.edges_file, std::move(format))};
+  EdgeTable edges{Table(options.edges_file, make_endpoint_format("edges", source, destination, options))};
   const Table& table = edges.table;
   const size_t row_count = table.get_layout().sample_rows.size();
   if (row_count == 0 && table.get_column_count() > 0) {
@@ -232,37 +303,58 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   if (std::ranges::count(options.edge_feature_columns, kNoColumn) == 0) {
     edges.vocabularies = select_categorical_columns(table, options, context);
   }
+  if (options.pairs_file.empty() && has_pair_targets(options, context)) {
+    edges.targets = select_pair_targets(edges.table, options, context);
+  }
   const std::vector<size_t> other_columns = select_edge_columns(edges, source, destination, weight, options);
   if (source.selector.empty()) {
-    edges.table.set_name_conflict_check([=, columns = edges.endpoint_columns](
-                                            std::string_view comment, std::span<const std::string> names) {
-      if (names.empty()) {
-        std::vector<std::string> words = split_words(comment);
-        if (columns[0] > columns[1]) {
-          std::ranges::reverse(words);
-        }
-        return has_adjacent_reversed_names(words);
-      }
-      const bool has_spaces = trim_spaces(comment).find(' ') != std::string_view::npos;
-      const std::string& source_name = names[columns[0]];
-      const std::string& destination_name = names[columns[1]];
-      const bool has_moved_endpoints =
-          source.is_named_in(names) && destination.is_named_in(names) &&
-          !(source.is_named_in({&source_name, 1}) && destination.is_named_in({&destination_name, 1}));
-      return has_moved_endpoints || has_reversed_names(source_name, destination_name) ||
-             (!has_spaces &&
-              (matches_name(source_name, kDestinationNames) || matches_name(destination_name, kSourceNames)));
-    });
+    refuse_contradicting_comments(edges, source, destination);
   }
-  context.findings.notes.push_back(fmt::format(
-      "{}: edges lead from column {} to column {}{}{}{}.", table.get_path().native(),
-      table.describe_column(edges.endpoint_columns[0]), table.describe_column(edges.endpoint_columns[1]),
-      edges.weight_column ? ", with weights in column " + table.describe_column(*edges.weight_column) : "",
-      edges.feature_columns.empty() ? ""
-                                    : "; edge features: " + describe_columns(table, edges.feature_columns),
-      other_columns.empty() ? "" : "; unused columns: " + describe_columns(table, other_columns)));
+  report_roles(edges, other_columns, context);
   read_vocabularies(table, edges.feature_columns, edges.vocabularies, context);
   return edges;
+}
+
+EdgeTable open_pair_table(const TableOptions& options, std::span<const Vocabulary> edge_vocabularies,
+                          ImportContext& context) {
+  const bool has_selectors = !options.pair_columns.empty();
+  std::array<ColumnRole, 2> roles = {
+      {{"--pair-columns", has_selectors ? options.pair_columns.front() : options.source_column, kSourceNames},
+       {"--pair-columns", has_selectors ? options.pair_columns.back() : options.destination_column,
+        kDestinationNames}}};
+  EdgeTable pairs{Table(options.pairs_file, make_endpoint_format("pairs", roles[0], roles[1], options))};
+  const Table& table = pairs.table;
+  if (table.get_layout().sample_rows.empty()) {
+    table.refuse_table(" has no data rows");
+  }
+  // The flags of the edge table apply only as names that this table has too.
+  for (ColumnRole& role : roles) {
+    if (!has_selectors && std::ranges::count(table.get_layout().column_names, role.selector) == 0) {
+      role.selector.clear();
+    }
+  }
+  pairs.targets = select_pair_targets(pairs.table, options, context);
+  pairs.feature_columns = select_columns(table, "--pair-feature-columns", options.pair_feature_columns);
+  for (const Vocabulary& vocabulary :
+       pairs.feature_columns.empty() ? edge_vocabularies.first(0) : edge_vocabularies) {
+    pairs.vocabularies[find_column(table, {"the name of the edges' categorical column", vocabulary.column})
+                           .value()] = vocabulary;
+  }
+  append_categorical_columns(pairs.vocabularies, pairs.feature_columns);
+  pairs.endpoint_columns = select_endpoint_columns(pairs, roles[0], roles[1]);
+  check_labels_have_no_other_role(pairs);
+  std::vector<size_t> used_columns = list_value_columns(pairs);
+  used_columns.insert(used_columns.end(), pairs.endpoint_columns.begin(), pairs.endpoint_columns.end());
+  const std::vector<size_t> other_columns = list_other_columns(table, used_columns);
+  if (!table.has_header() && !has_selectors && !other_columns.empty()) {
+    throw_missing_column(table, "is known to be an endpoint",
+                         "--pair-columns, or the labels with --edge-label-columns");
+  }
+  if (roles[0].selector.empty()) {
+    refuse_contradicting_comments(pairs, roles[0], roles[1]);
+  }
+  report_roles(pairs, other_columns, context);
+  return pairs;
 }
 
 EdgeTable open_edge_pairs(const std::filesystem::path& path, std::optional<char> delimiter) {
@@ -275,13 +367,18 @@ EdgeTable open_edge_pairs(const std::filesystem::path& path, std::optional<char>
   return edges;
 }
 
-EdgeWriter::EdgeWriter(const NodeDictionary& dictionary, std::string node_source, ImportContext& context)
+EdgeWriter::EdgeWriter(const NodeDictionary& dictionary, std::string node_source, ImportContext& context,
+                       bool writes_pairs)
     : dictionary_(dictionary),
       node_source_(std::move(node_source)),
       context_(context),
-      endpoints_(context.output_directory / "edge_index.npy") {}
+      writes_pairs_(writes_pairs),
+      endpoints_(context.output_directory / (writes_pairs ? kPairIndexInputName : "edge_index.npy")) {}
 
-void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) {
+void EdgeWriter::append_table(const EdgeTable& edges, const TableOptions& options) {
+  // The results have a row for every row of a table of pairs.
+  const bool skips_unknown_edges = options.skips_unknown_edges && !writes_pairs_;
+  PairTargetWriter targets(edges.table, edges.targets, options, context_);
   if (edges.weight_column && !weights_) {
     weights_.emplace(context_.output_directory / "edge_weight.npy");
   }
@@ -293,8 +390,9 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
         kMaxEdgeFeatureCount);
   }
   if (feature_count_ > 0 && !features_) {
-    features_.emplace(context_.output_directory / "edge_features.npy");
-    context_.findings.edge_feature_names = feature_columns.get_names();
+    features_.emplace(context_.output_directory / (writes_pairs_ ? kPairFeatures : kEdgeFeatures).file_name);
+    (writes_pairs_ ? context_.findings.pair_feature_names : context_.findings.edge_feature_names) =
+        feature_columns.get_names();
     context_.findings.missing_edge_feature_policy = "mean";
   }
   const EndpointResolver resolver(edges.table, edges.endpoint_columns, dictionary_, node_source_);
@@ -307,6 +405,7 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
       return;
     }
     feature_columns.parse_row(row, batch.features);
+    targets.parse_row(row, batch.targets);
     if (edges.weight_column) {
       batch.weights.push_back(row.parse_finite_value(*edges.weight_column));
       if (batch.weights.back() < 0 && !context_.allows_negative_weights) {
@@ -330,8 +429,10 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
         features.clear();
       }
     }
+    targets.append_batch(batch.targets);
     skipped_count += batch.skipped_count;
   });
+  targets.finish_files(get_edge_count());
   check_first_row_is_an_edge(edges.table, dictionary_.get_node_count(), get_edge_count());
   if (skipped_count > 0) {
     context_.findings.notes.push_back(fmt::format("{}: skipped {} edges with an unknown node ID.",

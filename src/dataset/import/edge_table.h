@@ -1,4 +1,4 @@
-// Edge lists in text, and the edge files of the NumPy layout.
+// Tables of edges or of other node pairs, and their files of the NumPy layout.
 #pragma once
 
 #include <array>
@@ -9,6 +9,7 @@
 
 #include "dataset/import/categorical_columns.h"
 #include "dataset/import/node_dictionary.h"
+#include "dataset/import/pair_targets.h"
 #include "dataset/import/table.h"
 #include "dataset/npy.h"
 
@@ -22,23 +23,30 @@ struct EdgeTable {
   std::vector<size_t> feature_columns;
   // Of the categorical feature_columns.
   ColumnVocabularies vocabularies;
+  PairTargetColumns targets;
 };
 
 // Opens options.edges_file and selects its columns.
 EdgeTable open_edge_table(const TableOptions& options, ImportContext& context);
 
+// The same for options.pairs_file. `edge_vocabularies` are those of the graph's edge features.
+EdgeTable open_pair_table(const TableOptions& options, std::span<const Vocabulary> edge_vocabularies,
+                          ImportContext& context);
+
 // Opens a file with a source and a destination on each line, and no header.
 EdgeTable open_edge_pairs(const std::filesystem::path& path, std::optional<char> delimiter);
 
-// Writes edge_index.npy, and edge_weight.npy and edge_features.npy for tables that have them.
+// Writes edge_index.npy, and the weights, features and targets of tables that have them.
 class EdgeWriter {
  public:
   // `dictionary` and `context` must outlive the writer. `node_source` says in messages what defines the
-  // nodes.
-  EdgeWriter(const NodeDictionary& dictionary, std::string node_source, ImportContext& context);
+  // nodes. If it `writes_pairs`, the files are edge_label_index.npy and edge_label_features.npy.
+  EdgeWriter(const NodeDictionary& dictionary, std::string node_source, ImportContext& context,
+             bool writes_pairs = false);
 
-  // Throws kInvalidArgument for a negative weight and, unless `skips_unknown_edges`, for an unknown ID.
-  void append_table(const EdgeTable& edges, bool skips_unknown_edges = false);
+  // Throws kInvalidArgument for a negative weight and, unless options.skips_unknown_edges applies, for an
+  // unknown ID. A table with targets must be the only one.
+  void append_table(const EdgeTable& edges, const TableOptions& options = {});
 
   // Appends an integer array of shape [E, 2].
   void append_array(const std::filesystem::path& path);
@@ -51,6 +59,7 @@ class EdgeWriter {
   const NodeDictionary& dictionary_;
   std::string node_source_;
   ImportContext& context_;
+  bool writes_pairs_;
   NpyWriter<InputNodeId> endpoints_;
   std::optional<NpyWriter<float>> weights_;
   std::optional<NpyWriter<float>> features_;

@@ -4,6 +4,7 @@
 #include "dataset/import/fields.h"
 #include "dataset/import/formats.h"
 #include "dataset/import/npz_file.h"
+#include "dataset/import/pair_import.h"
 #include "dataset/import/part_files.h"
 #include "dataset/import/unused_input.h"
 #include "dataset/input/layout_files.h"
@@ -60,8 +61,9 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
   const InputFormat format = !options.tables.edges_file.empty() ? InputFormat::kTables
                              : is_directory                     ? detect_directory_format(input)
                                                                 : detect_file_format(input);
-  if (format != InputFormat::kTables && options.tables != TableOptions() &&
-      options.tables != TableOptions{.split_column = "none"}) {
+  if (const TableOptions tables = clear_pair_options(options.tables);
+      format != InputFormat::kTables && tables != TableOptions() &&
+      tables != TableOptions{.split_column = "none"}) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} is in a NumPy, OGB or DGL format, to which the flags of text tables do not apply",
                 input.native());
@@ -70,6 +72,7 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
     throw_error(ErrorCode::kInvalidArgument, "{} is not an OGB dataset, so --ogb-split does not apply",
                 input.native());
   }
+  validate_pair_flags(options.tables, context);
   context.refuses_missing_features = options.missing_features == "refuse";
   context.replaces_missing_features = !options.missing_features.empty() && !context.refuses_missing_features;
   switch (format) {
@@ -93,8 +96,15 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
       import_tables(input, options.tables, context);
       break;
   }
+  const bool replaces_targets = format != InputFormat::kTables && !options.tables.pairs_file.empty();
+  if (replaces_targets) {
+    link_graph_files(format == InputFormat::kNumpyLayout ? input : context.output_directory,
+                     context.output_directory);
+    import_pair_file(options.tables, list_layout_ids(context.output_directory), /*edge_vocabularies=*/{},
+                     context);
+  }
   report_unused_names(input, context.findings);
-  return format == InputFormat::kNumpyLayout ? input : context.output_directory;
+  return format == InputFormat::kNumpyLayout && !replaces_targets ? input : context.output_directory;
 }
 
 }  // namespace halograph

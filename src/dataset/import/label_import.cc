@@ -62,6 +62,10 @@ std::map<std::string, std::string> name_classes(const LabelSummary& summary, con
 LabelSummary summarize_labels(const Table& table, size_t column, const TableOptions& options,
                               ImportContext& context) {
   const auto parse_row = [&](const Row& row, LabelSummary& summary) {
+    // Spares the formatting of a typed value.
+    if (summary.has_numbers && std::isfinite(row.fields.find_number(column).value_or(NAN))) {
+      return;
+    }
     const std::string_view name = row.fields[column];
     if (is_unlabeled(name, options)) {
       return;
@@ -145,16 +149,19 @@ void write_label_names(const Table& table, std::span<const std::string> names, c
 
 }  // namespace
 
-std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, TableOptions options,
-                                ImportContext& context) {
-  const std::vector<size_t>& columns = table.label_columns;
+LabelColumns::LabelColumns(const Table& table, const std::vector<size_t>& columns, TableOptions options,
+                           ImportContext& context)
+    : table_(table),
+      columns_(columns),
+      options_(std::move(options)),
+      is_flag_unused_(!options_.missing_label.empty()) {
   // For a model whose class names are numbers, a number is a name and not a class index.
-  options.has_text_labels |=
+  options_.has_text_labels |=
       columns.size() == 1 && std::ranges::any_of(context.model_class_names, [](const std::string& name) {
         return parse_number(name).has_value();
       });
   const std::map<std::string, std::string> label_classes =
-      columns.size() == 1 ? find_class_names(table.table, columns[0], options, context)
+      columns.size() == 1 ? find_class_names(table, columns[0], options_, context)
                           : std::map<std::string, std::string>();
   std::set<std::string> sorted_names;
   std::ranges::copy(std::views::values(label_classes), std::inserter(sorted_names, sorted_names.end()));
@@ -164,35 +171,48 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, Ta
                             class_names)) {
     class_names = context.model_class_names;
   }
-  std::map<std::string_view, float> class_indices;
   for (size_t index = 0; index < class_names.size(); ++index) {
-    class_indices.emplace(class_names[index], static_cast<float>(index));
+    class_indices_.emplace(class_names[index], static_cast<float>(index));
   }
   for (const auto& [label, class_name] : label_classes) {
-    class_indices[label] = class_indices.at(class_name);
+    class_indices_[label] = class_indices_.at(class_name);
   }
-  write_label_names(table.table, columns.size() == 1 ? class_names : list_column_names(table.table, columns),
-                    context);
-  std::atomic<bool> is_flag_unused = !options.missing_label.empty();
-  const auto parse_label = [&](const Row& row, size_t column) {
-    if (is_unlabeled(row.fields[column], options)) {
-      if (is_flag_unused && !row.fields[column].empty()) {
-        is_flag_unused = false;
-      }
-      return kUnlabeled;
-    }
-    return class_names.empty() ? row.parse_optional_value(column) : class_indices.at(row.fields[column]);
-  };
+  write_label_names(table, columns.size() == 1 ? class_names : list_column_names(table, columns), context);
+}
 
+void LabelColumns::parse_row(const Row& row, std::vector<float>& values) const {
+  for (const size_t column : columns_) {
+    if (class_indices_.empty() && options_.missing_label.empty()) {
+      values.push_back(row.parse_optional_value(column));
+    } else if (const std::string_view text = row.fields[column]; is_unlabeled(text, options_)) {
+      if (is_flag_unused_ && !text.empty()) {
+        is_flag_unused_ = false;
+      }
+      values.push_back(kUnlabeled);
+    } else {
+      const auto entry = class_indices_.find(text);
+      values.push_back(entry == class_indices_.end() ? row.parse_optional_value(column) : entry->second);
+    }
+  }
+}
+
+void LabelColumns::report_unused_flag(ImportContext& context) const {
+  if (is_flag_unused_) {
+    context.findings.notes.push_back(fmt::format("warning: --missing-label {} matches no label of {}",
+                                                 quote_text(options_.missing_label),
+                                                 table_.get_path().native()));
+  }
+}
+
+std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, const TableOptions& options,
+                                ImportContext& context) {
+  const std::vector<size_t>& columns = table.label_columns;
+  const LabelColumns label_columns(table.table, columns, options, context);
   std::vector<bool> is_labeled(nodes.dictionary.get_node_count());
   NodeRowWriter writer(context.output_directory / "labels.npy", is_labeled.size(), columns.size(), context);
   read_node_rows<float>(
       table, nodes, /*allows_duplicates=*/false, context,
-      [&](const Row& row, std::vector<float>& values) {
-        for (const size_t column : columns) {
-          values.push_back(parse_label(row, column));
-        }
-      },
+      [&](const Row& row, std::vector<float>& values) { label_columns.parse_row(row, values); },
       [&](std::span<const NodeRow> rows, std::span<const float> values) {
         for (size_t index = 0; index < rows.size(); ++index) {
           const std::span labels = values.subspan(index * columns.size(), columns.size());
@@ -203,11 +223,7 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, Ta
       },
       columns);
   writer.finish_file();
-  if (is_flag_unused) {
-    context.findings.notes.push_back(fmt::format("warning: --missing-label {} matches no label of {}",
-                                                 quote_text(options.missing_label),
-                                                 table.table.get_path().native()));
-  }
+  label_columns.report_unused_flag(context);
   return is_labeled;
 }
 

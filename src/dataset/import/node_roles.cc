@@ -1,33 +1,17 @@
 #include "dataset/import/node_roles.h"
 
 #include <ranges>
-#include <regex>
-#include <set>
 
 #include "common/error.h"
 #include "dataset/import/columns.h"
+#include "dataset/import/pair_targets.h"
 #include "dataset/import/sparse_matrices.h"
-#include "dataset/import/split_import.h"
+#include "dataset/import/split_columns.h"
 
 namespace halograph {
 namespace {
 
 constexpr std::string_view kIdNames = "ids?|node(ids?)?|nid|vertex(id)?|newid|numericid";
-
-struct SplitColumnRule {
-  // As in NodeTable::split_columns.
-  Split split;
-  std::string_view names;
-  // These names count only if every sampled value fits.
-  std::string_view names_given_values;
-};
-
-constexpr SplitColumnRule kSplitColumnRules[] = {
-    {Split::kNone, "splits?|set|subset", ".*"},
-    {Split::kTrain, "trainmask", "(is|in|split|mask)?train(ing)?(set|split|flag|node|idx)?"},
-    {Split::kValidation, "val(id(ation)?)?mask",
-     "(is|in|split|mask)?(val(id(ation)?)?|dev)(set|split|flag|node|idx)?"},
-    {Split::kTest, "testmask", "(is|in|split|mask)?test(ing)?(set|split|flag|node|idx)?"}};
 
 using Selectors = std::vector<std::string>;
 
@@ -91,7 +75,8 @@ std::vector<size_t> list_split_columns(const NodeTable& nodes) {
 std::vector<size_t> list_unused_columns(const NodeTable& nodes, bool are_empty = false) {
   std::vector<size_t> used_columns = list_split_columns(nodes);
   for (const std::span<const size_t> columns : std::initializer_list<std::span<const size_t>>{
-           nodes.get_id_columns(), nodes.label_columns, nodes.feature_columns, nodes.ignored_columns}) {
+           nodes.get_id_columns(), nodes.label_columns, nodes.feature_columns, nodes.sample_weight_columns,
+           nodes.ignored_columns}) {
     used_columns.insert(used_columns.end(), columns.begin(), columns.end());
   }
   std::vector<size_t> columns = list_other_columns(nodes.table, used_columns);
@@ -125,20 +110,29 @@ const NodeTable* find_flag_table(const NodeTables& tables, std::string_view role
   return table;
 }
 
+// The tables of labels and splits come last, and take precedence.
+void select_sample_weight_column(NodeTables& tables, const std::string& selector) {
+  constexpr const char* kFlag = "--sample-weight-column";
+  if (find_flag_table(tables, /*role=*/"", kFlag, {selector}) == nullptr) {
+    return;
+  }
+  for (NodeTable& nodes : std::views::reverse(tables.tables)) {
+    nodes.sample_weight_columns = match_columns(nodes.table, {&selector, 1});
+    if (!nodes.sample_weight_columns.empty()) {
+      check_one_column(nodes.table, nodes.sample_weight_columns, kFlag);
+      return;
+    }
+  }
+}
+
 void select_split_columns(NodeTable& nodes, const TableOptions& options) {
   const Table& table = nodes.table;
   std::vector<size_t> feature_columns = match_columns(table, options.feature_columns);
   std::ranges::sort(feature_columns);
   for (const size_t column : list_unused_columns(nodes)) {
-    for (const SplitColumnRule& rule : kSplitColumnRules) {
-      if (has_column_name(table, column, rule.names) ||
-          (has_column_name(table, column, rule.names_given_values) &&
-           !std::ranges::binary_search(feature_columns, column) &&
-           std::ranges::all_of(table.get_layout().sample_rows, [&](auto& row) {
-             return parse_split(row[column], rule.split).has_value();
-           }))) {
-        nodes.split_columns[column] = rule.split;
-      }
+    if (const std::optional<Split> split =
+            recognize_split_column(table, column, std::ranges::binary_search(feature_columns, column))) {
+      nodes.split_columns[column] = *split;
     }
   }
   if (table.get_role() == "splits" && nodes.split_columns.empty() && options.split_column.empty()) {
@@ -235,35 +229,6 @@ std::optional<size_t> find_sparse_index_column(const NodeTable& nodes) {
   return columns.empty() ? std::nullopt : std::optional(columns[0]);
 }
 
-// Matches traintestsplit, fold0_train and isTestSet, but not latest_setting.
-bool has_split_name(const Table& table, size_t column) {
-  if (!has_column_name(table, column, ".*(train|test|split).*")) {
-    return false;
-  }
-  static const std::regex kCaseChange("([a-z])([A-Z])");
-  static const std::regex kSplitWords(
-      "(^|[^a-z])(is|in|node)?((train(ing)?|test)[^a-z0-9]*(mask|split|fold|set)"
-      "|(mask|split|fold)[^a-z]*(train|test)(ing)?(set)?)(s|id|idx|index|flag)?($|[^a-z])",
-      std::regex::icase);
-  const std::string& name = table.get_layout().column_names[column];
-  return std::regex_search(std::regex_replace(name, kCaseChange, "$1_$2"), kSplitWords) ||
-         has_column_name(table, column,
-                         R"(.*(train(ing)?|test)(mask|split).*|)"
-                         R"((is|in)?train(ing)?\d+|(data(set)?|node)?split(id|idx|index|code|num)?\d*)");
-}
-
-// Whether a column has the name of a split or mask and few values, or the names of two splits as values.
-bool may_hold_split(const Table& table, size_t column) {
-  constexpr size_t kMaxDistinctCount = 5;
-  std::set<Split> splits;
-  for (const std::vector<std::string>& row : table.get_layout().sample_rows) {
-    splits.insert(parse_split(row[column], Split::kNone).value_or(Split::kNone));
-  }
-  splits.erase(Split::kNone);
-  return splits.size() > 1 || (has_split_name(table, column) &&
-                               describe_values(table, column).distinct_count <= kMaxDistinctCount);
-}
-
 void find_possible_split_columns(const NodeTable& nodes, const TableOptions& options,
                                  ImportFindings& findings) {
   std::vector<size_t> columns = list_unused_columns(nodes);
@@ -340,8 +305,16 @@ void report_roles(const NodeTable& nodes, std::vector<std::string>& notes) {
   describe_role(nodes.feature_index_column ? "value" : "features", nodes.feature_columns);
   describe_role("labels", nodes.label_columns);
   describe_role("split", list_split_columns(nodes));
+  describe_role("sample weights", nodes.sample_weight_columns);
   describe_role("empty", list_unused_columns(nodes, /*are_empty=*/true));
   notes.push_back(text + ".");
+  for (const size_t column : nodes.feature_columns) {
+    if (has_column_name(table, column, "sampleweights?")) {
+      notes.push_back(
+          fmt::format("warning: column {} is a feature; to weight the loss, pass --sample-weight-column",
+                      table.describe_column(column)));
+    }
+  }
   if (const std::vector<size_t> columns = list_unused_columns(nodes); !columns.empty()) {
     notes.push_back(fmt::format("warning: {}: unused columns: {}", table.get_path().native(),
                                 describe_columns(table, columns)));
@@ -435,6 +408,12 @@ const NodeTable* NodeTables::find_node_list() const {
 }
 
 NodeTables open_node_tables(TableOptions options, ImportContext& context) {
+  if (has_pair_targets(options, context)) {
+    options.sample_weight_column.clear();
+  }
+  if (context.ignores_labels && !options.sample_weight_column.empty()) {
+    options.ignored_columns.push_back(std::exchange(options.sample_weight_column, ""));
+  }
   if (context.ignores_labels) {
     std::ranges::copy(options.label_columns, std::back_inserter(options.ignored_columns));
     options.ignored_columns.push_back(std::exchange(options.split_column, kNoColumn));
@@ -454,6 +433,7 @@ NodeTables open_node_tables(TableOptions options, ImportContext& context) {
   for (const std::string& selector : context.ignores_labels ? Selectors() : options.ignored_columns) {
     find_flag_table(tables, "", "--ignore-columns", {selector});
   }
+  select_sample_weight_column(tables, options.sample_weight_column);
   const bool needs_features = !is_none(options.feature_columns) && !context.has_output("features.npy");
   const bool has_feature_count = context.min_sparse_feature_count != 0;
   select_value_columns(tables, options, needs_features, has_feature_count, context.findings);

@@ -26,6 +26,8 @@ struct NodeTable {
   std::vector<size_t> label_columns;
   // The split of each mask column, and Split::kNone for a column of split names.
   std::map<size_t, Split> split_columns;
+  // At most one.
+  std::vector<size_t> sample_weight_columns;
   std::vector<size_t> ignored_columns;
   // Of the categorical feature_columns.
   ColumnVocabularies vocabularies;

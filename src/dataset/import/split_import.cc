@@ -1,94 +1,14 @@
 #include "dataset/import/split_import.h"
 
 #include <array>
-#include <atomic>
-#include <map>
 #include <ranges>
 
 #include "common/error.h"
 #include "dataset/import/fields.h"
+#include "dataset/import/split_columns.h"
 #include "dataset/npy.h"
 
 namespace halograph {
-namespace {
-
-std::string_view get_split_name(Split split) {
-  constexpr std::array<std::string_view, 4> kNames = {"none", "train", "valid", "test"};
-  return kNames[static_cast<size_t>(split)];
-}
-
-Split parse_row_split(const Row& row, const std::map<size_t, Split>& split_columns) {
-  Split result = Split::kNone;
-  for (const auto& [column, mask_split] : split_columns) {
-    const std::optional<Split> split = parse_split(row.fields[column], mask_split);
-    if (!split) {
-      row.throw_field_error(column, mask_split == Split::kNone
-                                        ? "is not a split; expected train, valid, test or an empty field"
-                                        : "is not a mask value; expected 0, 1, false or true");
-    }
-    if (split != Split::kNone && result != Split::kNone && result != split) {
-      row.throw_field_error(column,
-                            fmt::format("overlaps the {} split; select one column with --split-column",
-                                        get_split_name(result)));
-    }
-    result = std::max(result, *split);
-  }
-  return result;
-}
-
-// Finds a column that has some, but not all, of the nodes that its table's columns give a split.
-class SplitColumnComparison {
- public:
-  explicit SplitColumnComparison(const NodeTable& table)
-      : table_(table), outcomes_(table.table.get_column_count()) {}
-
-  // `split` is the result of parse_row_split. Thread-safe.
-  void add_row(const Row& row, Split split) {
-    if (table_.split_columns.size() < 2 || split == Split::kNone) {
-      return;
-    }
-    for (const auto& [column, mask_split] : table_.split_columns) {
-      const bool has_node = parse_split(row.fields[column], mask_split) == split;
-      if (std::atomic<bool>& has_occurred = outcomes_[column][static_cast<size_t>(split)][has_node ? 1 : 0];
-          !has_occurred) {
-        has_occurred = true;
-      }
-    }
-  }
-
-  void check_columns_agree() const {
-    for (const auto& [column, mask_split] : table_.split_columns) {
-      for (const Split split : {Split::kTrain, Split::kValidation, Split::kTest}) {
-        if (const auto& outcome = outcomes_[column][static_cast<size_t>(split)]; outcome[0] && outcome[1]) {
-          table_.table.refuse_table(
-              ": column {} and another define different {} splits; select one with --split-column, or pass "
-              "--ignore-columns",
-              table_.table.describe_column(column), get_split_name(split));
-        }
-      }
-    }
-  }
-
- private:
-  const NodeTable& table_;
-  // By column and split: whether the column lacked any node of the split, and whether it had any.
-  std::vector<std::array<std::array<std::atomic<bool>, 2>, 4>> outcomes_;
-};
-
-}  // namespace
-
-std::optional<Split> parse_split(std::string_view text, Split mask_split) {
-  if (mask_split != Split::kNone && !is_missing_value(text)) {
-    const std::optional<double> value = parse_number_or_boolean(text);
-    return value == 0 || value == 1 ? std::optional(value == 1 ? mask_split : Split::kNone) : std::nullopt;
-  }
-  static const std::map<std::string, Split> kSplits = {
-      {"train", Split::kTrain},      {"training", Split::kTrain},        {"val", Split::kValidation},
-      {"valid", Split::kValidation}, {"validation", Split::kValidation}, {"dev", Split::kValidation},
-      {"test", Split::kTest},        {"testing", Split::kTest},          {"unlabeled", Split::kNone}};
-  const auto entry = kSplits.find(is_missing_value(text) ? "unlabeled" : convert_to_lower_case(text));
-  return entry == kSplits.end() ? std::nullopt : std::optional(entry->second);
-}
 
 SplitImporter::SplitImporter(const NodeSet& nodes, std::vector<bool> is_labeled, ImportContext& context)
     : nodes_(nodes),
@@ -104,7 +24,7 @@ void SplitImporter::read_table(const NodeTable& table, std::optional<Split> list
   }
   std::array<uint64_t, 4> listed_counts{};
   std::vector<bool> is_listed(splits_.size());
-  SplitColumnComparison comparison(table);
+  SplitColumns split_columns(table.table, table.split_columns);
   const auto assign_split = [&](const NodeRow& row, Split split) {
     const bool is_overlap = splits_[row.node] != Split::kNone && splits_[row.node] != split;
     if (is_overlap || (!is_labeled_.empty() && !is_labeled_[row.node])) {
@@ -124,8 +44,7 @@ void SplitImporter::read_table(const NodeTable& table, std::optional<Split> list
   read_node_rows<Split>(
       table, nodes_, /*allows_duplicates=*/true, context_,
       [&](const Row& row, std::vector<Split>& splits) {
-        splits.push_back(list_split.value_or(parse_row_split(row, table.split_columns)));
-        comparison.add_row(row, splits.back());
+        splits.push_back(list_split.value_or(split_columns.parse_row(row)));
       },
       [&](std::span<const NodeRow> rows, std::span<const Split> splits) {
         for (size_t index = 0; index < rows.size(); ++index) {
@@ -135,7 +54,7 @@ void SplitImporter::read_table(const NodeTable& table, std::optional<Split> list
         }
       },
       std::vector(columns.begin(), columns.end()));
-  comparison.check_columns_agree();
+  split_columns.check_columns_agree();
   // A union would train on nodes that one of the files holds out.
   for (const Split split : {Split::kTrain, Split::kValidation, Split::kTest}) {
     const uint64_t min_count =

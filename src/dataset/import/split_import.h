@@ -7,9 +7,6 @@
 
 namespace halograph {
 
-// Parses a split name if `mask_split` is Split::kNone, and otherwise a value of that split's mask.
-std::optional<Split> parse_split(std::string_view text, Split mask_split);
-
 // Throws kInvalidArgument, naming the line, for a node in two splits or without a label.
 class SplitImporter {
  public:

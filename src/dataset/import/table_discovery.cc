@@ -43,10 +43,12 @@ const FileRole* find_file_role(const std::string& name) {
 }
 
 bool is_selected_file(const std::filesystem::path& path, const TableOptions& options) {
-  return std::ranges::any_of(kFileRoles, [&](const FileRole& role) {
-    std::error_code ignored_error;
-    return role.member != nullptr && std::filesystem::equivalent(path, options.*role.member, ignored_error);
-  });
+  std::error_code ignored_error;
+  return std::filesystem::equivalent(path, options.pairs_file, ignored_error) ||
+         std::ranges::any_of(kFileRoles, [&](const FileRole& role) {
+           return role.member != nullptr &&
+                  std::filesystem::equivalent(path, options.*role.member, ignored_error);
+         });
 }
 
 bool has_matching_file(const std::filesystem::path& directory, const std::regex& pattern) {

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "common/error.h"
@@ -11,9 +12,13 @@
 #include "dataset/import/label_import.h"
 #include "dataset/import/matrix_writer.h"
 #include "dataset/import/node_collector.h"
+#include "dataset/import/node_matrix_writer.h"
+#include "dataset/import/pair_import.h"
 #include "dataset/import/split_import.h"
 #include "dataset/import/table_discovery.h"
 #include "dataset/import/unused_input.h"
+#include "dataset/input/layout_files.h"
+#include "dataset/input/sample_weight_input.h"
 
 namespace halograph {
 namespace {
@@ -119,6 +124,43 @@ NodeSet add_label_rows(NodeSet nodes, const std::filesystem::path& labels_file, 
              : std::move(nodes);
 }
 
+void import_sample_weights(const NodeTable& table, const NodeSet& nodes, const std::vector<bool>& is_labeled,
+                           ImportContext& context) {
+  const size_t column = table.sample_weight_columns[0];
+  NodeRowWriter writer(context.output_directory / kSampleWeightsInputName, nodes.dictionary.get_node_count(),
+                       /*column_count=*/1, context);
+  read_node_rows<float>(
+      table, nodes, /*allows_duplicates=*/false, context,
+      [&](const Row& row, std::vector<float>& weights) {
+        weights.push_back(parse_sample_weight(row, column, /*is_required=*/false));
+      },
+      [&](std::span<const NodeRow> rows, std::span<const float> weights) {
+        for (size_t index = 0; index < rows.size(); ++index) {
+          if (std::isnan(weights[index]) && !is_labeled.empty() && is_labeled[rows[index].node]) {
+            table.table.throw_line_error(rows[index].line_number,
+                                         "the node has a label, but no sample weight");
+          }
+          writer.add_row(rows[index].node, weights.subspan(index, 1));
+        }
+      },
+      table.sample_weight_columns);
+  writer.finish_file();
+}
+
+// For an input whose targets are pairs.
+void discard_node_targets(const TableOptions& options, ImportContext& context) {
+  if (options.edges_file.empty() && options.pairs_file.empty() && !options.edge_label_columns.empty()) {
+    throw_error(ErrorCode::kInvalidArgument, "--edge-label-columns needs a table of edges, or --pairs");
+  }
+  if (context.has_output("labels.npy")) {
+    context.findings.notes.emplace_back(
+        "warning: the targets are node pairs, so the nodes' labels are unused");
+  }
+  remove_target_files(context.output_directory);
+  context.findings.possible_split_columns.clear();
+  context.findings.pair_source = options.edges_file;
+}
+
 void import_node_values(const NodeTables& tables, const NodeSet& nodes, const TableOptions& options,
                         ImportContext& context) {
   const NodeTable* features = tables.find_table(&NodeTable::has_features);
@@ -126,10 +168,13 @@ void import_node_values(const NodeTables& tables, const NodeSet& nodes, const Ta
   if (features != nullptr) {
     import_features(*features, nodes, context);
   }
-  SplitImporter splits(
-      nodes, labels != nullptr ? import_labels(*labels, nodes, options, context) : std::vector<bool>(),
-      context);
+  const std::vector<bool> is_labeled =
+      labels != nullptr ? import_labels(*labels, nodes, options, context) : std::vector<bool>();
+  SplitImporter splits(nodes, is_labeled, context);
   for (const NodeTable& table : tables.tables) {
+    if (!table.sample_weight_columns.empty()) {
+      import_sample_weights(table, nodes, is_labeled, context);
+    }
     if (!table.split_columns.empty()) {
       splits.read_table(table);
     }
@@ -215,6 +260,9 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
 
   // The node tables come first, because their errors are found sooner than those of the longer edge list.
   import_node_values(tables, nodes, options, context);
+  if (has_pair_targets(options, context)) {
+    discard_node_targets(options, context);
+  }
   if (context.has_output("train_index.npy") && !context.has_output("labels.npy")) {
     throw_error(
         ErrorCode::kInvalidArgument,
@@ -225,12 +273,15 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
   if (edges) {
     EdgeWriter writer(nodes.dictionary, nodes.source + "; add the node, or pass --skip-unknown-edges",
                       context);
-    writer.append_table(*edges, options.skips_unknown_edges);
+    writer.append_table(*edges, options);
     if (writer.get_edge_count() == 0) {
       throw_error(ErrorCode::kInvalidArgument, "{} has no edge between known nodes",
                   options.edges_file.native());
     }
     writer.finish_files();
+  }
+  if (!options.pairs_file.empty()) {
+    import_pair_file(options, nodes, context.findings.vocabularies.edges, context);
   }
   write_default_features(nodes.dictionary.get_node_count(), !options.feature_columns.empty(), context);
 }

@@ -47,4 +47,11 @@ void remove_target_files(const fs::path& directory) {
   }
 }
 
+void link_graph_files(const fs::path& directory, const fs::path& output_directory) {
+  if (directory != output_directory) {
+    link_layout_files(directory, output_directory);
+  }
+  remove_target_files(output_directory);
+}
+
 }  // namespace halograph

@@ -24,4 +24,7 @@ void link_layout_files(const std::filesystem::path& directory, const std::filesy
 // Removes the files of `directory` that have an is_target_file_name.
 void remove_target_files(const std::filesystem::path& directory);
 
+// Leaves the graph of `directory`, without its targets, in `output_directory`, which may be the same.
+void link_graph_files(const std::filesystem::path& directory, const std::filesystem::path& output_directory);
+
 }  // namespace halograph

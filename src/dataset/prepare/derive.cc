@@ -11,6 +11,7 @@
 #include "dataset/prepare/import_context.h"
 #include "dataset/prepare/node_input.h"
 #include "dataset/prepare/node_writer.h"
+#include "dataset/prepare/pair_writer.h"
 
 namespace halograph {
 namespace {
@@ -58,7 +59,7 @@ class Derivation {
         parent_(options.input_path),
         findings_(import_files()),
         workspace_(staging.get_scratch_path(), get_thread_count(options), options.memory_limit_bytes,
-                   kProgramBytes + kBytesPerNode * parent_.get_info().node_count, options.report_progress),
+                   compute_reserved_bytes(), options.report_progress),
         manifest_(parent_.get_manifest()) {
     for (const auto& [name, file] : manifest_.auxiliary_files) {
       shared_files_[name] = name;
@@ -84,7 +85,8 @@ class Derivation {
 
     // nodes.bin may hold features too, so it is replaced along with them.
     const bool keeps_features = options_.import_options.tables.features_file.empty();
-    const bool keeps_node_file = keeps_features && !changes_targets(options_);
+    const bool keeps_node_file =
+        keeps_features && !changes_targets(options_) && has_pairs() == (parent_.get_info().pair_count > 0);
     if (keeps_features) {
       share_features(keeps_node_file);
     }
@@ -94,8 +96,13 @@ class Derivation {
     if (!keeps_features || !options_.added_features_file.empty()) {
       write_features(keeps_features, writer);
     }
+    if (has_pair_files(import_directory_)) {
+      replace_pairs(nodes.global_ids);
+    }
     for (const auto& [name, parent_name] : shared_files_) {
-      parent_.copy_file(parent_name, directory_ / name, workspace_.get_progress());
+      if (!options_.is_temporary || !parent_.try_link_file(parent_name, directory_ / name)) {
+        parent_.copy_file(parent_name, directory_ / name, workspace_.get_progress());
+      }
     }
 
     workspace_.get_progress().begin_phase("syncing to disk", 1, 1);
@@ -109,6 +116,16 @@ class Derivation {
   }
 
  private:
+  uint64_t compute_reserved_bytes() const {
+    const uint64_t node_count = parent_.get_info().node_count;
+    // Pairs need a hash of each node's ID, and then its pair count.
+    const uint64_t pair_bytes =
+        has_pair_files(import_directory_)
+            ? sizeof(uint64_t) * node_count + compute_pair_memory_bytes(import_directory_, options_)
+            : 0;
+    return kProgramBytes + kBytesPerNode * node_count + pair_bytes;
+  }
+
   ImportFindings import_files() const {
     ThreadPool pool(get_thread_count(options_));
     ImportContext context = make_import_context(options_, import_directory_, pool);
@@ -219,6 +236,23 @@ class Derivation {
     return targets;
   }
 
+  void replace_pairs(std::span<const GlobalNodeId> global_ids) {
+    const DatasetInfo& parent = parent_.get_info();
+    PrepareOptions options = options_;
+    // Pairs without labels are for a model of the parent.
+    if (parent.pair_count > 0 && !options.model_pair_feature_count &&
+        !fs::exists(import_directory_ / kPairLabelsInputName)) {
+      options.model_pair_feature_count = parent.pair_feature_count;
+    }
+    for (const RowFileNames& file : list_row_files(parent)) {
+      omit_files({file.rows, file.blocks, kPairNodesFileName});
+    }
+    const PairInput pairs(import_directory_, parent.node_count, options, findings_, workspace_);
+    workspace_.get_progress().begin_phase("writing pairs", 0.93, 4 * pairs.endpoints.get_edge_count());
+    write_pairs(pairs, {parent_.get_dataset(), global_ids}, options, directory_, manifest_, findings_,
+                workspace_);
+  }
+
   void write_targets(std::span<const Split> parent_splits, const NodeWriter& writer) {
     const TargetInput targets = has_pairs() ? make_unlabeled_nodes(parent_splits.size())
                                             : replace_node_targets(parent_splits, writer);
@@ -275,7 +309,12 @@ class Derivation {
 PrepareResult derive_dataset(const PrepareOptions& options, const fs::path& import_directory,
                              StagingDirectory& staging) {
   validate_derivation(options);
-  return Derivation(options, import_directory, staging).write_dataset();
+  PrepareOptions inherited_options = options;
+  if (!options.task && !options.import_options.tables.pairs_file.empty()) {
+    inherited_options.import_options.is_link_prediction =
+        open_dataset(options.input_path)->get_info().is_link_prediction;
+  }
+  return Derivation(inherited_options, import_directory, staging).write_dataset();
 }
 
 }  // namespace halograph

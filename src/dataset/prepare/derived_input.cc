@@ -4,6 +4,7 @@
 #include "dataset/byte_source.h"
 #include "dataset/import/array_files.h"
 #include "dataset/import/formats.h"
+#include "dataset/import/pair_import.h"
 #include "dataset/node_ids.h"
 #include "dataset/npy.h"
 
@@ -17,52 +18,17 @@ bool has_target_file(const TableOptions& tables) {
          !tables.validation_ids_file.empty() || !tables.test_ids_file.empty();
 }
 
-// A dictionary sorts integer IDs, so any others keep their rows only as text.
-bool has_sorted_integers(const Dataset& dataset) {
-  NodeIdReader ids(dataset);
-  std::optional<int64_t> previous;
-  for (uint64_t row = 0; row < dataset.get_info().node_count; ++row) {
-    const std::optional<int64_t> integer = parse_canonical_integer(ids.read_next_id());
-    if (!integer || integer <= std::exchange(previous, integer)) {
-      return false;
-    }
-  }
-  return true;
-}
-
-NodeDictionary read_node_dictionary(const ParentDataset& parent, const ImportContext& context) {
-  constexpr uint64_t kRowsPerCheck = 1 << 16;
-  const uint64_t node_count = parent.get_info().node_count;
-  if (!parent.get_info().has_node_ids) {
-    return NodeDictionary::make_range(node_count);
-  }
-  const fs::path path = parent.get_directory() / kNodeIdsFileName;
-  const bool has_text_ids = !has_sorted_integers(parent.get_dataset());
-  NodeDictionary dictionary(has_text_ids);
-  NodeIdReader ids(parent.get_dataset());
-  for (uint64_t row = 0; row < node_count; ++row) {
-    if (row % kRowsPerCheck == 0) {
-      const uint64_t count = std::min(kRowsPerCheck, node_count - row);
-      if (dictionary.estimate_peak_memory_bytes(has_text_ids ? 0 : count, has_text_ids ? count : 0) +
-              Table::estimate_buffer_bytes(context) >
-          context.memory_limit_bytes) {
-        throw_error(
-            ErrorCode::kResourceExhausted,
-            "{}: {} of the {} node IDs fill the memory limit of {} MiB; raise --memory-limit, or pass arrays",
-            path.native(), row + count, node_count, context.memory_limit_bytes >> 20);
+NodeIdList list_parent_ids(const ParentDataset& parent) {
+  NodeIdList ids{parent.get_directory(), parent.get_info().node_count};
+  if (parent.get_info().has_node_ids) {
+    ids.scan_ids = [&parent](const NodeIdList::VisitId& visit_id) {
+      NodeIdReader reader(parent.get_dataset());
+      for (uint64_t row = 0; row < parent.get_info().node_count; ++row) {
+        visit_id(row + 1, reader.read_next_id());
       }
-      context.report_file_progress(path, static_cast<double>(row) / static_cast<double>(node_count));
-    }
-    const std::string id = ids.read_next_id();
-    if (id.empty() || !dictionary.add_key(has_text_ids ? NodeKey{.text = id}
-                                                       : NodeKey{parse_canonical_integer(id).value_or(0)})) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "{}: line {} is empty or a duplicate, so no table can name its node; pass arrays",
-                  path.native(), row + 1);
-    }
+    };
   }
-  dictionary.finish_insertion();
-  return dictionary;
+  return ids;
 }
 
 // In a dataset with its own node IDs, an array's rows are not IDs.
@@ -113,13 +79,26 @@ void validate_derivation(const PrepareOptions& options) {
     }
   }
   const bool changes_features = !tables.features_file.empty() || !options.added_features_file.empty();
-  if (!changes_targets(options) && !changes_features) {
+  const bool changes_pairs = !tables.pairs_file.empty();
+  if (changes_pairs ? changes_targets(options)
+                    : options.import_options.is_link_prediction || !tables.edge_label_columns.empty()) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "{} is a dataset, so pairs, their labels and their splits must all be in the table of --pairs; to "
+        "hold out edges, prepare the original input",
+        input);
+  }
+  if (!changes_targets(options) && !changes_pairs && !tables.sample_weight_column.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} is a dataset, so --sample-weight-column needs --labels, --splits or --pairs", input);
+  }
+  if (!changes_targets(options) && !changes_features && !changes_pairs) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} is already a dataset; to derive another from it, pass --labels, --splits, --train-ids, "
-                "--redraw-split, --features or --add-features",
+                "--redraw-split, --pairs, --features or --add-features",
                 input);
   }
-  if (((options.task || !tables.label_columns.empty()) && tables.labels_file.empty()) ||
+  if ((((options.task && !changes_pairs) || !tables.label_columns.empty()) && tables.labels_file.empty()) ||
       (!tables.feature_columns.empty() && !changes_features)) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} is a dataset, so --task and --label-columns need --labels, and --feature-columns needs "
@@ -140,6 +119,7 @@ void import_derived_input(const PrepareOptions& options, const ParentDataset& pa
                 "the targets of {} are node pairs, so labels and splits of nodes do not apply; pass --pairs",
                 parent.get_directory().native());
   }
+  validate_pair_flags(tables, context);
   if (!options.added_features_file.empty()) {
     tables.features_file = options.added_features_file;
   }
@@ -158,9 +138,13 @@ void import_derived_input(const PrepareOptions& options, const ParentDataset& pa
     check_array_rows(parent, context);
   }
   if (has_target_file(tables) || !tables.features_file.empty()) {
-    import_node_tables(
-        tables, {read_node_dictionary(parent, context), "the dataset " + parent.get_directory().native()},
-        context);
+    import_node_tables(tables,
+                       {read_node_dictionary(list_parent_ids(parent), context),
+                        "the dataset " + parent.get_directory().native()},
+                       context);
+  }
+  if (!tables.pairs_file.empty()) {
+    import_pair_file(tables, list_parent_ids(parent), parent.get_info().vocabularies.edges, context);
   }
   if (parent.get_info().has_node_ids) {
     fs::create_symlink(fs::absolute(parent.get_directory() / kNodeIdsFileName),

@@ -319,7 +319,7 @@ bool accept_edge_features(const PairInput& pairs, const PairStatistics& statisti
                                           statistics.first_pair_without_edge);
     const std::string remedy =
         fmt::format("supply the pairs' features with --pair-feature-columns or {}", kPairFeatures.file_name);
-    if (options.has_pair_features == true) {
+    if (options.model_pair_feature_count) {
       throw_error(ErrorCode::kInvalidArgument, "{}, but the decoder needs edge features; {}", cause, remedy);
     }
     notes.push_back(
@@ -334,6 +334,27 @@ bool accept_edge_features(const PairInput& pairs, const PairStatistics& statisti
   return true;
 }
 
+// split_links passes these checks, but the pairs of a derived dataset or of another task may not.
+void check_held_out_pairs(const PairInput& pairs, const PairStatistics& statistics, const DatasetInfo& info,
+                          std::vector<std::string>& notes) {
+  constexpr const char* kRemedy = "prepare the original input with --task link-prediction";
+  const std::string leak = fmt::format(
+      "{}: {} validation or test pairs with label 1 are edges, so the graph reveals their labels; {}",
+      pairs.source_name, statistics.held_out_edge_count, kRemedy);
+  if (info.is_link_prediction && statistics.held_out_edge_count > 0) {
+    throw Error(ErrorCode::kInvalidArgument, leak);
+  }
+  if (info.is_link_prediction && info.validation_count + info.test_count > 0 &&
+      statistics.negative_count == 0) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has no pair with label 0; add some, or {}",
+                pairs.source_name, kRemedy);
+  }
+  // If the label is a property of edges, the pairs with label 0 are edges too.
+  if (statistics.held_out_edge_count > 0 && statistics.negative_edge_count * 10 < statistics.negative_count) {
+    notes.push_back("warning: " + leak);
+  }
+}
+
 }  // namespace
 
 void write_pairs(const PairInput& pairs, const PairGraph& graph, const PrepareOptions& options,
@@ -346,7 +367,7 @@ void write_pairs(const PairInput& pairs, const PairGraph& graph, const PrepareOp
   info.is_link_prediction = options.import_options.is_link_prediction;
   // Only links would have features, which would reveal the label.
   info.pair_feature_count =
-      options.has_pair_features.value_or(!info.is_link_prediction) ? info.edge_feature_count : 0;
+      info.is_link_prediction || options.model_pair_feature_count == 0 ? 0 : info.edge_feature_count;
   const std::optional<FeatureInput> own_features =
       open_pair_features(pairs.endpoints.get_path().parent_path(), info, findings);
   const FeatureInput* features = own_features                  ? &*own_features
@@ -371,14 +392,7 @@ void write_pairs(const PairInput& pairs, const PairGraph& graph, const PrepareOp
   if (own_features) {
     own_features->report_missing_values(notes);
   }
-  // Randomly drawn negatives include a few edges.
-  if (statistics.held_out_edge_count > 0 && statistics.negative_edge_count * 10 < statistics.negative_count) {
-    notes.push_back(fmt::format(
-        "warning: {} validation or test pairs with label 1 are edges, unlike the pairs with label 0, so the "
-        "graph "
-        "reveals their labels; prepare the input files with --task link-prediction to hold them out",
-        statistics.held_out_edge_count));
-  }
+  check_held_out_pairs(pairs, statistics, info, notes);
 }
 
 }  // namespace halograph

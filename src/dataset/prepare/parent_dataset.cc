@@ -105,6 +105,12 @@ void ParentDataset::export_labels(const fs::path& directory, Workspace& workspac
   }
 }
 
+bool ParentDataset::try_link_file(const std::string& name, const fs::path& path) const {
+  std::error_code error;
+  fs::create_hard_link(fs::canonical(directory_ / name, error), path, error);
+  return !error;
+}
+
 void ParentDataset::copy_file(const std::string& name, const fs::path& path, ProgressMeter& progress) const {
   const File input(directory_ / name, O_RDONLY);
   const File output(path, O_WRONLY | O_CREAT | O_EXCL);

@@ -38,6 +38,9 @@ class ParentDataset {
   // to either dataset would damage both.
   void copy_file(const std::string& name, const std::filesystem::path& path, ProgressMeter& progress) const;
 
+  // Returns false if the file system allows no hard link at `path`.
+  bool try_link_file(const std::string& name, const std::filesystem::path& path) const;
+
  private:
   // Calls visit_shard(first_node, targets, thread_index) in parallel.
   void scan_targets(Workspace& workspace,

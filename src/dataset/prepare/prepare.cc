@@ -210,7 +210,19 @@ ConvertedInput convert_input(const PrepareOptions& options, const fs::path& impo
     }
   };
   fs::path directory = import_input(options.input_path, options.import_options, context);
+  if (options.model_pair_feature_count && !options.import_options.is_link_prediction &&
+      !has_pair_files(directory)) {
+    link_graph_files(std::exchange(directory, import_directory), import_directory);
+    fs::create_symlink("edge_index.npy", directory / kPairIndexInputName);
+  }
   return {std::move(directory), finish_import(options, context)};
+}
+
+// Whether link prediction takes the pairs as they are, and keeps all edges.
+bool are_pairs_only_scored(const fs::path& directory, const PrepareOptions& options) {
+  return has_pair_files(directory) &&
+         (options.import_options.ignores_labels ||
+          (options.model_pair_feature_count && !fs::exists(directory / kPairLabelsInputName)));
 }
 
 // The import counted the rows of the edge list, including the held-out ones that `edges` lacks if
@@ -243,9 +255,8 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
       options.report_progress);
 
   ImportFindings findings = input.findings;
-  // Pairs without labels are only scored, so the graph keeps its edges.
-  const bool splits_links = options.import_options.is_link_prediction &&
-                            !(options.import_options.ignores_labels && has_pair_files(input_directory));
+  const bool splits_links =
+      options.import_options.is_link_prediction && !are_pairs_only_scored(input_directory, options);
   std::optional<uint64_t> link_split_seed;
   if (splits_links) {
     workspace.get_progress().begin_phase("splitting links", 0.004, 6 * edges.get_edge_count());

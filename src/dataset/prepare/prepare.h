@@ -26,8 +26,8 @@ struct PrepareOptions {
   std::optional<Task> task;
   // If not 0, the dataset has exactly this many outputs, as a model trained elsewhere needs. Requires `task`.
   uint32_t output_count = 0;
-  // Whether the pairs get features, as a trained model needs. If absent, they do if all of them have any.
-  std::optional<bool> has_pair_features;
+  // Present if the dataset is for a trained model of pairs. The pairs of an input without any are its edges.
+  std::optional<uint32_t> model_pair_feature_count;
   // Sparse features get at least this many columns, although the highest indices may not occur.
   uint32_t min_sparse_feature_count = 0;
   // The names of this many last features are not recorded, as a model has none for them.

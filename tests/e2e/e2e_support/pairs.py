@@ -1,5 +1,6 @@
 """A small graph with targets on its edges, for the tests of node pairs."""
 
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
@@ -7,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .dataset_reader import StoredPairs, read_pairs
-from .importing import run_prepare
+from .importing import SPLIT_NAMES, run_prepare
 
 NODE_COUNT = 300
 EDGE_COUNT = 2000
@@ -23,6 +24,37 @@ SPLIT_ARRAYS = {
     for split, name in enumerate(["train", "valid", "test"], 1)
 }
 SAMPLE_WEIGHTS = _generator.random(EDGE_COUNT).astype(np.float32)
+NODE_IDS = np.array([f"n{7 * node % NODE_COUNT}" for node in range(NODE_COUNT)])
+NODE_COLUMNS = {"id": NODE_IDS, **{f"x{index}": column for index, column in enumerate(FEATURES.T)}}
+ENDPOINT_COLUMNS = {"source": NODE_IDS[EDGES[0]], "destination": NODE_IDS[EDGES[1]]}
+EDGE_COLUMNS = {
+    **ENDPOINT_COLUMNS,
+    "length": EDGE_FEATURES[:, 0],
+    "lanes": EDGE_FEATURES[:, 1],
+    "flow": FLOWS,
+    "split": SPLIT_NAMES[SPLITS],
+    "importance": SAMPLE_WEIGHTS,
+}
+
+
+def write_columns(path: Path, columns: Mapping[str, Any], has_header: bool = True) -> Path:
+    rows = [*([columns] if has_header else []), *zip(*columns.values(), strict=True)]
+    path.write_text("".join(",".join(map(str, row)) + "\n" for row in rows))
+    return path
+
+
+def write_graph_tables(parent_directory: Path, edge_columns: Mapping[str, Any] = EDGE_COLUMNS) -> Path:
+    directory = parent_directory / "tables"
+    directory.mkdir(exist_ok=True)
+    write_columns(directory / "nodes.csv", NODE_COLUMNS)
+    write_columns(directory / "edges.csv", edge_columns)
+    return directory
+
+
+def replace_value(values: NDArray[Any], index: Any, value: object) -> NDArray[Any]:
+    values = values.copy()
+    values[index] = value
+    return values
 
 
 def write_layout(parent_directory: Path, **arrays: NDArray[Any] | None) -> Path:

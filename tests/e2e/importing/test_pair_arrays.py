@@ -13,6 +13,7 @@ from e2e_support.pairs import (
     SPLIT_ARRAYS,
     SPLITS,
     import_pairs,
+    replace_value,
     write_layout,
 )
 from numpy.testing import assert_array_equal
@@ -94,12 +95,6 @@ def test_dataset_depends_on_neither_threads_nor_memory(tmp_path):
     assert_array_equal(pairs.index, edges[:, rows])
     assert_array_equal(pairs.features, edges[:, rows].T)
     assert import_pairs(layout, "--memory-limit=75MiB").graph.manifest == pairs.graph.manifest
-
-
-def replace_value(values, index, value):
-    values = values.copy()
-    values[index] = value
-    return values
 
 
 @pytest.mark.parametrize(
