@@ -108,10 +108,14 @@ std::vector<std::string> describe_unused_settings(const ModelSpec& spec) {
         "--residual has no effect, because no layer has a hidden input and a hidden output; "
         "--linear-residual applies to every layer.");
   }
-  if (spec.edge_feature_count > 0 && config.edge_features && !reads_edge_feature_columns(spec)) {
-    notes.push_back(fmt::format(
-        "Model {} ignores the dataset's edge features; --model gat, gatv2, transformer and gine use them.",
-        config.model));
+  if (spec.edge_feature_count > 0 && config.edge_features && !uses_edge_features(spec)) {
+    notes.push_back(count_decoder_features(spec) > 0
+                        ? fmt::format("The decoder reads each pair's own features, but model {} ignores "
+                                      "those of the edges around it; --model gine uses them.",
+                                      config.model)
+                        : fmt::format("Model {} ignores the dataset's edge features; --model gat, gatv2, "
+                                      "transformer and gine use them.",
+                                      config.model));
   }
   return notes;
 }

@@ -24,6 +24,8 @@ struct MemoryGraph {
   bool has_edge_weights = false;  // min_edge_weight plus 0, 0.5, 1 or 1.5, by a hash of both nodes
   float min_edge_weight = 0;
   uint32_t edge_feature_count = 0;
+  // By destination. Unless it is empty, the targets are these pairs, with class 1 within a class of nodes.
+  std::vector<std::vector<GlobalNodeId>> pair_sources;
 
   uint32_t get_node_count() const { return sources.size(); }
 
@@ -43,6 +45,13 @@ struct MemoryGraph {
       info.shard_offsets.push_back(node);
     }
     info.shard_offsets.push_back(get_node_count());
+    if (!pair_sources.empty()) {
+      const std::vector<Split> pair_splits = read_partition(make_partition_map(1), 0).pairs.targets.splits;
+      info.output_count = 2;
+      info.pair_count = pair_splits.size();
+      info.train_count = std::ranges::count(pair_splits, Split::kTrain);
+      info.validation_count = info.pair_count - info.train_count;
+    }
     return info;
   }
 
@@ -80,10 +89,25 @@ struct MemoryGraph {
       data.edge_offsets.push_back(data.edge_sources.size());
       data.features.insert(data.features.end(), &features[node * kFeatureCount],
                            &features[node * kFeatureCount] + kFeatureCount);
-      data.targets.splits.push_back(splits[node]);
-      data.targets.classes.push_back(classes[node]);
+      append_targets(node, data);
     }
     return data;
+  }
+
+  void append_targets(GlobalNodeId node, ShardData& data) const {
+    if (pair_sources.empty()) {
+      data.targets.splits.push_back(splits[node]);
+      data.targets.classes.push_back(classes[node]);
+      return;
+    }
+    data.targets.splits.push_back(Split::kNone);
+    for (InputPairId pair_id = InputPairId{node} << 16; const GlobalNodeId source : pair_sources[node]) {
+      data.pairs.input_pair_ids.push_back(pair_id++);
+      data.pairs.sources.push_back(source);
+      data.pairs.destinations.push_back(node);
+      data.pairs.targets.splits.push_back(splits[source]);
+      data.pairs.targets.classes.push_back(classes[source] == classes[node] ? 1 : 0);
+    }
   }
 };
 

@@ -8,16 +8,6 @@
 namespace halograph {
 namespace {
 
-// Snapshots, computes a step that is then lost, and restores.
-void roll_back_one_step(Trainer& trainer, Transport& transport) {
-  const Snapshot snapshot = trainer.take_snapshot();
-  trainer.run_step({});
-  trainer.take_snapshot();  // Leaves no frame in the transport, as a new generation would.
-  EXPECT_TRUE(trainer.start_generation(transport, 1, snapshot.model_state, snapshot.cache_state));
-  const Snapshot restored = trainer.take_snapshot(/*spare_buffer=*/Bytes(1000, 'x'));
-  EXPECT_TRUE(restored.model_state == snapshot.model_state && restored.cache_state == snapshot.cache_state);
-}
-
 class SnapshotTest : public testing::TestWithParam<JobConfig> {
  protected:
   // The default synchronous start is longer than these jobs.

@@ -1,6 +1,8 @@
 // Runs the trainers of one job on threads of the test process.
 #pragma once
 
+#include <gtest/gtest.h>
+
 #include <functional>
 #include <mutex>
 #include <string>
@@ -28,6 +30,16 @@ struct JobOutcome {
 
 // Runs before every step, on every partition.
 using StepHook = std::function<void(Trainer&, Transport&)>;
+
+// Snapshots, computes a step that is then lost, and restores.
+inline void roll_back_one_step(Trainer& trainer, Transport& transport) {
+  const Snapshot snapshot = trainer.take_snapshot();
+  trainer.run_step({});
+  trainer.take_snapshot();  // Leaves no frame in the transport, as a new generation would.
+  EXPECT_TRUE(trainer.start_generation(transport, 1, snapshot.model_state, snapshot.cache_state));
+  const Snapshot restored = trainer.take_snapshot(/*spare_buffer=*/Bytes(1000, 'x'));
+  EXPECT_TRUE(restored.model_state == snapshot.model_state && restored.cache_state == snapshot.cache_state);
+}
 
 inline JobOutcome run_job(const MemoryGraph& graph, const JobConfig& config, const PartitionMap& map,
                           const StepHook& before_step = nullptr) {

@@ -154,6 +154,7 @@ def build_parser() -> argparse.ArgumentParser:
                 "guarded-int16",
                 "captured",
                 "hubs",
+                "pairs",
                 "long",
                 "heavy",
                 "damped",
