@@ -46,10 +46,13 @@ class PairPeer:
         return scores
 
     def run_step(self) -> None:
-        """Without negative training pairs, it draws uniform ones."""
+        """Without negative training pairs, it draws one per link, by replacing either endpoint."""
         pairs, features, labels = self.splits["train"]
         if not self.is_regression and labels.all():
-            pairs = torch.hstack([pairs, torch.randint_like(pairs, len(self.inputs["x"]))])
+            is_kept = torch.arange(2)[:, None] == torch.randint_like(pairs[0], 2)
+            pairs = torch.hstack(
+                [pairs, pairs.where(is_kept, torch.randint_like(pairs, len(self.inputs["x"])))]
+            )
             labels = torch.vstack([labels, torch.zeros_like(labels)])
         self.model.train()
         self.optimizer.zero_grad()

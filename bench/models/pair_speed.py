@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import timeit
+import warnings
 from pathlib import Path
 
 import numpy as np
@@ -44,6 +45,7 @@ def write_graph(directory: Path, node_count: int, degree: int) -> None:
 
 
 def measure_peer(directory: Path) -> None:
+    warnings.simplefilter("ignore")
     peer = PairPeer(directory / "graph", directory / "run", uses_csr=True)
     seconds = statistics.median(timeit.repeat(peer.run_step, repeat=3, number=1)[1:])
     print(f"peer {seconds:.3f} s per step in {read_peak_bytes() / 1e9:.2f} GB")

@@ -106,11 +106,11 @@ void validate_pair_spec(const ModelSpec& spec) {
                 "decoder dot computes one value per pair, but the dataset has {} outputs; pass --decoder mlp",
                 spec.output_count);
   }
-  if (config.steps != 0 && config.negative_edges > 0 && count_decoder_features(spec) > 0) {
+  const bool needs_negatives = config.negative_edges > 0 || spec.pairs->lacks_training_negatives;
+  if (config.steps != 0 && needs_negatives && count_decoder_features(spec) > 0) {
     throw_error(ErrorCode::kInvalidArgument,
-                "negative_edges is {}, but the decoder reads the pairs' features, which a drawn pair lacks; "
-                "prepare the dataset with --task link-prediction, or pass --decoder dot",
-                config.negative_edges);
+                "the job needs negative_edges above 0, but the decoder reads the pairs' features, which a "
+                "drawn pair lacks; pass --edge-features off or --decoder dot");
   }
   if (config.steps != 0 && config.negative_edges == 0 && spec.pairs->lacks_training_negatives) {
     throw_error(ErrorCode::kInvalidArgument,

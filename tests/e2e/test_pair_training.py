@@ -216,10 +216,22 @@ def test_link_metrics_rank_each_link_among_the_negatives_of_its_split(datasets, 
 
 
 def test_links_of_a_random_graph_cannot_be_predicted(run_job, tmp_path):
-    """The model memorizes the training links, so it would also recognize held-out links that carry messages."""
+    """The model recognizes links that carry messages, so a leak would raise the test score."""
     random = np.random.default_rng(0)
-    np.savez(tmp_path / "graph.npz", edge_index=random.integers(3000, size=(2, 9000)), features=random.normal(size=(3000, 32)))
-    run_halograph("prepare", tmp_path / "graph.npz", "--task", "link-prediction", "--undirected", "--output", tmp_path / "dataset")
+    np.savez(
+        tmp_path / "graph.npz",
+        edge_index=random.integers(3000, size=(2, 9000)),
+        features=random.normal(size=(3000, 32)),
+    )
+    run_halograph(
+        "prepare",
+        tmp_path / "graph.npz",
+        "--task",
+        "link-prediction",
+        "--undirected",
+        "--output",
+        tmp_path / "dataset",
+    )
     summary = run_job(tmp_path / "dataset", "--steps", 40, "--layers", 2, "--hidden", 32).read_summary()
     assert summary["train_roc_auc"] > 0.85
     assert summary["test_roc_auc"] == pytest.approx(0.5, abs=0.04)

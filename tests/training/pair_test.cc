@@ -81,6 +81,22 @@ TEST(PairExchangeTest, EndpointsTravelBetweenPartitionsThatShareNoEdge) {
   expect_equal_losses(run_job(graph, config, 3), run_job(graph, config, 1));
 }
 
+// The candidates make every partition a neighbor of every other, so all rounds are relayed.
+TEST(PairExchangeTest, RelayedRoundsCarryEndpointsWithinStaleSteps) {
+  MemoryGraph graph = make_memory_graph(1100);
+  graph.pair_sources = graph.sources;
+  const JobConfig config = {.layers = 2,
+                            .hidden = 4,
+                            .steps = 4,
+                            .learning_rate = 1e-6,
+                            .negative_edges = 1,
+                            .guard = false,
+                            .precision = "fp32"};
+  const JobOutcome outcome = run_job(graph, config, 110);
+  EXPECT_EQ(outcome.state.history().rbegin()->max_staleness(), 3);
+  expect_equal_losses(outcome, run_job(graph, config, 1));
+}
+
 TEST(NegativePairsTest, CandidatesAreDistinctNodesThatTheSeedSelects) {
   ModelSpec spec = {.config = {.negative_edges = 1},
                     .output_count = 2,
