@@ -141,7 +141,7 @@ def list_files(directory: Path) -> list[Path]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--nodes", nargs="+", type=int, default=[200_000, 2_000_000])
+    parser.add_argument("--nodes", nargs="+", type=int, default=[230_000, 2_300_000])
     parser.add_argument("--features", type=int, default=256)
     parser.add_argument("--format", choices=["csv", "parquet"], default="csv")
     parser.add_argument("--text-ids", action="store_true")

@@ -23,7 +23,7 @@ FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<s
   }
   if (!nodes_path.empty()) {
     row_nodes_.emplace(nodes_path);
-    find_sample_rows();
+    copy_sample(nodes_path.parent_path() / "feature_sample.npy");
   }
   const std::map<uint32_t, std::string>& derived_policies = recorded.derived_policies;
   missing_counts_ = std::vector<std::atomic<uint32_t>>(get_column_count());
@@ -182,14 +182,23 @@ std::pair<uint64_t, uint64_t> FeatureInput::compute_batch_layout(bool is_sample)
   return {batch_size, std::max(batch_size, is_sample ? get_row_count() / kBatchCount : 0)};
 }
 
-void FeatureInput::find_sample_rows() {
+void FeatureInput::copy_sample(const std::filesystem::path& path) {
   const auto [batch_size, stride] = compute_batch_layout(/*is_sample=*/true);
-  sample_rows_.resize((get_row_count() / stride + 1) * batch_size);
+  std::vector<uint32_t> rows(get_row_count() / stride * batch_size +
+                             std::min(get_row_count() % stride, batch_size));
   scan_integers(*row_nodes_, [&](uint64_t row, uint64_t node) {
     if (node % stride < batch_size) {
-      sample_rows_[node / stride * batch_size + node % stride] = row;
+      rows[node / stride * batch_size + node % stride] = row;
     }
   });
+  NpyWriter<float> writer(path);
+  std::vector<float> values(get_column_count());
+  for (const uint32_t row : rows) {
+    reader_.read_rows(row, std::span(values));
+    writer.append_values(values);
+  }
+  writer.finish_file({rows.size(), values.size()});
+  sample_.emplace(path);
 }
 
 void FeatureInput::scan_batches(bool is_sample,
@@ -198,11 +207,8 @@ void FeatureInput::scan_batches(bool is_sample,
   std::vector<float> values;
   for (uint64_t first_row = 0; first_row < get_row_count(); first_row += stride) {
     values.resize(std::min(batch_size, get_row_count() - first_row) * get_column_count());
-    if (is_sample && row_nodes_) {
-      for (size_t index = 0; index < values.size() / get_column_count(); ++index) {
-        reader_.read_rows(sample_rows_[first_row / stride * batch_size + index],
-                          std::span(values).subspan(index * get_column_count(), get_column_count()));
-      }
+    if (is_sample && sample_) {
+      sample_->read_rows(first_row / stride * batch_size, std::span(values));
     } else {
       reader_.read_rows(first_row, std::span(values));
     }

@@ -78,7 +78,7 @@ class FeatureInput {
  private:
   // The row count of a batch, and the distance between the first rows of two batches.
   std::pair<uint64_t, uint64_t> compute_batch_layout(bool is_sample) const;
-  void find_sample_rows();
+  void copy_sample(const std::filesystem::path& path);
   void scan_batches(bool is_sample, const std::function<void(uint64_t, std::span<float>)>& visit_rows) const;
   // Visits the values that the statistics cover. All others are NaN.
   void scan_statistics_rows(const VisitRows& visit_rows) const;
@@ -86,8 +86,8 @@ class FeatureInput {
 
   NpyReader reader_;
   std::optional<NpyReader> row_nodes_;
-  // With row_nodes_, the row of each sampled node.
-  std::vector<uint32_t> sample_rows_;
+  // With row_nodes_, the rows of the sampled nodes, so that their random reads happen once.
+  std::optional<NpyReader> sample_;
   std::vector<std::string> names_;
   // Whether a column's replacement is its mean.
   std::vector<bool> uses_mean_;
