@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "common/files.h"
@@ -22,6 +23,19 @@ inline nlohmann::json read_json_file(const std::filesystem::path& path) {
     return nlohmann::json::parse(read_file(path));
   } catch (const nlohmann::json::exception& error) {
     throw_error(ErrorCode::kInvalidArgument, "{} is not valid JSON: {}", path.native(), error.what());
+  }
+}
+
+// Rewrites the file if `change_value` changes its value. Its mode and any symbolic link to it stay.
+inline void update_json_file(const std::filesystem::path& path,
+                             const std::function<void(nlohmann::json&)>& change_value) {
+  const nlohmann::json previous_value = read_json_file(path);
+  nlohmann::json value = previous_value;
+  change_value(value);
+  if (value != previous_value) {
+    const std::filesystem::perms mode = std::filesystem::status(path).permissions();
+    write_json_file(std::filesystem::canonical(path), value);
+    std::filesystem::permissions(path, mode);
   }
 }
 

@@ -200,6 +200,11 @@ class HttpClient::Session {
       set_option(CURLOPT_CAINFO, options.ca_file.c_str());
       set_option(CURLOPT_CAPATH, nullptr);
     }
+    if (std::string text = options.ca_text; !text.empty()) {
+      curl_blob blob{text.data(), text.size(), CURL_BLOB_COPY};
+      set_option(CURLOPT_CAINFO_BLOB, &blob);
+      set_option(CURLOPT_CAPATH, nullptr);
+    }
     if (!options.client_certificate_file.empty()) {
       set_option(CURLOPT_SSLCERT, options.client_certificate_file.c_str());
       set_option(CURLOPT_SSLKEY, options.client_key_file.c_str());

@@ -24,6 +24,7 @@ using HttpHeaders = std::map<std::string, std::string>;
 struct HttpClientOptions {
   // Trusted certificate authorities in PEM. Empty means those of the system.
   std::filesystem::path ca_file;
+  std::string ca_text;  // replaces ca_file
   std::filesystem::path client_certificate_file;
   std::filesystem::path client_key_file;
   // The name that https:// servers must prove instead of the URL's host.

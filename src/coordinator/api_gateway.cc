@@ -3,6 +3,7 @@
 #include <strings.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include <unistd.h>
 #include "checkpoint/transfer_server.h"
@@ -11,6 +12,7 @@
 #include "coordinator/api/tokens.h"
 #include "coordinator/etcd/member_process.h"
 #include "coordinator/http/coordinator_client.h"
+#include "coordinator/http/dashboard.h"
 #include "net/address.h"
 #include "net/credentials.h"
 
@@ -72,10 +74,9 @@ ApiGateway::ApiGateway(const CoordinatorOptions& options, Coordinator& coordinat
       coordinator_(coordinator),
       store_(store),
       dataset_probe_(dataset_probe),
-      dashboard_(options.cluster.coordinator_urls),
       client_(make_coordinator_client_options(options.cluster)),
       max_connection_count_(compute_connection_limit()) {
-  const CoordinatorConfig& self = get_coordinator_config(options.cluster, options.name);
+  const CoordinatorConfig self = get_coordinator_config(options.cluster, options.name);
   HttpServerOptions server_options{
       .host = get_listen_host(self.host),
       .port = self.http_port,
@@ -94,14 +95,19 @@ ApiGateway::ApiGateway(const CoordinatorOptions& options, Coordinator& coordinat
 ApiGateway::~ApiGateway() { client_.abort_requests(); }
 
 HttpResponse ApiGateway::handle_request(HttpServerRequest request) {
-  std::optional<HttpResponse> response = dashboard_.handle_request(request);
+  const UrlReplacements replacements = list_replaced_urls(get_coordinator_table(options_.cluster));
+  const Dashboard dashboard(replace_urls(options_.cluster.coordinator_urls, replacements));
+  std::optional<HttpResponse> response = dashboard.handle_request(request);
   if (!response) {
     response = dataset_probe_.handle_request(request);
   }
   if (!response) {
     response = handle_within_user_limit(request);
   }
-  dashboard_.add_origin_header(request, *response);
+  dashboard.add_origin_header(request, *response);
+  if (!replacements.empty()) {
+    response->headers[kReplacedUrlsHeader] = nlohmann::json(replacements).dump();
+  }
   return std::move(*response);
 }
 
@@ -156,7 +162,7 @@ size_t ApiGateway::get_body_limit(const HttpServerRequest& request) const {
 
 HttpResponse ApiGateway::forward_request(HttpServerRequest& request, const Leadership& leadership) {
   try {
-    const CoordinatorConfig& leader = get_coordinator_config(options_.cluster, leadership.leader_name);
+    const CoordinatorConfig leader = get_coordinator_config(options_.cluster, leadership.leader_name);
     HttpRequest forwarded{.method = request.method,
                           .url = format_coordinator_url(leader, request.target),
                           .headers = {{kForwardedHeader, "1"}},

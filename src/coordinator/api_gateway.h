@@ -9,7 +9,6 @@
 #include "common/http_client.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/etcd/etcd_store.h"
-#include "coordinator/http/dashboard.h"
 #include "coordinator/http/dataset_probe.h"
 #include "net/http_server.h"
 
@@ -39,7 +38,6 @@ class ApiGateway {
   Coordinator& coordinator_;
   EtcdStore& store_;
   DatasetProbe& dataset_probe_;
-  Dashboard dashboard_;
   HttpClient client_;
   const size_t max_connection_count_;
   std::mutex mutex_;

@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include "common/background_loop.h"
+#include "common/coordinator_registry.h"
 #include "common/error.h"
 #include "coordinator/api/router.h"
 #include "coordinator/leader/leader.h"
@@ -21,7 +22,9 @@ constexpr Duration kPermanentSuspension = std::chrono::years(1);
 // repeats its heartbeat to every coordinator.
 class ControlHandler : public ConnectionHandler {
  public:
-  ControlHandler(Runtime& runtime, Duration failure_timeout) : contacts_(runtime, failure_timeout) {}
+  ControlHandler(Runtime& runtime, const ClusterConfig& cluster)
+      : registry_(cluster.registry),
+        contacts_(runtime, convert_to_duration(cluster.failure_timeout_seconds)) {}
 
   ContactRecord& get_contacts() { return contacts_; }
 
@@ -56,6 +59,13 @@ class ControlHandler : public ConnectionHandler {
     }
     validate_worker_info(heartbeat.worker());
     contacts_.record_heartbeat(heartbeat.worker());
+    // A follower answers too, because the worker may not know the leader's address.
+    if (const uint64_t version = heartbeat.coordinator_table_version();
+        registry_ && version > 0 && version < registry_->get_version()) {
+      proto::Directive directive;
+      directive.set_coordinator_table(format_coordinator_table(registry_->get_table()));
+      connection->send_message(directive.SerializeAsString());
+    }
     if (const std::shared_ptr<Leader> leader = get_leader()) {
       leader->post_heartbeat(connection, std::move(heartbeat));
     }
@@ -69,6 +79,7 @@ class ControlHandler : public ConnectionHandler {
   }
 
  private:
+  const std::shared_ptr<CoordinatorRegistry> registry_;
   ContactRecord contacts_;
   WorkerConnections connections_;
   std::mutex mutex_;
@@ -165,8 +176,8 @@ class ElectedCoordinator : public Coordinator {
 
   const CoordinatorOptions options_;
   const CoordinatorEnvironment environment_;
-  const std::shared_ptr<ControlHandler> control_handler_ = std::make_shared<ControlHandler>(
-      environment_.runtime, convert_to_duration(options_.cluster.failure_timeout_seconds));
+  const std::shared_ptr<ControlHandler> control_handler_ =
+      std::make_shared<ControlHandler>(environment_.runtime, options_.cluster);
   ReachabilityMonitor reachability_monitor_{options_.cluster, environment_, control_handler_->get_contacts()};
   PlannerPool planners_{environment_.runtime};
   DatasetTasks dataset_tasks_{environment_.runtime};

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/checksum.h"
+#include "common/coordinator_registry.h"
 #include "common/files.h"
 #include "coordinator/leader/state_persistence.h"
 
@@ -36,9 +37,10 @@ proto::HolderList read_list(const std::filesystem::path& path, const std::string
 HolderListMirror::HolderListMirror(const ClusterConfig& cluster, MetadataStore& store,
                                    const std::filesystem::path& directory)
     : store_(store),
+      registry_(cluster.registry),
       cluster_id_(cluster.cluster_id),
       path_(directory / "machine_list"),
-      poll_interval_(convert_to_duration(cluster.failure_timeout_seconds / 10)),
+      poll_interval_(convert_to_duration(std::min(cluster.failure_timeout_seconds / 10, 1.0))),
       list_(read_list(path_, cluster.cluster_id)),
       loop_(get_system_runtime(), "holder-list") {
   loop_.start_loop([this] { return update_copy(); });
@@ -54,7 +56,9 @@ Instant HolderListMirror::update_copy() {
   try {
     // Only a leader changes the list.
     if (store_.get_leadership()) {
-      list = make_holder_list(cluster_id_, read_metadata_header(store_));
+      const proto::MetadataHeader header = read_metadata_header(store_);
+      list = make_holder_list(cluster_id_, header);
+      registry_->update_table(parse_coordinator_table(header.coordinator_table()));
     }
   } catch (const Error& error) {
     spdlog::debug("cannot read the list of holders: {}", error.what());

@@ -1,7 +1,7 @@
 // Keeps a copy of the store's list of holders in the coordinator's directory.
 //
 // If the store is emptied while every worker that knows the list is down, only this copy shows that the
-// cluster is not new. See docs/etcd.md.
+// cluster is not new. See docs/etcd.md. The same reads pass the coordinators' addresses to cluster.registry.
 #pragma once
 
 #include <filesystem>
@@ -27,6 +27,7 @@ class HolderListMirror {
   Instant update_copy();
 
   MetadataStore& store_;
+  const std::shared_ptr<CoordinatorRegistry> registry_;
   const std::string cluster_id_;
   const std::filesystem::path path_;
   const Duration poll_interval_;

@@ -101,9 +101,8 @@ Instant ReachabilityMonitor::check_reachability() {
 }
 
 void ReachabilityMonitor::probe_leader(const Leadership& leadership) {
-  const CoordinatorConfig* leader = find_coordinator_config(cluster_, leadership.leader_name);
-  const bool is_unreachable =
-      leader != nullptr && !environment_.is_api_reachable(*leader, failure_timeout_ / 10);
+  const std::optional<CoordinatorConfig> leader = find_coordinator_config(cluster_, leadership.leader_name);
+  const bool is_unreachable = leader && !environment_.is_api_reachable(*leader, failure_timeout_ / 10);
   contacts_.set_unreachable_api_term(is_unreachable ? leadership.term : 0);
 }
 
@@ -137,7 +136,7 @@ std::string ReachabilityMonitor::diagnose_http_port(uint64_t term) {
   if (std::ranges::any_of(followers_, reaches_leader)) {
     return "";
   }
-  for (const CoordinatorConfig& coordinator : cluster_.coordinators) {
+  for (const CoordinatorConfig& coordinator : list_coordinators(cluster_)) {
     const auto follower = followers_.find(coordinator.name);
     if (follower != followers_.end() && follower->second.status &&
         environment_.is_api_reachable(coordinator, failure_timeout_ / 10)) {
@@ -164,7 +163,7 @@ void ReachabilityMonitor::query_followers(const std::string& own_name) {
   const Instant now = environment_.runtime.get_time();
   proto::Heartbeat query;
   query.set_is_leader_query(true);
-  for (const CoordinatorConfig& coordinator : cluster_.coordinators) {
+  for (const CoordinatorConfig& coordinator : list_coordinators(cluster_)) {
     if (coordinator.name == own_name) {
       continue;
     }

@@ -37,6 +37,14 @@ bool is_loopback_host(const std::string& host) {
   return error ? host == "localhost" : address.is_loopback();
 }
 
+void require_same_scope(const std::string& host, const std::string& other_host) {
+  if (is_loopback_host(host) != is_loopback_host(other_host)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "of the coordinators {} and {}, one is a loopback address, which the other cannot reach",
+                host, other_host);
+  }
+}
+
 std::string find_local_address(const std::string& remote_host) {
   using boost::asio::ip::udp;
   try {

@@ -20,6 +20,9 @@ std::string format_address(const HostPort& address);
 // True for "localhost", 127.0.0.0/8 and ::1.
 bool is_loopback_host(const std::string& host);
 
+// Throws kInvalidArgument if only one of two coordinators' hosts is a loopback host.
+void require_same_scope(const std::string& host, const std::string& other_host);
+
 // The IP address of the local interface through which `remote_host` is routed. Sends no packet.
 std::string find_local_address(const std::string& remote_host);
 

@@ -23,6 +23,7 @@ using Extensions = std::vector<std::pair<int, std::string>>;
 constexpr mode_t kPrivateMode = 0600;
 constexpr mode_t kPublicMode = 0644;
 constexpr int kMaxClockErrorDays = 30;
+constexpr const char* kCoordinatorKeyUsage = "serverAuth,clientAuth";
 
 void check_openssl_result(bool succeeded, std::string_view operation) {
   if (!succeeded) {
@@ -76,25 +77,72 @@ Certificate make_certificate(const std::string& common_name, EVP_PKEY* key, X509
 }
 
 template <typename WritePem>
-void write_pem_file(const std::filesystem::path& path, mode_t mode, const WritePem& write_pem) {
+std::string encode_pem(const WritePem& write_pem) {
   const std::unique_ptr<BIO, decltype(&BIO_free)> buffer(BIO_new(BIO_s_mem()), BIO_free);
   check_openssl_result(write_pem(buffer.get()) == 1, "PEM encoding");
   char* text = nullptr;
   const size_t text_size = BIO_get_mem_data(buffer.get(), &text);
-  write_file_atomically(path, {text, text_size}, mode);
+  return {text, text_size};
+}
+
+std::string encode_certificate(X509* certificate) {
+  return encode_pem([&](BIO* output) { return PEM_write_bio_X509(output, certificate); });
+}
+
+// The caller owns the result.
+template <typename ReadPem>
+auto* read_pem_file(const std::filesystem::path& path, std::string_view kind, const ReadPem& read_pem) {
+  const Bytes text = read_file(path);
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(
+      BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free);
+  auto* object = read_pem(input.get(), nullptr, nullptr, nullptr);
+  if (object == nullptr) {
+    throw_error(ErrorCode::kInvalidArgument, "{} holds no {} in PEM format", path.native(), kind);
+  }
+  return object;
+}
+
+Certificate read_certificate(const std::filesystem::path& path) {
+  return {read_pem_file(path, "certificate", PEM_read_bio_X509), X509_free};
+}
+
+Key read_key(const std::filesystem::path& path) {
+  return {read_pem_file(path, "key", PEM_read_bio_PrivateKey), EVP_PKEY_free};
 }
 
 void write_certificate(X509* certificate, const std::filesystem::path& path) {
   std::filesystem::create_directories(path.parent_path());
-  write_pem_file(path, kPublicMode, [&](BIO* output) { return PEM_write_bio_X509(output, certificate); });
+  write_file_atomically(path, encode_certificate(certificate), kPublicMode);
 }
 
 void write_identity(X509* certificate, const std::filesystem::path& certificate_path, EVP_PKEY* key,
                     const std::filesystem::path& key_path) {
   write_certificate(certificate, certificate_path);
-  write_pem_file(key_path, kPrivateMode, [&](BIO* output) {
+  const std::string key_text = encode_pem([&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, key, nullptr, nullptr, 0, nullptr, nullptr);
   });
+  write_file_atomically(key_path, key_text, kPrivateMode);
+}
+
+Certificate make_authority(const std::string& name, EVP_PKEY* key, std::optional<std::chrono::days> validity,
+                           Extensions extensions = {}) {
+  extensions.insert(extensions.end(), {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                       {NID_key_usage, "critical,keyCertSign"},
+                                       {NID_ext_key_usage, kCoordinatorKeyUsage},
+                                       {NID_subject_key_identifier, "hash"}});
+  return make_certificate(name, key, nullptr, key, validity, extensions);
+}
+
+Certificate make_peer_authority(EVP_PKEY* node_key) {
+  return make_authority("Halograph etcd peers", node_key, std::nullopt);
+}
+
+Extensions make_node_extensions(const char* usage, const std::string& alternative_names) {
+  return {{NID_basic_constraints, "critical,CA:FALSE"},
+          {NID_key_usage, "critical,digitalSignature"},
+          {NID_ext_key_usage, usage},
+          {NID_authority_key_identifier, "keyid"},
+          {NID_subject_alt_name, alternative_names}};
 }
 
 std::string format_alternative_name(const std::string& host) {
@@ -154,29 +202,20 @@ void replace_certificates(const std::filesystem::path& directory, const Credenti
 
   const Key authority_key = generate_key();
   const Certificate authority =
-      make_certificate("Halograph cluster " + encode_hex(generate_random_bytes(8)), authority_key.get(),
-                       nullptr, authority_key.get(), options.validity,
-                       {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                        {NID_key_usage, "critical,keyCertSign"},
-                        {NID_ext_key_usage, "serverAuth,clientAuth"},
-                        {NID_name_constraints, format_name_constraints(names)},
-                        {NID_subject_key_identifier, "hash"}});
+      make_authority("Halograph cluster " + encode_hex(generate_random_bytes(8)), authority_key.get(),
+                     options.validity, {{NID_name_constraints, format_name_constraints(names)}});
   const auto write_node_identity = [&](const CredentialPaths& paths, const char* name, const char* usage,
                                        const std::string& alternative_names) {
     const Key key = generate_key();
     const Certificate certificate =
         make_certificate(name, key.get(), authority.get(), authority_key.get(), options.validity,
-                         {{NID_basic_constraints, "critical,CA:FALSE"},
-                          {NID_key_usage, "critical,digitalSignature"},
-                          {NID_ext_key_usage, usage},
-                          {NID_authority_key_identifier, "keyid"},
-                          {NID_subject_alt_name, alternative_names}});
+                         make_node_extensions(usage, alternative_names));
     write_identity(certificate.get(), paths.node_certificate, key.get(), paths.node_key);
   };
 
   const CredentialPaths paths = get_credential_paths(directory);
   write_identity(authority.get(), paths.authority_certificate, authority_key.get(), paths.authority_key);
-  write_node_identity(paths, kCoordinatorCertificateName, "serverAuth,clientAuth",
+  write_node_identity(paths, kCoordinatorCertificateName, kCoordinatorKeyUsage,
                       fmt::format("{}", fmt::join(names, ",")));
   if (!options.worker_directory.empty()) {
     const CredentialPaths worker_paths = get_credential_paths(options.worker_directory);
@@ -191,17 +230,37 @@ void replace_secret(const std::filesystem::path& directory) {
                         kPrivateMode);
 }
 
+void validate_host(const std::string& host) { format_alternative_name(host); }
+
+std::string make_peer_authorities(const std::filesystem::path& directory) {
+  const CredentialPaths paths = get_credential_paths(directory);
+  return encode_certificate(make_peer_authority(read_key(paths.node_key).get()).get()) +
+         read_file(paths.authority_certificate);
+}
+
+std::string make_peer_certificate(const std::filesystem::path& directory, const std::string& host) {
+  const CredentialPaths paths = get_credential_paths(directory);
+  const Certificate certificate = read_certificate(paths.node_certificate);
+  if (X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
+      X509_check_host(certificate.get(), host.data(), host.size(), 0, nullptr) == 1) {
+    return read_file(paths.node_certificate);
+  }
+  const Key key = read_key(paths.node_key);
+  const std::string names =
+      format_alternative_name(kCoordinatorCertificateName) + "," + format_alternative_name(host);
+  return encode_certificate(make_certificate(kCoordinatorCertificateName, key.get(),
+                                             make_peer_authority(key.get()).get(), key.get(), std::nullopt,
+                                             make_node_extensions(kCoordinatorKeyUsage, names))
+                                .get());
+}
+
 std::chrono::seconds read_remaining_validity(const std::filesystem::path& path) {
-  const Bytes text = read_file(path);
-  const std::unique_ptr<BIO, decltype(&BIO_free)> input(
-      BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free);
-  const Certificate certificate(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
+  const Certificate certificate = read_certificate(path);
   int day_count = 0;
   int second_count = 0;
-  if (!certificate ||
-      !ASN1_TIME_diff(&day_count, &second_count, nullptr, X509_get0_notAfter(certificate.get()))) {
-    throw_error(ErrorCode::kInvalidArgument, "{} holds no certificate in PEM format", path.native());
-  }
+  check_openssl_result(
+      ASN1_TIME_diff(&day_count, &second_count, nullptr, X509_get0_notAfter(certificate.get())) == 1,
+      "ASN1_TIME_diff");
   return std::chrono::days(day_count) + std::chrono::seconds(second_count);
 }
 

@@ -43,6 +43,15 @@ void create_credentials(const std::filesystem::path& directory, const Credential
 void replace_certificates(const std::filesystem::path& directory, const CredentialOptions& options);
 void replace_secret(const std::filesystem::path& directory);
 
+// Throws kInvalidArgument unless a certificate can name `host`.
+void validate_host(const std::string& host);
+
+// etcd verifies the host of a peer, and the authority cannot vouch for one that came later. So between etcd
+// members, the key that all coordinators share is a second authority. These return PEM text: both
+// authorities, and a certificate of that key for `host`, which is node.pem if that names it.
+std::string make_peer_authorities(const std::filesystem::path& directory);
+std::string make_peer_certificate(const std::filesystem::path& directory, const std::string& host);
+
 // Until the first certificate in the PEM file expires; negative once it has. Throws kInvalidArgument.
 std::chrono::seconds read_remaining_validity(const std::filesystem::path& path);
 

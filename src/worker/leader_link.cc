@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "net/address.h"
+
 namespace halograph {
 namespace {
 
@@ -28,18 +30,32 @@ void send_fragments(Connection& connection, ByteView message) {
 
 }  // namespace
 
-LeaderLink::LeaderLink(Network& network, Runtime& runtime,
-                       const std::vector<std::string>& coordinator_addresses, Duration failure_timeout,
-                       std::function<void()> notify_event)
+LeaderLink::LeaderLink(Network& network, Runtime& runtime, const ClusterConfig& cluster,
+                       Duration failure_timeout, std::function<void()> notify_event)
     : network_(network),
       runtime_(runtime),
+      registry_(cluster.registry),
       failure_timeout_(failure_timeout),
       inbox_(std::make_shared<ConnectionInbox>(std::move(notify_event))),
       rejection_log_(runtime),
       last_directive_time_(runtime.get_time()) {
-  for (const std::string& address : coordinator_addresses) {
-    coordinators_.push_back(
-        {.address = address, .last_activity_time = last_directive_time_ - kMaxSearchInterval});
+  set_coordinators(list_coordinators(cluster));
+}
+
+void LeaderLink::set_coordinators(const std::vector<CoordinatorConfig>& coordinators) {
+  std::list<Coordinator> previous_coordinators = std::exchange(coordinators_, {});
+  for (const CoordinatorConfig& coordinator : coordinators) {
+    const std::string address = format_address({coordinator.host, coordinator.control_port});
+    if (const auto entry = std::ranges::find(previous_coordinators, address, &Coordinator::address);
+        entry != previous_coordinators.end()) {
+      coordinators_.splice(coordinators_.end(), previous_coordinators, entry);
+    } else {
+      coordinators_.push_back(
+          {.address = address, .last_activity_time = runtime_.get_time() - kMaxSearchInterval});
+    }
+  }
+  for (Coordinator& coordinator : previous_coordinators) {
+    disconnect_coordinator(coordinator);
   }
 }
 
@@ -77,6 +93,11 @@ std::optional<proto::Directive> LeaderLink::handle_event(Coordinator& coordinato
   proto::Directive directive;
   if (event.close_reason || !directive.ParseFromString(event.message)) {
     disconnect_coordinator(coordinator);
+    return std::nullopt;
+  }
+  if (registry_ && !directive.coordinator_table().empty()) {
+    registry_->update_table(parse_coordinator_table(directive.coordinator_table()));
+    set_coordinators(registry_->get_table().coordinators);
     return std::nullopt;
   }
   if (directive.request_inventory()) {
@@ -151,6 +172,7 @@ void LeaderLink::send_heartbeat(proto::Heartbeat heartbeat,
                                 const std::function<void(proto::Heartbeat&)>& add_inventory) {
   needs_heartbeat_ = false;
   heartbeat.set_highest_leader_term(highest_term_);
+  heartbeat.set_coordinator_table_version(registry_ ? registry_->get_version() : 0);
   const Bytes message = heartbeat.SerializeAsString();
   const Instant now = runtime_.get_time();
   // No later heartbeat repeats these.

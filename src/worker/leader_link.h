@@ -2,10 +2,12 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "common/coordinator_registry.h"
 #include "common/log_limiter.h"
 #include "common/runtime.h"
 #include "control.pb.h"
@@ -18,8 +20,8 @@ namespace halograph {
 class LeaderLink {
  public:
   // `notify_event` is called on the network's thread when receive_directives has work.
-  LeaderLink(Network& network, Runtime& runtime, const std::vector<std::string>& coordinator_addresses,
-             Duration failure_timeout, std::function<void()> notify_event);
+  LeaderLink(Network& network, Runtime& runtime, const ClusterConfig& cluster, Duration failure_timeout,
+             std::function<void()> notify_event);
   ~LeaderLink();
 
   // Returns the leader's new directives in order, and opens and closes connections as needed.
@@ -63,15 +65,18 @@ class LeaderLink {
   Duration get_search_interval() const;
   Instant get_connect_time(const Coordinator& coordinator) const;
   bool should_disconnect(const Coordinator& coordinator, Instant now) const;
+  // Keeps the connections to the addresses that have not changed.
+  void set_coordinators(const std::vector<CoordinatorConfig>& coordinators);
   void maintain_connections();
   void disconnect_coordinator(Coordinator& coordinator);
 
   Network& network_;
   Runtime& runtime_;
+  const std::shared_ptr<CoordinatorRegistry> registry_;
   Duration failure_timeout_;
   std::shared_ptr<ConnectionInbox> inbox_;
   LogLimiter rejection_log_;
-  std::vector<Coordinator> coordinators_;
+  std::list<Coordinator> coordinators_;
   Coordinator* leader_ = nullptr;
   Instant last_directive_time_;
   uint64_t highest_term_ = 0;

@@ -67,7 +67,7 @@ class Worker::Implementation {
                       get_shared_storage_timeout(options_), make_notifier()),
         runner_(options_, environment_, storage_.get_file_system(), archive_file_systems_, store_,
                 checkpoint_writer_, shard_loader_, make_notifier()),
-        link_(environment_.network, runtime_, options_.coordinator_addresses, options_.failure_timeout,
+        link_(environment_.network, runtime_, options_.cluster, options_.failure_timeout,
               [this] { loop_.wake_loop(); }),
         dataset_prober_(environment_, get_shared_storage_timeout(options_)),
         link_prober_(environment_.network, runtime_, options_.failure_timeout / 2) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "checkpoint/file_system.h"
+#include "common/cluster_config.h"
 #include "common/compute_progress.h"
 #include "common/runtime.h"
 #include "common/shutdown_timeout.h"
@@ -24,8 +25,8 @@ struct WorkerOptions {
   // The worker sets address and incarnation.
   proto::WorkerInfo info;
   std::filesystem::path directory;
-  // The control addresses of all coordinators.
-  std::vector<std::string> coordinator_addresses;
+  // Of this, the worker uses the coordinators' control addresses and the registry, if there is one.
+  ClusterConfig cluster;
   Duration failure_timeout = std::chrono::seconds(10);
   // From request_shutdown to the exit at the latest.
   Duration shutdown_timeout = kDefaultShutdownTimeout;

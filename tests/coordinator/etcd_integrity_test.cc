@@ -227,13 +227,14 @@ TEST(EtcdIntegrityTest, LeaderKeyWithoutALeaseIsDeletedAlthoughItsCandidateIsUnr
   const StoreKeys keys({.cluster_id = "other"});
   cluster.make_client(0).run_transaction({},
                                          {{{keys.leader_key, R"({"commit_count":0,"name":"b","term":1})"}}});
-  LeaderElection election({.client_options = make_member_client_options(cluster.get_config()),
-                           .urls = {get_etcd_client_url(cluster.get_config().coordinators[0])},
-                           .keys = keys,
-                           .candidate_name = "a",
-                           .lease_duration = 4s,
-                           .has_candidate_exited = [](const std::string&) { return false; },
-                           .get_restart_count = [] { return 0; }});
+  LeaderElection election(
+      {.client_options = make_member_client_options(cluster.get_config()),
+       .list_urls = [&] { return std::vector{get_etcd_client_url(cluster.get_config().coordinators[0])}; },
+       .keys = keys,
+       .candidate_name = "a",
+       .lease_duration = 4s,
+       .has_candidate_exited = [](const std::string&) { return false; },
+       .get_restart_count = [] { return 0; }});
   wait_until("the term of a", [&] { return election.get_leadership().value_or(Leadership{}).is_self; });
   EXPECT_TRUE(cluster.make_client(0).has_lease(cluster.make_client(0).grant_lease(600s)));
 }

@@ -244,15 +244,15 @@ TEST(EtcdStoreTest, CandidateDelaysItsCampaignAfterItsOwnTermEnds) {
   const auto member = cluster.start_plain_member(0, /*is_new_cluster=*/true);
   const StoreKeys keys(cluster.get_config());
   const auto start_election = [&](const std::string& name, Duration reelection_delay) {
-    return std::make_unique<LeaderElection>(
-        ElectionOptions{.client_options = make_member_client_options(cluster.get_config()),
-                        .urls = {get_etcd_client_url(cluster.get_config().coordinators[0])},
-                        .keys = keys,
-                        .candidate_name = name,
-                        .lease_duration = 600s,
-                        .reelection_delay = reelection_delay,
-                        .has_candidate_exited = [](const std::string&) { return false; },
-                        .get_restart_count = [] { return 0; }});
+    return std::make_unique<LeaderElection>(ElectionOptions{
+        .client_options = make_member_client_options(cluster.get_config()),
+        .list_urls = [&] { return std::vector{get_etcd_client_url(cluster.get_config().coordinators[0])}; },
+        .keys = keys,
+        .candidate_name = name,
+        .lease_duration = 600s,
+        .reelection_delay = reelection_delay,
+        .has_candidate_exited = [](const std::string&) { return false; },
+        .get_restart_count = [] { return 0; }});
   };
   const auto wait_for_leadership = [](LeaderElection& election) {
     std::optional<Leadership> leadership;

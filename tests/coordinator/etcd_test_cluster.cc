@@ -147,7 +147,8 @@ int EtcdTestCluster::find_raft_leader(int asked_index) {
     const std::vector<EtcdMember> members = client.list_members();
     const auto leader = std::ranges::find(members, client.get_member_status().leader_id, &EtcdMember::id);
     if (leader != members.end()) {
-      leader_index = &find_coordinator(config_, *leader) - config_.coordinators.data();
+      leader_index = std::ranges::find(config_.coordinators, find_coordinator(config_, *leader)) -
+                     config_.coordinators.begin();
     }
     return leader_index >= 0;
   });

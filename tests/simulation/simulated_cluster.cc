@@ -123,9 +123,7 @@ void SimulatedCluster::run_worker(Node& node, Process& process, Network& network
   options.info.set_host_id(node.machine);
   options.info.set_core_count(8);
   options.info.set_memory_bytes(uint64_t{64} << 30);
-  for (const CoordinatorConfig& coordinator : config_.coordinators) {
-    options.coordinator_addresses.push_back(format_address({coordinator.host, coordinator.control_port}));
-  }
+  options.cluster = config_;
   node.disk.set_process(process);
   WorkerEnvironment environment = make_worker_environment(process, network, node.disk);
   environment.open_dataset = make_dataset_opener(scenario_);

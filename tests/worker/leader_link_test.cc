@@ -6,6 +6,9 @@
 namespace halograph {
 namespace {
 
+const ClusterConfig kTwoCoordinators = {
+    .coordinators = {{.host = "leader", .control_port = 1}, {.host = "follower", .control_port = 1}}};
+
 using namespace std::chrono_literals;
 
 // Time passes only in sleep_for.
@@ -36,7 +39,11 @@ class LeaderLinkTest : public testing::Test {
   ManualRuntime runtime_;
   FakeNetwork network_;
   proto::Heartbeat inventory_;
-  LeaderLink link_{network_, runtime_, {"coordinator:1"}, /*failure_timeout=*/10s, [] {}};
+  LeaderLink link_{network_,
+                   runtime_,
+                   {.coordinators = {{.host = "coordinator", .control_port = 1}}},
+                   /*failure_timeout=*/10s,
+                   [] {}};
 };
 
 TEST_F(LeaderLinkTest, AddsNoLoadToACoordinatorThatIsSlowToAuthenticate) {
@@ -78,7 +85,7 @@ TEST_F(LeaderLinkTest, SendsAnInventoryAboveTheMessageLimitInFragments) {
 }
 
 TEST_F(LeaderLinkTest, AFailoverUsesAConnectionThatWasIdleUntilThen) {
-  LeaderLink link(network_, runtime_, {"leader:1", "follower:1"}, /*failure_timeout=*/10s, [] {});
+  LeaderLink link(network_, runtime_, kTwoCoordinators, /*failure_timeout=*/10s, [] {});
   const auto receive_directive = [&](size_t coordinator_index, uint64_t term) {
     proto::Directive directive;
     directive.set_leader_term(term);
@@ -126,7 +133,7 @@ class FailoverLinkTest : public testing::Test {
 
   ManualRuntime runtime_;
   FakeNetwork network_;
-  LeaderLink link_{network_, runtime_, {"leader:1", "follower:1"}, /*failure_timeout=*/10s, [] {}};
+  LeaderLink link_{network_, runtime_, kTwoCoordinators, /*failure_timeout=*/10s, [] {}};
 };
 
 TEST_F(FailoverLinkTest, ASilentLeaderGetsFewHeartbeatsButEveryChangeOfTheInventory) {

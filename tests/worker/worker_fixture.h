@@ -8,6 +8,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/piece_reader.h"
 #include "checkpoint/piece_writer.h"
+#include "net/address.h"
 #include "tests/net/network_fixture.h"
 #include "tests/support/memory_dataset.h"
 #include "tests/support/memory_file_system.h"
@@ -36,7 +37,8 @@ class WorkerFixture : public NetworkFixture {
       leaders_[index] = std::make_shared<ScriptedLeader>();
       leader_networks_[index] = make_network();
       leader_networks_[index]->set_service_handler(Service::kControl, leaders_[index]);
-      options_.coordinator_addresses.push_back(leader_networks_[index]->get_address());
+      const HostPort address = parse_address(leader_networks_[index]->get_address());
+      options_.cluster.coordinators.push_back({.host = address.host, .control_port = address.port});
     }
     leader_ = leaders_[1].get();
     leader_->set_term(1);

@@ -78,6 +78,9 @@ class ApiClient:
             connection.request("GET", url.path.rstrip("/") + path, headers=headers)
             with connection.getresponse() as response:
                 status, body = response.status, response.read()
+                successors = json.loads(response.getheader("Halograph-Replaced-Urls", "{}"))
+        urls = [url.geturl().rstrip("/") for url in self._urls]
+        self._urls = [urllib.parse.urlsplit(successors.get(url, url)) for url in urls]
         try:
             reply = json.loads(body)
         except ValueError:

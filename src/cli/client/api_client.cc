@@ -1,5 +1,8 @@
 #include "cli/client/api_client.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <cctype>
 #include <sstream>
@@ -8,10 +11,13 @@
 #include "cli/client/liveness_monitor.h"
 #include "cli/exit_status.h"
 #include "cli/interruption.h"
+#include "cli/json_files.h"
+#include "cli/notice.h"
 #include "cli/terminal_text.h"
 #include "common/api_condition.h"
 #include "common/backoff.h"
 #include "common/checksum.h"
+#include "common/coordinator_registry.h"
 #include "common/files.h"
 #include "dataset/byte_source.h"
 #include "net/credentials.h"
@@ -136,19 +142,52 @@ HttpResponse ApiClient::send_attempt(const std::string& coordinator_url, HttpReq
   }
 }
 
+ClusterConfig ApiClient::get_cluster_config() const {
+  const std::lock_guard lock(mutex_);
+  return cluster_;
+}
+
+void ApiClient::update_urls(const HttpResponse& response) {
+  const auto header = response.headers.find(kReplacedUrlsHeader);
+  if (header == response.headers.end()) {
+    return;
+  }
+  try {
+    const UrlReplacements replacements = nlohmann::json::parse(header->second);
+    const std::lock_guard lock(mutex_);
+    const std::vector<std::string> urls = replace_urls(cluster_.coordinator_urls, replacements);
+    if (urls == cluster_.coordinator_urls) {
+      return;
+    }
+    std::ranges::copy(urls, cluster_.coordinator_urls.begin());
+    struct stat status{};
+    if (::stat(options_.cluster_file.c_str(), &status) != 0 || status.st_uid != ::geteuid() ||
+        status.st_gid != ::getegid() || !S_ISREG(status.st_mode) || (status.st_mode & S_IWUSR) == 0) {
+      throw_error(ErrorCode::kPermissionDenied, "it is not a writable file of this user and group");
+    }
+    update_json_file(options_.cluster_file, [&](nlohmann::json& contents) {
+      contents["coordinator_urls"] = replace_urls(contents.at("coordinator_urls"), replacements);
+    });
+  } catch (const std::exception& error) {
+    print_notice("warning: {} names a replaced coordinator, and cannot be updated: {}", options_.cluster_file,
+                 error.what());
+  }
+}
+
 ApiClient::Round ApiClient::try_each_coordinator(const std::function<HttpRequest()>& make_attempt,
                                                  bool accepts_unconfirmed) {
   Round round;
+  const std::vector<std::string> urls = get_cluster_config().coordinator_urls;
   const size_t first_index = preferred_index_;
-  for (size_t offset = 0; offset < cluster_.coordinator_urls.size() && !round.response; ++offset) {
+  for (size_t offset = 0; offset < urls.size() && !round.response; ++offset) {
     throw_if_interrupted();
     if (options_.check_cluster) {
       options_.check_cluster();
     }
-    const size_t index = (first_index + offset) % cluster_.coordinator_urls.size();
+    const size_t index = (first_index + offset) % urls.size();
     HttpRequest attempt = make_attempt();
     try {
-      HttpResponse response = send_attempt(cluster_.coordinator_urls[index], std::move(attempt));
+      HttpResponse response = send_attempt(urls[index], std::move(attempt));
       has_reached_cluster_ = true;
       if (accepts_unconfirmed && get_condition(response) == kUnconfirmedCondition) {
         response.status = 202;
@@ -156,10 +195,10 @@ ApiClient::Round ApiClient::try_each_coordinator(const std::function<HttpRequest
       // A proxy answers 502 or 504 for a coordinator that is down.
       if (response.status >= 502 && response.status <= 504 &&
           get_condition(response) != kInProgressCondition) {
-        round.failures.push_back(
-            fmt::format("{}: {}", cluster_.coordinator_urls[index], get_error_message(response)));
+        round.failures.push_back(fmt::format("{}: {}", urls[index], get_error_message(response)));
       } else {
         preferred_index_ = index;
+        update_urls(response);
         round.response = std::move(response);
       }
     } catch (const Error& error) {
@@ -167,7 +206,7 @@ ApiClient::Round ApiClient::try_each_coordinator(const std::function<HttpRequest
       // Certificates are the client's problem only if it trusts no coordinator's.
       const bool is_final =
           error.get_code() == ErrorCode::kPermissionDenied
-              ? ++round.untrusted_count == cluster_.coordinator_urls.size()
+              ? ++round.untrusted_count == urls.size()
               : error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kTimeout;
       if (is_final) {
         throw;

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -46,7 +47,8 @@ class ApiClient {
   nlohmann::json send_json(const std::string& method, const std::string& path,
                            const nlohmann::json& body = nlohmann::json::object(), HttpHeaders headers = {});
 
-  const ClusterConfig& get_cluster_config() const { return cluster_; }
+  // With the present coordinator_urls.
+  ClusterConfig get_cluster_config() const;
   WorkerClient& get_worker_client() { return worker_client_; }
 
  private:
@@ -54,9 +56,12 @@ class ApiClient {
 
   HttpResponse send_attempt(const std::string& coordinator_url, HttpRequest attempt);
   Round try_each_coordinator(const std::function<HttpRequest()>& make_attempt, bool accepts_unconfirmed);
+  // Applies kReplacedUrlsHeader, also to the cluster file if this user owns it and may write it.
+  void update_urls(const HttpResponse& response);
 
   const ClientOptions options_;
-  const ClusterConfig cluster_;
+  mutable std::mutex mutex_;  // for cluster_.coordinator_urls, whose number never changes
+  ClusterConfig cluster_;
   const std::string token_;
   HttpClient http_client_;
   WorkerClient worker_client_{cluster_.ca_file};

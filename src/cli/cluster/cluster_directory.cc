@@ -3,6 +3,7 @@
 #include "cli/json_files.h"
 #include "common/checksum.h"
 #include "common/files.h"
+#include "coordinator/http/coordinator_client.h"
 #include "dataset/byte_source.h"
 #include "net/address.h"
 #include "net/credentials.h"
@@ -98,10 +99,8 @@ std::string read_administrator_token_hash(const std::filesystem::path& credentia
 void update_coordinator_urls(ClusterConfig& config) {
   config.coordinator_urls.clear();
   for (const CoordinatorConfig& coordinator : config.coordinators) {
-    const bool uses_tls = !is_loopback_host(coordinator.host);
-    config.coordinator_urls.push_back(fmt::format("{}://{}", uses_tls ? "https" : "http",
-                                                  format_address({coordinator.host, coordinator.http_port})));
-    if (uses_tls) {
+    config.coordinator_urls.push_back(format_coordinator_url(coordinator, ""));
+    if (!is_loopback_host(coordinator.host)) {
       config.ca_file = get_credential_paths(config.credentials_directory).authority_certificate;
     }
   }

@@ -60,14 +60,6 @@ std::vector<uint16_t> list_candidate_blocks() {
 
 }  // namespace
 
-void assign_ports(CoordinatorConfig& coordinator, uint16_t first_port) {
-  coordinator.http_port = first_port;
-  coordinator.control_port = first_port + 1;
-  coordinator.etcd_client_port = first_port + 2;
-  coordinator.etcd_peer_port = first_port + 3;
-  coordinator.etcd_supervisor_port = first_port + 4;
-}
-
 // A reservation is a symbolic link from the first port to its owner, so it lapses with the owner.
 uint16_t reserve_ports(const std::filesystem::path& owner_directory) {
   const std::filesystem::path registry =

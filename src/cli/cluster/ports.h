@@ -8,11 +8,6 @@
 
 namespace halograph {
 
-constexpr uint16_t kPortsPerCoordinator = 5;
-
-// Gives `coordinator` the kPortsPerCoordinator ports from `first_port` on.
-void assign_ports(CoordinatorConfig& coordinator, uint16_t first_port);
-
 // Returns the first of kPortsPerCoordinator free ports. They are outside the range from which the kernel
 // numbers outgoing connections, and no later call by this user returns them while `owner_directory` exists,
 // so they stay free while their coordinator is down.

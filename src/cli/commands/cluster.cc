@@ -1,4 +1,4 @@
-// cluster init, cluster up and cluster down.
+// The subcommands of `cluster`.
 #include <algorithm>
 
 #include "cli/arguments/common_flags.h"
@@ -11,6 +11,7 @@
 #include "cli/notice.h"
 #include "common/directory_lock.h"
 #include "common/shutdown_timeout.h"
+#include "coordinator/http/coordinator_client.h"
 #include "dataset/byte_source.h"
 #include "net/address.h"
 
@@ -25,6 +26,10 @@ struct ClusterFlags {
 
   std::vector<std::string> coordinator_hosts;
   uint16_t first_port = 7400;
+
+  std::string coordinator_name;
+  std::string new_host;
+  std::optional<uint16_t> new_port;
 
   int machine_count = 0;
   int workers_per_machine = 1;
@@ -49,11 +54,7 @@ std::vector<CoordinatorConfig> make_coordinators(const ClusterFlags& flags) {
   }
   std::vector<CoordinatorConfig> coordinators;
   for (const std::string& host : hosts) {
-    if (is_loopback_host(host) != is_loopback_host(hosts.front())) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "of the coordinators {} and {}, one is a loopback address, which the other cannot reach",
-                  hosts.front(), host);
-    }
+    require_same_scope(hosts.front(), host);
     const auto earlier_count = std::ranges::count(coordinators, host, &CoordinatorConfig::host);
     CoordinatorConfig coordinator{fmt::format("coordinator-{}", coordinators.size()), host};
     assign_ports(coordinator, flags.first_port + earlier_count * kPortsPerCoordinator);
@@ -114,6 +115,32 @@ void rotate_from_flags(const ClusterFlags& flags) {
   if (parts.has_certificates) {
     fmt::print("Every user and browser needs the new credentials/ca.pem.\n");
   }
+}
+
+void replace_coordinator(const ClusterFlags& flags) {
+  const std::filesystem::path directory = resolve_location(flags.directory);
+  const std::string cluster_file = directory / kClusterFileName;
+  get_coordinator_config(read_cluster_config(cluster_file), flags.coordinator_name);
+  nlohmann::json body = {{"host", flags.new_host}};
+  if (flags.new_port) {
+    body["port"] = *flags.new_port;
+  }
+  run_with_credentials_lock(directory, [&] {
+    const nlohmann::json table = ApiClient({.cluster_file = cluster_file})
+                                     .send_json("POST",
+                                                fmt::format("/v1/coordinators/{}/replace",
+                                                            encode_url_component(flags.coordinator_name)),
+                                                body);
+    update_json_file(cluster_file, [&](nlohmann::json& contents) {
+      contents.update(table);
+      contents["coordinator_urls"] = replace_urls(contents.at("coordinator_urls"),
+                                                  list_replaced_urls(parse_coordinator_table(table.dump())));
+    });
+  });
+  fmt::print(
+      "Updated {0}. Copy it to {1}, beside credentials/ without ca-key.pem, and run there:\n"
+      "  halograph coordinator --cluster {0} --name {2} --directory STATE_DIRECTORY\n",
+      cluster_file, flags.new_host, flags.coordinator_name);
 }
 
 void start_local_cluster(const ClusterFlags& flags) {
@@ -178,7 +205,8 @@ void add_timing_flags(CLI::App& command, ClusterFlags& flags) {
 }
 
 void add_cluster_commands(CLI::App& app) {
-  CLI::App* cluster = app.add_subcommand("cluster", "Create a real cluster, or start and stop a local one");
+  CLI::App* cluster =
+      app.add_subcommand("cluster", "Create or change a real cluster, or start and stop a local one");
   cluster->require_subcommand(1);
   const auto flags = std::make_shared<ClusterFlags>();
   const auto add_command = [&](const char* name, const char* description, void (*run)(const ClusterFlags&)) {
@@ -211,6 +239,19 @@ void add_cluster_commands(CLI::App& app) {
                   "The authority and the nodes' certificates and keys");
   parts->add_flag("--secret", flags->rotated_parts.has_secret,
                   "The nodes' secret, which revokes every user's token");
+
+  CLI::App* replace =
+      add_command("replace-coordinator", "Give a stopped coordinator a new address while the cluster runs",
+                  replace_coordinator);
+  replace->add_option("NAME", flags->coordinator_name, "One of the coordinators in cluster.json")
+      ->type_name("")
+      ->required();
+  replace->add_option("--host", flags->new_host, "The new host")->type_name("HOST")->required();
+  replace
+      ->add_option(
+          "--port", flags->new_port,
+          "The new port of the HTTP API; the coordinator uses the next 4 too (default: its present ports)")
+      ->check(make_range_validator(1, 65536 - kPortsPerCoordinator));
 
   CLI::App* up =
       add_command("up", "Start a cluster of simulated machines on this host, or a stopped one again",

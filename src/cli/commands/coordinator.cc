@@ -11,6 +11,7 @@
 #include "cli/cluster/cluster_directory.h"
 #include "cli/commands.h"
 #include "cli/interruption.h"
+#include "common/coordinator_registry.h"
 #include "common/directory_lock.h"
 #include "common/shutdown_timeout.h"
 #include "coordinator/api_gateway.h"
@@ -95,6 +96,16 @@ void schedule_forced_exit() {
   }).detach();
 }
 
+void throw_if_replaced(const ClusterConfig& cluster, const CoordinatorConfig& self) {
+  if (const CoordinatorConfig successor = get_coordinator_config(cluster, self.name); successor != self) {
+    throw_error(
+        ErrorCode::kConflict,
+        "{} at {} was replaced by the one at {}; it may run only there, with the updated cluster.json",
+        self.name, format_address({self.host, self.http_port}),
+        format_address({successor.host, successor.http_port}));
+  }
+}
+
 void run_coordinator(const CoordinatorArguments& arguments) {
   const sigset_t signals = block_termination_signals();
   raise_descriptor_limit();
@@ -102,8 +113,10 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   CoordinatorOptions options = read_coordinator_options(arguments.cluster_file);
   options.name = arguments.name;
   const std::string machine = arguments.machine.empty() ? get_host_name() : arguments.machine;
-  const CoordinatorConfig& self = get_coordinator_config(options.cluster, arguments.name);
+  const CoordinatorConfig self = get_coordinator_config(options.cluster, arguments.name);
   const DirectoryLock directory_lock(arguments.directory);
+  options.cluster.registry = std::make_shared<CoordinatorRegistry>(options.cluster, arguments.directory);
+  throw_if_replaced(options.cluster, self);
   const std::unique_ptr<EtcdStore> store =
       start_etcd_store({options.cluster, arguments.name,
                         std::filesystem::absolute(arguments.directory) / "etcd", arguments.etcd_urls});
@@ -122,13 +135,19 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   spdlog::info("coordinator {} of machine {} serves the API at {}", arguments.name, machine,
                format_address({self.host, self.http_port}));
 
-  int signal_number = 0;
-  sigwait(&signals, &signal_number);
-  spdlog::info("received signal {}; shutting down", signal_number);
-  wait_for_shutdown_checkpoints(gateway);
+  constexpr timespec kReplacementCheckInterval{.tv_sec = 1};
+  int signal_number = -1;
+  while (signal_number < 0 && !is_coordinator_replaced(options.cluster, self)) {
+    signal_number = ::sigtimedwait(&signals, nullptr, &kReplacementCheckInterval);
+  }
+  if (signal_number > 0) {
+    spdlog::info("received signal {}; shutting down", signal_number);
+    wait_for_shutdown_checkpoints(gateway);
+  }
   coordinator->stop_leading();
   schedule_forced_exit();
   store->abort_reads();
+  throw_if_replaced(options.cluster, self);
 }
 
 void add_coordinator_command(CLI::App& app) {

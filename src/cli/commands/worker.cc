@@ -10,7 +10,7 @@
 #include "checkpoint/transfer_server.h"
 #include "cli/commands.h"
 #include "cli/interruption.h"
-#include "common/cluster_config.h"
+#include "common/coordinator_registry.h"
 #include "common/directory_lock.h"
 #include "common/files.h"
 #include "common/heap.h"
@@ -39,7 +39,7 @@ struct WorkerArguments {
 // The host under which the first coordinator with a route reaches this machine.
 std::string find_advertised_host(const ClusterConfig& cluster) {
   std::vector<std::string> errors;
-  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
+  for (const CoordinatorConfig& coordinator : list_coordinators(cluster)) {
     try {
       const std::string routed_host = find_local_address(coordinator.host);
       // Debian resolves a machine's own name to 127.0.1.1. Other machines then reach this one only by that
@@ -121,9 +121,7 @@ WorkerOptions make_worker_options(const WorkerArguments& arguments, const Cluste
   validate_worker_or_machine_name(options.info.machine());
   validate_rack_name(arguments.rack);
   options.info.set_rack(arguments.rack);
-  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
-    options.coordinator_addresses.push_back(format_address({coordinator.host, coordinator.control_port}));
-  }
+  options.cluster = cluster;
   options.failure_timeout = convert_to_duration(cluster.failure_timeout_seconds);
   options.shutdown_timeout = convert_to_duration(arguments.shutdown_timeout_seconds);
   return options;
@@ -135,7 +133,7 @@ void run_worker(const WorkerArguments& arguments) {
   std::signal(SIGXFSZ, SIG_IGN);
   raise_descriptor_limit();
   retain_freed_pages();
-  const ClusterConfig cluster = read_cluster_config(arguments.cluster_file);
+  ClusterConfig cluster = read_cluster_config(arguments.cluster_file);
   if (cluster.coordinators.empty()) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} lists no coordinators; pass the cluster.json that `halograph cluster init` wrote",
@@ -143,6 +141,7 @@ void run_worker(const WorkerArguments& arguments) {
   }
   const DirectoryLock directory_lock(arguments.directory);
   assign_directory_to_cluster(arguments.directory, cluster.cluster_id);
+  cluster.registry = std::make_shared<CoordinatorRegistry>(cluster, arguments.directory);
   TcpNetworkOptions network_options = make_network_options(arguments, cluster);
   network_options.thread_count = choose_network_thread_count(network_options.listen_address);
   const std::unique_ptr<Network> network = make_tcp_network(network_options);

@@ -57,6 +57,9 @@ ApiResponse handle_create_user(ApiCall& call);
 ApiResponse handle_update_user(ApiCall& call);
 ApiResponse handle_delete_user(ApiCall& call);
 
+// coordinator_handler.cc
+ApiResponse handle_replace_coordinator(ApiCall& call);
+
 // metrics_handler.cc
 ApiResponse handle_get_metrics(ApiCall& call);
 

@@ -124,25 +124,29 @@ json parse_response(const std::string& url, const HttpResponse& response) {
 }  // namespace
 
 EtcdClient::EtcdClient(HttpClient& http_client, std::vector<std::string> urls, Duration timeout)
-    : http_client_(http_client), urls_(std::move(urls)), timeout_(timeout) {}
+    : EtcdClient(http_client, [urls = std::move(urls)] { return urls; }, timeout) {}
+
+EtcdClient::EtcdClient(HttpClient& http_client, EtcdUrlSource list_urls, Duration timeout)
+    : http_client_(http_client), list_urls_(std::move(list_urls)), timeout_(timeout) {}
 
 json EtcdClient::call_method(const std::string& method, const json& request, Duration extra_time,
                              const std::function<bool(size_t, const json&)>& is_final) {
   Runtime& runtime = get_system_runtime();
+  const std::vector<std::string> urls = list_urls_();
   HttpRequest http_request{.method = "POST", .body = request.dump(), .max_response_bytes = kMaxResponseBytes};
   const Duration transfer_time =
       extra_time + convert_to_duration(static_cast<double>(http_request.body.size()) / kMinBytesPerSecond);
   const Instant deadline = runtime.get_time() + timeout_ + transfer_time;
-  for (Duration attempt_timeout = (urls_.size() > 1 ? kFirstAttemptTimeout : timeout_) + transfer_time;;) {
+  for (Duration attempt_timeout = (urls.size() > 1 ? kFirstAttemptTimeout : timeout_) + transfer_time;;) {
     size_t url_index = url_index_;
-    http_request.url = fmt::format("{}/v3/{}", urls_[url_index], method);
+    http_request.url = fmt::format("{}/v3/{}", urls[url_index], method);
     http_request.timeout = std::min(attempt_timeout, std::max(deadline - runtime.get_time(), kRetryInterval));
     try {
       json response = parse_response(http_request.url, http_client_.send_request(http_request));
       if (!is_final || is_final(url_index, response)) {
         return response;
       }
-      url_index_.compare_exchange_strong(url_index, (url_index + 1) % urls_.size());
+      url_index_.compare_exchange_strong(url_index, (url_index + 1) % urls.size());
       continue;
     } catch (const Error& error) {
       // A certificate that fails its verification is the fault of one member.
@@ -153,7 +157,7 @@ json EtcdClient::call_method(const std::string& method, const json& request, Dur
       } else if (code != ErrorCode::kUnavailable) {
         throw;
       }
-      url_index_.compare_exchange_strong(url_index, (url_index + 1) % urls_.size());
+      url_index_.compare_exchange_strong(url_index, (url_index + 1) % urls.size());
       if (runtime.get_time() + 2 * kRetryInterval >= deadline) {
         throw Error(code, error.what());
       }
@@ -194,7 +198,7 @@ void EtcdClient::confirm_on_two_members(const std::string& key, const Bytes& val
       return false;
     }
     // The next call starts with the same two members, so a paused third one delays only one call.
-    if ((*first_index + 1) % urls_.size() == url_index) {
+    if ((*first_index + 1) % list_urls_().size() == url_index) {
       url_index_ = *first_index;
     }
     return true;

@@ -58,6 +58,9 @@ struct EtcdMemberStatus {
   bool has_space_alarm = false;
 };
 
+// Returns the members' present URLs, whose number never changes.
+using EtcdUrlSource = std::function<std::vector<std::string>()>;
+
 // Thread-safe. A call tries the URLs in turn for up to `timeout`, plus 2 s per MiB that it sends, and then
 // throws kUnavailable, also for an untrusted certificate, or kTimeout. It may therefore take effect twice. A
 // request that etcd rejects throws kConflict, kNotFound or kResourceExhausted.
@@ -65,6 +68,7 @@ class EtcdClient {
  public:
   // `http_client` must outlive this client.
   EtcdClient(HttpClient& http_client, std::vector<std::string> urls, Duration timeout);
+  EtcdClient(HttpClient& http_client, EtcdUrlSource list_urls, Duration timeout);
 
   // Linearizable reads.
   std::optional<EtcdValue> read_value(const std::string& key, uint64_t revision = 0);
@@ -114,7 +118,7 @@ class EtcdClient {
   void call_method_ignoring(ErrorCode code, const std::string& method, const nlohmann::json& request);
 
   HttpClient& http_client_;
-  const std::vector<std::string> urls_;
+  const EtcdUrlSource list_urls_;
   const Duration timeout_;
   std::atomic<size_t> url_index_ = 0;
 };

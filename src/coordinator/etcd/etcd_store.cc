@@ -64,7 +64,7 @@ std::vector<std::string> get_client_urls(const EtcdStoreOptions& options) {
     std::ranges::transform(options.external_urls, std::back_inserter(urls), normalize_external_url);
     return urls;
   }
-  for (const CoordinatorConfig& coordinator : options.cluster.coordinators) {
+  for (const CoordinatorConfig& coordinator : list_coordinators(options.cluster)) {
     urls.insert(coordinator.name == options.coordinator_name ? urls.begin() : urls.end(),
                 get_etcd_client_url(coordinator));
   }
@@ -91,10 +91,10 @@ class GatewayStore final : public EtcdStore {
         keys_(cluster_),
         supervisor_(start_supervisor(options)),
         http_client_(make_client_options(options)),
-        read_client_(http_client_, get_client_urls(options), kReadTimeout),
-        replica_client_(http_client_, get_client_urls(options), kReplicaConfirmationTimeout),
+        read_client_(http_client_, std::bind_front(get_client_urls, options), kReadTimeout),
+        replica_client_(http_client_, std::bind_front(get_client_urls, options), kReplicaConfirmationTimeout),
         election_({.client_options = make_client_options(options),
-                   .urls = get_client_urls(options),
+                   .list_urls = std::bind_front(get_client_urls, options),
                    .keys = keys_,
                    .candidate_name = get_coordinator_config(cluster_, options.coordinator_name).name,
                    .lease_duration =
@@ -168,6 +168,25 @@ class GatewayStore final : public EtcdStore {
     return election_.commit_writes(term, std::move(etcd_writes), data_checksum_);
   }
 
+  void remove_member(const std::string& coordinator_name) override {
+    if (!supervisor_) {
+      return;
+    }
+    for (const CoordinatorConfig& other : list_coordinators(cluster_)) {
+      if (other.name != coordinator_name && !is_voter_with_quorum(http_client_, other)) {
+        throw_error(ErrorCode::kUnavailable,
+                    "the etcd member of {} does not vote; start it before {} is replaced", other.name,
+                    coordinator_name);
+      }
+    }
+    const std::string peer_url = get_etcd_peer_url(get_coordinator_config(cluster_, coordinator_name));
+    for (const EtcdMember& member : read_client_.list_members()) {
+      if (member.peer_url == peer_url) {
+        read_client_.remove_member(member.id);
+      }
+    }
+  }
+
   void abort_reads() override { http_client_.abort_requests(); }
 
   std::string get_unavailability_reason() override {
@@ -222,7 +241,7 @@ class GatewayStore final : public EtcdStore {
     }
     mirror_.discard_copy();
     std::vector<std::map<std::string, Bytes>> copies;
-    for (const CoordinatorConfig& coordinator : cluster_.coordinators) {
+    for (const CoordinatorConfig& coordinator : list_coordinators(cluster_)) {
       if (std::optional<MemberData> data = read_member_data(http_client_, cluster_, coordinator);
           data && data->term >= min_term) {
         if (data->is_intact) {
@@ -294,6 +313,7 @@ class GatewayStore final : public EtcdStore {
 }  // namespace
 
 std::unique_ptr<EtcdStore> start_etcd_store(const EtcdStoreOptions& options) {
+  std::ranges::for_each(options.external_urls, normalize_external_url);
   return std::make_unique<GatewayStore>(options);
 }
 

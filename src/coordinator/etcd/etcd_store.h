@@ -12,7 +12,7 @@
 namespace halograph {
 
 struct EtcdStoreOptions {
-  // With 1 or 3 coordinators, unless external_urls is set. The node certificate must name their hosts.
+  // With 1 or 3 coordinators, unless external_urls is set.
   ClusterConfig cluster;
   // One of cluster.coordinators.
   std::string coordinator_name;

@@ -53,8 +53,8 @@ Bytes LeaderElection::LeaderRecord::format_value() const {
 LeaderElection::LeaderElection(ElectionOptions options)
     : options_(std::move(options)),
       http_client_(options_.client_options),
-      election_client_(http_client_, options_.urls, kElectionRequestTimeout),
-      data_client_(http_client_, options_.urls, kDataRequestTimeout),
+      election_client_(http_client_, options_.list_urls, kElectionRequestTimeout),
+      data_client_(http_client_, options_.list_urls, kDataRequestTimeout),
       continuity_(options_.lease_duration, options_.max_observation_gap),
       thread_(get_system_runtime().start_thread("etcd-election", [this] { run_election(); })) {}
 
@@ -65,7 +65,7 @@ LeaderElection::~LeaderElection() {
   if (const std::optional<LeaderRecord> record = get_own_record()) {
     try {
       HttpClient http_client(options_.client_options);
-      EtcdClient(http_client, options_.urls, kResignationTimeout).revoke_lease(record->lease_id);
+      EtcdClient(http_client, options_.list_urls, kResignationTimeout).revoke_lease(record->lease_id);
     } catch (const Error& error) {
       spdlog::debug("the leader lease is left to expire: {}", error.what());
     }
@@ -253,7 +253,7 @@ StorePosition LeaderElection::verify_position(const std::optional<EtcdValue>& va
     }
   };
   if (!value && (election_client_.find_prefix_range(options_.keys.data_prefix).key_count == 0 ||
-                 std::ranges::none_of(options_.urls, has_term_key))) {
+                 std::ranges::none_of(options_.list_urls(), has_term_key))) {
     return {};
   }
   if (const auto position = StorePosition::parse_value(value.value_or(EtcdValue{}).bytes)) {

@@ -16,7 +16,7 @@ namespace halograph {
 
 struct ElectionOptions {
   HttpClientOptions client_options;
-  std::vector<std::string> urls;
+  EtcdUrlSource list_urls;
   StoreKeys keys;
   std::string candidate_name;
   std::chrono::seconds lease_duration{};

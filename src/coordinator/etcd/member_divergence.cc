@@ -56,7 +56,7 @@ bool have_members_diverged(SupervisedMember& member, const std::string& first_ur
 
 bool should_replace_diverged_member(SupervisedMember& member) {
   const MemberIds member_ids = member.get_status().member_ids;
-  std::vector<CoordinatorConfig> peers = member.cluster.coordinators;
+  std::vector<CoordinatorConfig> peers = list_coordinators(member.cluster);
   std::erase_if(peers, [&](const CoordinatorConfig& peer) {
     return peer.name == member.self.name || !member_ids.contains(peer.name);
   });

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/coordinator_registry.h"
 #include "coordinator/etcd/member_process.h"
 #include "coordinator/etcd/supervisor_peers.h"
 
@@ -25,19 +26,26 @@ constexpr int kMaxFailedProbeCount = 10;
 
 }  // namespace
 
-const CoordinatorConfig& find_coordinator(const ClusterConfig& cluster, const EtcdMember& member) {
+CoordinatorConfig find_coordinator(const ClusterConfig& cluster, const EtcdMember& member) {
   // etcd keeps the peer URL of the first start. Nobody connects to a sole member's, so its address may
   // change.
   if (cluster.coordinators.size() == 1) {
     return cluster.coordinators.front();
   }
-  const auto coordinator = std::ranges::find(cluster.coordinators, member.peer_url, get_etcd_peer_url);
-  if (coordinator == cluster.coordinators.end()) {
+  const CoordinatorTable table = get_coordinator_table(cluster);
+  std::vector<CoordinatorConfig> coordinators = table.coordinators;
+  std::ranges::reverse_copy(table.replaced_coordinators, std::back_inserter(coordinators));
+  const auto coordinator = std::ranges::find(coordinators, member.peer_url, get_etcd_peer_url);
+  if (coordinator == coordinators.end()) {
     throw_error(ErrorCode::kConflict,
                 "etcd has a member at {}, which is no coordinator's address; restore the cluster file",
                 member.peer_url);
   }
   return *coordinator;
+}
+
+bool is_member_replaced(const ClusterConfig& cluster, const EtcdMember& member) {
+  return is_coordinator_replaced(cluster, find_coordinator(cluster, member));
 }
 
 MemberMaintenance::MemberMaintenance(const ClusterConfig& cluster, const CoordinatorConfig& coordinator,
@@ -101,6 +109,9 @@ void MemberMaintenance::limit_database_size(const EtcdMemberStatus& status,
 }
 
 bool MemberMaintenance::is_member_down(const EtcdMember& member) {
+  if (is_member_replaced(cluster_, member)) {
+    return true;
+  }
   const Reachability reachability = probe_member(http_client_, find_coordinator(cluster_, member));
   if (reachability == Reachability::kReachable) {
     unreachable_since_.erase(member.id);

@@ -10,8 +10,11 @@
 
 namespace halograph {
 
-// The coordinator that supervises `member`. Throws kConflict if there is none.
-const CoordinatorConfig& find_coordinator(const ClusterConfig& cluster, const EtcdMember& member);
+// The coordinator that supervises `member`, which may be a replaced one. Throws kConflict if there is none.
+CoordinatorConfig find_coordinator(const ClusterConfig& cluster, const EtcdMember& member);
+
+// Whether the coordinator of `member` has a successor at another address.
+bool is_member_replaced(const ClusterConfig& cluster, const EtcdMember& member);
 
 // For one run of the member. The arguments must outlive it.
 class MemberMaintenance {

@@ -51,7 +51,10 @@ bool promote_learner(SupervisedMember& member) {
 void record_members(SupervisedMember& member, const std::vector<EtcdMember>& members) {
   MemberIds member_ids;
   for (const EtcdMember& other : members) {
-    member_ids[find_coordinator(member.cluster, other).name] = other.id;
+    // Without the record, a learner is not promoted.
+    if (!other.is_learner || !is_member_replaced(member.cluster, other)) {
+      member_ids[find_coordinator(member.cluster, other).name] = other.id;
+    }
   }
   if (member_ids != member.get_status().member_ids) {
     member.directory.set_learner_mark(false);
@@ -103,15 +106,11 @@ bool is_database_damaged(SupervisedMember& member) {
 }
 
 bool have_other_members_a_quorum(SupervisedMember& member) {
-  try {
-    // A learner refuses this request.
-    for (const std::string& url : member.get_other_client_urls()) {
-      member.make_client({url}).list_members();
-    }
-    return !member.is_sole_member();
-  } catch (const Error&) {
-    return false;
-  }
+  return !member.is_sole_member() &&
+         std::ranges::all_of(list_coordinators(member.cluster), [&](const auto& other) {
+           return other.name == member.self.name ||
+                  is_voter_with_quorum(member.http_client, other, member.get_request_timeout());
+         });
 }
 
 // etcd transfers leadership only to a member that has all entries. Unlike a stop, a pause keeps this member's

@@ -1,5 +1,6 @@
 #include "coordinator/etcd/member_process.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -32,12 +33,24 @@ std::string format_initial_cluster(const std::vector<CoordinatorConfig>& members
   return fmt::format("{}", fmt::join(entries, ","));
 }
 
+// It needs no space on the disk, which may be full.
+File create_memory_file(ByteView contents) {
+  const int descriptor = memfd_create("etcd", MFD_CLOEXEC);
+  const ScopeExit close_descriptor([&] { close(descriptor); });
+  File file(fmt::format("/proc/self/fd/{}", descriptor), O_RDWR);
+  file.write_at(0, contents);
+  return file;
+}
+
+// It is valid in a child process too.
+std::filesystem::path get_descriptor_path(const File& file) {
+  return std::filesystem::canonical("/proc/self/fd") / std::to_string(file.get_descriptor());
+}
+
 // Whether the program is etcd 3.4 or 3.5, in which some flags have a prefix that etcd 3.7 refuses.
 bool needs_experimental_prefix() {
-  // The output goes to memory, because the disk may be full.
-  const int descriptor = memfd_create("etcd-version", MFD_CLOEXEC);
-  const ScopeExit close_descriptor([&] { close(descriptor); });
-  const std::filesystem::path output_path = fmt::format("/proc/self/fd/{}", descriptor);
+  const File output_file = create_memory_file("");
+  const std::filesystem::path output_path = get_descriptor_path(output_file);
   const pid_t pid = spawn_process({find_etcd_program(), "--version"}, {.log_path = output_path});
   TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
   const Bytes output = read_file(output_path);
@@ -51,7 +64,8 @@ uint64_t get_quota_bytes() {
   return std::min<uint64_t>(uint64_t{4} << 30, limit.rlim_cur / 8);
 }
 
-std::vector<std::string> make_arguments(const MemberOptions& options) {
+std::vector<std::string> make_arguments(const MemberOptions& options, const File& peer_authorities,
+                                        const File& peer_certificate) {
   const CoordinatorConfig& self = options.coordinator;
   const std::string listen_host = get_listen_host(self.host);
   const int heartbeat_milliseconds = options.is_sole_member ? 10 : 50;
@@ -86,12 +100,15 @@ std::vector<std::string> make_arguments(const MemberOptions& options) {
                                     needs_experimental_prefix() ? "experimental-" : ""));
   }
   const CredentialPaths credentials = get_credential_paths(options.credentials_directory);
-  for (const std::string prefix : {"--", "--peer-"}) {
+  const auto add_tls_flags = [&](const std::string& prefix, const std::string& authorities_path,
+                                 const std::string& certificate_path) {
     arguments.push_back(prefix + "client-cert-auth");
-    arguments.push_back(prefix + "trusted-ca-file=" + credentials.authority_certificate.string());
-    arguments.push_back(prefix + "cert-file=" + credentials.node_certificate.string());
+    arguments.push_back(prefix + "trusted-ca-file=" + authorities_path);
+    arguments.push_back(prefix + "cert-file=" + certificate_path);
     arguments.push_back(prefix + "key-file=" + credentials.node_key.string());
-  }
+  };
+  add_tls_flags("--", credentials.authority_certificate, credentials.node_certificate);
+  add_tls_flags("--peer-", get_descriptor_path(peer_authorities), get_descriptor_path(peer_certificate));
   return arguments;
 }
 
@@ -107,7 +124,7 @@ std::string get_etcd_peer_url(const CoordinatorConfig& coordinator) {
 
 HttpClientOptions make_member_client_options(const ClusterConfig& cluster) {
   const CredentialPaths credentials = get_credential_paths(cluster.credentials_directory);
-  return {.ca_file = credentials.authority_certificate,
+  return {.ca_text = make_peer_authorities(cluster.credentials_directory),
           .client_certificate_file = credentials.node_certificate,
           .client_key_file = credentials.node_key,
           .server_name = kCoordinatorCertificateName,
@@ -132,7 +149,10 @@ std::filesystem::path find_etcd_program() {
 // The environment is replaced because ETCD_* and proxy variables of the coordinator must not reach etcd.
 // Each of its threads would otherwise reserve a malloc arena of 64 MiB, which counts against RLIMIT_AS.
 MemberProcess::MemberProcess(const MemberOptions& options)
-    : pid_(spawn_process(make_arguments(options),
+    : peer_authorities_(create_memory_file(make_peer_authorities(options.credentials_directory))),
+      peer_certificate_(
+          create_memory_file(make_peer_certificate(options.credentials_directory, options.coordinator.host))),
+      pid_(spawn_process(make_arguments(options, peer_authorities_, peer_certificate_),
                          {.environment = std::vector<std::string>{"GOMAXPROCS=4", "MALLOC_ARENA_MAX=1"}})) {}
 
 MemberProcess::~MemberProcess() {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/cluster_config.h"
+#include "common/files.h"
 #include "common/http_client.h"
 
 namespace halograph {
@@ -50,6 +51,9 @@ class MemberProcess {
   void send_signal(int signal_number) const;
 
  private:
+  // etcd reads the certificate again for each connection.
+  const File peer_authorities_;
+  const File peer_certificate_;
   pid_t pid_;  // 0 once it has exited
   bool was_removed_ = false;
 };

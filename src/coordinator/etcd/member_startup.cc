@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/coordinator_registry.h"
 #include "coordinator/etcd/member_divergence.h"
 #include "coordinator/etcd/member_maintenance.h"
 
@@ -66,7 +67,7 @@ void create_cluster(SupervisedMember& member, const SupervisorStatuses& statuses
       status.invited_wait_ids.insert(other.wait_id);
     }
   });
-  start_process(member, member.cluster.coordinators, token);
+  start_process(member, list_coordinators(member.cluster), token);
 }
 
 // Such a directory must not pass for an empty one, from which a new cluster would be created.
@@ -86,7 +87,7 @@ void start_sole_member(SupervisedMember& member) {
         "the database in {} fails its checksum; stop the coordinator, and restore or empty the directory",
         member.directory.get_data_path().native());
   }
-  log.has_data() ? start_process(member, member.cluster.coordinators) : create_cluster(member, {});
+  log.has_data() ? start_process(member, list_coordinators(member.cluster)) : create_cluster(member, {});
 }
 
 std::string describe_wait(const ClusterConfig& cluster, const SupervisorStatuses& statuses) {
@@ -138,13 +139,25 @@ std::optional<std::vector<EtcdMember>> list_members_without_self(SupervisedMembe
 // A coordinator whose machine was replaced must not remove or duplicate the member of its successor.
 void require_current_coordinator(SupervisedMember& member, const std::vector<EtcdMember>& members) {
   for (const EtcdMember& other : members) {
-    find_coordinator(member.cluster, other);  // Throws if the cluster file is outdated.
+    // This also throws if the cluster file is outdated.
+    if (is_member_replaced(member.cluster, other)) {
+      throw_error(ErrorCode::kUnavailable, "the replaced member at {} is not removed yet", other.peer_url);
+    }
+  }
+  if (is_coordinator_replaced(member.cluster, member.self)) {
+    throw_error(ErrorCode::kConflict, "{} was replaced", member.self.name);
   }
   const std::optional<SupervisorStatus> status =
       fetch_supervisor_status(member.http_client, member.self, member.get_request_timeout());
   if (status && status->wait_id != member.get_status().wait_id) {
     throw_error(ErrorCode::kConflict, "another process is {} at host={}; stop this one", member.self.name,
                 member.self.host);
+  }
+  // The replaced machine may have been given the new cluster file.
+  if (!status && std::ranges::count(get_coordinator_table(member.cluster).replaced_coordinators,
+                                    member.self.name, &CoordinatorConfig::name) > 0) {
+    throw_error(ErrorCode::kUnavailable, "this process does not answer at host={}, the new address of {}",
+                member.self.host, member.self.name);
   }
 }
 
@@ -170,6 +183,9 @@ void join_as_learner(SupervisedMember& member, const std::vector<EtcdMember>& ol
 // and equals neither.
 bool is_outdated_voter(const SupervisedMember& member, const SupervisorStatuses& statuses,
                        const EtcdMember& applied_member) {
+  if (applied_member.is_learner) {
+    return false;
+  }
   const std::string& name = find_coordinator(member.cluster, applied_member).name;
   const MemberIds& recorded_ids = statuses.at(member.self.name).member_ids;
   std::set<uint64_t> known_ids;
@@ -179,7 +195,7 @@ bool is_outdated_voter(const SupervisedMember& member, const SupervisorStatuses&
   if (statuses.contains(name) && !statuses.at(name).log.is_empty()) {
     known_ids.insert(statuses.at(name).log.member_id);
   }
-  return !applied_member.is_learner && !known_ids.empty() && !known_ids.contains(applied_member.id);
+  return !known_ids.empty() && !known_ids.contains(applied_member.id);
 }
 
 // Returns the members once they are current and have stopped changing, or none if the process ends. etcd
@@ -205,15 +221,19 @@ std::vector<EtcdMember> wait_for_log_replay(SupervisedMember& member, const Supe
 void start_as_source(SupervisedMember& member, SupervisorStatuses statuses) {
   end_wait(member);
   ++member.cluster_restart_count;
-  start_process(member, member.cluster.coordinators);
+  start_process(member, list_coordinators(member.cluster));
   const SupervisorStatus* partner = nullptr;
   for (const EtcdMember& other : wait_for_log_replay(member, statuses)) {
+    // A learner may be a replacement whose address this coordinator has not read yet.
+    if (other.is_learner) {
+      continue;
+    }
     const auto entry = statuses.find(find_coordinator(member.cluster, other).name);
     // Such a partner would discard its directory, perhaps only because these members are outdated.
     if (entry != statuses.end() && entry->second.log.member_id != other.id) {
       entry->second.log = {};
     }
-    if (!other.is_learner && entry != statuses.end() && entry->first != member.self.name &&
+    if (entry != statuses.end() && entry->first != member.self.name &&
         (partner == nullptr || is_better_partner(entry->second, *partner))) {
       partner = &entry->second;
     }
@@ -236,7 +256,7 @@ bool accept_invitation(SupervisedMember& member, const CoordinatorConfig& source
   if (source_status->new_cluster_token != 0) {
     spdlog::info("creating an etcd cluster with {}", source.name);
     discard_directory(member);
-    start_process(member, member.cluster.coordinators, source_status->new_cluster_token);
+    start_process(member, list_coordinators(member.cluster), source_status->new_cluster_token);
     return true;
   }
   const EtcdMember* own_member = member.find_own_member(members);
@@ -246,7 +266,7 @@ bool accept_invitation(SupervisedMember& member, const CoordinatorConfig& source
   ++member.cluster_restart_count;
   spdlog::info("restarting etcd from the log of {}", source.name);
   if (own_member->id == status.log.member_id && !status.log.is_empty() && !status.is_damaged) {
-    start_process(member, member.cluster.coordinators);
+    start_process(member, list_coordinators(member.cluster));
   } else {
     join_with_empty_directory(member, members);
   }

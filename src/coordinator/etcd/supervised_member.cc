@@ -28,7 +28,7 @@ Duration SupervisedMember::get_request_timeout() const {
 
 std::vector<std::string> SupervisedMember::get_other_client_urls() const {
   std::vector<std::string> urls;
-  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
+  for (const CoordinatorConfig& coordinator : list_coordinators(cluster)) {
     if (coordinator.name != self.name) {
       urls.push_back(get_etcd_client_url(coordinator));
     }
@@ -38,7 +38,7 @@ std::vector<std::string> SupervisedMember::get_other_client_urls() const {
 
 std::vector<bool> SupervisedMember::verify_other_databases() {
   std::vector<bool> results;
-  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
+  for (const CoordinatorConfig& coordinator : list_coordinators(cluster)) {
     if (coordinator.name == self.name) {
       continue;
     }
@@ -66,7 +66,7 @@ void SupervisedMember::update_status(const std::function<void(SupervisorStatus&)
 
 SupervisorStatuses SupervisedMember::fetch_statuses() {
   SupervisorStatuses statuses;
-  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
+  for (const CoordinatorConfig& coordinator : list_coordinators(cluster)) {
     if (coordinator.name == self.name) {
       statuses[self.name] = get_status();
     } else if (auto status = fetch_supervisor_status(http_client, coordinator, get_request_timeout())) {

@@ -77,6 +77,16 @@ std::vector<EtcdMember> fetch_applied_members(HttpClient& client, const Coordina
   return members;
 }
 
+bool is_voter_with_quorum(HttpClient& client, const CoordinatorConfig& coordinator, Duration timeout) {
+  try {
+    // A learner refuses this request.
+    EtcdClient(client, {get_etcd_client_url(coordinator)}, timeout).list_members();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 Reachability probe_supervisor(HttpClient& client, const CoordinatorConfig& coordinator) {
   return probe_url(client, get_status_url(coordinator));
 }

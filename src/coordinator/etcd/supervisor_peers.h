@@ -29,6 +29,9 @@ std::optional<SupervisorStatus> fetch_supervisor_status(HttpClient& client,
 std::vector<EtcdMember> fetch_applied_members(HttpClient& client, const CoordinatorConfig& coordinator,
                                               Duration timeout = kPeerRequestTimeout);
 
+bool is_voter_with_quorum(HttpClient& client, const CoordinatorConfig& coordinator,
+                          Duration timeout = kPeerRequestTimeout);
+
 enum class Reachability : uint8_t { kReachable, kRefused, kUnreachable };
 
 Reachability probe_supervisor(HttpClient& client, const CoordinatorConfig& coordinator);

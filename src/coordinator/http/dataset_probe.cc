@@ -62,7 +62,7 @@ std::vector<bool> DatasetProbe::probe_archive(const ArchiveProbe& probe) {
 std::vector<bool> DatasetProbe::collect_answers(const std::string& path_and_query,
                                                 const std::string& location) {
   std::vector<bool> answers;
-  for (const CoordinatorConfig& coordinator : options_.cluster.coordinators) {
+  for (const CoordinatorConfig& coordinator : list_coordinators(options_.cluster)) {
     if (coordinator.name == options_.name) {
       continue;
     }

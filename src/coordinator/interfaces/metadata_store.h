@@ -54,6 +54,10 @@ class MetadataStore {
   // After an exception they may or may not be applied, even later; the caller then resigns, which fences
   // them. At most 100 writes and 8 MiB in all, or what an external etcd accepts.
   virtual bool commit_writes(uint64_t term, const std::vector<MetadataWrite>& writes) = 0;
+
+  // Makes the store independent of the stopped coordinator, if that runs a part of it. Throws kUnavailable
+  // unless all others have a quorum without it.
+  virtual void remove_member(const std::string& /*coordinator_name*/) {}
 };
 
 }  // namespace halograph

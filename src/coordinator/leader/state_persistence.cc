@@ -310,9 +310,10 @@ void load_replication(const std::map<std::string, Bytes>& contents, ClusterState
   }
 }
 
-// The users of a copy with `header` and `contents`, and those that an emptied store has accepted since.
-void select_adopted_users(const ClusterState& state, const proto::MetadataHeader& header,
-                          std::map<std::string, Bytes>& contents) {
+// Removes the users and the coordinators' addresses from a copy unless they are signed. Adds the users that
+// an emptied store has accepted since.
+void verify_signed_contents(const ClusterState& state, proto::MetadataHeader& header,
+                            std::map<std::string, Bytes>& contents) {
   std::map<std::string, proto::UserRecord> users;
   for (const auto& [key, value] : contents) {
     if (key.starts_with(kUserPrefix)) {
@@ -323,6 +324,7 @@ void select_adopted_users(const ClusterState& state, const proto::MetadataHeader
     spdlog::warn("{} users are not restored, because the administrator's token has not signed them",
                  users.size());
     std::erase_if(contents, [&](const auto& item) { return users.contains(item.first); });
+    header.set_coordinator_table(state.replication.header.coordinator_table());
   }
   for (const auto& [name, user] : state.users) {
     if (header.history_id() != state.replication.header.history_id() &&
@@ -397,7 +399,9 @@ std::vector<Transaction> make_adoption_writes(const ClusterState& state, const p
   for (const proto::MetadataEntry& entry : copy.entries()) {
     contents[entry.key()] = entry.value();
   }
-  select_adopted_users(state, copy.header(), contents);
+  proto::HeaderRecord final_record;
+  *final_record.mutable_header() = copy.header();
+  verify_signed_contents(state, *final_record.mutable_header(), contents);
   auto record = parse_record<proto::ClusterRecord>(kClusterKey, contents[kClusterKey]);
   record.set_leader_term(std::max(record.leader_term(), state.record.leader_term()));
   record.set_store_epoch(record.leader_term());
@@ -419,8 +423,6 @@ std::vector<Transaction> make_adoption_writes(const ClusterState& state, const p
   transactions.resize(std::max<size_t>(transactions.size(), 1));
   proto::HeaderRecord intermediate_record;
   intermediate_record.set_is_incomplete(true);
-  proto::HeaderRecord final_record;
-  *final_record.mutable_header() = copy.header();
   final_record.mutable_header()->clear_signature();
   final_record.set_is_modified(true);
   add_header_writes(transactions, intermediate_record, final_record);
@@ -488,7 +490,8 @@ proto::MetadataHeader read_metadata_header(MetadataStore& store) {
 }
 
 Bytes sign_users(const ClusterState& state, const proto::MetadataHeader& header, const Bytes& user_digest) {
-  return compute_hmac(state.user_signing_key, user_digest + header.version().SerializeAsString());
+  return compute_hmac(state.user_signing_key,
+                      user_digest + header.version().SerializeAsString() + header.coordinator_table());
 }
 
 void put_user(ClusterState& state, const proto::UserRecord& user) {

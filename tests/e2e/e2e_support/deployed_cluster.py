@@ -26,15 +26,22 @@ class DeployedCluster(LocalCluster):
         self.config = json.loads(self.cluster_file.read_text())
         self.token = (self.directory / "token").read_text().strip()
 
-    def start_node(self, name: str, *flags: object, wrapper: Sequence[str] = ()) -> None:
+    def start_node(
+        self,
+        name: str,
+        *flags: object,
+        wrapper: Sequence[str] = (),
+        node_name: str = "",
+        cluster_file: Path | None = None,
+    ) -> None:
         """Starts worker-N or coordinator-N under the command `wrapper`. By default it is its own machine."""
         role = name.partition("-")[0]
         arguments = [
             role,
             "--cluster",
-            self.cluster_file,
+            cluster_file or self.cluster_file,
             "--name",
-            name,
+            node_name or name,
             "--directory",
             self.directory / name,
             *flags,
@@ -44,6 +51,7 @@ class DeployedCluster(LocalCluster):
         self.processes[name] = {
             "role": role,
             "machine": name,
+            "directory": self.directory / name,
             "command": [*wrapper, str(BINARY), *map(str, arguments)],
         }
         self.restart_process(name)
@@ -119,8 +127,9 @@ def deploy_cluster(
         coordinator.update(
             {key: port + 20 * index for key, port in coordinator.items() if key.endswith("_port")}
         )
+    scheme = cluster.config["coordinator_urls"][0].partition(":")[0]
     cluster.config["coordinator_urls"] = [
-        f"https://{entry['host']}:{entry['http_port']}" for entry in coordinators
+        f"{scheme}://{entry['host']}:{entry['http_port']}" for entry in coordinators
     ]
     cluster.cluster_file.write_text(json.dumps(cluster.config))
     try:

@@ -62,8 +62,8 @@ def get_first_reply(cluster: LocalCluster, path: str) -> HttpResponse:
     return wait_until(try_request, f"a reply to GET {path}")
 
 
-def wait_for_members(cluster: LocalCluster, names: list[str]) -> None:
-    """Waits until each of these coordinators has recorded them as etcd's only members."""
+def wait_for_members(cluster: LocalCluster, names: list[str], observers: Iterable[str] = ()) -> None:
+    """Waits until `observers`, by default these coordinators, have recorded them as etcd's only members."""
 
     def has_recorded_members(name: str) -> bool:
         path = get_directory(cluster, name) / "etcd/current/members.json"
@@ -71,4 +71,4 @@ def wait_for_members(cluster: LocalCluster, names: list[str]) -> None:
             return list(json.loads(path.read_text())) == names
         return False
 
-    wait_until(lambda: all(map(has_recorded_members, names)), f"the members {names}", 60)
+    wait_until(lambda: all(map(has_recorded_members, observers or names)), f"the members {names}", 60)
