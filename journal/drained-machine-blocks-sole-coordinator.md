@@ -14,7 +14,7 @@ The first version needed two of three or more witnesses for a save, so that a re
 
 **A restart of the coordinator alone** also waited for a missing witness, needlessly. A worker process that has run since the store's copy was written has lost nothing, so its machine counts as a replica. The store therefore records the processes on its own machine, and never during the guard, or a second restart would trust a worker on an old disk.
 
-**What no design can fix.** Let machine A hold the store and a worker, and let B and C be the others. A cluster must survive one crash, so A and C save a step after B has crashed. If A's disk then returns to the moment of that crash, B starts and C is off, every byte that the leader can read is as after a power cut of all three at that moment, with C still off. No clock or counter on those disks can tell the two apart. Serving after the power cut thus means a falling `saved_step` after the rollback: `test_machine_of_a_sole_coordinator_restarts_without_one_of_three_machines` is expected to fail. With more machines the same holds as long as any two can save.
+**What no design can fix.** Let machine A hold the store and a worker, and let B and C be the others. A cluster must survive one crash, so A and C save a step after B has crashed. If A's disk then returns to the moment of that crash, B starts and C is off, every byte that the leader can read is as after a power cut of all three at that moment, with C still off. No clock or counter on those disks can tell the two apart. Serving after the power cut thus means a falling `saved_step` after the rollback: `test_restart_without_one_of_three_machines_waits_for_its_removal` covers that limit. With more machines the same holds as long as any two can save.
 
 Likewise, let C be known to be down. If A may restart without C, it also does so on an old copy of that state. So A and C must not save until B has stored that C is back: `test_returned_machine_replaces_the_last_witness` is expected to fail. The only alternative is to keep waiting for C at each restart of A, which takes one lost machine instead of two, and stops the whole API. Both waits need a store that shares its disk with a worker.
 

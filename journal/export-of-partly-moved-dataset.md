@@ -8,4 +8,6 @@
 
 **Fix.** The leader reads the last byte of each local data file, so a submission for an incomplete dataset is refused with the file's name, and the export then uses the copy. A URL is not checked, because a server's 404 may be an outage that the workers' caches outlast. Two fixes in the client were rejected. Always preferring the copy breaks a client whose copy the workers cannot read. Switching to it at any stall would turn a passing outage of the job's location into such a lasting stall.
 
-**Test.** `test_export_uses_the_copy_of_a_partly_moved_dataset`. The same test for a URL, whose name ends in `_on_a_server`, is expected to fail.
+**For a URL** the export tries the copy first, and returns to the URL if the cluster refuses the copy or stalls on it. The first attempt kept the URL first and switched at its stall. That took over 20 s, for which workers repeat a failed download before they report it.
+
+**Tests.** `test_export_uses_the_copy_of_a_partly_moved_dataset`, and the same with `_on_a_server`.

@@ -110,7 +110,7 @@ void DeadlineFileSystem::run_reported(std::string_view verb, const fs::path& pat
     executor_.run_operation(fmt::format("{} {}", verb, path.native()), timeout, std::move(operation));
   } catch (const Error& error) {
     if (handle_failure_ && error.get_code() != ErrorCode::kNotFound) {
-      handle_failure_(error, file_byte_count);
+      handle_failure_(error, path, file_byte_count);
     }
     throw;
   }
@@ -167,7 +167,7 @@ Bytes DeadlineFileSystem::read_range(const fs::path& path, uint64_t offset, uint
                                  [=, this] { *bytes = base_.read_range(path, offset, byte_count); });
   } catch (const Error& error) {
     if (handle_failure_ && error.get_code() == ErrorCode::kTimeout) {
-      handle_failure_(error, 0);
+      handle_failure_(error, path, 0);
     } else if (handle_read_error_ && error.get_code() == ErrorCode::kIo) {
       handle_read_error_();
     }

@@ -16,7 +16,8 @@ namespace halograph {
 class DeadlineFileSystem final : public FileSystem {
  public:
   // Receives each timeout and each failed write, with the size that the file should have reached.
-  using FailureHandler = std::function<void(const Error& error, uint64_t byte_count)>;
+  using FailureHandler =
+      std::function<void(const Error& error, const std::filesystem::path& path, uint64_t byte_count)>;
 
   // `handle_read_error` is called after an I/O error of a read, which may concern only that file.
   DeadlineFileSystem(FileSystem& base, Runtime& runtime, Duration timeout,

@@ -27,7 +27,7 @@ using RequestParser = http::request_parser<http::string_body>;
 
 constexpr uint32_t kMaxHeaderBytes = 16 << 10;
 constexpr size_t kReadBufferBytes = 64 << 10;
-constexpr size_t kBytesPerTransferTimeout = 1 << 20;
+constexpr size_t kBytesPerIdleTimeout = 64 << 10;
 constexpr size_t kMaxUncountedBodyBytes = 1 << 20;
 constexpr auto kDrainTimeout = std::chrono::seconds(1);
 constexpr auto kAcceptRetryInterval = std::chrono::milliseconds(50);
@@ -323,8 +323,8 @@ class BeastServer final : public HttpServer {
     connection.buffer.reserve(kReadBufferBytes);
     while (!parser.is_done()) {
       connection.idle_since = std::chrono::steady_clock::now();
-      connection.socket.expires_after(options_.transfer_timeout);
-      for (size_t byte_count = 0; byte_count < kBytesPerTransferTimeout && !parser.is_done();) {
+      connection.socket.expires_after(options_.idle_timeout);
+      for (size_t byte_count = 0; byte_count < kBytesPerIdleTimeout && !parser.is_done();) {
         byte_count += co_await http::async_read_some(stream, connection.buffer, parser, use_awaitable);
       }
     }
@@ -337,8 +337,8 @@ class BeastServer final : public HttpServer {
     http::response_serializer<http::string_body> serializer(message);
     while (!serializer.is_done()) {
       connection.idle_since = std::chrono::steady_clock::now();
-      connection.socket.expires_after(options_.transfer_timeout);
-      for (size_t byte_count = 0; byte_count < kBytesPerTransferTimeout && !serializer.is_done();) {
+      connection.socket.expires_after(options_.idle_timeout);
+      for (size_t byte_count = 0; byte_count < kBytesPerIdleTimeout && !serializer.is_done();) {
         byte_count += co_await http::async_write_some(stream, serializer, use_awaitable);
       }
     }

@@ -48,9 +48,9 @@ struct HttpServerOptions {
   // At the limit the connection that has waited longest for its client is closed or, if none waits, the new
   // one.
   size_t max_connection_count = 512;
-  // For the TLS handshake, for a request's headers, and for each MiB of a body in either direction.
+  // For the TLS handshake, and for a request's headers.
   Duration transfer_timeout = std::chrono::seconds(5);
-  // Between the requests of a connection.
+  // Between the requests of a connection, and for each 64 KiB of a body in either direction.
   Duration idle_timeout = std::chrono::seconds(60);
 };
 

@@ -4,12 +4,21 @@
 
 #include <algorithm>
 
+#include "checkpoint/piece_file.h"
+
 namespace halograph {
 namespace {
 
 constexpr std::string_view kProbeFileName = "storage-probe.tmp";
 constexpr uint64_t kMaxProbeBytes = uint64_t{256} << 20;
 constexpr uint64_t kProbeBlockBytes = uint64_t{1} << 20;
+
+std::string find_job_id(const std::filesystem::path& relative_path) {
+  auto part = relative_path.begin();
+  return part != relative_path.end() && *part == kJobsDirectoryName && ++part != relative_path.end()
+             ? part->native()
+             : "";
+}
 
 }  // namespace
 
@@ -34,7 +43,30 @@ void StorageMonitor::fill_heartbeat(proto::Heartbeat& heartbeat) const {
   }
 }
 
-void StorageMonitor::record_failure(const Error& error, uint64_t byte_count) {
+void StorageMonitor::apply_directive(const proto::Directive& directive) {
+  const std::lock_guard lock(mutex_);
+  if (failure_ && directive.has_writing_jobs()) {
+    for (auto& [job_id, write] : failure_->writes) {
+      write.has_job_ended =
+          !job_id.empty() && std::ranges::count(directive.writing_jobs().job_ids(), job_id) == 0;
+    }
+  }
+}
+
+// An upload or a repair has no running job. Its write counts for long enough that another worker is chosen,
+// and not so long that this one is excluded.
+uint64_t StorageMonitor::compute_probe_size() const {
+  uint64_t byte_count = 1;
+  for (const auto& [job_id, write] : failure_->writes) {
+    if (!write.has_job_ended || runtime_.get_time() < write.time + failure_timeout_ / 2) {
+      byte_count = std::max(byte_count, write.byte_count);
+    }
+  }
+  return std::min(byte_count, kMaxProbeBytes);
+}
+
+void StorageMonitor::record_failure(const Error& error, const std::filesystem::path& path,
+                                    uint64_t byte_count) {
   std::unique_lock lock(mutex_);
   const Instant now = runtime_.get_time();
   if (!failure_) {
@@ -42,7 +74,11 @@ void StorageMonitor::record_failure(const Error& error, uint64_t byte_count) {
     failure_ = {error.what(), now};
     loop_.wake_loop();
   }
-  failure_->byte_count = std::max(failure_->byte_count, byte_count);
+  if (path.filename() != kProbeFileName) {
+    FailedWrite& write = failure_->writes[find_job_id(path.lexically_relative(directory_))];
+    write.byte_count = std::max(write.byte_count, byte_count);
+    write.time = now;
+  }
   failure_->is_disk_full |= error.get_code() == ErrorCode::kResourceExhausted;
   failure_->has_lasted_timeout |=
       error.get_code() == ErrorCode::kTimeout || now - failure_->start_time >= failure_timeout_;
@@ -63,7 +99,7 @@ Instant StorageMonitor::probe_storage() {
   if (!std::exchange(is_probe_requested_, false) && !has_failure) {
     return kNoDeadline;
   }
-  const uint64_t byte_count = failure_ ? std::clamp<uint64_t>(failure_->byte_count, 1, kMaxProbeBytes) : 1;
+  const uint64_t byte_count = failure_ ? compute_probe_size() : 1;
   const bool is_disk_full = failure_ && failure_->is_disk_full;
   lock.unlock();
   const std::filesystem::path path = directory_ / kProbeFileName;
@@ -73,7 +109,7 @@ Instant StorageMonitor::probe_storage() {
       return true;
     } catch (const Error& error) {
       if (error.get_code() == ErrorCode::kIo) {
-        record_failure(error, 0);  // The file system does not report a failed read of the probe file.
+        record_failure(error, path, 0);  // The file system does not report a failed read of the probe file.
       }
       return false;
     }

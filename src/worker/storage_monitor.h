@@ -1,6 +1,8 @@
 // Tracks whether a worker's directory accepts writes, so that the leader need not find out with a job.
 #pragma once
 
+#include <map>
+
 #include "checkpoint/deadline_file_system.h"
 #include "common/background_loop.h"
 #include "control.pb.h"
@@ -11,8 +13,8 @@ namespace halograph {
 constexpr std::string_view kDatasetCacheName = "dataset-cache";
 
 // Thread-safe. After a failed or blocked operation, the monitor reports an error until it can write, sync and
-// read a probe file as large as the one that failed. A failed read only starts a probe. The references
-// must outlive it.
+// read a probe file as large as the one that failed, unless the job of that has ended. A failed read only
+// starts a probe. The references must outlive it.
 class StorageMonitor {
  public:
   StorageMonitor(FileSystem& base, Runtime& runtime, std::filesystem::path directory,
@@ -28,16 +30,26 @@ class StorageMonitor {
   // Sets storage_error and has_storage_failed. Never blocks.
   void fill_heartbeat(proto::Heartbeat& heartbeat) const;
 
+  // Never blocks.
+  void apply_directive(const proto::Directive& directive);
+
  private:
+  struct FailedWrite {
+    uint64_t byte_count = 0;  // the largest
+    Instant time;             // of the latest
+    bool has_job_ended = false;
+  };
+
   struct Failure {
     std::string message;
     Instant start_time;
-    uint64_t byte_count = 0;
+    std::map<std::string, FailedWrite> writes;  // by job ID, which is empty for other files
     bool has_lasted_timeout = false;
     bool is_disk_full = false;
   };
 
-  void record_failure(const Error& error, uint64_t byte_count);
+  void record_failure(const Error& error, const std::filesystem::path& path, uint64_t byte_count);
+  uint64_t compute_probe_size() const;
   void request_probe();
   Instant probe_storage();
   void write_probe_file(const std::filesystem::path& path, uint64_t byte_count);

@@ -155,6 +155,7 @@ class Worker::Implementation {
       checkpoint_writer_.prune_archive(retention);
     }
     maintainer_.apply_directive(directive_);
+    storage_.apply_directive(directive_);
     if (directive_.has_upcoming_assignment()) {
       shard_loader_.prefetch_shards(directive_.upcoming_assignment());
     }

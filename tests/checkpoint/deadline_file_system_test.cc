@@ -31,8 +31,9 @@ class DeadlineFileSystemTest : public testing::Test {
   std::filesystem::path fifo_path_ = directory_.get_path() / "fifo";
   std::filesystem::path file_path_ = directory_.get_path() / "file";
   int failure_count_ = 0;
-  DeadlineFileSystem file_system_{get_system_file_system(), get_system_runtime(), 1s,
-                                  [this](const Error&, uint64_t) { ++failure_count_; }};
+  DeadlineFileSystem file_system_{
+      get_system_file_system(), get_system_runtime(), 1s,
+      [this](const Error&, const std::filesystem::path&, uint64_t) { ++failure_count_; }};
 };
 
 TEST_F(DeadlineFileSystemTest, WritesALargeFileInBlocks) {

@@ -388,6 +388,20 @@ TEST(EtcdRestartTest, TwoMembersRestartWithoutTheThirdAlthoughOneDirectoryIsOld)
   EXPECT_EQ(cluster.make_client(2).read_value(kStoredKey).value().bytes, "30");
 }
 
+TEST(EtcdRestartTest, ARunningMemberAndARestartedOneContinueWithoutTheThird) {
+  EtcdTestCluster cluster(3, /*member_removal_timeout=*/6s);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  cluster.commit_value("saved", "20");
+  cluster.signal_member(2, SIGSTOP);
+  cluster.stop_store(1);
+  cluster.stop_store(2);
+  cluster.start_store(1);
+
+  EXPECT_EQ(cluster.read_value("saved"), "20");
+  cluster.wait_for_voters({0, 1});
+}
+
 SupervisorStatus make_waiting_status(LogPosition position, MemberIds member_ids = {},
                                      uint64_t cluster_id = 1) {
   return {.wait_id = 1,

@@ -107,7 +107,6 @@ def test_a_restore_of_over_two_timeouts_survives_a_short_cut(
     assert restored.read_digest() == cluster.finish_job(reference_id, tmp_path / "reference").read_digest()
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=False, reason="journal/probe-size-outlives-its-write.md")
 def test_worker_is_usable_after_an_abandoned_upload_that_exceeded_its_disk(
     start_cluster, small_dataset, tmp_path
 ):

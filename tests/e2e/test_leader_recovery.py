@@ -6,7 +6,6 @@ import shutil
 import signal
 import time
 
-import pytest
 from e2e_support import EndlessJob, is_process_running, send_request, wait_until
 from e2e_support.store_faults import get_directory, kill_coordinator, wait_for_members
 
@@ -251,10 +250,7 @@ def test_damaged_dataset_fails_the_job_and_excludes_no_worker(start_cluster, sma
     assert {worker["state"] for worker in cluster.get_json("/v1/workers")["workers"]} == {"idle"}
 
 
-@pytest.mark.xfail(
-    reason="until the third member votes, etcd needs both others", raises=AssertionError, strict=True
-)
-def test_voter_may_fail_before_a_restarted_coordinator_has_rejoined(start_cluster):
+def test_two_voters_wait_for_a_failed_one_and_name_it(start_cluster):
     """A restart of all three coordinators also passes through these two voters, while the API serves."""
     cluster = start_cluster(coordinators=3)
     kill_coordinator(cluster, "coordinator-2")
@@ -265,9 +261,13 @@ def test_voter_may_fail_before_a_restarted_coordinator_has_rejoined(start_cluste
     kill_coordinator(cluster, "coordinator-1")
     cluster.resume_process("coordinator-2")
 
-    try:
-        # Two restarted coordinators wait up to 30 s for the third.
-        cluster.run_command("list", "--retry-timeout", 40)
-    finally:
-        cluster.restart_process("coordinator-1")
-        cluster.get_json("/v1/jobs")
+    def names_the_voter():
+        with contextlib.suppress(OSError):
+            response = send_request(cluster.config["coordinator_urls"][2], "GET", "/v1/health")
+            return response.status == 503 and b"waits for coordinator-1" in response.body
+        return False
+
+    wait_until(names_the_voter, "an error that names the voter")
+    cluster.restart_process("coordinator-1")
+    cluster.get_json("/v1/jobs")
+    wait_for_members(cluster, cluster.get_process_names("coordinator"))

@@ -71,9 +71,6 @@ def assert_service_after_restart(cluster, coordinator, dataset):
     cluster.submit_job(dataset, 4, "--retry-timeout", 30)
 
 
-@pytest.mark.xfail(
-    reason="a member that lacks entries remains a voter", raises=(AssertionError, TimeoutError)
-)
 def test_follower_whose_link_drops_large_packets_blocks_no_restart(start_cluster, small_dataset):
     cluster = start_cluster(machines=3, coordinators=3)
     leader = wait_until(lambda: find_raft_leader(cluster), "a Raft leader")
@@ -91,9 +88,6 @@ def test_follower_whose_link_drops_large_packets_blocks_no_restart(start_cluster
     assert_service_after_restart(cluster, healthy, small_dataset)
 
 
-@pytest.mark.xfail(
-    reason="a member stops only if it reaches every supervisor", raises=(AssertionError, TimeoutError)
-)
 def test_cut_link_between_followers_blocks_no_restart(start_cluster, small_dataset):
     cluster = start_cluster(machines=3, coordinators=3)
     leader = wait_until(lambda: find_raft_leader(cluster), "a Raft leader")

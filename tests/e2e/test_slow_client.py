@@ -4,13 +4,17 @@ import contextlib
 import json
 import socket
 import socketserver
+import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
-from e2e_support import run_halograph, train_graph
+from e2e_support import RunDirectory, run_halograph, train_graph
 from e2e_support.proxy import run_proxy
+
+CLIENT_GROUP_ID = 4321
 
 
 def forward_bytes(source, destination, bytes_per_second):
@@ -41,12 +45,7 @@ def run_throttling_proxy(url, bytes_per_second):
             server.shutdown()
 
 
-BELOW_MINIMUM_RATE = pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="journal/slow-upload-of-weights.md"
-)
-
-
-@pytest.mark.parametrize("hidden", [1024, pytest.param(384, marks=BELOW_MINIMUM_RATE)])
+@pytest.mark.parametrize("hidden", [1024, 384])
 def test_upload_of_weights_outlasts_the_request_timeout(start_cluster, small_dataset, tmp_path, hidden):
     flags = ("--threads", 1, "--hidden", hidden, "--steps", 1)
     weights = train_graph(small_dataset, tmp_path / "run", 1, *flags).path / "model.safetensors"
@@ -62,6 +61,40 @@ def test_upload_of_weights_outlasts_the_request_timeout(start_cluster, small_dat
         job_id = run_halograph("submit", small_dataset, "--workers", 1, *flags).stdout.strip()
 
     cluster.run_command("wait", job_id)
+
+
+@pytest.mark.private_namespaces
+def test_a_checkpoint_crosses_a_link_on_which_its_piece_outlasts_the_request_timeout(
+    start_cluster, small_dataset, tmp_path
+):
+    cluster = start_cluster()
+    job_id = cluster.submit_job(small_dataset, 1, "--threads", 1, "--hidden", 256, "--steps", 1)
+    run = cluster.finish_job(job_id, tmp_path / "run", "--checkpoint")
+    (model_path,) = run.path.glob("checkpoint/model.*.piece")
+    # Only the throttled proxy is open to the clients, so the leader relays the pieces.
+    with run_throttling_proxy(cluster.config["coordinator_urls"][0], model_path.stat().st_size / 35) as url:
+        rule = f"meta skgid {CLIENT_GROUP_ID} tcp dport != {urlsplit(url).port} reject with tcp reset"
+        subprocess.run(
+            ["nft", f"table ip faults {{ chain output {{ type filter hook output priority 0; {rule}; }}; }}"],
+            check=True,
+        )
+        client_file = cluster.cluster_file.with_name("client.json")
+        client_file.write_text(json.dumps(cluster.config | {"coordinator_urls": [url]}))
+
+        def run_client(*arguments):
+            return run_halograph(
+                *arguments, "--cluster", client_file, "--retry-timeout", 20, group=CLIENT_GROUP_ID
+            )
+
+        with ThreadPoolExecutor() as executor:
+            export = executor.submit(run_client, "export", job_id, "--output", tmp_path / "slow")
+            resumed_id = run_client(
+                "submit", small_dataset, "--resume-from", run.path, "--steps", 2
+            ).stdout.strip()
+            export.result()
+
+    assert RunDirectory(tmp_path / "slow").read_digest() == run.read_digest()
+    cluster.run_command("wait", resumed_id)
 
 
 @pytest.mark.parametrize("is_responsive", [True, False])

@@ -472,7 +472,6 @@ def test_sole_coordinator_restarts_without_one_of_three_machines(start_cluster):
     wait_for_service(cluster)
 
 
-@pytest.mark.xfail(reason="the adopted copy replaces the removal", strict=True, raises=TimeoutError)
 def test_removal_before_the_adoption_of_a_copy_is_kept(start_cluster):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
     back_up_directories(cluster, COORDINATOR)
@@ -485,12 +484,15 @@ def test_removal_before_the_adoption_of_a_copy_is_kept(start_cluster):
     wait_for_service(cluster)
 
 
-@pytest.mark.xfail(reason="the third machine may hold a later step", strict=True, raises=TimeoutError)
-def test_machine_of_a_sole_coordinator_restarts_without_one_of_three_machines(start_cluster):
+def test_restart_without_one_of_three_machines_waits_for_its_removal(start_cluster):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
     machine_processes = cluster.get_process_names(machine="machine-0")
     kill_processes(cluster, [*machine_processes, "worker-2"])
     restart_processes(cluster, machine_processes)
+    wait_until(
+        lambda: b"waits for machines [machine-2]" in get_first_reply(cluster, "/v1/jobs").body, "the refusal"
+    )
+    cluster.run_command("remove-machine", "machine-2")
     wait_for_service(cluster)
 
 

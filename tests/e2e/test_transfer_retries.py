@@ -1,13 +1,11 @@
 """Commands that outlast a damaged replica, a lost upload target or a slow dataset."""
 
 import contextlib
-import subprocess
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-import pytest
 from e2e_support import make_community_graph, prepare_graph, run_halograph, start_halograph, wait_until
 from e2e_support.proxy import run_proxy
 
@@ -127,9 +125,6 @@ def test_submit_retries_a_stalled_dataset_response(start_cluster, small_dataset)
         cluster.run_command("wait", cluster.submit_job(url, 2, "--steps", 5))
 
 
-@pytest.mark.xfail(
-    raises=subprocess.TimeoutExpired, strict=True, reason="journal/export-of-partly-moved-dataset.md"
-)
 def test_export_uses_the_copy_of_a_partly_moved_dataset_on_a_server(start_cluster, small_dataset, tmp_path):
     absent_paths = set()
     with serve_dataset(small_dataset, is_unavailable=absent_paths.__contains__) as url:

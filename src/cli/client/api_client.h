@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "cli/client/chunk_sizer.h"
 #include "cli/client/worker_client.h"
 #include "common/cluster_config.h"
 #include "common/http_client.h"
@@ -16,9 +17,8 @@ namespace halograph {
 // Short, because a paused coordinator accepts the connection and never answers.
 constexpr Duration kFirstAttemptTimeout = std::chrono::seconds(3);
 
-// The timeout of a request that may take as long as its coordinator passes a LivenessMonitor. It is longer
-// than the largest body takes at the lowest rate that a coordinator accepts.
-constexpr Duration kMonitoredRequestTimeout = std::chrono::hours(2);
+// The timeout of a request that may take as long as its coordinator passes a LivenessMonitor.
+constexpr Duration kMonitoredRequestTimeout = std::chrono::hours(24);
 
 struct ClientOptions {
   std::string cluster_file;
@@ -50,6 +50,8 @@ class ApiClient {
   // With the present coordinator_urls.
   ClusterConfig get_cluster_config() const;
   WorkerClient& get_worker_client() { return worker_client_; }
+  ChunkSizer& get_upload_sizer() { return upload_sizer_; }
+  ChunkSizer& get_download_sizer() { return download_sizer_; }
 
  private:
   struct Round;
@@ -65,6 +67,8 @@ class ApiClient {
   const std::string token_;
   HttpClient http_client_;
   WorkerClient worker_client_{cluster_.ca_file};
+  ChunkSizer upload_sizer_;
+  ChunkSizer download_sizer_;
   std::atomic<size_t> preferred_index_ = 0;
   std::atomic<bool> has_reached_cluster_ = false;
 };

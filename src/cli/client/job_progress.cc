@@ -105,7 +105,7 @@ void wait_for_job(ApiClient& client, const std::string& job_id, const WaitOption
       }
     }
     if (std::exchange(previous_reason, reason) != reason && !reason.empty()) {
-      options.handle_stall();
+      options.handle_stall(reason);
     }
     const std::string archive_error = progress.value("archive_error", "");
     if (!std::exchange(had_archive_error, !archive_error.empty()) && had_archive_error) {

@@ -13,7 +13,7 @@ struct WaitOptions {
   bool shows_progress = true;
   std::optional<double> timeout_seconds;
   // Called whenever the job reports a new stall reason. An exception ends the wait.
-  std::function<void()> handle_stall = [] {};
+  std::function<void(const std::string& reason)> handle_stall = [](const std::string& /*reason*/) {};
 };
 
 // Returns once the job has succeeded. Throws CommandExit, with the job's reason, if it fails or is cancelled,

@@ -61,8 +61,11 @@ Bytes PieceDownload::read_bytes(uint64_t byte_count) {
 }
 
 void PieceDownload::download_chunk() {
-  const uint64_t byte_count = std::min(kTransferChunkBytes, get_remaining_size());
+  ChunkSizer& sizer = client_.get_download_sizer();
+  const uint64_t byte_count = std::min(sizer.get_chunk_size(), get_remaining_size());
+  const Instant start_time = get_system_runtime().get_time();
   chunk_ = download_range({read_byte_count_, byte_count});
+  sizer.record_transfer(byte_count, get_system_runtime().get_time() - start_time);
   chunk_offset_ = 0;
   if (chunk_.size() != byte_count) {
     throw_error(ErrorCode::kCorruption, "piece {} of job {} gave {} bytes at offset {}, expected {}",

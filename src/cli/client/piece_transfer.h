@@ -12,8 +12,6 @@
 
 namespace halograph {
 
-constexpr uint64_t kTransferChunkBytes = uint64_t{8} << 20;
-
 using ReportBytes = std::function<void(uint64_t byte_count)>;
 
 // Reads one piece file of a job from its start to its end, from the workers that hold it or else through a

@@ -6,6 +6,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/piece_reader.h"
 #include "cli/client/piece_transfer.h"
+#include "cli/exit_status.h"
 #include "cli/interruption.h"
 #include "cli/notice.h"
 #include "common/api_condition.h"
@@ -50,25 +51,29 @@ void upload_piece(ApiClient& client, const std::string& upload_id, const std::fi
            });
   };
   uint64_t reported_byte_count = 0;
-  const auto send_ranges = [&](const std::function<bool(HttpByteRange)>& send_range) {
-    for (uint64_t offset = 0; offset < piece.byte_count(); offset += kTransferChunkBytes) {
-      const uint64_t byte_count = std::min(kTransferChunkBytes, piece.byte_count() - offset);
+  const auto send_ranges = [&](ChunkSizer& sizer, const std::function<bool(HttpByteRange)>& send_range) {
+    for (uint64_t offset = 0; offset < piece.byte_count();) {
+      const uint64_t byte_count = std::min(sizer.get_chunk_size(), piece.byte_count() - offset);
+      const Instant start_time = get_system_runtime().get_time();
       if (!send_range({offset, byte_count})) {
         return false;
       }
-      if (offset == reported_byte_count) {
-        reported_byte_count += byte_count;
-        report_bytes(byte_count);
+      sizer.record_transfer(byte_count, get_system_runtime().get_time() - start_time);
+      offset += byte_count;
+      if (offset > reported_byte_count) {
+        report_bytes(offset - std::exchange(reported_byte_count, offset));
       }
     }
     return true;
   };
+  ChunkSizer directory_sizer;
   if ((targets.at("may_read_directory") &&
-       send_ranges([&](HttpByteRange range) { return send_to_workers(range, {}); })) ||
-      send_ranges([&](HttpByteRange range) { return send_to_workers(range, read_range(range)); })) {
+       send_ranges(directory_sizer, [&](HttpByteRange range) { return send_to_workers(range, {}); })) ||
+      send_ranges(client.get_upload_sizer(),
+                  [&](HttpByteRange range) { return send_to_workers(range, read_range(range)); })) {
     return;
   }
-  send_ranges([&](HttpByteRange range) {
+  send_ranges(client.get_upload_sizer(), [&](HttpByteRange range) {
     client.send_request({.method = "PUT",
                          .url = fmt::format("{}?offset={}", path, range.offset),
                          .headers = kBinaryHeaders,
@@ -204,8 +209,11 @@ nlohmann::json post_submission(ApiClient& client, const std::string& path,
       }
       return reply;
     } catch (const ApiConditionError& error) {
-      if (error.get_condition() != kUploadLostCondition || upload_count == kMaxUploadCount) {
+      if (error.get_condition() != kUploadLostCondition) {
         throw;
+      }
+      if (upload_count == kMaxUploadCount) {
+        throw CommandExit(kExitUnavailable, error.what());
       }
       print_notice("a worker failed during the upload, which starts again");
     }

@@ -394,8 +394,9 @@ class TrainingRun {
       check_no_other_results(run_directory_, job_id, options.has_checkpoint);
     }
     try {
-      wait_for_job(cluster.get_client(), job_id,
-                   {.handle_stall = [&] { require_readable_shard(submission.dataset_location); }});
+      wait_for_job(cluster.get_client(), job_id, {.handle_stall = [&](const std::string& /*reason*/) {
+                     require_readable_shard(submission.dataset_location);
+                   }});
     } catch (const CommandExit& error) {
       if (is_interrupted()) {
         print_notice("Saving a checkpoint. Run the same command again to resume.");

@@ -3,6 +3,8 @@
 #include "cli/client/job_progress.h"
 #include "cli/client/temporary_job.h"
 #include "cli/export/node_results.h"
+#include "cli/terminal_text.h"
+#include "common/api_condition.h"
 #include "model/architecture_settings.h"
 #include "training/trainer.h"
 
@@ -48,7 +50,13 @@ SavedJob run_inference(ApiClient& client, const InferenceRequest& request,
                .scheduling = select_highest_priority(client),
                .initial_model_state = make_initial_model_state(request.spec, request.weights)});
   const std::string& job_id = temporary_job.get_job_id();
-  wait_for_job(client, job_id);
+  const auto handle_stall = [&](const std::string& reason) {
+    if (request.abandons_stalled_dataset && reason.find(request.dataset_location) != std::string::npos) {
+      temporary_job.delete_job();
+      throw ApiConditionError(ErrorCode::kUnavailable, /*condition=*/"", escape_for_terminal(reason));
+    }
+  };
+  wait_for_job(client, job_id, {.handle_stall = handle_stall});
   SavedJob job = download_saved_job(client, job_id);
   download_node_results(client, job, directory);
   temporary_job.delete_job();

@@ -19,6 +19,8 @@ struct InferenceRequest {
   ModelSpec spec;
   std::vector<float> weights;
   ResultSelection selection;
+  // Whether a job that stalls on its dataset is deleted. That throws ApiConditionError, as a refusal does.
+  bool abandons_stalled_dataset = false;
 };
 
 // Downloads the .npy files of the nodes into `directory`, then deletes the job and returns it. Throws

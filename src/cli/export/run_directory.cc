@@ -15,7 +15,9 @@
 #include "cli/export/staged_results.h"
 #include "cli/json_files.h"
 #include "cli/notice.h"
+#include "cli/terminal_text.h"
 #include "common/api_condition.h"
+#include "dataset/byte_source.h"
 #include "dataset/input_description.h"
 #include "model/architecture.h"
 #include "model/export.h"
@@ -86,19 +88,26 @@ std::vector<float> select_weights(const SavedJob& job, const ResultSelection& se
                                    : load_result_weights(job.spec, job.state);
 }
 
-// The client's copy may be one that no worker can read, so it counts only if the cluster refuses the job's.
+// The client's copy may be one that no worker can read, so the job's location comes first. A URL comes
+// second, because the leader accepts one whose data files are missing.
 SavedJob run_inference_on_either_dataset(ApiClient& client, InferenceRequest request,
                                          const ExportOptions& options,
                                          const std::filesystem::path& directory) {
-  try {
+  const std::string job_location = request.dataset_location;
+  const std::string copy_location =
+      options.dataset_location.empty() ? job_location : resolve_location(options.dataset_location);
+  if (copy_location == job_location) {
     return run_inference(client, request, directory);
-  } catch (const ApiConditionError&) {
-    if (options.dataset_location.empty() ||
-        resolve_location(options.dataset_location) == request.dataset_location) {
-      throw;
-    }
   }
-  request.dataset_location = resolve_location(options.dataset_location);
+  const bool prefers_copy = is_http_url(job_location);
+  InferenceRequest first_request = request;
+  first_request.abandons_stalled_dataset = prefers_copy;
+  (prefers_copy ? first_request : request).dataset_location = copy_location;
+  try {
+    return run_inference(client, first_request, directory);
+  } catch (const ApiConditionError& error) {
+    print_notice("using the dataset at {}: {}", escape_for_terminal(request.dataset_location), error.what());
+  }
   return run_inference(client, request, directory);
 }
 

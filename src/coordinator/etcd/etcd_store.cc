@@ -104,7 +104,9 @@ class GatewayStore final : public EtcdStore {
                    .max_observation_gap = convert_to_duration(cluster_.failure_timeout_seconds),
                    .get_restart_count =
                        [this] { return supervisor_ ? supervisor_->get_cluster_restart_count() : 0; },
-                   .confirm_position = [this](const Bytes& position) { confirm_position(position); }}),
+                   .confirm_position = [this](const Bytes& position) { confirm_position(position); },
+                   // Without a member of its own, a coordinator may reach only one, and a commit needs two.
+                   .may_campaign = [this] { return !supervisor_ || !supervisor_->is_member_waiting(); }}),
         mirror_(read_client_, keys_.data_prefix, keys_.leader_key),
         mirror_loop_(get_system_runtime(), "store-mirror") {
     if (cluster_.coordinators.size() > 1) {

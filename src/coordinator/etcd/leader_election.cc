@@ -236,7 +236,7 @@ void LeaderElection::observe_leader() {
     election_client_.run_transaction({{leader_key, value->bytes}}, {{{leader_key, std::nullopt}}});
   }
   set_leader(std::nullopt);
-  if (std::unique_lock lock(mutex_); get_time() >= next_campaign_time_) {
+  if (std::unique_lock lock(mutex_); get_time() >= next_campaign_time_ && options_.may_campaign()) {
     lock.unlock();
     start_campaign();
   }

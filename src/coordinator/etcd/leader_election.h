@@ -30,6 +30,7 @@ struct ElectionOptions {
   std::function<uint64_t()> get_restart_count;
   // Receives the value of the term key after each commit, and throws if the commit must not be confirmed.
   std::function<void(const Bytes&)> confirm_position = [](const Bytes&) {};
+  std::function<bool()> may_campaign = [] { return true; };
 };
 
 // The methods are those of MetadataStore. The destructor resigns.

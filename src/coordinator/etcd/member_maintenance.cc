@@ -76,7 +76,8 @@ void MemberMaintenance::run_checks(const std::vector<EtcdMember>& members) {
   const bool has_learner = std::ranges::any_of(members, &EtcdMember::is_learner);
   for (const EtcdMember& member : members) {
     const bool leaves_two_voters = member.is_learner || !has_learner;
-    if (member.id != status.member_id && leaves_two_voters && is_member_down(member)) {
+    if (member.id != status.member_id && leaves_two_voters && is_member_down(member) &&
+        do_others_receive_entries(members, member)) {
       spdlog::warn("removing the etcd member of {}, which is down", find_coordinator(cluster_, member).name);
       client_.remove_member(member.id);
       return;
@@ -106,6 +107,21 @@ void MemberMaintenance::limit_database_size(const EtcdMemberStatus& status,
     defragmentation_client_.reclaim_space(status);
     defragmented_bytes_ = client_.get_member_status().database_bytes;
   }
+}
+
+// After a removal, every commit needs both remaining members. A link with a wrong MTU passes only small
+// entries.
+bool MemberMaintenance::do_others_receive_entries(const std::vector<EtcdMember>& members,
+                                                  const EtcdMember& removed_member) {
+  constexpr size_t kLargeEntryBytes = 16 << 10;
+  const auto has_caught_up = [&](const EtcdMember& member) {
+    return member.id == removed_member.id ||
+           is_voter_with_quorum(http_client_, find_coordinator(cluster_, member));
+  };
+  // The deletion of an absent key changes no revision.
+  return std::ranges::all_of(members, has_caught_up) &&
+         client_.run_transaction({}, {{{std::string(kLargeEntryBytes, 'x'), std::nullopt}}}) &&
+         std::ranges::all_of(members, has_caught_up);
 }
 
 bool MemberMaintenance::is_member_down(const EtcdMember& member) {

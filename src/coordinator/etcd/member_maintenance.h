@@ -33,6 +33,7 @@ class MemberMaintenance {
  private:
   void probe_commit(uint64_t commit_index);
   void limit_database_size(const EtcdMemberStatus& status, const std::vector<EtcdMember>& members);
+  bool do_others_receive_entries(const std::vector<EtcdMember>& members, const EtcdMember& removed_member);
   bool is_member_down(const EtcdMember& member);
 
   const ClusterConfig& cluster_;

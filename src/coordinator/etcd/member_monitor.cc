@@ -141,6 +141,12 @@ bool should_stop_member(SupervisedMember& member, Duration time_without_quorum) 
         return statuses.contains(coordinator.name) ||
                (!member_ids.empty() && !member_ids.contains(coordinator.name));
       });
+  const auto is_waiting_member = [&](const auto& entry) {
+    return entry.second.wait_id != 0 && member_ids.contains(entry.first);
+  };
+  if (member.may_omit_third() && std::ranges::any_of(statuses, is_waiting_member)) {
+    return true;
+  }
   const bool has_waiting_peer =
       std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.wait_id != 0; });
   return can_compare_logs &&
@@ -162,7 +168,8 @@ void monitor_member(SupervisedMember& member) {
       has_had_quorum = true;
       member.is_learner = member.is_removed = false;
       member.failed_start_count = member.stop_count = 0;
-      quorum_loss_time = kNoDeadline;
+      // If the next check fails, the requests below may have blocked for lack of a quorum too.
+      quorum_loss_time = runtime.get_time() + kMonitorInterval + kPeerRequestTimeout;
       if (maintenance.is_commit_stalled()) {
         force_raft_election(member);
         continue;
@@ -182,8 +189,7 @@ void monitor_member(SupervisedMember& member) {
         verification_time =
             start_time + std::clamp(kVerificationIntervalFactor * (runtime.get_time() - start_time),
                                     kMinVerificationInterval, kMaxVerificationInterval);
-      }
-      if (runtime.get_time() >= comparison_time) {
+      } else if (start_time >= comparison_time) {
         member.has_diverged = should_replace_diverged_member(member);
         if (member.has_diverged) {
           spdlog::error("stopping the etcd member, whose database has diverged from that of another member");

@@ -126,11 +126,12 @@ std::optional<std::vector<EtcdMember>> list_members_without_self(SupervisedMembe
   }
   try {
     const std::vector<EtcdMember> members = member.make_peer_client().list_members();
-    const std::vector<bool> are_intact = member.verify_other_databases();
     const std::vector<std::string> urls = member.get_other_client_urls();
-    const bool are_equal = are_intact.size() == 2 && are_intact[0] == are_intact[1] &&
-                           !have_members_diverged(member, urls[0], urls[1]);
-    return are_equal ? std::optional(members) : std::nullopt;
+    if (have_members_diverged(member, urls[0], urls[1])) {
+      return std::nullopt;
+    }
+    const std::vector<bool> are_intact = member.verify_other_databases();
+    return are_intact.size() == 2 && are_intact[0] == are_intact[1] ? std::optional(members) : std::nullopt;
   } catch (const Error&) {
     return std::nullopt;
   }
@@ -300,17 +301,12 @@ bool start_member_safely(SupervisedMember& member) {
   const SupervisorStatus status = begin_wait(member);
   const Instant deadline =
       status.is_damaged ? runtime.get_time() + kDamagedDirectoryRetryInterval : kNoDeadline;
-  Instant omission_time = kNoDeadline;
   do {
     const SupervisorStatuses statuses = member.fetch_statuses();
-    // The third coordinator gets time to start, because a restart of all three loses no commit.
-    omission_time = statuses.size() == 2
-                        ? std::min(omission_time, runtime.get_time() + member.removal_timeout / 2)
-                        : kNoDeadline;
     if (const auto* source = find_inviting_coordinator(member.cluster, statuses, status.wait_id)) {
       return accept_invitation(member, *source, status);
     }
-    if (select_restart_source(statuses, runtime.get_time() >= omission_time) == member.self.name) {
+    if (select_restart_source(statuses, member.may_omit_third()) == member.self.name) {
       status.log.has_data() ? start_as_source(member, statuses) : create_cluster(member, statuses);
       return true;
     }

@@ -87,7 +87,7 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
 
 bool is_better_partner(const SupervisorStatus& left, const SupervisorStatus& right) {
   const auto get_rank = [](const SupervisorStatus& status) {
-    return std::tuple(!status.is_removed, !status.is_damaged && !status.has_failed_start,
+    return std::tuple(!status.is_relayed, !status.is_removed, !status.is_damaged && !status.has_failed_start,
                       status.log.position);
   };
   return get_rank(left) > get_rank(right);

@@ -37,6 +37,8 @@ struct SupervisorStatus {
   bool has_failed_start = false;
   // The member's directory was emptied after a divergence, and it has not agreed with another member since.
   bool is_rebuilt = false;
+  // Not sent: only a third supervisor reaches this one, so the two members could not form a quorum.
+  bool is_relayed = false;
 };
 
 // By coordinator name, of the supervisors that answered.

@@ -64,16 +64,44 @@ void SupervisedMember::update_status(const std::function<void(SupervisorStatus&)
   change_status(status_);
 }
 
+SupervisorReport SupervisedMember::get_report() {
+  const std::lock_guard lock(mutex_);
+  const auto own_entry = fetched_statuses_.find(self.name);
+  const bool is_same_wait = status_.wait_id != 0 && own_entry != fetched_statuses_.end() &&
+                            own_entry->second.wait_id == status_.wait_id;
+  return {status_, is_same_wait ? fetched_statuses_ : SupervisorStatuses()};
+}
+
 SupervisorStatuses SupervisedMember::fetch_statuses() {
-  SupervisorStatuses statuses;
-  for (const CoordinatorConfig& coordinator : list_coordinators(cluster)) {
-    if (coordinator.name == self.name) {
-      statuses[self.name] = get_status();
-    } else if (auto status = fetch_supervisor_status(http_client, coordinator, get_request_timeout())) {
-      statuses[coordinator.name] = std::move(*status);
+  std::vector<CoordinatorConfig> coordinators = list_coordinators(cluster);
+  std::ranges::stable_partition(coordinators,
+                                [&](const auto& other) { return fetched_statuses_.contains(other.name); });
+  SupervisorStatuses statuses = {{self.name, get_status()}};
+  SupervisorStatuses relayed_statuses;
+  for (const CoordinatorConfig& other : coordinators) {
+    const Duration timeout =
+        relayed_statuses.contains(other.name) ? kPeerRequestTimeout : get_request_timeout();
+    if (auto report =
+            other.name == self.name ? std::nullopt : fetch_supervisor_status(http_client, other, timeout)) {
+      relayed_statuses.merge(report->peer_statuses);
+      statuses.emplace(other.name, *report);
     }
   }
+  {
+    const std::lock_guard lock(mutex_);
+    fetched_statuses_ = statuses;
+  }
+  for (auto& [name, status] : relayed_statuses) {
+    status.is_relayed = true;
+  }
+  statuses.merge(relayed_statuses);
+  third_absence_time_ =
+      statuses.size() == 2 ? std::min(third_absence_time_, get_system_runtime().get_time()) : kNoDeadline;
   return statuses;
+}
+
+bool SupervisedMember::may_omit_third() const {
+  return std::max(third_absence_time_, quorum_time) <= get_system_runtime().get_time() - removal_timeout / 2;
 }
 
 std::string SupervisedMember::get_wait_reason() {

@@ -18,7 +18,7 @@ constexpr Duration kSupervisorWaitInterval = std::chrono::milliseconds(50);
 // A delay or a timeout after `attempt_count` unsuccessful attempts.
 Duration extend_duration(Duration duration, int attempt_count);
 
-// Other threads may call get_status and get_wait_reason, and abort the requests and sleeps.
+// Other threads may call get_report and get_wait_reason, and abort the requests and sleeps.
 class SupervisedMember {
  public:
   SupervisedMember(ClusterConfig cluster_config, CoordinatorConfig coordinator,
@@ -46,10 +46,14 @@ class SupervisedMember {
   const EtcdMember* find_own_member(const std::vector<EtcdMember>& members) const;
 
   SupervisorStatus get_status();
+  SupervisorReport get_report();
   // The other supervisors see all changes of one call together.
   void update_status(const std::function<void(SupervisorStatus&)>& change_status);
-  // Those of all supervisors that answer, this one included.
+  // Those of all supervisors that answer, this one included, and any that one of them relays.
   SupervisorStatuses fetch_statuses();
+  // Whether only one other supervisor has answered for half of removal_timeout without a quorum. The third
+  // gets that time, because a restart of all three loses no commit.
+  bool may_omit_third() const;
 
   std::string get_wait_reason();
   void set_wait_reason(const std::string& reason);
@@ -76,8 +80,10 @@ class SupervisedMember {
   bool has_diverged = false;
 
  private:
+  Instant third_absence_time_ = kNoDeadline;
   std::mutex mutex_;
   SupervisorStatus status_;
+  SupervisorStatuses fetched_statuses_;  // by the latest fetch_statuses, without relayed ones
   std::string wait_reason_;
 };
 

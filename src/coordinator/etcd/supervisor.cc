@@ -14,7 +14,7 @@ class Supervisor final : public EtcdSupervisor {
     find_etcd_program();
     if (!member_.is_sole_member()) {
       status_server_ =
-          serve_supervisor_status(member_.cluster, member_.self, [this] { return member_.get_status(); });
+          serve_supervisor_status(member_.cluster, member_.self, [this] { return member_.get_report(); });
     }
     thread_ = get_system_runtime().start_thread("etcd-supervisor", [this] { supervise_member(); });
   }
@@ -25,6 +25,8 @@ class Supervisor final : public EtcdSupervisor {
   }
 
   std::string get_wait_reason() override { return member_.get_wait_reason(); }
+
+  bool is_member_waiting() override { return member_.get_status().wait_id != 0; }
 
   uint64_t get_cluster_restart_count() override { return member_.cluster_restart_count; }
 

@@ -25,6 +25,9 @@ class EtcdSupervisor {
   // Why the member is stopped; empty while it runs. Thread-safe.
   virtual std::string get_wait_reason() = 0;
 
+  // Whether the member waits for the other coordinators, or for space on its disk. Thread-safe.
+  virtual bool is_member_waiting() = 0;
+
   // How often the member has taken part in a restart after a comparison of logs. Thread-safe.
   virtual uint64_t get_cluster_restart_count() = 0;
 };

@@ -47,7 +47,7 @@ Reachability probe_url(HttpClient& client, const std::string& url) {
 
 std::unique_ptr<HttpServer> serve_supervisor_status(const ClusterConfig& cluster,
                                                     const CoordinatorConfig& coordinator,
-                                                    std::function<SupervisorStatus()> get_status) {
+                                                    std::function<SupervisorReport()> get_status) {
   const CredentialPaths credentials = get_credential_paths(cluster.credentials_directory);
   return start_http_server({.host = get_listen_host(coordinator.host),
                             .port = coordinator.etcd_supervisor_port,
@@ -56,15 +56,22 @@ std::unique_ptr<HttpServer> serve_supervisor_status(const ClusterConfig& cluster
                             .client_ca_file = credentials.authority_certificate,
                             .max_connection_count = 64},
                            [get_status = std::move(get_status)](const HttpServerRequest&) {
-                             return HttpResponse{.body = json(get_status()).dump()};
+                             const SupervisorReport report = get_status();
+                             json body = static_cast<const SupervisorStatus&>(report);
+                             body["peer_statuses"] = report.peer_statuses;
+                             return HttpResponse{.body = body.dump()};
                            });
 }
 
-std::optional<SupervisorStatus> fetch_supervisor_status(HttpClient& client,
+std::optional<SupervisorReport> fetch_supervisor_status(HttpClient& client,
                                                         const CoordinatorConfig& coordinator,
                                                         Duration timeout) {
   const std::optional<json> status = fetch_json(client, get_status_url(coordinator), timeout);
-  return status ? std::optional(status->get<SupervisorStatus>()) : std::nullopt;
+  if (!status) {
+    return std::nullopt;
+  }
+  return SupervisorReport{status->get<SupervisorStatus>(),
+                          status->value("peer_statuses", SupervisorStatuses())};
 }
 
 std::vector<EtcdMember> fetch_applied_members(HttpClient& client, const CoordinatorConfig& coordinator,

@@ -14,14 +14,20 @@
 
 namespace halograph {
 
+// The answer of a supervisor.
+struct SupervisorReport : SupervisorStatus {
+  // What it has fetched from the others during its present wait, for one whose link to the third is cut.
+  SupervisorStatuses peer_statuses;
+};
+
 std::unique_ptr<HttpServer> serve_supervisor_status(const ClusterConfig& cluster,
                                                     const CoordinatorConfig& coordinator,
-                                                    std::function<SupervisorStatus()> get_status);
+                                                    std::function<SupervisorReport()> get_status);
 
 constexpr Duration kPeerRequestTimeout = std::chrono::seconds(1);
 
 // Nothing if the supervisor does not answer.
-std::optional<SupervisorStatus> fetch_supervisor_status(HttpClient& client,
+std::optional<SupervisorReport> fetch_supervisor_status(HttpClient& client,
                                                         const CoordinatorConfig& coordinator,
                                                         Duration timeout = kPeerRequestTimeout);
 

@@ -262,6 +262,16 @@ void add_retentions(const ClusterState& state, const Worker& worker, proto::Dire
   }
 }
 
+proto::JobList list_writing_jobs(const ClusterState& state) {
+  proto::JobList jobs;
+  for (const std::string& job_id : state.unfinished_job_ids) {
+    if (state.jobs.at(job_id).record.generation() > 0) {
+      jobs.add_job_ids(job_id);
+    }
+  }
+  return jobs;
+}
+
 }  // namespace
 
 proto::Directive build_directive(const ClusterState& state, const Worker& worker) {
@@ -293,6 +303,9 @@ proto::Directive build_directive(const ClusterState& state, const Worker& worker
   }
   add_retentions(state, worker, directive);
   *directive.mutable_probe_order() = worker.probe_order;
+  if (!worker.storage_error.empty()) {
+    *directive.mutable_writing_jobs() = list_writing_jobs(state);
+  }
   if (std::optional<proto::HolderList> list = make_missing_holder_list(state, worker)) {
     *directive.mutable_holder_list() = std::move(*list);
   }

@@ -309,6 +309,7 @@ void update_rollback_guard(ClusterState& state) {
                convert_to_seconds(state.now - state.guard.start_time));
   record_abandoned_versions(state);
   state.guard.is_active = false;
+  state.record.clear_removal_terms();
   state.record.set_verified_term(state.guard.store_term);
   state.pending.is_cluster_record_changed = true;
   for (auto& [job_id, job] : state.jobs) {
@@ -367,12 +368,20 @@ std::string describe_rollback_guard(const ClusterState& state) {
       describe_workers(workers));
 }
 
+void record_removal(ClusterState& state, const std::string& worker_name) {
+  if (state.guard.is_active) {
+    (*state.record.mutable_removal_terms())[worker_name] = state.record.leader_term();
+    state.pending.is_cluster_record_changed = true;
+  }
+}
+
 bool give_up_awaited_holders(ClusterState& state, const std::string& machine) {
   bool was_awaited = false;
   for (const auto& [name, worker_machine] :
        state.guard.is_active ? list_required_holders(state) : Holders()) {
     if (worker_machine == machine) {
       state.guard.removed_holders.insert(name);
+      record_removal(state, name);
       was_awaited |= !state.workers.contains(name);
     }
   }

@@ -29,6 +29,9 @@ std::string describe_rollback_guard(const ClusterState& state);
 // whether the guard was waiting for either.
 bool give_up_awaited_holders(ClusterState& state, const std::string& machine);
 
+// Makes the removal of a worker outlast the adoption of a copy that still has it.
+void record_removal(ClusterState& state, const std::string& worker_name);
+
 // Whether two emptied machines may have connected before a live one that knows the cluster.
 bool is_new_store_awaiting_workers(const ClusterState& state);
 

@@ -406,6 +406,13 @@ std::vector<Transaction> make_adoption_writes(const ClusterState& state, const p
   record.set_leader_term(std::max(record.leader_term(), state.record.leader_term()));
   record.set_store_epoch(record.leader_term());
   record.clear_verified_term();
+  for (const auto& [name, term] : state.record.removal_terms()) {
+    // A worker may have returned since a removal that precedes the copy.
+    if (term > copy.header().version().term()) {
+      contents.erase(kWorkerPrefix + name);
+      (*record.mutable_removal_terms())[name] = term;
+    }
+  }
   contents[kClusterKey] = record.SerializeAsString();
 
   std::vector<Transaction> transactions;

@@ -29,6 +29,10 @@ void register_worker(ClusterState& state, Worker& worker, const proto::WorkerInf
   if (worker.was_lost_in_term || worker.faults.is_excluded) {
     worker.faults.last_fault_time = state.now;
   }
+  if (state.record.removal_terms().contains(info.name())) {
+    state.record.mutable_removal_terms()->erase(info.name());
+    state.pending.is_cluster_record_changed = true;
+  }
   worker.info = info;
   worker.status = WorkerStatus::kLive;
   worker.status_time = state.now;
@@ -125,6 +129,7 @@ void mark_worker_lost(ClusterState& state, Worker& worker, const std::string& ca
 
 void forget_worker(ClusterState& state, const std::string& name) {
   state.pending.changed_workers.insert(name);
+  record_removal(state, name);
   state.workers.erase(name);
   mark_membership_changed(state);
 }
