@@ -24,12 +24,11 @@ void migrate_job_record(ClusterState& state, const std::string& job_id, const pr
       get_saved_step(entry->second) != model.step()) {
     return;
   }
-  proto::JobRecord& record = entry->second.record;
+  proto::JobRecord& record = change_record(state, entry->second);
   const SelectionMetric metric = get_job_metric(entry->second);
   record.set_selection_metric(metric.key);
   record.set_is_higher_metric_better(metric.is_higher_better);
   summarize_model_state(model, *record.mutable_summary());
-  state.pending.changed_job_ids.insert(job_id);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ class CandidateProbeTest : public RunningJobTest {
   static constexpr const char* kLocation = "/datasets/graph";
 
   CandidateProbeTest() {
-    get_job().record.set_dataset_location(kLocation);
+    change_record_in_memory(get_job()).set_dataset_location(kLocation);
     start_workers({"c", "d"});
     advance_seconds(1);
   }

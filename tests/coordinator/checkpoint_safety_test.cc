@@ -40,7 +40,7 @@ TEST_F(RetainedCheckpointTest, LeasedStepIsCopiedOffADrainingMachine) {
   download.set_job_id(kJobId);
   *download.mutable_checkpoint() = get_job().record.saved_checkpoints(0);
   add_download_lease(state_, download);
-  get_job().record.mutable_saved_checkpoints()->DeleteSubrange(0, 1);
+  change_record_in_memory(get_job()).mutable_saved_checkpoints()->DeleteSubrange(0, 1);
   drain_machine("a");
   execute_orders();
   EXPECT_THAT(list_replicated_steps({"b", "c", "d"}), ElementsAre(10, 20));
@@ -66,7 +66,7 @@ TEST_F(RunningJobTest, MoveIsAbandonedWhenItsSpareIsDrained) {
   begin_move(state_, get_job(), {.workers = {"a", "spare"}, .layout = get_job().record.layout()});
   advance_seconds(1);
   ASSERT_TRUE(get_job().generation.move);
-  state_.record.add_draining_machines(std::string("spare"));
+  change_record(state_).add_draining_machines(std::string("spare"));
   advance_seconds(1);
   EXPECT_FALSE(get_job().generation.move);
 }
@@ -83,9 +83,10 @@ TEST_F(LeaderTest, UnusedUploadIsCopiedOnlyAfterATargetIsLost) {
   start_workers({"a", "b", "c"});
   const proto::Piece model = encode_piece(kModelPieceName, 0, 0, "weights").piece;
   Job& upload = state_.jobs[kJobId];
-  upload.record.set_job_id(kJobId);
-  upload.record.set_state(proto::JobRecord::UPLOADING);
-  proto::Piece& listed_piece = *upload.record.mutable_upload_manifest()->add_pieces() = model;
+  change_record_in_memory(upload).set_job_id(kJobId);
+  change_record_in_memory(upload).set_state(proto::JobRecord::UPLOADING);
+  proto::Piece& listed_piece = *change_record_in_memory(upload).mutable_upload_manifest()->add_pieces() =
+      model;
   listed_piece.add_replicas()->set_worker("a");
   listed_piece.add_replicas()->set_worker("b");
   store_piece("a", model);
@@ -103,10 +104,10 @@ TEST_F(LeaderTest, CopiesThatNeverEndDoNotBlockTheRepairOfOtherJobs) {
   for (int index = 0; index < 40; ++index) {
     const std::string& job_id = *unordered_job_ids.insert("job-" + std::to_string(index)).first;
     Job& job = state_.jobs[job_id];
-    job.record.set_job_id(job_id);
-    job.record.set_state(proto::JobRecord::CANCELLED);
+    change_record_in_memory(job).set_job_id(job_id);
+    change_record_in_memory(job).set_state(proto::JobRecord::CANCELLED);
     job.manifest.emplace().set_job_id(job_id);
-    job.record.add_saved_checkpoints();
+    change_record_in_memory(job).add_saved_checkpoints();
     proto::StoredJob& stored_job = *heartbeats_.at("a").add_stored_jobs();
     stored_job.set_job_id(job_id);
     stored_job.set_manifest_step(-1);

@@ -42,8 +42,8 @@ class JobRecoveryTest : public RunningJobTest {
   }
 
   void resume_job(const proto::Layout& layout) {
-    get_job().record.set_accepts_fewer_workers(true);
-    *get_job().record.mutable_layout() = layout;
+    change_record_in_memory(get_job()).set_accepts_fewer_workers(true);
+    *change_record_in_memory(get_job()).mutable_layout() = layout;
     enqueue_job(state_, get_job(), state_.now);
     commit_changes();
   }
@@ -68,7 +68,7 @@ TEST_F(JobRecoveryTest, DrainDoesNotShrinkAJobToTheUpgradedSpares) {
   for (const char* name : {"a", "b"}) {
     state_.workers.at(name).info.set_build_commit("0123abcd");
   }
-  state_.record.add_draining_machines("a");
+  change_record(state_).add_draining_machines("a");
   advance_seconds(1);
   EXPECT_FALSE(get_job().generation.move);
   EXPECT_THAT(get_job().drain_error, HasSubstr("another build"));
@@ -207,7 +207,7 @@ TEST_F(JobRecoveryTest, OrderlyRestartsOfTheClusterAreNoFaults) {
 }
 
 TEST_F(JobRecoveryTest, ReplayWaitsForTheHoldersOfItsCaches) {
-  get_job().record.set_is_replay(true);
+  change_record_in_memory(get_job()).set_is_replay(true);
   save_checkpoint_with_spares();
   lose_worker("a");
   lose_worker("b");
@@ -219,7 +219,7 @@ TEST_F(JobRecoveryTest, ReplayWaitsForTheHoldersOfItsCaches) {
 }
 
 TEST_F(JobRecoveryTest, ReplayTakesNoSpareWithAnotherInstructionSet) {
-  get_job().record.set_is_replay(true);
+  change_record_in_memory(get_job()).set_is_replay(true);
   heartbeats_["c"].mutable_worker()->set_instruction_set("other");
   start_workers({"c"});
   lose_worker("b");

@@ -40,7 +40,7 @@ TEST_F(RunningJobTest, TheRemainingTimeFollowsTheRecentSteps) {
 
 TEST_F(RunningJobTest, AJobThatShrankAndEndedInTheQueueListsNoPartition) {
   requeue_job(state_, get_job());
-  *get_job().record.mutable_layout() = make_test_layout(1);
+  *change_record_in_memory(get_job()).mutable_layout() = make_test_layout(1);
 
   finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "");
 

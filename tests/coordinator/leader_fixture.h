@@ -39,8 +39,7 @@ class LeaderTest : public testing::Test {
     state_.config.cluster_id = "test";
     state_.config.is_simulated = true;  // A new store then names its holders at once.
     load_cluster_state(store_, state_);
-    state_.record.set_leader_term(state_.record.leader_term() + 1);
-    state_.pending.is_cluster_record_changed = true;
+    change_record(state_).set_leader_term(state_.record.leader_term() + 1);
     commit_changes();
   }
 
@@ -169,11 +168,11 @@ class LeaderTest : public testing::Test {
   void submit_job(uint32_t partition_count, const JobConfig& config = {.steps = 100'000},
                   const std::string& job_id = kJobId) {
     Job& job = state_.jobs[job_id];
-    job.record.set_job_id(job_id);
-    job.record.set_selection_metric("validation_accuracy");
-    job.record.set_requested_worker_count(partition_count);
-    *job.record.mutable_layout() = make_test_layout(partition_count);
-    set_job_config(job, config);
+    change_record_in_memory(job).set_job_id(job_id);
+    change_record_in_memory(job).set_selection_metric("validation_accuracy");
+    change_record_in_memory(job).set_requested_worker_count(partition_count);
+    *change_record_in_memory(job).mutable_layout() = make_test_layout(partition_count);
+    set_job_config(state_, job, config);
     enqueue_job(state_, job, state_.now);
     commit_changes();
   }

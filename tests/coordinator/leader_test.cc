@@ -202,8 +202,7 @@ TEST_F(RunningJobTest, FailingReplicaTargetIsReplaced) {
 
 TEST_F(RunningJobTest, FailedReplicaTargetIsTriedAgainOnceADrainingOneHasStoredTheCheckpoint) {
   start_workers({"c"});
-  state_.record.add_draining_machines("c");
-  state_.pending.is_cluster_record_changed = true;
+  change_record(state_).add_draining_machines("c");
   edit_run("a").set_begun_checkpoint_step(10);
   edit_run("a").set_failed_replica_target("b");
   advance_seconds(1);
@@ -249,7 +248,7 @@ TEST_F(RunningJobTest, JobStallsWithTheFiguresIfFewerWorkersLackTheMemory) {
 
 TEST_F(RunningJobTest, RequeuedJobShrinksToTheClusterAfterTheGracePeriod) {
   start_workers({"c"});
-  *get_job().record.mutable_layout() = make_test_layout(4);
+  *change_record_in_memory(get_job()).mutable_layout() = make_test_layout(4);
   requeue_job(state_, get_job());
   advance_seconds(29);
   EXPECT_FALSE(get_job().generation.move);
@@ -298,8 +297,8 @@ class SevereStragglerTest : public RunningJobTest {
  protected:
   // The move that follows one window in which worker "b" has `work_share` and is `slowdown` times slower.
   Move run_until_move(float work_share, float slowdown) {
-    get_job().record.mutable_layout()->set_relative_speeds(1, work_share);
-    get_job().record.mutable_layout()->set_expected_seconds(1, work_share);
+    change_record_in_memory(get_job()).mutable_layout()->set_relative_speeds(1, work_share);
+    change_record_in_memory(get_job()).mutable_layout()->set_expected_seconds(1, work_share);
     for (Step step = 1; step <= 12; ++step) {
       set_step_timing("a", step, 0.1);
       set_step_timing("b", step, 0.1 * work_share * slowdown);
@@ -378,8 +377,8 @@ TEST_F(RebuildCostTest, FirstStepIsRememberedAcrossARecovery) {
 }
 
 TEST_F(RunningJobTest, RecoveredWorkerGetsItsShardsBackForASmallLoss) {
-  get_job().record.mutable_layout()->set_relative_speeds(1, 0.98);
-  get_job().record.mutable_layout()->set_expected_seconds(1, 0.98);
+  change_record_in_memory(get_job()).mutable_layout()->set_relative_speeds(1, 0.98);
+  change_record_in_memory(get_job()).mutable_layout()->set_expected_seconds(1, 0.98);
   // A move takes 1 s, and the 250 steps that remain would gain 0.25 s of their 25.
   const Step first_step = get_job().config.steps - 262;
   for (Step step = first_step; step < first_step + 12; ++step) {

@@ -92,7 +92,7 @@ TEST_F(RunningJobTest, ManifestReachesNoWorkerBeforeItIsConfirmed) {
 }
 
 TEST_F(RunningJobTest, DrainingHolderIsNotSentItsManifestAgain) {
-  state_.record.add_draining_machines("b");
+  change_record(state_).add_draining_machines("b");
   save_checkpoint(10);
   advance_seconds(1);
   EXPECT_EQ(get_directive("b").manifests_size(), 0);
@@ -225,12 +225,12 @@ TEST_F(HolderTest, NewMachineReplacesOneOfTwoOnlyOnceThatIsGivenUp) {
 
 TEST_F(HolderTest, ChangeOfHoldersIsAbandonedIfTheNextOnesFail) {
   start_machines(3);
-  state_.record.add_draining_machines("c");
+  change_record(state_).add_draining_machines("c");
   blocked_holders_ = {"b"};
   advance_seconds(1);
   EXPECT_FALSE(add_user("ada"));
   lose_worker("b");
-  state_.record.clear_draining_machines();
+  change_record(state_).clear_draining_machines();
   advance_seconds(1);
   EXPECT_TRUE(add_user("ada"));
 }
@@ -238,7 +238,7 @@ TEST_F(HolderTest, ChangeOfHoldersIsAbandonedIfTheNextOnesFail) {
 TEST_F(HolderTest, DrainWaitsUntilTheRecordOfAQueuedJobIsOnTwoOtherMachines) {
   start_machines(2);
   submit_job(5);
-  state_.record.add_draining_machines("b");
+  change_record(state_).add_draining_machines("b");
   advance_seconds(1);
   EXPECT_THAT(describe_holder_dependency(state_, "b"), HasSubstr("two other machines"));
   start_workers({"c"});

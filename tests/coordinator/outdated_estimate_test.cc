@@ -14,7 +14,7 @@ class OutdatedEstimateTest : public LeaderTest {
  protected:
   OutdatedEstimateTest() {
     submit_job(2);
-    get_job().record.mutable_layout()->clear_version();
+    change_record_in_memory(get_job()).mutable_layout()->clear_version();
     submit_job(2, {.steps = 100}, "later-job");
     start_workers({"a", "b"});
   }
@@ -54,7 +54,8 @@ TEST_F(OutdatedEstimateTest, BlockedDatasetDelaysOtherJobsForTheGracePeriod) {
 
 TEST_F(LeaderTest, JobIsEstimatedAgainIfItsWorkersGiveItMoreThreads) {
   submit_job(2);
-  get_job().record.mutable_layout()->set_thread_count(0);  // The workers have one core each.
+  change_record_in_memory(get_job()).mutable_layout()->set_thread_count(
+      0);  // The workers have one core each.
   start_workers({"a", "b"});
   EXPECT_EQ(get_job().record.generation(), 0);
   EXPECT_EQ(get_job().record.layout().thread_count(), state_.workers.at("a").info.core_count());
@@ -65,7 +66,7 @@ TEST_F(LeaderTest, JobIsEstimatedAgainIfItsWorkersGiveItMoreThreads) {
 }
 
 TEST_F(RunningJobTest, JobThatContinuesAfterAnUpgradeIsEstimatedAgain) {
-  get_job().record.mutable_layout()->clear_version();
+  change_record_in_memory(get_job()).mutable_layout()->clear_version();
   start_workers({"a"});
   EXPECT_THAT(state_.pending.layout_request_job_ids, testing::ElementsAre(kJobId));
   update_memory_reservation(state_, get_job(), make_test_layout(2, 1000));

@@ -29,8 +29,10 @@ class PreemptionTest : public RunningJobTest {
   }
 
   void submit_other_job(Priority priority, uint32_t worker_count = 2, int64_t step_count = 100) {
-    state_.jobs[kOtherId].record.set_owner("other-user");
-    state_.jobs[kOtherId].record.mutable_scheduling()->set_priority(static_cast<int>(priority));
+    change_record_in_memory(state_.jobs[kOtherId]).set_owner("other-user");
+    change_record_in_memory(state_.jobs[kOtherId])
+        .mutable_scheduling()
+        ->set_priority(static_cast<int>(priority));
     submit_job(worker_count, {.steps = step_count}, kOtherId);
   }
 
@@ -155,7 +157,7 @@ TEST_F(PreemptionTest, PreemptedJobDoesNotShrinkWhileTheUrgentOneRuns) {
   start_workers({"c", "d"});
   submit_other_job(Priority::kHigh, 3);
   save_checkpoint(51);
-  *get_job().record.mutable_layout() = make_test_layout(5);
+  *change_record_in_memory(get_job()).mutable_layout() = make_test_layout(5);
   advance_seconds(60);
   EXPECT_FALSE(get_job().generation.move);
   end_other_job();
@@ -177,7 +179,7 @@ TEST_F(PreemptionTest, TimeSliceAndUsageOutlastAFailover) {
 
 TEST_F(PreemptionTest, SlowSetupLengthensTheTimeSlice) {
   state_.config.time_slice_seconds = 5;
-  get_job().record.mutable_totals()->set_startup_seconds(1);
+  change_record_in_memory(get_job()).mutable_totals()->set_startup_seconds(1);
   submit_other_job(Priority::kNormal);
   advance_seconds(99);
   EXPECT_FALSE(is_pausing());
@@ -219,7 +221,7 @@ TEST_F(PreemptionTest, UrgentJobPreemptsForMemoryDespiteIdleWorkers) {
     heartbeats_.at(name).mutable_worker()->set_host_id(host);
     state_.workers.at(name).info.set_host_id(host);
   }
-  get_job().record.mutable_layout()->set_worker_memory_bytes(kHostMemoryBytes);
+  change_record_in_memory(get_job()).mutable_layout()->set_worker_memory_bytes(kHostMemoryBytes);
   submit_other_job(Priority::kHigh);
   ASSERT_TRUE(is_pausing());
   save_checkpoint(51);
@@ -257,12 +259,12 @@ TEST_F(PreemptionTest, RaisedPriorityGivesNoTimeSlice) {
 TEST_F(PreemptionTest, ReservationIsOnlyForThePriorityAndWorkersThatGotIt) {
   submit_other_job(Priority::kLow, 1);
   Job& other = state_.jobs.at(kOtherId);
-  other.record.set_overtake_count(kMaxOvertakeCount);
+  change_record_in_memory(other).set_overtake_count(kMaxOvertakeCount);
   update_job(kOtherId, {.priority = Priority::kLow, .time_limit_seconds = 100});
   EXPECT_EQ(other.record.overtake_count(), kMaxOvertakeCount);
   update_job(kOtherId, {.priority = Priority::kNormal});
   EXPECT_EQ(other.record.overtake_count(), 0);
-  other.record.set_overtake_count(kMaxOvertakeCount);
+  change_record_in_memory(other).set_overtake_count(kMaxOvertakeCount);
   request_resize(state_, other, make_test_layout(2));
   EXPECT_EQ(other.record.overtake_count(), 0);
 }
@@ -270,7 +272,7 @@ TEST_F(PreemptionTest, ReservationIsOnlyForThePriorityAndWorkersThatGotIt) {
 TEST_F(PreemptionTest, EarliestLowJobOfAUserGetsOneTimeSliceAfterEachLongWait) {
   state_.config.time_slice_seconds = 5;
   submit_other_job(Priority::kLow);
-  state_.jobs["later"].record = state_.jobs.at(kOtherId).record;
+  change_record_in_memory(state_.jobs["later"]) = state_.jobs.at(kOtherId).record;
   submit_job(2, {.steps = 100}, "later");
   advance_seconds(60);
   fail_over();
@@ -282,7 +284,7 @@ TEST_F(PreemptionTest, EarliestLowJobOfAUserGetsOneTimeSliceAfterEachLongWait) {
     save_checkpoint(step);
     advance_seconds(1);
     ASSERT_EQ(get_directive("a").job_id(), kOtherId);
-    state_.jobs.at(kOtherId).record.mutable_scheduling()->set_slice_run_seconds(1000);
+    change_record_in_memory(state_.jobs.at(kOtherId)).mutable_scheduling()->set_slice_run_seconds(1000);
     advance_seconds(1);
     ASSERT_EQ(get_directive("a").job_id(), kJobId);
     report_step("a", step);

@@ -22,8 +22,7 @@ class RetainedCheckpointTest : public LeaderTest {
   }
 
   void drain_machine(const std::string& machine) {
-    state_.record.add_draining_machines(machine);
-    state_.pending.is_cluster_record_changed = true;
+    change_record(state_).add_draining_machines(machine);
     state_.pending.outdated_job_ids.insert(kJobId);
     commit_changes();
   }

@@ -85,7 +85,7 @@ TEST_F(RunningJobTest, DrainWaitsForAPendingPieceOnTheMachine) {
   start_workers({"c"});
   const proto::Piece cache = take_checkpoint("a", 10);
   store_piece("c", cache);
-  state_.record.add_draining_machines(std::string("c"));
+  change_record(state_).add_draining_machines(std::string("c"));
   EXPECT_THAT(describe_replica_dependency(state_, "c"), HasSubstr("two other machines"));
   store_piece("b", cache);
   EXPECT_EQ(describe_replica_dependency(state_, "c"), "");

@@ -15,7 +15,7 @@ class RollbackGuardTest : public HolderTest {
     const uint64_t term = state_.record.leader_term() + 10;
     store_ = std::move(store);
     start_term(/*is_store_continuous=*/false);
-    state_.record.set_leader_term(term);
+    change_record(state_).set_leader_term(term);
     state_.guard.start_time -= get_timeouts(state_).failure;
   }
 
@@ -99,7 +99,7 @@ TEST_F(RollbackGuardTest, ReplacedHoldersRevealTheirSuccessors) {
   const auto old_store = store_;
   start_workers({"c", "d"});
   for (const char* machine : {"a", "b"}) {
-    state_.record.add_draining_machines(machine);
+    change_record(state_).add_draining_machines(machine);
   }
   advance_seconds(1);
   ASSERT_EQ(get_holder_names(), "cd");
@@ -113,7 +113,7 @@ TEST_F(RollbackGuardTest, ReplacedHoldersRevealTheirSuccessors) {
 }
 
 TEST_F(RollbackGuardTest, EmptiedStoreLearnsTheHoldersFromAnyWorker) {
-  state_.record.add_draining_machines("c");
+  change_record(state_).add_draining_machines("c");
   start_machines(3);
   ASSERT_EQ(get_holder_names(), "ab");
   restart_on_store({});

@@ -23,9 +23,12 @@ class StatePersistenceTest : public LeaderTest {
   StatePersistenceTest() {
     start_workers({"a", "b"});
     submit_job(2);
-    get_job().record.mutable_layout()->mutable_partition_map()->clear_shard_partitions();
-    get_job().record.mutable_layout()->mutable_partition_map()->mutable_shard_partitions()->Resize(
-        kShardCount, 1);
+    change_record_in_memory(get_job()).mutable_layout()->mutable_partition_map()->clear_shard_partitions();
+    change_record_in_memory(get_job())
+        .mutable_layout()
+        ->mutable_partition_map()
+        ->mutable_shard_partitions()
+        ->Resize(kShardCount, 1);
     save_checkpoints(250);
   }
 

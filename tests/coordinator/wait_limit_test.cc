@@ -23,7 +23,7 @@ class WaitLimitTest : public RunningJobTest {
   }
 
   void set_startup_seconds(double seconds) {
-    get_job().record.mutable_totals()->set_startup_seconds(seconds);
+    change_record_in_memory(get_job()).mutable_totals()->set_startup_seconds(seconds);
     mark_job_changed(state_, get_job());
     commit_changes();
   }

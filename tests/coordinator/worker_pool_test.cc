@@ -40,8 +40,8 @@ TEST_F(WorkerPoolTest, CgroupsTogetherHaveAtMostTheMemoryOfTheirHost) {
 }
 
 TEST_F(RunningJobTest, JobRecomputesActivationsOnlyWhileAMemberLacksTheirMemory) {
-  get_job().record.mutable_layout()->set_worker_memory_bytes(kGibibyte);
-  get_job().record.mutable_layout()->set_activation_memory_bytes(2 * kGibibyte);
+  change_record_in_memory(get_job()).mutable_layout()->set_worker_memory_bytes(kGibibyte);
+  change_record_in_memory(get_job()).mutable_layout()->set_activation_memory_bytes(2 * kGibibyte);
   for (const auto& [name, limit_bytes] :
        {std::pair{"a", 3 * kGibibyte}, {"b", 3 * kGibibyte - 1}, {"b", 3 * kGibibyte}}) {
     heartbeats_.at(name).mutable_worker()->set_memory_limit_bytes(limit_bytes);
@@ -69,7 +69,7 @@ TEST_F(RunningJobTest, ShrunkenJobRecomputesActivationsInsteadOfStalling) {
 }
 
 TEST_F(RunningJobTest, WorkerThatReturnsWithTooLittleMemoryIsReplacedIfASpareFits) {
-  get_job().record.mutable_layout()->set_worker_memory_bytes(2 * kGibibyte);
+  change_record_in_memory(get_job()).mutable_layout()->set_worker_memory_bytes(2 * kGibibyte);
   heartbeats_.at("b").mutable_worker()->set_memory_limit_bytes(kGibibyte);
   start_workers({"b", "c"});
   EXPECT_EQ(get_progress()["generation"], 2);

@@ -48,13 +48,12 @@ void set_machine_draining(ClusterState& state, const std::string& machine, bool 
   if (is_machine_draining(state, machine) == is_draining) {
     return;
   }
-  auto& machines = *state.record.mutable_draining_machines();
+  auto& machines = *change_record(state).mutable_draining_machines();
   if (is_draining) {
     *machines.Add() = machine;
   } else {
     machines.erase(std::ranges::find(machines, machine));
   }
-  state.pending.is_cluster_record_changed = true;
   for (auto& [job_id, job] : state.jobs) {
     job.next_move_time = std::min(job.next_move_time, state.now);
     job.drain_error.clear();

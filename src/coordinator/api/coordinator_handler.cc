@@ -68,8 +68,7 @@ ApiResponse handle_replace_coordinator(ApiCall& call) {
     if (state.replication.header.coordinator_table() != stored_text) {
       throw_error(ErrorCode::kUnavailable, "another replacement was in progress; retry the request");
     }
-    state.replication.header.set_coordinator_table(text);
-    state.pending.is_cluster_record_changed = true;
+    change_header(state).set_coordinator_table(text);
     has_quorum = describe_missing_quorum(state).empty();
   });
   // From now on this coordinator does not record the replaced one as a learner, which a promotion needs.

@@ -193,10 +193,10 @@ void require_priority_permission(const proto::UserRecord& user, const Scheduling
 
 void apply_scheduling_settings(ClusterState& state, Job& job, const SchedulingSettings& settings) {
   if (settings.priority) {
-    set_job_priority(job, *settings.priority);
+    set_job_priority(state, job, *settings.priority);
   }
   if (settings.time_limit_seconds) {
-    job.record.mutable_scheduling()->set_time_limit_seconds(*settings.time_limit_seconds);
+    change_record(state, job).mutable_scheduling()->set_time_limit_seconds(*settings.time_limit_seconds);
   }
   state.pending.is_schedule_outdated = true;
   mark_job_changed(state, job);
@@ -226,8 +226,8 @@ Job& create_job(ClusterState& state, const std::string& owner, Runtime& runtime)
     job_id = fmt::format("job-{:012x}", runtime.generate_random_number() >> 16);
   } while (state.jobs.contains(job_id) || state.tombstones.contains(job_id));
   Job& job = state.jobs[job_id];
-  job.record.set_job_id(job_id);
-  job.record.set_owner(owner);
+  change_record_in_memory(job).set_job_id(job_id);
+  change_record(state, job).set_owner(owner);
   return job;
 }
 

@@ -314,7 +314,7 @@ Job& accept_submission(ClusterState& state, const ApiCall& call, const Submissio
   const std::string& owner = call.get_caller().name();
   Job& job = submission.upload_id.empty() ? create_job(state, owner, call.get_environment().runtime)
                                           : get_upload(state, submission.upload_id, owner);
-  proto::JobRecord& record = job.record;
+  proto::JobRecord& record = change_record(state, job);
   record.set_name(submission.name);
   record.set_idempotency_key(call.get_request().idempotency_key);
   record.set_submission_time(state.wall_time);
@@ -331,7 +331,7 @@ Job& accept_submission(ClusterState& state, const ApiCall& call, const Submissio
   record.set_is_replay(!submission.partition_maps.empty());
   record.set_cache_rebuild_step(submission.first_segment_step);
   record.mutable_replay_segments()->Add(submission.later_segments.begin(), submission.later_segments.end());
-  set_job_config(job, submission.config);
+  set_job_config(state, job, submission.config);
   record.set_accepts_fewer_workers(is_short_job(job));
   enqueue_job(state, job, request_time);
   apply_scheduling_settings(state, job, submission.scheduling);
@@ -366,7 +366,7 @@ void accept_all_or_none(ClusterState& state, const ApiCall& call, const Submissi
         fmt::format("{}{:016x}", kSweepIdPrefix, call.get_environment().runtime.generate_random_number());
   }
   for (const Submission& submission : submissions) {
-    proto::JobRecord& record = accept_submission(state, call, submission, request_time).record;
+    proto::JobRecord& record = change_record(state, accept_submission(state, call, submission, request_time));
     record.set_request_checksum(request.checksum);
     record.set_sweep_id(result.sweep_id);
     record.set_sweep_index(submission.sweep_index);

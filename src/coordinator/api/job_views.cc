@@ -161,8 +161,7 @@ void store_partial_step(ClusterState& state, Job& job, Step step) {
                           std::ranges::any_of(job.generation.partitions,
                                               [](const PartitionStatus& status) { return !status.report; });
   if (is_partial && step > job.record.minimum_step()) {
-    job.record.set_minimum_step(step);
-    state.pending.changed_job_ids.insert(job.record.job_id());
+    change_record(state, job).set_minimum_step(step);
   }
 }
 

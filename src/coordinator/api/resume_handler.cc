@@ -88,7 +88,7 @@ Resumption plan_resumption(ApiCall& call, const Resumption& resumption) {
 }
 
 void replace_archive(ClusterState& state, Job& job, const Resumption& resumption) {
-  job.record.set_archive_marker_id(resumption.record.archive_marker_id());
+  change_record(state, job).set_archive_marker_id(resumption.record.archive_marker_id());
   const auto& manifest = resumption.unarchived_manifest;
   // Initial weights are not reported as a saved step.
   set_archive_error(
@@ -161,16 +161,16 @@ ApiResponse handle_resume_job(ApiCall& call) {
     if (job.record.generation() != record.generation()) {
       throw_error(ErrorCode::kConflict, "another request resumed job {} meanwhile", record.job_id());
     }
-    set_job_config(job, config);
+    set_job_config(state, job, config);
     if (resumption.sets_archive) {
       replace_archive(state, job, resumption);
     }
     if (dataset_location) {
-      job.record.set_dataset_location(record.dataset_location());
+      change_record(state, job).set_dataset_location(record.dataset_location());
     }
-    job.record.set_requested_worker_count(resumption.worker_count);
-    job.record.set_accepts_fewer_workers(!worker_count && job.record.generation() > 0);
-    *job.record.mutable_layout() = layout;
+    change_record(state, job).set_requested_worker_count(resumption.worker_count);
+    change_record(state, job).set_accepts_fewer_workers(!worker_count && job.record.generation() > 0);
+    *change_record(state, job).mutable_layout() = layout;
     enqueue_job(state, job, request_time);
     apply_scheduling_settings(state, job, scheduling);
     add_job_event(

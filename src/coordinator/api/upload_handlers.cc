@@ -137,11 +137,11 @@ std::string register_upload(ApiCall& call, proto::Manifest manifest, const Uploa
       set_replicas(piece, placement.select_holders({{kSavedMachineCount}, upload_id + piece.name()}));
     }
     manifest.set_job_id(upload_id);
-    job.record.set_state(proto::JobRecord::UPLOADING);
-    job.record.set_generation(manifest.generation());
-    job.record.set_upload_weight_bytes(weights.byte_count);
-    job.record.set_upload_architecture_json(weights.architecture_json);
-    *job.record.mutable_upload_manifest() = manifest;
+    change_record(state, job).set_state(proto::JobRecord::UPLOADING);
+    change_record(state, job).set_generation(manifest.generation());
+    change_record(state, job).set_upload_weight_bytes(weights.byte_count);
+    change_record(state, job).set_upload_architecture_json(weights.architecture_json);
+    *change_record(state, job).mutable_upload_manifest() = manifest;
     job.queue_time = state.now;
     mark_job_changed(state, job);
   });

@@ -45,9 +45,9 @@ void request_stop(ClusterState& state, Job& job, proto::Cancellation::Cause caus
     const Step step =
         is_job_pausing(job) ? job.record.requested_checkpoint_step() : request_checkpoint(state, job);
     cancel_move(state, job);
-    job.record.mutable_cancellation()->set_step(step);
+    change_record(state, job).mutable_cancellation()->set_step(step);
   }
-  job.record.mutable_cancellation()->set_cause(cause);
+  change_record(state, job).mutable_cancellation()->set_cause(cause);
   mark_job_changed(state, job);
 }
 
@@ -82,7 +82,7 @@ void cancel_job(ClusterState& state, Job& job, const std::string& user, bool sav
   } else if (!job.record.has_cancellation() ||
              job.record.cancellation().cause() != proto::Cancellation::USER) {
     request_stop(state, job, proto::Cancellation::USER);
-    job.record.mutable_cancellation()->set_user(user);
+    change_record(state, job).mutable_cancellation()->set_user(user);
   }
 }
 
@@ -90,7 +90,7 @@ void advance_cancellation(ClusterState& state, Job& job) {
   if (!job.record.has_cancellation()) {
     return;
   }
-  job.record.mutable_cancellation()->set_reached_step(compute_reached_step(job));
+  change_record_in_memory(job).mutable_cancellation()->set_reached_step(compute_reached_step(job));
   if (job.record.cancellation().cause() != proto::Cancellation::USER) {
     return;
   }
@@ -109,7 +109,7 @@ void renew_pause_checkpoint(ClusterState& state, Job& job) {
   }
   const Step step = request_checkpoint(state, job);
   if (job.record.has_cancellation()) {
-    job.record.mutable_cancellation()->set_step(step);
+    change_record(state, job).mutable_cancellation()->set_step(step);
   }
 }
 

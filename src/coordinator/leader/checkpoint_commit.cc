@@ -30,12 +30,12 @@ std::string find_archive_error(const Job& job, Step step) {
                            step, job.config.archive_directory);
 }
 
-void commit_summary(Job& job, const proto::Receipt& checkpoint) {
+void commit_summary(ClusterState& state, Job& job, const proto::Receipt& checkpoint) {
   const proto::RunReport& report = *job.generation.partitions.front().report;
   if (checkpoint.is_final()) {
-    *job.record.mutable_committed_summary() = job.record.summary();
+    *change_record(state, job).mutable_committed_summary() = job.record.summary();
   } else if (report.snapshot_step() == checkpoint.step()) {
-    *job.record.mutable_committed_summary() = report.snapshot_summary();
+    *change_record(state, job).mutable_committed_summary() = report.snapshot_summary();
   }
 }
 
@@ -49,7 +49,7 @@ void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& chec
   *manifest.mutable_partition_map() = job.record.layout().partition_map();
   manifest.set_config_json(job.record.config_json());
   manifest.set_dataset_checksum(job.record.dataset_checksum());
-  commit_summary(job, checkpoint);
+  commit_summary(state, job, checkpoint);
   job.failures = {};
   if (std::ranges::any_of(checkpoint.pieces(), is_cache_piece)) {
     job.checkpoint_cost_seconds = 0;
@@ -69,7 +69,7 @@ void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& chec
 }
 
 void mark_manifest_saved(ClusterState& state, Job& job) {
-  auto& saved = *job.record.mutable_saved_checkpoints();
+  auto& saved = *change_record(state, job).mutable_saved_checkpoints();
   // Initial weights are not a checkpoint to keep.
   const bool replaces_last =
       !saved.empty() && (saved.rbegin()->generation() == 0 || saved.rbegin()->step() == job.manifest->step());
@@ -82,7 +82,7 @@ void mark_manifest_saved(ClusterState& state, Job& job) {
   checkpoint.set_piece_count(std::ranges::count(job.manifest->pieces(), false, is_history_piece));
   saved.DeleteSubrange(0, std::max(0, saved.size() - static_cast<int>(job.config.keep_checkpoints)));
   job.previous_manifest.reset();
-  job.record.set_is_saved_step_unknown(false);
+  change_record(state, job).set_is_saved_step_unknown(false);
   if (job.manifest->generation() > 0) {
     add_job_event(state, job, fmt::format("{}{}", kSavedStepEventPrefix, job.manifest->step()));
   }
@@ -189,7 +189,7 @@ void set_archive_error(ClusterState& state, Job& job, const std::string& error) 
   if (error.empty() != job.record.archive_error().empty()) {
     add_job_event(state, job, error.empty() ? "the archive is up to date again" : "cannot archive: " + error);
   }
-  job.record.set_archive_error(abbreviate_text(error, kMaxReasonBytes));
+  change_record(state, job).set_archive_error(abbreviate_text(error, kMaxReasonBytes));
 }
 
 void set_replicas(proto::Piece& piece, const Holders& holders) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 namespace halograph {
 namespace {
@@ -16,6 +17,21 @@ constexpr int kMinRoutineEventCount = 20;
 
 }  // namespace
 
+proto::JobRecord& change_record(ClusterState& state, Job& job) {
+  state.pending.changed_job_ids.insert(job.record.job_id());
+  return change_record_in_memory(job);
+}
+
+proto::ClusterRecord& change_record(ClusterState& state) {
+  state.pending.is_cluster_record_changed = true;
+  return change_record_in_memory(state);
+}
+
+proto::MetadataHeader& change_header(ClusterState& state) {
+  change_record(state);
+  return state.replication.header;
+}
+
 Timeouts get_timeouts(const ClusterState& state) {
   return {.failure = convert_to_duration(state.config.failure_timeout_seconds)};
 }
@@ -25,8 +41,7 @@ bool has_lasted(const ClusterState& state, Instant start_time, Duration duration
 }
 
 uint64_t take_sequence_number(ClusterState& state) {
-  state.record.set_sequence_number(state.record.sequence_number() + 1);
-  state.pending.is_cluster_record_changed = true;
+  change_record(state).set_sequence_number(state.record.sequence_number() + 1);
   return state.record.sequence_number();
 }
 
@@ -111,6 +126,11 @@ std::vector<proto::Member> list_source_members(const ClusterState& state, const 
   return members;
 }
 
+void set_job_config(ClusterState& state, Job& job, const JobConfig& config) {
+  job.config = config;
+  change_record(state, job).set_config_json(format_job_config(config).dump());
+}
+
 void mark_job_changed(ClusterState& state, const Job& job) {
   const std::string& job_id = job.record.job_id();
   state.pending.changed_job_ids.insert(job_id);
@@ -152,13 +172,13 @@ void mark_membership_changed(ClusterState& state) {
 }
 
 void add_job_event(ClusterState& state, Job& job, const std::string& message) {
-  auto& events = *job.record.mutable_events();
+  auto& events = *change_record(state, job).mutable_events();
   uint64_t index = events.empty() ? 0 : events.rbegin()->index() + 1;
   // A rollback has lost an unknown number of events. Epochs count milliseconds, so they rise faster.
   if (job.record.store_epoch() != state.record.store_epoch() && index > 0) {
     index = std::max(index, state.record.store_epoch());
   }
-  job.record.set_store_epoch(state.record.store_epoch());
+  change_record(state, job).set_store_epoch(state.record.store_epoch());
   if (events.size() >= kMaxEventCount) {
     const auto is_routine = [](const proto::JobEvent& event) {
       return event.message().starts_with(kSavedStepEventPrefix);
@@ -171,7 +191,6 @@ void add_job_event(ClusterState& state, Job& job, const std::string& message) {
   event.set_time(state.wall_time);
   event.set_message(abbreviate_text(message, kMaxEventBytes));
   spdlog::info("job {}: {}", job.record.job_id(), event.message());
-  state.pending.changed_job_ids.insert(job.record.job_id());
 }
 
 }  // namespace halograph

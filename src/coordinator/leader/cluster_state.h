@@ -1,6 +1,6 @@
 // Everything that a leader knows. Only the control thread touches it.
 //
-// Code changes the state in memory and marks what it changed. The control thread then commits the marked
+// change_record changes a stored record in memory, and marks it. The control thread then commits the marked
 // records, and only afterwards sends a directive or an API response. If the commit fails, the leader resigns
 // and the state is discarded, so nothing outside ever sees a change that is not durable.
 #pragma once
@@ -134,14 +134,13 @@ struct PendingChanges {
   std::vector<std::string> layout_request_job_ids;
 };
 
-struct ClusterState {
+struct ClusterState : DurableRecord<proto::ClusterRecord> {
   ClusterConfig config;
   Bytes user_signing_key;
   // Set once per iteration of the control thread.
   Instant now;
   double wall_time = 0;
 
-  proto::ClusterRecord record;
   std::map<std::string, Worker> workers;
   std::map<std::string, Job> jobs;
   std::map<std::string, proto::UserRecord> users;
@@ -170,6 +169,12 @@ struct ClusterState {
 
   PendingChanges pending;
 };
+
+// Returns the record of `job`, or of the cluster, for a change that the next commit persists.
+proto::JobRecord& change_record(ClusterState& state, Job& job);
+proto::ClusterRecord& change_record(ClusterState& state);
+// The same for the header, which is part of every commit.
+proto::MetadataHeader& change_header(ClusterState& state);
 
 Timeouts get_timeouts(const ClusterState& state);
 
@@ -211,7 +216,9 @@ std::set<std::string> list_holder_machines(const Holders& holders);
 std::vector<proto::Member> list_source_members(const ClusterState& state, const Holders& holders,
                                                size_t rotation);
 
-// Marks the job's record for the next commit, and the job for examination.
+void set_job_config(ClusterState& state, Job& job, const JobConfig& config);
+
+// Marks the job for examination, and for a commit that also has its manifest and its failures.
 void mark_job_changed(ClusterState& state, const Job& job);
 
 // Marks the directives of the workers that hold files of the job, some of which may have become obsolete.

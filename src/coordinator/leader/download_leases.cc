@@ -43,8 +43,7 @@ void add_download_lease(ClusterState& state, const proto::Download& download) {
                 state.record.downloads_size(), kMaxLeaseCount, download.owner(), own_lease_count,
                 kMaxLeaseCountPerOwner, steps.size() - 1, download.job_id(), kMaxLeasedStepCountPerOwner);
   }
-  *state.record.add_downloads() = download;
-  state.pending.is_cluster_record_changed = true;
+  *change_record(state).add_downloads() = download;
 }
 
 bool renew_download_lease(ClusterState& state, const proto::Download& download) {
@@ -61,8 +60,7 @@ void remove_download_lease(ClusterState& state, const proto::Download& download)
   mark_retention_changed(state, download.job_id());
   state.pending.outdated_job_ids.insert(download.job_id());
   state.download_deadlines.erase(get_lease_key(download));
-  state.record.mutable_downloads()->erase(lease);
-  state.pending.is_cluster_record_changed = true;
+  change_record(state).mutable_downloads()->erase(lease);
 }
 
 void remove_expired_download_leases(ClusterState& state) {

@@ -137,24 +137,22 @@ bool changes_only_spread(const ClusterState& state, const Holders& holders, cons
 }
 
 void set_next_holders(ClusterState& state, const Holders& holders) {
-  state.replication.header.clear_next_holders();
+  change_header(state).clear_next_holders();
   for (const auto& [name, machine] : holders) {
-    proto::Member& member = *state.replication.header.add_next_holders();
+    proto::Member& member = *change_header(state).add_next_holders();
     member.set_worker(name);
     member.set_machine(machine);
   }
   state.replication.next_holders_index = get_pending_index(state);
-  state.pending.is_cluster_record_changed = true;
 }
 
 void promote_next_holders(ClusterState& state) {
-  proto::MetadataHeader& header = state.replication.header;
+  proto::MetadataHeader& header = change_header(state);
   header.mutable_holders()->Swap(header.mutable_next_holders());
   header.clear_next_holders();
   header.clear_holders_version();
   state.replication.holders_index = get_pending_index(state);
   state.replication.holders_time = state.now;
-  state.pending.is_cluster_record_changed = true;
   spdlog::info("the holders of the metadata are on machines [{}]",
                fmt::join(list_holder_machines(decode_holders(header.holders())), ", "));
 }
@@ -170,9 +168,8 @@ void set_first_holders(ClusterState& state, const Holders& holders) {
   set_next_holders(state, holders);
   promote_next_holders(state);
   // An incarnation is random.
-  state.replication.header.set_history_id(
-      state.record.leader_term() << 16 |
-      (state.workers.at(holders.begin()->first).info.incarnation() & 0xffff));
+  change_header(state).set_history_id(state.record.leader_term() << 16 |
+                                      (state.workers.at(holders.begin()->first).info.incarnation() & 0xffff));
   request_promises(state);
 }
 

@@ -1,14 +1,8 @@
 #include "coordinator/leader/job.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 namespace halograph {
-
-void set_job_config(Job& job, const JobConfig& config) {
-  job.config = config;
-  job.record.set_config_json(format_job_config(config).dump());
-}
 
 bool is_job_unfinished(const Job& job) {
   return job.record.state() == proto::JobRecord::QUEUED || job.record.state() == proto::JobRecord::ACTIVE;

@@ -10,6 +10,7 @@
 #include "common/ids.h"
 #include "common/job_config.h"
 #include "common/runtime.h"
+#include "coordinator/leader/durable_record.h"
 #include "coordinator/leader/grace_period.h"
 #include "coordinator/policy/commit_tracker.h"
 #include "coordinator/policy/straggler_detector.h"
@@ -139,8 +140,7 @@ struct RepairStatus {
   std::map<std::string, Instant> copy_start_times;
 };
 
-struct Job {
-  proto::JobRecord record;
+struct Job : DurableRecord<proto::JobRecord> {
   JobConfig config;  // of record.config_json
   // The latest committed manifest. Until it is saved, previous_manifest is the saved one.
   std::optional<proto::Manifest> manifest;
@@ -183,8 +183,6 @@ struct Job {
   // The pieces up to history_step that had no live holder when it was read.
   std::map<Step, proto::Piece> skipped_history_pieces;
 };
-
-void set_job_config(Job& job, const JobConfig& config);
 
 bool is_job_unfinished(const Job& job);
 

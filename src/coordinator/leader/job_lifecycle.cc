@@ -55,14 +55,14 @@ void record_numerical_changes(ClusterState& state, Job& job, const std::vector<s
   const bool has_checkpoint = job.manifest && job.manifest->generation() > 0;
   if (!is_same_partition_map(map, job.record.layout().partition_map()) ||
       (has_checkpoint && !is_same_partition_map(map, job.manifest->partition_map()))) {
-    job.record.mutable_totals()->set_has_numerical_change(true);
+    change_record(state, job).mutable_totals()->set_has_numerical_change(true);
     return;
   }
   for (int index = 0; index < job.record.members_size() && std::cmp_less(index, workers.size()); ++index) {
     const std::string& previous = job.record.members(index).instruction_set();
     const std::string& current = state.workers.at(workers[index]).info.instruction_set();
     if (previous != current) {
-      job.record.mutable_totals()->set_has_numerical_change(true);
+      change_record(state, job).mutable_totals()->set_has_numerical_change(true);
       add_job_event(state, job,
                     fmt::format("partition {} changes from instruction set {} to {}, which changes rounding",
                                 index, previous, current));
@@ -72,13 +72,13 @@ void record_numerical_changes(ClusterState& state, Job& job, const std::vector<s
 }
 
 void assign_members(ClusterState& state, Job& job, const std::vector<std::string>& workers) {
-  job.record.clear_members();
+  change_record(state, job).clear_members();
   for (PartitionId partition = 0; partition < workers.size(); ++partition) {
     Worker& worker = state.workers.at(workers[partition]);
     check_invariant(worker.job_id.empty(), "a new member belongs to no job");
     worker.job_id = job.record.job_id();
     worker.partition = partition;
-    proto::JobMember& member = *job.record.add_members();
+    proto::JobMember& member = *change_record(state, job).add_members();
     *member.mutable_member() = make_member(worker);
     member.set_incarnation(worker.info.incarnation());
     member.set_instruction_set(worker.info.instruction_set());
@@ -100,10 +100,11 @@ void drop_excluded_members(ClusterState& state, Job& job) {
   }
 }
 
-void raise_generation(Job& job) {
-  job.record.set_generation(job.record.generation() + 1);
-  job.record.set_minimum_step(get_committed_step(job));
-  *job.record.mutable_summary() = job.record.committed_summary();
+void raise_generation(ClusterState& state, Job& job) {
+  proto::JobRecord& record = change_record(state, job);
+  record.set_generation(job.record.generation() + 1);
+  record.set_minimum_step(get_committed_step(job));
+  *record.mutable_summary() = job.record.committed_summary();
   job.history.erase(job.history.upper_bound(get_committed_step(job)), job.history.end());
 }
 
@@ -166,10 +167,10 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   }
   drop_excluded_members(state, job);
   end_generation(state, job);
-  set_job_config(job, resolve_config_for_workers(state, job, workers));
+  set_job_config(state, job, resolve_config_for_workers(state, job, workers));
   record_numerical_changes(state, job, workers, layout);
   assign_members(state, job, workers);
-  raise_generation(job);
+  raise_generation(state, job);
   reset_generation_status(state, job, workers.size());
   job.generation.start_cause = cause;
   choose_recomputation(state, job, workers, layout);
@@ -179,15 +180,16 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
         fmt::format("recomputing activations, because its workers do not have {} of free memory each",
                     format_byte_count(layout.worker_memory_bytes() + layout.activation_memory_bytes())));
   }
-  *job.record.mutable_layout() = std::move(layout);
+  proto::JobRecord& record = change_record(state, job);
+  *record.mutable_layout() = std::move(layout);
   if (job.record.layout().version() != get_version()) {
     state.pending.layout_request_job_ids.push_back(job.record.job_id());
   }
   record_cached_partitions(state, job);
-  job.record.set_state(proto::JobRecord::ACTIVE);
-  job.record.set_is_generation_running(true);
-  job.record.set_restores_caches(restores_caches);
-  job.record.set_requested_checkpoint_step(0);
+  record.set_state(proto::JobRecord::ACTIVE);
+  record.set_is_generation_running(true);
+  record.set_restores_caches(restores_caches);
+  record.set_requested_checkpoint_step(0);
   job.stall_reason.clear();
   job.drain_error.clear();
   job.queue_grace_period.reset();
@@ -204,11 +206,11 @@ void end_generation(ClusterState& state, Job& job) {
   }
   cancel_move(state, job);
   if (const std::optional<Step> step = compute_job_step(job)) {
-    job.record.set_minimum_step(*step);
+    change_record(state, job).set_minimum_step(*step);
   } else {
-    raise_generation(job);
+    raise_generation(state, job);
   }
-  *job.record.mutable_totals()->mutable_statistics() = compute_job_statistics(job);
+  *change_record(state, job).mutable_totals()->mutable_statistics() = compute_job_statistics(job);
   for (const proto::JobMember& member : job.record.members()) {
     Worker* worker = find_worker(state, member.member().worker());
     if (worker != nullptr && worker->job_id == job.record.job_id()) {
@@ -216,8 +218,8 @@ void end_generation(ClusterState& state, Job& job) {
       worker->partition.reset();
     }
   }
-  job.record.set_is_generation_running(false);
-  job.record.set_has_outage(false);
+  change_record(state, job).set_is_generation_running(false);
+  change_record(state, job).set_has_outage(false);
   // The last reports stay for the progress endpoint.
   job.generation = {.partitions = std::move(job.generation.partitions)};
   state.pending.is_schedule_outdated = true;
@@ -227,12 +229,12 @@ void end_generation(ClusterState& state, Job& job) {
 
 void abort_generation(ClusterState& state, Job& job) {
   cancel_move(state, job);
-  *job.record.mutable_totals()->mutable_statistics() = compute_job_statistics(job);
-  raise_generation(job);
+  *change_record(state, job).mutable_totals()->mutable_statistics() = compute_job_statistics(job);
+  raise_generation(state, job);
   std::optional<Outage> outage = std::move(job.generation.outage);
   reset_generation_status(state, job, job.record.members_size());
   job.generation.outage = std::move(outage);
-  for (proto::JobMember& member : *job.record.mutable_members()) {
+  for (proto::JobMember& member : *change_record(state, job).mutable_members()) {
     member.clear_incarnation();
   }
   mark_job_changed(state, job);
@@ -241,26 +243,27 @@ void abort_generation(ClusterState& state, Job& job) {
 
 void requeue_job(ClusterState& state, Job& job) {
   end_generation(state, job);
-  job.record.set_state(proto::JobRecord::QUEUED);
-  job.record.set_overtake_count(kMaxOvertakeCount);
+  change_record(state, job).set_state(proto::JobRecord::QUEUED);
+  change_record(state, job).set_overtake_count(kMaxOvertakeCount);
   job.queue_grace_period.emplace(state);
   state.pending.is_schedule_outdated = true;
   mark_job_changed(state, job);
 }
 
 void enqueue_job(ClusterState& state, Job& job, Instant request_time) {
-  job.record.set_state(proto::JobRecord::QUEUED);
-  job.record.clear_reason();
-  job.record.set_first_generation(job.record.generation() + 1);
+  proto::JobRecord& record = change_record(state, job);
+  record.set_state(proto::JobRecord::QUEUED);
+  record.clear_reason();
+  record.set_first_generation(job.record.generation() + 1);
   if (job.record.first_sequence_number() == 0) {
-    job.record.set_first_sequence_number(job.record.submission_sequence_number());
+    record.set_first_sequence_number(job.record.submission_sequence_number());
   }
-  job.record.set_submission_sequence_number(take_sequence_number(state));
-  job.record.set_queue_time(state.wall_time - convert_to_seconds(state.now - request_time));
+  record.set_submission_sequence_number(take_sequence_number(state));
+  record.set_queue_time(state.wall_time - convert_to_seconds(state.now - request_time));
   job.queue_time = request_time;
   job.queue_grace_period.reset();
-  job.record.clear_overtake_count();
-  proto::JobScheduling& scheduling = *job.record.mutable_scheduling();
+  record.clear_overtake_count();
+  proto::JobScheduling& scheduling = *record.mutable_scheduling();
   scheduling.clear_run_seconds();
   scheduling.clear_slice_run_seconds();
   scheduling.clear_preemptor_job_id();
@@ -273,25 +276,26 @@ void enqueue_job(ClusterState& state, Job& job, Instant request_time) {
 void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_state,
                 const std::string& reason) {
   end_generation(state, job);
-  job.record.set_state(final_state);
-  job.record.clear_cancellation();
+  proto::JobRecord& record = change_record(state, job);
+  record.set_state(final_state);
+  record.clear_cancellation();
   // The loss and the metrics stay those of the last step, but only a saved model can be the best one.
-  proto::StepSummary& summary = *job.record.mutable_summary();
+  proto::StepSummary& summary = *record.mutable_summary();
   if (job.record.has_committed_summary()) {
     summarize_model_state(job.record.committed_summary(), summary);
   } else {
     summary.clear_best_step();
     summary.clear_best_metrics();
   }
-  job.record.set_reason(abbreviate_text(reason, kMaxReasonBytes));
-  proto::JobTotals& totals = *job.record.mutable_totals();
+  record.set_reason(abbreviate_text(reason, kMaxReasonBytes));
+  proto::JobTotals& totals = *record.mutable_totals();
   totals.set_job_seconds(totals.job_seconds() + convert_to_seconds(state.now - job.queue_time));
   job.stall_reason.clear();
   if (final_state == proto::JobRecord::SUCCEEDED) {
     // The saved model piece has the whole history, so the leader need not keep it in memory.
     job.history.clear();
     job.history_step = -1;
-    clear_completed_replay(job);
+    clear_completed_replay(state, job);
   }
   add_job_event(state, job,
                 final_state == proto::JobRecord::SUCCEEDED
@@ -302,7 +306,7 @@ void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_sta
 }
 
 Step request_checkpoint(ClusterState& state, Job& job) {
-  job.record.set_requested_checkpoint_step(compute_leading_step(job) + 1);
+  change_record(state, job).set_requested_checkpoint_step(compute_leading_step(job) + 1);
   mark_job_changed(state, job);
   mark_members_outdated(state, job);
   return job.record.requested_checkpoint_step();

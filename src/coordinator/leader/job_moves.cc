@@ -39,7 +39,7 @@ void complete_move(ClusterState& state, Job& job) {
     abandon_move(state, job, plan.error);
     return;
   }
-  proto::JobTotals& totals = *job.record.mutable_totals();
+  proto::JobTotals& totals = *change_record(state, job).mutable_totals();
   totals.set_rebalance_count(totals.rebalance_count() + 1);
   for (const std::string& name : move.stragglers) {
     exclude_worker(state, state.workers.at(name), move.cause);
@@ -58,8 +58,8 @@ void shrink_queued_job(ClusterState& state, Job& job, const proto::Layout& layou
           job.record.layout().partition_map().partition_count() &&
       capacity.count_fitting_workers(layout.worker_memory_bytes()) >=
           layout.partition_map().partition_count()) {
-    *job.record.mutable_layout() = layout;
-    proto::JobTotals& totals = *job.record.mutable_totals();
+    *change_record(state, job).mutable_layout() = layout;
+    proto::JobTotals& totals = *change_record(state, job).mutable_totals();
     totals.set_rebalance_count(totals.rebalance_count() + 1);
     totals.set_has_numerical_change(true);
     mark_job_changed(state, job);
@@ -70,7 +70,7 @@ void apply_new_estimate(ClusterState& state, Job& job, const proto::Layout& layo
                         const std::string& error) {
   cancel_move(state, job);
   if (error.empty()) {
-    *job.record.mutable_layout() = layout;
+    *change_record(state, job).mutable_layout() = layout;
   } else {
     job.failures.backoff_deadline = state.now + get_timeouts(state).grace_period;
     job.failures.reason = abbreviate_text("cannot estimate the job's memory: " + error, kMaxReasonBytes);
@@ -103,15 +103,17 @@ void update_memory_reservation(ClusterState& state, Job& job, const proto::Layou
     }
     // A reservation above the members' memory would also refuse every equal spare.
     if (has_memory_for_layout(state, job, workers, layout)) {
-      job.record.mutable_layout()->set_worker_memory_bytes(layout.worker_memory_bytes());
-      job.record.mutable_layout()->set_activation_memory_bytes(layout.activation_memory_bytes());
+      change_record(state, job).mutable_layout()->set_worker_memory_bytes(layout.worker_memory_bytes());
+      change_record(state, job)
+          .mutable_layout()
+          ->set_activation_memory_bytes(layout.activation_memory_bytes());
     } else {
       add_job_event(state, job,
                     fmt::format("this release would reserve {} per worker, which its workers do not have; if "
                                 "they run out of memory, cancel the job and resume it on more workers",
                                 format_byte_count(layout.worker_memory_bytes())));
     }
-    job.record.mutable_layout()->set_version(layout.version());
+    change_record(state, job).mutable_layout()->set_version(layout.version());
     mark_job_changed(state, job);
   }
 }

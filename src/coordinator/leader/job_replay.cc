@@ -55,17 +55,17 @@ Step get_replay_stop_step(const Job& job) {
   return segments.empty() || is_end_marker(segments[0]) ? 0 : segments[0].first_step();
 }
 
-void clear_completed_replay(Job& job) {
+void clear_completed_replay(ClusterState& state, Job& job) {
   const auto& segments = job.record.replay_segments();
   if (segments.empty() ||
       (is_end_marker(*segments.rbegin()) && get_saved_step(job) >= segments.rbegin()->first_step())) {
-    job.record.clear_is_replay();
-    job.record.clear_replay_segments();
+    change_record(state, job).clear_is_replay();
+    change_record(state, job).clear_replay_segments();
   }
 }
 
 bool advance_replay(ClusterState& state, Job& job) {
-  auto& segments = *job.record.mutable_replay_segments();
+  const auto& segments = job.record.replay_segments();
   if (segments.empty() || is_end_marker(segments[0]) || get_saved_step(job) != segments[0].first_step()) {
     return false;
   }
@@ -77,16 +77,17 @@ bool advance_replay(ClusterState& state, Job& job) {
     return false;
   }
   requeue_job(state, job);
-  job.record.set_cache_rebuild_step(segments[0].first_step());
-  proto::Layout& layout = *job.record.mutable_layout();
+  proto::JobRecord& record = change_record(state, job);
+  record.set_cache_rebuild_step(segments[0].first_step());
+  proto::Layout& layout = *record.mutable_layout();
   const PartitionMap map =
       parse_partition_map(format_segment_map(segments[0]), decode_partition_map(layout.partition_map()));
   layout = segments[0].layout();
   layout.mutable_partition_map()->mutable_shard_partitions()->Assign(map.shard_partitions.begin(),
                                                                      map.shard_partitions.end());
   // The next start is no recovery.
-  job.record.set_first_generation(job.record.generation() + 1);
-  segments.erase(segments.begin());
+  record.set_first_generation(job.record.generation() + 1);
+  record.mutable_replay_segments()->DeleteSubrange(0, 1);
   add_job_event(state, job,
                 fmt::format("the replayed job rebuilt its caches at step {}, on {} workers",
                             get_saved_step(job), job.record.layout().partition_map().partition_count()));
@@ -131,7 +132,7 @@ void apply_segment_plan(ClusterState& state, Job& job, const SegmentPlan& plan) 
   }
   job.generation.segment_plan_error = plan.error;
   if (plan.error.empty()) {
-    job.record.mutable_replay_segments()->Assign(plan.segments.begin(), plan.segments.end());
+    change_record(state, job).mutable_replay_segments()->Assign(plan.segments.begin(), plan.segments.end());
     mark_job_changed(state, job);
   }
 }

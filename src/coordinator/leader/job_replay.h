@@ -22,7 +22,7 @@ std::string format_replay_maps(const Job& job);
 Step get_replay_stop_step(const Job& job);
 
 // Makes a succeeded replay an ordinary job, unless its record has further steps for an extension.
-void clear_completed_replay(Job& job);
+void clear_completed_replay(ClusterState& state, Job& job);
 
 // Requeues the job with its next segment if it has saved that segment's first step, and returns whether it
 // did.

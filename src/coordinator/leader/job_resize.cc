@@ -21,10 +21,10 @@ bool can_begin_resize(const ClusterState& state, const Job& job) {
 void request_resize(ClusterState& state, Job& job, const proto::Layout& layout) {
   cancel_move(state, job);
   if (get_partition_count(layout) > get_partition_count(get_target_layout(job))) {
-    job.record.clear_overtake_count();  // The reservation was for fewer workers.
+    change_record(state, job).clear_overtake_count();  // The reservation was for fewer workers.
   }
-  job.record.set_requested_worker_count(get_partition_count(layout));
-  *job.record.mutable_scheduling()->mutable_requested_layout() = layout;
+  change_record(state, job).set_requested_worker_count(get_partition_count(layout));
+  *change_record(state, job).mutable_scheduling()->mutable_requested_layout() = layout;
   job.next_move_time = std::min(job.next_move_time, state.now);
   advance_resize(state, job);
   state.pending.is_schedule_outdated = true;
@@ -47,10 +47,10 @@ void advance_resize(ClusterState& state, Job& job) {
   }
   if (is_needed) {
     cancel_move(state, job);
-    *job.record.mutable_layout() = get_target_layout(job);
+    *change_record(state, job).mutable_layout() = get_target_layout(job);
     state.pending.is_schedule_outdated = true;
   }
-  job.record.mutable_scheduling()->clear_requested_layout();
+  change_record(state, job).mutable_scheduling()->clear_requested_layout();
   mark_job_changed(state, job);
 }
 

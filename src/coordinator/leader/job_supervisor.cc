@@ -34,7 +34,7 @@ void begin_outage(ClusterState& state, Job& job, const Fault& fault) {
   job.next_move_time = std::min(job.next_move_time, state.now);
   add_job_event(state, job, fault.cause);
   const bool is_inherited = job.record.has_outage();
-  job.record.set_has_outage(true);
+  change_record(state, job).set_has_outage(true);
   if (!is_inherited && (is_failed_run || fault.kind == Fault::Kind::kCrash)) {
     record_job_failure(state, job, fault);
   }
@@ -149,7 +149,7 @@ void restart_generation(ClusterState& state, Job& job, const std::vector<std::st
     release_workers_if_needed(state, job);
     return;
   }
-  proto::JobTotals& totals = *job.record.mutable_totals();
+  proto::JobTotals& totals = *change_record(state, job).mutable_totals();
   totals.set_recovery_count(totals.recovery_count() + 1);
   if (!is_same_partition_map(layout.partition_map(), job.record.layout().partition_map())) {
     totals.set_rebalance_count(totals.rebalance_count() + 1);
@@ -235,14 +235,13 @@ void continue_job(ClusterState& state, Job& job) {
   if (generation.outage) {
     cancel_move(state, job);
     generation.outage.reset();
-    job.record.set_has_outage(false);
-    state.pending.changed_job_ids.insert(job.record.job_id());
+    change_record(state, job).set_has_outage(false);
   }
   if (!generation.has_trained && is_generation_training(job)) {
     generation.has_trained = true;
     if (!generation.is_inherited) {
       const double seconds = convert_to_seconds(state.now - generation.start_time);
-      job.record.mutable_totals()->set_startup_seconds(seconds);
+      change_record(state, job).mutable_totals()->set_startup_seconds(seconds);
       add_job_event(state, job, fmt::format("training after {:.3f} s of loading and setup", seconds));
     }
   }

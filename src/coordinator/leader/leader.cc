@@ -133,11 +133,10 @@ void Leader::load_state() {
   state_.guard.store_term = term_;
   state_.guard.start_time = state_.now;
   const bool is_first_term = state_.record.leader_term() == 0;
-  state_.record.set_leader_term(std::max(state_.record.leader_term() + 1, term_));
+  change_record(state_).set_leader_term(std::max(state_.record.leader_term() + 1, term_));
   if (is_first_term) {
-    state_.record.set_store_epoch(state_.record.leader_term());
+    change_record(state_).set_store_epoch(state_.record.leader_term());
   }
-  state_.pending.is_cluster_record_changed = true;
   next_check_time_ = state_.now;
   sessions_ = std::make_unique<WorkerSessions>(state_, [this](const proto::WorkerInfo& worker) {
     return environment_.network.open_connection(

@@ -28,35 +28,36 @@ bool should_end_outage_for_preemptor(const ClusterState& state, const Job& job) 
 }
 
 void withdraw_stop(ClusterState& state, Job& job) {
-  job.record.clear_cancellation();
-  job.record.mutable_scheduling()->clear_preemptor_job_id();
+  change_record(state, job).clear_cancellation();
+  change_record(state, job).mutable_scheduling()->clear_preemptor_job_id();
   mark_job_changed(state, job);
   mark_members_outdated(state, job);
   state.pending.is_schedule_outdated = true;
 }
 
 void finish_preemption(ClusterState& state, Job& job, const Job& preemptor) {
-  proto::JobScheduling& scheduling = *job.record.mutable_scheduling();
+  proto::JobRecord& record = change_record(state, job);
+  proto::JobScheduling& scheduling = *record.mutable_scheduling();
   const std::string unsaved_steps = describe_unsaved_steps(job);
   const bool is_orderly = unsaved_steps.empty() && !job.generation.outage;
   add_job_event(state, job,
                 fmt::format("preempted at step {} by {}{}", get_committed_step(job),
                             scheduling.preemptor_job_id(), unsaved_steps));
   scheduling.set_preemption_count(scheduling.preemption_count() + 1);
-  job.record.clear_cancellation();
+  record.clear_cancellation();
   requeue_job(state, job);
   if (is_short_job(preemptor)) {
     charge_switching_time(state, job, preemptor);
   }
   // After a short job, the job keeps its reservation and the rest of its time slice.
   if (!is_short_job(preemptor) || has_time_slice_expired(state, job)) {
-    job.record.clear_overtake_count();
-    reset_time_slice(job);
+    record.clear_overtake_count();
+    reset_time_slice(state, job);
   }
   if (is_orderly) {
     // The next start is no recovery.
-    job.record.set_first_generation(job.record.generation() + 1);
-    job.record.set_accepts_fewer_workers(true);
+    record.set_first_generation(job.record.generation() + 1);
+    record.set_accepts_fewer_workers(true);
   }
 }
 
@@ -64,7 +65,7 @@ void finish_preemption(ClusterState& state, Job& job, const Job& preemptor) {
 
 void preempt_job(ClusterState& state, Job& job, const Job& preemptor) {
   request_stop(state, job, proto::Cancellation::PREEMPTION);
-  job.record.mutable_scheduling()->set_preemptor_job_id(preemptor.record.job_id());
+  change_record(state, job).mutable_scheduling()->set_preemptor_job_id(preemptor.record.job_id());
   const std::string cause =
       get_effective_priority(state, preemptor) > get_effective_priority(state, job)
           ? fmt::format("it has priority {}", get_priority_name(get_effective_priority(state, preemptor)))

@@ -16,9 +16,9 @@ Duration estimate_recovery_cost(const Job& job, bool changes_partition_map) {
                                  compute_job_statistics(job).step_seconds_median());
 }
 
-void record_recovery(const ClusterState& state, Job& job) {
+void record_recovery(ClusterState& state, Job& job) {
   constexpr int kMaxRecordedCount = 8;
-  auto& times = *job.record.mutable_recovery_times();
+  auto& times = *change_record(state, job).mutable_recovery_times();
   times.Add(state.wall_time);
   if (times.size() > kMaxRecordedCount) {
     times.erase(times.begin());

@@ -10,7 +10,7 @@ namespace halograph {
 Duration estimate_recovery_cost(const Job& job, bool changes_partition_map);
 
 // Records that a recovery starts now.
-void record_recovery(const ClusterState& state, Job& job);
+void record_recovery(ClusterState& state, Job& job);
 
 // The value of Directive.faults_per_second.
 double estimate_fault_rate(const ClusterState& state, const Job& job);

@@ -219,8 +219,7 @@ void record_abandoned_versions(ClusterState& state) {
 void raise_leader_term(ClusterState& state, uint64_t used_term) {
   spdlog::warn("the metadata store was rolled back: a worker knows leader_term={}", used_term);
   // Only a coordinator that still leads can commit this, and so use it.
-  state.record.set_leader_term(used_term + 1);
-  state.pending.is_cluster_record_changed = true;
+  change_record(state).set_leader_term(used_term + 1);
   mark_all_workers_outdated(state);
 }
 
@@ -241,8 +240,7 @@ void apply_metadata_status(ClusterState& state, Worker& worker, proto::MetadataS
   state.pending.outdated_workers.insert(worker.info.name());
   if (is_later) {
     state.guard.is_store_continuous = false;
-    state.record.set_verified_term(0);
-    state.pending.is_cluster_record_changed = true;
+    change_record(state).set_verified_term(0);
   }
   if (!state.guard.is_active && (is_later || has_diverged_copy(state, worker) || is_history_missing(state))) {
     state.guard.is_active = true;
@@ -279,10 +277,11 @@ void compare_generation_with_store(ClusterState& state, const Worker& worker, co
   if (job.record.state() == proto::JobRecord::ACTIVE) {
     requeue_job(state, job);
   }
-  job.record.set_generation(std::max(job.record.generation(), stored_job->second.highest_generation()));
-  job.record.set_minimum_step(get_committed_step(job));
+  proto::JobRecord& record = change_record(state, job);
+  record.set_generation(std::max(job.record.generation(), stored_job->second.highest_generation()));
+  record.set_minimum_step(get_committed_step(job));
   if (!has_run) {
-    job.record.set_first_generation(job.record.generation() + 1);
+    record.set_first_generation(job.record.generation() + 1);
   }
   mark_job_changed(state, job);
 }
@@ -309,13 +308,12 @@ void update_rollback_guard(ClusterState& state) {
                convert_to_seconds(state.now - state.guard.start_time));
   record_abandoned_versions(state);
   state.guard.is_active = false;
-  state.record.clear_removal_terms();
-  state.record.set_verified_term(state.guard.store_term);
-  state.pending.is_cluster_record_changed = true;
+  change_record(state).clear_removal_terms();
+  change_record(state).set_verified_term(state.guard.store_term);
   for (auto& [job_id, job] : state.jobs) {
     state.pending.outdated_job_ids.insert(job_id);
     if (!state.guard.is_store_continuous && job.manifest && !is_manifest_saved(job)) {
-      job.record.set_is_saved_step_unknown(true);
+      change_record(state, job).set_is_saved_step_unknown(true);
       mark_job_changed(state, job);
     }
     if (is_job_unfinished(job) && job.record.store_epoch() != state.record.store_epoch()) {
@@ -370,8 +368,7 @@ std::string describe_rollback_guard(const ClusterState& state) {
 
 void record_removal(ClusterState& state, const std::string& worker_name) {
   if (state.guard.is_active) {
-    (*state.record.mutable_removal_terms())[worker_name] = state.record.leader_term();
-    state.pending.is_cluster_record_changed = true;
+    (*change_record(state).mutable_removal_terms())[worker_name] = state.record.leader_term();
   }
 }
 

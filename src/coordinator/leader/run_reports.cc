@@ -19,7 +19,7 @@ void record_summary(ClusterState& state, Job& job, const proto::RunReport& repor
       summary.guard_decision() != job.record.summary().guard_decision()) {
     add_job_event(state, job, "guard: " + summary.guard_decision());
   }
-  *job.record.mutable_summary() = summary;
+  *change_record_in_memory(job).mutable_summary() = summary;
   for (const auto& [step, point] : report.history()) {
     if (step > job.history_step) {
       job.history[step] = point;
@@ -29,10 +29,10 @@ void record_summary(ClusterState& state, Job& job, const proto::RunReport& repor
 }
 
 void record_cache_rebuild(ClusterState& state, Job& job) {
-  proto::JobTotals& totals = *job.record.mutable_totals();
-  if (totals.last_cache_rebuild_generation() == job.record.generation()) {
+  if (job.record.totals().last_cache_rebuild_generation() == job.record.generation()) {
     return;
   }
+  proto::JobTotals& totals = *change_record(state, job).mutable_totals();
   totals.set_last_cache_rebuild_generation(job.record.generation());
   totals.set_cache_rebuild_count(totals.cache_rebuild_count() + 1);
   totals.set_has_numerical_change(true);

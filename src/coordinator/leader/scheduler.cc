@@ -134,18 +134,18 @@ bool try_start_job(ClusterState& state, Job& job) {
   if (const int64_t thread_count = resolve_config_for_workers(state, job, workers).threads;
       job.config.threads == 0 && job.record.generation() == 0 &&
       thread_count > job.record.layout().thread_count()) {
-    job.record.mutable_layout()->set_thread_count(thread_count);
-    job.record.mutable_layout()->clear_version();
+    change_record(state, job).mutable_layout()->set_thread_count(thread_count);
+    change_record(state, job).mutable_layout()->clear_version();
     mark_job_changed(state, job);
     wait_for_new_estimate(state, job);
     return false;
   }
   const bool is_recovery = has_job_run(job);
-  proto::JobTotals& totals = *job.record.mutable_totals();
+  proto::JobTotals& totals = *change_record(state, job).mutable_totals();
   totals.set_recovery_count(totals.recovery_count() + (is_recovery ? 1 : 0));
-  job.record.mutable_scheduling()->clear_preemptor_job_id();
+  change_record(state, job).mutable_scheduling()->clear_preemptor_job_id();
   if (has_time_slice_expired(state, job)) {
-    reset_time_slice(job);
+    reset_time_slice(state, job);
   }
   start_generation(state, job, workers, job.record.layout(), plan_queued_restore(state, job).restores_caches,
                    is_recovery ? "recovery" : "scheduled");
@@ -168,8 +168,7 @@ std::string_view describe_wait_cause(WaitCause cause) {
 
 void set_overtake_count(ClusterState& state, Job& job, uint32_t overtake_count) {
   if (job.record.overtake_count() != overtake_count) {
-    job.record.set_overtake_count(overtake_count);
-    state.pending.changed_job_ids.insert(job.record.job_id());
+    change_record(state, job).set_overtake_count(overtake_count);
   }
 }
 

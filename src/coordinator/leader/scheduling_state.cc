@@ -17,9 +17,9 @@ constexpr double kMinStoredWorkerSeconds = 1;
 constexpr double kMaxLowPriorityWaitInTimeSlices = 24;
 
 void write_usage(ClusterState& state, const UsageMap& usage) {
-  state.record.clear_usage();
+  change_record_in_memory(state).clear_usage();
   for (const auto& [key, worker_seconds] : usage) {
-    proto::UsageRecord& record = *state.record.add_usage();
+    proto::UsageRecord& record = *change_record_in_memory(state).add_usage();
     record.set_owner(key.owner);
     record.set_priority(static_cast<int>(key.priority));
     record.set_is_short(key.is_short);
@@ -28,7 +28,7 @@ void write_usage(ClusterState& state, const UsageMap& usage) {
 }
 
 void drop_smallest_usage(ClusterState& state) {
-  auto& records = *state.record.mutable_usage();
+  auto& records = *change_record_in_memory(state).mutable_usage();
   std::stable_sort(records.begin(), records.end(), [](const auto& left, const auto& right) {
     return left.worker_seconds() > right.worker_seconds();
   });
@@ -71,7 +71,7 @@ std::vector<std::string> account_low_priority_waits(ClusterState& state, const S
   std::vector<std::string> job_ids;
   for (const auto& [owner, job] : earliest_jobs) {
     if (!job->record.is_generation_running()) {
-      proto::JobScheduling& scheduling = *job->record.mutable_scheduling();
+      proto::JobScheduling& scheduling = *change_record_in_memory(*job).mutable_scheduling();
       scheduling.set_low_priority_wait_seconds(scheduling.low_priority_wait_seconds() + elapsed_seconds);
       job_ids.push_back(job->record.job_id());
     }
@@ -99,19 +99,21 @@ bool has_time_slice_expired(const ClusterState& state, const Job& job) {
          compute_time_slice_seconds(scheduling.switch_seconds(), state.config.time_slice_seconds);
 }
 
-void reset_time_slice(Job& job) {
-  job.record.mutable_scheduling()->clear_slice_run_seconds();
-  job.record.mutable_scheduling()->clear_switch_seconds();
+void reset_time_slice(ClusterState& state, Job& job) {
+  change_record(state, job).mutable_scheduling()->clear_slice_run_seconds();
+  change_record(state, job).mutable_scheduling()->clear_switch_seconds();
 }
 
-void set_job_priority(Job& job, Priority priority) {
+void set_job_priority(ClusterState& state, Job& job, Priority priority) {
   if (priority > get_job_priority(job)) {
-    job.record.clear_overtake_count();
+    change_record(state, job).clear_overtake_count();
     if (job.record.is_generation_running()) {
-      job.record.mutable_scheduling()->set_slice_run_seconds(std::numeric_limits<double>::infinity());
+      change_record(state, job)
+          .mutable_scheduling()
+          ->set_slice_run_seconds(std::numeric_limits<double>::infinity());
     }
   }
-  job.record.mutable_scheduling()->set_priority(static_cast<int>(priority));
+  change_record(state, job).mutable_scheduling()->set_priority(static_cast<int>(priority));
 }
 
 void charge_switching_time(ClusterState& state, const Job& victim, const Job& short_job) {
@@ -119,7 +121,7 @@ void charge_switching_time(ClusterState& state, const Job& victim, const Job& sh
   usage[{short_job.record.owner(), get_effective_priority(state, short_job), true}] +=
       victim.record.scheduling().switch_seconds() * victim.record.members_size();
   write_usage(state, usage);
-  state.pending.is_cluster_record_changed = true;
+  change_record(state);
 }
 
 SchedulingInput make_scheduling_input(const ClusterState& state) {
@@ -179,7 +181,7 @@ void account_run_time(ClusterState& state) {
     if (!job.record.is_generation_running()) {
       continue;
     }
-    proto::JobScheduling& scheduling = *job.record.mutable_scheduling();
+    proto::JobScheduling& scheduling = *change_record_in_memory(job).mutable_scheduling();
     scheduling.set_run_seconds(scheduling.run_seconds() + elapsed_seconds);
     scheduling.set_slice_run_seconds(scheduling.slice_run_seconds() + elapsed_seconds);
     scheduling.set_switch_seconds(std::max(scheduling.switch_seconds(), estimate_switch_seconds(state, job)));
@@ -188,14 +190,16 @@ void account_run_time(ClusterState& state) {
     }
     // A lasting fault must not keep writing to the store.
     if (is_commit_due && is_generation_training(job) && job.stall_reason.empty()) {
-      state.pending.changed_job_ids.insert(job_id);
+      change_record(state, job);
       is_committed = true;
     }
   }
   const std::vector<std::string> waiting_job_ids = account_low_priority_waits(state, input, elapsed_seconds);
   if (is_committed) {
-    state.pending.changed_job_ids.insert(waiting_job_ids.begin(), waiting_job_ids.end());
-    state.pending.is_cluster_record_changed = true;
+    for (const std::string& job_id : waiting_job_ids) {
+      change_record(state, state.jobs.at(job_id));
+    }
+    change_record(state);
   }
 }
 

@@ -17,10 +17,10 @@ bool is_short_job(const Job& job);
 
 bool has_time_slice_expired(const ClusterState& state, const Job& job);
 
-void reset_time_slice(Job& job);
+void reset_time_slice(ClusterState& state, Job& job);
 
 // A reservation or a time slice that the job got in one priority is not valid in a higher one.
-void set_job_priority(Job& job, Priority priority);
+void set_job_priority(ClusterState& state, Job& job, Priority priority);
 
 // Counts the stop and the next start of `victim` against the allowance for short jobs of `short_job`'s owner.
 void charge_switching_time(ClusterState& state, const Job& victim, const Job& short_job);

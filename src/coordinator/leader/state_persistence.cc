@@ -118,7 +118,7 @@ void load_job_entry(ClusterState& state, const std::map<std::string, Bytes>& con
   };
   const auto entry = parse_record<proto::JobEntry>(key, contents.at(key));
   if (key.starts_with(kJobPrefix)) {
-    job.record = join_job_record(entry, read_segment);
+    change_record_in_memory(job) = join_job_record(entry, read_segment);
     job.failures = load_failure_series(state, entry.failures());
   } else {
     job.previous_manifest = std::exchange(job.manifest, join_manifest(entry, read_segment));
@@ -340,8 +340,8 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
   load_replication(contents, state);
   for (const auto& [key, value] : contents) {
     if (key == kClusterKey) {
-      state.record = parse_record<proto::ClusterRecord>(key, value);
-      state.record.DiscardUnknownFields();
+      change_record_in_memory(state) = parse_record<proto::ClusterRecord>(key, value);
+      change_record_in_memory(state).DiscardUnknownFields();
     } else if (state.guard.is_store_incomplete && !key.starts_with(kUserPrefix)) {
       continue;
     } else if (key.starts_with(kJobPrefix) || key.starts_with(kManifestPrefix)) {
@@ -445,7 +445,7 @@ void delete_job(ClusterState& state, const std::string& job_id) {
     const auto oldest =
         std::ranges::min_element(state.tombstones, {}, [](auto& item) { return item.second; });
     writes.push_back({kTombstonePrefix + oldest->first, std::nullopt});
-    state.record.set_evicted_sequence_number(oldest->second);
+    change_record(state).set_evicted_sequence_number(oldest->second);
     state.tombstones.erase(oldest);
   }
   for (const std::string& key : list_stored_keys(state.jobs.at(job_id))) {

@@ -30,8 +30,7 @@ void register_worker(ClusterState& state, Worker& worker, const proto::WorkerInf
     worker.faults.last_fault_time = state.now;
   }
   if (state.record.removal_terms().contains(info.name())) {
-    state.record.mutable_removal_terms()->erase(info.name());
-    state.pending.is_cluster_record_changed = true;
+    change_record(state).mutable_removal_terms()->erase(info.name());
   }
   worker.info = info;
   worker.status = WorkerStatus::kLive;
