@@ -55,7 +55,7 @@ class ObservedTrainer final : public Trainer {
     generation_ = generation;
     partition_ = transport.get_partition();
     if (partition_ == 0) {
-      observers_.update_checker.count_start(job_id_, generation);
+      observers_.update_checker.record_start(job_id_, generation, start_.partition_map);
     }
     if (const FaultMix mix = observers_.scenario.fault_mix;
         generation > 1 && (mix == FaultMix::kBrief || mix == FaultMix::kControlPlane)) {

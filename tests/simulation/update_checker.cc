@@ -135,7 +135,7 @@ void UpdateChecker::check_passes(const std::string& job_id, const proto::ModelSt
     const Generation generation = state.history(static_cast<int>(step)).generation();
     const std::multiset<PartitionId>& computed = computed_passes_.at({job_id, generation, step});
     // The passes of a generation whose number recurred include discarded ones.
-    const bool is_match = start_counts_.at({job_id, generation}) > 1
+    const bool is_match = start_maps_.at({job_id, generation}).size() > 1
                               ? std::ranges::includes(computed, joined_passes[step])
                               : computed == joined_passes[step];
     if (!is_match) {
@@ -148,7 +148,7 @@ void UpdateChecker::check_passes(const std::string& job_id, const proto::ModelSt
 
 void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& dataset,
                                       const proto::ModelState& state, Step step_count,
-                                      bool is_digest_comparable) const {
+                                      Generation result_generation, bool is_digest_comparable) const {
   std::vector<Segment> segments;
   Generation generation = 0;
   for (const proto::StepRecord& record : state.history()) {
@@ -180,6 +180,11 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
 
   check_passes(job_id, state);
 
+  // A job that is resumed at its last step computes its results again, perhaps on other workers.
+  if (const PartitionMap& map = start_maps_.at({job_id, result_generation}).back();
+      result_generation != generation && map != segments.back().start.partition_map) {
+    segments.push_back({{segments.back().start.config, map}, step_count});
+  }
   Bytes model_state;
   for (const Segment& segment : segments) {
     model_state = train_segment(dataset, segment, model_state);

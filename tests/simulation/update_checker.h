@@ -34,8 +34,8 @@ class UpdateChecker {
     survivor_maps_[{job_id, step}].push_back(map);
   }
 
-  void count_start(const std::string& job_id, Generation generation) {
-    ++start_counts_[{job_id, generation}];
+  void record_start(const std::string& job_id, Generation generation, const PartitionMap& map) {
+    start_maps_[{job_id, generation}].push_back(map);
   }
   void record_pass(const std::string& job_id, Generation generation, PartitionId partition, Step step);
 
@@ -43,7 +43,7 @@ class UpdateChecker {
   // final state. That run changes its partition map or rebuilds its caches only where the surviving history
   // did. `is_digest_comparable` is the job's own claim that it never did. Runs outside the simulation.
   void check_final_state(const std::string& job_id, const Dataset& dataset, const proto::ModelState& state,
-                         Step step_count, bool is_digest_comparable) const;
+                         Step step_count, Generation result_generation, bool is_digest_comparable) const;
 
  private:
   // Each pass that was computed for a step of the surviving history has joined exactly one update.
@@ -57,7 +57,7 @@ class UpdateChecker {
   bool has_survivor_step_on_other_map(const std::string& job_id, Step step, const PartitionMap& map) const;
 
   std::map<std::pair<std::string, Step>, std::vector<PartitionMap>> survivor_maps_;
-  std::map<std::pair<std::string, Generation>, int> start_counts_;
+  std::map<std::pair<std::string, Generation>, std::vector<PartitionMap>> start_maps_;
   // By job, generation and step.
   std::map<std::tuple<std::string, Generation, Step>, std::multiset<PartitionId>> computed_passes_;
   // By job, generation and digest. After a rollback of the store, a generation's number can recur.

@@ -341,7 +341,7 @@ void Workload::check_results(const UpdateChecker& update_checker) {
   for (const Job& job : jobs_) {
     const proto::ModelState state = durability_checker_.read_model_state(job.id, job.checkpoint);
     update_checker.check_final_state(job.id, *dataset, state, job.scenario.config.steps,
-                                     job.is_digest_comparable);
+                                     job.checkpoint.at("generation"), job.is_digest_comparable);
     job.progress_checker.check_final_history(state);
   }
 }
