@@ -14,10 +14,8 @@ constexpr uint64_t kMaxProbeBytes = uint64_t{256} << 20;
 constexpr uint64_t kProbeBlockBytes = uint64_t{1} << 20;
 
 std::string find_job_id(const std::filesystem::path& relative_path) {
-  auto part = relative_path.begin();
-  return part != relative_path.end() && *part == kJobsDirectoryName && ++part != relative_path.end()
-             ? part->native()
-             : "";
+  const std::vector<std::string> parts(relative_path.begin(), relative_path.end());
+  return parts.size() > 1 && parts[0] == kJobsDirectoryName ? parts[1] : "";
 }
 
 }  // namespace
