@@ -27,6 +27,10 @@ The first version compared outputs and gradients on a second graph, at the modul
 
 A gradient tolerance of 2% in fp32 was both too loose and too tight: a 30-layer GAT with batch normalization was refused at 7.5%, although another seed passed. The tolerance is now 0.1%, and a failure is checked again in float64.
 
+### Duplicate self-loops
+
+PyTorch keeps the weight of a node's last self-loop, and gives each duplicate the whole gradient. A dataset does not store the order of its edges, and keeping the largest weight was silently different. `single_loop` therefore refuses a graph in which the choice matters.
+
 ## Engine
 
 **Gradients are further values of the same graph,** so one scheduler decides for both passes what is stored and what is recomputed. The gradient of a global value is a partition's share, which makes the sum over partitions its own transpose. Batch normalization then needs no code in the engine.
@@ -57,6 +61,42 @@ The guess that the first-level cache limits the loops over edges was wrong: smal
 
 A first comparison with PyTorch Geometric, by the difference in CPU time of two jobs, gave only 1.7 and 1.8 for the transformer and GATv2. It preceded these changes and shared its cores with three clusters, and that method's results varied tenfold. [The guide](../docs/your-own-models.md#speed) has the step times.
 
+## Built-in layers as programs
+
+A layer's own code was to be deleted if its program came within 10%. None did, so the programs serve only `--pre-norm`. The table has CPU ms per step, as the median of three alternating runs on a heavily loaded host. The graph is `road-sensor` with 100,000 nodes, and the model has three layers of width 64 and dropout 0.1.
+
+| Model | `--residual --layer-norm` | `--pre-norm` | Ratio | Plain | Captured stock class | Ratio |
+|---|---|---|---|---|---|---|
+| GraphSAGE | 65 | 122 | 1.9 | 51 | 84 | 1.6 |
+| GCN | 46 | 103 | 2.2 | 37 | 91 | 2.5 |
+| GIN | 97 | 182 | 1.9 | | | |
+| GAT, 4 heads | 289 | 894 | 3.1 | | | |
+| GINE | 180 | 557 | 3.1 | | | |
+
+Both paths share the sparse and dense products. But a `Layer` computes the last layer only for the training nodes, here a fifth, and aggregates the features once where it can. In GAT's program, about 40% of the time goes to values with one column per head, each padded to 16 and recomputed in three loops. A domain of training rows and a dense layout of narrow values are the next steps, and were not tried. Programs also lack the whitened optimizer and split hubs, which stored jobs use.
+
+| Change, cumulatively | GIN | GAT | GINE | transformer |
+|---|---|---|---|---|
+| Before | 200 | 825 | 524 | 1,470 |
+| 16 rows share a dot product's lane sums; one pass for a slice | 169 | 735 | 567 | 1,345 |
+| An operator overwrites its last-used input | 205 | 844 | 502 | 1,386 |
+| Kernels read gathered rows through their indices | 198 | 908 | 468 | 1,265 |
+| **A sum over edges scales its rows itself** | 177 | 777 | 472 | 1,133 |
+
+Repeats differed by up to 45%, so no single row is a clear gain. The guess that copies dominate was wrong: their time mostly moved to the kernels that now read the rows.
+
+## Pre-normalization
+
+Test ROC-AUC at the best validated step on TAP Dayton (Huang, Hooi and Shu 2023), with 16 layers of width 32, 100 steps, two workers and five seeds.
+
+| Model | `--residual --layer-norm` | `--pre-norm` |
+|---|---|---|
+| GraphSAGE | 60.3 ± 4.4 | 69.0 ± 0.1 |
+| GCN | 61.1 ± 3.5 | 68.6 ± 0.5 |
+| GIN | 61.1 ± 5.8 | 69.2 ± 0.7 |
+
+A 4-layer `transformer` with two heads and `--residual --layer-norm`, which reads the edge features, scored 74.9 ± 0.4 over three seeds.
+
 ## Accuracy with stale rows
 
 22 jobs with default settings ran 400 steps on 4 workers, with three pre-normalized layers of width 16 and no dropout. The guard kept 16 synchronous, 13 of them because an early update at the rate of 0.01 raised the loss by 3% or more. The gap of the other six is their validation or test accuracy minus that of `--staleness 0`, in points, over all evaluations from step 100.
@@ -71,3 +111,20 @@ A first comparison with PyTorch Geometric, by the difference in CPU time of two 
 | road-small | maximum | 2 | 93 | -0.92 to 18.21 |
 
 None was a point worse. The last four had alarms, and were at times over a point better. The cause of those gains was not examined; the reference lacks the guard's damping and averaging.
+
+### Large graphs
+
+`bench.accuracy.captured` runs the same kind of model on 120,000 nodes or more. The gap is the worst of any last step from 100 and both splits. A screening of `sage_max` and `gcn` on six graphs chose `relay-ring-large`: 9 of those 12 jobs stayed synchronous, and the other three were at most 0.41 behind. Its seeds below are new.
+
+| Graph | Layer | Start | Seeds | Stale steps | Worst gap |
+|---|---|---|---|---|---|
+| relay-ring-large | sage_max | 128 steps | 3 | 22 to 43% | -0.15 |
+| | gcn | | 3 | 43 to 45% | -0.21 |
+| | gin | | 3 | 0 to 25% | -0.22 |
+| | gatv2 | | 3 | 22 to 33% | -0.17 |
+| | sage_max | [may end early](early-end-of-start.md) | 3 | 24 to 38% | -0.13 |
+| | gcn | | 3 | 35 to 38% | -0.30 |
+| | gin | | 3 | 24 to 31% | -0.30 |
+| road-sensor-200k | gin | 128 steps | 9 | 0 to 21% | **-2.47** |
+
+In the last row, five jobs stayed synchronous, and the other four all missed, by 1.3 to 2.5 points. Their references differ by at least 5 points between worker counts, and their gaps at step 400 were -1.7, +13.3, -1.5 and -0.4. In the two that were examined, the guard damped 74 and 86 steps while the accuracy still rose quickly.
