@@ -70,7 +70,12 @@ def write_pair_table(
     is_order_open = not endpoint_names and len(all_names) == 2
     id_names = all_names if is_order_open else list(endpoint_names or ["source", "destination"])
     names = [*id_names, *feature_names]
-    table = ParquetTable(parts, names + targets.list_names(parts, names))
+    names += targets.list_names(parts, names)
+    if not targets.label_names:
+        # `prepare` refuses to ignore a column that may hold the labels of links.
+        column_types = find_column_types(parts)
+        names += [name for name in all_names if name not in names and is_number_type(column_types[name])]
+    table = ParquetTable(parts, names)
     table.check_single_values(id_names)
     header = [
         join_lines(flat_name) for name in table.column_names for flat_name in table.get_flat_names(name)

@@ -266,6 +266,19 @@ void refuse_contradicting_comments(EdgeTable& edges, const ColumnRole& source,
   });
 }
 
+// Without labels, link prediction takes every pair as a link. The sample may precede the first negative.
+void check_no_label_is_ignored(const Table& table, std::span<const size_t> other_columns) {
+  for (const size_t column : other_columns) {
+    if (std::ranges::all_of(table.get_layout().sample_rows, [&](const std::vector<std::string>& row) {
+          const std::optional<double> value = parse_number_or_boolean(row[column]);
+          return value == 0 || value == 1 || value == -1;
+        })) {
+      table.refuse_table(": column {} may label the pairs; pass --edge-label-columns with it or with none",
+                         table.describe_column(column));
+    }
+  }
+}
+
 void report_roles(const EdgeTable& edges, std::span<const size_t> other_columns, ImportContext& context) {
   const Table& table = edges.table;
   context.findings.notes.push_back(fmt::format(
@@ -302,6 +315,9 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   }
   if (std::ranges::count(options.edge_feature_columns, kNoColumn) == 0) {
     edges.vocabularies = select_categorical_columns(table, options, context);
+  }
+  if (context.is_link_prediction && (context.ignores_labels || !options.pairs_file.empty())) {
+    check_rows_are_edges(table, options);
   }
   if (options.pairs_file.empty() && has_pair_targets(options, context)) {
     edges.targets = select_pair_targets(edges.table, options, context);
@@ -349,6 +365,10 @@ EdgeTable open_pair_table(const TableOptions& options, std::span<const Vocabular
   if (!table.has_header() && !has_selectors && !other_columns.empty()) {
     throw_missing_column(table, "is known to be an endpoint",
                          "--pair-columns, or the labels with --edge-label-columns");
+  }
+  if (context.is_link_prediction && !context.ignores_labels && pairs.targets.labels.empty() &&
+      options.edge_label_columns.empty()) {
+    check_no_label_is_ignored(table, other_columns);
   }
   if (roles[0].selector.empty()) {
     refuse_contradicting_comments(pairs, roles[0], roles[1]);

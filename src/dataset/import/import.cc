@@ -7,6 +7,7 @@
 #include "dataset/import/pair_import.h"
 #include "dataset/import/part_files.h"
 #include "dataset/import/unused_input.h"
+#include "dataset/input/edge_input.h"
 #include "dataset/input/layout_files.h"
 
 namespace halograph {
@@ -42,6 +43,19 @@ InputFormat detect_file_format(const std::filesystem::path& path) {
   return extension == ".npz" && !NpzFile(path).has_member("format.npy") ? InputFormat::kNpz
          : extension == ".json"                                         ? InputFormat::kDgl
                                                                         : InputFormat::kTables;
+}
+
+// In link prediction, an edge with label 0 is only a negative pair.
+void check_edges_have_no_labels(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kPairLabelsInputName;
+  if (std::filesystem::exists(path) &&
+      NpyReader(path).get_row_count() ==
+          EdgeInput(directory / "edge_index.npy", /*node_count=*/0).get_edge_count()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "--pairs replaces {}, so edges with label 0 would carry messages; remove those edges and the "
+                "file, or pass a prepared dataset",
+                path.native());
+  }
 }
 
 }  // namespace
@@ -98,8 +112,12 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
   }
   const bool replaces_targets = format != InputFormat::kTables && !options.tables.pairs_file.empty();
   if (replaces_targets) {
-    link_graph_files(format == InputFormat::kNumpyLayout ? input : context.output_directory,
-                     context.output_directory);
+    const std::filesystem::path& directory =
+        format == InputFormat::kNumpyLayout ? input : context.output_directory;
+    if (context.is_link_prediction) {
+      check_edges_have_no_labels(directory);
+    }
+    link_graph_files(directory, context.output_directory);
     import_pair_file(options.tables, list_layout_ids(context.output_directory), /*edge_vocabularies=*/{},
                      context);
   }

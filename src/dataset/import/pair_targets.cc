@@ -8,6 +8,11 @@
 #include "dataset/input/sample_weight_input.h"
 
 namespace halograph {
+namespace {
+
+constexpr std::string_view kLabelNames = "(edge)?labels?";
+
+}  // namespace
 
 std::vector<size_t> PairTargetColumns::list_columns() const {
   std::vector<size_t> columns = labels;
@@ -32,6 +37,16 @@ bool has_pair_targets(const TableOptions& options, const ImportContext& context)
          (!options.edge_label_columns.empty() && options.edge_label_columns[0] != kNoColumn);
 }
 
+void check_rows_are_edges(const Table& table, const TableOptions& options) {
+  const ColumnRole role{"", options.edge_label_columns.empty() ? "" : options.edge_label_columns[0],
+                        kLabelNames};
+  if (role.is_named_in(table.get_layout().column_names)) {
+    table.refuse_table(
+        " has a label column that is not read, so its rows with label 0 would become edges; remove "
+        "those rows and the column, or pass a prepared dataset");
+  }
+}
+
 PairTargetColumns select_pair_targets(Table& table, const TableOptions& options, ImportContext& context) {
   const auto select_flag_columns = [&](std::string_view flag, std::span<const std::string> selectors) {
     return context.ignores_labels ? match_columns(table, selectors) : select_columns(table, flag, selectors);
@@ -45,8 +60,7 @@ PairTargetColumns select_pair_targets(Table& table, const TableOptions& options,
       .labels = select_flag_columns("--edge-label-columns", options.edge_label_columns),
       .sample_weight = select_flag_column("--sample-weight-column", options.sample_weight_column)};
   if (options.edge_label_columns.empty()) {
-    if (const std::optional<size_t> column =
-            find_column(table, {"--edge-label-columns", "", "(edge)?labels?"})) {
+    if (const std::optional<size_t> column = find_column(table, {"--edge-label-columns", "", kLabelNames})) {
       targets.labels = {*column};
     }
   }

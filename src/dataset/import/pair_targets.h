@@ -26,6 +26,9 @@ struct PairTargetColumns {
 // Whether the flags put the targets on edges or other pairs.
 bool has_pair_targets(const TableOptions& options, const ImportContext& context);
 
+// For an edge table whose targets are not read. Throws kInvalidArgument if it may list negative pairs.
+void check_rows_are_edges(const Table& table, const TableOptions& options);
+
 // With context.ignores_labels, a flag need not match a column.
 PairTargetColumns select_pair_targets(Table& table, const TableOptions& options, ImportContext& context);
 

@@ -303,7 +303,15 @@ class LinkSplitter {
 };
 
 // Returns a directory with the files of `directory`, where every pair has the label 1.
-fs::path label_all_pairs(const fs::path& directory, const fs::path& labeled_directory) {
+fs::path label_all_pairs(const fs::path& directory, const fs::path& labeled_directory,
+                         const ImportFindings& findings) {
+  for (const std::string& name : findings.other_names) {
+    if (name.find("label") != std::string::npos) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "the pairs have no recognized labels, but {:?} may hold them; name it {}, or remove it",
+                  name, kPairLabelsInputName);
+    }
+  }
   constexpr uint64_t kLabelsPerWrite = 1 << 20;
   fs::create_directory(labeled_directory);
   link_layout_files(directory, labeled_directory);
@@ -327,7 +335,7 @@ std::optional<uint64_t> split_links(const fs::path& directory, const EdgeInput& 
   if (has_pair_files(directory)) {
     pairs.emplace(fs::exists(directory / kPairLabelsInputName)
                       ? directory
-                      : label_all_pairs(directory, output_directory / "input"),
+                      : label_all_pairs(directory, output_directory / "input", findings),
                   edges.get_node_count(), options, findings, workspace);
   } else if (options.draws_split) {
     findings.notes.push_back(fmt::format(

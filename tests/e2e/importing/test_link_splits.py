@@ -5,7 +5,16 @@ from collections import Counter
 import numpy as np
 import pytest
 from e2e_support.importing import read_refusal, run_prepare
-from e2e_support.pairs import EDGE_COUNT, EDGES, NODE_COUNT, import_pairs, write_layout
+from e2e_support.pairs import (
+    EDGE_COUNT,
+    EDGES,
+    ENDPOINT_COLUMNS,
+    NODE_COUNT,
+    import_pairs,
+    write_columns,
+    write_graph_tables,
+    write_layout,
+)
 from numpy.testing import assert_array_equal
 
 LINKS = "--task=link-prediction"
@@ -121,6 +130,20 @@ def test_edges_with_label_0_are_only_negatives(tmp_path):
     labels = np.arange(EDGE_COUNT) % 2
     pairs = import_pairs(write_layout(tmp_path, edge_labels=labels, train_index=np.arange(EDGE_COUNT)), LINKS)
     assert sorted(list_pairs(pairs.graph.edge_index)) == sorted(list_pairs(EDGES[:, 1::2]))
+
+
+def test_negatives_never_become_links_or_edges(tmp_path):
+    labels = np.arange(EDGE_COUNT) < 1000
+    pairs = write_columns(tmp_path / "pairs.csv", {**ENDPOINT_COLUMNS, "exists": labels})
+    assert 'column "exists" may label the pairs' in read_refusal(
+        write_graph_tables(tmp_path), LINKS, "--pairs", pairs
+    )
+    tables = write_graph_tables(tmp_path, {**ENDPOINT_COLUMNS, "label": labels})
+    assert "rows with label 0 would become edges" in read_refusal(tables, LINKS, "--pairs", pairs)
+    layout = write_layout(tmp_path, edge_labels=labels)
+    assert "edges with label 0 would carry messages" in read_refusal(layout, LINKS, "--pairs", pairs)
+    layout = write_layout(tmp_path, edge_label_index=EDGES, edge_label=labels)
+    assert '"edge_label.npy" may hold them' in read_refusal(layout, LINKS)
 
 
 @pytest.mark.parametrize(
