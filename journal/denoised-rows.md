@@ -1,7 +1,5 @@
 # Rows without dropout noise
 
-**Status.** The guard does not use this yet; see [the check](reduced-defaults.md).
-
 **Problem.** With dropout, drift correction removed almost nothing: 30.1% of row error became 29.7% on the main job. The error is the preceding layer's masks, not drift. That noise also [kept jobs with much dropout synchronous](stale-dropout-noise.md), such as the main job at dropout 0.3.
 
 **Design.** A row before its ReLU is linear in the preceding mask, so its owner can send the expectation. The preceding point stores its activations without dropout, the layer computes the boundary tiles from them, and the mask is then applied in place. That needs no memory and no change to a layer.

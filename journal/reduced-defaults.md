@@ -1,7 +1,5 @@
 # Reduced formats in stale steps as the default
 
-**Status.** These are candidates, not yet the defaults, because the whole matrix has not passed. Commit 0f1a1720 has them as defaults.
-
 **Problem.** [Rounding every step](default-rounding.md) cost points on unstable jobs, so the default had become fp32 with 32-bit rows. A stale row already has a far larger error than rounding adds, and only jobs with a stable start use any.
 
 **The wire alone.** On 48 jobs that use stale rows, with hidden 32 and dropout 0 or 0.1, 8-bit rows changed the mean final gap from +0.07 to +0.08 points, the worst gap at any fifth step from -0.88 to -0.90, and the mean count of fresh steps from 174 to 171 of 400.
@@ -27,7 +25,7 @@ This rule was committed before any job with a seed from 3001 ran. One frozen bui
 
 ## The check
 
-The matrix ran with int16 and 8-bit stale steps, [the early end of the start](early-end-of-start.md), [denoised rows](denoised-rows.md) and [the reduced guard](guard-ablation.md) together.
+The matrix ran with int16 and 8-bit stale steps, [the early end of the start](early-end-of-start.md), [denoised rows](denoised-rows.md) and [the reduced guard](guard-ablation.md) together. [Accuracy](../docs/accuracy.md#the-matrix) has the summary.
 
 - Seeds 2001 and 2002 ran before int16 quantized the features and their aggregate as one input. Seeds from 2003 on ran on c8eb7d4c with the new defaults. Each reference is from its job's build.
 - **One candidate failed.** With denoised rows, heavy-tailed-counts with dropout 0.4 and layer normalization missed in 2 of 7 seeds, where 0.3.0 stays synchronous. fc6c2d73 keeps such jobs synchronous. That cell and the further seeds of highcut-small with 4 layers ran with it. In other cells it can only replace a stale job by its reference.

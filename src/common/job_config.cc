@@ -20,6 +20,11 @@ JobConfigField make_automatic(JobConfigField field) {
   return field;
 }
 
+JobConfigField make_zero_automatic(JobConfigField field) {
+  field.is_zero_automatic = true;
+  return field;
+}
+
 template <typename Value>
 bool is_automatic(const JobConfigField& field, const Value& value) {
   return field.is_automatic_by_default && nlohmann::json(value) == kAutomatic;
@@ -50,8 +55,8 @@ void read_field(const JobConfigField& field, const nlohmann::json& value, bool& 
 
 template <typename Number>
 void read_field(const JobConfigField& field, const nlohmann::json& value, Number& output) {
-  if (field.is_automatic_by_default && value == "auto") {
-    output = kAutomatic;
+  if (field.accepts_auto() && value == "auto") {
+    output = field.is_zero_automatic ? 0 : kAutomatic;
     return;
   }
   constexpr bool kIsInteger = std::is_integral_v<Number>;
@@ -190,16 +195,16 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"seed", &Config::seed, "Seed of the initial weights, dropout masks and negative pairs", 0, 1e15},
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
-      {"wire_bits", &Config::wire_bits,
-       "Bits per stale value: 4, 8, 16 or 32; 0 means 32; fewer can cost accuracy", 0, 32},
+      make_zero_automatic({"wire_bits", &Config::wire_bits,
+                           "Bits per stale value: 4, 8, 16 or 32; auto is 8, and 4 can cost accuracy", 0,
+                           32}),
       {"correction", &Config::correction, "Predict the drift of cached halo rows"},
       {"guard", &Config::guard,
        "Switch to fresh exchange when staleness costs accuracy, and damp loss spikes"},
-      make_automatic(
-          {"synchronous_steps", &Config::synchronous_steps,
-           "First steps that run as synchronous training; auto is at least 128 with the guard, and "
-           "fewer can cost accuracy",
-           0, kMaxSteps}),
+      make_automatic({"synchronous_steps", &Config::synchronous_steps,
+                      "First steps that run as synchronous training; auto is at least 64 with the guard, and "
+                      "fewer can cost accuracy",
+                      0, kMaxSteps}),
       {"rebalance", &Config::rebalance, "Move work away from slow or lost workers"},
       {"precision",
        &Config::precision,
@@ -207,8 +212,9 @@ std::span<const JobConfigField> get_job_config_fields() {
        0,
        0,
        {"auto", "fp32", "int16", "bf16", "int8"}},
-      {"threads", &Config::threads, "Threads per worker; 0 is the worker's share of its machine's cores", 0,
-       1024},
+      make_zero_automatic({"threads", &Config::threads,
+                           "Threads per worker; auto or 0 is the worker's share of its machine's cores", 0,
+                           1024}),
       {"recompute_activations",
        &Config::recompute_activations,
        "Save memory by computing hidden layers again, with identical results; auto does if the job would not "
@@ -218,9 +224,10 @@ std::span<const JobConfigField> get_job_config_fields() {
        {"auto", "on", "off"}},
       make_automatic({"evaluation_interval", &Config::evaluation_interval,
                       "Steps between evaluations; auto is 25 for adam", 1, kMaxSteps}),
-      {"checkpoint_interval", &Config::checkpoint_interval,
-       "Steps between checkpoints; 0 chooses a period from their cost. Recent faults add further ones", 0,
-       kMaxSteps},
+      make_zero_automatic({"checkpoint_interval", &Config::checkpoint_interval,
+                           "Steps between checkpoints; auto or 0 chooses a period from their cost. "
+                           "Recent faults add further ones",
+                           0, kMaxSteps}),
       {"keep_checkpoints", &Config::keep_checkpoints, "Number of saved checkpoints to retain", 1, 100},
       {"archive_directory", &Config::archive_directory,
        "Shared directory for checkpoint copies that outlive the cluster"},
@@ -291,10 +298,11 @@ JobConfig replace_automatic_numbers(JobConfig config, const JobConfig& values) {
   return config;
 }
 
-// Nothing is rounded by default: on some models that costs points of accuracy (journal/default-rounding.md).
+// wire_bits applies to stale steps only, whose rows already have a larger error
+// (journal/reduced-defaults.md).
 JobConfig resolve_job_config(JobConfig config, int cores_per_worker) {
   if (config.wire_bits == 0) {
-    config.wire_bits = 32;
+    config.wire_bits = 8;
   }
   if (config.threads == 0) {
     config.threads = std::max(cores_per_worker, 1);

@@ -60,7 +60,7 @@ struct JobConfig {
   bool guard = true;
   int64_t synchronous_steps = kAutomatic;  // stays automatic; the guard derives it from the optimizer
   bool rebalance = true;
-  std::string precision = "fp32";
+  std::string precision = "auto";
   int64_t threads = 0;
   std::string recompute_activations = "auto";  // stays automatic; the leader decides for each generation
 
@@ -90,6 +90,10 @@ struct JobConfigField {
   // Marks a number that parse_job_config sets to kAutomatic if it is absent or "auto". The coordinator
   // replaces that with resolve_optimizer_defaults when it admits the job.
   bool is_automatic_by_default = false;
+  // Marks a number for which parse_job_config reads "auto" as 0.
+  bool is_zero_automatic = false;
+
+  bool accepts_auto() const { return is_automatic_by_default || is_zero_automatic; }
 };
 
 std::span<const JobConfigField> get_job_config_fields();

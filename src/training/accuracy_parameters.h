@@ -16,10 +16,6 @@ struct AccuracyParameters {
   // A rise of the loss above its baseline beyond this limit is damped, and ends a stale period. A job stays
   // synchronous if one update of its synchronous start raises the loss by as much.
   double max_loss_rise = 0.03;
-  // Whether the floor of the loss scale applies to the rise that ends a stale period. It hides an oscillation
-  // of a model that fits its training labels (journal/oscillation-below-loss-floor.md), so a job with an
-  // automatic synchronous start has it only with dropout, whose masks also raise a small loss.
-  bool has_loss_rise_floor = true;
   // A rise within this multiple of the average increase per step is not damped. That covers a sustained
   // oscillation, and Gaussian noise up to 3.4 standard deviations.
   double noise_margin = 6;
@@ -39,24 +35,24 @@ struct AccuracyParameters {
   double default_max_curvature = 0.007;
   // A job that sets synchronous_steps may read stale rows in its first phase, whose curvatures are higher.
   double max_curvature = 0.04;
-  // Dropout noise in stale rows makes the curvature negative. Its magnitude is then the part of the loss that
-  // this noise causes and that stale gradients, which belong to other masks, cannot reduce. It is a lasting
-  // bias, so probation does not change this limit.
-  double max_negative_curvature = 0.045;
   // Weights that move to the minimum of a quadratic see a curvature of twice the decrease of the loss, so
   // only more than that is an overshoot.
   double curvature_per_decrease = 2;
   // Even then a stale job lags a little, so that allowance on the limit fades out over this many steps.
   double allowance_step_count = 128;
 
+  // Stale rows carry the dropout masks of earlier steps. Beyond this relative variance of a layer's messages,
+  // a job denoises its rows or stays synchronous (journal/stale-dropout-noise.md).
+  double max_dropout_noise = 0.045;
+  // Denoised rows lack the regularization of dropout, and beyond this share of cut edges they mostly end in
+  // alarms (journal/denoised-rows.md).
+  double max_denoised_cut_edge_share = 0.25;
+
   // The gain of the delay compensation (weight_update.h) is proportional to the overshoot above a threshold.
   double min_compensated_overshoot = 0.002;
   double gain_per_overshoot = 200;
   double max_compensation_gain = 1;
   double gain_decrease_per_step = 0.001;
-  // Dropout's negative curvature would hide a small overshoot, so this share of its recent minimum is
-  // removed.
-  double dropout_bias_share = 0.9;
 
   // The loss sharpens until even the damped rate is unstable, so a lower floor can stall a job
   // (journal/sustained-damping.md).
@@ -85,8 +81,8 @@ struct AccuracyParameters {
 
   // The first phase of training decides which minimum a job reaches and when it leaves its plateau. Stale
   // rows and damping change both, and no signal shows that. By default, a job is therefore synchronous for
-  // this multiple of OptimizerTraits::time_scale, within these limits (journal/synchronous-start.md).
-  double synchronous_time_scales = 4;
+  // up to this multiple of OptimizerTraits::time_scale, within these limits (journal/synchronous-start.md).
+  int synchronous_time_scales = 4;
   double min_synchronous_step_count = 128;
   double max_synchronous_step_count = 6'400;
   // A model is on a plateau if its loss falls by less than this share of itself per time scale. Parity tasks
@@ -95,6 +91,16 @@ struct AccuracyParameters {
   // The same limit while the validation loss rises. Overfitting on a plateau lowers the training loss by 0.04
   // to 0.08 (journal/result-model.md).
   double max_overfitting_decrease = 0.1;
+
+  // After this many time scales, and after each further one, the start ends if the job is far from a plateau,
+  // from instability and from overfitting (journal/early-end-of-start.md). After the first, the loss of a
+  // model that is about to reach a plateau still falls quickly.
+  int min_synchronous_time_scales = 2;
+  // The loss must fall by this share of itself per time scale, and no update after the initial ones may have
+  // raised it.
+  double min_steady_decrease = 0.06;
+  // The validation loss must differ from the training loss by at most this share of the latter.
+  double max_generalization_gap = 0.05;
 };
 
 }  // namespace halograph

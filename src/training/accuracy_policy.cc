@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdlib>
 
 #include "common/error.h"
 #include "exchange/schedule.h"
+#include "model/architecture.h"
 #include "training/guard_state_migration.h"
 
 namespace halograph {
@@ -34,16 +36,19 @@ Step get_synchronous_step_count(const JobConfig& config, const OptimizerTraits& 
 AccuracyParameters select_alarm_limits(const JobConfig& config, AccuracyParameters parameters) {
   if (config.synchronous_steps == kAutomatic) {
     parameters.max_curvature = parameters.default_max_curvature;
-    parameters.has_loss_rise_floor = config.dropout > 0;
   }
   return parameters;
 }
 
-// The variance that the masks of stale rows would add to a layer's messages, relative to their square. It
-// predicts the negative curvature, which only stale steps measure. Beyond that limit, a few of them can
-// deactivate units for good (journal/stale-dropout-noise.md).
+// The variance that the masks of stale rows would add to a layer's messages, relative to their square.
+// With much of it, a few stale steps can deactivate units for good.
 double estimate_dropout_noise(const JobConfig& config, double cut_edge_share) {
-  return limits_dropout_noise(config) ? cut_edge_share * config.dropout / (1 - config.dropout) : 0;
+  return cut_edge_share * config.dropout / (1 - config.dropout);
+}
+
+// Denoising omits only the last mask before a point. Deeper models and the other layer types have more.
+bool can_denoise_rows(const JobConfig& config) {
+  return config.correction && config.layers == 3 && is_linear_in_neighbors(config);
 }
 
 }  // namespace
@@ -65,7 +70,13 @@ AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& tra
       rate_warmup_step_count_(spec.config.warmup_steps),
       synchronous_step_count_(get_synchronous_step_count(spec.config, traits, parameters)),
       dropout_noise_(estimate_dropout_noise(spec.config, cut_edge_share)),
-      signals_(spec, traits, parameters_) {}
+      signals_(spec, traits, parameters_) {
+  // With less noise, denoising costs time and gains nothing.
+  if (dropout_noise_ > parameters_.max_dropout_noise) {
+    denoises_rows_ = can_denoise_rows(spec.config);
+    has_excess_noise_ = !denoises_rows_ || cut_edge_share > parameters_.max_denoised_cut_edge_share;
+  }
+}
 
 // A trained model needs caches of mixed ages, which only a stale period that starts after step 0 has; see
 // schedule.h.
@@ -114,12 +125,16 @@ ExchangeMode AccuracyPolicy::get_mode() const {
                                                                     : ExchangeMode::kFresh;
 }
 
-// The two steps enclose the last time scale of the synchronous start. They are independent of the job's own
-// evaluations, so that evaluation_interval changes no weights.
-bool AccuracyPolicy::needs_validation_loss() const {
-  const Step last_step = state_.stale_rows().end_step() - 1;
-  return may_stay_synchronous_ && is_warming_up() &&
-         (step_ == last_step || step_ == last_step - std::lround(get_time_scale()));
+// The steps end the time scales of the synchronous start. They are independent of the job's own evaluations,
+// so that evaluation_interval changes no weights.
+bool AccuracyPolicy::needs_evaluated_losses() const {
+  if (!may_stay_synchronous_ || !is_warming_up()) {
+    return false;
+  }
+  const auto [remaining_time_scales, offset] =
+      std::div(state_.stale_rows().end_step() - 1 - step_, std::lround(get_time_scale()));
+  return offset == 0 && remaining_time_scales <=
+                            parameters_.synchronous_time_scales - parameters_.min_synchronous_time_scales;
 }
 
 UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) {
@@ -137,11 +152,14 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
     decision.averaging_rate =
         std::min(decision.averaging_rate, std::max(parameters_.min_averaging_rate, compute_trend_share()));
   }
-  const std::string excess = mode == ExchangeMode::kFresh
-                                 ? describe_permanent_excess(is_synchronous, observation.validation_loss)
-                                 : "";
-  if (observation.validation_loss) {
-    state_.set_validation_loss(*observation.validation_loss);
+  const std::optional<EvaluatedLosses>& losses = observation.evaluated_losses;
+  if (losses && can_end_start_early(*losses)) {
+    state_.mutable_stale_rows()->set_end_step(round_up_to_window(step_, phase_count_));
+  }
+  const std::string excess =
+      mode == ExchangeMode::kFresh ? describe_permanent_excess(is_synchronous, losses) : "";
+  if (losses) {
+    state_.set_validation_loss(losses->validation_loss);
   }
   if (!excess.empty()) {
     state_.mutable_stale_rows()->set_end_step(kPermanentEndStep);
@@ -165,15 +183,23 @@ bool AccuracyPolicy::is_on_plateau() const {
          signals_.is_decrease_below(parameters_.max_plateau_decrease / get_time_scale());
 }
 
-bool AccuracyPolicy::overfits_on_plateau(std::optional<double> validation_loss) const {
-  return state_.has_validation_loss() && validation_loss > state_.validation_loss() &&
+bool AccuracyPolicy::overfits_on_plateau(const EvaluatedLosses& losses) const {
+  return state_.has_validation_loss() && losses.validation_loss > state_.validation_loss() &&
          signals_.is_decrease_below(parameters_.max_overfitting_decrease / get_time_scale());
+}
+
+// Without a generalization gap, all minima of equal training loss have about the same accuracy, so it matters
+// little which one the job reaches.
+bool AccuracyPolicy::can_end_start_early(const EvaluatedLosses& losses) const {
+  return std::abs(losses.validation_loss - losses.train_loss) <=
+             parameters_.max_generalization_gap * losses.train_loss &&
+         signals_.is_decrease_steady(parameters_.min_steady_decrease / get_time_scale());
 }
 
 // Unstable training amplifies stale rows and damping alike, and their effect on the accuracy has either sign
 // (journal/damping-costs-generalization.md).
 std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
-                                                      std::optional<double> validation_loss) const {
+                                                      std::optional<EvaluatedLosses> losses) const {
   const Step end_step = state_.stale_rows().end_step();
   if (!may_stay_synchronous_ || end_step == kPermanentEndStep) {
     return {};
@@ -189,11 +215,13 @@ std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
         "synchronous start",
         100 * parameters_.max_plateau_decrease);
   }
-  if (step_ == end_step && dropout_noise_ > parameters_.max_negative_curvature) {
+  // If the masks raise even the synchronous loss, the job amplifies any deviation, also of denoised rows.
+  const bool is_noisy = has_excess_noise_ || (denoises_rows_ && is_synchronous && signals_.has_loss_risen());
+  if (step_ == end_step && is_noisy) {
     return fmt::format("the dropout noise of the cut edges is {:.1f}% (limit {:.1f}%)", 100 * dropout_noise_,
-                       100 * parameters_.max_negative_curvature);
+                       100 * parameters_.max_dropout_noise);
   }
-  if (overfits_on_plateau(validation_loss)) {
+  if (step_ == end_step && losses && overfits_on_plateau(*losses)) {
     return fmt::format(
         "the model overfits on a plateau, where the validation loss rises and the training loss falls by "
         "less than {:.1f}% per quarter of the synchronous start",

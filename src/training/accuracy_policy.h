@@ -2,9 +2,9 @@
 //
 // A job starts as synchronous training: with fresh rows, and without damping or averaging. If that training
 // is unstable or on a plateau, any deviation would lead to another model, so the job stays synchronous.
-// Otherwise, after this warm-up, it uses stale rows. When StepSignals reports an excess, the policy suspends
-// them with a backoff. A job that returns from fresh rows is on probation, with tighter limits. The policy
-// also damps loss spikes and controls the weight average.
+// Otherwise, after this warm-up, which a job that learns steadily ends early, it uses stale rows. When
+// StepSignals reports an excess, the policy suspends them with a backoff. A job that returns from fresh rows
+// is on probation, with tighter limits. The policy also damps loss spikes and controls the weight average.
 //
 // It reads all-reduced values only, so every partition makes the same decisions. None of them
 // depends on config.steps, so an extended job equals one that was longer from the start.
@@ -36,10 +36,8 @@ inline bool may_stay_synchronous(const JobConfig& config) {
   return is_guard_enabled(config) && config.synchronous_steps == kAutomatic;
 }
 
-// Whether the job stays fresh if stale rows would carry much dropout noise.
-inline bool limits_dropout_noise(const JobConfig& config) {
-  return may_stay_synchronous(config) && config.dropout > 0;
-}
+// Whether the policy needs the share of cut edges.
+inline bool has_dropout_noise(const JobConfig& config) { return config.staleness > 0 && config.dropout > 0; }
 
 // Whether the policy has decided never to end the synchronous start, so that it damps no spike.
 bool stays_synchronous(const proto::ModelState& model_state);
@@ -60,8 +58,11 @@ class AccuracyPolicy {
   // The mode of the next pass.
   ExchangeMode get_mode() const;
 
-  // Whether the next observation must have a validation_loss, which at most two of a job's observations do.
-  bool needs_validation_loss() const;
+  // See Boundary::denoises_rows.
+  bool should_denoise_rows() const { return denoises_rows_; }
+
+  // Whether the next observation must have evaluated_losses. Only a few of the synchronous start do.
+  bool needs_evaluated_losses() const;
 
   // Follows the reduction of every step and precedes its update. It may change get_mode().
   UpdateDecision observe_step(const StepObservation& observation);
@@ -72,13 +73,14 @@ class AccuracyPolicy {
   Step get_probation_end_step() const;
   double get_time_scale() const;
   bool is_on_plateau() const;
-  bool overfits_on_plateau(std::optional<double> validation_loss) const;
+  bool overfits_on_plateau(const EvaluatedLosses& losses) const;
+  bool can_end_start_early(const EvaluatedLosses& losses) const;
   double update_compensation_gain(ExchangeMode mode);
   double update_learning_rate_factor();
   double compute_trend_share() const;
   // These follow a pass, when step_ is already that of the next one.
   // Why the job must not use stale rows again, or empty. The pass was fresh.
-  std::string describe_permanent_excess(bool is_synchronous, std::optional<double> validation_loss) const;
+  std::string describe_permanent_excess(bool is_synchronous, std::optional<EvaluatedLosses> losses) const;
   // The pass was at `mode`.
   std::string update_mode(ExchangeMode mode);
   void suspend_stale_rows();
@@ -93,6 +95,8 @@ class AccuracyPolicy {
   Step rate_warmup_step_count_;  // config.warmup_steps
   Step synchronous_step_count_;
   double dropout_noise_;  // see estimate_dropout_noise
+  bool denoises_rows_ = false;
+  bool has_excess_noise_ = false;
 
   Step step_ = 0;  // of the next pass
   StepSignals signals_;

@@ -27,8 +27,14 @@ void Evaluator::evaluate_if_due(std::span<const float> weights) {
   }
 }
 
-std::optional<double> Evaluator::compute_validation_loss(std::span<const float> weights) {
-  return find_metric(evaluate_weights(weights, nullptr), "validation_loss");
+std::optional<EvaluatedLosses> Evaluator::compute_losses(std::span<const float> weights) {
+  const Metrics metrics = evaluate_weights(weights, nullptr);
+  const std::optional<double> train_loss = find_metric(metrics, "train_loss");
+  const std::optional<double> validation_loss = find_metric(metrics, "validation_loss");
+  if (!train_loss || !validation_loss) {
+    return std::nullopt;
+  }
+  return EvaluatedLosses{*train_loss, *validation_loss};
 }
 
 NodeOutputs Evaluator::evaluate_result() {

@@ -7,6 +7,7 @@
 #include "model/metrics.h"
 #include "model/model.h"
 #include "training.pb.h"
+#include "training/step_signals.h"
 
 namespace halograph {
 
@@ -28,7 +29,7 @@ class Evaluator {
   void evaluate_if_due(std::span<const float> weights);
 
   // Runs between two steps, and records nothing. Absent if the graph has no validation nodes.
-  std::optional<double> compute_validation_loss(std::span<const float> weights);
+  std::optional<EvaluatedLosses> compute_losses(std::span<const float> weights);
 
   // Selects the job's result, and returns the outputs of its exact forward pass. Throws kNumerical if any
   // partition has a non-finite score.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <limits>
 
 #include "common/error.h"
 #include "exchange/schedule.h"
@@ -43,7 +44,6 @@ void StepSignals::restore_state(const proto::StepSignalsState& state) {
   }
   state_ = state;
   state_.mutable_curvatures()->Resize(point_count_, 0);
-  state_.mutable_curvature_baselines()->Resize(point_count_, 0);
 }
 
 double StepSignals::get_loss_scale() const { return std::max(state_.baseline_loss(), min_loss_scale_); }
@@ -56,12 +56,8 @@ void StepSignals::add_step(Step step, const StepObservation& observation) {
   const double loss = observation.loss;
   const double window_decay = 1 - 1 / window_step_count_;
   for (int point = 0; point < point_count_; ++point) {
-    const double curvature =
-        update_average(state_.curvatures(point), observation.curvatures.at(point), window_decay);
-    const double baseline =
-        update_average(state_.curvature_baselines(point), curvature, parameters_.baseline_decay);
-    state_.set_curvatures(point, curvature);
-    state_.set_curvature_baselines(point, std::min({0.0, curvature, baseline}));
+    state_.set_curvatures(
+        point, update_average(state_.curvatures(point), observation.curvatures.at(point), window_decay));
   }
   if (step == 0) {
     state_.set_average_loss(loss);
@@ -95,7 +91,6 @@ void StepSignals::add_step(Step step, const StepObservation& observation) {
 
 void StepSignals::start_period() {
   std::ranges::fill(*state_.mutable_curvatures(), 0);
-  std::ranges::fill(*state_.mutable_curvature_baselines(), 0);
   state_.set_lowest_loss(state_.average_loss());
 }
 
@@ -106,9 +101,8 @@ double StepSignals::get_explained_curvature() const {
 
 double StepSignals::get_overshoot() const {
   double max_curvature = 0;
-  for (int point = 0; point < point_count_; ++point) {
-    const double bias = dropout_ > 0 ? parameters_.dropout_bias_share * state_.curvature_baselines(point) : 0;
-    max_curvature = std::max(max_curvature, (state_.curvatures(point) - bias) / get_loss_scale());
+  for (const double curvature : state_.curvatures()) {
+    max_curvature = std::max(max_curvature, curvature / get_loss_scale());
   }
   return max_curvature - get_explained_curvature();
 }
@@ -129,18 +123,23 @@ bool StepSignals::is_decrease_below(double share) const {
   return get_decrease_per_step() * get_loss_scale() < share * state_.average_loss();
 }
 
+bool StepSignals::is_decrease_steady(double share) const {
+  const double lag = parameters_.loss_decay / (1 - parameters_.loss_decay);
+  const double decrease = std::min((state_.average_loss() - state_.previous_loss()) / lag,
+                                   get_decrease_per_step() * get_loss_scale());
+  return decrease > share * state_.average_loss() && !has_loss_risen();
+}
+
 std::string StepSignals::describe_curvature_excess(Step step, double limit_factor) const {
-  // Dropout inflates the loss and weakens the curvature, so the limits shrink with it.
+  // Dropout inflates the loss and weakens the curvature, so the limit shrinks with it.
   const double allowance =
       std::max(1 - 2 * dropout_, 0.0) *
       std::max(1 - static_cast<double>(step + 1) / parameters_.allowance_step_count, 0.0) *
       get_explained_curvature();
-  const double upper_limit = (1 - dropout_) * parameters_.max_curvature + allowance;
-  const double lower_limit = (1 - dropout_) * -parameters_.max_negative_curvature;
+  const double limit = limit_factor * ((1 - dropout_) * parameters_.max_curvature + allowance);
   for (int point = 0; point < point_count_; ++point) {
     const double curvature = state_.curvatures(point) / get_loss_scale();
-    const double limit = curvature < 0 ? lower_limit : limit_factor * upper_limit;
-    if (!(curvature / limit <= 1)) {
+    if (!(curvature <= limit)) {
       return fmt::format(
           "the curvature behind the stale rows of layer {} is {:.1f}% of the loss scale (limit {:.1f}%)",
           point, 100 * curvature, 100 * limit);
@@ -164,8 +163,12 @@ std::string StepSignals::describe_excess(Step step, double limit_factor) const {
   if (std::string excess = describe_curvature_excess(step, limit_factor); !excess.empty()) {
     return excess;
   }
-  const double rise_scale =
-      parameters_.has_loss_rise_floor ? get_loss_scale() : std::max(state_.baseline_loss(), kMinLossScale);
+  // The floor of the loss scale hides an oscillation of a model that fits its training labels
+  // (journal/oscillation-below-loss-floor.md). It applies only with dropout, whose masks raise a small loss
+  // too.
+  // Without dropout, only a cross-entropy below the resolution of fp32 is noise.
+  const double min_scale_share = dropout_ > 0 ? 1 : std::numeric_limits<float>::epsilon();
+  const double rise_scale = std::max(state_.baseline_loss(), min_scale_share * get_loss_scale());
   const double rise = (state_.average_loss() - state_.lowest_loss()) / rise_scale;
   const double limit = limit_factor * parameters_.max_loss_rise;
   if (!(rise <= limit)) {

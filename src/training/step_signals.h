@@ -11,13 +11,19 @@
 
 namespace halograph {
 
+// Of an evaluation, which has no dropout.
+struct EvaluatedLosses {
+  double train_loss = 0;
+  double validation_loss = 0;
+};
+
 // All-reduced values of one step, which are identical on every partition.
 struct StepObservation {
   double loss = 0;
   std::vector<double> curvatures;  // by exchange point; zeros in a fresh step
   bool has_stale_rows = true;
   // Of the model before the update. Present if the policy needs it and the graph has validation nodes.
-  std::optional<double> validation_loss;
+  std::optional<EvaluatedLosses> evaluated_losses;
 };
 
 class StepSignals {
@@ -45,8 +51,7 @@ class StepSignals {
   // By how much the last update raised the loss. Zero for the initial updates.
   double get_step_increase() const { return step_increase_; }
 
-  // The largest curvature of any exchange point, less the parts that dropout and the decrease of the loss
-  // explain.
+  // The largest curvature of any exchange point, less the part that the decrease of the loss explains.
   double get_overshoot() const;
 
   // The average increase of the loss from one step to the next. Zero if dropout alone can explain it.
@@ -58,6 +63,13 @@ class StepSignals {
   // Whether the smoothed loss falls by less than `share` of itself per step. The floor of the loss scale does
   // not apply, so a vanishing loss still falls.
   bool is_decrease_below(double share) const;
+
+  // Whether any update after the initial ones has raised the loss.
+  bool has_loss_risen() const { return state_.average_step_increase() > 0; }
+
+  // Whether the loss falls by more than `share` of itself per step, both over the last staleness window and
+  // over the last few steps, and has not risen since the initial updates.
+  bool is_decrease_steady(double share) const;
 
   // Names a measurement that exceeds `limit_factor` times its limit, with its value. Empty if there is none.
   std::string describe_excess(Step step, double limit_factor) const;

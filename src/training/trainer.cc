@@ -52,7 +52,7 @@ class PartitionTrainer final : public Trainer {
       : spec_(std::move(spec)),
         optimizer_(std::move(optimizer)),
         policy_(spec_, optimizer_->get_traits(), uses_stale_rows(spec_.config, transport),
-                limits_dropout_noise(spec_.config) ? measure_cut_edge_share(partition.graph, transport) : 0),
+                has_dropout_noise(spec_.config) ? measure_cut_edge_share(partition.graph, transport) : 0),
         write_trace_line_(options.config.trace_rows ? options.write_trace_line : nullptr),
         pool_(pool),
         layout_(std::move(partition.layout)),
@@ -97,12 +97,12 @@ class PartitionTrainer final : public Trainer {
         is_evaluation_scheduled(spec_.config, state_.target_forecast(), next_step)) {
       previous_state_ = get_survivor_state();
     }
-    const std::optional<double> validation_loss =
-        policy_.needs_validation_loss() ? evaluator_->compute_validation_loss(updater_->get_model_weights())
-                                        : std::nullopt;
+    const std::optional<EvaluatedLosses> evaluated_losses =
+        policy_.needs_evaluated_losses() ? evaluator_->compute_losses(updater_->get_model_weights())
+                                         : std::nullopt;
     const StepTotals totals = compute_gradient(requests);
     is_state_resumable_ = false;
-    const UpdateDecision decision = update_weights(totals, validation_loss);
+    const UpdateDecision decision = update_weights(totals, evaluated_losses);
     record_step(totals, decision);
     const bool has_replay_ended = replay_verifier_->verify_step(state_);
     evaluator_->evaluate_if_due(updater_->get_model_weights());
@@ -219,7 +219,7 @@ class PartitionTrainer final : public Trainer {
     if (stale_exchange_) {
       stale_exchange_->start_pass(step, trace);
     }
-    const Boundary boundary = {*fresh_exchange_, stale_exchange_.get()};
+    const Boundary boundary = {*fresh_exchange_, stale_exchange_.get(), policy_.should_denoise_rows()};
     reduction_->set_statistic_count(optimizer_->get_statistic_count(step));
     const std::span<const float> weights = updater_->get_parameters().weights;
     const double loss = model_->compute_gradient(weights, step, boundary, reduction_->get_gradient(),
@@ -232,14 +232,14 @@ class PartitionTrainer final : public Trainer {
   }
 
   // Applies the gradient that compute_gradient has left.
-  UpdateDecision update_weights(const StepTotals& totals, std::optional<double> validation_loss) {
+  UpdateDecision update_weights(const StepTotals& totals, std::optional<EvaluatedLosses> evaluated_losses) {
     if (!std::isfinite(totals.loss) || !are_all_finite(reduction_->get_gradient())) {
       throw_non_finite(std::isfinite(totals.loss) ? "gradient" : "loss", state_.step() + 1, totals.loss);
     }
     UpdateDecision decision = policy_.observe_step({.loss = totals.loss,
                                                     .curvatures = totals.effects.curvatures,
                                                     .has_stale_rows = !is_fresh_pass(),
-                                                    .validation_loss = validation_loss});
+                                                    .evaluated_losses = evaluated_losses});
     updater_->apply_update({reduction_->get_gradient(), reduction_->get_statistics(), totals.loss}, decision);
     const Parameters& parameters = updater_->get_parameters();
     if (!are_all_finite(parameters.weights) || !are_all_finite(parameters.optimizer.second_moments)) {

@@ -22,9 +22,9 @@ def runner(tmp_path_factory):
     return Runner(BINARY.parent, tmp_path_factory.mktemp("accuracy"), graph_directory=None)
 
 
-def run_cell(runner, cell):
+def run_cell(runner, cell, first_seed=0):
     assert runner.prepare_graph(cell.graph)
-    return compare_cells(runner, [cell])[0]
+    return compare_cells(runner, [cell], first_seed)[0]
 
 
 def measure_gap(runner, graph, worker_count, settings):
@@ -98,6 +98,16 @@ def test_job_on_half_of_the_validation_nodes_of_purchases_is_within_the_limit(tm
     runner = Runner(BINARY.parent, tmp_path / "output", graph_directory=tmp_path)
 
     assert measure_gap(runner, "purchases-half", 12, {"seed": 8815}) > -1
+
+
+@pytest.mark.parametrize("dropout", [0.1, 0.5])
+def test_job_with_many_labels_ends_its_start_early_and_stays_stale(runner, dropout):
+    """With dropout 0.5, it needs denoised rows."""
+    cell = Cell("large", "road-sensor-200k", {**SHORT_JOB, "dropout": dropout}, 8, seed_count=1)
+    result = run_cell(runner, cell, first_seed=2003)
+
+    assert result.get_worst_gap() > -1
+    assert result.get_fresh_share() < 0.7
 
 
 def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):

@@ -70,14 +70,12 @@ TEST(JobConfigTest, RoundTripsAndNamesInvalidSettings) {
   }
 }
 
-TEST(JobConfigTest, JobsDefaultToFp32AndUnroundedRows) {
-  for (const int64_t staleness : {0, 1, 8}) {
-    const JobConfig config = resolve_job_config({.staleness = staleness}, 4);
-    EXPECT_EQ(config.precision, "fp32");
-    EXPECT_EQ(config.wire_bits, 32);
-    EXPECT_EQ(config.threads, 4);
-  }
-  EXPECT_EQ(resolve_job_config({.precision = "bf16"}, 1).wire_bits, 32);
+TEST(JobConfigTest, JobsDefaultToReducedFormatsInStaleSteps) {
+  const JobConfig config = resolve_job_config({}, 4);
+  EXPECT_EQ(config.precision, "auto");
+  EXPECT_EQ(config.wire_bits, 8);
+  EXPECT_EQ(config.threads, 4);
+  EXPECT_EQ(resolve_job_config({.precision = "fp32"}, 1).wire_bits, 8);
 }
 
 TEST(JobConfigTest, StartedJobKeepsItsPrecisionAndWireBits) {
@@ -115,6 +113,13 @@ TEST(LargeVectorTest, KeepsValuesWhenItGrowsIntoAMapping) {
   EXPECT_EQ(values[9], 7);
   EXPECT_EQ(values.back(), 9);
   EXPECT_EQ(reinterpret_cast<uintptr_t>(values.data()) % 64, 0);
+}
+
+TEST(JobConfigTest, AutoEqualsZeroOnlyWhereZeroIsAutomatic) {
+  for (const char* name : {"wire_bits", "threads", "checkpoint_interval"}) {
+    EXPECT_TRUE(parse_job_config({{name, "auto"}}) == parse_job_config({{name, 0}})) << name;
+  }
+  EXPECT_THROW(parse_job_config({{"staleness", "auto"}}), Error);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
-"""The default settings round neither the products nor the exchanged rows."""
+"""The default settings round the products and the exchanged rows of stale steps only."""
 
-from e2e_support import make_community_graph, prepare_graph, train_graph
+from e2e_support import train_graph
 
 
 def get_number_formats(run):
@@ -8,12 +8,16 @@ def get_number_formats(run):
     return config["precision"], config["wire_bits"]
 
 
-def test_a_large_graph_defaults_to_fp32_and_32_bit_rows(tmp_path):
-    dataset = prepare_graph(make_community_graph(node_count=100_000, degree=2), tmp_path)
+def test_default_formats_round_stale_steps_only(small_dataset, tmp_path):
+    flags = ("--synchronous-steps", 8, "--steps", 12, "--rebalance", "off")
+    run = train_graph(small_dataset, tmp_path / "default", 2, *flags)
+    exact_run = train_graph(
+        small_dataset, tmp_path / "exact", 2, *flags, "--precision", "fp32", "--wire-bits", 32
+    )
+    records = zip(run.read_history(), exact_run.read_history(), strict=True)
 
-    run = train_graph(dataset, tmp_path / "run", 2, "--hidden", 8, "--steps", 1)
-
-    assert get_number_formats(run) == ("fp32", 32)
+    assert get_number_formats(run) == ("auto", 8)
+    assert [a["weights_digest"] == b["weights_digest"] for a, b in records] == [True] * 8 + [False] * 4
 
 
 def test_a_job_from_a_checkpoint_keeps_its_number_formats(small_dataset, tmp_path):

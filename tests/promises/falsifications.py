@@ -164,7 +164,17 @@ def damp_step_without_guard(evidence, job):
 def damp_step_of_synchronous_start(evidence, job):
     job.submission["config"]["guard"] = True
     job.result["summary"]["config"]["synchronous_steps"] = "auto"
-    job.result["history"][127]["learning_rate_factor"] = 0.99
+    for entry in job.result["history"]:
+        entry.pop("guard_decision", None)
+    job.result["history"][127] |= {"learning_rate_factor": 0.99, "guard_decision": "returns to stale"}
+    job.result["summary"]["damped_step_count"] = 1
+
+
+@expect_violation(Promise.DAMPING)
+def damp_step_of_shortest_synchronous_start(evidence, job):
+    job.submission["config"]["guard"] = True
+    job.result["summary"]["config"]["synchronous_steps"] = "auto"
+    job.result["history"][63]["learning_rate_factor"] = 0.99
     job.result["summary"]["damped_step_count"] = 1
 
 

@@ -48,10 +48,10 @@ PolicyRun run_configured_policy(Step step_count, const Scenario& observe_step, c
       observation.curvatures = {0, 0};
       observation.has_stale_rows = false;
     }
-    if (policy.needs_validation_loss()) {
+    if (policy.needs_evaluated_losses()) {
       run.validated_steps.push_back(step);
     } else {
-      observation.validation_loss.reset();
+      observation.evaluated_losses.reset();
     }
     const UpdateDecision decision = policy.observe_step(observation);
     if (!decision.description.empty()) {
@@ -107,20 +107,18 @@ TEST(ExchangeModeTest, NoticesCurvatureOrARisingLossLateInALongJob) {
               ElementsAre(Pair(9'900, HasSubstr("training loss has risen by 5.0%"))));
 }
 
-TEST(ExchangeModeTest, ARiseOfASmallLossIsAnAlarmOnlyWithAnAutomaticStartAndNoDropout) {
+TEST(ExchangeModeTest, ARiseOfASmallLossIsAnAlarmOnlyWithoutDropout) {
   const Scenario scenario = observe_falling_losses([](Step step) { return step >= 200 ? 0.0026 : 0.002; });
-  EXPECT_THAT(run_configured_policy(220, scenario, {}).decisions,
-              ElementsAre(Pair(127, kReturnsToStale), Pair(200, HasSubstr("training loss has risen"))));
-  for (const JobConfig& config : {JobConfig{.dropout = 0.1}, JobConfig{.synchronous_steps = 128}}) {
+  for (const JobConfig& config : {JobConfig{}, JobConfig{.synchronous_steps = 128}}) {
     EXPECT_THAT(run_configured_policy(220, scenario, config).decisions,
-                ElementsAre(Pair(127, kReturnsToStale)));
+                ElementsAre(Pair(127, kReturnsToStale), Pair(200, HasSubstr("training loss has risen"))));
   }
+  EXPECT_THAT(run_configured_policy(220, scenario, {.dropout = 0.1}).decisions,
+              ElementsAre(Pair(127, kReturnsToStale)));
 }
 
-TEST(ExchangeModeTest, NegativeCurvatureHasItsOwnLimit) {
-  EXPECT_THAT(run_policy(400, observe_curvatures([](Step) { return -0.044; })).decisions, IsEmpty());
-  EXPECT_THAT(run_policy(50, observe_curvatures([](Step) { return -0.046; })).decisions,
-              ElementsAre(Pair(_, HasSubstr("(limit -4.5%)"))));
+TEST(ExchangeModeTest, NegativeCurvatureIsNoAlarm) {
+  EXPECT_THAT(run_policy(400, observe_curvatures([](Step) { return -1; })).decisions, IsEmpty());
 }
 
 // The first losses of 256 features and hidden 256 at rate 0.01 are like these, in synchronous training too.
@@ -228,7 +226,11 @@ TEST(SynchronousStartTest, APlateauIsRelativeToTheLossAndTheTimeScaleAndCountsOn
 // Each loss is multiplied by its ratio in every step.
 Scenario observe_both_losses(double train_ratio, double validation_ratio) {
   return [=](Step step) {
-    return StepObservation{std::pow(train_ratio, step), {0, 0}, true, std::pow(validation_ratio, step)};
+    return StepObservation{
+        std::pow(train_ratio, step),
+        {0, 0},
+        true,
+        EvaluatedLosses{std::pow(train_ratio, step), 2 * std::pow(validation_ratio, step)}};
   };
 }
 
@@ -246,11 +248,57 @@ TEST(SynchronousStartTest, OnlyAnUndecidedAutomaticStartNeedsValidationLosses) {
   const auto list_steps = [](const JobConfig& config, double train_ratio = 0.99) {
     return run_configured_policy(300, observe_both_losses(train_ratio, 1), config).validated_steps;
   };
-  EXPECT_THAT(list_steps({}), ElementsAre(95, 127));
-  EXPECT_THAT(list_steps({.warmup_steps = 48}), ElementsAre(143, 175));
+  EXPECT_THAT(list_steps({}), ElementsAre(63, 95, 127));
+  EXPECT_THAT(list_steps({.warmup_steps = 48}), ElementsAre(111, 143, 175));
   EXPECT_THAT(list_steps({.synchronous_steps = 128}), IsEmpty());
   EXPECT_THAT(list_steps({.staleness = 0}), IsEmpty());
   EXPECT_THAT(list_steps({}, /*train_ratio=*/1), IsEmpty());
+}
+
+// The validation loss is `validation_factor` times the training loss.
+Scenario observe_generalization(std::function<double(Step)> get_loss, double validation_factor = 1.04) {
+  return [get_loss = std::move(get_loss), validation_factor](Step step) {
+    const double loss = get_loss(step);
+    return StepObservation{loss, {0, 0}, true, EvaluatedLosses{loss, validation_factor * loss}};
+  };
+}
+
+// It falls by 10% per 32 steps.
+double get_steady_loss(Step step) { return std::pow(0.997, step); }
+
+TEST(SynchronousStartTest, SteadyLearningWithoutOverfittingEndsItAfterHalfOfItsLength) {
+  const Scenario scenario = observe_generalization(get_steady_loss);
+  const PolicyRun run = run_configured_policy(200, scenario, {});
+  EXPECT_THAT(run.decisions, ElementsAre(Pair(63, kReturnsToStale)));
+  EXPECT_THAT(run.validated_steps, ElementsAre(63));
+  EXPECT_THAT(run_configured_policy(200, scenario, {.staleness = 20}).decisions,
+              ElementsAre(Pair(79, kReturnsToStale)));
+  EXPECT_THAT(run_configured_policy(700, scenario, {}, {.time_scale = 160}).decisions,
+              ElementsAre(Pair(319, kReturnsToStale)));
+}
+
+TEST(SynchronousStartTest, AnEarlyEndNeedsEveryKindOfEvidence) {
+  const auto get_slow_loss = [](Step step) { return std::pow(0.9985, step); };
+  const auto get_fluctuating_loss = [](Step step) { return get_steady_loss(step) + (step == 9 ? 0.004 : 0); };
+  for (const Scenario& scenario :
+       {observe_generalization(get_steady_loss, 1.06), observe_generalization(get_steady_loss, 0.94),
+        observe_losses(get_steady_loss), observe_generalization(get_slow_loss),
+        observe_generalization(get_fluctuating_loss)}) {
+    EXPECT_THAT(run_configured_policy(130, scenario, {}).decisions, ElementsAre(Pair(127, kReturnsToStale)));
+  }
+}
+
+TEST(SynchronousStartTest, APlateauThatHasJustBegunPreventsAnEarlyEnd) {
+  const Scenario scenario =
+      observe_generalization([](Step step) { return std::pow(0.99, std::min<Step>(step, 55)); });
+  EXPECT_THAT(run_configured_policy(130, scenario, {}).decisions,
+              ElementsAre(Pair(testing::Gt(63), HasSubstr("plateau"))));
+}
+
+TEST(SynchronousStartTest, LaterEvidenceEndsItAfterThreeQuarters) {
+  const Scenario scenario = observe_generalization(
+      [](Step step) { return std::pow(0.9985, step) * get_steady_loss(std::max<Step>(step - 64, 0)); });
+  EXPECT_THAT(run_configured_policy(130, scenario, {}).decisions, ElementsAre(Pair(95, kReturnsToStale)));
 }
 
 TEST(ExchangeModeTest, FailedReturnsBecomeRarer) {
@@ -388,13 +436,6 @@ TEST(AccuracyPolicyTest, CompensationIgnoresAFallingLossAndRestartsAfterAFreshPe
   EXPECT_THAT(run_policy(100, falling_loss).gains, Each(0));
   const PolicyRun run = run_policy(100, observe_curvatures([](Step step) { return step == 9 ? 1 : 0; }));
   EXPECT_THAT(std::span(run.gains).subspan(10), Each(0));
-}
-
-TEST(AccuracyPolicyTest, TheNegativeCurvatureOfDropoutDoesNotHideAnOvershoot) {
-  const Scenario scenario = observe_curvatures([](Step step) { return step < 100 ? -0.025 : -0.01; });
-  const std::vector<double> gains = run_policy(120, scenario, {.dropout = 0.1}).gains;
-  EXPECT_THAT(std::span(gains).first(100), Each(0));
-  EXPECT_GT(gains.back(), 0.5);
 }
 
 // The next trial of stale rows is due at step 96.

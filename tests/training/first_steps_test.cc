@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/training/training_job.h"
+#include "training/accuracy_policy.h"
 
 namespace halograph {
 namespace {
@@ -51,6 +52,8 @@ TEST(FirstStepsTest, AShortJobWithALowCutHasTheSynchronousModel) {
 void expect_synchronous_weights(const MemoryGraph& graph, JobConfig config, uint32_t partition_count) {
   const JobOutcome outcome = run_job(graph, config, partition_count);
   config.staleness = 0;
+  config.wire_bits = 32;
+  config.precision = "fp32";
   EXPECT_TRUE(outcome.state.weights() == run_job(graph, config, partition_count).state.weights())
       << config.model << " with " << config.optimizer << " on " << partition_count << " partitions";
 }
@@ -97,6 +100,31 @@ TEST(FirstStepsTest, DropoutKeepsAJobFreshOnlyWithAHighCutAndAnAutomaticStart) {
   EXPECT_EQ(count_fresh_steps(run_job(make_path_graph(kLowNoiseNodeCount), wide_config, 3)), 129);
   config.synchronous_steps = 128;
   EXPECT_EQ(count_fresh_steps(run_job(make_memory_graph(kLowNoiseNodeCount), config, 3)), 129);
+}
+
+TEST(FirstStepsTest, StaleRowsWithMuchDropoutNeedDenoisingALowCutAndAFallingLoss) {
+  const auto get_last_decision = [](const JobConfig& config, double cut_edge_share, double loss_rise = 0) {
+    AccuracyPolicy policy({.config = config}, {}, /*has_stale_rows=*/true, cut_edge_share);
+    policy.restore_state({});
+    std::string description;
+    for (Step step = 0; step < 128; ++step) {
+      description = policy
+                        .observe_step({std::pow(0.99, step) + (step == 20 ? loss_rise : 0),
+                                       std::vector<double>(config.layers - 1), false})
+                        .description;
+    }
+    return std::pair(description.substr(0, description.find(':')), policy.should_denoise_rows());
+  };
+  using testing::Pair;
+  EXPECT_THAT(get_last_decision({.dropout = 0.1}, 0.2), Pair("returns to stale", false));
+  EXPECT_THAT(get_last_decision({.dropout = 0.5}, 0.2), Pair("returns to stale", true));
+  EXPECT_THAT(get_last_decision({.dropout = 0.5}, 0.2, /*loss_rise=*/0.01), Pair("stays fresh", testing::_));
+  EXPECT_THAT(get_last_decision({.dropout = 0.5}, 0.3), Pair("stays fresh", testing::_));
+  for (const JobConfig& config :
+       {JobConfig{.layers = 4, .dropout = 0.5}, JobConfig{.model = "gat", .dropout = 0.5},
+        JobConfig{.dropout = 0.5, .correction = false}}) {
+    EXPECT_THAT(get_last_decision(config, 0.2), Pair("stays fresh", false));
+  }
 }
 
 TEST(FirstStepsTest, AHighCutAtTheTrainingNodesAloneKeepsAJobWithDropoutFresh) {

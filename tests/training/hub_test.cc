@@ -44,6 +44,20 @@ TEST(HubTest, SynchronousLossesEqualThoseOfOnePartition) {
   }
 }
 
+TEST(HubTest, CorrectionRemovesTheDropoutNoiseOfRowsWithAndWithoutHubs) {
+  for (const bool has_hubs : {false, true}) {
+    const MemoryGraph graph = has_hubs ? make_hub_graph(/*max_degree=*/4) : make_memory_graph(600);
+    JobConfig config = {.hidden = 24, .dropout = 0.5, .steps = 20, .learning_rate = 1e-5, .guard = false};
+    const auto measure_row_error = [&] {
+      return run_job(graph, config, kPartitionCount).state.history().rbegin()->cache_error_after_correction();
+    };
+    // A partial mean keeps the noise of its masks, divided by the square root of their count.
+    EXPECT_LT(measure_row_error(), has_hubs ? 0.05 : 0.02);
+    config.correction = false;
+    EXPECT_GT(measure_row_error(), 0.5);
+  }
+}
+
 TEST(HubTest, AnInputProjectionReadsTheFeaturesOfEveryNeighbor) {
   const MemoryGraph graph = make_hub_graph(/*max_degree=*/2);
   const JobConfig config = {

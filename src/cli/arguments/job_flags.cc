@@ -89,7 +89,7 @@ void JobFlags::add_to_command(CLI::App& command) {
                    ->description(description)
                    ->expected(1)
                    ->type_name(get_type_name(field, default_value))
-                   ->default_str(field.is_automatic_by_default ? "auto" : format_default(default_value));
+                   ->default_str(field.accepts_auto() ? "auto" : format_default(default_value));
     }
     option->group(kHelpGroup)->take_last()->each([this, &field](const std::string& text) {
       flag_values_[&field] = text;

@@ -26,9 +26,9 @@ json make_config_schema() {
     property = {{"type", value.is_number_integer() ? "integer" : value.type_name()},
                 {"default", value},
                 {"description", field.description}};
-    if (value.is_number()) {
+    if (value.is_number() && !field.is_zero_automatic) {
       property.update({{"minimum", field.minimum}, {"maximum", field.maximum}});
-    } else if (field.is_automatic_by_default) {
+    } else if (field.accepts_auto()) {
       property.erase("type");
       property["oneOf"] = {{{"type", "integer"}, {"minimum", field.minimum}, {"maximum", field.maximum}},
                            {{"type", "string"}, {"enum", {"auto"}}}};
