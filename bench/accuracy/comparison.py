@@ -68,7 +68,7 @@ def measure_reference_spread(runner: Runner, cell: Cell, job: Job) -> float:
     return spread
 
 
-def compare_job(runner: Runner, cell: Cell, seed: int) -> Comparison:
+def compare_job(runner: Runner, cell: Cell, seed: int, measures_spread: bool) -> Comparison:
     # The whitened optimizer's own interval is part of its early stopping.
     defaults: Settings = {} if "optimizer" in cell.settings else {"evaluation_interval": EVALUATION_INTERVAL}
     worker_count = cell.worker_count or runner.graphs[cell.graph].partition_count
@@ -94,17 +94,19 @@ def compare_job(runner: Runner, cell: Cell, seed: int) -> Comparison:
         worst_split=split,
         synchronous_score=expected[0, "validation"],
         fresh_share=outcome["fresh_step_count"] / len(outcome["losses"]),
-        reference_spread=measure_reference_spread(runner, cell, job) if is_miss else 0,
+        reference_spread=measure_reference_spread(runner, cell, job) if is_miss and measures_spread else 0,
     )
 
 
-def compare_cells(runner: Runner, cells: list[Cell], first_seed: int = 0) -> list[CellResult]:
+def compare_cells(
+    runner: Runner, cells: list[Cell], first_seed: int = 0, measures_spread: bool = True
+) -> list[CellResult]:
     """Runs one job per core, and logs each comparison. The graphs must be prepared."""
     results = [CellResult(cell, []) for cell in cells]
 
     def run_task(task: tuple[CellResult, int]) -> Comparison:
         result, seed = task
-        comparison = compare_job(runner, result.cell, seed)
+        comparison = compare_job(runner, result.cell, seed, measures_spread)
         sys.stderr.write(f"{result.cell.describe_cell()}: {comparison}\n")
         return comparison
 
