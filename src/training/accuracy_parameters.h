@@ -89,8 +89,8 @@ struct AccuracyParameters {
   // have about 0.01, and road-sensor over 0.1 (journal/late-plateau.md).
   double max_plateau_decrease = 0.03;
   // The same limit while the validation loss rises. Overfitting on a plateau lowers the training loss by 0.04
-  // to 0.08 (journal/result-model.md).
-  double max_overfitting_decrease = 0.1;
+  // to 0.11 (journal/result-model.md, journal/reduced-defaults.md).
+  double max_overfitting_decrease = 0.2;
 
   // After this many time scales, and after each further one, the start ends if the job is far from a plateau,
   // from instability and from overfitting (journal/early-end-of-start.md). After the first, the loss of a

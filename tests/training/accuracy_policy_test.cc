@@ -235,7 +235,7 @@ Scenario observe_both_losses(double train_ratio, double validation_ratio) {
 }
 
 TEST(SynchronousStartTest, ASlowlyFallingLossIsAPlateauIfTheValidationLossRises) {
-  const PolicyRun run = run_configured_policy(300, observe_both_losses(0.998, 1.002), {});
+  const PolicyRun run = run_configured_policy(300, observe_both_losses(0.995, 1.002), {});
   EXPECT_THAT(run.decisions, ElementsAre(Pair(127, StartsWith("stays fresh: the model overfits"))));
   EXPECT_THAT(run.modes, Each(ExchangeMode::kFresh));
   EXPECT_THAT(run.averaging_rates, Each(1));
