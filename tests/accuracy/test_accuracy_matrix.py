@@ -7,6 +7,12 @@ import numpy as np
 import pytest
 from e2e_support import BINARY
 
+from bench.accuracy.baseline import (
+    PairedResult,
+    compute_p_value,
+    format_baseline_report,
+    has_more_frequent_misses,
+)
 from bench.accuracy.cells import Cell
 from bench.accuracy.comparison import compare_cells, equals_reference, make_reference
 from bench.accuracy.graphs import write_graph
@@ -22,9 +28,9 @@ def runner(tmp_path_factory):
     return Runner(BINARY.parent, tmp_path_factory.mktemp("accuracy"), graph_directory=None)
 
 
-def run_cell(runner, cell, first_seed=0):
+def run_cell(runner, cell):
     assert runner.prepare_graph(cell.graph)
-    return compare_cells(runner, [cell], first_seed)[0]
+    return compare_cells(runner, [cell])[0]
 
 
 def measure_gap(runner, graph, worker_count, settings):
@@ -100,14 +106,20 @@ def test_job_on_half_of_the_validation_nodes_of_purchases_is_within_the_limit(tm
     assert measure_gap(runner, "purchases-half", 12, {"seed": 8815}) > -1
 
 
-@pytest.mark.parametrize("dropout", [0.1, 0.5])
-def test_job_with_many_labels_ends_its_start_early_and_stays_stale(runner, dropout):
-    """With dropout 0.5, it needs denoised rows."""
-    cell = Cell("large", "road-sensor-200k", {**SHORT_JOB, "dropout": dropout}, 8, seed_count=1)
-    result = run_cell(runner, cell, first_seed=2003)
+@pytest.mark.parametrize(("dropout", "seed_count"), [(0.1, 1), (0.5, 3)])
+def test_job_with_many_labels_ends_its_start_early_unless_its_loss_rises(runner, dropout, seed_count):
+    """With dropout 0.5, it needs denoised rows, and the masks raise the loss with most seeds."""
+    settings = {**SHORT_JOB, "dropout": dropout, "evaluation_interval": 10}
+    result = run_cell(runner, Cell("large", "road-sensor-200k", settings, 8, seed_count=seed_count))
 
     assert result.get_worst_gap() > -1
-    assert result.get_fresh_share() < 0.7
+    assert result.get_fresh_share() < 1
+    for seed in range(seed_count):
+        outcome = runner.run_job(Job("road-sensor-200k", 8, {**settings, "seed": seed}))
+        has_loss_risen = np.diff(outcome["losses"][8:64]).max() > 0
+        assert outcome["guard_decisions"][0][0] == (128 if has_loss_risen else 64)
+        fresh_share = outcome["fresh_step_count"] / settings["steps"]
+        assert fresh_share == 1 if has_loss_risen else fresh_share < 0.7
 
 
 def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
@@ -167,13 +179,30 @@ def test_job_whose_reference_is_skipped_has_its_bits(runner):
     assert not equals_reference(stale_job, runner.run_job(stale_job))
 
 
-def test_miss_is_tolerated_only_with_an_unstable_reference_and_ten_seeds_without_a_bias():
-    def make_result(gaps, spread):
-        runs = [
-            Comparison(0, {"validation": 0, "test": gap}, gap, 400, "test", 90, 0, spread) for gap in gaps
-        ]
-        return CellResult(Cell("axes", "graph"), runs)
+def make_result(gaps, spread=0):
+    runs = [
+        Comparison(seed, {"validation": 0, "test": gap}, gap, 400, "test", 90, 0, spread)
+        for seed, gap in enumerate(gaps)
+    ]
+    return CellResult(Cell("axes", "graph"), runs)
 
+
+def test_misses_are_more_frequent_only_if_the_seeds_that_differ_between_builds_show_it():
+    def make_pair(candidate_count, baseline_count, shared_count=0):
+        return PairedResult(
+            make_result([-2] * candidate_count + [0] * baseline_count + [-2] * shared_count),
+            make_result([0] * candidate_count + [-2] * baseline_count + [-2] * shared_count),
+        )
+
+    assert compute_p_value([make_pair(3, 1, shared_count=5)]) == 5 / 16
+    assert not has_more_frequent_misses([make_pair(3, 0, shared_count=10)])
+    assert has_more_frequent_misses([make_pair(2, 0), make_pair(2, 0)])
+    assert not has_more_frequent_misses([make_pair(6, 0), make_pair(0, 10)])
+    assert has_more_frequent_misses([make_pair(7, 0), make_pair(0, 10)])
+    assert "| all | 8, 6 |" in format_baseline_report([make_pair(3, 1, shared_count=5)])
+
+
+def test_miss_is_tolerated_only_with_an_unstable_reference_and_ten_seeds_without_a_bias():
     assert not make_result([0, 0, -0.9], spread=0).is_failure()
     assert not make_result([1, -1.1] * 5, spread=1.1).is_failure()
     assert make_result([1, -1.1] * 5, spread=0.9).is_failure()

@@ -1,6 +1,6 @@
 """The default settings round the products and the exchanged rows of stale steps only."""
 
-from e2e_support import train_graph
+from e2e_support import run_halograph, train_graph
 
 
 def get_number_formats(run):
@@ -27,3 +27,14 @@ def test_a_job_from_a_checkpoint_keeps_its_number_formats(small_dataset, tmp_pat
     run = train_graph(small_dataset, tmp_path / "resumed", 2, "--resume-from", first_run.path, "--steps", 4)
 
     assert get_number_formats(run) == ("bf16", 4)
+
+
+def test_a_default_job_refuses_to_resume_with_exact_formats(small_dataset, tmp_path):
+    first_run = train_graph(small_dataset, tmp_path / "first", 2, "--steps", 2, "--checkpoint")
+    flags = ("--resume-from", first_run.path, "--steps", 4, "--precision", "fp32", "--wire-bits", 32)
+
+    result = run_halograph("train", small_dataset, "--output", tmp_path / "resumed", *flags, exit_status=None)
+
+    assert result.returncode != 0
+    assert 'precision is "auto", not "fp32"' in result.stderr
+    assert "wire_bits is 8, not 32" in result.stderr

@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from e2e_support import LocalCluster, make_community_graph, prepare_graph, wait_until
+from e2e_support import LocalCluster, make_community_graph, prepare_graph, train_graph, wait_until
 from falsifications import FALSIFICATIONS
 from promise_checker.checker import check_evidence
 from promise_checker.evidence import Evidence, load_records
@@ -56,6 +56,28 @@ def run_checker(output_directory, *flags, expects_stale_rows=True):
     return [job.result["summary"] for job in jobs]
 
 
+def check_int16_steps(output_directory):
+    """The undisturbed job's weights must depend on its precision, so its steps did not fall back to fp32."""
+    evidence = Evidence(load_records(output_directory / "records"), 0.001)
+    job = next(
+        job
+        for job in evidence.jobs.values()
+        if (job.submission["label"], job.submission["role"]) == ("fixed", "undisturbed")
+    )
+    for precision in ("int16", "fp32"):
+        config = job.submission["config"] | {"precision": precision}
+        flags = [
+            f"--{name.replace('_', '-')}={str(value).lower()}"
+            for name, value in config.items()
+            if value != ""
+        ]
+        run = train_graph(
+            job.submission["dataset"], output_directory / precision, job.submission["workers"], *flags
+        )
+        has_same_weights = run.read_summary()["weights_digest"] == job.result["summary"]["weights_digest"]
+        assert has_same_weights == (precision == "int16")
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_promises_hold_under_process_and_disk_faults(tmp_path, seed):
     run_checker(tmp_path / "run", "--seed", seed, "--no-namespaces", "--faults", *PROCESS_FAULTS[seed::3])
@@ -73,6 +95,7 @@ def test_promises_hold_with_int16_and_the_whitened_optimizer(tmp_path):
     flags = ["--workload", "slow-workers", "--config", json.dumps(config)]
     faults = ["kill_worker", "kill_leader", "drain_without_spare", "lose_cache"]
     run_checker(tmp_path / "run", "--no-namespaces", *flags, "--faults", *faults)
+    check_int16_steps(tmp_path / "run")
 
 
 def test_promises_hold_for_jobs_that_stay_synchronous(tmp_path):
@@ -95,6 +118,7 @@ def test_promises_hold_with_int16_and_the_guard(tmp_path):
     flags = ["--no-namespaces", "--workload", "guarded-int16"]
     summaries = run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 3, "kill_leader")
     assert all(summary["config"]["guard"] for summary in summaries)
+    check_int16_steps(tmp_path / "run")
 
 
 def test_aborted_pass_does_not_change_the_next_generation(tmp_path):

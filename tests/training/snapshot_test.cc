@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "kernels/int16_rows.h"
 #include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
@@ -96,6 +98,29 @@ TEST(GuardSnapshotTest, AutomaticPrecisionStartsWithTheBitsOfFp32AndRestoresAcro
   EXPECT_EQ(job.state.weights() != fp32_job.state.weights(), has_int16_kernels());
   EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
               serialize_message(job.state));
+}
+
+TEST(GuardSnapshotTest, RestoringDenoisedRowsAcrossBothSwitchesChangesNothing) {
+  const MemoryGraph graph = make_memory_graph(900);
+  const JobConfig config = {.hidden = 32, .dropout = 0.5, .steps = 160, .synchronous_steps = 8};
+  const proto::ModelState expected = run_job(graph, config, 3).state;
+  ASSERT_THAT(join_guard_decisions(expected), testing::ContainsRegex("switches to fresh.*returns to stale"));
+  // With the noise of the masks, the error would exceed 0.5.
+  const auto get_error = &proto::StepRecord::cache_error_after_correction;
+  EXPECT_LT(std::ranges::max(expected.history() | std::views::transform(get_error)), 0.25);
+  EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
+              serialize_message(expected));
+}
+
+TEST(GuardSnapshotTest, RestoringAroundAnEarlyEndOfTheSynchronousStartChangesNothing) {
+  const MemoryGraph graph = make_memory_graph(10'000, /*max_degree=*/2);
+  // The start ends at the next multiple of the bound, so the decision must survive some restores.
+  const JobConfig config = {.layers = 2, .hidden = 4, .steps = 90, .staleness = 7};
+  const proto::ModelState expected = run_job(graph, config, 3).state;
+  ASSERT_THAT(expected.history(69).guard_decision(), testing::StartsWith("returns to stale"))
+      << join_guard_decisions(expected);
+  EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
+              serialize_message(expected));
 }
 
 // The job starts with a guard that has just gone fresh, and its rate is too low for staleness to matter.

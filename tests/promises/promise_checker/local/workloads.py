@@ -1,13 +1,14 @@
 """The pairs of jobs that `run --workload` repeats. Each reaches code that the others do not."""
 
 import random
+import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-from e2e_support import Graph, make_community_graph, make_high_cut_graph
+from e2e_support import Graph, make_community_graph, make_high_cut_graph, run_halograph
 from e2e_support.graphs import move_targets_to_pairs
 
 from ..recorder import Workload
@@ -55,6 +56,14 @@ def make_pair_graph(seed: int) -> Graph:
     return move_targets_to_pairs(graph, pairs, graph.labels[pairs].max(axis=0))
 
 
+def make_road_sensor_graph(seed: int) -> Graph:
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory, "graph")
+        run_halograph("generate", "road-sensor", "--nodes", 200_000, "--seed", seed, "--output", path)
+        names = ("edge_index", "features", "labels", "train_index", "valid_index")
+        return Graph(*(np.load(path / f"{name}.npy") for name in names))
+
+
 @dataclass(frozen=True)
 class Shape:
     make_graph: Callable[[int], Graph]
@@ -100,6 +109,13 @@ SHAPES = {
         worker_counts=(4, 3),
         slow_worker_indexes=SLOW_WORKER_INDEXES,
         export_model=export_attention_model,
+    ),
+    # An automatic start that can end early, and denoised rows.
+    "denoised": Shape(
+        make_road_sensor_graph,
+        (200,),
+        config={"model": "sage", "dropout": 0.4, "learning_rate_schedule": "constant"}
+        | {"guard": True, "synchronous_steps": "auto", "precision": "auto", "wire_bits": 8},
     ),
     # Fresh rounds of partial means within stale steps.
     "hubs": Shape(make_hub_graph, (400,), config={"model": "sage", "synchronous_steps": 16}),
