@@ -111,6 +111,8 @@ No choice of model helps a job that is behind on a rising curve, so it must not 
 
 A job now stays synchronous if its validation loss rose over the last quarter of its start, and its training loss falls by less than 10% per quarter. Without the second condition, about 20 jobs of the last row would lose their stale rows, although none of them missed. One job outside the table, machine-faults, meets both conditions by these figures. The guard runs two forward passes of its own, because `--evaluation-interval` must not change the weights. Validation labels thus affect the choice between two exchange modes, and nothing else in training.
 
+The limit [later became 20%](reduced-defaults.md#the-second-check-with-seeds-from-3001).
+
 **Limits.** The rule needs validation nodes, and cannot see a plateau that begins after the start. Twelve jobs with three to five easy label bits were an attempt to produce such a plateau; all stayed synchronous. The earlier miss on a parity of half the nodes with dropout 0.3 was not run again.
 
 ## Confirmation
