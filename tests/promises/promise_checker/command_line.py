@@ -153,6 +153,7 @@ def build_parser() -> argparse.ArgumentParser:
                 "main",
                 "guarded-int16",
                 "captured",
+                "denoised",
                 "hubs",
                 "pairs",
                 "long",

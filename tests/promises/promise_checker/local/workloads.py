@@ -61,7 +61,8 @@ def make_road_sensor_graph(seed: int) -> Graph:
         path = Path(directory, "graph")
         run_halograph("generate", "road-sensor", "--nodes", 200_000, "--seed", seed, "--output", path)
         names = ("edge_index", "features", "labels", "train_index", "valid_index")
-        return Graph(*(np.load(path / f"{name}.npy") for name in names))
+        graph = Graph(*(np.load(path / f"{name}.npy") for name in names))
+    return replace(graph, valid_index=graph.valid_index[::2], test_index=graph.valid_index[1::2])
 
 
 @dataclass(frozen=True)
