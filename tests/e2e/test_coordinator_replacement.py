@@ -41,8 +41,12 @@ def assert_start_is_refused(cluster, name):
     assert "caught up and votes" not in log
 
 
-@pytest.mark.parametrize("network", ["127.0.0", "10.77.0"], ids=["loopback", "tls"])
-def test_nodes_and_clients_keep_the_new_address_of_a_coordinator(network, small_dataset, tmp_path):
+@pytest.mark.parametrize(
+    ("network", "empties_member"), [("127.0.0", True), ("10.77.0", False)], ids=["loopback", "tls"]
+)
+def test_nodes_and_clients_keep_the_new_address_of_a_coordinator(
+    network, empties_member, small_dataset, tmp_path
+):
     *hosts, new_host = (f"{network}.{index}" for index in range(11, 15))
     for host in (*hosts, new_host):
         add_local_address(host)
@@ -95,6 +99,8 @@ def test_nodes_and_clients_keep_the_new_address_of_a_coordinator(network, small_
         kill_processes(cluster, ["coordinator-0"])
         wait_for_members(cluster, COORDINATORS[1:], observers=["coordinator-1", "coordinator-new"])
         kill_processes(cluster, ["coordinator-1", "coordinator-new", *WORKERS[:2]])
+        if empties_member:  # The restart then begins from the new coordinator's log.
+            shutil.rmtree(get_directory(cluster, "coordinator-1") / "etcd")
         cluster.restart_process("coordinator-1")
         cluster.start_node("worker-2")
         wait_until(

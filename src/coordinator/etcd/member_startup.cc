@@ -92,7 +92,7 @@ void start_sole_member(SupervisedMember& member) {
 
 std::string describe_wait(const ClusterConfig& cluster, const SupervisorStatuses& statuses) {
   std::vector<std::string> missing_names;
-  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
+  for (const CoordinatorConfig& coordinator : list_coordinators(cluster)) {
     if (!statuses.contains(coordinator.name)) {
       missing_names.push_back(coordinator.name);
     }
@@ -106,15 +106,16 @@ std::string describe_wait(const ClusterConfig& cluster, const SupervisorStatuses
              : "etcd has no quorum yet; the coordinators are restarting it from the most advanced log";
 }
 
-const CoordinatorConfig* find_inviting_coordinator(const ClusterConfig& cluster,
-                                                   const SupervisorStatuses& statuses, uint64_t wait_id) {
-  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
+std::optional<CoordinatorConfig> find_inviting_coordinator(const ClusterConfig& cluster,
+                                                           const SupervisorStatuses& statuses,
+                                                           uint64_t wait_id) {
+  for (const CoordinatorConfig& coordinator : list_coordinators(cluster)) {
     const auto entry = statuses.find(coordinator.name);
     if (entry != statuses.end() && entry->second.invited_wait_ids.contains(wait_id)) {
-      return &coordinator;
+      return coordinator;
     }
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 // Nothing unless the other two members have a quorum. While their databases differ, this
@@ -303,7 +304,7 @@ bool start_member_safely(SupervisedMember& member) {
       status.is_damaged ? runtime.get_time() + kDamagedDirectoryRetryInterval : kNoDeadline;
   do {
     const SupervisorStatuses statuses = member.fetch_statuses();
-    if (const auto* source = find_inviting_coordinator(member.cluster, statuses, status.wait_id)) {
+    if (const auto source = find_inviting_coordinator(member.cluster, statuses, status.wait_id)) {
       return accept_invitation(member, *source, status);
     }
     if (select_restart_source(statuses, member.may_omit_third()) == member.self.name) {
