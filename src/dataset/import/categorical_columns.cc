@@ -1,6 +1,7 @@
 #include "dataset/import/categorical_columns.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <set>
 
@@ -17,14 +18,29 @@ constexpr size_t kMaxVocabularyBytes = size_t{32} << 10;
 
 bool is_edge_table(const Table& table) { return table.get_role() == "edges"; }
 
-// pandas writes the integers of a column with missing values as floats, and writers differ in the letter case
-// of booleans. Returns an empty string for a missing value.
-std::string_view normalize_category(std::string_view field) {
+// Absent also from 2^53 on, where distinct integers may have one value.
+std::optional<double> parse_exact_number(std::string_view text) {
+  const std::optional<double> number = parse_number(text);
+  return number && std::abs(*number) < 0x1p53 ? number : std::nullopt;
+}
+
+// pandas writes the integers of a column with missing values as floats, R and Spark write some as 1e+05 and
+// 1.0E7, and writers differ in the letter case of booleans. Returns an empty string for a missing value. The
+// result may point into `buffer`.
+std::string_view normalize_category(std::string_view field, std::string& buffer) {
   if (const std::optional<bool> boolean = parse_boolean(field)) {
     return *boolean ? "true" : "false";
   }
   if (field.size() == 3 && convert_to_lower_case(field) == "nan") {
     return "";
+  }
+  // Without a point or a plus sign, as in 12E3, it may be a code.
+  if (field.find_first_of("eE") != std::string_view::npos &&
+      field.find_first_of(".+") != std::string_view::npos) {
+    if (const std::optional<double> number = parse_exact_number(field);
+        number && *number == std::trunc(*number)) {
+      return buffer = std::to_string(static_cast<int64_t>(*number));
+    }
   }
   const size_t point = field.find_last_not_of('0');
   const bool has_zero_fraction = point != std::string_view::npos && point > 0 && point + 1 < field.size() &&
@@ -72,22 +88,51 @@ std::optional<size_t> find_named_column(const Table& table, const std::string& n
 // The values of a column that its vocabulary lacks.
 struct NewValues {
   uint64_t count = 0;
+  // Of the values that the vocabulary has.
+  uint64_t known_count = 0;
   // If the column has categories already, only the first value.
   std::set<std::string, std::less<>> categories;
 };
 
+// Equal for two spellings of a text, and of a number, such as 02134 and 2134.
+std::string fold_category(std::string_view category) {
+  const std::optional<double> number = parse_exact_number(category);
+  return number ? fmt::to_string(*number + 0.0) : fold_spelling(category);
+}
+
 std::vector<NewValues> find_new_values(const Table& table, const ColumnVocabularies& vocabularies,
                                        ImportContext& context) {
+  // By column and fold_category.
+  std::map<std::pair<size_t, std::string>, std::string_view> known_spellings;
+  for (const auto& [column, vocabulary] : vocabularies) {
+    for (const std::string& category : vocabulary.categories) {
+      known_spellings[{column, fold_category(category)}] = category;
+    }
+  }
+  const auto check_unseen_spelling = [&](const Row& row, size_t column, std::string_view category) {
+    if (const auto entry = known_spellings.find({column, fold_category(category)});
+        entry != known_spellings.end()) {
+      row.throw_field_error(column,
+                            fmt::format("may be another spelling of the known category {}; correct it, "
+                                        "or pass --allow-similar-categories to encode it as zeros",
+                                        quote_text(entry->second)));
+    }
+  };
   const auto parse_row = [&](const Row& row, std::vector<NewValues>& batch) {
     batch.resize(vocabularies.size());
+    std::string buffer;
     for (auto values = batch.begin(); const auto& [column, vocabulary] : vocabularies) {
-      auto& [count, categories] = *values++;
-      const std::string_view category = normalize_category(row.fields[column]);
+      auto& [count, known_count, categories] = *values++;
+      const std::string_view category = normalize_category(row.fields[column], buffer);
       if (category.empty() && context.refuses_missing_features) {
         row.throw_field_error(column, "is a missing category");
       }
       if (category.empty() || find_category(vocabulary, category)) {
+        known_count += category.empty() ? 0 : 1;
         continue;
+      }
+      if (!vocabulary.categories.empty() && !context.allows_similar_categories) {
+        check_unseen_spelling(row, column, category);
       }
       if ((count++ == 0 || vocabulary.categories.empty()) && !categories.contains(category)) {
         if (!is_utf8_line(category)) {
@@ -108,6 +153,7 @@ std::vector<NewValues> find_new_values(const Table& table, const ColumnVocabular
         total.categories.merge(batch[index].categories);
       }
       total.count += batch[index].count;
+      total.known_count += batch[index].known_count;
       if (total.categories.size() > max_count) {
         table.refuse_table(
             ": column {} has more than {} categories, such as {}; merge the rare ones, or leave it out of "
@@ -129,6 +175,19 @@ void check_spellings(const Table& table, size_t column, std::span<const std::str
           "period; correct one, or pass --allow-similar-categories",
           quote_text(entry->second), quote_text(category), table.describe_column(column));
     }
+  }
+}
+
+// For a column that has `value` and no known category. It may hold the codes of names, or 1 for true.
+void check_value_type(const Table& table, size_t column, std::span<const std::string> categories,
+                      std::string_view value) {
+  const auto is_number = [](std::string_view text) { return parse_number(text).has_value(); };
+  if (!is_missing_value(value) && std::ranges::count(categories, is_number(value), is_number) == 0) {
+    table.refuse_table(
+        ": column {} has {} such as {}, but its known categories are {} such as {}; convert the column, or "
+        "leave its values empty to encode them as zeros",
+        table.describe_column(column), is_number(value) ? "numbers" : "text", quote_text(value),
+        is_number(value) ? "text" : "numbers", quote_text(categories[0]));
   }
 }
 
@@ -188,7 +247,7 @@ void read_vocabularies(const Table& table, std::span<const size_t> feature_colum
   const std::vector<NewValues> new_values = find_new_values(table, vocabularies, context);
   size_t byte_count = 0;
   for (auto values = new_values.begin(); auto& [column, vocabulary] : vocabularies) {
-    const auto& [count, categories] = *values++;
+    const auto& [count, known_count, categories] = *values++;
     const std::string subject =
         fmt::format("{}: column {}", table.get_path().native(), table.describe_column(column));
     if (vocabulary.categories.empty()) {
@@ -196,7 +255,13 @@ void read_vocabularies(const Table& table, std::span<const size_t> feature_colum
       if (!context.allows_similar_categories) {
         check_spellings(table, column, vocabulary.categories);
       }
+    } else if (count == 0 && known_count == 0) {
+      context.findings.notes.push_back(
+          fmt::format("warning: {} has no values; all of its features are 0", subject));
     } else if (count > 0) {
+      if (known_count == 0) {
+        check_value_type(table, column, vocabulary.categories, *categories.begin());
+      }
       context.findings.notes.push_back(fmt::format(
           "warning: {} has {} values outside its vocabulary, such as {}; all of their features are 0",
           subject, count, quote_text(*categories.begin())));
@@ -225,7 +290,8 @@ void read_vocabularies(const Table& table, std::span<const size_t> feature_colum
 }
 
 std::optional<size_t> find_category(const Vocabulary& vocabulary, std::string_view field) {
-  const std::string_view category = normalize_category(field);
+  std::string buffer;
+  const std::string_view category = normalize_category(field, buffer);
   const auto entry = std::ranges::lower_bound(vocabulary.categories, category, std::less());
   return entry != vocabulary.categories.end() && *entry == category
              ? std::optional<size_t>(entry - vocabulary.categories.begin())

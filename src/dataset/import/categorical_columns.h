@@ -30,7 +30,8 @@ void remove_matched_selectors(const Table& table, const ColumnVocabularies& voca
 void refuse_unmatched_selectors(std::span<const std::string> selectors);
 
 // Reads the table to complete `vocabularies`, records those of `feature_columns` in context.findings, and
-// warns of values outside a known vocabulary. Throws kInvalidArgument for no or too many categories.
+// warns of values outside a known vocabulary. Throws kInvalidArgument for no or too many categories, and
+// for values that may be other spellings or codes of its categories.
 void read_vocabularies(const Table& table, std::span<const size_t> feature_columns,
                        ColumnVocabularies& vocabularies, ImportContext& context);
 

@@ -374,6 +374,8 @@ EdgeTable open_pair_table(const TableOptions& options, std::span<const Vocabular
     refuse_contradicting_comments(pairs, roles[0], roles[1]);
   }
   report_roles(pairs, other_columns, context);
+  // The edge table has recorded these vocabularies.
+  read_vocabularies(table, /*feature_columns=*/{}, pairs.vocabularies, context);
   return pairs;
 }
 

@@ -107,6 +107,65 @@ def test_predict_reuses_the_vocabulary_and_encodes_unseen_values_as_missing_ones
     assert 'categorical column "zone"' in run_predict(write_road_tables(graph, zone=None), exit_status=1)
 
 
+def prepare_known_zones(graph, known_zones, later_zones):
+    """Writes `later_zones` to `graph`, and returns the flag that encodes them as `known_zones`."""
+    write_tables(graph, zone=np.resize(known_zones, len(ZONES)))
+    run_halograph("prepare", graph, "--categorical-columns=zone", "--output=known")
+    write_tables(graph, zone=np.resize(later_zones, len(ZONES)))
+    return "--categories-from=known"
+
+
+def test_integers_with_an_exponent_match_their_known_categories(graph):
+    known_zones = ["100000", "10000000", "12000", "12E3"]
+    stored = import_graph(graph, prepare_known_zones(graph, known_zones, ["1e+05", "1.0E7", "12000", "12E3"]))
+    np.testing.assert_array_equal(stored.features[:4, 2:], np.eye(4))
+
+
+@pytest.mark.parametrize(("known_zone", "later_zone"), [("urban", "Urban"), ("02134", "2134.0")])
+def test_another_spelling_of_a_known_category_needs_a_flag(graph, known_zone, later_zone):
+    flag = prepare_known_zones(graph, ["rural", known_zone], ["rural", "harbor", "", later_zone])
+    assert f'spelling of the known category "{known_zone}"' in read_refusal(graph, flag)
+    stored = import_graph(graph, flag, "--allow-similar-categories")
+    np.testing.assert_array_equal(stored.features[:4, 2:].sum(axis=1), [1, 0, 0, 0])
+
+
+@pytest.mark.parametrize(
+    ("known_zones", "later_zones", "cause"),
+    [
+        (["rural", "urban"], [0, 1], 'has numbers such as "0"'),
+        ([0, 1], [False, True], 'has text such as "false"'),
+    ],
+)
+def test_values_of_another_type_than_the_known_categories_are_refused(graph, known_zones, later_zones, cause):
+    assert cause in read_refusal(graph, prepare_known_zones(graph, known_zones, later_zones))
+
+
+@pytest.mark.parametrize(
+    ("later_zone", "warning"), [("", "has no values"), ("harbor", "outside its vocabulary")]
+)
+def test_a_column_without_known_categories_gets_a_warning(graph, later_zone, warning):
+    flag = prepare_known_zones(graph, ["rural", "urban"], [later_zone])
+    assert warning in run_halograph("prepare", graph, flag, "--output=later").stderr
+
+
+def test_pair_features_report_unseen_and_missing_categories(graph, tmp_path):
+    pairs = write_rows(
+        tmp_path / "pairs.csv",
+        "source,target,road,label",
+        zip(
+            NODE_IDS,
+            NODE_IDS[::-1],
+            np.resize(["ramp", "ferry", "", "primary"], len(LABELS)),
+            LABELS,
+            strict=True,
+        ),
+    )
+    flags = ("--categorical-columns=road", "--pairs", pairs, "--pair-feature-columns=road")
+    notes = run_halograph("prepare", write_road_tables(graph), *flags, "--output=scored").stderr
+    assert '100 values outside its vocabulary, such as "ferry"' in notes
+    assert "is a missing category" in read_refusal(graph, *flags, "--missing-features=refuse")
+
+
 def test_a_derived_dataset_keeps_the_vocabularies_of_its_features(graph, tmp_path):
     run_prepare(write_road_tables(graph), "--categorical-columns=zone")
     added = write_rows(tmp_path / "added.csv", "id,side", zip(NODE_IDS, NODE_IDS % 2, strict=True))
