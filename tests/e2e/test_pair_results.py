@@ -177,3 +177,15 @@ def test_examples_of_the_guide_run():
     assert np.corrcoef(pd.read_parquet("flows.parquet")["prediction"], names["roads"]["flow"])[0, 1] > 0.9
     assert names["link_results"].read_summary()["test_roc_auc"] > 0.9
     assert names["scores"][0, 0] > 0 > names["scores"][1, 0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="A model does not record its label column"
+)
+def test_link_model_refuses_an_edge_table_without_its_label_flag(shared_cluster, tmp_path):
+    tables = write_graph_tables(tmp_path, {**ENDPOINT_COLUMNS, "exists": np.arange(EDGE_COUNT) % 2})
+    dataset = halograph.prepare_files(tables, "dataset", task="link-prediction", edge_label_columns="exists")
+    job_id = shared_cluster.submit_job(dataset.directory, 1, "--steps", 1, "--hidden", 8)
+    run = shared_cluster.finish_job(job_id, tmp_path / "run").path
+    with pytest.raises(halograph.InputError):
+        halograph.predict_pairs(run, tables, "scored", edge_label_index=EDGES[:, ROWS])
