@@ -78,6 +78,31 @@ class NodeColumns:
             remedy = "pass it as missing_label for null, or text_labels=True for the text"
             check_no_ambiguous_null(parts, self.label_names, remedy, null_text=options.get("missing_label"))
 
+    def make_file_flags(self, options: Mapping[str, object]) -> dict[str, object]:
+        """Overrides the flags of `write_table` that would select columns of the files in `options`."""
+        roles = {
+            "features": ("feature_columns", self.feature_names),
+            "labels": ("label_columns", self.label_names),
+            "splits": ("split_column", list(self.split_headers)),
+        }
+        array_options = {name for name, value in options.items() if str(value).endswith((".npy", ".npz"))}
+        flags: dict[str, object] = {}
+        for role, (flag, names) in roles.items():
+            if not options.get(role):
+                continue
+            if names:
+                raise UsageError(
+                    f"{role}={options[role]!r} conflicts with column {names[0]!r} of nodes; "
+                    "leave it out, or list such columns in ignore_columns"
+                )
+            flags[flag] = None
+            if role != "features" and role not in array_options:
+                flags["id_column"] = None
+        has_split_arrays = array_options & {"train_ids", "valid_ids", "test_ids"}
+        if has_split_arrays and not array_options & roles.keys():
+            flags["array_rows"] = "table"
+        return flags
+
     def open_table(self, parts: Sequence[TablePart]) -> ParquetTable:
         return ParquetTable(
             parts,

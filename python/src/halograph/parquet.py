@@ -151,14 +151,11 @@ def prepare_parquet(
             columns = select_columns(parts, selections, directory, quiet)
             columns.check_defaults(parts, {**options, **selections})
             node_table = tables[directory / "nodes.columns"] = columns.open_table(parts)
-            flags |= columns.write_table(node_table, directory / "nodes.columns")
+            file_flags = columns.make_file_flags(options)
+            flags |= columns.write_table(node_table, directory / "nodes.columns") | file_flags
             flags["categorical_columns"] += [
                 f"nodes:{position}" for position in node_table.list_positions(columns.categorical_names)
             ]
-            if columns.feature_names and options.get("features"):
-                raise UsageError(f"features={options['features']!r} does not apply to these tables")
-            if columns.feature_names and any(str(value).endswith(".npy") for value in options.values()):
-                flags["array_rows"] = "table"
             flags["refuse_label_copies"] = options.get("refuse_label_copies", feature_columns is None)
             flags["text_ids"] |= node_table.has_text(columns.id_name)
         feature_indices = range(len(edge_columns), len(edge_columns) + len(edge_features))

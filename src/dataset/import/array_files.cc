@@ -181,11 +181,11 @@ std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext
     if (path->extension() != ".npy" || context.ignores_labels) {
       continue;
     }
-    if (!rows) {
-      throw_error(
-          ErrorCode::kInvalidArgument,
-          "{} refers to rows, but no array has a row per node; save it as text with one node ID per line",
-          path->native());
+    if (!rows && options.array_rows != "table") {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "{} refers to rows, but no array has a row per node; save it as text with one node ID per "
+                  "line, or pass --array-rows table",
+                  path->native());
     }
     const bool is_mask = path->filename().native().find("mask") != std::string::npos;
     link_array(std::exchange(*path, {}), fmt::format("{}_{}.npy", split_name, is_mask ? "mask" : "index"),

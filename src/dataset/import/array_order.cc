@@ -175,9 +175,10 @@ void align_array_rows(const NodeTables& tables, const NodeSet& nodes, const Tabl
                       bool has_matrix_edges, ImportContext& context) {
   const ArrayPaths paths = list_arrays(context);
   const bool is_requested = options.array_rows == "table";
-  const std::string array_name = !paths.matrices.empty()            ? paths.matrices[0].native()
-                                 : has_matrix_edges && is_requested ? "the adjacency matrix"
-                                                                    : "";
+  const std::string array_name = !paths.matrices.empty()                ? paths.matrices[0].native()
+                                 : has_matrix_edges && is_requested     ? "the adjacency matrix"
+                                 : !paths.lists.empty() && is_requested ? paths.lists[0].native()
+                                                                        : "";
   const NodeTable* node_list = tables.find_node_list();
   if ((is_requested || options.assignment_rows == "table") && node_list == nullptr) {
     throw_error(ErrorCode::kInvalidArgument,

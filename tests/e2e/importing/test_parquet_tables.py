@@ -312,3 +312,40 @@ def test_an_id_column_of_several_values_is_refused():
 def test_column_names_may_be_node_ids():
     names = ["source", "destination"]
     assert count_edges(pa.table({"source": names, "destination": names[::-1]})) == 2
+
+
+ROW_ORDER = np.random.default_rng(0).permutation(NODE_COUNT)
+SPLITS = NODE_IDS % 2 + 1
+
+
+@pytest.mark.parametrize("kind", ["mask", "ids", "rows"])
+def test_split_arrays_apply_to_an_unsorted_table(kind):
+    nodes = pd.DataFrame({**NODE_COLUMNS, "id": NODE_IDS + 1000}).iloc[ROW_ORDER]
+    for split, name in enumerate(["train.npy", "valid.npy"], 1):
+        mask = SPLITS[ROW_ORDER] == split
+        np.save(name, {"mask": mask, "ids": nodes["id"][mask], "rows": np.flatnonzero(mask)}[kind])
+    stored = import_nodes(nodes, EDGE_TABLE.to_pandas() + 1000, train_ids="train.npy", valid_ids="valid.npy")
+    np.testing.assert_array_equal(stored.splits, SPLITS)
+
+
+def test_text_files_beside_a_table_have_their_own_column_positions():
+    values = pd.DataFrame({**NODE_COLUMNS, "split": np.array(["", "train", "valid"])[SPLITS]})
+    values[["label", "id"]].to_csv("labels.csv", index=False)
+    values[["split", "id"]].to_csv("splits.csv", index=False)
+    values.drop(columns=["label", "split"]).to_csv("features.csv", index=False)
+    nodes = NODE_TABLE.take(ROW_ORDER)
+
+    np.testing.assert_array_equal(import_nodes(nodes, splits="splits.csv").splits, SPLITS)
+    assert_graph(import_nodes(nodes.select(["id", "label"]), features="features.csv"))
+    assert_graph(import_nodes(nodes, labels="labels.csv", ignore_columns="label"))
+    with pytest.raises(halograph.UsageError, match="conflicts with column 'label' of nodes"):
+        import_nodes(nodes, labels="labels.csv")
+
+
+def test_arrays_supply_the_features_and_labels_that_a_table_lacks():
+    np.save("features.npy", FEATURES[ROW_ORDER])
+    np.save("labels.npy", LABELS[ROW_ORDER])
+    nodes = NODE_TABLE.select(["id"]).take(ROW_ORDER)
+    assert_graph(import_nodes(nodes, features="features.npy", labels="labels.npy", array_rows="table"))
+    with pytest.raises(halograph.InputError, match="--array-rows id or table"):
+        import_nodes(nodes, labels="labels.npy")
