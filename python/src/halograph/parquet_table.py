@@ -69,7 +69,9 @@ class ParquetTable:
     def check_single_values(self, names: Sequence[str]) -> None:
         for name in names:
             column_type = self._column_types[name]
-            if len(self.get_flat_names(name)) != 1 or pa.types.is_nested(get_element_type(column_type)):
+            element_type = get_element_type(column_type)
+            storage_type = getattr(element_type, "storage_type", element_type)
+            if len(self.get_flat_names(name)) != 1 or pa.types.is_nested(storage_type):
                 raise InputError(
                     f"column {name!r} of {self.parts[0].name} has type {column_type}, "
                     "expected one value per row"

@@ -203,3 +203,5 @@ def test_parquet_and_csv_give_the_same_encoding(graph, tmp_path):
     for selector in ("zones", "edges:zone"):
         with pytest.raises(halograph.InputError, match="no column"):
             prepare_tables(nodes, categorical_columns=selector)
+    with pytest.raises(halograph.InputError, match=r"column 'zone' .*interval.* expected one value per row"):
+        prepare_tables(nodes.assign(zone=pandas.cut(NODE_IDS, 3)))
