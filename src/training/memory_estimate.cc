@@ -19,7 +19,7 @@ namespace {
 
 // These were fitted to the runs in journal/plan.md.
 constexpr double kProcessBytes = 30 << 20;
-constexpr double kBytesPerWeight = 64;
+constexpr double kBytesPerWeight = 112;       // with the copies of the model state that a checkpoint makes
 constexpr double kBytesPerPaddingWeight = 8;  // in the packed weights and in their gradient's sums
 constexpr double kIndexBytesPerNode = 30;
 constexpr double kIndexBytesPerSlot = 30;

@@ -281,7 +281,7 @@ def test_recomputation_saves_memory_as_planned_and_changes_no_weight(tmp_path, m
         tmp_path / "graph.npz", **make_random_arrays(np.arange(40_000) % 4, 2, 16, 500, training_share=0.5)
     )
     run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
-    flags = f"--workers 2 --threads 1 --layers 16 --steps 2 --guard off {model_flags}".split()
+    flags = f"--workers 2 --threads 1 --layers 16 --steps 2 --staleness 0 {model_flags}".split()
     summaries = {}
 
     for value in ("auto", "on"):
@@ -295,3 +295,10 @@ def test_recomputation_saves_memory_as_planned_and_changes_no_weight(tmp_path, m
 
     assert summaries["on"]["weights_digest"] == summaries["auto"]["weights_digest"]
     assert summaries["on"]["peak_worker_memory_bytes"] <= 0.6 * summaries["auto"]["peak_worker_memory_bytes"]
+
+
+def test_job_with_more_weights_than_activations_stays_within_its_reservation(tmp_path):
+    arrays = make_random_arrays(np.arange(600) % 4, 4, 16, 3, training_share=0.5)
+    flags = "--workers 2 --threads 1 --layers 8 --hidden 512 --staleness 0 --steps 2"
+
+    assert_within_reservation(tmp_path, arrays, *flags.split())
