@@ -8,6 +8,8 @@
 
 **Fix.** A submission or resumption reserves for the most threads that a choice of the known workers could give it.
 
-**Cost and limit.** On unequal machines the reservation can exceed the need. A job that is submitted before enough workers have joined, or was queued by an earlier release, still reserves for one thread unless it has `--threads`. A fix must estimate again between the choice of workers and the start. The new estimate after an upgrade runs before that choice, so it cannot be reused as it is. No change of the scheduler was tried.
+**Cost and limit.** On unequal machines the reservation can exceed the need.
 
-**Tests.** `test_automatic_threads_reserve_as_much_as_explicit_ones`. `test_job_submitted_before_a_worker_joins_reserves_for_its_threads` shows the limit, and is expected to fail.
+**Workers that join later.** A layout records the thread count of its estimate. If the chosen workers give a new job more, the scheduler marks the estimate as outdated, as after an upgrade, and the job keeps its turn until the new one arrives.
+
+**Tests.** `test_automatic_threads_reserve_as_much_as_explicit_ones`. `test_job_submitted_before_a_worker_joins_reserves_for_its_threads`.
