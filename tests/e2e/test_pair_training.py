@@ -140,15 +140,18 @@ def test_scores_and_gradients_match_pytorch(task, options, datasets, run_job):
     )
 
 
-def test_captured_encoder_gets_a_decoder(datasets, run_job, tmp_path):
-    """One worker has more training pairs than a batch of its two threads."""
-    graph, dataset = datasets["regression"]
+@pytest.mark.parametrize(("task", "decoder"), [("regression", "mlp"), ("binary", "dot")])
+def test_captured_encoder_gets_a_decoder(task, decoder, datasets, run_job, tmp_path):
+    """In the regression, one worker has more training pairs than a batch of its two threads."""
+    graph, dataset = datasets[task]
     torch.manual_seed(0)
     encoder = pyg.nn.models.GraphSAGE(graph.features.shape[1], 12, 2, out_channels=40)
     data = pyg.data.Data(torch.as_tensor(graph.features), torch.as_tensor(graph.edge_index))
     flags = ("--model", halograph.export_model(encoder, data, tmp_path / "model"), "--embeddings")
+    flags += ("--decoder", decoder)
     initial = run_job(dataset, *flags, "--steps", 1, "--learning-rate", 0)
 
+    assert torch_models.load_model(initial.path, encoder=encoder).pair_decoder.kind == decoder
     assert_close(initial.read_array("embeddings"), encoder(data.x, data.edge_index))
     for worker_count in (1, 4):
         run = run_job(dataset, *flags, *GRADIENT_FLAGS, worker_count=worker_count, thread_count=2)
