@@ -11,6 +11,7 @@ from e2e_support.binary import REPOSITORY, run_halograph
 from e2e_support.pairs import (
     EDGE_COLUMNS,
     EDGE_COUNT,
+    EDGE_FEATURES,
     EDGES,
     ENDPOINT_COLUMNS,
     FEATURES,
@@ -84,6 +85,26 @@ def test_pairs_that_are_not_edges_need_their_own_features(flow_run):
     results = halograph.predict_pairs(*arguments, pairs=pairs, pair_feature_columns=["length", "lanes"])
     assert_array_equal(results.read_pair_ids(), pairs[list(ENDPOINT_COLUMNS)])
     assert_allclose(results.read_predictions()[:4], flow_run.read_predictions()[ROWS], rtol=1e-4)
+
+
+def test_decoder_without_features_ignores_those_of_its_training_pairs(tmp_path):
+    layout = write_layout(
+        tmp_path, edge_labels=FLOWS, edge_features=EDGE_FEATURES, edge_label_features=EDGE_FEATURES
+    )
+    run_halograph(
+        "train",
+        layout,
+        "--workers=1",
+        "--decoder=dot",
+        "--hidden=4",
+        "--steps=1",
+        "--output",
+        tmp_path / "run",
+    )
+    run = halograph.Results(tmp_path / "run")
+    assert_allclose(
+        halograph.predict_pairs(run, layout, "scored").read_predictions(), run.read_predictions(), atol=0.1
+    )
 
 
 def test_input_without_pairs_gets_a_prediction_per_edge(flow_run):

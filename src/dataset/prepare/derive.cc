@@ -9,6 +9,7 @@
 #include "dataset/prepare/auxiliary_file_writer.h"
 #include "dataset/prepare/derived_input.h"
 #include "dataset/prepare/import_context.h"
+#include "dataset/prepare/link_split.h"
 #include "dataset/prepare/node_input.h"
 #include "dataset/prepare/node_writer.h"
 #include "dataset/prepare/pair_writer.h"
@@ -248,6 +249,9 @@ class Derivation {
       omit_files({file.rows, file.blocks, kPairNodesFileName});
     }
     const PairInput pairs(import_directory_, parent.node_count, options, findings_, workspace_);
+    if (options.import_options.is_link_prediction) {
+      check_links_are_held_out(pairs, parent_.get_dataset(), global_ids, workspace_);
+    }
     workspace_.get_progress().begin_phase("writing pairs", 0.93, 4 * pairs.endpoints.get_edge_count());
     write_pairs(pairs, {parent_.get_dataset(), global_ids}, options, directory_, manifest_, findings_,
                 workspace_);

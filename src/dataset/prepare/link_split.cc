@@ -10,7 +10,6 @@
 #include "dataset/input/layout_files.h"
 #include "dataset/prepare/link_grouper.h"
 #include "dataset/prepare/link_layout.h"
-#include "dataset/prepare/pair_input.h"
 
 namespace halograph {
 namespace {
@@ -20,6 +19,53 @@ namespace fs = std::filesystem;
 constexpr uint64_t kCandidatesPerBatch = 1 << 15;
 // Keys of the random numbers.
 enum RandomStream : uint8_t { kCandidateStream, kOrientationStream };
+
+// The pairs with label 1.
+RowSelection select_links(const PairInput& input, Workspace& workspace) {
+  const TargetInput& targets = input.targets;
+  RowSelection link_rows(targets.splits.size());
+  input.endpoints.scan_numbered_edges(workspace, [&](std::span<InputEdge> pairs, int, uint64_t row) {
+    for (const uint32_t word : targets.labels.read_target_words(row, pairs.size())) {
+      if (std::bit_cast<float>(word) == 1) {
+        link_rows.add_row(row);
+      }
+      ++row;
+    }
+  });
+  return link_rows;
+}
+
+size_t get_direction(const LinkRecord& record, bool is_undirected) {
+  return !is_undirected && record.is_descending ? 1 : 0;
+}
+
+// `pairs` join the same two nodes. Throws kInvalidArgument if a link is in two splits.
+bool has_held_out_link(std::span<const LinkRecord> pairs, const PairInput& input,
+                       const RowSelection& link_rows, bool is_undirected) {
+  const LargeVector<Split>& splits = input.targets.splits;
+  std::array<std::optional<uint64_t>, 2> previous_rows;
+  bool is_held_out = false;
+  for (const LinkRecord& pair : pairs) {
+    const uint64_t row = pair.row;
+    if (!link_rows.contains_row(row) || splits[row] == Split::kNone) {
+      continue;
+    }
+    const uint64_t previous_row =
+        std::exchange(previous_rows[get_direction(pair, is_undirected)], row).value_or(row);
+    if (splits[previous_row] != splits[row]) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "{}: the splits overlap: pairs {} and {} (from 0) are the same {}link, but in different splits",
+          input.source_name, previous_row, row, is_undirected ? "undirected " : "");
+    }
+    is_held_out |= splits[row] != Split::kTrain;
+  }
+  return is_held_out;
+}
+
+std::span<const LinkRecord> select_records(std::span<const LinkRecord> records, LinkOrigin origin) {
+  return std::ranges::equal_range(records, origin, {}, &LinkRecord::origin);
+}
 
 class LinkSplitter {
  public:
@@ -88,15 +134,7 @@ class LinkSplitter {
  private:
   void read_pair_labels() {
     const TargetInput& targets = pairs_->targets;
-    link_rows_ = RowSelection(targets.splits.size());
-    pairs_->endpoints.scan_numbered_edges(workspace_, [&](std::span<InputEdge> pairs, int, uint64_t row) {
-      for (const uint32_t word : targets.labels.read_target_words(row, pairs.size())) {
-        if (std::bit_cast<float>(word) == 1) {
-          link_rows_.add_row(row);
-        }
-        ++row;
-      }
-    });
+    link_rows_ = select_links(*pairs_, workspace_);
     std::array<uint64_t, 4> link_counts{};
     std::array<bool, 4> has_negatives{};
     for (uint64_t row = 0; row < targets.splits.size(); ++row) {
@@ -178,11 +216,9 @@ class LinkSplitter {
       }
       return;
     }
-    const auto select_records = [&](LinkOrigin origin) -> std::span<const LinkRecord> {
-      return std::ranges::equal_range(records, origin, {}, &LinkRecord::origin);
-    };
-    const std::span edges = select_records(LinkOrigin::kEdge);
-    const bool is_held_out = pairs_ != nullptr ? has_held_out_link(select_records(LinkOrigin::kPair))
+    const std::span edges = select_records(records, LinkOrigin::kEdge);
+    const bool is_held_out = pairs_ != nullptr ? has_held_out_link(select_records(records, LinkOrigin::kPair),
+                                                                   *pairs_, link_rows_, is_undirected_)
                                                : !is_self_loop && select_edge_links(edges) != Split::kTrain;
     for (const LinkRecord& edge : edges) {
       // In a labeled edge list, only the rows with label 1 are edges.
@@ -192,16 +228,12 @@ class LinkSplitter {
     }
   }
 
-  size_t get_direction(const LinkRecord& record) const {
-    return !is_undirected_ && record.is_descending ? 1 : 0;
-  }
-
   // The first edge of each direction becomes a link. Returns their split.
   Split select_edge_links(std::span<const LinkRecord> edges) {
     const Split split = splitter_->draw_pair_split({edges[0].lower_node, edges[0].upper_node});
     std::array<bool, 2> has_link{};
     for (const LinkRecord& edge : edges) {
-      if (!std::exchange(has_link[get_direction(edge)], true)) {
+      if (!std::exchange(has_link[get_direction(edge, is_undirected_)], true)) {
         link_rows_.add_row(edge.row);
         if (split != Split::kTrain) {
           ++(split == Split::kTest ? test_negative_count_ : validation_negative_count_);
@@ -209,27 +241,6 @@ class LinkSplitter {
       }
     }
     return split;
-  }
-
-  bool has_held_out_link(std::span<const LinkRecord> pairs) const {
-    const LargeVector<Split>& splits = pairs_->targets.splits;
-    std::array<std::optional<uint64_t>, 2> previous_rows;
-    bool is_held_out = false;
-    for (const LinkRecord& pair : pairs) {
-      const uint64_t row = pair.row;
-      if (!link_rows_.contains_row(row) || splits[row] == Split::kNone) {
-        continue;
-      }
-      const uint64_t previous_row = std::exchange(previous_rows[get_direction(pair)], row).value_or(row);
-      if (splits[previous_row] != splits[row]) {
-        throw_error(
-            ErrorCode::kInvalidArgument,
-            "{}: the splits overlap: pairs {} and {} (from 0) are the same {}link, but in different splits",
-            pairs_->source_name, previous_row, row, is_undirected_ ? "undirected " : "");
-      }
-      is_held_out |= splits[row] != Split::kTrain;
-    }
-    return is_held_out;
   }
 
   void write_input_pairs(const LinkWriter& writer) const {
@@ -351,6 +362,58 @@ std::optional<uint64_t> split_links(const fs::path& directory, const EdgeInput& 
     }
   }
   return splitter.get_split_seed();
+}
+
+void check_links_are_held_out(const PairInput& pairs, const Dataset& dataset,
+                              std::span<const GlobalNodeId> global_ids, Workspace& workspace) {
+  if (std::ranges::none_of(pairs.targets.splits, [](Split split) {
+        return split == Split::kValidation || split == Split::kTest;
+      })) {
+    return;
+  }
+  const DatasetInfo& info = dataset.get_info();
+  const RowSelection link_rows = select_links(pairs, workspace);
+  const auto scan_records = [&](const VisitLinkRecords& visit_records) {
+    const auto visit_record = [&](const InputEdge& edge, LinkOrigin origin, uint64_t row, int thread_index) {
+      const LinkRecord record = LinkRecord::make_record(edge, origin, row);
+      visit_records({&record, 1}, thread_index);
+    };
+    workspace.run_tasks(
+        info.shard_offsets.size() - 1, workspace.get_thread_count(), [&](ShardId shard, int thread_index) {
+          ThreadPool pool(1);
+          const ShardData edges = dataset.read_shard_edges({&shard, 1}, pool);
+          for (uint32_t node = 0; node + 1 < edges.edge_offsets.size(); ++node) {
+            for (EdgeIndex edge = edges.edge_offsets[node]; edge < edges.edge_offsets[node + 1]; ++edge) {
+              visit_record({edges.edge_sources[edge], info.shard_offsets[shard] + node}, LinkOrigin::kEdge,
+                           /*row=*/0, thread_index);
+            }
+          }
+        });
+    pairs.endpoints.scan_numbered_edges(
+        workspace, [&](std::span<InputEdge> batch, int thread_index, uint64_t row) {
+          for (const InputEdge& pair : batch) {
+            visit_record({global_ids[pair.source], global_ids[pair.destination]}, LinkOrigin::kPair, row++,
+                         thread_index);
+          }
+        });
+  };
+  std::atomic<uint64_t> leak_count = 0;
+  group_link_records(
+      info.edge_count + pairs.endpoints.get_edge_count(), scan_records,
+      [&](std::span<const LinkRecord> records) {
+        if (has_held_out_link(select_records(records, LinkOrigin::kPair), pairs, link_rows,
+                              info.is_symmetric || info.has_unequal_reverse_edges) &&
+            records[0].origin == LinkOrigin::kEdge) {
+          ++leak_count;
+        }
+      },
+      workspace);
+  if (leak_count > 0) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{}: {} validation or test pairs with label 1 are edges or their reverses, so the graph "
+                "reveals their labels; prepare the original input with --task link-prediction",
+                pairs.source_name, leak_count.load());
+  }
 }
 
 }  // namespace halograph

@@ -5,10 +5,12 @@
 #include <cstring>
 #include <numeric>
 
+#include "common/random.h"
 #include "dataset/external/record_spool.h"
 #include "dataset/input/label_copy.h"
 #include "dataset/prepare/auxiliary_file_writer.h"
 #include "dataset/prepare/node_input.h"
+#include "dataset/prepare/parent_dataset.h"
 
 namespace halograph {
 namespace {
@@ -60,6 +62,7 @@ class RowFileWriter {
 struct PairStatistics {
   void add_statistics(const PairStatistics& other) {
     first_pair_without_edge = std::min(first_pair_without_edge, other.first_pair_without_edge);
+    first_overlap = std::min(first_overlap, other.first_overlap);
     parallel_edge_pair_count += other.parallel_edge_pair_count;
     held_out_edge_count += other.held_out_edge_count;
     negative_count += other.negative_count;
@@ -69,12 +72,40 @@ struct PairStatistics {
 
   InputPairId first_pair_without_edge = UINT64_MAX;
   uint64_t parallel_edge_pair_count = 0;
+  // Two pairs with equal endpoints in different splits.
+  std::pair<InputPairId, InputPairId> first_overlap = {UINT64_MAX, UINT64_MAX};
   // The others need binary labels. This one counts the validation and test edges with label 1.
   uint64_t held_out_edge_count = 0;
   uint64_t negative_count = 0;
   uint64_t negative_edge_count = 0;
   bool has_training_negatives = false;
 };
+
+// Some pairs that match one edge each.
+struct EdgeSample {
+  // The edge's features, if the pairs copy them, and then its weight, if it has one.
+  std::vector<float> values;
+  std::vector<uint32_t> target_words;
+};
+
+// `records` are sorted by their endpoints and then by their InputPairIds.
+PairStatistics find_overlap(std::span<const uint32_t* const> records) {
+  PairStatistics statistics;
+  std::optional<PairHeader> previous_header;
+  for (const uint32_t* record : records) {
+    const PairHeader header = load_header(record);
+    if (static_cast<Split>(header.split) == Split::kNone) {
+      continue;
+    }
+    const PairHeader previous = std::exchange(previous_header, header).value_or(header);
+    if (previous.source == header.source && previous.destination == header.destination &&
+        previous.split != header.split) {
+      statistics.add_statistics(
+          {.first_overlap = {InputPairId{previous.input_pair_id}, InputPairId{header.input_pair_id}}});
+    }
+  }
+  return statistics;
+}
 
 std::vector<uint64_t> count_shard_pairs(const EdgeInput& pairs, const PairGraph& graph,
                                         Workspace& workspace) {
@@ -117,6 +148,7 @@ class PairBlockWriter {
                            info.output_count == (info.task == Task::kMulticlass ? 2 : 1)),
         pair_counts_(count_shard_pairs(pairs.endpoints, graph, workspace)),
         statistics_(pair_counts_.size()),
+        samples_(pair_counts_.size()),
         pair_file_(directory, kPairFile, pair_counts_, weight_offset_),
         weight_file_(directory, kSampleWeightFile, pair_counts_, feature_offset_ - weight_offset_),
         feature_file_(directory, kPairFeatureFile, pair_counts_, info.pair_feature_count) {}
@@ -137,6 +169,16 @@ class PairBlockWriter {
     PairStatistics total;
     for (const PairStatistics& statistics : statistics_) {
       total.add_statistics(statistics);
+    }
+    return total;
+  }
+
+  // Follows write_blocks.
+  EdgeSample collect_edge_sample() const {
+    EdgeSample total;
+    for (const EdgeSample& sample : samples_) {
+      std::ranges::copy(sample.values, std::back_inserter(total.values));
+      std::ranges::copy(sample.target_words, std::back_inserter(total.target_words));
     }
     return total;
   }
@@ -202,7 +244,8 @@ class PairBlockWriter {
     write_words(pair_file_, 0, weight_offset_);
     write_words(weight_file_, weight_offset_, feature_offset_);
     write_words(feature_file_, feature_offset_, word_count_);
-    if (!records.empty() && (copies_edge_features_ || has_binary_labels_)) {
+    statistics_[shard] = find_overlap(records);
+    if (!records.empty() && (copies_edge_features_ || has_binary_labels_ || info_.has_edge_weights)) {
       join_edges(shard, block.first_node, records);
     }
   }
@@ -212,6 +255,8 @@ class PairBlockWriter {
     const ShardData edges = graph_.dataset.read_shard_edges({&shard, 1}, pool);
     const size_t width = copies_edge_features_ ? info_.pair_feature_count : 0;
     std::vector<float> features(records.size() * width);
+    constexpr uint64_t kSampleWordCount = 1 << 17;
+    const uint64_t sample_stride = info_.pair_count * (width + weight_offset_) / kSampleWordCount + 1;
     PairStatistics statistics;
     for (size_t index = 0; index < records.size(); ++index) {
       const PairHeader header = load_header(records[index]);
@@ -225,8 +270,17 @@ class PairBlockWriter {
         }
       }
       statistics.add_statistics(describe_pair(header, records[index][kPairHeaderWordCount], end - begin));
+      if (end - begin == 1 && mix_bits(header.input_pair_id) % sample_stride == 0) {
+        EdgeSample& sample = samples_[shard];
+        std::copy_n(features.data() + index * width, width, std::back_inserter(sample.values));
+        if (info_.has_edge_weights) {
+          sample.values.push_back(edges.edge_weights[begin - sources]);
+        }
+        sample.target_words.insert(sample.target_words.end(), records[index] + kPairHeaderWordCount,
+                                   records[index] + weight_offset_);
+      }
     }
-    statistics_[shard] = statistics;
+    statistics_[shard].add_statistics(statistics);
     if (copies_edge_features_) {
       feature_file_.write_block(shard, view_bytes(features));
     }
@@ -257,9 +311,10 @@ class PairBlockWriter {
   const size_t word_count_;
   const bool copies_edge_features_;
   const bool has_binary_labels_;
-  // Both by shard.
+  // All three by shard.
   const std::vector<uint64_t> pair_counts_;
   std::vector<PairStatistics> statistics_;
+  std::vector<EdgeSample> samples_;
   RowFileWriter pair_file_;
   RowFileWriter weight_file_;
   RowFileWriter feature_file_;
@@ -294,8 +349,7 @@ std::optional<FeatureInput> open_pair_features(const fs::path& directory, const 
   if (info.pair_feature_count == 0) {
     throw_error(ErrorCode::kInvalidArgument, "{}: the pairs have features, but {}", path.native(),
                 info.edge_feature_count == 0 ? "the edges have none; both need the same columns"
-                : info.is_link_prediction    ? "link prediction uses none"
-                                             : "the model was trained without any");
+                                             : "link prediction uses none");
   }
   if (features.get_row_count() != info.pair_count || features.get_column_count() != info.pair_feature_count) {
     throw_error(ErrorCode::kInvalidArgument,
@@ -334,16 +388,42 @@ bool accept_edge_features(const PairInput& pairs, const PairStatistics& statisti
   return true;
 }
 
+void report_label_copy(const std::string& cause, const PrepareOptions& options,
+                       std::vector<std::string>& notes) {
+  if (options.import_options.refuses_label_copies) {
+    throw Error(ErrorCode::kInvalidArgument, cause);
+  }
+  notes.push_back("warning: " + cause);
+}
+
+void check_edge_sample(const EdgeSample& sample, const DatasetInfo& info, const PrepareOptions& options,
+                       const fs::path& scratch_directory, ImportFindings& findings) {
+  if (sample.values.empty()) {
+    return;
+  }
+  const uint64_t row_count = sample.target_words.size() / get_target_word_count(info);
+  const uint64_t column_count = sample.values.size() / row_count;
+  fs::create_directory(scratch_directory);
+  write_npy_file(scratch_directory / kNodeFeatures.file_name, sample.values, {row_count, column_count});
+  write_file_atomically(scratch_directory / LabelKind().file_name,
+                        format_labels_header(info, row_count).append(view_bytes(sample.target_words)));
+  std::vector<uint32_t> columns =
+      find_label_copies(FeatureInput(scratch_directory, {}, "refuse"),
+                        LabelInput(scratch_directory, row_count, info.task, info.output_count));
+  if (info.has_edge_weights && std::erase(columns, column_count - 1) > 0) {
+    report_label_copy("the edge weights are a copy or a code of the labels, so the metrics would be too high",
+                      options, findings.notes);
+  }
+  if (!columns.empty()) {
+    report_label_copy("of the edges, " + describe_label_copies(columns, findings.edge_feature_names), options,
+                      findings.notes);
+  }
+}
+
 // split_links passes these checks, but the pairs of a derived dataset or of another task may not.
 void check_held_out_pairs(const PairInput& pairs, const PairStatistics& statistics, const DatasetInfo& info,
                           std::vector<std::string>& notes) {
   constexpr const char* kRemedy = "prepare the original input with --task link-prediction";
-  const std::string leak = fmt::format(
-      "{}: {} validation or test pairs with label 1 are edges, so the graph reveals their labels; {}",
-      pairs.source_name, statistics.held_out_edge_count, kRemedy);
-  if (info.is_link_prediction && statistics.held_out_edge_count > 0) {
-    throw Error(ErrorCode::kInvalidArgument, leak);
-  }
   if (info.is_link_prediction && info.validation_count + info.test_count > 0 &&
       statistics.negative_count == 0) {
     throw_error(ErrorCode::kInvalidArgument, "{} has no pair with label 0; add some, or {}",
@@ -351,7 +431,16 @@ void check_held_out_pairs(const PairInput& pairs, const PairStatistics& statisti
   }
   // If the label is a property of edges, the pairs with label 0 are edges too.
   if (statistics.held_out_edge_count > 0 && statistics.negative_edge_count * 10 < statistics.negative_count) {
-    notes.push_back("warning: " + leak);
+    notes.push_back(
+        fmt::format("warning: {}: {} validation or test pairs with label 1 are edges, so the graph reveals "
+                    "their labels; {}",
+                    pairs.source_name, statistics.held_out_edge_count, kRemedy));
+  }
+  if (const auto [first_row, second_row] = statistics.first_overlap; first_row < info.pair_count) {
+    notes.push_back(
+        fmt::format("warning: {}: the splits may overlap: pairs {} and {} (from 0) have the same source and "
+                    "destination, but different splits",
+                    pairs.source_name, first_row, second_row));
   }
 }
 
@@ -369,19 +458,26 @@ void write_pairs(const PairInput& pairs, const PairGraph& graph, const PrepareOp
   info.pair_feature_count =
       info.is_link_prediction || options.model_pair_feature_count == 0 ? 0 : info.edge_feature_count;
   const std::optional<FeatureInput> own_features =
-      open_pair_features(pairs.endpoints.get_path().parent_path(), info, findings);
+      options.model_pair_feature_count == 0
+          ? std::nullopt
+          : open_pair_features(pairs.endpoints.get_path().parent_path(), info, findings);
   const FeatureInput* features = own_features                  ? &*own_features
                                  : info.pair_feature_count > 0 ? graph.aligned_edge_features
                                                                : nullptr;
   if (features != nullptr && pairs.targets.labels.has_labels()) {
     if (const std::vector<uint32_t> columns = find_label_copies(*features, pairs.targets.labels);
         !columns.empty()) {
-      notes.push_back("warning: of the edges, " + describe_label_copies(columns, features->get_names()));
+      report_label_copy("of the edges, " + describe_label_copies(columns, features->get_names()), options,
+                        notes);
     }
   }
 
   PairBlockWriter writer(pairs, graph, features, info, directory, workspace);
   const PairStatistics statistics = writer.write_blocks();
+  if (pairs.targets.labels.has_labels() && !info.is_link_prediction) {
+    check_edge_sample(writer.collect_edge_sample(), info, options,
+                      workspace.get_scratch_directory() / "edge_sample", findings);
+  }
   if (features == nullptr && info.pair_feature_count > 0 &&
       !accept_edge_features(pairs, statistics, options, notes)) {
     info.pair_feature_count = 0;

@@ -121,6 +121,26 @@ def test_negatives_are_drawn_only_for_a_split_without_any(tmp_path):
     assert sorted(list_pairs(pairs.graph.edge_index)) == sorted(list_pairs(remaining))
 
 
+@pytest.mark.parametrize(
+    ("link", "message"),
+    [
+        ((0, 1), "are edges or their reverses"),
+        ((1, 0), "are edges or their reverses"),
+        ((5, 6), "the splits overlap: pairs 0 and 2"),
+    ],
+)
+def test_links_of_a_derived_dataset_must_be_held_out(tmp_path, link, message):
+    run_prepare(write_layout(tmp_path, edge_index=np.array([[0, 1, 2], [1, 2, 3]])))
+    parent = (tmp_path / "dataset").rename(tmp_path / "parent")
+
+    def write_pairs(source, destination):
+        columns = {"source": [5, 7, source], "destination": [6, 8, destination], "label": [1, 0, 1]}
+        return write_columns(tmp_path / "pairs.csv", {**columns, "split": ["train", "test", "test"]})
+
+    assert message in read_refusal(parent, LINKS, "--pairs", write_pairs(*link))
+    assert_array_equal(import_pairs(parent, LINKS, "--pairs", write_pairs(0, 2)).splits, [1, 3, 3])
+
+
 def test_pairs_without_labels_are_links(tmp_path):
     pairs = import_pairs(write_layout(tmp_path, edge_label_index=SIMPLE_EDGES), LINKS)
     assert_array_equal(pairs.index[:, pairs.labels[:, 0] == 1], SIMPLE_EDGES)

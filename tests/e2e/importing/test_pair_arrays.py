@@ -70,6 +70,36 @@ def test_pairs_that_are_not_edges_have_only_their_own_features(tmp_path):
     assert_array_equal(import_pairs(layout).features, -EDGE_FEATURES)
 
 
+@pytest.mark.parametrize("labels", [FLOWS, np.arange(EDGE_COUNT) % 3], ids=["targets", "classes"])
+@pytest.mark.parametrize("stride", [1, -1])
+@pytest.mark.parametrize(
+    ("name", "subject"), [("edge_weight", "edge weights"), ("edge_features", "feature columns 0")]
+)
+def test_copy_of_the_labels_in_the_edges_is_reported(tmp_path, labels, stride, name, subject):
+    arrays = {
+        "edge_label_index": EDGES[:, ::stride],
+        "edge_labels": labels[::stride],
+        "edge_features": EDGE_FEATURES,
+        "edge_weight": SAMPLE_WEIGHTS,
+    }
+    assert "warning" not in run_prepare(write_layout(tmp_path, **arrays), "--refuse-label-copies")
+    layout = write_layout(tmp_path, **arrays | {name: labels + 5000.0})
+    message = f"the {subject} are a copy or a code of the labels"
+    assert message in run_prepare(layout)
+    assert message in read_refusal(layout, "--refuse-label-copies")
+
+
+def test_pair_in_two_splits_gets_a_warning(tmp_path):
+    layout = write_layout(
+        tmp_path,
+        edge_label_index=EDGES[:, [1, 1, 0, 0, 0]],
+        edge_labels=FLOWS[:5],
+        train_index=np.arange(3),
+        test_index=np.array([4]),
+    )
+    assert "the splits may overlap: pairs 2 and 4 (from 0)" in run_prepare(layout)
+
+
 def test_drawn_split_is_equal_for_both_directions(tmp_path):
     layout = write_layout(
         tmp_path, edge_label_index=np.hstack([EDGES, EDGES[::-1]]), edge_labels=np.tile(FLOWS, 2)
