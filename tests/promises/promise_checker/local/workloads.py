@@ -121,7 +121,13 @@ SHAPES = {
     # Fresh rounds of partial means within stale steps.
     "hubs": Shape(make_hub_graph, (400,), config={"model": "sage", "synchronous_steps": 16}),
     # Fresh rounds of the pairs' endpoints within stale steps.
-    "pairs": Shape(make_pair_graph, (400,), config={"synchronous_steps": 128}),
+    "pairs": Shape(
+        make_pair_graph,
+        (400,),
+        worker_counts=(4, 3),
+        config={"synchronous_steps": 128},
+        slow_worker_indexes=SLOW_WORKER_INDEXES,
+    ),
     # Two history pieces.
     "long": Shape(make_low_cut_graph, (17_000,), config={"checkpoint_interval": 230, "trace_rows": False}),
     # The guard's changes of mode, sliced all-reduces, and pieces of over 4 MiB, which bypass the page cache.
