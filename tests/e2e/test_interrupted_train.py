@@ -193,6 +193,15 @@ def test_the_cluster_of_a_finished_run_is_never_continued(small_dataset, tmp_pat
     assert train_graph(small_dataset, run.path, 2, "--steps", 5).read_summary()["steps"] == 5
 
 
+@pytest.fixture
+def default_sighup_action():
+    """Under nohup, a command would inherit SIG_IGN, and keep ignoring SIGHUP."""
+    previous_action = signal.signal(signal.SIGHUP, signal.SIG_DFL)
+    yield
+    signal.signal(signal.SIGHUP, previous_action)
+
+
+@pytest.mark.usefixtures("default_sighup_action")
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGHUP])
 def test_a_repeated_signal_still_saves_a_checkpoint(signal_number, small_dataset, tmp_path):
     run = tmp_path / "run"

@@ -53,7 +53,8 @@ std::vector<float> compute_scores(const ModelSpec& spec, std::span<const float> 
 // A new job setting fails this test if it changes the forward pass and describe_architecture lacks it.
 TEST(ArchitectureSettingsTest, AreExactlyTheJobSettingsThatChangeTheScores) {
   // The first applies to the features before a Model receives them. No value below is a valid program.
-  std::set<std::string_view> effective_names = {"standardize", "program"};
+  // The test graph has no pairs to decode.
+  std::set<std::string_view> effective_names = {"standardize", "program", "decoder"};
   for (const Architecture* architecture : list_architectures()) {
     const ModelSpec spec = make_spec(make_settings(*architecture)).value_or(ModelSpec());
     const std::vector<float> weights = make_initial_weights(spec);
@@ -76,6 +77,15 @@ TEST(ArchitectureSettingsTest, AreExactlyTheJobSettingsThatChangeTheScores) {
   for (const JobConfigField& field : get_job_config_fields()) {
     EXPECT_EQ(is_architecture_setting(field.name), effective_names.contains(field.name)) << field.name;
   }
+}
+
+TEST(ArchitectureSettingsTest, PairModelsWithDifferentDecodersConflict) {
+  ModelSpec spec = make_spec({{"hidden", 8}}).value_or(ModelSpec());
+  spec.pairs.emplace();
+  ModelSpec other = spec;
+  EXPECT_THAT(list_architecture_conflicts(spec, other), testing::IsEmpty());
+  other.config.decoder = "dot";
+  EXPECT_THAT(list_architecture_conflicts(spec, other), testing::SizeIs(1));
 }
 
 TEST(ArchitectureSettingsTest, TensorsImplyOnlyTheRecordedValues) {

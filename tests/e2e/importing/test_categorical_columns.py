@@ -175,6 +175,7 @@ def test_a_derived_dataset_keeps_the_vocabularies_of_its_features(graph, tmp_pat
         assert [vocabulary["column"] for vocabulary in vocabularies] == expected_columns
 
 
+@pytest.mark.usefixtures("python_package_environment")
 def test_parquet_and_csv_give_the_same_encoding(graph, tmp_path):
     pandas = pytest.importorskip("pandas")
     lanes = np.array([1, 2, np.nan, 10, 2])[NODE_IDS % 5]

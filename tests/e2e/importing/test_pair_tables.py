@@ -33,6 +33,8 @@ from torch_geometric import seed_everything
 from torch_geometric.data import Data
 from torch_geometric.transforms import RandomLinkSplit, ToUndirected
 
+pytestmark = pytest.mark.usefixtures("python_package_environment")
+
 FEATURE_FLAG = "--edge-feature-columns=length,lanes"
 TARGET_FLAGS = ["--edge-label-columns=flow", "--sample-weight-column=importance"]
 
