@@ -13,9 +13,11 @@ The table of coordinators has a version, the number of replacements. The leader 
 | Put it in the list of holders | It is stored everywhere already, but its version belongs to the restart rule, and a cluster without workers has none. Not built. |
 | Send clients the whole list of URLs | It would overwrite the URLs of a proxy. The header maps old URLs to new ones instead, and needs no version. |
 
+Each status request between supervisors carries the table too. Without that, a voter that lost its directory and had the old `cluster.json` never found the new coordinator, and etcd stayed without a quorum.
+
 The table keeps the replaced entries, because etcd lists earlier members while it replays its log. A holder's copy signs it with the users, so a worker cannot depose a coordinator.
 
-The command refuses a coordinator that still runs, and removes its member before the commit. The first design let a running one exit on its own. If a second coordinator had failed in between, the quorum would have needed a member at an address that nobody may use.
+The command refuses a coordinator that still runs, and removes its member before the commit. The first design let a running one exit on its own. If a second coordinator had failed in between, the quorum would have needed a member at an address that nobody may use. It also refuses an address at which a process listens: an alias of another coordinator's host made that one count twice, and blocked the correction.
 
 ## The certificate
 

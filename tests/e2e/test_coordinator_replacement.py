@@ -28,10 +28,6 @@ def replace_coordinator(cluster_file, *arguments, **options):
     )
 
 
-def wait_for_promotion(cluster, name):
-    wait_until(lambda: "caught up and votes" in cluster.get_log_path(name).read_text(), "the promotion")
-
-
 def assert_start_is_refused(cluster, name):
     cluster.get_log_path(name).unlink()
     cluster.restart_process(name)
@@ -80,14 +76,18 @@ def test_nodes_and_clients_keep_the_new_address_of_a_coordinator(
 
         run_job(2)
         endless_id = submit_job(1, 1_000_000)
+        progress_path = f"/v1/jobs/{endless_id}/progress"
+        wait_until(lambda: client.get_json(progress_path, 60)["step"] > 0, "the first step")
         kill_processes(cluster, ["coordinator-2"])
         for _ in range(2):
             replace_coordinator(admin_file, "coordinator-2", "--host", new_host)
         assert len(json.loads(admin_file.read_text())["replaced_coordinators"]) == 1
         assert_start_is_refused(cluster, "coordinator-2")
         cluster.start_node("coordinator-new", node_name="coordinator-2", cluster_file=admin_file)
-        wait_for_promotion(cluster, "coordinator-new")
-        progress = client.get_json(f"/v1/jobs/{endless_id}/progress", 60)
+        wait_for_members(cluster, COORDINATORS, observers=[*COORDINATORS[:2], "coordinator-new"])
+        promotion_step = client.get_json(progress_path, 60)["step"]
+        wait_until(lambda: client.get_json(progress_path, 60)["step"] > promotion_step, "a further step")
+        progress = client.get_json(progress_path, 60)
         assert (progress["state"], progress["generation"]) == ("running", 1)
         run_halograph("cancel", endless_id, "--cluster", client_file)
         assert new_host in json.loads(client_file.read_text())["coordinator_urls"][2]
@@ -99,20 +99,22 @@ def test_nodes_and_clients_keep_the_new_address_of_a_coordinator(
         kill_processes(cluster, ["coordinator-0"])
         wait_for_members(cluster, COORDINATORS[1:], observers=["coordinator-1", "coordinator-new"])
         kill_processes(cluster, ["coordinator-1", "coordinator-new", *WORKERS[:2]])
-        if empties_member:  # The restart then begins from the new coordinator's log.
-            shutil.rmtree(get_directory(cluster, "coordinator-1") / "etcd")
         cluster.restart_process("coordinator-1")
         cluster.start_node("worker-2")
         wait_until(
             (get_directory(cluster, "worker-2") / "coordinators.json").exists, "a follower's addresses"
         )
+        if empties_member:  # Only the new coordinator then has a log, and its own address.
+            kill_processes(cluster, ["coordinator-1"])
+            shutil.rmtree(get_directory(cluster, "coordinator-1"))
+            cluster.restart_process("coordinator-1")
         restart_processes(cluster, ["coordinator-new", *WORKERS[:2]])
         run_job(3)
 
         # No address in the workers' cluster file answers any more.
         replace_coordinator(admin_file, "coordinator-0", "--host", new_host, "--port", 7500)
         cluster.start_node("coordinator-newer", node_name="coordinator-0", cluster_file=admin_file)
-        wait_for_promotion(cluster, "coordinator-newer")
+        wait_for_members(cluster, COORDINATORS, observers=["coordinator-new", "coordinator-newer"])
         kill_processes(cluster, ["coordinator-1", *WORKERS])
         restart_processes(cluster, WORKERS)
         run_job(3)
@@ -122,6 +124,7 @@ def test_a_replacement_that_could_cost_the_quorum_is_refused(start_cluster):
     cluster = start_cluster(coordinators=3)
     original_text = cluster.cluster_file.read_text()
     used_port = cluster.config["coordinators"][0]["control_port"]
+    wait_for_members(cluster, COORDINATORS)
     for arguments, message in [
         (("coordinator-2", "--host", "127.0.0.2"), "still runs"),
         (("coordinator-3", "--host", "127.0.0.2"), "no coordinator named"),
@@ -130,6 +133,11 @@ def test_a_replacement_that_could_cost_the_quorum_is_refused(start_cluster):
         (("coordinator-2", "--host", "127.0.0.1", "--port", used_port), "choose another host or port"),
     ]:
         assert message in replace_coordinator(cluster.cluster_file, *arguments, exit_status=1).stderr
+    kill_processes(cluster, ["coordinator-2"])
+    alias_arguments = ("coordinator-2", "--host", "localhost", "--port", used_port)
+    assert (
+        "already listens" in replace_coordinator(cluster.cluster_file, *alias_arguments, exit_status=1).stderr
+    )
     token = cluster.run_command("user", "add", "ada").stdout.strip()
     path = "/v1/coordinators/coordinator-2/replace"
     assert cluster.send_request("POST", path, body={"host": "127.0.0.2"}, token=token).status == 403

@@ -59,6 +59,12 @@ ApiResponse handle_replace_coordinator(ApiCall& call) {
       throw_error(ErrorCode::kConflict, "{} still runs at {}; stop it first", name,
                   format_address({entry->host, entry->http_port}));
     }
+    // `host` may be an alias of another coordinator's host. The check above would then refuse a correction.
+    if (call.get_environment().is_api_reachable(replacement, kProbeTimeout)) {
+      throw_error(ErrorCode::kConflict,
+                  "a process already listens at {}; stop it, or choose another host or port",
+                  format_address({replacement.host, replacement.http_port}));
+    }
     call.get_environment().store.remove_member(name);
     table.replaced_coordinators.push_back(std::exchange(*entry, replacement));
   }

@@ -26,7 +26,7 @@ MemberRank read_member_rank(SupervisedMember& member, const CoordinatorConfig& c
   const StoreKeys keys(member.cluster);
   EtcdClient client = member.make_client({get_etcd_client_url(coordinator)});
   const std::optional<SupervisorStatus> status =
-      fetch_supervisor_status(member.http_client, coordinator, member.get_request_timeout());
+      fetch_supervisor_status(member.http_client, member.cluster, coordinator, member.get_request_timeout());
   if (!status) {
     throw_error(ErrorCode::kUnavailable, "the supervisor of {} does not answer", coordinator.name);
   }

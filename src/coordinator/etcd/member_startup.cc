@@ -150,7 +150,7 @@ void require_current_coordinator(SupervisedMember& member, const std::vector<Etc
     throw_error(ErrorCode::kConflict, "{} was replaced", member.self.name);
   }
   const std::optional<SupervisorStatus> status =
-      fetch_supervisor_status(member.http_client, member.self, member.get_request_timeout());
+      fetch_supervisor_status(member.http_client, member.cluster, member.self, member.get_request_timeout());
   if (status && status->wait_id != member.get_status().wait_id) {
     throw_error(ErrorCode::kConflict, "another process is {} at host={}; stop this one", member.self.name,
                 member.self.host);
@@ -251,7 +251,7 @@ bool accept_invitation(SupervisedMember& member, const CoordinatorConfig& source
   end_wait(member);
   const std::vector<EtcdMember> members = member.fetch_members_of(source);
   const std::optional<SupervisorStatus> source_status =
-      fetch_supervisor_status(member.http_client, source, member.get_request_timeout());
+      fetch_supervisor_status(member.http_client, member.cluster, source, member.get_request_timeout());
   if (!source_status || !source_status->invited_wait_ids.contains(status.wait_id)) {
     return false;
   }

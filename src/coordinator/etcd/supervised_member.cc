@@ -81,8 +81,9 @@ SupervisorStatuses SupervisedMember::fetch_statuses() {
   for (const CoordinatorConfig& other : coordinators) {
     const Duration timeout =
         relayed_statuses.contains(other.name) ? kPeerRequestTimeout : get_request_timeout();
-    if (auto report =
-            other.name == self.name ? std::nullopt : fetch_supervisor_status(http_client, other, timeout)) {
+    if (auto report = other.name == self.name
+                          ? std::nullopt
+                          : fetch_supervisor_status(http_client, cluster, other, timeout)) {
       relayed_statuses.merge(report->peer_statuses);
       statuses.emplace(other.name, *report);
     }

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/coordinator_registry.h"
 #include "coordinator/etcd/member_process.h"
 #include "net/address.h"
 #include "net/credentials.h"
@@ -23,9 +24,9 @@ std::string get_status_url(const CoordinatorConfig& coordinator) {
                      format_address({coordinator.host, coordinator.etcd_supervisor_port}));
 }
 
-std::optional<json> fetch_json(HttpClient& client, const std::string& url, Duration timeout) {
+std::optional<json> fetch_json(HttpClient& client, const HttpRequest& request) {
   try {
-    const HttpResponse response = client.send_request({.url = url, .timeout = timeout});
+    const HttpResponse response = client.send_request(request);
     return response.status == 200 ? std::optional(json::parse(response.body)) : std::nullopt;
   } catch (const Error&) {
     return std::nullopt;
@@ -49,24 +50,32 @@ std::unique_ptr<HttpServer> serve_supervisor_status(const ClusterConfig& cluster
                                                     const CoordinatorConfig& coordinator,
                                                     std::function<SupervisorReport()> get_status) {
   const CredentialPaths credentials = get_credential_paths(cluster.credentials_directory);
-  return start_http_server({.host = get_listen_host(coordinator.host),
-                            .port = coordinator.etcd_supervisor_port,
-                            .certificate_file = credentials.node_certificate,
-                            .key_file = credentials.node_key,
-                            .client_ca_file = credentials.authority_certificate,
-                            .max_connection_count = 64},
-                           [get_status = std::move(get_status)](const HttpServerRequest&) {
-                             const SupervisorReport report = get_status();
-                             json body = static_cast<const SupervisorStatus&>(report);
-                             body["peer_statuses"] = report.peer_statuses;
-                             return HttpResponse{.body = body.dump()};
-                           });
+  return start_http_server(
+      {.host = get_listen_host(coordinator.host),
+       .port = coordinator.etcd_supervisor_port,
+       .certificate_file = credentials.node_certificate,
+       .key_file = credentials.node_key,
+       .client_ca_file = credentials.authority_certificate,
+       .max_connection_count = 64},
+      [registry = cluster.registry, get_status = std::move(get_status)](const HttpServerRequest& request) {
+        if (registry) {
+          registry->update_table(parse_coordinator_table(request.body));
+        }
+        const SupervisorReport report = get_status();
+        json body = static_cast<const SupervisorStatus&>(report);
+        body["peer_statuses"] = report.peer_statuses;
+        return HttpResponse{.body = body.dump()};
+      });
 }
 
-std::optional<SupervisorReport> fetch_supervisor_status(HttpClient& client,
+std::optional<SupervisorReport> fetch_supervisor_status(HttpClient& client, const ClusterConfig& cluster,
                                                         const CoordinatorConfig& coordinator,
                                                         Duration timeout) {
-  const std::optional<json> status = fetch_json(client, get_status_url(coordinator), timeout);
+  const std::optional<json> status =
+      fetch_json(client, {.method = "POST",
+                          .url = get_status_url(coordinator),
+                          .body = format_coordinator_table(get_coordinator_table(cluster)),
+                          .timeout = timeout});
   if (!status) {
     return std::nullopt;
   }
@@ -78,7 +87,8 @@ std::vector<EtcdMember> fetch_applied_members(HttpClient& client, const Coordina
                                               Duration timeout) {
   std::vector<EtcdMember> members;
   for (const json& member :
-       fetch_json(client, get_etcd_peer_url(coordinator) + "/members", timeout).value_or(json())) {
+       fetch_json(client, {.url = get_etcd_peer_url(coordinator) + "/members", .timeout = timeout})
+           .value_or(json())) {
     members.push_back({member.at("id"), member.at("peerURLs").at(0), member.value("isLearner", false)});
   }
   return members;

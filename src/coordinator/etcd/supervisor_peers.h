@@ -26,8 +26,9 @@ std::unique_ptr<HttpServer> serve_supervisor_status(const ClusterConfig& cluster
 
 constexpr Duration kPeerRequestTimeout = std::chrono::seconds(1);
 
-// Nothing if the supervisor does not answer.
-std::optional<SupervisorReport> fetch_supervisor_status(HttpClient& client,
+// Nothing if the supervisor does not answer. The request carries the coordinator table of `cluster`, because
+// a supervisor cannot read a replaced coordinator's address from an etcd without a quorum.
+std::optional<SupervisorReport> fetch_supervisor_status(HttpClient& client, const ClusterConfig& cluster,
                                                         const CoordinatorConfig& coordinator,
                                                         Duration timeout = kPeerRequestTimeout);
 
