@@ -253,13 +253,12 @@ def test_damaged_dataset_fails_the_job_and_excludes_no_worker(start_cluster, sma
 def test_two_voters_wait_for_a_failed_one_and_name_it(start_cluster):
     """A restart of all three coordinators also passes through these two voters, while the API serves."""
     cluster = start_cluster(coordinators=3)
+    wait_for_members(cluster, cluster.get_process_names("coordinator"))
     kill_coordinator(cluster, "coordinator-2")
     wait_for_members(cluster, ["coordinator-0", "coordinator-1"])
 
-    cluster.restart_process("coordinator-2")
-    cluster.pause_process("coordinator-2")
     kill_coordinator(cluster, "coordinator-1")
-    cluster.resume_process("coordinator-2")
+    cluster.restart_process("coordinator-2")
 
     def names_the_voter():
         with contextlib.suppress(OSError):

@@ -10,7 +10,7 @@ from http.client import HTTPSConnection
 
 import pytest
 from e2e_support import wait_until
-from e2e_support.store_faults import kill_coordinator
+from e2e_support.store_faults import kill_coordinator, wait_for_members
 
 pytestmark = pytest.mark.private_namespaces
 
@@ -60,15 +60,24 @@ def test_raft_leader_whose_link_drops_large_packets_is_replaced(start_cluster, s
 def restart_in_group(cluster, coordinator, group_id):
     """`group_id` then identifies the connections that the coordinator and its member open."""
     name = coordinator["name"]
+    coordinator_names = cluster.get_process_names("coordinator")
+    # Only while the other two vote does the member return as a learner.
+    wait_for_members(cluster, coordinator_names)
     kill_coordinator(cluster, name)
+    cluster.get_log_path(name).unlink()
     cluster.restart_process(name, group=group_id)
     wait_until(lambda: "caught up and votes" in cluster.get_log_path(name).read_text(), "the promotion")
+    wait_for_members(cluster, coordinator_names)
 
 
 def assert_service_after_restart(cluster, coordinator, dataset):
     kill_coordinator(cluster, coordinator["name"])
     cluster.restart_process(coordinator["name"])
-    cluster.submit_job(dataset, 4, "--retry-timeout", 30)
+    # The old leader may still answer reads, so only a commit shows that etcd has a quorum.
+    wait_until(
+        lambda: cluster.run_command("submit", dataset, "--workers", 4, exit_status=None).returncode == 0,
+        "an accepted submission",
+    )
 
 
 def test_follower_whose_link_drops_large_packets_blocks_no_restart(start_cluster, small_dataset):

@@ -138,8 +138,9 @@ def test_export_uses_the_copy_of_a_partly_moved_dataset_on_a_server(start_cluste
         cluster.run_command("cancel", job_id, "--no-save")
 
         flags = ("--output", tmp_path / "run", "--scores", "--dataset", small_dataset)
-        cluster.run_command("export", job_id, *flags, timeout=20)
+        result = cluster.run_command("export", job_id, *flags)
 
+    assert "using the dataset at" not in result.stderr, "the export did not try the copy first"
     assert (tmp_path / "run/scores.npy").exists()
 
 
