@@ -172,6 +172,11 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
     segments.back().last_step = record.step();
   }
   check_step_counts(state, step_count);
+  // A job that is resumed at its last step computes its results again, perhaps on other workers.
+  if (const PartitionMap& map = start_maps_.at({job_id, result_generation}).back();
+      result_generation != generation && map != segments.back().start.partition_map) {
+    segments.push_back({{segments.back().start.config, map}, step_count});
+  }
   if (is_digest_comparable && segments.size() > 1) {
     report_violation("updates", "digest_comparable is true, but the numbers changed after step {}",
                      segments[0].last_step);
@@ -180,11 +185,6 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
 
   check_passes(job_id, state);
 
-  // A job that is resumed at its last step computes its results again, perhaps on other workers.
-  if (const PartitionMap& map = start_maps_.at({job_id, result_generation}).back();
-      result_generation != generation && map != segments.back().start.partition_map) {
-    segments.push_back({{segments.back().start.config, map}, step_count});
-  }
   Bytes model_state;
   for (const Segment& segment : segments) {
     model_state = train_segment(dataset, segment, model_state);
