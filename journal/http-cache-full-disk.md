@@ -8,4 +8,4 @@ of a deleted job's dataset, on disks of 64 MiB.
 **Fix.** After a write fails for lack of space, `StorageMonitor` removes the cache before it probes the disk. The next
 load downloads its shards again.
 
-**Test.** `FullDiskRemovesTheDatasetCache` in tests/worker/dataset_cache_eviction_test.cc.
+**Test.** `FullDiskTest.RemovesTheDatasetCache`.

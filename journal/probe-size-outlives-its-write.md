@@ -11,6 +11,6 @@
 | Let the size expire | The usual disk with under 256 MiB free is really full. Each trial would cost a running job a recovery, and perhaps its digest |
 | Ignore the size of uploads | A deleted job has the same effect |
 
-**Fix.** The monitor keeps the sizes by job, and the leader tells a worker with a storage error which jobs may still write. Any other size counts for half a failure timeout after its last failure. An upload or a repair chooses another worker in that time.
+**Fix.** The monitor keeps the sizes by job, and the leader tells a worker with a storage error which jobs may still write. Any other size counts for half a failure timeout after its last failure. An upload or a repair chooses another worker in that time. The first version applied the list only when a directive arrived. The leader sends no unchanged directive, so a second failed upload kept its size.
 
 **Test.** `test_worker_is_usable_after_an_abandoned_upload_that_exceeded_its_disk`.

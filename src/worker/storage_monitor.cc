@@ -43,12 +43,7 @@ void StorageMonitor::fill_heartbeat(proto::Heartbeat& heartbeat) const {
 
 void StorageMonitor::apply_directive(const proto::Directive& directive) {
   const std::lock_guard lock(mutex_);
-  if (failure_ && directive.has_writing_jobs()) {
-    for (auto& [job_id, write] : failure_->writes) {
-      write.has_job_ended =
-          !job_id.empty() && std::ranges::count(directive.writing_jobs().job_ids(), job_id) == 0;
-    }
-  }
+  writing_jobs_ = directive.has_writing_jobs() ? std::optional(directive.writing_jobs()) : std::nullopt;
 }
 
 // An upload or a repair has no running job. Its write counts for long enough that another worker is chosen,
@@ -56,7 +51,9 @@ void StorageMonitor::apply_directive(const proto::Directive& directive) {
 uint64_t StorageMonitor::compute_probe_size() const {
   uint64_t byte_count = 1;
   for (const auto& [job_id, write] : failure_->writes) {
-    if (!write.has_job_ended || runtime_.get_time() < write.time + failure_timeout_ / 2) {
+    const bool has_job_ended =
+        writing_jobs_ && !job_id.empty() && std::ranges::count(writing_jobs_->job_ids(), job_id) == 0;
+    if (!has_job_ended || runtime_.get_time() < write.time + failure_timeout_ / 2) {
       byte_count = std::max(byte_count, write.byte_count);
     }
   }

@@ -37,7 +37,6 @@ class StorageMonitor {
   struct FailedWrite {
     uint64_t byte_count = 0;  // the largest
     Instant time;             // of the latest
-    bool has_job_ended = false;
   };
 
   struct Failure {
@@ -60,6 +59,8 @@ class StorageMonitor {
   const std::function<void()> notify_change_;
   mutable std::mutex mutex_;
   std::optional<Failure> failure_;
+  // Of the latest directive. The leader does not repeat it for a further failed write.
+  std::optional<proto::JobList> writing_jobs_;
   bool is_probe_requested_ = false;
   DeadlineFileSystem file_system_;
   BackgroundLoop loop_;
