@@ -200,13 +200,20 @@ def test_examples_of_the_guide_run():
     assert names["scores"][0, 0] > 0 > names["scores"][1, 0]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="A model does not record its label column"
-)
-def test_link_model_refuses_an_edge_table_without_its_label_flag(shared_cluster, tmp_path):
-    tables = write_graph_tables(tmp_path, {**ENDPOINT_COLUMNS, "exists": np.arange(EDGE_COUNT) % 2})
+@pytest.mark.parametrize("has_split", [False, True])
+def test_link_model_refuses_an_edge_table_without_its_label_flag(shared_cluster, tmp_path, has_split):
+    labels = np.arange(EDGE_COUNT) % 2
+    columns = ENDPOINT_COLUMNS | ({"train_mask": labels, "test_mask": 1 - labels} if has_split else {})
+    tables = write_graph_tables(tmp_path, {**columns, "exists": labels})
     dataset = halograph.prepare_files(tables, "dataset", task="link-prediction", edge_label_columns="exists")
     job_id = shared_cluster.submit_job(dataset.directory, 1, "--steps", 1, "--hidden", 8)
     run = shared_cluster.finish_job(job_id, tmp_path / "run").path
-    with pytest.raises(halograph.InputError):
-        halograph.predict_pairs(run, tables, "scored", edge_label_index=EDGES[:, ROWS])
+    for options in {}, {"edge_label_index": EDGES[:, ROWS]}:
+        with pytest.raises(halograph.InputError, match='column "exists" may label the pairs'):
+            halograph.predict_pairs(run, tables, "scored", **options)
+    results = halograph.predict_pairs(run, tables, "scored", edge_label_columns="exists")
+    assert_array_equal(results.read_pair_index(), EDGES)
+    results = halograph.predict_pairs(
+        run, write_graph_tables(tmp_path, columns), "unlabeled", edge_label_index=EDGES[:, ROWS]
+    )
+    assert_array_equal(results.read_pair_index(), EDGES[:, ROWS])

@@ -51,6 +51,9 @@ PrepareOptions adapt_targets(PrepareOptions options, const DatasetInfo& training
   import_options.is_link_prediction = training.is_link_prediction;
   if (training.pair_count > 0) {
     options.model_pair_feature_count = training.pair_feature_count;
+    // A given split may have negatives only outside training.
+    options.may_list_negatives =
+        training.is_link_prediction && (training.has_training_negatives || !training.split_seed);
   }
   if (TableOptions& tables = import_options.tables; !tables.pairs_file.empty()) {
     if (training.pair_count == 0) {

@@ -267,14 +267,14 @@ void refuse_contradicting_comments(EdgeTable& edges, const ColumnRole& source,
 }
 
 // Without labels, link prediction takes every pair as a link. The sample may precede the first negative.
-void check_no_label_is_ignored(const Table& table, std::span<const size_t> other_columns) {
+void check_no_label_is_ignored(const Table& table, std::span<const size_t> other_columns,
+                               std::string_view remedy) {
   for (const size_t column : other_columns) {
     if (std::ranges::all_of(table.get_layout().sample_rows, [&](const std::vector<std::string>& row) {
           const std::optional<double> value = parse_number_or_boolean(row[column]);
           return value == 0 || value == 1 || value == -1;
         })) {
-      table.refuse_table(": column {} may label the pairs; pass --edge-label-columns with it or with none",
-                         table.describe_column(column));
+      table.refuse_table(": column {} may label the pairs; {}", table.describe_column(column), remedy);
     }
   }
 }
@@ -326,6 +326,18 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   if (source.selector.empty()) {
     refuse_contradicting_comments(edges, source, destination);
   }
+  if (context.may_list_negatives && edges.targets.labels.empty()) {
+    std::vector<size_t> unselected_columns = other_columns;
+    std::erase_if(unselected_columns, [&](size_t column) {
+      return table.is_empty_column(column) ||
+             recognize_split_column(table, column, /*is_selected_feature=*/false).has_value();
+    });
+    if (edges.weight_column && weight.selector.empty() && !table.has_header()) {
+      unselected_columns.push_back(*edges.weight_column);
+    }
+    check_no_label_is_ignored(table, unselected_columns,
+                              "remove it and any rows that are not edges, or pass a prepared dataset");
+  }
   report_roles(edges, other_columns, context);
   read_vocabularies(table, edges.feature_columns, edges.vocabularies, context);
   return edges;
@@ -368,7 +380,7 @@ EdgeTable open_pair_table(const TableOptions& options, std::span<const Vocabular
   }
   if (context.is_link_prediction && !context.ignores_labels && pairs.targets.labels.empty() &&
       options.edge_label_columns.empty()) {
-    check_no_label_is_ignored(table, other_columns);
+    check_no_label_is_ignored(table, other_columns, "pass --edge-label-columns with it or with none");
   }
   if (roles[0].selector.empty()) {
     refuse_contradicting_comments(pairs, roles[0], roles[1]);

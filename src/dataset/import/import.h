@@ -148,6 +148,8 @@ struct ImportContext {
   bool uses_legacy_values = false;
   // Whether PrepareOptions::is_undirected has a value.
   bool is_direction_stated = false;
+  // Whether the input is for a link model whose training input may have had pairs with label 0.
+  bool may_list_negatives = false;
   // As in ImportOptions.
   bool ignores_labels = false;
   bool allows_similar_categories = false;

@@ -28,6 +28,8 @@ struct PrepareOptions {
   uint32_t output_count = 0;
   // Present if the dataset is for a trained model of pairs. The pairs of an input without any are its edges.
   std::optional<uint32_t> model_pair_feature_count;
+  // As in ImportContext.
+  bool may_list_negatives = false;
   // Sparse features get at least this many columns, although the highest indices may not occur.
   uint32_t min_sparse_feature_count = 0;
   // The names of this many last features are not recorded, as a model has none for them.
