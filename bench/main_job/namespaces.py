@@ -11,6 +11,7 @@ from pathlib import Path
 
 SUBNET = ipaddress.ip_network("10.211.0.0/16")
 INTERFACE = "link0"
+HTB_OPTIONS = "burst 256kb cburst 256kb quantum 65536"
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,27 @@ class Topology:
         )
         self.machines[machine_index].run_command(f"tc qdisc replace dev {INTERFACE} root {discipline}")
         self.switch.run_command(f"tc qdisc replace dev port{machine_index} root {discipline}")
+
+    def set_pair_rates(
+        self, sender_index: int, receiver_indices: Sequence[int], pair_megabits: float, link_megabits: float
+    ) -> None:
+        """Caps what a machine sends to each of the receivers, and in all."""
+        commands = [
+            f"qdisc replace dev {INTERFACE} root handle 1: htb default 2",
+            f"class add dev {INTERFACE} parent 1: classid 1:1 htb rate {link_megabits}mbit {HTB_OPTIONS}",
+        ]
+        for number, megabits in enumerate([link_megabits] + [pair_megabits] * len(receiver_indices), start=2):
+            commands.append(
+                f"class add dev {INTERFACE} parent 1:1 classid 1:{number} htb rate 1mbit"
+                f" ceil {megabits}mbit {HTB_OPTIONS}"
+            )
+        for number, index in enumerate(receiver_indices, start=3):
+            commands.append(
+                f"filter add dev {INTERFACE} parent 1: protocol ip u32"
+                f" match ip dst {self.machines[index].address} flowid 1:{number}"
+            )
+        for command in commands:
+            self.machines[sender_index].run_command(f"tc {command}")
 
     def count_sent_bytes(self) -> int:
         """Returns the bytes that the machines' interfaces have sent, with IP and TCP headers."""

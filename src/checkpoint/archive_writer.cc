@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "checkpoint/archive_marker.h"
+#include "checkpoint/cache_segments.h"
 #include "checkpoint/checkpoint_directory.h"
 #include "checkpoint/piece_reader.h"
 
@@ -21,6 +22,20 @@ Step parse_entry_step(std::string_view entry_name) {
   Step step = 0;
   std::from_chars(entry_name.begin() + entry_name.find('-') + 1, entry_name.end(), step);
   return step;
+}
+
+bool lists_all_pieces(const proto::Manifest& manifest, PartitionId partition_count, CheckpointKind kind) {
+  size_t expected_count = 1 + size_t{partition_count} * static_cast<size_t>(kind) +
+                          std::ranges::count_if(manifest.pieces(), is_history_piece);
+  for (PartitionId partition = 0; partition < partition_count && kind != CheckpointKind::kModelOnly;
+       ++partition) {
+    const size_t segment_count = find_cache_pieces(manifest, partition).size();
+    if (segment_count == 0) {
+      return false;
+    }
+    expected_count += segment_count - 1;
+  }
+  return std::cmp_equal(manifest.pieces_size(), expected_count);
 }
 
 }  // namespace
@@ -120,11 +135,15 @@ bool ArchiveWriter::sync_published_checkpoint(Step step) {
 
 std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, CheckpointKind kind) const {
   const std::filesystem::path directory = get_partial_directory(step);
-  const size_t expected_count =
-      1 + size_t{job_manifest_.partition_map().partition_count()} * static_cast<size_t>(kind);
+  const PartitionId partition_count = job_manifest_.partition_map().partition_count();
   // Spares the size lookups, which would be quadratic in the partition count.
-  const std::vector<std::string> file_names = file_system_.list_directory(directory);
-  if (file_names.size() < expected_count + std::ranges::count_if(file_names, is_history_piece_name)) {
+  proto::Manifest listing;
+  for (const std::string& file_name : file_system_.list_directory(directory)) {
+    if (const auto piece = parse_piece_file_name(file_name); piece && piece->name() != kManifestPieceName) {
+      *listing.add_pieces() = *piece;
+    }
+  }
+  if (!lists_all_pieces(listing, partition_count, kind)) {
     return std::nullopt;
   }
   proto::Manifest manifest = job_manifest_;
@@ -135,8 +154,7 @@ std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, Checkpoin
       *manifest.add_pieces() = std::move(piece);
     }
   }
-  const size_t history_count = std::ranges::count_if(manifest.pieces(), is_history_piece);
-  return manifest.pieces_size() - history_count == expected_count ? std::optional(manifest) : std::nullopt;
+  return lists_all_pieces(manifest, partition_count, kind) ? std::optional(manifest) : std::nullopt;
 }
 
 bool ArchiveWriter::publish_if_complete(Step step, CheckpointKind kind, Step saved_step) {

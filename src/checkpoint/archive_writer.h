@@ -10,7 +10,7 @@
 
 namespace halograph {
 
-// The value is the number of pieces that each partition adds to the model and its history.
+// The value is the lowest number of pieces that each partition adds to the model and its history.
 enum class CheckpointKind : uint8_t {
   kModelOnly = 0,
   kWithCaches = 1,

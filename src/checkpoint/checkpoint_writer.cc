@@ -1,10 +1,13 @@
 #include "checkpoint/checkpoint_writer.h"
 
-#include <array>
+#include <spdlog/spdlog.h>
+
 #include <limits>
 
+#include "checkpoint/cache_segments.h"
 #include "checkpoint/manifest.h"
 #include "common/backoff.h"
+#include "common/concurrent_tasks.h"
 #include "common/pages.h"
 
 namespace halograph {
@@ -16,19 +19,12 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 2s;
 // While a checkpoint waits for its commit, its copies are confirmed at this interval.
 constexpr Duration kConfirmationInterval = 2s;
-// A TLS handshake costs as much as the rest of a small checkpoint. A firewall may drop a connection that
-// stays idle for longer.
-constexpr Duration kMaxConnectionIdleTime = 30s;
+constexpr Duration kMinLoggedSaveTime = 1s;
 // The retry of a large piece can take longer than the leader tolerates an error. So an interrupted transfer
 // stops being an error once its retry continues it. A retry from offset 0 must send this much, and
 // counts only a few times.
 constexpr uint64_t kMinRetryProgressBytes = uint64_t{8} << 20;
 constexpr int kMaxClearedErrorCount = 3;
-
-bool is_same_member(const proto::Member& left, const proto::Member& right) {
-  return left.worker() == right.worker() && left.machine() == right.machine() &&
-         left.address() == right.address();
-}
 
 void add_replica(proto::Piece& piece, const proto::Member& member) {
   proto::Replica& replica = *piece.add_replicas();
@@ -40,19 +36,15 @@ void add_replica(proto::Piece& piece, const proto::Member& member) {
 
 struct CheckpointWriter::Session {
   CheckpointDestination destination;  // history_pieces is guarded by mutex_
-  std::unique_ptr<ReplicaClient> client;
+  std::unique_ptr<ReplicaSender> sender;
   CheckpointStatus status;  // guarded by mutex_
   Bytes spare_buffer;       // likewise
 };
 
-// Only the writer's thread changes it. The archiver reads `encoded` once that is set.
-struct CheckpointWriter::PendingPiece {
-  PiecePayload input;
-  Duration min_transfer_duration;
-  std::optional<EncodedPiece> encoded;
-  std::optional<proto::Member> remote_holder;
-  // By target worker, how much of an interrupted transfer it has acknowledged.
-  std::map<std::string, uint64_t> acknowledged_byte_counts;
+// Only the writer's thread and its sender change it. The archiver reads `encoded` once that has a checksum.
+struct CheckpointWriter::PendingPiece : OutgoingPiece {
+  bool is_sent_to_others = true;
+  bool is_history = false;
 };
 
 struct CheckpointWriter::PendingCheckpoint {
@@ -60,26 +52,27 @@ struct CheckpointWriter::PendingCheckpoint {
   Step step = 0;
   CheckpointKind kind = CheckpointKind::kWithCaches;
   std::vector<proto::Piece> saved_pieces;  // the history of earlier checkpoints
+  Instant start_time;
 
   // Guarded by mutex_.
   PieceList pieces;
   bool is_complete = false;
   bool is_urgent = false;
   double max_bytes_per_second = std::numeric_limits<double>::infinity();
-
-  // Only the writer's thread uses these.
   bool was_transfer_interrupted = false;
   int cleared_error_count = 0;
-  int64_t failure_count = 0;
+
+  int64_t failure_count = 0;  // Only the writer's thread uses it.
 
   Duration take_retry_delay() { return compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count++); }
 
   void encode_pieces(const PieceList& added_pieces) const {
     for (const auto& pending : added_pieces) {
-      if (!pending->encoded) {
-        PiecePayload& input = pending->input;
-        pending->encoded = describe_payload(input.name, step, session->destination.generation, input.payload);
-        pending->encoded->payload = std::move(input.payload);
+      if (EncodedPiece& encoded = pending->encoded; encoded.piece.checksum().empty()) {
+        EncodedPiece described =
+            describe_payload(encoded.piece.name(), step, session->destination.generation, encoded.payload);
+        described.buffer = encoded.buffer;
+        encoded = std::move(described);
       }
     }
   }
@@ -87,8 +80,8 @@ struct CheckpointWriter::PendingCheckpoint {
   static CheckpointArchiver::PieceList list_archived_pieces(const PieceList& encoded_pieces) {
     CheckpointArchiver::PieceList archived_pieces;
     for (const auto& pending : encoded_pieces) {
-      if (pending->input.is_sent_to_others) {
-        archived_pieces.emplace_back(pending, &*pending->encoded);
+      if (pending->is_sent_to_others) {
+        archived_pieces.emplace_back(pending, &pending->encoded);
       }
     }
     return archived_pieces;
@@ -99,10 +92,10 @@ struct CheckpointWriter::PendingCheckpoint {
     receipt.set_step(step);
     receipt.set_is_final(kind == CheckpointKind::kFinal);
     for (const auto& pending : stored_pieces) {
-      proto::Piece& piece = *receipt.add_pieces() = pending->encoded->piece;
+      proto::Piece& piece = *receipt.add_pieces() = pending->encoded.piece;
       add_replica(piece, session->destination.local_member);
-      if (pending->remote_holder) {
-        add_replica(piece, *pending->remote_holder);
+      if (pending->holder) {
+        add_replica(piece, *pending->holder);
       }
     }
     receipt.mutable_pieces()->Add(saved_pieces.begin(), saved_pieces.end());
@@ -135,9 +128,8 @@ void CheckpointWriter::start_generation(CheckpointDestination destination) {
                                                  std::move(*archive)});
   }
   destination.archive.reset();
-  session_ = std::make_shared<Session>(Session{
-      std::move(destination),
-      std::make_unique<ReplicaClient>(network_, runtime_, response_timeout_, kMaxConnectionIdleTime)});
+  auto sender = std::make_unique<ReplicaSender>(network_, runtime_, destination.job_id, response_timeout_);
+  session_ = std::make_shared<Session>(Session{std::move(destination), std::move(sender)});
 }
 
 void CheckpointWriter::end_generation() {
@@ -149,10 +141,11 @@ void CheckpointWriter::end_generation() {
 
 void CheckpointWriter::begin_checkpoint(Step step, CheckpointKind kind) {
   const std::lock_guard lock(mutex_);
-  PendingCheckpoint checkpoint{session_, step, kind, session_->destination.history_pieces};
+  PendingCheckpoint checkpoint{session_, step, kind, session_->destination.history_pieces,
+                               runtime_.get_time()};
   if (checkpoint_) {
     std::ranges::copy_if(checkpoint_->pieces, std::back_inserter(checkpoint.pieces),
-                         [](const auto& pending) { return is_history_piece_name(pending->input.name); });
+                         [](const auto& pending) { return pending->is_history; });
   }
   checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(checkpoint));
   archiver_.begin_checkpoint(step, kind, saved_step_, checkpoint_->saved_pieces);
@@ -162,10 +155,19 @@ void CheckpointWriter::begin_checkpoint(Step step, CheckpointKind kind) {
 
 void CheckpointWriter::add_pieces(std::vector<PiecePayload> payloads, bool is_last) {
   const std::lock_guard lock(mutex_);
-  for (PiecePayload& payload : payloads) {
-    const Duration duration =
-        convert_to_duration(static_cast<double>(payload.payload.size()) / checkpoint_->max_bytes_per_second);
-    checkpoint_->pieces.push_back(std::make_shared<PendingPiece>(PendingPiece{std::move(payload), duration}));
+  for (PiecePayload& input : payloads) {
+    const auto buffer = std::make_shared<Bytes>(std::move(input.payload));
+    for (size_t index = 0; index < input.segment_count; ++index) {
+      const auto pending = std::make_shared<PendingPiece>();
+      pending->encoded = {.payload = get_segment_payload(*buffer, index, input.segment_count),
+                          .buffer = buffer};
+      pending->encoded.piece.set_name(get_segment_name(input.name, index, input.segment_count));
+      pending->min_transfer_duration = convert_to_duration(
+          static_cast<double>(pending->encoded.payload.size()) / checkpoint_->max_bytes_per_second);
+      pending->is_sent_to_others = input.is_sent_to_others;
+      pending->is_history = is_history_piece_name(input.name);
+      checkpoint_->pieces.push_back(pending);
+    }
   }
   checkpoint_->is_complete = is_last;
   loop_.wake_loop();
@@ -189,10 +191,12 @@ void CheckpointWriter::limit_archive_wait(Instant deadline) {
   loop_.wake_loop();
 }
 
-void CheckpointWriter::set_replica_target(const proto::Member& target) {
+void CheckpointWriter::set_replica_target(const proto::Member& target,
+                                          std::vector<proto::Member> stripe_targets) {
+  stripe_targets.insert(stripe_targets.begin(), target);
   const std::lock_guard lock(mutex_);
-  if (!is_same_member(target, replica_target_)) {
-    replica_target_ = target;
+  if (!std::ranges::equal(stripe_targets, targets_, is_same_member)) {
+    targets_ = std::move(stripe_targets);
     loop_.wake_loop();
   }
 }
@@ -212,6 +216,11 @@ void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step
   status.error.clear();
   status.failed_replica_target.clear();
   session_->destination.history_pieces = list_history_pieces(status.receipt->pieces());
+  if (const Duration duration = runtime_.get_time() - checkpoint_->start_time;
+      duration >= kMinLoggedSaveTime) {
+    spdlog::info("job {}: saving step {} took {:.3f} s", job_id, checkpoint_->step,
+                 convert_to_seconds(duration));
+  }
   saved_checkpoint_ = std::exchange(checkpoint_, nullptr);
   archiver_.release_pieces();
   loop_.wake_loop();
@@ -230,9 +239,10 @@ void CheckpointWriter::release_saved_checkpoint() {
     return;
   }
   for (const auto& pending : checkpoint->pieces) {
-    if (auto& encoded = pending->encoded;
-        encoded && is_cache_piece(encoded->piece) && !should_release_pages(encoded->payload.size())) {
-      checkpoint->session->spare_buffer = std::move(encoded->payload);
+    if (const EncodedPiece& encoded = pending->encoded; is_cache_piece(encoded.piece) &&
+                                                        !is_cache_segment(encoded.piece) &&
+                                                        !should_release_pages(encoded.payload.size())) {
+      checkpoint->session->spare_buffer = std::move(*encoded.buffer);
     }
   }
 }
@@ -243,7 +253,7 @@ CheckpointStatus CheckpointWriter::get_status(const std::string& job_id, Generat
     return {};
   }
   CheckpointStatus status = session_->status;
-  status.transferred_byte_count = session_->client->get_transferred_byte_count();
+  status.transferred_byte_count = session_->sender->get_transferred_byte_count();
   ArchiveStatus archive_status = archiver_.get_status();
   status.archive_error = std::move(archive_status.error);
   status.archived_step = archive_status.archived_step;
@@ -259,7 +269,7 @@ Instant CheckpointWriter::write_checkpoint() {
   }
   const PieceList pieces = checkpoint->pieces;
   const bool is_complete = checkpoint->is_complete;
-  const proto::Member target = replica_target_;
+  const std::vector<proto::Member> targets = targets_;
   lock.unlock();
 
   checkpoint->encode_pieces(pieces);
@@ -268,15 +278,15 @@ Instant CheckpointWriter::write_checkpoint() {
     archiver_.set_pieces(PendingCheckpoint::list_archived_pieces(pieces), is_complete);
   }
   lock.unlock();
-  const std::optional<StoreFailure> failure = store_pieces(*checkpoint, pieces, target);
+  const std::optional<StoreFailure> failure = store_pieces(*checkpoint, pieces, targets);
   if (failure && failure->code == ErrorCode::kAborted) {
     return runtime_.get_time();
   }
-  checkpoint->was_transfer_interrupted =
-      failure && (failure->code == ErrorCode::kUnavailable || failure->code == ErrorCode::kTimeout);
   Instant next_time =
       runtime_.get_time() + (failure ? checkpoint->take_retry_delay() : kConfirmationInterval);
   publish_status(*checkpoint, [&](CheckpointStatus& status) {
+    checkpoint->was_transfer_interrupted =
+        failure && (failure->code == ErrorCode::kUnavailable || failure->code == ErrorCode::kTimeout);
     status.error = failure ? failure->message : "";
     status.failed_replica_target = failure ? failure->failed_target : "";
     if (is_complete && !archiver_.is_attempt_pending()) {
@@ -300,123 +310,106 @@ Instant CheckpointWriter::write_checkpoint() {
   return next_time;
 }
 
-std::optional<CheckpointWriter::StoreFailure> CheckpointWriter::store_pieces(PendingCheckpoint& checkpoint,
-                                                                             const PieceList& pieces,
-                                                                             const proto::Member& target) {
-  const std::string& job_id = checkpoint.session->destination.job_id;
-  std::string current_target;
-  try {
-    for (const auto& pending : pieces) {
-      if (!store_.has_piece(job_id, pending->encoded->piece)) {
-        store_.store_piece(job_id, *pending->encoded, [&] {
-          const std::lock_guard lock(mutex_);
-          throw_if_abandoned(checkpoint);
-        });
+std::optional<CheckpointWriter::StoreFailure> CheckpointWriter::store_pieces(
+    PendingCheckpoint& checkpoint, const PieceList& pieces, const std::vector<proto::Member>& targets) {
+  std::optional<StoreFailure> local_failure;
+  std::optional<StoreFailure> remote_failure;
+  std::atomic<bool> has_local_failure = false;
+  run_concurrent_tasks(runtime_, "replica-stream", 2, [&](size_t index) {
+    const bool is_local = index == 0;
+    try {
+      if (is_local) {
+        write_local_pieces(checkpoint, pieces);
+      } else {
+        replicate_pieces(checkpoint, pieces, targets, /*is_cancelled=*/has_local_failure);
+      }
+    } catch (const Error& error) {
+      const std::string target = is_local ? "" : targets.front().worker();
+      const std::string location = target.empty() ? "" : " on " + target;
+      const std::string message = fmt::format("save step {}{}: {}", checkpoint.step, location, error.what());
+      std::optional<StoreFailure>& failure = is_local ? local_failure : remote_failure;
+      failure = {error.get_code(), message, target};
+      if (is_local) {
+        has_local_failure = true;
       }
     }
-    current_target = target.worker();
-    for (const auto& pending : pieces) {
-      replicate_piece(checkpoint, *pending, target);
+  });
+  return local_failure ? local_failure : remote_failure;
+}
+
+void CheckpointWriter::write_local_pieces(const PendingCheckpoint& checkpoint, const PieceList& pieces) {
+  const std::string& job_id = checkpoint.session->destination.job_id;
+  for (const auto& pending : pieces) {
+    if (!store_.has_piece(job_id, pending->encoded.piece)) {
+      store_.store_piece(job_id, pending->encoded, [&] {
+        const std::lock_guard lock(mutex_);
+        throw_if_abandoned(checkpoint);
+      });
     }
-    return std::nullopt;
-  } catch (const Error& error) {
-    const std::string location = current_target.empty() ? "" : " on " + current_target;
-    return StoreFailure{error.get_code(),
-                        fmt::format("save step {}{}: {}", checkpoint.step, location, error.what()),
-                        current_target};
   }
 }
 
-void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPiece& pending,
-                                       const proto::Member& target) {
-  if (!pending.input.is_sent_to_others) {
+void CheckpointWriter::replicate_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
+                                        const std::vector<proto::Member>& targets,
+                                        const std::atomic<bool>& is_cancelled) {
+  ReplicationRequest request;
+  for (const auto& pending : pieces) {
+    if (pending->is_sent_to_others) {
+      request.pieces.push_back(pending.get());
+    }
+  }
+  if (request.pieces.empty()) {
     return;
   }
-  const CheckpointDestination& destination = checkpoint.session->destination;
-  if (target.worker().empty() || target.machine() == destination.local_member.machine()) {
-    throw_error(ErrorCode::kUnavailable,
-                "no worker on a machine other than {} is available for the second replica; start one",
-                destination.local_member.machine());
+  const bool is_striped = std::ranges::any_of(
+      pieces, [](const auto& pending) { return is_cache_segment(pending->encoded.piece); });
+  request.targets.assign(targets.begin(), is_striped ? targets.end() : targets.begin() + 1);
+  const std::string& local_machine = checkpoint.session->destination.local_member.machine();
+  for (const proto::Member& target : request.targets) {
+    if (target.worker().empty() || target.machine() == local_machine) {
+      throw_error(ErrorCode::kUnavailable,
+                  "no worker on a machine other than {} is available for the second replica; start one",
+                  local_machine);
+    }
   }
-  const auto get_priority = [&] {
+  request.get_priority = [&] {
     const std::lock_guard lock(mutex_);
     throw_if_abandoned(checkpoint);
-    if (!is_same_member(target, replica_target_)) {
-      throw_error(ErrorCode::kAborted, "the replica target was replaced");
+    const bool has_same_targets = is_striped ? std::ranges::equal(targets, targets_, is_same_member)
+                                             : is_same_member(targets.front(), targets_.front());
+    if (is_cancelled || !has_same_targets) {
+      throw_error(ErrorCode::kAborted, "the local write failed, or a target was replaced");
     }
     return is_urgent(checkpoint) ? TransferPriority::kUrgent : TransferPriority::kBackground;
   };
-  uint64_t& acknowledged_byte_count = pending.acknowledged_byte_counts[target.worker()];
-  uint64_t start_offset = 0;
-  Instant start_time;
-  const auto report_progress = [&](uint64_t offset) {
-    acknowledged_byte_count = offset;
-    record_cache_transfer(checkpoint, pending, target.worker(), offset - start_offset, start_time);
-    if ((start_offset > 0 || offset >= kMinRetryProgressBytes) &&
-        std::exchange(checkpoint.was_transfer_interrupted, false) &&
-        (start_offset > 0 || checkpoint.cleared_error_count++ < kMaxClearedErrorCount)) {
-      publish_status(checkpoint, [](CheckpointStatus& status) {
-        status.error.clear();
-        status.failed_replica_target.clear();
-      });
-    }
-  };
-  const EncodedPiece& encoded = *pending.encoded;
-  const PieceTransfer transfer{
-      target.address(), destination.job_id, encoded.piece, get_priority, pending.min_transfer_duration,
-      report_progress};
-  ReplicaClient& client = *checkpoint.session->client;
-  if (pending.remote_holder && is_same_member(*pending.remote_holder, target)) {
-    try {
-      client.read_range(transfer, 0, 0);
-      return;
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kNotFound) {
-        throw;
-      }
-    }
-  }
-  pending.remote_holder.reset();
-  for (bool has_restarted = false; !pending.remote_holder;) {
-    start_offset = acknowledged_byte_count;
-    start_time = runtime_.get_time();
-    const size_t header_offset = std::min<uint64_t>(start_offset, encoded.header.size());
-    try {
-      client.write_range(transfer, start_offset,
-                         std::array{ByteView(encoded.header).substr(header_offset),
-                                    ByteView(encoded.payload).substr(start_offset - header_offset)});
-      acknowledged_byte_count = 0;
-      pending.remote_holder = target;
-    } catch (const Error& error) {
-      // The leader replaces a target that is reported, and the next one would start at offset 0.
-      const bool is_reset_after_progress =
-          error.get_code() == ErrorCode::kUnavailable &&
-          acknowledged_byte_count > std::max(start_offset, encoded.header.size());
-      // A target that refuses a chunk has no partial file, perhaps because it restarted.
-      const bool is_refused = error.get_code() == ErrorCode::kIo;
-      if (is_refused) {
-        acknowledged_byte_count = 0;
-      }
-      const bool may_restart = is_refused && start_offset > 0 && !std::exchange(has_restarted, true);
-      if (!is_reset_after_progress && !may_restart) {
-        throw;
-      }
-    }
-  }
+  request.report_progress = std::bind_front(&CheckpointWriter::record_progress, this, std::ref(checkpoint));
+  checkpoint.session->sender->replicate_pieces(request);
 }
 
-void CheckpointWriter::record_cache_transfer(const PendingCheckpoint& checkpoint, const PendingPiece& pending,
-                                             const std::string& target, uint64_t sent_byte_count,
-                                             Instant start_time) {
-  const proto::Piece& piece = pending.encoded->piece;
-  const std::lock_guard lock(mutex_);
-  if (checkpoint_.get() == &checkpoint && is_cache_piece(piece)) {
-    proto::ReplicaTransfer& transfer = checkpoint.session->status.cache_transfer;
-    transfer.set_target(target);
-    transfer.set_sent_byte_count(sent_byte_count);
-    transfer.set_remaining_byte_count(piece.byte_count() - pending.acknowledged_byte_counts.at(target));
-    transfer.set_seconds(convert_to_seconds(runtime_.get_time() - start_time));
-    transfer.set_paced_seconds(is_urgent(checkpoint) ? 0 : convert_to_seconds(pending.min_transfer_duration));
+void CheckpointWriter::record_progress(PendingCheckpoint& checkpoint, const OutgoingPiece& piece,
+                                       const proto::Member& target, const TransferProgress& progress) {
+  std::unique_lock lock(mutex_);
+  if (checkpoint_.get() != &checkpoint) {
+    return;
+  }
+  CheckpointStatus& status = checkpoint.session->status;
+  // The sender itself avoids a slow target of segments.
+  if (const proto::Piece& file = piece.encoded.piece; is_cache_piece(file) && !is_cache_segment(file)) {
+    proto::ReplicaTransfer& transfer = status.cache_transfer;
+    transfer.set_target(target.worker());
+    transfer.set_sent_byte_count(progress.offset - progress.start_offset);
+    transfer.set_remaining_byte_count(file.byte_count() - progress.offset);
+    transfer.set_seconds(convert_to_seconds(runtime_.get_time() - progress.start_time));
+    transfer.set_paced_seconds(is_urgent(checkpoint) ? 0 : convert_to_seconds(piece.min_transfer_duration));
+  }
+  const bool is_continued = progress.start_offset > 0;
+  if ((is_continued || progress.offset >= kMinRetryProgressBytes) &&
+      std::exchange(checkpoint.was_transfer_interrupted, false) &&
+      (is_continued || checkpoint.cleared_error_count++ < kMaxClearedErrorCount)) {
+    status.error.clear();
+    status.failed_replica_target.clear();
+    lock.unlock();
+    notify_change_();
   }
 }
 

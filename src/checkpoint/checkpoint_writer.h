@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "checkpoint/checkpoint_archiver.h"
-#include "checkpoint/replica_client.h"
+#include "checkpoint/replica_sender.h"
 #include "checkpoint/replica_store.h"
 #include "common/background_loop.h"
 #include "common/log_limiter.h"
@@ -27,6 +27,7 @@ struct PiecePayload {
   Bytes payload;
   // False for the model on all partitions but one, since every partition stores it locally.
   bool is_sent_to_others = true;
+  size_t segment_count = 1;  // see cache_segments.h
 };
 
 struct CheckpointStatus {
@@ -43,8 +44,9 @@ struct CheckpointStatus {
 };
 
 // Thread-safe; no method blocks. It holds at most one checkpoint, and retries, follows changes of the replica
-// target and re-creates lost copies until that one is saved. A CheckpointArchiver writes the archive
-// meanwhile, and the receipt waits for it. The constructor's references must outlive it.
+// targets and re-creates lost copies until that one is saved. While it writes the local files, a
+// ReplicaSender sends the replicas and a CheckpointArchiver writes the archive; the receipt waits for all
+// three. The constructor's references must outlive it.
 class CheckpointWriter {
  public:
   // `notify_change` is called after a receipt or an error appears.
@@ -72,8 +74,9 @@ class CheckpointWriter {
   bool is_archiving() const { return archiver_.is_archiving(); }
   void prune_archive(const proto::Retention& retention) { archiver_.prune_archive(retention); }
 
-  // An empty worker name means that no other machine is available.
-  void set_replica_target(const proto::Member& target);
+  // An empty worker name means that no other machine is available. The pieces of a checkpoint with cache
+  // segments are spread over `target` and `stripe_targets`.
+  void set_replica_target(const proto::Member& target, std::vector<proto::Member> stripe_targets = {});
   // Frees a checkpoint that is no longer pending.
   void set_saved_step(const std::string& job_id, Step saved_step);
 
@@ -97,12 +100,14 @@ class CheckpointWriter {
 
   Instant write_checkpoint();
   void release_saved_checkpoint();
-  // Makes every piece durable locally and on `target`, skipping copies that are confirmed to exist.
+  // Makes every piece durable locally and on one of `targets`, skipping copies that are confirmed to exist.
   std::optional<StoreFailure> store_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
-                                           const proto::Member& target);
-  void replicate_piece(PendingCheckpoint& checkpoint, PendingPiece& pending, const proto::Member& target);
-  void record_cache_transfer(const PendingCheckpoint& checkpoint, const PendingPiece& pending,
-                             const std::string& target, uint64_t sent_byte_count, Instant start_time);
+                                           const std::vector<proto::Member>& targets);
+  void write_local_pieces(const PendingCheckpoint& checkpoint, const PieceList& pieces);
+  void replicate_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
+                        const std::vector<proto::Member>& targets, const std::atomic<bool>& is_cancelled);
+  void record_progress(PendingCheckpoint& checkpoint, const OutgoingPiece& piece, const proto::Member& target,
+                       const TransferProgress& progress);
   // Requires mutex_.
   bool is_urgent(const PendingCheckpoint& checkpoint) const;
   // Throws kAborted if `checkpoint` has been abandoned. Requires mutex_.
@@ -123,8 +128,8 @@ class CheckpointWriter {
   std::shared_ptr<PendingCheckpoint> checkpoint_;
   // Until the writer's thread, which may still be using it, releases it.
   std::shared_ptr<PendingCheckpoint> saved_checkpoint_;
-  proto::Member replica_target_;
-  Step saved_step_ = -1;  // of the latest set_saved_step
+  std::vector<proto::Member> targets_{proto::Member()};  // the replica target, then the stripe targets
+  Step saved_step_ = -1;                                 // of the latest set_saved_step
   Instant archive_wait_deadline_ = kNoDeadline;
 
   BackgroundLoop loop_;

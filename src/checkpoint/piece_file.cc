@@ -45,9 +45,9 @@ Bytes encode_header(Step step, Generation generation, uint64_t payload_byte_coun
   return header;
 }
 
-void verify_header(const proto::Piece& piece, ByteView file) {
+void verify_header(const proto::Piece& piece, ByteView header) {
   const std::string file_name = get_piece_file_name(piece);
-  ByteReader reader(file, file_name);
+  ByteReader reader(header, file_name);
   if (reader.read_bytes(kMagic.size()) != kMagic) {
     throw_error(ErrorCode::kCorruption, "{} does not start with {}, so it is no piece file", file_name,
                 kMagic);
@@ -64,10 +64,21 @@ void verify_header(const proto::Piece& piece, ByteView file) {
     throw_error(ErrorCode::kCorruption, "{} has step={} and generation={} in its header, expected {} and {}",
                 file_name, step, generation, piece.step(), piece.generation());
   }
-  if (header_byte_count != kPieceHeaderBytes || payload_byte_count != reader.get_remaining_size()) {
+  if (header_byte_count != kPieceHeaderBytes || payload_byte_count != get_payload_size(piece)) {
     throw_error(ErrorCode::kCorruption, "{} declares {} header and {} payload bytes, but has {} bytes in all",
-                file_name, header_byte_count, payload_byte_count, file.size());
+                file_name, header_byte_count, payload_byte_count, piece.byte_count());
   }
+}
+
+void verify_piece(const proto::Piece& piece, uint64_t byte_count, const std::string& checksum,
+                  ByteView header) {
+  if (byte_count != piece.byte_count() || checksum != piece.checksum()) {
+    throw_error(ErrorCode::kCorruption,
+                "piece {} of step {} has {} bytes with checksum {}, expected {} bytes with checksum {}; "
+                "use another replica",
+                piece.name(), piece.step(), byte_count, checksum, piece.byte_count(), piece.checksum());
+  }
+  verify_header(piece, header);
 }
 
 }  // namespace
@@ -92,7 +103,7 @@ bool is_same_piece(const proto::Piece& left, const proto::Piece& right) {
 }
 
 EncodedPiece describe_payload(std::string_view name, Step step, Generation generation, ByteView payload) {
-  EncodedPiece encoded{.header = encode_header(step, generation, payload.size())};
+  EncodedPiece encoded{.header = encode_header(step, generation, payload.size()), .payload = payload};
   ChecksumStream checksum;
   checksum.add_bytes(encoded.header);
   checksum.add_bytes(payload);
@@ -105,23 +116,33 @@ EncodedPiece describe_payload(std::string_view name, Step step, Generation gener
 }
 
 EncodedPiece encode_piece(std::string_view name, Step step, Generation generation, Bytes payload) {
-  EncodedPiece encoded = describe_payload(name, step, generation, payload);
-  encoded.payload = std::move(payload);
+  auto buffer = std::make_shared<Bytes>(std::move(payload));
+  EncodedPiece encoded = describe_payload(name, step, generation, *buffer);
+  encoded.buffer = std::move(buffer);
   return encoded;
 }
 
 Bytes decode_piece(const proto::Piece& piece, Bytes file) {
-  if (const std::string checksum = compute_checksum(file);
-      file.size() != piece.byte_count() || checksum != piece.checksum()) {
-    throw_error(ErrorCode::kCorruption,
-                "piece {} of step {} has {} bytes with checksum {}, expected {} bytes with checksum {}; "
-                "use another replica",
-                piece.name(), piece.step(), file.size(), checksum, piece.byte_count(), piece.checksum());
-  }
-  verify_header(piece, file);
+  verify_piece(piece, file.size(), compute_checksum(file), ByteView(file).substr(0, kPieceHeaderBytes));
   file.erase(0, kPieceHeaderBytes);
   return file;
 }
+
+uint64_t get_payload_size(const proto::Piece& piece) {
+  return std::max<uint64_t>(piece.byte_count(), kPieceHeaderBytes) - kPieceHeaderBytes;
+}
+
+void PieceDecoder::append_bytes(ByteView chunk) {
+  check_invariant(offset_ + chunk.size() <= kPieceHeaderBytes + payload_.size(), "the chunks fit the piece");
+  checksum_.add_bytes(chunk);
+  offset_ += chunk.size();
+  const ByteView header_part = chunk.substr(0, kPieceHeaderBytes - header_.size());
+  header_ += header_part;
+  chunk.remove_prefix(header_part.size());
+  std::ranges::copy(chunk, payload_.subspan(offset_ - header_.size() - chunk.size()).begin());
+}
+
+void PieceDecoder::verify_file() const { verify_piece(piece_, offset_, checksum_.get_checksum(), header_); }
 
 void validate_piece(const proto::Piece& piece) {
   if (!is_valid_piece(piece)) {

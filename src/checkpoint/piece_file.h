@@ -4,12 +4,15 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
 #include "checkpoint.pb.h"
 #include "common/bytes.h"
+#include "common/checksum.h"
 #include "common/ids.h"
 
 namespace halograph {
@@ -41,18 +44,41 @@ bool is_same_piece(const proto::Piece& left, const proto::Piece& right);
 struct EncodedPiece {
   proto::Piece piece;  // without replicas
   Bytes header;
-  Bytes payload;
+  ByteView payload;
+  std::shared_ptr<Bytes> buffer;  // contains `payload`, and perhaps those of other pieces
 };
 
 EncodedPiece encode_piece(std::string_view name, Step step, Generation generation, Bytes payload);
 
-// The result of encode_piece with an empty `payload` member, for a caller that must not lose its payload to
-// an exception.
+// The result of encode_piece without a `buffer`. `payload` must outlive it.
 EncodedPiece describe_payload(std::string_view name, Step step, Generation generation, ByteView payload);
 
 // Returns the payload of `file`. Throws kCorruption unless its size, checksum, step and generation are those
 // of `piece`, and kConflict for a format version that this build cannot read.
 Bytes decode_piece(const proto::Piece& piece, Bytes file);
+
+// The size of the payload of `piece`, if its file is intact.
+uint64_t get_payload_size(const proto::Piece& piece);
+
+// Like decode_piece, for a file that arrives in consecutive chunks.
+class PieceDecoder {
+ public:
+  // `payload` receives the get_payload_size(piece) bytes.
+  PieceDecoder(proto::Piece piece, std::span<char> payload) : piece_(std::move(piece)), payload_(payload) {}
+
+  uint64_t get_offset() const { return offset_; }
+  // The chunks have at most piece.byte_count() bytes in all.
+  void append_bytes(ByteView chunk);
+  // Throws as decode_piece does.
+  void verify_file() const;
+
+ private:
+  proto::Piece piece_;
+  std::span<char> payload_;
+  Bytes header_;
+  ChecksumStream checksum_;
+  uint64_t offset_ = 0;
+};
 
 // Throws kInvalidArgument unless the fields of `piece` form a valid file name.
 void validate_piece(const proto::Piece& piece);

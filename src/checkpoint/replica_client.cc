@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "checkpoint/cache_segments.h"
 #include "common/pages.h"
 #include "replica.pb.h"
 
@@ -18,10 +19,11 @@ struct FlowLimits {
 
 // A background chunk occupies a 400 Mbit/s link for 1.3 ms. See journal/checkpoint-replication.md.
 // One chunk per round trip would take minutes for a piece of gigabytes, whose job has long steps.
-FlowLimits get_flow_limits(TransferPriority priority, uint64_t piece_bytes) {
-  constexpr uint64_t kPieceBytesPerChunk = uint64_t{32} << 20;
+FlowLimits get_flow_limits(TransferPriority priority, const proto::Piece& piece) {
+  const uint64_t piece_bytes_per_chunk = uint64_t{is_cache_segment(piece) ? 8U : 32U} << 20;
   return priority == TransferPriority::kBackground
-             ? FlowLimits{size_t{64} << 10, std::clamp<size_t>(piece_bytes / kPieceBytesPerChunk, 1, 64)}
+             ? FlowLimits{size_t{64} << 10,
+                          std::clamp<size_t>(piece.byte_count() / piece_bytes_per_chunk, 1, 64)}
              : FlowLimits{size_t{256} << 10, 16};
 }
 
@@ -86,10 +88,9 @@ struct ReplicaClient::Channel {
 
 std::shared_ptr<ReplicaClient::Channel> ReplicaClient::acquire_channel(const std::string& address) {
   std::unique_lock lock(mutex_);
-  std::shared_ptr<Channel> channel = std::exchange(idle_channel_, nullptr);
+  std::shared_ptr<Channel> channel = std::exchange(idle_channels_[address], nullptr);
   lock.unlock();
-  if (channel && channel->address == address && runtime_.get_time() < channel->expiry_time &&
-      channel->responses->is_idle()) {
+  if (channel && runtime_.get_time() < channel->expiry_time && channel->responses->is_idle()) {
     return channel;
   }
   return std::make_shared<Channel>(network_, runtime_, address);
@@ -99,7 +100,7 @@ void ReplicaClient::release_channel(std::shared_ptr<Channel> channel) {
   if (max_idle_time_ > Duration{}) {
     channel->expiry_time = runtime_.get_time() + max_idle_time_;
     const std::lock_guard lock(mutex_);
-    idle_channel_.swap(channel);
+    idle_channels_[channel->address].swap(channel);
   }
 }
 
@@ -129,7 +130,7 @@ class ReplicaClient::Session {
 
   // Receives responses until the priority allows another request, and returns the size of its chunk.
   size_t wait_for_window(const std::function<void(ByteView)>& consume_chunk) {
-    const FlowLimits limits = get_flow_limits(wait_for_schedule(), transfer_.piece.byte_count());
+    const FlowLimits limits = get_flow_limits(wait_for_schedule(), transfer_.piece);
     receive_responses(limits.max_unanswered_count - 1, consume_chunk);
     return limits.chunk_bytes;
   }

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <span>
 #include <string>
@@ -44,8 +45,8 @@ class InvalidWriteError : public Error {
 // `response_timeout`, and kIo if the worker reports another failure, such as a full disk.
 class ReplicaClient {
  public:
-  // A call takes over the connection of the last successful one, if that has the same address and ended less
-  // than `max_idle_time` ago.
+  // A call takes over the connection of the last successful one to its address, if that ended less than
+  // `max_idle_time` ago.
   ReplicaClient(Network& network, Runtime& runtime, Duration response_timeout = std::chrono::seconds(10),
                 Duration max_idle_time = {})
       : network_(network),
@@ -81,7 +82,7 @@ class ReplicaClient {
   Duration response_timeout_;
   Duration max_idle_time_;
   std::mutex mutex_;
-  std::shared_ptr<Channel> idle_channel_;
+  std::map<std::string, std::shared_ptr<Channel>> idle_channels_;  // by address
   std::atomic<uint64_t> transferred_byte_count_ = 0;
 };
 

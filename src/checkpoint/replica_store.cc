@@ -9,6 +9,7 @@ namespace halograph {
 namespace {
 
 constexpr size_t kStoreBlockBytes = size_t{16} << 20;
+constexpr uint64_t kReadBlockBytes = uint64_t{1} << 20;
 constexpr uint64_t kMinUncachedBytes = uint64_t{4} << 20;
 constexpr size_t kRecentJobCount = 4;
 
@@ -173,7 +174,7 @@ void ReplicaStore::store_piece(const std::string& job_id, const EncodedPiece& en
   const std::unique_ptr<PieceWriter> writer = create_writer(job_id, encoded.piece);
   writer->append_bytes(encoded.header);
   for (size_t offset = 0; offset < encoded.payload.size(); offset += kStoreBlockBytes) {
-    writer->append_bytes(ByteView(encoded.payload).substr(offset, kStoreBlockBytes));
+    writer->append_bytes(encoded.payload.substr(offset, kStoreBlockBytes));
     if (finish_block) {
       finish_block();
     }
@@ -235,10 +236,29 @@ bool ReplicaStore::set_readable(const std::string& job_id, const proto::Piece& p
 
 Bytes ReplicaStore::read_payload(const std::string& job_id, const proto::Piece& piece) {
   Bytes payload;
-  read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
-    payload = read_piece_payload(file_system_, path.parent_path(), piece);
-  });
+  const auto get_buffer = [&] {
+    payload.resize(get_payload_size(piece));
+    return std::span(payload);
+  };
+  read_payload(job_id, piece, get_buffer, [] {});
   return payload;
+}
+
+void ReplicaStore::read_payload(const std::string& job_id, const proto::Piece& piece,
+                                const std::function<std::span<char>()>& get_buffer,
+                                const std::function<void()>& finish_block) {
+  read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
+    PieceDecoder decoder(piece, get_buffer());
+    for (uint64_t offset = 0; offset < piece.byte_count(); offset += kReadBlockBytes) {
+      const uint64_t block_size = std::min(kReadBlockBytes, piece.byte_count() - offset);
+      decoder.append_bytes(file_system_.read_range(path, offset, block_size));
+      finish_block();
+    }
+    decoder.verify_file();
+    if (piece.byte_count() >= kMinUncachedBytes) {
+      file_system_.evict_range(path, 0, piece.byte_count());
+    }
+  });
 }
 
 Bytes ReplicaStore::read_range(const std::string& job_id, const proto::Piece& piece, uint64_t offset,

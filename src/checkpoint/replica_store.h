@@ -38,6 +38,11 @@ class ReplicaStore {
   bool has_piece(const std::string& job_id, const proto::Piece& piece) const;
   // Verifies the checksum.
   Bytes read_payload(const std::string& job_id, const proto::Piece& piece);
+  // The same, block by block. `get_buffer` returns get_payload_size(piece) bytes, and is called only if the
+  // piece is stored. `finish_block` may throw kAborted.
+  void read_payload(const std::string& job_id, const proto::Piece& piece,
+                    const std::function<std::span<char>()>& get_buffer,
+                    const std::function<void()>& finish_block);
   // Does not verify the checksum.
   Bytes read_range(const std::string& job_id, const proto::Piece& piece, uint64_t offset,
                    uint64_t byte_count);

@@ -163,8 +163,8 @@ void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
   checkpoint_writer_.start_generation(make_destination(assignment, config));
   StepLoop({environment_.runtime, run, *graph_->trainer, mesh, checkpoint_writer_,
             graph_->pool->get_thread_count(), config.checkpoint_interval, options_.checkpoint_period,
-            options_.history_piece_record_count, checkpoint_timer_, notify_change_,
-            environment_.get_thread_times})
+            options_.history_piece_record_count, options_.min_cache_segment_bytes, checkpoint_timer_,
+            notify_change_, environment_.get_thread_times})
       .run_to_completion();
 }
 

@@ -1,15 +1,21 @@
 #include "worker/snapshot_fetcher.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <map>
 #include <set>
 
+#include "checkpoint/cache_segments.h"
 #include "checkpoint/manifest.h"
+#include "common/concurrent_tasks.h"
 #include "common/pages.h"
 
 namespace halograph {
 namespace {
 
 constexpr std::chrono::milliseconds kRetryDelay{100};
+constexpr size_t kLocalReaderCount = 4;
 
 }  // namespace
 
@@ -19,7 +25,8 @@ SnapshotFetcher::SnapshotFetcher(const WorkerEnvironment& environment, ReplicaSt
       store_(store),
       run_(run),
       failure_timeout_(failure_timeout),
-      client_(environment.network, environment.runtime, failure_timeout / 4) {
+      client_(environment.network, environment.runtime, failure_timeout / 4,
+              /*max_idle_time=*/failure_timeout) {
   if (run.get_assignment().has_restore_manifest()) {
     thread_ = runtime_.start_thread("restore", [this] {
       try {
@@ -46,18 +53,56 @@ void SnapshotFetcher::fetch_snapshot() {
   const proto::Manifest& manifest = assignment.restore_manifest();
   validate_manifest(manifest, "restore_manifest");
   snapshot_.step = manifest.step();
-  snapshot_.model_state = fetch_payload(*find_piece(manifest, kModelPieceName));
-  const proto::Piece* cache = find_piece(manifest, get_cache_piece_name(assignment.partition()));
-  if (cache != nullptr && assignment.restores_same_partition_map()) {
-    snapshot_.cache_state = fetch_payload(*cache);
+  snapshot_.model_state = fetch_payloads({find_piece(manifest, kModelPieceName)});
+  if (assignment.restores_same_partition_map()) {
+    const Instant start_time = runtime_.get_time();
+    snapshot_.cache_state = fetch_payloads(find_cache_pieces(manifest, assignment.partition()));
+    spdlog::info("job {}: reading {} bytes of caches took {:.3f} s", assignment.job_id(),
+                 snapshot_.cache_state.size(), convert_to_seconds(runtime_.get_time() - start_time));
   }
 }
 
-Bytes SnapshotFetcher::fetch_payload(const proto::Piece& piece) {
+Bytes SnapshotFetcher::fetch_payloads(const std::vector<const proto::Piece*>& pieces) {
+  // The indices of the pieces by their source: a worker, or one of the local readers.
+  std::map<std::pair<std::string, size_t>, std::vector<size_t>> streams;
+  std::vector<uint64_t> offsets = {0};
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    const proto::Piece& piece = *pieces[index];
+    const std::vector<proto::Member> holders = get_holders(piece);
+    const bool is_local = holders.empty() || store_.has_piece(run_.get_assignment().job_id(), piece);
+    streams[{is_local ? "" : holders.front().worker(), is_local ? index % kLocalReaderCount : 0}].push_back(
+        index);
+    offsets.push_back(offsets.back() + get_payload_size(piece));
+  }
+  std::mutex mutex;
+  Bytes payloads;
+  const auto get_buffer = [&](size_t index) {
+    const std::lock_guard lock(mutex);
+    if (payloads.empty()) {
+      reserve_large_bytes(payloads, offsets.back());
+      payloads.resize(offsets.back());
+    }
+    return std::span(payloads).subspan(offsets[index], offsets[index + 1] - offsets[index]);
+  };
+  run_concurrent_tasks(runtime_, "restore", streams.size(), [&](size_t stream) {
+    try {
+      for (const size_t index : std::next(streams.begin(), static_cast<ptrdiff_t>(stream))->second) {
+        fetch_payload(*pieces[index], [&] { return get_buffer(index); });
+      }
+    } catch (...) {
+      is_cancelled_ = true;
+      throw;
+    }
+  });
+  return payloads;
+}
+
+void SnapshotFetcher::fetch_payload(const proto::Piece& piece, const GetBuffer& get_buffer) {
   const std::string& job_id = run_.get_assignment().job_id();
   std::string last_error;
   try {
-    return store_.read_payload(job_id, piece);
+    store_.read_payload(job_id, piece, get_buffer, [&] { throw_if_cancelled(); });
+    return;
   } catch (const Error& error) {
     last_error = error.what();
   }
@@ -70,21 +115,23 @@ Bytes SnapshotFetcher::fetch_payload(const proto::Piece& piece) {
   const Duration timeout = 2 * failure_timeout_;
   Instant deadline = runtime_.get_time() + timeout;
   // Each attempt continues the file, from any holder.
-  Bytes file;
+  std::optional<PieceDecoder> decoder;
   std::set<std::string> source_names;
   while (!holders.empty() && runtime_.get_time() < deadline) {
     for (auto holder = holders.begin(); holder != holders.end();) {
+      const auto consume_chunk = [&](ByteView chunk) {
+        if (!decoder) {
+          decoder.emplace(piece, get_buffer());
+        }
+        decoder->append_bytes(chunk);
+        source_names.insert(holder->worker());
+        deadline = runtime_.get_time() + timeout;
+      };
       try {
-        client_.stream_range({holder->address(), job_id, piece, get_priority}, file.size(),
-                             piece.byte_count(), [&](ByteView chunk) {
-                               // The first response confirms the piece's size, so only now is it safe to
-                               // allocate.
-                               reserve_large_bytes(file, piece.byte_count());
-                               file.append(chunk);
-                               source_names.insert(holder->worker());
-                               deadline = runtime_.get_time() + timeout;
-                             });
-        return decode_piece(piece, std::exchange(file, {}));
+        client_.stream_range({holder->address(), job_id, piece, get_priority},
+                             decoder ? decoder->get_offset() : 0, piece.byte_count(), consume_chunk);
+        std::exchange(decoder, std::nullopt).value().verify_file();
+        return;
       } catch (const Error& error) {
         throw_if_cancelled();
         if (error.get_code() == ErrorCode::kConflict) {

@@ -16,8 +16,9 @@ class UndeliveredCacheError : public Error {
   explicit UndeliveredCacheError(const std::string& message) : Error(ErrorCode::kUnavailable, message) {}
 };
 
-// Works on its own thread, so that it overlaps with loading the graph. Every byte that it returns matches the
-// checksums of the assignment's manifest. The arguments must outlive it.
+// Works on its own threads, so that it overlaps with loading the graph, and reads the segments of a cache
+// from all their holders at once. Every byte that it returns matches the checksums of the assignment's
+// manifest. The arguments must outlive it.
 class SnapshotFetcher {
  public:
   SnapshotFetcher(const WorkerEnvironment& environment, ReplicaStore& store, const RunState& run,
@@ -29,8 +30,13 @@ class SnapshotFetcher {
   Snapshot wait_for_snapshot();
 
  private:
+  // Returns the memory for a piece's payload. Call it only once a holder has confirmed the piece's size.
+  using GetBuffer = std::function<std::span<char>()>;
+
   void fetch_snapshot();
-  Bytes fetch_payload(const proto::Piece& piece);
+  // The concatenation of the payloads.
+  Bytes fetch_payloads(const std::vector<const proto::Piece*>& pieces);
+  void fetch_payload(const proto::Piece& piece, const GetBuffer& get_buffer);
   std::vector<proto::Member> get_holders(const proto::Piece& piece) const;
   void throw_if_cancelled() const;
 

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "checkpoint/cache_segments.h"
 #include "dataset/partition/partition_map_json.h"
 
 #include "training/step_summary.h"
@@ -11,9 +12,10 @@ namespace {
 
 constexpr std::chrono::milliseconds kCommitTimeout{500};
 // A periodic checkpoint's replica travels at a rate that takes a few percent of the processor's time, but
-// within this share of the interval. See journal/checkpoint-replication.md.
+// within this share of the interval and this time. See journal/checkpoint-replication.md.
 constexpr double kTransferBytesPerThreadSecond = 4 << 20;
 constexpr double kMaxTransferShare = 1.0 / 3;
+constexpr double kMaxPacedSeconds = 10;
 
 void update_summary(proto::StepSummary& summary, const proto::StepRecord& record) {
   summary.set_loss(record.loss());
@@ -228,6 +230,14 @@ PiecePayload StepLoop::make_model_payload(Bytes model_state) const {
   return {std::string(kModelPieceName), std::move(model_state), context_.mesh.get_partition() == 0};
 }
 
+PiecePayload StepLoop::make_cache_payload(Bytes cache_state) const {
+  const size_t segment_count = choose_segment_count(cache_state.size(), context_.mesh.get_partition_count(),
+                                                    context_.min_cache_segment_bytes);
+  return {.name = get_cache_piece_name(context_.mesh.get_partition()),
+          .payload = std::move(cache_state),
+          .segment_count = segment_count};
+}
+
 std::vector<PiecePayload> StepLoop::begin_checkpoint(CheckpointKind kind) {
   // It comes first, so that a checkpoint that it replaces is freed before the copy.
   context_.checkpoint_writer.begin_checkpoint(get_step(), kind);
@@ -268,10 +278,11 @@ void StepLoop::save_checkpoint(const RunControls& controls, Duration time_since_
   if (controls.requested_checkpoint_step <= controls.saved_step && interval_seconds > 0) {
     writer.limit_transfer_rate(
         std::max(kTransferBytesPerThreadSecond * context_.thread_count,
-                 static_cast<double>(snapshot.cache_state.size()) / (kMaxTransferShare * interval_seconds)));
+                 static_cast<double>(snapshot.cache_state.size()) /
+                     std::min(kMaxTransferShare * interval_seconds, kMaxPacedSeconds)));
   }
   payloads.push_back(make_model_payload(std::move(snapshot.model_state)));
-  payloads.push_back({get_cache_piece_name(context_.mesh.get_partition()), std::move(snapshot.cache_state)});
+  payloads.push_back(make_cache_payload(std::move(snapshot.cache_state)));
   writer.add_pieces(std::move(payloads), /*is_last=*/true);
   if (controls.pause_at_checkpoint) {
     writer.expedite_checkpoint();
@@ -296,7 +307,7 @@ void StepLoop::save_final_checkpoint() {
   writer.begin_checkpoint(get_step(), CheckpointKind::kFinal);
   writer.expedite_checkpoint();
   Bytes cache_state = context_.trainer.take_snapshot(writer.take_spare_buffer()).cache_state;
-  writer.add_pieces(make_payload_list({get_cache_piece_name(partition), std::move(cache_state)}),
+  writer.add_pieces(make_payload_list(make_cache_payload(std::move(cache_state))),
                     /*is_last=*/false);
 
   const Instant results_start_time = context_.runtime.get_time();

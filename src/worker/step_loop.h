@@ -27,6 +27,7 @@ struct StepLoopContext {
   Step checkpoint_interval;
   Duration checkpoint_period;
   int64_t history_piece_record_count;
+  uint64_t min_cache_segment_bytes;
   CheckpointTimer& checkpoint_timer;
   // Called after a change that the leader waits for.
   std::function<void()> notify_change;
@@ -57,6 +58,7 @@ class StepLoop {
   void save_final_checkpoint();
   void report_step(const StepMeasurement& measurement);
   PiecePayload make_model_payload(Bytes model_state) const;
+  PiecePayload make_cache_payload(Bytes cache_state) const;
   void report_checkpoint_cost(double cost_seconds);
   Step get_step() const { return context_.trainer.get_model_state().step(); }
 

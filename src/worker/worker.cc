@@ -149,7 +149,8 @@ class Worker::Implementation {
     directive_ = std::move(directive);
     if (run_) {
       checkpoint_writer_.set_saved_step(directive_.job_id(), directive_.saved_step());
-      checkpoint_writer_.set_replica_target(directive_.replica_target());
+      checkpoint_writer_.set_replica_target(directive_.replica_target(), {directive_.stripe_targets().begin(),
+                                                                          directive_.stripe_targets().end()});
     }
     for (const proto::Retention& retention : directive_.retentions()) {
       checkpoint_writer_.prune_archive(retention);

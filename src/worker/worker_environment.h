@@ -36,6 +36,8 @@ struct WorkerOptions {
   // A checkpoint moves the step records to a history piece once there are this many, which bounds the model
   // piece and the memory. It must be the same on all workers. See journal/step-history.md.
   int64_t history_piece_record_count = 8192;
+  // A cache of at least twice this size is saved in segments. See journal/striped-checkpoints.md.
+  uint64_t min_cache_segment_bytes = uint64_t{32} << 20;
 };
 
 // The referenced objects must outlive the worker.

@@ -20,7 +20,8 @@ class CheckpointWriterTest : public StorageFixture {
 
   void submit_checkpoint() {
     writer_.begin_checkpoint(10, CheckpointKind::kWithCaches);
-    writer_.add_pieces({{"model", "weights", /*is_sent_to_others=*/true}, {"cache-0", cache_.payload}}, true);
+    writer_.add_pieces({{"model", "weights", /*is_sent_to_others=*/true}, {"cache-0", Bytes(cache_.payload)}},
+                       true);
   }
 
   CheckpointStatus get_status() const { return writer_.get_status(kJobId, 1); }
@@ -65,7 +66,7 @@ TEST_F(CheckpointWriterTest, CheckpointsShareOneConnectionAndReportTheirTransfer
   std::set<std::shared_ptr<Connection>> connections;
   for (const Step step : {10, 20}) {
     writer_.begin_checkpoint(step, CheckpointKind::kWithCaches);
-    writer_.add_pieces({{"cache-0", cache_.payload}}, /*is_last=*/true);
+    writer_.add_pieces({{"cache-0", Bytes(cache_.payload)}}, /*is_last=*/true);
     ASSERT_TRUE(wait_until([&] {
       while (const std::optional<ConnectionEvent> event = inbox->pop_event()) {
         connections.insert(event->connection);
@@ -155,7 +156,8 @@ TEST_F(CheckpointWriterTest, KeepsToItsTransferRateUntilItIsExpedited) {
   writer_.set_replica_target(remote_.member);
   writer_.begin_checkpoint(10, CheckpointKind::kWithCaches);
   writer_.limit_transfer_rate(/*bytes_per_second=*/100);
-  writer_.add_pieces({{"model", "weights", /*is_sent_to_others=*/false}, {"cache-0", cache_.payload}}, true);
+  writer_.add_pieces({{"model", "weights", /*is_sent_to_others=*/false}, {"cache-0", Bytes(cache_.payload)}},
+                     true);
   ASSERT_TRUE(wait_until([&] { return remote_.file_system.get_used_byte_count() > kPieceHeaderBytes; }));
   runtime_.sleep_for(std::chrono::milliseconds(200));
   EXPECT_LT(remote_.file_system.get_used_byte_count(), 66'000);
@@ -166,7 +168,7 @@ TEST_F(CheckpointWriterTest, KeepsToItsTransferRateUntilItIsExpedited) {
 TEST_F(CheckpointWriterTest, WaitsForTheLastPiecesOfAFinalCheckpoint) {
   writer_.set_replica_target(remote_.member);
   writer_.begin_checkpoint(10, CheckpointKind::kFinal);
-  writer_.add_pieces({{"cache-0", cache_.payload}}, /*is_last=*/false);
+  writer_.add_pieces({{"cache-0", Bytes(cache_.payload)}}, /*is_last=*/false);
   ASSERT_TRUE(wait_until([&] { return remote_.store.has_piece(kJobId, cache_.piece); }));
   EXPECT_FALSE(get_status().receipt);
 
@@ -235,7 +237,8 @@ TEST_F(FailedArchiveTest, SavesTheStepAndArchivesItLater) {
 
 TEST_F(FailedArchiveTest, TheFinalReceiptWaitsForARetry) {
   writer_.begin_checkpoint(10, CheckpointKind::kFinal);
-  writer_.add_pieces({{"model", "weights"}, {"cache-0", cache_.payload}, {"results-0", "classes"}}, true);
+  writer_.add_pieces({{"model", "weights"}, {"cache-0", Bytes(cache_.payload)}, {"results-0", "classes"}},
+                     true);
   ASSERT_TRUE(wait_until([&] { return get_status().attempted_step == 10; }));
   EXPECT_FALSE(get_status().receipt);
   expect_archive_after_repair();

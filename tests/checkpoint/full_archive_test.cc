@@ -33,7 +33,7 @@ class FullArchiveTest : public StorageFixture {
   void attempt_checkpoint(Step step, Step saved_step) {
     writer_.set_saved_step(kJobId, saved_step);
     writer_.begin_checkpoint(step, CheckpointKind::kWithCaches);
-    writer_.add_pieces({{"model", "weights"}, {"cache-0", cache_.payload}}, /*is_last=*/true);
+    writer_.add_pieces({{"model", "weights"}, {"cache-0", Bytes(cache_.payload)}}, /*is_last=*/true);
     ASSERT_TRUE(wait_until([&] { return writer_.get_status(kJobId, generation_).attempted_step == step; }));
   }
 
@@ -72,7 +72,7 @@ TEST_F(FullArchiveTest, NothingIsDeletedWithoutASavedEntry) {
 TEST_F(FullArchiveTest, EntryWithOtherPiecesDoesNotCountAsArchived) {
   start_generation(1);
   writer_.begin_checkpoint(20, CheckpointKind::kWithCaches);
-  writer_.add_pieces({{"model", "other weights"}, {"cache-0", cache_.payload}}, /*is_last=*/true);
+  writer_.add_pieces({{"model", "other weights"}, {"cache-0", Bytes(cache_.payload)}}, /*is_last=*/true);
   ASSERT_TRUE(wait_until([&] { return writer_.get_status(kJobId, 1).attempted_step == 20; }));
   EXPECT_EQ(writer_.get_status(kJobId, 1).archived_step, -1);
   EXPECT_THAT(writer_.get_status(kJobId, 1).archive_error, testing::HasSubstr("another run"));

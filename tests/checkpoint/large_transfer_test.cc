@@ -21,7 +21,7 @@ TEST_F(LargeTransferTest, ReplicationContinuesAfterResets) {
   writer.start_generation({kJobId, 1, local_.member});
   writer.set_replica_target(remote_.member);
   writer.begin_checkpoint(10, CheckpointKind::kWithCaches);
-  writer.add_pieces({{"cache-0", large_cache_.payload}}, /*is_last=*/true);
+  writer.add_pieces({{"cache-0", Bytes(large_cache_.payload)}}, /*is_last=*/true);
   ASSERT_TRUE(wait_until([&] {
     const CheckpointStatus status = writer.get_status(kJobId, 1);
     return status.receipt || !status.failed_replica_target.empty();
@@ -37,7 +37,7 @@ TEST_F(LargeTransferTest, ShutdownEndsTheRateLimitOfThePendingAndTheNextCheckpoi
   for (const Step step : {10, 11}) {
     writer.begin_checkpoint(step, CheckpointKind::kWithCaches);
     writer.limit_transfer_rate(/*bytes_per_second=*/100);
-    writer.add_pieces({{"cache-0", cache_.payload}}, /*is_last=*/true);
+    writer.add_pieces({{"cache-0", Bytes(cache_.payload)}}, /*is_last=*/true);
     if (step == 10) {
       writer.limit_archive_wait(runtime_.get_time());
     }

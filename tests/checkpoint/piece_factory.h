@@ -21,7 +21,9 @@ inline EncodedPiece make_piece(std::string_view name, Step step, Generation gene
   return encode_piece(name, step, generation, make_payload(byte_count, step));
 }
 
-inline Bytes get_file_contents(const EncodedPiece& encoded) { return encoded.header + encoded.payload; }
+inline Bytes get_file_contents(const EncodedPiece& encoded) {
+  return encoded.header + Bytes(encoded.payload);
+}
 
 inline proto::Manifest make_manifest(Step step, Generation generation = 1) {
   proto::Manifest manifest;

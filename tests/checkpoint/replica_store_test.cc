@@ -254,7 +254,7 @@ TEST_F(ReplicaStoreTest, ACancelledWriteLeavesNoFile) {
 TEST(SystemFileSystemTest, WritesEverySizePastThePageCache) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "file";
-  const Bytes source = make_piece("cache-0", 10, 1, size_t{5} << 20).payload;
+  const Bytes source = make_payload(size_t{5} << 20);
   for (const size_t size :
        {size_t{0}, size_t{1}, kHugePageBytes - 1, kHugePageBytes, 2 * kHugePageBytes + 1}) {
     const ByteView contents = ByteView(source).substr(0, size);

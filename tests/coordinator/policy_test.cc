@@ -191,5 +191,30 @@ TEST(PlacementTest, WorkersOfAHostShareItsMemory) {
   EXPECT_THAT(select_workers({2, 51}, candidates, {{"host", 100}}), SizeIs(1));
 }
 
+TEST(ReplicaPlannerTest, StripeTargetsAreAsSafeAsTheReplicaTargetAndEvenlyLoaded) {
+  std::vector<StorageCandidate> candidates;
+  std::vector<ReplicaSource> sources;
+  for (const std::string name : {"a0", "a1", "a2", "a3", "a4", "b0", "b1", "b2", "b3", "b4"}) {
+    candidates.push_back({.worker = name, .machine = name, .rack = name.substr(0, 1)});
+    sources.push_back({.machine = name, .rack = name.substr(0, 1)});
+  }
+  const std::vector<std::string> targets = plan_replica_targets(sources, candidates);
+  const auto stripe_targets = plan_stripe_targets(sources, candidates, targets);
+  std::map<std::string, int> source_counts;
+  for (size_t index = 0; index < sources.size(); ++index) {
+    for (const std::string& name : stripe_targets[index]) {
+      EXPECT_NE(name, targets[index]);
+      EXPECT_NE(name.substr(0, 1), sources[index].rack);
+      ++source_counts[name];
+    }
+  }
+  EXPECT_EQ(source_counts.size(), 10);
+  EXPECT_THAT(source_counts, testing::Each(testing::Pair(testing::_, 3)));
+
+  candidates[6].rank = kLeaving;
+  sources[0].failed_targets = {"b2"};
+  EXPECT_THAT(plan_stripe_targets(sources, candidates, targets)[0], testing::ElementsAre("b3", "b4"));
+}
+
 }  // namespace
 }  // namespace halograph

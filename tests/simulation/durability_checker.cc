@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "checkpoint/cache_segments.h"
 #include "checkpoint/piece_file.h"
 #include "tests/simulation/outcome.h"
 
@@ -139,7 +140,7 @@ bool DurabilityChecker::is_repaired(const std::string& job_id, const json& check
       }
     }
     if (machines.size() >= 2 && count_with_destroyed({}, match_piece(stored)) > 0) {
-      record_event("replica re-created");
+      record_event(is_cache_segment(stored.piece) ? "cache segment re-created" : "replica re-created");
     }
     return machines.size() >= 2 || (is_cache_piece(stored.piece) && list_holding_machines(stored).empty());
   });

@@ -154,6 +154,9 @@ Scenario draw_scenario(uint64_t seed) {
                                                              FaultMix::kLasting, FaultMix::kLasting}));
   }
   scenario.history_piece_record_count = random.draw_element<int>({1, 7, 20, 1000});
+  if (seed % 2 == 1) {
+    scenario.min_cache_segment_bytes = seed % 4 == 1 ? 10 : 500;
+  }
   if (scenario.fault_mix == FaultMix::kAny && random.draw_chance(0.08)) {
     add_straggler(scenario);
   }

@@ -99,6 +99,7 @@ struct Scenario {
   Duration max_sync_time{};
   double preemption_probability = 0;
   int history_piece_record_count = 0;
+  uint64_t min_cache_segment_bytes = UINT64_MAX;
 
   FaultMix fault_mix = FaultMix::kAny;
   // Unless it is empty, the name of the only kind of fault.

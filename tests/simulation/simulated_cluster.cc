@@ -116,7 +116,8 @@ void SimulatedCluster::run_worker(Node& node, Process& process, Network& network
   WorkerOptions options{.directory = kWorkerDirectory,
                         .failure_timeout = scenario_.failure_timeout,
                         .checkpoint_period = 5 * scenario_.step_time,
-                        .history_piece_record_count = scenario_.history_piece_record_count};
+                        .history_piece_record_count = scenario_.history_piece_record_count,
+                        .min_cache_segment_bytes = scenario_.min_cache_segment_bytes};
   options.info.set_name(node.name);
   options.info.set_machine(node.machine);
   options.info.set_rack(node.rack);

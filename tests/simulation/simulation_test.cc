@@ -19,6 +19,7 @@ constexpr uint64_t kStorageSeedCount = 100;
 const std::vector<std::string> kRequiredEvents = {
     "ambiguous commit applied",
     "ambiguous commit fenced",
+    "cache segment re-created",
     "caches restored",
     "digest after a move or rebuild",
     "digest of the undisturbed run",

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "checkpoint/cache_segments.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/retention.h"
 #include "coordinator/leader/cancellation.h"
@@ -58,18 +59,17 @@ void add_restore_manifest(const ClusterState& state, const Job& job, proto::Assi
     *assignment.mutable_restored_settings() = make_applied_settings(
         replace_automatic_numbers(parse_job_config(nlohmann::json::parse(saved)), job.config));
   }
-  std::vector<std::string> names = {std::string(kModelPieceName)};
+  std::vector<const proto::Piece*> pieces = {find_piece(*job.manifest, kModelPieceName)};
   if (job.record.restores_caches()) {
     assignment.set_restores_same_partition_map(
         is_same_partition_map(job.manifest->partition_map(), assignment.partition_map()));
-    names.push_back(get_cache_piece_name(assignment.partition()));
+    std::ranges::copy(find_cache_pieces(*job.manifest, assignment.partition()), std::back_inserter(pieces));
   }
   if (assignment.partition() == 0) {
     const std::vector<proto::Piece> history_pieces = list_history_pieces(job.manifest->pieces());
     manifest.mutable_pieces()->Add(history_pieces.begin(), history_pieces.end());
   }
-  for (const std::string& name : names) {
-    const proto::Piece* listed_piece = find_piece(*job.manifest, name);
+  for (const proto::Piece* listed_piece : pieces) {
     if (listed_piece == nullptr) {
       continue;
     }
@@ -105,6 +105,11 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
       }));
   if (const Worker* target = find_worker(state, job.generation.partitions[partition].replica_target)) {
     *directive.mutable_replica_target() = make_member(*target);
+  }
+  for (const std::string& name : job.generation.partitions[partition].stripe_targets) {
+    if (const Worker* target = find_worker(state, name)) {
+      *directive.add_stripe_targets() = make_member(*target);
+    }
   }
   // A restarted process must not enter a generation that its predecessor was in.
   if (find_member_process(state, job, partition) == nullptr ||

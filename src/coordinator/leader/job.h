@@ -32,6 +32,7 @@ struct PartitionStatus {
   Instant unexplained_error_time = kNoDeadline;
   Instant mesh_pending_time = Instant::min();  // of the latest report with is_mesh_pending
   std::string replica_target;
+  std::vector<std::string> stripe_targets;
   std::vector<std::string> failed_replica_targets;  // the latest failure last
   std::vector<std::string> slow_replica_targets;
 };

@@ -345,8 +345,10 @@ void update_replica_targets(ClusterState& state, Job& job) {
   std::vector<StorageCandidate> candidates = list_storage_candidates(state, job);
   std::ranges::stable_partition(candidates, &StorageCandidate::is_member);
   const std::vector<std::string> targets = plan_replica_targets(sources, candidates);
+  std::vector<std::vector<std::string>> stripe_targets = plan_stripe_targets(sources, candidates, targets);
   for (size_t index = 0; index < partitions.size(); ++index) {
     partitions[index].replica_target = targets[index];
+    partitions[index].stripe_targets = std::move(stripe_targets[index]);
   }
   mark_members_outdated(state, job);
 }

@@ -54,4 +54,38 @@ std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sou
   return targets;
 }
 
+std::vector<std::vector<std::string>> plan_stripe_targets(std::span<const ReplicaSource> sources,
+                                                          std::span<const StorageCandidate> candidates,
+                                                          std::span<const std::string> targets) {
+  // Each further target adds a pair of disks whose loss forces a cache rebuild.
+  constexpr size_t kMaxStripeTargetCount = 3;
+  std::map<std::string_view, const StorageCandidate*> candidates_by_name;
+  for (const StorageCandidate& candidate : candidates) {
+    candidates_by_name[candidate.worker] = &candidate;
+  }
+  std::vector<const StorageCandidate*> selected;
+  selected.reserve(targets.size());
+  for (const std::string& target : targets) {
+    selected.push_back(candidates_by_name[target]);
+  }
+  std::vector<std::vector<std::string>> stripe_targets(sources.size());
+  for (size_t index = 0; index < sources.size(); ++index) {
+    const ReplicaSource& source = sources[index];
+    const StorageCandidate* own_target = selected[index];
+    std::vector<std::string>& names = stripe_targets[index];
+    for (size_t offset = 1;
+         own_target != nullptr && offset < sources.size() && names.size() < kMaxStripeTargetCount; ++offset) {
+      const StorageCandidate* candidate = selected[(index + offset) % sources.size()];
+      if (candidate != nullptr && candidate != own_target && candidate->machine != source.machine &&
+          candidate->rank <= own_target->rank &&
+          (candidate->rack != source.rack || own_target->rack == source.rack) &&
+          std::ranges::count(source.failed_targets, candidate->worker) == 0 &&
+          std::ranges::count(names, candidate->worker) == 0) {
+        names.push_back(candidate->worker);
+      }
+    }
+  }
+  return stripe_targets;
+}
+
 }  // namespace halograph

@@ -52,4 +52,11 @@ struct ReplicaSource {
 std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sources,
                                               std::span<const StorageCandidate> candidates);
 
+// Returns for each source up to three further workers, over which it spreads a large cache. They are the
+// `targets` of the following sources, so the load stays even. None is less healthy than the source's own
+// target, or in the source's rack unless that is too.
+std::vector<std::vector<std::string>> plan_stripe_targets(std::span<const ReplicaSource> sources,
+                                                          std::span<const StorageCandidate> candidates,
+                                                          std::span<const std::string> targets);
+
 }  // namespace halograph
