@@ -109,8 +109,9 @@ class SilentMemberTest : public WaitLimitTest {
   }
 
   void open_sessions() {
-    sessions_ = std::make_unique<WorkerSessions>(
-        state_, [](const proto::WorkerInfo& /*worker*/) { return std::make_shared<FakeConnection>(); });
+    sessions_ = std::make_unique<WorkerSessions>(state_, [this](const proto::WorkerInfo& /*worker*/) {
+      return probe_ = std::make_shared<FakeConnection>();
+    });
     for (const auto& [name, heartbeat] : heartbeats_) {
       connections_[name] = std::make_shared<FakeConnection>();
     }
@@ -143,7 +144,8 @@ class SilentMemberTest : public WaitLimitTest {
 
   bool is_member_lost() const { return state_.workers.at("b").was_lost_in_term; }
 
-  std::map<std::string, std::shared_ptr<Connection>> connections_;
+  std::map<std::string, std::shared_ptr<FakeConnection>> connections_;
+  std::shared_ptr<FakeConnection> probe_;  // the latest
   std::unique_ptr<WorkerSessions> sessions_;
 };
 
@@ -156,6 +158,37 @@ TEST_F(SilentMemberTest, SpareReplacesItAfterThreeSecondsEvenInASynchronousJob) 
 TEST_F(SilentMemberTest, SpareReplacesItOnceTheWaitHasCostAsMuchAsTheRecovery) {
   set_startup_seconds(7);
   EXPECT_EQ(measure_detection(), 7000);
+}
+
+TEST_F(SilentMemberTest, SpareThatFellSilentWithItIsChosenLast) {
+  start_workers({"d"});
+  connections_["d"] = std::make_shared<FakeConnection>();
+  run_checks(6s);
+  heartbeats_.erase("c");
+  blocked_holders_.insert("c");
+  EXPECT_EQ(measure_detection(), 3000);
+  EXPECT_EQ(get_member_name(get_job(), 1), "d");
+}
+
+TEST_F(SilentMemberTest, HealedCutLeavesTimeForTheRetransmission) {
+  edit_run("a").add_silent_partitions(1);
+  connections_["b"]->is_responsive = false;
+  run_checks(1500ms, "b");
+  connections_["b"]->is_responsive = true;
+  run_checks(1100ms, "b");
+  ASSERT_TRUE(probe_);
+  probe_->phase = ConnectionPhase::kAuthenticating;
+  sessions_->handle_probe_close("b", probe_, CloseReason::kBroken);
+  EXPECT_EQ(measure_detection(), 5000);
+}
+
+TEST_F(SilentMemberTest, ProbeOfAnUnreachableHostDoesNotExtendTheWait) {
+  connections_["b"]->is_responsive = false;
+  run_checks(2600ms, "b");
+  ASSERT_TRUE(probe_);
+  probe_->phase = ConnectionPhase::kConnecting;
+  sessions_->handle_probe_close("b", probe_, CloseReason::kBroken);
+  EXPECT_EQ(measure_detection(), 3000 - 2600);
 }
 
 TEST_F(SilentMemberTest, UnsavedStepsExtendTheWaitByATenthOfTheirTime) {

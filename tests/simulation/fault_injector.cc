@@ -218,13 +218,12 @@ Duration FaultInjector::draw_fault_duration() {
   }
   if (scenario_.fault_mix == FaultMix::kBrief) {
     const auto inject = latest_kind_->inject;
-    // Retransmissions prolong a cut's silence to up to twice its duration.
     const bool is_cut = inject == &FaultInjector::isolate_machine ||
                         inject == &FaultInjector::isolate_minority ||
                         inject == &FaultInjector::cut_one_direction;
     if (scenario_.jobs[0].worker_count < scenario_.worker_count &&
         (is_cut || inject == &FaultInjector::pause_worker)) {
-      return random_.draw_duration(timeout / 20, is_cut ? 1s : 2s);
+      return random_.draw_duration(timeout / 20, 2s);
     }
     return random_.draw_duration(timeout / 20, get_max_brief_duration(scenario_));
   }

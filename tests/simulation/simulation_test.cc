@@ -216,6 +216,14 @@ TEST(SimulationTest, PauseOfTwoSecondsCausesNoRecovery) {
       expect_no_violation(draw_outages("pause of a worker", 2s, 3)).contains("graph kept in memory"));
 }
 
+TEST(SimulationTest, CutOfUpToTwoSecondsCausesNoRecovery) {
+  std::vector<Scenario> scenarios = draw_outages("isolated machine", 2s, 3);
+  for (Scenario& scenario : scenarios) {
+    scenario.fault_duration -= static_cast<int64_t>(scenario.seed % 2) * 500ms;
+  }
+  EXPECT_FALSE(expect_no_violation(scenarios).contains("graph kept in memory"));
+}
+
 // Loading takes longer than the failure timeout, which is therefore the wait limit.
 TEST(SimulationTest, BriefFaultsCauseNoRecoveryOfAJobWithASlowRestore) {
   for (const char* kind :

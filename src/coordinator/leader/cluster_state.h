@@ -61,6 +61,7 @@ struct Worker {
   proto::ProbeOrder probe_order;      // see candidate_probes.h
 
   // From the latest heartbeat. A run is a job ID and a generation.
+  Instant heartbeat_time;
   uint64_t highest_leader_term = 0;
   bool is_shutting_down = false;
   std::pair<std::string, Generation> current_run;

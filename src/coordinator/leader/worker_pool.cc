@@ -107,6 +107,8 @@ std::vector<std::string> select_idle_workers(const ClusterState& state, const Jo
     if (worker.job_id.empty() && is_worker_usable(state, worker) && is_worker_compatible(worker, job)) {
       candidates.push_back(make_candidate(state, worker));
       candidates.back().fault_count += job.failures.failed_machines.count(worker.info.machine());
+      candidates.back().is_silent =
+          !kept_workers.empty() && has_lasted(state, worker.heartbeat_time, get_timeouts(state).report);
       candidates.back().has_cached_shards = std::ranges::any_of(
           worker.cached_partition_hashes, [&](uint64_t hash) { return partition_hashes.contains(hash); });
     }

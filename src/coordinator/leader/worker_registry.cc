@@ -84,6 +84,7 @@ void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat) {
   if (worker.status != WorkerStatus::kLive || worker.info.incarnation() != heartbeat.worker().incarnation()) {
     register_worker(state, worker, heartbeat.worker());
   }
+  worker.heartbeat_time = state.now;
   worker.info.set_core_count(heartbeat.worker().core_count());
   worker.info.set_core_set_id(heartbeat.worker().core_set_id());
   apply_metadata_report(state, worker, heartbeat);

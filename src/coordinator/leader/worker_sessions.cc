@@ -73,6 +73,9 @@ void WorkerSessions::handle_heartbeat(const std::shared_ptr<Connection>& connect
   const std::string name = heartbeat.worker().name();
   Session& session = sessions_.at(name);
   failure_detector_.record_heartbeat(name, state_.now);
+  close_and_reset(session.probe);
+  session.probe_count = 0;
+  session.was_host_unresponsive = false;
   apply_heartbeat(state_, std::move(heartbeat));
   if (Worker* worker = find_worker(state_, name)) {
     check_directive_delivery(*worker, session);
@@ -155,6 +158,21 @@ void WorkerSessions::handle_probe_close(const std::string& worker, const std::sh
   session->second.probe.reset();
   if (reason == CloseReason::kRefused && state_.workers.contains(worker)) {
     evict_worker(worker, "its address refuses connections");
+  } else if (session->second.connection && probe->get_phase() != ConnectionPhase::kConnecting) {
+    failure_detector_.extend_join_deadline(worker, state_.now);
+  }
+}
+
+// TCP's backoff prolongs the silence after a cut to up to twice the cut's duration. A new connection shows
+// before Timeouts::min_wait whether the link has healed. The host of a paused process stays responsive.
+void WorkerSessions::probe_after_cut(const Worker& worker, Session& session) {
+  const Duration timeout = get_timeouts(state_).report;
+  if (session.probe_count > 0 || !has_lasted(state_, worker.heartbeat_time, timeout / 2)) {
+    return;
+  }
+  session.was_host_unresponsive |= !session.connection->is_host_responsive(timeout / 2);
+  if (session.was_host_unresponsive && has_lasted(state_, worker.heartbeat_time, timeout)) {
+    probe_worker(worker, session);
   }
 }
 
@@ -196,10 +214,14 @@ void WorkerSessions::check_failures(Duration input_delay) {
   std::erase_if(sessions_, [&](const auto& item) { return !state_.workers.contains(item.first); });
   for (auto& [name, session] : sessions_) {
     const Worker& worker = state_.workers.at(name);
+    if (session.connection) {
+      probe_after_cut(worker, session);
+      continue;
+    }
     // Most workers reach a new leader by themselves within moments.
     const bool is_overdue = worker.status == WorkerStatus::kLive ||
                             state_.now - worker.status_time > get_timeouts(state_).common_event;
-    if (!session.connection && !session.probe && worker.status != WorkerStatus::kLost && is_overdue &&
+    if (!session.probe && worker.status != WorkerStatus::kLost && is_overdue &&
         state_.now - input_delay >= session.next_probe_time) {
       probe_worker(worker, session);
     }

@@ -50,7 +50,8 @@ class WorkerSessions {
   struct Session {
     std::shared_ptr<Connection> connection;
     std::shared_ptr<Connection> probe;
-    int probe_count = 0;  // since the connection closed
+    int probe_count = 0;                 // since the connection closed
+    bool was_host_unresponsive = false;  // since the latest heartbeat
     Instant next_probe_time;
     uint64_t directive_hash = 0;
     // An assignment grows with the cluster, so a connection carries it only once.
@@ -67,6 +68,7 @@ class WorkerSessions {
   void check_directive_delivery(Worker& worker, Session& session);
   void detach_connection(Session& session);
   void probe_worker(const Worker& worker, Session& session);
+  void probe_after_cut(const Worker& worker, Session& session);
   void evict_worker(const std::string& name, const std::string& cause);
   proto::Directive take_next_directive(const Worker& worker, Session& session);
   void send_metadata_directive(const Worker& worker);

@@ -23,18 +23,19 @@ std::vector<std::string> select_workers(const PlacementRequest& request,
   const std::string instruction_set = request.instruction_set.empty()
                                           ? find_most_common_instruction_set(candidates)
                                           : request.instruction_set;
-  std::vector<std::tuple<bool, uint32_t, size_t, bool, size_t>> costs;
+  std::vector<std::tuple<bool, bool, uint32_t, size_t, bool, size_t>> costs;
   std::map<std::string, size_t> machine_worker_counts;
   for (size_t index = 0; index < candidates.size(); ++index) {
     const PlacementCandidate& candidate = candidates[index];
-    costs.emplace_back(candidate.instruction_set != instruction_set, candidate.fault_count,
-                       machine_worker_counts[candidate.machine]++, !candidate.has_cached_shards, index);
+    costs.emplace_back(candidate.is_silent, candidate.instruction_set != instruction_set,
+                       candidate.fault_count, machine_worker_counts[candidate.machine]++,
+                       !candidate.has_cached_shards, index);
   }
   std::ranges::sort(costs);
 
   std::vector<size_t> indices;
   for (const auto& cost : costs) {
-    const size_t index = std::get<4>(cost);
+    const size_t index = std::get<5>(cost);
     uint64_t& free_bytes = free_memory_bytes[candidates[index].memory_pool];
     if (indices.size() < request.worker_count && free_bytes >= request.worker_memory_bytes) {
       free_bytes -= request.worker_memory_bytes;

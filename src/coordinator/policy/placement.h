@@ -16,6 +16,8 @@ struct PlacementCandidate {
   // How often the worker was recently lost or replaced. Reliable workers are chosen first.
   uint32_t fault_count = 0;
   bool has_cached_shards = false;
+  // A spare whose heartbeat is overdue may have failed together with the worker that it would replace.
+  bool is_silent = false;
 };
 
 struct PlacementRequest {
