@@ -100,7 +100,7 @@ On 100 machines, a few replicas travelled at 20 to 30 MB/s where most had 170, a
 
 | Option | Consequence |
 |---|---|
-| Stripe each cache over k targets | A slow pair carries 1/k of it, but k times as many pairs are used. A piece is no longer one file, which changes manifests, archives, exports and repair. Not built |
+| Stripe each cache over k targets | A slow pair carries 1/k of it, but k times as many pairs are used. A piece is no longer one file, which changes manifests, archives, exports and repair. [Built later](striped-checkpoints.md) for large caches |
 | Send to two targets and keep the first | Doubles the traffic of every checkpoint. Not built |
 | **The leader compares the rates, and gives a slow transfer another target** | It loses what was sent, at most twice per generation, and later checkpoints keep the fast pair. A restore from the only remaining holder still depends on one pair |
 

@@ -80,3 +80,12 @@ workers' control threads 60 ms, coordinators 70 ms. The guess was the syncs. But
 
 The last two rows were lucky: their faults followed checkpoints closely, and the third row's host sped up by 8%. With faults at random times, half a period is repeated, which projects to
 about 81% with spares on these cores. The restore itself was 0.5 s in 0.3.0 too while the host was quiet, and was not shortened.
+
+With int16 and 8-bit rows, the same job with three spares ran once more per kind of fault, with the same period rule:
+
+| Fault | Period | Detection | Restore | Repeated steps | Goodput | Time outside those three |
+|---|---|---|---|---|---|---|
+| Crash | 4 to 10 | 0.4 | 0.4 | 2.9 | 90% | 88% |
+| Silent machine | 3 to 9 | 3.5 | 0.5 | 2.9 | 93%, inflated because the host sped up after the baseline | 77% |
+
+The last column omits the checkpoints' cost of up to 3%, so both are close to their targets of 85% and 75%. Without the 3% limit, a checkpoint of 0.2 s would gain 2.6 points by calculation; that was not built.

@@ -30,3 +30,16 @@ One run each, on three cores of a host with other load, with the guard off. The 
 | Power cut after which a rack with both holders of a cache stays off | | Training after 46 and 48 s | 3 s for the cache, instead of 30 |
 
 The first row misses its target of 75%: each fault also cost 4.0 s of repeated steps and 2.3 s of slower ones. Another run missed it too; its figure was not kept. In the last row, the leader is ready only 42 s after the restart. Without spares, a returned worker often served as the next spare before the job had grown back.
+
+## Short cuts and silent spares
+
+TCP doubles its retransmission timeout, so a cut of 1.5 s can keep a worker silent for the 3 s after which a spare takes over. Twelve real cuts of 1 to 2 s evicted nobody.
+But with a minimum timeout of 200 ms, as before Linux 6.15, the steps resumed 3.6 s after the start of a cut of 1.6 s, which leaves no margin.
+
+| Option | Outcome |
+|---|---|
+| A minimum wait above 4 s | Not built. It adds a second to every dead machine |
+| The worker reconnects after 1 s | Not built. Overloaded hosts would repeat handshakes and inventories |
+| **The leader opens a probe connection after 2.5 s, if the host stopped acknowledging** | An answer shows that the link has healed. A dead machine gives none, and a paused process gets no probe, so both are replaced as early as before |
+
+The choice of a spare ignored its heartbeats, so one that had failed together with the member could replace it. Such a spare now ranks last. It is not excluded, because an overloaded host would then shrink jobs.
