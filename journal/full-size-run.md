@@ -42,7 +42,7 @@ changed before the rehearsal, so its gain was not measured.
 
 ## Full size: 100 machines
 
-[The benchmarks page](../docs/benchmarks.md#300-million-nodes) has the results. Phases are those of the slowest worker, in seconds.
+[The benchmarks page](benchmarks-0.2.0.md#300-million-nodes) has the results. Phases are those of the slowest worker, in seconds.
 
 | Job, in order | Load | Set-up | Restore | Steps | Evaluations | Snapshots | Results | `job_seconds` |
 |---|---|---|---|---|---|---|---|---|

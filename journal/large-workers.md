@@ -37,7 +37,7 @@ together with their halo rows, which shifts their boundary between the nodes.
 
 ## A whole worker
 
-[The benchmarks page](../docs/benchmarks.md#threads) has the figures. At commit c508524, on another host, 8 threads had
+[The benchmarks page](benchmarks-0.2.0.md#threads) has the figures. At commit c508524, on another host, 8 threads had
 reached 32 to 34% of 32 independent jobs, 16 threads 52 and 61%, and 32 threads 82 and 92%. Those three runs were ended after 260 s, before the
 cases with a peer, because one thread of that host computed only 0.12 million nodes per second. The runs on
 [300 million nodes](full-size-run.md) measure a whole worker with its exchange, but only at 8 threads.

@@ -106,3 +106,9 @@ The two traces were noisier than the timed jobs, so the simulated gains are prob
 
 What do the released defaults take, alternating with 0.3.0 three times on a new graph, and what do a lost machine and a
 slow one cost on the same cluster? [Benchmarks](../docs/benchmarks.md) has the answer.
+
+That cluster had Zen 4 machines, and gave only 2.9 times. In its third run, one machine was busy for 370 ms in every stale
+step against a mean of 186, and no work moved, because [the detector](stragglers.md#the-third-detector) needs 2.4 times the
+median. That threshold dates from the quorum, which hid such a machine. On the busy times of the first run, relieving every
+worker above 1.5 times the median over 50 steps would have shortened the slowest pass by 13%, and shares for all workers by
+22%. Neither is built.

@@ -1,6 +1,6 @@
 # Tuning the peers
 
-A ratio means little unless the other side is tuned. [docs/benchmarks.md](../docs/benchmarks.md#against-other-trainers) has the current figures.
+A ratio means little unless the other side is tuned. [docs/benchmarks.md](benchmarks-0.2.0.md#against-other-trainers) has the current figures.
 
 ## The Gloo peer
 
