@@ -142,3 +142,14 @@ def test_a_replacement_that_could_cost_the_quorum_is_refused(start_cluster):
     path = "/v1/coordinators/coordinator-2/replace"
     assert cluster.send_request("POST", path, body={"host": "127.0.0.2"}, token=token).status == 403
     assert cluster.cluster_file.read_text() == original_text
+
+
+@pytest.mark.xfail(strict=False, reason="docs/known-issues.md")
+def test_the_unspecified_address_is_refused(small_dataset, tmp_path):
+    hosts = [f"10.77.0.{index}" for index in range(11, 14)]
+    for host in hosts:
+        add_local_address(host)
+    with deploy_cluster(tmp_path / "cluster", hosts, small_dataset.parent) as cluster:
+        wait_for_members(cluster, COORDINATORS)
+        kill_processes(cluster, ["coordinator-2"])
+        replace_coordinator(cluster.cluster_file, "coordinator-2", "--host", "0.0.0.0", exit_status=1)

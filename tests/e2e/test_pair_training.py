@@ -158,6 +158,17 @@ def test_captured_encoder_gets_a_decoder(task, decoder, datasets, run_job, tmp_p
         assert_first_step(initial, run, graph, encoder)
 
 
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+@pytest.mark.parametrize("flags", [("--steps", 0), ("--steps", 1, "--edge-features", "off")])
+def test_captured_encoder_accepts_the_flags_of_built_in_encoders(flags, datasets, run_job, tmp_path):
+    graph, dataset = datasets["regression"]
+    encoder = pyg.nn.models.GraphSAGE(graph.features.shape[1], 12, 2)
+    data = pyg.data.Data(torch.as_tensor(graph.features), torch.as_tensor(graph.edge_index))
+    run = run_job(dataset, "--model", halograph.export_model(encoder, data, tmp_path / "model"), *flags)
+
+    assert torch_models.load_model(run.path, encoder=encoder).pair_decoder.kind == "mlp"
+
+
 def hash_keys(seed, *keys):
     """As in src/common/random.h."""
     increment, modulus = 0x9E3779B97F4A7C15, 2**64
