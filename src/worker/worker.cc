@@ -266,6 +266,7 @@ class Worker::Implementation {
     if (runtime_.get_time() >= shutdown_deadline) {
       return true;
     }
+    has_had_leader_in_shutdown_ |= link_.has_leader();
     // A leader that has not verified its store sends no full directive, and commits nothing.
     if ((link_.has_leader() && directive_.leader_term() == leader_term_) ||
         leader_wait_deadline_ == kNoDeadline) {
@@ -280,7 +281,9 @@ class Worker::Implementation {
       return true;
     }
     if (!run_ || run_->get_phase() == proto::RunReport::FAILED) {
-      return !link_.has_leader() || runtime_.get_time() >= leader_wait_deadline_;
+      // An idle worker may be receiving a replica, whose traffic can delay the leader's directives.
+      return !has_had_leader_in_shutdown_ || link_.are_all_coordinators_down() ||
+             runtime_.get_time() >= leader_wait_deadline_;
     }
     if (!link_.are_all_coordinators_down() && runtime_.get_time() < leader_wait_deadline_) {
       return false;
@@ -332,6 +335,7 @@ class Worker::Implementation {
   Instant last_heartbeat_time_{};
   uint64_t history_term_ = 0;  // of the latest leader that was sent the history
   Instant archive_exit_time_ = kNoDeadline;
+  bool has_had_leader_in_shutdown_ = false;
   Instant leader_wait_deadline_ = kNoDeadline;
   bool is_archive_wait_limited_ = false;
 };
