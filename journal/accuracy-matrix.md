@@ -1,6 +1,6 @@
 # The accuracy matrix at commit 099f62c
 
-The output of `bench/accuracy.sh`, without its section on last steps. [accuracy.md](../docs/accuracy.md) explains the columns and the misses. Axes, ablations and combinations have hidden 32 unless they name another. Most synchronous runs are from ee1ffc8, whose policy differs in stale steps only.
+The output of `bench/accuracy.sh`, without its section on last steps. [accuracy.md](../docs/guide/accuracy.md) explains the columns and the misses. Axes, ablations and combinations have hidden 32 unless they name another. Most synchronous runs are from ee1ffc8, whose policy differs in stale steps only.
 
 ## defaults
 
@@ -303,7 +303,7 @@ The output of `bench/accuracy.sh`, without its section on last steps. [accuracy.
 
 ## The graphs
 
-The matrix generates those from road-sensor-1m to class-regions, which was added after this run. Others are read from `DIR/NAME` in the [NumPy layout](../docs/datasets.md), with a `partition.npy`, and are skipped if absent. The guard was tuned on most of them.
+The matrix generates those from road-sensor-1m to class-regions, which was added after this run. Others are read from `DIR/NAME` in the [NumPy layout](../docs/guide/datasets.md), with a `partition.npy`, and are skipped if absent. The guard was tuned on most of them.
 
 | Graph | Nodes | Cut edges | Kind |
 |---|---|---|---|

@@ -51,7 +51,7 @@ These jobs stop at `--target-metric 0.9481`, which is 0.3 points below the synch
 
 | Optimizer | Steps | `job_seconds` | Validation accuracy | Against 113.2 s; against 107 s (target: 10x) |
 |---|---|---|---|---|
-| [`--optimizer whitened`](../docs/optimizers.md), three seeds | 47, 47, 50 | 11.3, 11.1, 12.0 | 95.2 to 95.3% | 10.0x; **9.5x** |
+| [`--optimizer whitened`](../docs/guide/optimizers.md), three seeds | 47, 47, 50 | 11.3, 11.1, 12.0 | 95.2 to 95.3% | 10.0x; **9.5x** |
 | Adam with `--learning-rate 0.12 --beta2 0.95 --warmup-steps 10` | 111 | 22.2 | 94.9% | 5.1x; 4.8x |
 
 Set-up, evaluations and results are 6.4 s of the whitened job. At the synchronous step time above, its 47 steps would take over 100 s.
@@ -123,7 +123,7 @@ Each run trains the main job's model on 5 million nodes until it reaches 93.81%,
 |---|---|---|---|---|
 | DGL, batches of 1,024, fanouts of 40 | 16 | 340 to 680 | 14.5 (11.4 to 19.7) | 93.65 to 93.98% |
 | The same | 32 | 320 to 660 | 11.4 (9.7 to 19.1) | 93.68 to 94.04% |
-| [`--optimizer whitened`](../docs/optimizers.md) | 16 | 42 to 50 | 6.9 (5.6 to 8.7) | 94.13 to 94.38% |
+| [`--optimizer whitened`](../docs/guide/optimizers.md) | 16 | 42 to 50 | 6.9 (5.6 to 8.7) | 94.13 to 94.38% |
 | The same | 32 | 50 | 5.5 (5.3 to 5.6) | 94.18 to 94.20% |
 | The same, synchronous in fp32 | 32 | 37 to 50 | 18.0 (15.0 to 19.2) | 93.87 to 94.29% |
 | Adam with `--learning-rate 0.12 --beta2 0.95 --warmup-steps 10` | 32 | 103 to 120 | 11.5 (10.9 to 12.5) | 93.94 to 94.02% |

@@ -2,7 +2,7 @@
 
 **Problem.** One of three machines restarted without its dataset. The job took no step for 7 failure timeouts with one worker per machine, 81 with four and 206 with eight. With eight workers that reached only the leader, it took none for 297. Each attempt blamed one worker, each worker needed three faults, and the first exclusions expired meanwhile. After a dataset returned only to spares, the job never tried them.
 
-**Decision.** Idle workers [probe](../docs/scheduling.md#probes) all the time, so a recovery finds the results ready. With four workers per machine, the job now continues within the test's limit of 30 timeouts.
+**Decision.** Idle workers [probe](../docs/design/scheduling.md#probes) all the time, so a recovery finds the results ready. With four workers per machine, the job now continues within the test's limit of 30 timeouts.
 
 | Option | Outcome |
 |---|---|

@@ -2,7 +2,7 @@
 
 **Problem.** In a trial of release 0.3.0 by a model acting as a researcher, one job held every worker and nothing could pass it. Cancelled and resumed, it restarted ahead of the urgent job. The `export` of a running job waited for that job's end.
 
-**Method.** `tests/coordinator/fair_share_simulation_test.cc` runs the policy function, and a reimplementation of the old one, on six synthetic workloads. [docs/sharing.md](../docs/sharing.md#simulated-results) has the comparison. The variants below were edits of one line each, run on the same six.
+**Method.** `tests/coordinator/fair_share_simulation_test.cc` runs the policy function, and a reimplementation of the old one, on six synthetic workloads. [docs/operations/sharing.md](../docs/operations/sharing.md#simulated-results) has the comparison. The variants below were edits of one line each, run on the same six.
 
 | Variant | Utilization | Wait p50 | Longest wait of a user | Time beyond fair shares | Switching |
 |---|---|---|---|---|---|

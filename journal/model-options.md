@@ -88,7 +88,7 @@ learn. GIN without normalization ends up to 5 points above or below the synchron
 
 ## Release 0.1.0: the example settings
 
-The method is that of [the present scores](../docs/models.md#published-scores).
+The method is that of [the present scores](../docs/guide/models.md#published-scores).
 
 | `examples/` | Metric | Seeds | `--staleness 0` | Default | Published |
 |---|---|---|---|---|---|

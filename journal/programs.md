@@ -59,7 +59,7 @@ The fastest step in ms, of three alternating runs on a heavily loaded host, at 3
 
 The guess that the first-level cache limits the loops over edges was wrong: smaller blocks lost. The profile is flat, with 23% in matrix products, 21% in gathers and scatters, and about 8% in the interpreter. An online softmax would save one of the three loops, and was not tried.
 
-A first comparison with PyTorch Geometric, by the difference in CPU time of two jobs, gave only 1.7 and 1.8 for the transformer and GATv2. It preceded these changes and shared its cores with three clusters, and that method's results varied tenfold. [The guide](../docs/your-own-models.md#speed) has the step times.
+A first comparison with PyTorch Geometric, by the difference in CPU time of two jobs, gave only 1.7 and 1.8 for the transformer and GATv2. It preceded these changes and shared its cores with three clusters, and that method's results varied tenfold. [The guide](../docs/guide/your-own-models.md#speed) has the step times.
 
 ## Built-in layers as programs
 

@@ -19,7 +19,7 @@ arithmetic as the job, so neither check sees a settlement with a wrong value. Th
 
 ## The promises
 
-[guarantees.md](../docs/guarantees.md) lists those that the checker judges, with 27 checks. These others are outside its records:
+[guarantees.md](../docs/reference/guarantees.md) lists those that the checker judges, with 27 checks. These others are outside its records:
 
 | Promises | Checked by |
 |---|---|

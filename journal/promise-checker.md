@@ -169,7 +169,7 @@ for 45 minutes, then 228, 293 and 334 MB. The cause was [the size of the transac
 
 ### On real machines
 
-Ten one-core virtual machines, three of them also coordinators, were deployed as in `docs/operations.md`, except that
+Ten one-core virtual machines, three of them also coordinators, were deployed as in `docs/operations/cluster.md`, except that
 the units' commands were started by hand, under the `halograph` account and with a fixed worker port. An eleventh
 recorded two concurrent jobs on 300,000 nodes: GCN on a fixed map, and GraphSAGE of hidden width 128 with rebalancing,
 whose pieces reached 39 MB. There was no shared file system, and so no archive.
@@ -227,7 +227,7 @@ Three more falsifications cover the new checks, which makes 34.
 
 ### On real machines
 
-Three machines were deployed from the Debian package as in `docs/operations.md`, and an ordinary user took Cora, as CSV
+Three machines were deployed from the Debian package as in `docs/operations/cluster.md`, and an ordinary user took Cora, as CSV
 files, to predictions. The machines do not boot with systemd: `systemd-analyze verify` accepts the units, and their
 `ExecStart` lines ran unchanged under the `halograph` account, so **no unit has run under systemd**. `rsync` copied from
 a local path. The page lacked two facts: that users must be able to write to the dataset root, and when to copy the

@@ -1,6 +1,6 @@
 # One restart rule
 
-This replaces the witnesses, the lists of machines, the record manifests and the merge after a rollback. It supersedes `late-machine-lost-cancellation.md`, `late-machine-list-overwritten.md` and `resume-repeated-after-rollback.md`. [docs/etcd.md](../docs/etcd.md) has the rule.
+This replaces the witnesses, the lists of machines, the record manifests and the merge after a rollback. It supersedes `late-machine-lost-cancellation.md`, `late-machine-list-overwritten.md` and `resume-repeated-after-rollback.md`. [docs/operations/etcd.md](../docs/operations/etcd.md) has the rule.
 
 ## Problem
 

@@ -16,4 +16,4 @@ The second range was corrected three times:
 
 - With three coordinators, 2 of 300 seeds accepted a saved job again. All three stores had rolled back, one machine had lost its workers' files and another was down. The range therefore has a sole coordinator. The bug is [fixed](emptied-worker-counted-as-evidence.md), and the seeds from 28,000,000 have that fault.
 - 4 of 1,000 seeds waited for a destroyed machine, as a sole coordinator now does by design. The simulated operator runs `remove-machine` when the refusal asks for it.
-- Seed 27,000,031 emptied one machine, and before it returned, the coordinator's with the store. The only worker that knew the cluster was down, so the leader saw exactly what it sees in a new cluster, which docs/guarantees.md excludes. If the fault would leave empty workers on two machines and no other worker up, the store now returns to a copy that has a list of machines. Independent reviews rejected two broader exceptions: skipping the fault with any empty worker, and skipping it although the store would not be empty.
+- Seed 27,000,031 emptied one machine, and before it returned, the coordinator's with the store. The only worker that knew the cluster was down, so the leader saw exactly what it sees in a new cluster, which docs/reference/guarantees.md excludes. If the fault would leave empty workers on two machines and no other worker up, the store now returns to a copy that has a list of machines. Independent reviews rejected two broader exceptions: skipping the fault with any empty worker, and skipping it although the store would not be empty.

@@ -27,7 +27,7 @@ Tests on real processes wait out every timeout and cannot repeat a failure. The 
 
 After these fixes, seeds 1 to 10,000 passed: 233 simulated hours with 72,720 faults. No seed has given wrong weights or a row beyond the bound.
 
-Two expectations were wrong, and the checkers changed instead. A leader whose store is empty may deny a job while another fault hides the workers that hold it, since it cannot tell that store from a new cluster's. And a resumption waits for the workers that it asked for, like a submission, so the simulated user now asks for fewer. An independent review found that neither change hides a violation of the five promises, but that both are limits, now in [guarantees.md](../docs/guarantees.md#what-is-outside-them), and that the first exemption is wider than its reason: any second fault after any rollback excuses a 404, although the job must still return with no lower saved step. That exemption is gone since workers store the [list of machines](leader.md#an-emptied-store), and the simulated user now also repeats its submission after every rollback.
+Two expectations were wrong, and the checkers changed instead. A leader whose store is empty may deny a job while another fault hides the workers that hold it, since it cannot tell that store from a new cluster's. And a resumption waits for the workers that it asked for, like a submission, so the simulated user now asks for fewer. An independent review found that neither change hides a violation of the five promises, but that both are limits, now in [guarantees.md](../docs/reference/guarantees.md#what-is-outside-them), and that the first exemption is wider than its reason: any second fault after any rollback excuses a 404, although the job must still return with no lower saved step. That exemption is gone since workers store the [list of machines](leader.md#an-emptied-store), and the simulated user now also repeats its submission after every rollback.
 
 The simulation had one bug of its own: a checker was preempted at a mutex of the simulated disk and read two different instants.
 

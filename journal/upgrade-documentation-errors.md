@@ -10,4 +10,4 @@
 | Said that unfinished jobs continue | An unfinished replay fails at its next comparison of digests |
 | Replaced a token with the same `user add` command | It refuses the existing directory |
 
-**Fix.** `docs/operations.md` and `CHANGELOG.md` state each. The upgrade errors were reproduced with the earlier releases' binaries; no automatic test covers the text.
+**Fix.** `docs/operations/cluster.md` and `CHANGELOG.md` state each. The upgrade errors were reproduced with the earlier releases' binaries; no automatic test covers the text.

@@ -2,7 +2,7 @@
 
 **Problem.** With 0.3.0, one silent machine per 30 s left a 32-worker job 1 to 22% of its speed with spares, and under 2% without. A rolling restart without a spare left 1%. A restore took about 1 s, but the leader waited 10 s before it called the worker lost, and 30 s more before it shrank the job.
 
-**Decision.** This is the ski-rental problem: wait until the wait has cost as much as the alternative. Generations fence a replaced worker, so a wrong verdict costs time, and after a shrink the comparable digest, but breaks no promise. [scheduling.md](../docs/scheduling.md#how-long-a-job-waits) has the rule. Large jobs, whose restore exceeds the old timeouts, keep those.
+**Decision.** This is the ski-rental problem: wait until the wait has cost as much as the alternative. Generations fence a replaced worker, so a wrong verdict costs time, and after a shrink the comparable digest, but breaks no promise. [scheduling.md](../docs/design/scheduling.md#how-long-a-job-waits) has the rule. Large jobs, whose restore exceeds the old timeouts, keep those.
 
 An early verdict marks the worker as lost, as the timeout does. A separate suspected state would have had to reach the replica index, the replica targets and the metadata's holders too.
 

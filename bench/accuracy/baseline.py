@@ -1,4 +1,4 @@
-"""Tests whether cells miss more often than with another build. docs/accuracy.md states the rule."""
+"""Tests whether cells miss more often than with another build. docs/guide/accuracy.md states the rule."""
 
 import math
 import statistics

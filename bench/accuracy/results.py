@@ -1,4 +1,4 @@
-"""Decides whether a cell of the matrix passes. docs/accuracy.md states the rule."""
+"""Decides whether a cell of the matrix passes. docs/guide/accuracy.md states the rule."""
 
 import math
 import statistics

@@ -1,4 +1,4 @@
-// The format and the name of a piece file. docs/checkpoint-format.md describes both.
+// The format and the name of a piece file. docs/reference/checkpoint-format.md describes both.
 //
 // A piece file is immutable, and its name contains its checksum, so it can be verified without a manifest.
 #pragma once

@@ -1,4 +1,4 @@
-// The exit statuses of the program. docs/commands.md lists them.
+// The exit statuses of the program. docs/reference/commands.md lists them.
 #pragma once
 
 #include <stdexcept>

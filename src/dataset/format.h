@@ -1,4 +1,4 @@
-// The files of a prepared dataset. docs/dataset-format.md specifies them.
+// The files of a prepared dataset. docs/reference/dataset-format.md specifies them.
 #pragma once
 
 #include <cstdint>
@@ -103,7 +103,7 @@ Bytes format_dataset_manifest(const DatasetManifest& manifest);
 // another format version.
 DatasetManifest parse_dataset_manifest(ByteView text, const std::string& location);
 
-// Adds the keys that docs/dataset-format.md calls optional to `object`, if `info` has them.
+// Adds the keys that docs/reference/dataset-format.md calls optional to `object`, if `info` has them.
 void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object);
 
 // The inverse, for an `info` that already has its task and counts.

@@ -1,4 +1,4 @@
-// The JSON lines of --trace-rows. docs/exchange.md describes their format.
+// The JSON lines of --trace-rows. docs/design/exchange.md describes their format.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// The format ElementType::kInt16, and conversions to and from it (docs/kernels.md#int16).
+// The format ElementType::kInt16, and conversions to and from it (docs/design/kernels.md#int16).
 //
 // A row is 16-bit codes times one fp32 scale, which gives the codes a Euclidean norm of kMaxRowNorm. A row
 // with a non-finite value, or a norm above 1.8e19, has a non-finite scale. Results are bit-identical on every

@@ -13,8 +13,8 @@
 namespace halograph {
 
 // Keys are "<split>_<metric>", such as train_loss, validation_accuracy and test_rmse. The splits are train,
-// validation and test. A metric that is undefined, as in an empty split, has no key. docs/models.md defines
-// the metrics.
+// validation and test. A metric that is undefined, as in an empty split, has no key. docs/guide/models.md
+// defines the metrics.
 using Metrics = std::map<std::string, double>;
 
 constexpr std::array<std::pair<Split, const char*>, 3> kSplitPrefixes = {

@@ -1,4 +1,4 @@
-// Splits the aggregation of a hub among the owners of its in-neighbors (docs/exchange.md).
+// Splits the aggregation of a hub among the owners of its in-neighbors (docs/design/exchange.md).
 //
 // Each owner sends the weighted mean of its in-neighbors' rows, after ReLU and dropout, and the hub's
 // partition points their edges at that one halo row. A linear aggregation then has the same result. For the

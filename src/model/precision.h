@@ -1,5 +1,5 @@
-// The number format of each stale pass (docs/kernels.md#precision). Fresh passes and evaluations are fp32,
-// because the jobs that stay synchronous may amplify any rounding (journal/int16.md).
+// The number format of each stale pass (docs/design/kernels.md#precision). Fresh passes and evaluations are
+// fp32, because the jobs that stay synchronous may amplify any rounding (journal/int16.md).
 #pragma once
 
 #include <span>

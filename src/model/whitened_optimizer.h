@@ -1,5 +1,5 @@
 // Momentum in the coordinates that whiten each layer's input, with updates of a fixed spectral norm.
-// docs/optimizers.md has the formulas, and journal/whitened-optimizer.md the reasons.
+// docs/guide/optimizers.md has the formulas, and journal/whitened-optimizer.md the reasons.
 #pragma once
 
 #include "model/optimizer.h"

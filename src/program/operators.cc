@@ -91,7 +91,7 @@ Term derive_linear_map(const Derivation& rule) {
                                  {rule.gradient.id, rule.result->inputs[1 - rule.input_index]}});
 }
 
-// docs/program-format.md has the inputs and attributes of the operators with a type rule.
+// docs/reference/program-format.md has the inputs and attributes of the operators with a type rule.
 constexpr auto
     kOperators =
         std::to_array<Operator>(

@@ -1,4 +1,4 @@
-// A user's model as the Python package captures it. docs/program-format.md defines the text.
+// A user's model as the Python package captures it. docs/reference/program-format.md defines the text.
 #pragma once
 
 #include <string>

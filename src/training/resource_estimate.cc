@@ -22,7 +22,7 @@ constexpr double kSecondsPerMultiplyAdd = 9.6e-12;
 constexpr double kSecondsPerAggregatedByte = 1.6e-11;
 constexpr double kSecondsPerActivationByte = 2.2e-10;
 constexpr double kSecondsPerCodedValue = 3.5e-10;
-// Of the products, the aggregation and the activations (docs/kernels.md).
+// Of the products, the aggregation and the activations (docs/design/kernels.md).
 constexpr double kRelativeInt16Time = 0.65;
 // Of restoring a layer's activations, relative to its two passes (journal/activation-recomputation.md).
 constexpr double kRelativeRestoreTime = 0.38;

@@ -1,4 +1,5 @@
-// A worker's part in the restart rule of docs/etcd.md: its list of holders and its copy of the metadata.
+// A worker's part in the restart rule of docs/operations/etcd.md: its list of holders and its copy of the
+// metadata.
 #pragma once
 
 #include <filesystem>

@@ -1,5 +1,5 @@
 // Forty users share 64 workers for two weeks, under the scheduling policy and under that of release 0.3.0.
-// The test prints the figures of docs/sharing.md.
+// The test prints the figures of docs/operations/sharing.md.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 

@@ -192,7 +192,7 @@ def test_node_results_are_written_as_parquet(shared_cluster, tmp_path, monkeypat
 
 
 def test_examples_of_the_guide_run():
-    guide, names = (REPOSITORY / "docs/edge-tasks.md").read_text(), {}
+    guide, names = (REPOSITORY / "docs/guide/edge-tasks.md").read_text(), {}
     for example in re.findall(r"```python\n(.*?)```", guide, re.DOTALL):
         exec(example, names)
     assert np.corrcoef(pd.read_parquet("flows.parquet")["prediction"], names["roads"]["flow"])[0, 1] > 0.9

@@ -288,7 +288,7 @@ def test_conflicting_settings_are_refused(output_count, flags, message, dataset,
 
 @pytest.mark.usefixtures("python_package_environment")
 def test_examples_of_the_guide_run():
-    guide, names = (REPOSITORY / "docs/your-own-models.md").read_text(), {"__name__": __name__}
+    guide, names = (REPOSITORY / "docs/guide/your-own-models.md").read_text(), {"__name__": __name__}
     torch.manual_seed(0)
     for example in re.findall(r"```python\n(.*?)```", guide, re.DOTALL):
         exec(example, names)

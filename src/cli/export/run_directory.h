@@ -1,4 +1,5 @@
-// Assembles a RUN_DIR from the pieces that a cluster has saved. docs/commands.md describes its files.
+// Assembles a RUN_DIR from the pieces that a cluster has saved. docs/reference/commands.md describes its
+// files.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// The handlers of the API's routes, which docs/api.md describes. They report failure by throwing.
+// The handlers of the API's routes, which docs/reference/api.md describes. They report failure by throwing.
 #pragma once
 
 #include "coordinator/api/api_call.h"

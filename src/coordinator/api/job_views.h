@@ -16,7 +16,7 @@ constexpr std::array<std::string_view, 8> kJobStateNames = {"queued",  "starting
 
 SelectionMetric get_job_metric(const Job& job);
 
-// One of the states of docs/api.md.
+// One of the states of docs/reference/api.md.
 std::string_view get_job_state_name(const Job& job);
 
 // Whether this leader knows that the job's step and saved step are at least what any leader reported.

@@ -8,7 +8,7 @@
 
 namespace halograph {
 
-// In ascending order of severity. docs/api.md describes them.
+// In ascending order of severity. docs/reference/api.md describes them.
 enum class DataState : uint8_t {
   kAvailable,
   kIncomplete,   // Only of a job: its model is available, but another piece is not.

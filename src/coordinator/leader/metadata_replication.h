@@ -1,4 +1,5 @@
-// Copies every commit to the holders, and tells which changes are confirmed. docs/etcd.md has the rule.
+// Copies every commit to the holders, and tells which changes are confirmed. docs/operations/etcd.md has the
+// rule.
 #pragma once
 
 #include <optional>

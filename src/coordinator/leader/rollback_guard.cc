@@ -339,19 +339,20 @@ std::string describe_rollback_guard(const ClusterState& state) {
         "{} hold confirmed changes without which the cluster has continued after a rollback; discard those "
         "with "
         "`halograph remove-machine` and the token of `cluster init`, or see \"Two histories\" in "
-        "docs/etcd.md",
+        "docs/operations/etcd.md",
         describe_workers(diverged_workers));
   }
   if (workers.empty() && is_history_missing(state)) {
     return "the metadata store is empty although the cluster is not new, so the leader waits for machines "
            "that "
-           "hold a copy; start them, or see \"An empty store\" in docs/etcd.md";
+           "hold a copy; start them, or see \"An empty store\" in docs/operations/etcd.md";
   }
   if (const auto job_ids = list_jobs_ahead_of_upgraded_store(state); workers.empty() && !job_ids.empty()) {
     return fmt::format(
         "the metadata store of the earlier release is older than the workers' manifests of jobs [{}]; "
         "restore "
-        "the coordinators' latest directories, or see \"An old store of an earlier release\" in docs/etcd.md",
+        "the coordinators' latest directories, or see \"An old store of an earlier release\" in "
+        "docs/operations/etcd.md",
         fmt::join(job_ids, ", "));
   }
   if (workers.empty()) {

@@ -1,4 +1,4 @@
-// Every timeout of the leader. docs/scheduling.md describes their effects.
+// Every timeout of the leader. docs/design/scheduling.md describes their effects.
 #pragma once
 
 #include <algorithm>

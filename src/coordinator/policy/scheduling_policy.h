@@ -1,5 +1,5 @@
-// Decides which job starts next and which jobs are preempted. docs/sharing.md states the rules, and
-// journal/fair-shares.md their alternatives.
+// Decides which job starts next and which jobs are preempted. docs/operations/sharing.md states the rules,
+// and journal/fair-shares.md their alternatives.
 #pragma once
 
 #include <functional>

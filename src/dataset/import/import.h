@@ -13,7 +13,7 @@
 
 namespace halograph {
 
-// Settings for delimited text files; docs/importing.md describes the defaults of empty members.
+// Settings for delimited text files; docs/guide/importing.md describes the defaults of empty members.
 // A column is a header name, a position from 1, a negative position from the end, or "none".
 struct TableOptions {
   std::filesystem::path edges_file;

@@ -1,4 +1,4 @@
-// Gives each column of the tables of nodes its role. docs/importing.md states the rules.
+// Gives each column of the tables of nodes its role. docs/guide/importing.md states the rules.
 #pragma once
 
 #include <algorithm>

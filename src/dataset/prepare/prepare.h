@@ -17,7 +17,7 @@
 namespace halograph {
 
 struct PrepareOptions {
-  // A file or directory in any format of docs/importing.md, or a dataset to derive the output from.
+  // A file or directory in any format of docs/guide/importing.md, or a dataset to derive the output from.
   std::filesystem::path input_path;
   ImportOptions import_options;
   // Must be absent, an empty directory, or a dataset. An earlier dataset is replaced only on success.

@@ -1,4 +1,4 @@
-"""Reads a prepared dataset as docs/dataset-format.md specifies it, without the code under test."""
+"""Reads a prepared dataset as docs/reference/dataset-format.md specifies it, without the code under test."""
 
 import json
 from dataclasses import dataclass

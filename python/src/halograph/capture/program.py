@@ -1,4 +1,4 @@
-"""Builds the values of a program. docs/program-format.md defines them."""
+"""Builds the values of a program. docs/reference/program-format.md defines them."""
 
 import math
 from collections.abc import Iterable, Sequence

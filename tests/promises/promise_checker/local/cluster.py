@@ -1,4 +1,4 @@
-"""Five machines' processes, deployed as docs/operations.md describes, each worker with an auditor."""
+"""Five machines' processes, deployed as docs/operations/cluster.md describes, each worker with an auditor."""
 
 import contextlib
 import glob

@@ -12,7 +12,7 @@ from .cluster import FAILURE_TIMEOUT, Node
 from .faults import FAULTS, Targets
 
 RECOVERY_TIMEOUT = 180
-# docs/scheduling.md: 43 minutes with a failure timeout of 10 s.
+# docs/design/scheduling.md: 43 minutes with a failure timeout of 10 s.
 MAX_EXCLUSION_BACKOFF = 256 * FAILURE_TIMEOUT
 READMISSION_POLL_INTERVAL = 0.2
 
