@@ -1,7 +1,8 @@
 """Times prepare on road-sensor graphs of several sizes, and checks each dataset against its input.
 
 A sum of hashes over all edges, and one over all nodes, must be the same for the input and for the dataset,
-which is read as docs/reference/dataset-format.md specifies. The kernel enforces the memory limit (RLIMIT_DATA).
+which is read as docs/reference/dataset-format.md specifies. The kernel enforces the memory limit
+(RLIMIT_DATA).
 """
 
 import argparse

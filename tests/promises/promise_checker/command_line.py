@@ -98,7 +98,9 @@ def add_record_arguments(command: argparse.ArgumentParser) -> None:
 
 
 def build_parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(prog="python3 tests/promises", description="See docs/reference/guarantees.md.")
+    parser = argparse.ArgumentParser(
+        prog="python3 tests/promises", description="See docs/reference/guarantees.md."
+    )
     commands = parser.add_subparsers(dest="command", required=True)
 
     def add_command(name: str, handler: object, description: str) -> argparse.ArgumentParser:
