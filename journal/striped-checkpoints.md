@@ -44,3 +44,9 @@ masked rows from the restore's exchange.
 
 - At the lab's size every survivor repeats its set-up, because its log of set-up messages exceeds the limit.
 - A restore still depends on the slowest holder, for that holder's share.
+
+## Question for separate machines
+
+How long do a save and a recovery of the lab's model take when caches of hundreds of megabytes cross real links, and
+does a default job of that model finish through a lost machine? One host has neither the memory for sixteen such
+partitions nor links of unequal speed. Sixteen eight-core machines are the fewest that give each stripe its own target.
