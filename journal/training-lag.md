@@ -76,7 +76,7 @@ With measured speeds, class-regions is 1.5 behind at step 150 instead of 2.2: th
 
 ## Ten new seeds
 
-Generator seeds 5201 to 5210 played no part in the design. [Nine of them meet the limit](../docs/guide/accuracy.md#any-last-step) in every job that ran. The worst gaps of seed 5205:
+Generator seeds 5201 to 5210 played no part in the design. Nine of them meet the limit in every job that ran. The worst gaps of seed 5205:
 
 | | Before these changes, at every tenth step | After them, at every step |
 |---|---|---|
