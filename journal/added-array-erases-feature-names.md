@@ -8,4 +8,4 @@
 
 **Fix.** The hashes stay, with the number of unnamed columns after them. Input files for such a model are hashed over the same columns. Cost: a prepared dataset with another number of unnamed columns cannot be compared, and needs `--allow-mismatch`.
 
-**Test.** `tests/e2e/test_name_checks.py`: `test_the_named_features_are_checked_after_an_array_was_added`.
+**Test.** `tests/e2e/export/test_name_checks.py`: `test_the_named_features_are_checked_after_an_array_was_added`.

@@ -8,4 +8,4 @@
 
 **Fix.** `--assignment-rows` orders the assignment, and is required where the two orders differ, except after `--array-rows id`. Either default would have misread one of the two reported inputs. `test_assignment_follows_array_rows` asserted the shared flag; it now makes the same checks with the new flag, and also expects the refusal under `--array-rows table`.
 
-**Test.** `test_an_assignment_beside_unsorted_nodes_needs_its_own_order` in tests/e2e/test_python_conversion.py.
+**Test.** `test_an_assignment_beside_unsorted_nodes_needs_its_own_order` in tests/e2e/python_client/test_python_conversion.py.

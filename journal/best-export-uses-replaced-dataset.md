@@ -8,4 +8,4 @@
 
 **Fix.** `run_inference` itself does, right after the submission, and so does `train`. If the job's location has another dataset, `export` runs its inference on the one that `--dataset` names.
 
-**Test.** `tests/e2e/test_interrupted_train.py`: `test_results_describe_the_trained_dataset_after_it_was_replaced`; `tests/e2e/test_temporary_jobs.py`: `test_export_computes_scores_on_the_named_copy_of_a_replaced_dataset`.
+**Test.** `tests/e2e/continuation/test_interrupted_train.py`: `test_results_describe_the_trained_dataset_after_it_was_replaced`; `tests/e2e/commands/test_temporary_jobs.py`: `test_export_computes_scores_on_the_named_copy_of_a_replaced_dataset`.

@@ -8,4 +8,4 @@
 
 **Fix.** A dataset task resolves it. After its timeout, the reply tells the client to send the bytes itself.
 
-**Test.** `test_a_blocked_upload_directory_gets_a_reply` in tests/e2e/test_dataset_roots.py.
+**Test.** `test_a_blocked_upload_directory_gets_a_reply` in tests/e2e/access/test_dataset_roots.py.

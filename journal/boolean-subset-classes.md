@@ -8,4 +8,4 @@
 
 **Fix.** A label that is a class of the model keeps its spelling.
 
-**Test.** `test_boolean_labels_get_the_classes_of_a_model_that_has_a_third` in tests/e2e/test_recorded_preparation.py.
+**Test.** `test_boolean_labels_get_the_classes_of_a_model_that_has_a_third` in tests/e2e/export/test_recorded_preparation.py.

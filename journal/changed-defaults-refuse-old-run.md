@@ -8,4 +8,4 @@
 
 **Fix.** For a run of 0.1.0, those two are compared only if the user gives them.
 
-**Test.** `tests/e2e/test_interrupted_train.py`: `test_a_run_of_release_0_1_0_keeps_the_defaults_of_that_release`.
+**Test.** `tests/e2e/continuation/test_interrupted_train.py`: `test_a_run_of_release_0_1_0_keeps_the_defaults_of_that_release`.

@@ -8,4 +8,4 @@
 
 **Fix.** A restored state whose summary exceeds 16 KiB fails its job before anything is reported.
 
-**Test.** `test_a_checkpoint_with_megabytes_of_text_fails_only_its_job` in `tests/e2e/test_api_limits.py`, which fails on 0.2.0.
+**Test.** `test_a_checkpoint_with_megabytes_of_text_fails_only_its_job` in `tests/e2e/access/test_api_limits.py`, which fails on 0.2.0.

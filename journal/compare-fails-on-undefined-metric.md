@@ -8,4 +8,4 @@
 
 **Fix.** An absent metric is reported as null.
 
-**Test.** `tests/e2e/test_temporary_jobs.py`: `test_compare_reports_an_undefined_metric_as_null`.
+**Test.** `tests/e2e/commands/test_temporary_jobs.py`: `test_compare_reports_an_undefined_metric_as_null`.

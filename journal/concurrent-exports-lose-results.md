@@ -8,4 +8,4 @@
 
 **Fix.** `StagedResults` checks under the lock, at the start and again before it publishes.
 
-**Test.** `tests/e2e/test_result_ownership.py`: `test_an_export_keeps_the_results_of_one_that_overtook_it`.
+**Test.** `tests/e2e/commands/test_result_ownership.py`: `test_an_export_keeps_the_results_of_one_that_overtook_it`.

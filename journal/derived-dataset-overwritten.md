@@ -10,4 +10,4 @@
 ext4, each derived dataset takes a whole dataset's disk space, where new labels took 6%. With 5 million nodes
 they took 5 to 6 s and 1,151 MB on busy cores, against about 1 s and 62 MB in an earlier measurement. Only the copies were tested.
 
-**Test.** `test_copy_over_a_dataset_leaves_a_derived_one_unchanged` in tests/e2e/test_derived_datasets.py.
+**Test.** `test_copy_over_a_dataset_leaves_a_derived_one_unchanged` in tests/e2e/importing/test_derived_datasets.py.

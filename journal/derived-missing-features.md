@@ -8,4 +8,4 @@
 
 **Fix.** Each derivation records the policy of its own columns, and `predict` applies them by column.
 
-**Test.** `test_added_features_keep_their_own_missing_value_policy` in tests/e2e/test_recorded_preparation.py.
+**Test.** `test_added_features_keep_their_own_missing_value_policy` in tests/e2e/export/test_recorded_preparation.py.

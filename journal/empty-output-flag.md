@@ -8,4 +8,4 @@
 
 **Fix.** Every required flag refuses one.
 
-**Test.** `tests/e2e/test_flag_values.py`: `test_an_empty_output_is_refused_before_training`.
+**Test.** `tests/e2e/commands/test_flag_values.py`: `test_an_empty_output_is_refused_before_training`.

@@ -17,4 +17,4 @@
 
 A first version reserved 290 for the last row, so the projection has its own term. Scores or embeddings that the job did not save still need memory that training did not.
 
-**Test.** `tests/e2e/test_temporary_jobs.py`: `test_a_forward_pass_reserves_no_memory_for_training`.
+**Test.** `tests/e2e/commands/test_temporary_jobs.py`: `test_a_forward_pass_reserves_no_memory_for_training`.

@@ -8,4 +8,4 @@
 
 **Fix.** It asks for at most the usable workers. A machine that is lost between that query and the start of the job still makes it wait; Ctrl-C deletes the job, and a repetition succeeds.
 
-**Test.** `tests/e2e/test_temporary_jobs.py`: `test_export_computes_scores_on_the_workers_that_remain`.
+**Test.** `tests/e2e/commands/test_temporary_jobs.py`: `test_export_computes_scores_on_the_workers_that_remain`.

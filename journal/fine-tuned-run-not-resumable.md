@@ -8,4 +8,4 @@
 
 **Fix.** `--resume-from` and `--replay` repeat the preparation that the RUN_DIR's `model.safetensors` records. An archive has no such file, so its manifests carry the same record. No flag could supply the model's means of missing values.
 
-**Test.** `tests/e2e/test_repeated_preparation.py`: `test_a_fine_tuned_run_on_a_subset_of_the_classes_continues_from_its_checkpoint`. For archives, `test_an_archive_of_a_fine_tuned_run_accepts_its_input`.
+**Test.** `tests/e2e/export/test_repeated_preparation.py`: `test_a_fine_tuned_run_on_a_subset_of_the_classes_continues_from_its_checkpoint`. For archives, `test_an_archive_of_a_fine_tuned_run_accepts_its_input`.

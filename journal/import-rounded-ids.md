@@ -10,4 +10,4 @@ floats against their mantissa. DGL chunks and split arrays now share the dtype c
 of their own.
 
 **Test.** `test_edge_list_with_two_readings_is_refused` in tests/e2e/importing/test_edge_lists.py and
-`test_ids_that_float32_may_have_rounded_are_refused` in tests/e2e/test_python_conversion.py.
+`test_ids_that_float32_may_have_rounded_are_refused` in tests/e2e/python_client/test_python_conversion.py.

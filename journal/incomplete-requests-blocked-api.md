@@ -8,4 +8,4 @@
 
 **Fix.** Only a running handler protects a connection. At the limit, the one that has waited longest for its client is closed.
 
-**Test.** `test_requests_without_their_bodies_do_not_block_other_users` in `tests/e2e/test_api_limits.py`, which fails on 0.2.0.
+**Test.** `test_requests_without_their_bodies_do_not_block_other_users` in `tests/e2e/access/test_api_limits.py`, which fails on 0.2.0.

@@ -8,4 +8,4 @@
 
 **Fix.** It is chosen for the dataset as the job sees it, and changes no other setting.
 
-**Test.** `tests/e2e/test_repeated_preparation.py`: `test_initial_weights_compute_the_requested_outputs_in_the_units_of_training`.
+**Test.** `tests/e2e/export/test_repeated_preparation.py`: `test_initial_weights_compute_the_requested_outputs_in_the_units_of_training`.

@@ -8,4 +8,4 @@
 
 **Fix.** `TemporaryJob` cancels and deletes it. After an error it stays, since it may hold the only results of a long `compare`.
 
-**Test.** `tests/e2e/test_temporary_jobs.py`: `test_an_interrupted_command_deletes_its_job`.
+**Test.** `tests/e2e/commands/test_temporary_jobs.py`: `test_an_interrupted_command_deletes_its_job`.

@@ -16,4 +16,4 @@
 
 Without `RENAME_EXCHANGE`, as on NFS, the last is what remains: `summary.json` leaves first and arrives last, and `export`, `train`, `predict`, `--resume-from` and `--replay` restore the result before they read it.
 
-**Test.** `tests/e2e/test_interrupted_export.py` kills an export before each call that creates, renames, removes or syncs an entry, and also fails each with `EIO`. It requires the old or the new bytes of every file, and a clean directory after the next export.
+**Test.** `tests/e2e/export/test_interrupted_export.py` kills an export before each call that creates, renames, removes or syncs an entry, and also fails each with `EIO`. It requires the old or the new bytes of every file, and a clean directory after the next export.

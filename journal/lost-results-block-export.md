@@ -8,4 +8,4 @@
 
 **Fix.** After the retry timeout it computes them again from the weights.
 
-**Test.** `tests/e2e/test_temporary_jobs.py`: `test_export_computes_results_whose_replicas_are_all_lost`.
+**Test.** `tests/e2e/commands/test_temporary_jobs.py`: `test_export_computes_results_whose_replicas_are_all_lost`.

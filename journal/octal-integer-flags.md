@@ -8,4 +8,4 @@
 
 **Fix.** Leading zeros are removed from every integer option of every command, in one place.
 
-**Test.** `tests/e2e/test_flag_values.py`: `test_leading_zeros_do_not_mean_octal`.
+**Test.** `tests/e2e/commands/test_flag_values.py`: `test_leading_zeros_do_not_mean_octal`.

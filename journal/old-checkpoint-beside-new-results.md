@@ -8,4 +8,4 @@
 
 **Fix.** It still stays, because it may be the only backup. `--resume-from RUN_DIR` is refused if the job or step differs; `--resume-from RUN_DIR/checkpoint` selects it.
 
-**Test.** `tests/e2e/test_result_ownership.py`: `test_a_checkpoint_that_is_older_than_the_results_must_be_named`.
+**Test.** `tests/e2e/commands/test_result_ownership.py`: `test_a_checkpoint_that_is_older_than_the_results_must_be_named`.

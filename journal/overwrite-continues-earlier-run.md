@@ -8,4 +8,4 @@
 
 **Fix.** The settings record that the rate was changed, and `--overwrite` discards such a run. A run of 0.2.0 has no such record.
 
-**Test.** `tests/e2e/test_interrupted_train.py`: `test_overwrite_discards_a_run_whose_learning_rate_was_changed`.
+**Test.** `tests/e2e/continuation/test_interrupted_train.py`: `test_overwrite_discards_a_run_whose_learning_rate_was_changed`.

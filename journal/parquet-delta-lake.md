@@ -7,4 +7,4 @@ _delta_log.
 
 **Fix.** Delta Lake and Hudi directories are refused. A list of their current files works.
 
-**Test.** `test_delta_lake_directory_is_refused` in tests/e2e/test_python_conversion.py.
+**Test.** `test_delta_lake_directory_is_refused` in tests/e2e/python_client/test_python_conversion.py.

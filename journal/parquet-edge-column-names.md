@@ -6,4 +6,4 @@
 
 **Fix.** The endpoints are passed by position. Unused edge columns are now listed too.
 
-**Test.** `test_edge_columns_of_any_name_are_used_or_reported` in tests/e2e/test_python_conversion.py.
+**Test.** `test_edge_columns_of_any_name_are_used_or_reported` in tests/e2e/python_client/test_python_conversion.py.

@@ -9,4 +9,4 @@ features.
 files, and several columns of split names are all used. Empty columns are listed.
 
 **Test.** `test_split_columns_may_start_without_values`, `test_features_and_labels_may_start_with_missing_values` and
-`test_column_of_only_later_parts_is_not_dropped` in tests/e2e/test_python_conversion.py.
+`test_column_of_only_later_parts_is_not_dropped` in tests/e2e/python_client/test_python_conversion.py.

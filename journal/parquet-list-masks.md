@@ -8,4 +8,4 @@
 
 **Fix.** An `InputError` names the column and its width.
 
-**Test.** `test_a_mask_column_of_several_splits_is_refused` in tests/e2e/test_python_conversion.py.
+**Test.** `test_a_mask_column_of_several_splits_is_refused` in tests/e2e/python_client/test_python_conversion.py.

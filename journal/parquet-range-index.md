@@ -6,4 +6,4 @@
 
 **Fix.** It becomes a column if its length is that of the file.
 
-**Test.** `test_named_range_index_is_a_column` in tests/e2e/test_python_conversion.py.
+**Test.** `test_named_range_index_is_a_column` in tests/e2e/python_client/test_python_conversion.py.

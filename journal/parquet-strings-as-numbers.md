@@ -6,4 +6,4 @@
 
 **Fix.** Features, weights and several targets must have numeric types.
 
-**Test.** `test_strings_are_not_read_as_numbers` in tests/e2e/test_python_conversion.py.
+**Test.** `test_strings_are_not_read_as_numbers` in tests/e2e/python_client/test_python_conversion.py.

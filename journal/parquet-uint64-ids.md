@@ -6,4 +6,4 @@
 
 **Fix.** Such IDs are accepted. A user's option is kept, or refused if it contradicts the converted files.
 
-**Test.** `test_uint64_ids_keep_their_values` in tests/e2e/test_python_conversion.py.
+**Test.** `test_uint64_ids_keep_their_values` in tests/e2e/python_client/test_python_conversion.py.

@@ -8,4 +8,4 @@
 
 **Fix.** A key is a feature only in `feature_columns`; otherwise it is reported as unused.
 
-**Test.** `test_a_partition_key_is_a_feature_only_if_selected` in tests/e2e/test_python_conversion.py.
+**Test.** `test_a_partition_key_is_a_feature_only_if_selected` in tests/e2e/python_client/test_python_conversion.py.

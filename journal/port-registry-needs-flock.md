@@ -8,4 +8,4 @@
 
 **Fix.** It uses `try_lock_file`, like every other lock.
 
-**Test.** `tests/e2e/test_temporary_jobs.py`: `test_train_works_without_flock`.
+**Test.** `tests/e2e/commands/test_temporary_jobs.py`: `test_train_works_without_flock`.

@@ -8,4 +8,4 @@
 
 **Fix.** Where no other file lists every node, the IDs of an ignored label table are still read. If those cannot be read either, the input is refused.
 
-**Test.** `tests/e2e/test_repeated_preparation.py`: `test_predict_keeps_the_isolated_nodes_of_unusable_labels`.
+**Test.** `tests/e2e/export/test_repeated_preparation.py`: `test_predict_keeps_the_isolated_nodes_of_unusable_labels`.

@@ -8,4 +8,4 @@
 
 **Fix.** A dataset records `has_unequal_reverse_edges` outside its checksum, and a weights file records that and `is_symmetric`. One function, `repeat_preparation`, applies the record for every command. Models of earlier releases have no record and are prepared as before. Cost: release 0.2.0 takes a dataset with the new key for damaged.
 
-**Test.** `tests/e2e/test_repeated_preparation.py`: `test_predict_and_initial_weights_repeat_a_flag_of_training` and `test_predict_refuses_a_dataset_without_the_reverse_edges_of_training`.
+**Test.** `tests/e2e/export/test_repeated_preparation.py`: `test_predict_and_initial_weights_repeat_a_flag_of_training` and `test_predict_refuses_a_dataset_without_the_reverse_edges_of_training`.

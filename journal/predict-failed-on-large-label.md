@@ -8,4 +8,4 @@
 
 **Fix.** Such a job fails only for non-finite scores.
 
-**Test.** `test_a_label_with_an_infinite_loss_does_not_prevent_predictions` in tests/e2e/test_recorded_preparation.py.
+**Test.** `test_a_label_with_an_infinite_loss_does_not_prevent_predictions` in tests/e2e/export/test_recorded_preparation.py.

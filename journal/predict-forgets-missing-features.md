@@ -8,4 +8,4 @@
 
 **Fix.** The dataset records `missing_features` outside its checksum, and `repeat_preparation` applies it unless the user gives another value. A first version also recorded `mean`, which gave one table different manifests through Python and through `prepare`. It needs no record, since without the flag an input gets the mean or is refused. The means themselves were [recorded later](predict-used-other-means.md).
 
-**Test.** `tests/e2e/test_repeated_preparation.py`: `test_predict_and_initial_weights_repeat_a_flag_of_training`.
+**Test.** `tests/e2e/export/test_repeated_preparation.py`: `test_predict_and_initial_weights_repeat_a_flag_of_training`.

@@ -8,4 +8,4 @@
 
 **Fix.** Its rows are the nodes if they include every other node. A short or unreadable array is still ignored.
 
-**Test.** `test_an_unusable_label_array_still_adds_isolated_nodes` in tests/e2e/test_recorded_preparation.py.
+**Test.** `test_an_unusable_label_array_still_adds_isolated_nodes` in tests/e2e/export/test_recorded_preparation.py.

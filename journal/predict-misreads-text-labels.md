@@ -8,4 +8,4 @@
 
 **Fix.** If one of a model's class names is a number, a table's labels are read as text. A dataset that has only class indices is ambiguous for such a model: `predict` gives no metrics, and `--initial-weights` needs `--allow-mismatch`.
 
-**Test.** `tests/e2e/test_name_checks.py`: `test_numbers_are_class_names_for_a_model_trained_with_text_labels`.
+**Test.** `tests/e2e/export/test_name_checks.py`: `test_numbers_are_class_names_for_a_model_trained_with_text_labels`.

@@ -12,5 +12,5 @@ The record is part of the job's record, at 9 bytes per column, so it ends at 4,0
 
 An independent test of inputs found two gaps. With `--allow-mismatch`, `--initial-weights` gave other quantities the old columns' means, and accuracy was 0.57 instead of 0.96; it now uses the input's. It also lacked the check of a prepared dataset.
 
-**Test.** `test_missing_values_get_the_means_of_training` and the three tests after it in tests/e2e/test_recorded_preparation.py.
+**Test.** `test_missing_values_get_the_means_of_training` and the three tests after it in tests/e2e/export/test_recorded_preparation.py.
 Also `test_initial_weights_with_a_mismatch_use_the_means_of_their_input`.

@@ -8,4 +8,4 @@
 
 **Fix.** The empty value is passed on.
 
-**Test.** `test_an_empty_archive_directory_turns_off_that_of_a_checkpoint` in tests/e2e/test_python_conversion.py.
+**Test.** `test_an_empty_archive_directory_turns_off_that_of_a_checkpoint` in tests/e2e/python_client/test_python_conversion.py.

@@ -8,4 +8,4 @@
 
 **Fix.** The three such rules test the values, and `predict_nodes` passes other options on.
 
-**Test.** `tests/e2e/test_flag_values.py`: `test_a_false_option_needs_and_excludes_no_other` and `test_predict_nodes_passes_on_input_flags`.
+**Test.** `tests/e2e/commands/test_flag_values.py`: `test_a_false_option_needs_and_excludes_no_other` and `test_predict_nodes_passes_on_input_flags`.

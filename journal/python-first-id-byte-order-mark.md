@@ -6,4 +6,4 @@
 
 **Fix.** The converter writes a mark of its own.
 
-**Test.** `test_first_node_id_keeps_a_leading_byte_order_mark` in tests/e2e/test_python_conversion.py.
+**Test.** `test_first_node_id_keeps_a_leading_byte_order_mark` in tests/e2e/python_client/test_python_conversion.py.

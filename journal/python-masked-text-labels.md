@@ -8,4 +8,4 @@
 
 **Fix.** They get the same refusal as numbers.
 
-**Test.** `test_masked_text_labels_are_refused` in tests/e2e/test_python_conversion.py.
+**Test.** `test_masked_text_labels_are_refused` in tests/e2e/python_client/test_python_conversion.py.

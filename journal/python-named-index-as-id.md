@@ -8,4 +8,4 @@
 
 **Fix.** That table needs `id_column`. Moving the index first would have changed the positions and feature order of other tables.
 
-**Test.** `test_a_named_index_beside_another_id_column_is_ambiguous` in tests/e2e/test_python_conversion.py.
+**Test.** `test_a_named_index_beside_another_id_column_is_ambiguous` in tests/e2e/python_client/test_python_conversion.py.

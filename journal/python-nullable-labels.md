@@ -6,4 +6,4 @@
 
 **Fix.** It means unlabeled.
 
-**Test.** `test_nullable_string_labels_may_be_missing` in tests/e2e/test_python_conversion.py.
+**Test.** `test_nullable_string_labels_may_be_missing` in tests/e2e/python_client/test_python_conversion.py.

@@ -6,4 +6,4 @@
 
 **Fix.** Index attributes are used, others are reported, and one that may be an unused split is refused.
 
-**Test.** `test_pyg_index_splits_are_used_and_other_names_refused` in tests/e2e/test_python_conversion.py.
+**Test.** `test_pyg_index_splits_are_used_and_other_names_refused` in tests/e2e/python_client/test_python_conversion.py.

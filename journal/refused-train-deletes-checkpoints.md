@@ -8,4 +8,4 @@
 
 **Fix.** The input is prepared beside the dataset. The earlier run is set aside, and returns, also after a crash, unless the new job has been accepted.
 
-**Test.** `tests/e2e/test_interrupted_train.py`: `test_a_refused_command_leaves_the_checkpoints_and_the_dataset_of_the_run`.
+**Test.** `tests/e2e/continuation/test_interrupted_train.py`: `test_a_refused_command_leaves_the_checkpoints_and_the_dataset_of_the_run`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only a second SIGINT does. Cost: a script that wants no checkpoint must send SIGKILL instead of a second SIGTERM.
 
-**Test.** `tests/e2e/test_interrupted_train.py`: `test_a_repeated_signal_still_saves_a_checkpoint`.
+**Test.** `tests/e2e/continuation/test_interrupted_train.py`: `test_a_repeated_signal_still_saves_a_checkpoint`.

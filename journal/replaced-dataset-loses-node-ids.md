@@ -8,4 +8,4 @@
 
 **Fix.** `train` copies them when it starts. Failing at the end would also have been correct, but would leave days of training unusable without the old input. Cost: one copy of the IDs while the command runs.
 
-**Test.** `tests/e2e/test_interrupted_train.py`: `test_results_describe_the_trained_dataset_after_it_was_replaced`.
+**Test.** `tests/e2e/continuation/test_interrupted_train.py`: `test_results_describe_the_trained_dataset_after_it_was_replaced`.

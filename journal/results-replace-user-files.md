@@ -8,4 +8,4 @@
 
 **Fix.** `summary.json` lists its `files`. `StagedResults` removes only those, replaces another only with `--overwrite`, and names any that it leaves. An older summary stands for every name that its command could write. `best/` is removed only if it holds nothing but the replaced job's results.
 
-**Test.** `tests/e2e/test_result_ownership.py`: `test_a_file_of_the_user_is_replaced_only_with_overwrite` and `test_files_that_the_user_added_to_a_result_are_never_removed`. `StagedResultsTest` now creates its earlier result by publishing it, because unrecorded files are no longer removed; its assertions are the same.
+**Test.** `tests/e2e/commands/test_result_ownership.py`: `test_a_file_of_the_user_is_replaced_only_with_overwrite` and `test_files_that_the_user_added_to_a_result_are_never_removed`. `StagedResultsTest` now creates its earlier result by publishing it, because unrecorded files are no longer removed; its assertions are the same.

@@ -8,6 +8,6 @@
 
 **Fix.** `train` also does when the earlier results own that directory, and so does `export --checkpoint`.
 
-**Test.** `tests/e2e/test_archive_in_output.py`, which fails on 0.2.0.
+**Test.** `tests/e2e/storage/test_archive_in_output.py`, which fails on 0.2.0.
 
 **A second case.** An independent test of replicas found that `export --overwrite` without `--checkpoint` still removed the archive, with the `checkpoint/` of earlier results. Only `train` had that condition; it is now part of the shared check. `test_export_keeps_an_archive_in_an_earlier_exported_checkpoint` shows it.

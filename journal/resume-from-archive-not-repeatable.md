@@ -8,4 +8,4 @@
 
 **Fix.** The run had already recorded the checksum of the model that it began from, which now selects the job. A new run is still refused as ambiguous. Not inheriting the directory was rejected, since a continued job would silently lose its backups. For the same reason, a cluster that cannot write there still refuses the job.
 
-**Test.** `tests/e2e/test_interrupted_train.py`: `test_a_run_from_an_archive_continues_after_adding_to_that_archive`.
+**Test.** `tests/e2e/continuation/test_interrupted_train.py`: `test_a_run_from_an_archive_continues_after_adding_to_that_archive`.

@@ -8,4 +8,4 @@
 
 **Fix.** The rate changes only if a flag or `--config` gives one.
 
-**Test.** `tests/e2e/test_interrupted_train.py`: `test_resume_without_a_learning_rate_keeps_that_of_the_run`.
+**Test.** `tests/e2e/continuation/test_interrupted_train.py`: `test_resume_without_a_learning_rate_keeps_that_of_the_run`.

@@ -8,4 +8,4 @@
 
 **Fix.** The router authorizes every request that has a body first.
 
-**Test.** `test_a_revoked_token_gets_401_whatever_its_body` in `tests/e2e/test_api_limits.py`, which fails on 0.2.0.
+**Test.** `test_a_revoked_token_gets_401_whatever_its_body` in `tests/e2e/access/test_api_limits.py`, which fails on 0.2.0.

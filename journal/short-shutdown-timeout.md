@@ -10,4 +10,4 @@
 
 **Cost.** A shutdown whose checkpoint is stuck under a live leader lasts until the leader gives the generation up, for at most 600 s.
 
-**Tests.** `test_sigterm_saves_a_slow_checkpoint_by_default` failed without the fix. `test_sigterm_ends_a_worker_whose_leader_is_silent` covers the shorter limit. The last two tests of tests/e2e/test_slow_links.py cover `cluster down` and Ctrl-C of `train`, and fail with release 0.2.0.
+**Tests.** `test_sigterm_saves_a_slow_checkpoint_by_default` failed without the fix. `test_sigterm_ends_a_worker_whose_leader_is_silent` covers the shorter limit. The last two tests of tests/e2e/recovery/test_slow_links.py cover `cluster down` and Ctrl-C of `train`, and fail with release 0.2.0.

@@ -10,4 +10,4 @@
 
 Connections between nodes still ignore certificate expiry. All certificates of a cluster expire together, and a rotation replaces their authority, so the check would refuse only current members.
 
-**Test.** `test_a_signed_url_expires` in `tests/e2e/test_api_limits.py`, which fails on 0.2.0.
+**Test.** `test_a_signed_url_expires` in `tests/e2e/access/test_api_limits.py`, which fails on 0.2.0.

@@ -8,4 +8,4 @@
 
 **Fix.** Names that are equal in that form are also hashed exactly, in a new optional key. Other names still match in any spelling. Models of earlier releases lack the key and cannot be checked.
 
-**Test.** `tests/e2e/test_name_checks.py`: `test_swapped_columns_that_differ_only_in_punctuation_are_refused`.
+**Test.** `tests/e2e/export/test_name_checks.py`: `test_swapped_columns_that_differ_only_in_punctuation_are_refused`.

@@ -8,4 +8,4 @@
 
 **Fix.** The script refuses the flag before it starts anything. It deletes old archives, which it must not do in a directory of the user.
 
-**Test.** `tests/e2e/test_slurm_script.py`: `test_another_archive_directory_is_refused`.
+**Test.** `tests/e2e/deployment/test_slurm_script.py`: `test_another_archive_directory_is_refused`.

@@ -8,4 +8,4 @@
 
 **Fix.** The script resumes a waiting job on the workers that have joined, once their number has been constant for 30 s. It retries a failed submission once, and requeues after an error if the allocation has lost a node. Every node watches the first, node N every 20 N seconds, so the load on Slurm grows only logarithmically. `tests/slurm/run.sh` passed with Slurm 22.05 in 299 s.
 
-**Test.** `tests/e2e/test_slurm_script.py`: the three tests of failed nodes.
+**Test.** `tests/e2e/deployment/test_slurm_script.py`: the three tests of failed nodes.

@@ -8,4 +8,4 @@
 
 **Fix.** It drops all five, records them in the first allocation, and refuses others later.
 
-**Test.** `tests/e2e/test_slurm_script.py`: `test_a_requeued_job_continues_from_its_archive_and_from_no_other_weights`.
+**Test.** `tests/e2e/deployment/test_slurm_script.py`: `test_a_requeued_job_continues_from_its_archive_and_from_no_other_weights`.

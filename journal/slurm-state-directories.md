@@ -8,4 +8,4 @@
 
 **Fix.** Each node appends its name. The script stops the cluster and deletes the directories before it ends or requeues itself. They stay if it is killed.
 
-**Test.** `tests/e2e/test_slurm_script.py`: all tests share one `TMPDIR`, and the test of a requeued job requires it to be empty. `tests/slurm/run.sh` checks each node's.
+**Test.** `tests/e2e/deployment/test_slurm_script.py`: all tests share one `TMPDIR`, and the test of a requeued job requires it to be empty. `tests/slurm/run.sh` checks each node's.

@@ -8,4 +8,4 @@
 
 **Fix.** `TrainingState` continues a cluster only if the run has not finished. Any other run gets a new cluster.
 
-**Test.** `tests/e2e/test_interrupted_train.py`: `test_the_cluster_of_a_finished_run_is_never_continued`.
+**Test.** `tests/e2e/continuation/test_interrupted_train.py`: `test_the_cluster_of_a_finished_run_is_never_continued`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only recorded results are removed. `train` and `predict` also refuse an input file that a result could replace, even with `--overwrite`. Fine-tuning a RUN_DIR's own model in place stays possible.
 
-**Test.** `tests/e2e/test_result_ownership.py`: `test_train_and_predict_keep_their_input_also_with_overwrite`.
+**Test.** `tests/e2e/commands/test_result_ownership.py`: `test_train_and_predict_keep_their_input_also_with_overwrite`.

@@ -8,4 +8,4 @@
 
 **Fix.** It checks against its own job ID when the job starts and when it publishes. A run that began with `--overwrite` records the checksum of the summary that it may replace, so it can continue without the flag.
 
-**Test.** `tests/e2e/test_interrupted_train.py`: `test_the_results_of_another_job_stay`.
+**Test.** `tests/e2e/continuation/test_interrupted_train.py`: `test_the_results_of_another_job_stay`.

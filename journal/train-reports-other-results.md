@@ -8,4 +8,4 @@
 
 **Fix.** It holds the job ID. For the empty marker of an earlier release, the settings and the dataset checksum of the summary must be those of the run.
 
-**Test.** `tests/e2e/test_result_ownership.py`: `test_a_finished_train_reports_only_its_own_results`. It caught a first version that took every setting of 0, also a seed, for automatic.
+**Test.** `tests/e2e/commands/test_result_ownership.py`: `test_a_finished_train_reports_only_its_own_results`. It caught a first version that took every setting of 0, also a seed, for automatic.

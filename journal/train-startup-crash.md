@@ -8,4 +8,4 @@
 
 **Fix.** The limit of three restarts is an option of the cluster, and holds from its start.
 
-**Test.** `tests/e2e/test_temporary_jobs.py`: `test_train_restarts_a_node_that_ends_before_the_cluster_is_ready`.
+**Test.** `tests/e2e/commands/test_temporary_jobs.py`: `test_train_restarts_a_node_that_ends_before_the_cluster_is_ready`.

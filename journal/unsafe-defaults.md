@@ -8,4 +8,4 @@
 
 **Fix.** `auto` is lockstep, and was bf16 until [that proved too coarse as well](default-rounding.md). The rules that made exceptions to the automatic quorum are deleted. A started job keeps its precision, and one with an automatic quorum continues in lockstep. docs/benchmarks.md has the cost.
 
-**Test.** `tests/e2e/test_defaults.py`, which fails on 0.2.0, and `QuorumShareTest`, whose earlier version asserted the opposite.
+**Test.** `tests/e2e/training/test_defaults.py`, which fails on 0.2.0, and `QuorumShareTest`, whose earlier version asserted the opposite.

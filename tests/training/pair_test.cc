@@ -1,4 +1,5 @@
-// Jobs whose targets are node pairs. tests/e2e/test_pair_training.py compares their gradients with PyTorch's.
+// Jobs whose targets are node pairs. tests/e2e/training/test_pair_training.py compares their gradients with
+// PyTorch's.
 #include <gtest/gtest.h>
 
 #include "model/link_ranks.h"

@@ -1,4 +1,5 @@
-// Random programs, well-typed and damaged. tests/e2e/test_user_models.py compares programs with PyTorch.
+// Random programs, well-typed and damaged. tests/e2e/captured_models/test_user_models.py compares programs
+// with PyTorch.
 #include <gmock/gmock.h>
 
 #include <bitset>
