@@ -8,4 +8,4 @@
 
 **Fix.** That entry counts only with `--checkpoint`. Combining that flag with such an archive is refused before training.
 
-**Test.** `test_the_archive_directory_may_be_named_checkpoint` in tests/e2e/storage/test_checkpoint_entry.py.
+**Test.** `test_the_archive_directory_may_be_named_checkpoint` in tests/e2e/storage/test_archive_in_output.py.

@@ -8,4 +8,4 @@
 
 **Fix.** Each read has its own thread. A load waits only for earlier reads of its location, which also bounds the blocked threads.
 
-**Test.** `DatasetFaultTest`, and `tests/e2e/recovery/test_blocked_dataset.py`, which fails on 0.2.0. The original case blocked the reads with FIFOs. Those no longer block, and count as damage, so the test covers the dataset with a mount that never answers.
+**Test.** `DatasetFaultTest`, and `tests/e2e/recovery/test_unreadable_datasets.py`, which fails on 0.2.0. The original case blocked the reads with FIFOs. Those no longer block, and count as damage, so the test covers the dataset with a mount that never answers.

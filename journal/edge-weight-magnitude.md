@@ -10,4 +10,4 @@
 
 **Cost.** The last bits of weighted GraphSAGE jobs and of GCN jobs change.
 
-**Tests.** `EdgeWeightMagnitudeTest` and `test_torch_weighted_mean.py`.
+**Tests.** `EdgeWeightMagnitudeTest` and `test_models.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It stands for `checkpoint` only if that holds a checkpoint of its job.
 
-**Test.** The second test in tests/e2e/storage/test_checkpoint_entry.py.
+**Test.** The last test in tests/e2e/storage/test_archive_in_output.py.

@@ -8,4 +8,4 @@
 
 **Fix.** It raises `WaitTimeoutError` if its own timeout has passed.
 
-**Test.** `tests/e2e/python_client/test_python_wait.py`.
+**Test.** `tests/e2e/python_client/test_python_jobs.py`.

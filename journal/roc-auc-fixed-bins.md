@@ -12,4 +12,4 @@
 
 **Cost.** 5 bytes per label during those evaluations, which take several times as long with hundreds of outputs. Under a quorum, an evaluation with `--metric roc_auc` waits for every worker.
 
-**Test.** `tests/e2e/training/test_roc_auc.py` and `RocAucTest`.
+**Test.** `tests/e2e/training/test_metrics.py` and `RocAucTest`.

@@ -11,6 +11,7 @@ import halograph
 import numpy as np
 import pytest
 from e2e_support import BINARY, REPOSITORY, find_processes_using, train_graph, wait_until
+from e2e_support.mock_coordinator import JOB_ID, run_mock_coordinator
 
 ENDLESS_JOB = {"workers": 2, "hidden": 8, "steps": 1_000_000}
 
@@ -215,3 +216,18 @@ def test_queries_skip_coordinators_that_refuse_or_never_answer(shared_cluster, t
         assert len(open_cluster(urls + shared_cluster.config["coordinator_urls"]).list_workers()) == 4
         with pytest.raises(halograph.ClusterUnavailableError, match="refused"):
             open_cluster(urls[:1], retry_timeout=0).list_jobs()
+
+
+@pytest.mark.parametrize(
+    ("timeout", "retry_timeout", "expected_error"),
+    [(0.3, None, halograph.WaitTimeoutError), (600, 0, halograph.ClusterUnavailableError)],
+)
+def test_the_error_names_the_timeout_that_passed(timeout, retry_timeout, expected_error, tmp_path):
+    with run_mock_coordinator(1) as coordinator:
+        (tmp_path / "token").write_text("token")
+        cluster_file = tmp_path / "cluster.json"
+        cluster_file.write_text(json.dumps({"coordinator_urls": [coordinator.url], "token_file": "token"}))
+        job = halograph.Job(halograph.Cluster(cluster_file, retry_timeout=retry_timeout), JOB_ID)
+        coordinator.outage_reason = "no leader"
+        with pytest.raises(expected_error, match="no leader"):
+            job.wait_for_success(timeout)

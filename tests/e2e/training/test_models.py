@@ -611,3 +611,17 @@ def test_the_python_model_refuses_a_call_that_disagrees_about_edge_weights(setti
 
     with pytest.raises(ValueError, match="the model was trained with"):
         model(torch.as_tensor(graph.features), torch.as_tensor(graph.edge_index), edge_weight=edge_weight)
+
+
+@pytest.mark.parametrize("exponent", [-148, 125])
+def test_scores_do_not_depend_on_the_magnitude_of_edge_weights(exponent):
+    torch.manual_seed(0)
+    model = torch_models.ExtendedGraphSAGE(
+        in_channels=4, hidden_channels=8, num_layers=2, out_channels=3
+    ).eval()
+    features, edge_index = torch.randn(20, 4), torch.randint(19, (2, 150))
+    weights = torch.randint(1, 8, (150,)).double()
+
+    scores = model(features, edge_index, (weights * 2.0**exponent).float())
+
+    torch.testing.assert_close(scores, model(features, edge_index, weights.float()))
