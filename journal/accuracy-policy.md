@@ -102,3 +102,33 @@ Full-batch Adam can become unstable late in a job, in any mode, and lose tens of
 This starts after update 9. Before it, an Adam job whose first updates overshoot has the factors 1/4, 1/2 and 3/4, without which rounding decides whether some models learn at all. A damped step has a `learning_rate_factor` in the history, and the summary counts them as `damped_step_count`. If many steps are damped, `--learning-rate` is too high.
 
 The average spans up to 8 steps. It is shorter while the loss falls, so that the loss falls by at most 0.1% of its scale over the average's lag, plus three times its average increase per step.
+
+## The detailed rules of 0.4.0
+
+A stale job has an *alarm* when:
+
+- A point's curvature is too high. A number for `--synchronous-steps` raises that limit from 0.7 to 4% of the loss.
+- The smoothed training loss rises above its minimum. Without dropout, the limit is 3% of that loss, however small it is.
+- One of the first updates changes the loss abruptly, or Adam's loss collapses, so that the caches would repeat gradients that have vanished.
+
+There is at least 1 with `--initial-weights`, and there are at least 8 if the first updates overshoot.
+
+With `auto`, the start ends early, after half or three quarters of its steps, if all of these hold then:
+
+- No update after the first 8 has raised the training loss.
+- The loss falls at a rate of at least 6% per quarter of the start.
+- The validation loss is within 5% of the training loss, both without dropout.
+
+With `auto`, three kinds of job stay synchronous to their end, after the decision `stays fresh`. A number N lifts these rules.
+
+- **Unstable training.** An update of the start, after the first 8, raises the training loss by more than 3%. Such training amplifies any deviation, damping too.
+- **A plateau.** At some step after the first quarter of the start, not counting `--warmup-steps`, the smoothed loss falls at a rate below 3% per quarter. Any deviation shifts the step at which a model leaves a plateau. A job that converges this early looks the same, and stays synchronous too. Overfitting can hide a plateau, so at the end of the start the limit is 20% if the validation loss rose over the last quarter. The guard measures that with up to three forward passes of its own, which are not in the history.
+- **Much dropout across cut edges.** Stale rows carry the masks of earlier steps, and a few such steps can ruin a deep model. The rule applies above the limit on dropout noise, unless the job denoises its rows, its cut is at most 25%, and no update of its start after the first 8 has raised the loss.
+
+A stale row carries the dropout masks of an earlier step. A job's *dropout noise* is its share of cut edges times p / (1 - p), for dropout p. The share is that of the whole graph or, if larger, that of the mean training node's edge weights. The limit is 4.5%: a cut of 40% at dropout 0.1, 10% at 0.3 and 4.5% at 0.5.
+
+Above that limit, owners compute the rows that they send a second time, without the preceding layer's dropout. That lowers their error from about 45% to 3%. It applies to `sage`, `gcn` and `gin` with 3 layers, `--correction on` and no `--input-projection`.
+
+The average spans up to 8 steps, and fewer while the loss falls, so that its lag costs little. A fluctuating loss lengthens it, but the noise of dropout does not while the smoothed loss is at its minimum.
+
+Comparing the average with the optimizer's weights adds one exact forward pass to the job, and a second one if the latter are returned. It changes neither the history nor any state that an extension reads. `metrics` and `best_metric` of `status` describe the history, so an unaveraged result can be better than both. It is then also the export's best model. The export of an unfinished job has the average.

@@ -23,3 +23,18 @@ Any user may export any job, so leases are limited to four steps of one job. The
 The port passes each request to the worker's own `ReplicaServer`. That costs a local connection, but verification, the removal of damaged replicas and upload state exist only once. For an archive, the signed URL also names a directory below a dataset root, from which the worker reads the range. That read is on the HTTP thread, so a blocked shared file system does not delay replication.
 
 With both changes, 3 of 3 exports succeed under the same limit, each in about a second, because the bytes avoid the limited port. The lease alone is covered by a test that holds an export for 13 s across a new checkpoint and a restart of the leader. Throughput at hundreds of gigabytes was not measured.
+
+## The rules of archives in 0.4.0
+
+Every worker must see the archive directory at the same path, as on a shared file system. Workers write their own
+pieces into a hidden `.partial-*` directory, and the last one adds the manifest and renames it, so a visible checkpoint
+is complete. At most two incomplete ones stay. History pieces are hard links to the verified ones of the previous
+checkpoint, or else copies. A checkpoint replaces older ones once it is saved, and a final one at once. After a recovery or
+a restore, the job may continue from below its highest archived step. That checkpoint stays until the job reaches its step again, or,
+if it is final, until the job passes it.
+
+No step needs a history piece, so a job outlives their loss; export it with `--recent-history`. A commit waits one failure
+timeout for the repair of one. An archive omits one that partition 0 has not received within half a failure timeout, and
+`archive_error` names it until a later checkpoint has it. `--resume-from` warns of a missing or damaged one.
+
+Coordinators and workers must mount it. The leader creates the job's marker there, and the submission is refused if other coordinators answer but none sees the marker. A leader that alone lacks the mount resigns. A single coordinator has no such comparison, so its view of the path counts. After you move or replace the directory, `cancel` the job and `resume` it with `--archive-directory`.

@@ -105,3 +105,26 @@ On 100 machines, a few replicas travelled at 20 to 30 MB/s where most had 170, a
 | **The leader compares the rates, and gives a slow transfer another target** | It loses what was sent, at most twice per generation, and later checkpoints keep the fast pair. A restore from the only remaining holder still depends on one pair |
 
 A job of one step on four workers with caches of 12 MB, and one direction of one pair capped at 4 Mbit/s, took 48 s without this and 15 s with it. Without the cap it took 5 to 10 s (one run each, overloaded host).
+
+## The detailed rules of 0.4.0
+
+| Situation | Behavior |
+|---|---|
+| A checkpoint is due | Every `--checkpoint-interval` steps; after each period; on request; on SIGTERM; at the end |
+| The previous one is not saved yet | The step waits up to 0.5 s. After that, or without a leader, the checkpoint is taken at the first step after the commit |
+| Steps are running | A replica travels in small chunks, so step traffic does not queue behind it: at 4 MiB/s per thread, or fast enough to finish within a third of the interval and within 10 s |
+| Something waits for the checkpoint | It travels at the link's full speed |
+| A disk is full, or a sync fails | The worker rewrites the piece from memory until that succeeds or it is excluded |
+| A disk blocks | An operation fails after one failure timeout, plus 1 s per MiB. In an archive it fails after three |
+| A piece has 4 MiB or more | It bypasses the page cache, where the file system allows |
+| A stored file is deleted, truncated or corrupted | The leader has the replica re-created. A worker checks the files of its 4 latest jobs and 16 others each second, and scrubs them at 4 MiB/s |
+| A file cannot be read | It stays on disk, but counts as a replica again only once its checksum is verified. The leader has it re-created meanwhile |
+| A holder returns after its replicas were re-created | The leader deletes all but two replicas of each cache and results piece |
+| A cache has segments | Up to four targets each take the next piece when they are idle, and duplicate a transfer that they can finish twice as fast. One working target suffices. A restore reads from all holders at once |
+| The target of a smaller cache is slow | Once half of the caches have arrived, a transfer that has run for 2.5 s gets another target, if its rest would take twice as long as a whole one at their median rate. Later checkpoints keep that target. A partition changes it at most twice per generation, and never for a worse rack or a less healthy worker |
+| A transfer is interrupted | It continues at its offset |
+
+A worker that receives SIGTERM or SIGINT requests a checkpoint of the next step, stops stepping, and exits once
+that step is saved and archived. The save waits for the archive for at most 12.5 s, since Slurm sends SIGKILL after
+30 s by default. The worker exits after `--shutdown-timeout` (600 s) in any case. With no coordinator left, or no
+leader for both 25 s and two failure timeouts, nothing can be committed, so the worker only finishes its part of the archive.

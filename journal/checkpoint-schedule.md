@@ -89,3 +89,8 @@ With int16 and 8-bit rows, the same job with three spares ran once more per kind
 | Silent machine | 3 to 9 | 3.5 | 0.5 | 2.9 | 93%, inflated because the host sped up after the baseline | 77% |
 
 The last column omits the checkpoints' cost of up to 3%, so both are close to their targets of 85% and 75%. Without the 3% limit, a checkpoint of 0.2 s would gain 2.6 points by calculation; that was not built.
+
+## The cost and the fault rate in 0.4.0
+
+The *estimated cost* is the slowest partition's snapshot time plus 6 ms per MB and thread. The *cost* is the highest of that, 30 ms, and the median
+time by which the last seven checkpoints delayed the steps. The *fault rate* is the highest k / (time since the k-th latest recovery), for k up to 8, and at least one per 10 minutes.

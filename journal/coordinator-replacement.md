@@ -31,3 +31,12 @@ The command refuses a coordinator that still runs, and removes its member before
 Nodes and clients verify the name `halograph`, so they need nothing new. Browsers verify the host, and accept it only after a rotation.
 
 **Test.** `test_coordinator_replacement.py`, on loopback and with TLS.
+
+## Who learns the new address
+
+| Who | Learns the new address |
+|---|---|
+| Workers and coordinators | At once, or when they next reach another coordinator. They keep it in `coordinators.json` in their directories, so their `cluster.json` may stay as it is. |
+| Client commands | With their next request. They update their `cluster.json` if the user owns it, and otherwise warn. The Python client's queries keep the address in memory. |
+| The replaced coordinator | If it starts again. It then exits with an error. |
+| Browsers and Prometheus | They accept the new host only after the next `cluster rotate --certificates`. Use another coordinator until then. |

@@ -123,3 +123,33 @@ etcd 3.4 keeps its last 5,000 to 6,000 transactions in memory, and Go's garbage 
 | 2, with 40,000 shards | 90 MB, measured on a sole member up to 6,700 checkpoints |
 | 64 | 150 MB, calculated |
 | 1,000 | 1 GB, calculated |
+
+## The detailed rules of 0.4.0
+
+| Situation | What happens |
+|---|---|
+| The other two have a quorum | The member is removed, joins again with an empty directory as a learner, and votes once it has caught up. |
+| No quorum, and all three coordinators run | They compare their logs, through the third if the link between two is cut. The most advanced member starts with one other, so only a complete log can win the election. The third joins as a learner. |
+| One coordinator is down | The other two remove its member: at once if its port refuses connections, otherwise after 30 s. Both then hold every write, so either or both can restart without the third. |
+| One or two coordinators restart, and the third, which was not removed, is down | They wait 15 to 30 s for it, because it may hold the only copy of a commit. They then restart from the more advanced of their logs, and the holders restore any confirmed change that it lacks. |
+| A coordinator's disk has under 16 MiB free | Its member leaves while the other two vote, and joins again once 160 MB are free. |
+| A sole coordinator | The member restarts on its directory, also with another host or other ports in `cluster.json`. |
+
+With three coordinators, etcd itself loses no commit while at most one directory is empty, old or damaged at a time, unless another coordinator is absent from the restart.
+
+Damage can also make a member apply other transactions than the rest, so a write is confirmed only once two members have applied it. Members compare their revisions and election keys every 5 s. One that differs from both others is replaced. If only two run, the third waits to join until one with every confirmed write has replaced the other.
+
+A killed leader is replaced within about a second, and a paused one when its lease of 4 s ends. One that is blocked for 5 s, as by its log, resigns. So does one that cannot read a dataset to plan a move, once per generation of the job. Training steps continue meanwhile. A coordinator whose term has ended lets the others campaign first, for 2 s.
+
+A link with a wrong MTU may pass the heartbeats of etcd's Raft leader and drop its entries. After about 15 s without a commit, its coordinator pauses that member for 3 s, so that the other two elect one of themselves. This needs three voting members. A member is removed only while both others receive large entries. A leader whose packets have not reached most workers for three timeouts resigns.
+
+A leader behind a firewall may still renew its lease. So it asks the followers what they see. In either case below it resigns within a failure timeout, and does not campaign for three more.
+
+| Port | The leader resigns if |
+|---|---|
+| Control | More workers reach only a follower than reach the leader, or only one machine reaches the leader and another reaches a follower. A leader with a backlog of heartbeats does not compare. |
+| HTTP | No follower that answers can open a TCP connection to it, and the leader can open one to a follower's. A port that only clients cannot reach needs no new leader, because followers forward requests. |
+
+Members take turns to compact and defragment their databases when those have doubled. The quota is 4 GiB, and a space alarm is cleared the same way. etcd preallocates its log in files of 64 MB, so a coordinator's directory takes 130 MB or more.
+
+etcd 3.4 keeps its last 5,000 to 6,000 transactions in memory, so a member grows for the first 3,000 checkpoints: to 90 MB with jobs of 2 workers (measured), and to 1 GB with 1,000 (calculated).

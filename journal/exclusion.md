@@ -129,3 +129,34 @@ So a hang costs two timeouts more than a dead machine. In the run of 45.6 s the 
 ## Exclusions across failovers
 
 A worker's record holds its fault count, broken links, exclusion and cause, and a job's entry its failure count and the end of its backoff. The time of a worker's last fault is not stored, because a lasting fault changes it ten times a second. A new leader therefore starts that backoff again, at the same length.
+
+## The detailed rules of 0.4.0
+
+| Event | The worker is |
+|---|---|
+| Its process crashes, or its machine reboots | Lost, as soon as its address refuses a connection |
+| Its machine goes silent | Lost at its job's wait limit, and after one timeout (10 s) at the latest. The leader's own delays do not count |
+| It gets SIGTERM | Replaced after a checkpoint |
+| Its disk is full, fails or blocks | Given no replicas at once, and excluded after one timeout |
+| It cannot save its checkpoint for another reason | Excluded after three timeouts |
+| Its training thread hangs | Excluded after three timeouts with work but no CPU time, or 30 minutes without finishing a tile |
+| It sends heartbeats, but its link drops the leader's packets, as with a wrong MTU | Excluded after two timeouts |
+| It is the suspect of a broken link | Exchanged with a spare, or else excluded at the wait limit |
+| It is lost, exchanged or its run fails, for the third time | Excluded. Such faults are forgotten after ten minutes without one. A crash of the whole cluster does not count. |
+
+The exclusion ends when the worker has had no fault for its **backoff**. That starts at one timeout, doubles with each exclusion, and grows eightfold once a job has continued without the worker, up to 43 minutes. A job that could not run without the worker, even after other jobs end, takes it after one timeout without a fault. `halograph drain MACHINE --undo` ends an exclusion at once. A new leader restarts each excluded worker's backoff. An excluded worker probes its disk with a file as large as the one that failed, up to 256 MiB, until the job or upload of that file has ended.
+
+A link between two workers is broken after 1.25 timeouts without a new byte or an answer to a probe. Some networks open links slowly, so the leader also waits until no other link of the job has opened for one timeout, for up to 12 further timeouts. That quiet period doubles, up to four timeouts, each time that a broken link restarts the job without a checkpoint in between.
+
+The *suspect* is the end whose machine has had more broken links, earlier generations included. If all workers wait for each other for three timeouts, the job restarts without a suspect.
+
+| Case | Outcome |
+|---|---|
+| Four crashes or failed runs without a checkpoint or a new highest step | The job frees its workers and is `stalled` for half a timeout, doubled each time. `cancel` and `resume` resets that. |
+| Repeated crashes, as when the kernel kills the job for its memory | At most 13 occur in the first hour. The job never fails, because machine faults look the same. |
+| A run fails on one machine | A spare on another machine takes the partition, if there is one. |
+| No worker can open the dataset | The job is `stalled` until probes pass. |
+| A data file or the checkpoint is unreachable, or its reads block for three timeouts | The job tries again after at most three timeouts, and never fails. |
+| Another error, such as a failed allocation, occurs on three machines or on all | The job fails after 120 attempts. |
+| Runs fail on three machines, or on all | The cause is common to them, so no worker is excluded. That ends if fewer report an unreachable input within four timeouts of the first. |
+| The dataset is damaged or has changed | Another machine tries the partition. The job fails if three machines, or all, find damage. |

@@ -2,7 +2,7 @@
 
 **Problem.** In a trial of release 0.3.0 by a model acting as a researcher, one job held every worker and nothing could pass it. Cancelled and resumed, it restarted ahead of the urgent job. The `export` of a running job waited for that job's end.
 
-**Method.** `tests/coordinator/fair_share_simulation_test.cc` runs the policy function, and a reimplementation of the old one, on six synthetic workloads. [docs/operations/sharing.md](../docs/operations/sharing.md#simulated-results) has the comparison. The variants below were edits of one line each, run on the same six.
+**Method.** `tests/coordinator/fair_share_simulation_test.cc` runs the policy function, and a reimplementation of the old one, on six synthetic workloads. [A table below](#results-of-040-beside-030) has the comparison. The variants below were edits of one line each, run on the same six.
 
 | Variant | Utilization | Wait p50 | Longest wait of a user | Time beyond fair shares | Switching |
 |---|---|---|---|---|---|
@@ -44,3 +44,40 @@ From the start of `submit`, on the tests' small graph with three workers and thr
 The first version took 30 s when a worker of the preempted job was killed and stayed down. Like a cancellation, it waited the grace period for that worker. The tests had missed it, because they restarted the worker. A preemption now ends at an outage, as a recovery with a spare does: 0.16 and 0.23 s in two runs.
 
 Storing the usage once a minute also failed an existing test, that a lasting fault writes nothing to the store. It is now stored periodically only while a job trains.
+
+## Results of 0.4.0 beside 0.3.0
+
+| The others' demand | 70% of the cluster | | 120% | |
+|---|---|---|---|---|
+| Policy | This one | Release 0.3.0 | This one | Release 0.3.0 |
+| Utilization | 89 to 90% | 44 to 75% | 89 to 90% | 51 to 60% |
+| Their wait for a first start, p50 | 1 to 8 min | 37 to 93 h | 8 to 20 min | 205 to 265 h |
+| p99 | 1.6 to 9.6 h | 270 to 333 h | 86 to 172 h | 641 to 665 h |
+| Longest time in which a user had jobs and none ran | 10 to 16 h | 195 to 210 h | 15 to 18 h | 160 to 240 h |
+| Wait of an export, p99 | 1 min | 247 to 356 h | 1 min | 645 to 667 h |
+| Worker time that went to users beyond their fair share | 4 to 6% | 38 to 49% | 4 to 7% | 54 to 57% |
+| Switching between slices | 0.8 to 1.0% | 0 | 1.2 to 1.4% | 0 |
+
+## The detailed rules of 0.4.0
+
+| During a preemption | Outcome |
+|---|---|
+| The leader fails | The next one completes it. If the checkpoint was saved already, steps that the workers ran without a leader are repeated. |
+| One of the job's workers is lost or excluded | The job returns to the queue without that checkpoint. Its next start is a recovery from its saved step, with the same digest. |
+| The job is stalled and cannot save | It keeps its workers until it can, or until the faulty worker is excluded. |
+| The job is still loading or recovering | It stops at once. |
+| The preempting job is cancelled | The job continues, with the rest of its time slice. |
+
+A user's *usage* is the worker time of that user's jobs, which halves every 24 minimum time slices (12 hours). Each priority has its own, so `low` jobs cost nothing in `normal`. While a job is queued, the running jobs of its priority are also charged for the workers that they leave idle or to lower priorities.
+
+1. **Short jobs**, which have no steps, as those of `export` and `predict`. They preempt without waiting for a slice, and the preempted job continues right after them. Once a user's short jobs have a usage of one minimum slice of all workers, including the switching time of the jobs that they preempt, they are ordered like other jobs. The two commands use the highest priority that their user may use.
+2. **Jobs with a reservation.** A job gets one when four later jobs have started while it was first in the queue, when it preempts, or when a fault returns it to the queue. Idle workers then accumulate for it, and it may preempt any job whose slice has ended.
+3. **By their owner's usage**, plus one minimum slice for each of that owner's earlier unfinished jobs. So one user's jobs keep their order, and a flood of them alternates with other users' jobs.
+
+A job runs for one **time slice**, and after that until a queued job with a lower usage needs its workers. If that job needs several jobs' workers, their usage is averaged by worker count.
+
+A slice is 50 times the job's switching time, so switching costs under 2%. That time is estimated as twice its loading and set-up, plus its snapshot. The slice is at least the cluster's `time_slice_seconds`, 30 minutes by default, and otherwise at most 12 hours.
+
+A higher priority or worker count ends a job's reservation, and a higher priority also its time slice. The 2% does not cover preemptions by higher priorities and short jobs, or a set-up of over 7 minutes. A failover loses up to a minute of usage and run time, and the time without a leader is not counted.
+
+Workers are chosen evenly across machines, from one instruction set where possible, and those with recent faults last. A partition goes to a worker that probably has its shards cached. `--threads` defaults to the worker's cores divided by the workers that share them. The thread count is frozen at the first start.

@@ -132,3 +132,18 @@ The job's step of 283 ms is 910 ns per node, far above these means. That build l
 ## The load of a partition
 
 `plan --workers 512` gives a `load_imbalance` of 1.08 for the power-law graph of `bench/local_jobs.py` with 2 million nodes, and 1.05 and 1.07 for its hub graph with 1 and 5 million. A smaller hub graph gives 1.80, because its largest hub has 23,443 edges and is split only from 32,768. The weights of [the load model](partition-maps.md) stay: by count, a computed halo row costs about 0.55 of a node's multiply-adds, and its exchange makes up much of the rest. Training nodes are not in the model, since the shard table does not count them.
+
+## The passes in 0.4.0
+
+- Aggregation uses sliced ELLPACK, 8 rows of similar degree at a time.
+- A tile queues the next tile's rows and edges, and every kernel prefetches them at an even rate.
+- Boundary rows are stored first. A pass that does not overlap with an exchange interleaves their tiles with the others, so that it reads each source once.
+- Activations above 8 MiB per thread are written with non-temporal stores.
+- fp32 products skip the zeros of ReLU and dropout if at most 65% of a tile is nonzero and the other operands have at least 64 columns with AVX2, or 128 with AVX-512.
+
+A fresh step of one of the 16 partitions of the main benchmark on one host (`model_step --dataset DATASET --workers 16 --fresh`), on one core of a loaded Zen 5. Cells are nanoseconds per node, and the share of the roofline that this reaches.
+
+| Pass | 1 | 2 | 3 | 4 | 5 | Step |
+|---|---|---|---|---|---|---|
+| AVX-512 | 36, 69% | 57, 50% | 14, 28% | 29, 38% | 114, 65% | 250, 56% |
+| AVX2 | 63, 79% | 86, 67% | 16, 30% | 41, 52% | 178, 57% | 385, 61% |

@@ -121,3 +121,30 @@ A second format beside the first would add half of the activations and features.
 On 1 million nodes with 4 workers, 180 steps and 32 wire bits, a worker's peak was 495 MB in 0.3.0, 406 MB with `fp32` and 416 MB with `auto`. Validation accuracy was 92.46, 92.45 and 92.44%.
 
 The first layer's gradient sums share their memory too: with a second set per chunk, a job with 4,096 features and 64 threads exceeded its reservation. Its weights still have int16 and fp32 copies, so with hidden 512 on only 4,000 nodes the peak is 657 MiB against 647 in 0.3.0. With 512 heavy-tailed features, the outliers raise it from 262 to 268 MiB, against 259.
+
+## The format and its speed in 0.4.0
+
+| Values | Scale |
+|---|---|
+| Activations and their gradients | One per row. A positive activation has at least code 1, so the ReLU mask is kept |
+| Weights | One per output |
+| The output gradient in a weight gradient's product | One per tile and column |
+| Features and their aggregate | Centered and scaled by column, then one per row. Outliers, at most about 1/32 of the values, stay in a sparse fp32 matrix |
+
+Aggregation, layer normalization, sparse features, linear residuals, the linear head and the loss compute in fp32.
+
+- **No state.** Each pass finds its scales from its own values, so checkpoints hold none, and recovery is bit-identical across a change of the format.
+- **Memory.** The int16 activations and features occupy the memory of the fp32 activations, and stale steps release the rest. A shallow model needs about 2% more than in fp32, and a deep one less. Features that do not fit are converted at each use.
+- **Units of very different magnitudes** would share a scale. A step whose weights would amplify the rounding error over 4 times, as imported ones can, runs in fp32. So does the first layer of a partition whose features would, such as a column with a frequent sentinel of -99,999.
+- **Range.** A row with a norm above 1.8e19 counts as non-finite.
+
+On 19 kinds of data, the gradient of trained weights differs from float64 by 0.02 to 1.5% of its norm, each time less than with TF32 products (0.16 to 3.9%).
+
+A step in int16 of one of 16 partitions (`model_step --dataset DATASET --workers 16 --precision auto`), on one core of a loaded Zen 5. A pass has its nanoseconds per node, and the share of its arithmetic roofline that this reaches. Speed-ups are medians of three runs in which the programs shared the core.
+
+| Width, instruction set | Hidden layers, forward | Output layer | Backward | Over fp32 | Over 0.3.0's fp32 |
+|---|---|---|---|---|---|
+| 32, AVX-512 | 60, 50% | 20, 22% | 98, 45% | 1.3 | 1.54 |
+| 32, AVX2 | 115, 59% | 29, 34% | 175, 58% | 1.1 | 1.18 |
+| 256, AVX-512 | 1,849, 84% | 153, 24% | 3,584, 67% | 1.4 | 1.89 |
+| 256, AVX2 | 4,128, 83% | 247, 32% | 7,310, 73% | 1.1 | 1.50 |

@@ -46,3 +46,15 @@ reconnects after a cut needs a new socket, which that layer could not tell from 
 
 With 190 workers on 64 machines, the first round of the set-up took 0.94 s on new connections and 0.29 s on kept ones.
 A collective also posts all its receives at once now, so their handshakes overlap; they used to run one by one.
+
+## The layers in 0.4.0
+
+| Layer | Provides |
+|---|---|
+| `Network` | Authenticated connections with length-prefixed messages, on one port per process. Off loopback they use mutual TLS 1.3. |
+| `ConnectionPool` | Mesh connections that outlive a generation. A header on the connection names the job and generation of the frames that follow, and frames of any other are dropped. |
+| `PeerMesh` | Exactly-once, ordered messages between the partitions of one generation. A waiting receiver reconnects after 3 s without a byte, or later if the peer's host still acknowledges. A sender whose data the peer's host has not acknowledged for 3 s makes one attempt per second. Either end then resends by sequence number. `all_reduce` has its own connections. |
+| `all_reduce` | Sums in a fixed order, in nested groups of at most 16, with the same bits on every worker. A vector is cut into slices of at least 8 KB, each summed by a different member of a group. |
+| `AllToAll` | One payload per neighbor. Above 100 neighbors, small payloads are combined and relayed over 2 or 3 hops. |
+
+All receiving happens on the training thread. A collective posts receives with handlers, and any later wait runs them, so the hops of a relayed round are forwarded while the worker waits in the all-reduce. A stale round addresses only the partitions of one residue class modulo S, and is relayed within that class; the few larger neighbors outside it get direct messages. So at hidden width 32 and `--wire-bits 4`, a worker sends about 10 to 25 messages per stale step, with 64 workers or 1,000. That count was not measured with the default 32 bits.

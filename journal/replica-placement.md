@@ -46,3 +46,15 @@ Deleting a running job's surplus was not enough for small disks: the test still 
 ## Cost
 
 A selection over all workers for each piece would grow with pieces times workers. `ReplicaPlacement` first compares a file's holders with one best selection, computed once per pass, and considers all workers only if that improves the spread.
+
+## The detailed rules of 0.4.0
+
+The leader computes each file's *intended holders* whenever files or workers change, for running and finished jobs alike, and orders the copies of unfinished jobs first. It keeps the present holders where they give the same spread, and skips workers without room. Then:
+
+1. Intended holders that lack the file copy it. A copy that does not end within a timeout goes to another worker, and from the third attempt on, to any rack.
+2. If a cache or results piece has further replicas, its intended holders verify their checksums.
+3. The further replicas are deleted, unless a download or a starting generation may be reading them. A running job keeps those on its least loaded workers, and a finished job those on the healthiest, then the longest-running ones. Replicas of retained models and history pieces are never deleted.
+
+A worker that is excluded or draining, or whose disk fails, is given a copy only if the file would otherwise have a single replica. `halograph_under_replicated_jobs` counts the jobs that lack a replica; a running job needs only two for that.
+
+When a worker is absent, even for seconds, the others re-create its replicas, and delete the surplus when it returns. That repair leaves a *reserve* free on each file system: 1 GiB, or a quarter of its size if that is less. Copies of weights and history may use half of it. Their second replica may use all of it if no other worker has room, and so may the history for a running job's partition 0. Other copies also leave room for the next save of the worker's job. A file for which no worker has room stays under-replicated, and a drain waits for it. `halograph workers` shows the free space.

@@ -45,3 +45,30 @@ The model omits `remove-machine`, machines with several holders, and concurrent 
 We first expected all four tests to pass. Three of them replace one of two machines, and then start the replaced machine beside a snapshot of the other. Those are two outdated disks, and they hold the very bytes that an ordinary power cut leaves. So `test_returned_machine_does_not_hide_a_rollback` stays an expected failure. The other two demanded opposite results of the ensuing fork: that the late history wins, and that the served one does. Only a merge satisfies both. The leader now recognizes a confirmed version from which its store does not descend, stops serving, and lets an administrator choose. A copy records a confirmation only with the next change, so a fork of exactly one change goes unnoticed.
 
 Five of 600 simulation seeds first failed to complete. Each destroyed a machine and then either restarted the rest of at most four machines, or had drained the cluster to two. The rule must wait there, so the simulated operator now runs `remove-machine` in those cases. Seeds with 9 to 12 machines assert that it never does.
+
+## The detailed rules of 0.4.0
+
+One reply fewer suffices if those workers have kept running, because none of their disks can be old. A holder with an empty directory does not count, but replies from all N always suffice. Of a machine with several workers, two to four hold a copy: any one stores a change for the machine, and all must reply.
+
+**A cluster of up to four machines needs all of them after a power cut**, or `remove-machine` for those that stay off. The missing machine and one with an old disk may have been the only two with a change. Eight machines restart without any three holders.
+
+| Event | The set of holders |
+|---|---|
+| A holder is lost, or its disk has failed | Another machine replaces it. Without one, the set shrinks, but not below three machines. After a SIGTERM, that waits for three failure timeouts, so that a stopped cluster keeps its holders. |
+| So many holders get SIGTERM that fewer than W would stay | If workers stay on two machines, the set moves to those first. That delays the exits by at most one failure timeout. So a cluster that is stopped machine by machine restarts with the holders that stopped last. |
+| A holder's machine is drained | It leaves the set before `drain` returns, if two others remain. |
+| Fewer than W holders are up | The set cannot change. The error or the job's `reason` names the machines to start or to `remove-machine`. So a new machine replaces a dead one of two only after `remove-machine`. |
+
+While fewer than W holders are up, nothing is saved, no generation starts, and changes get 503. Revocations, cancellations, resumptions, deletions and drains still take effect, as the error says, but a rollback can undo them until they are confirmed. Two kinds of change succeed even then: `remove-machine`, and changes of users before a new cluster has two machines.
+
+Each commit has a *version*: the leader's term and an index. A term's first version waits until W holders have promised to store no lower term, so terms rise without a clock. A failover while the store keeps running needs no replies. After any other start, the API answers 503 while the leader does this:
+
+1. It gives every worker up to one failure timeout to connect.
+2. If a worker's copy has a later version than the store, it replaces the store's contents with that copy and resigns. The next leader starts again at step 1. Running jobs continue.
+3. It waits for R of the holders that the latest version names, and of both sets during a change.
+
+Every worker, and the file `machine_list` of each coordinator, stores the list of holders, so any one of them tells an emptied store which to ask. Without such a list, the store is a new cluster's. It names its first holders once two machines are up and, outside local clusters, a quarter of a failure timeout has passed. Until then, submissions, the lists of jobs and users, and an unknown job, user or token get 503. If an earlier holder connects before the new store has accepted a job, the earlier history replaces it, and users that were added meanwhile are kept.
+
+The leader does not start a new cluster beside a damaged list, or one of release 0.3.0 or earlier. Start a holder, or restore the coordinators' directories. To start empty instead, delete the coordinators' directories and `cluster/` in each worker's.
+
+A holder's file takes up to twice the store's size, and three times while it is rewritten.

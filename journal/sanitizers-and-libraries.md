@@ -76,3 +76,10 @@ For the length of each call, METIS installs a handler of SIGTERM that `longjmp`s
 A job records its dataset's location, and etcd its peer URL. A fixed path and port would make parallel test runs collide. So the saved job reads a constant URL through a proxy that the test starts, and a sole coordinator accepts its member at any address.
 
 The first test compared the resumed job with a new run from step 0. Across instruction sets their losses differed by 0.3% after 600 steps, mostly before the resumption. The archive now records the 30 losses that follow its checkpoint. In three archives, AVX2 and portable code matched those of AVX-512 within 8e-6, and the test allows 1e-4.
+
+## What the sanitizers do not cover
+
+- The kernels are built without UndefinedBehaviorSanitizer and the use-after-scope check, which take too long to compile.
+- ThreadSanitizer slows the kernels a hundredfold. The timeout factor lengthens the tests' waits, and no timeout of the cluster.
+- ThreadSanitizer cannot follow oneTBB, so `ThreadPool` uses ordinary threads there, nor the simulation's fibers.
+- Tests that limit the process's memory cannot map the shadow memory.

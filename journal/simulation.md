@@ -46,3 +46,42 @@ Besides the defects that `SimulationCheckerTest` plants, these were made in the 
 | A new leader does not wait for the workers' manifests | 3 of 300, none in the first 100 |
 
 The last row is the weak spot: the default 300 seeds barely cover the rollback guard, so run 10,000 after changing it.
+
+## Scenarios, faults and checkers of 0.4.0
+
+| Seeds from | In a default run | Scenario |
+|---|---|---|
+| 1 | 300 | Any faults |
+| 1,000,000 | 40 | A slow worker is moved, and the first fault hits that move |
+| 2,000,000 | 80 | Jobs have a stale schedule, and one worker is slow throughout |
+| 3,000,000 | 10 | Links open slowly |
+| 4,000,000 | 10 | One machine also lacks half its links |
+| 26,000,000 | 100 | Several retained checkpoints, with read errors, delayed reports and drains of stopped machines |
+| 27,000,000 | 100 | A sole coordinator's machine also returns with an old or empty disk, while another machine is down |
+| 28,000,000 | 100 | Three coordinators' stores roll back and one machine is emptied, while another is down |
+| 29,000,000 | 100 | The storage faults on 9 to 12 machines, which must need no `remove-machine` |
+
+Most faults are injected right after an event such as a snapshot, a sync, a commit, an election or a restore. They overlap, and last from 10 ms to eight failure timeouts.
+
+| Of | Faults |
+|---|---|
+| Processes | SIGKILL, SIGTERM and pauses; slow, hung and flapping workers; power loss of one or all machines; a machine that never returns |
+| Network | Delays; reordering between connections; resets; an isolated machine; a minority with the leader; one-way and single-link cuts; a coordinator that accepts no connection |
+| Disks | Unsynced writes dropped; an empty or old directory; flipped bits and truncation; full, slow and blocked disks; failed syncs; a damaged or blocked copy of the dataset |
+| Store | Outages; commits with an unknown outcome; a rollback to an old or empty state; clock jumps |
+| Users | Drains, checkpoint requests, cancellation, resumption with more steps or fewer workers |
+
+The injector stays within the promises. It never destroys the last replica of saved weights, history, results or manifests, and it destroys no further file between a rollback of the store and the leader's recovery from it.
+
+| Checker | Requires |
+|---|---|
+| `staleness` | Every row in use is within the bound, and its frame was really sent and received. |
+| `durability` | Whenever a step is reported as saved, its manifest and each of its pieces would survive a power loss on two machines. A replica that a fault destroyed counts until the faults end, and must then be re-created. |
+| `retention` | No worker deletes an intact piece of a retained checkpoint unless two other machines hold it, one of which may have lost it in the last 2 s, and no deleted piece is committed. Each retained piece of a drained machine is on two others, and once the faults stop, each returns to its number of machines. Every third seed has racks, and each piece must then be in two. |
+| `updates` | Every step's weights and metrics, and the final state, equal those of a run without faults, bit for bit. That run follows the surviving history's partition maps and cache rebuilds. If there are any, `digest_comparable` must be false. |
+| `progress` | The saved step never falls, on any coordinator, and no saved job is denied or submitted twice. The step falls only in a higher generation, saved steps are never computed again, and no job fails. |
+| `completion` | Every job succeeds once the faults stop. Under one fault that never stops, it succeeds if it would with that machine dead, and is otherwise stalled with a reason, or refused if no two machines can store it. The operator removes a destroyed machine only if the leader names it and the injected faults justify that wait. |
+| `scheduling` | In the scenarios with three priorities, a preemption costs no step while only coordinators fail, and without faults the urgent job starts within one checkpoint. |
+| `availability` | A pause, cut or disk error shorter than the failure timeout causes no recovery; with a spare and a fast restore, that holds for a worker that pauses or is isolated for 2 s. A coordinator's fault does not stop the steps. Slow links and long steps exclude no worker. |
+| `cleanup` | Only retained checkpoints stay on disk, and nothing of a deleted job. |
+| `runtime` | No thread blocks while it holds a mutex, and no network handler blocks or throws. |

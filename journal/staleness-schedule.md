@@ -84,3 +84,21 @@ Stale gradients do most of the damage, so four ways to add gradients of the curr
 | The same with a random 32nd | +0.2 | -0.6 | -20.5 | -2.4 |
 
 A fresh sample of the drift repairs the cases without dropout for half as many bytes again as a stale step. With dropout it multiplies the noise of the masks. It also makes every step wait for its neighbors twice, and once the guard could return promptly, few jobs stayed fresh without dropout. It was not built.
+
+## The detailed rules of 0.4.0
+
+Start-up passes fill the caches within their own step. An untrained model has one, at step 0. After a fresh period or a cache rebuild, passes are fresh up to the next multiple of S, and each of the following S - 1 passes sends one phase fewer. The caches then start with mixed ages, which a trained model needs to stay stable. The history reports a pass as fresh only if it sends every phase.
+
+An owner's nearby rows are spread over all phases. A reader with more than 16 owners gives each of them fewer phases, which bounds its messages per step. A step has at most one round of embeddings and one of gradients. The order of the halo rows, and so of a fresh pass's sums, does not depend on S.
+
+In a fresh pass, a partition computes its boundary rows first, and the others while those travel.
+
+| Saving | Passes | Applies to |
+|---|---|---|
+| **Unread rows.** The last point has only the rows that a training node reads. | Fresh and stale training | Every model |
+| **Computed halo rows.** The first layer's inputs never change, so a partition fetches those of its halo once, and computes point 0 and its gradients itself, without staleness. Only the partial means of hubs travel there, always within their step. | All | `sage`, `gcn` and `gin` with at least 3 layers and no `--input-projection`, while halo rows x (features - hidden) is at most 8 x nodes x hidden |
+| **Partial sums.** For each owner, a reader requests whichever is fewer: the source rows, or one weighted mean of them per destination. Gradients return the same way. | Fresh training and evaluations | `sage`, `gcn` and `gin`, where at most 90% of the halo rows remain |
+
+Partial sums carry their step's dropout masks, so they are never cached. A job without steps, as for `predict`, has one pass and sends every row.
+
+With 4 or 8 bits, the sender updates its reference to what the receiver will decode, so the next frame corrects this one's quantization error. The first pass has only zeros as references and uses at least 8 bits. Decoding is bit-identical on every instruction set. A row with a non-finite value decodes to NaN.

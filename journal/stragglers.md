@@ -314,3 +314,16 @@ One of 32 workers on shared cores got a third of the others' CPU quota after its
 | Instead, accept strong starvation in most steps of the long window | 63% over 60 s; 63 to 79% per 10 s after the move |
 
 The throttled worker's busy time ranged from 2 to 297 ms per step, because the quota often stopped its network thread instead. So the evidence never held in seven of eight steps. The worker stays in the job with a share of 0.07, where its network work probably still limits the step.
+
+## The rules of moves in 0.4.0
+
+| Situation | Move | Digest |
+|---|---|---|
+| A spare is idle | The spare takes the whole partition | Unchanged |
+| Slow compute | The other workers take shards until the worker's share is 0.72 of its speed, and at least 0.05 (`work_share` in the progress) | Changes |
+| That worker recovers | It gets its share back. Once all have, the job returns to its initial partition map, unless that would move twice as many shards. | Changes |
+| Slow network, or a worker with a reduced share that would need one under 0.05 | The other workers take all its shards | Changes |
+
+A move must save twice its estimated cost over the remaining steps; work is also given back if those take six times as long as the move. The wait between a job's moves starts at one timeout and doubles each time.
+
+A move waits for a checkpoint, whose cache piece crosses a slow link too. With `--threads` above 1 and more than two threads per core, no straggler is moved, because only one thread's wait for a core is measured.

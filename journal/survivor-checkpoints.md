@@ -30,3 +30,11 @@ Its price is that the step stays unsaved until the new generation has loaded its
 - **Empty cache pieces** would have left the archive's code unchanged, but cost two files and a transfer per partition. Exports already omit lost caches, so every reader accepts a manifest without them.
 
 [checkpoint-schedule.md](checkpoint-schedule.md#the-period-under-faults) has the measurements.
+
+## The detailed rules of 0.4.0
+
+1. Once all have entered the new generation, they agree on the highest step whose history continues the restored one. Every worker takes that step's whole model state.
+2. They save a checkpoint as above, but without cache pieces, so the next step sends every row. The job is `recovering`, and runs no step until that checkpoint is saved. A cancellation, a preemption or a SIGTERM waits for it.
+
+A survivor keeps its state until it has completed another step, so a further fault repeats this procedure. The job returns to its saved step instead if it keeps
+its map and has caches, if no survivor is left, in a replay, and if an unsaved checkpoint had begun a history piece.

@@ -43,3 +43,19 @@ But with a minimum timeout of 200 ms, as before Linux 6.15, the steps resumed 3.
 | **The leader opens a probe connection after 2.5 s, if the host stopped acknowledging** | An answer shows that the link has healed. A dead machine gives none, and a paused process gets no probe, so both are replaced as early as before |
 
 The choice of a spare ignored its heartbeats, so one that had failed together with the member could replace it. Such a spare now ranks last. It is not excluded, because an overloaded host would then shrink jobs.
+
+## The detailed rules of 0.4.0
+
+Each cost counts as at least 3 s, or 0.3 timeouts if that is longer, so a pause of 2 s replaces no worker. A timeout below 3 s is that minimum itself.
+
+The wait starts with the worker's last report. It starts again when a worker joins or returns, once per worker. The previous outage's wait counts too, less the time since then. So a rolling restart without a spare soon shrinks the job by one worker, and each returning worker is then the spare for the next.
+
+A silent worker is lost before the timeout only if all of these hold:
+
+- A member of its job has received nothing from it for 2 s, despite a probe.
+- At least half of the members report to the leader.
+- Its silence is twice the longest recent gap in any worker's heartbeats, which protects overloaded hosts.
+- After a failover, no worker has joined the new leader for half a timeout.
+- If its host stopped acknowledging, it accepts no new connection after a quarter of a timeout. Otherwise the cut has healed, and TCP gets half a timeout more to retransmit.
+
+A spare that has itself been silent for a quarter of a timeout is chosen last.

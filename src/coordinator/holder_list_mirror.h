@@ -1,7 +1,7 @@
 // Keeps a copy of the store's list of holders in the coordinator's directory.
 //
 // If the store is emptied while every worker that knows the list is down, only this copy shows that the
-// cluster is not new. See docs/operations/etcd.md. The same reads pass the coordinators' addresses to
+// cluster is not new. See docs/design/metadata.md. The same reads pass the coordinators' addresses to
 // cluster.registry.
 #pragma once
 

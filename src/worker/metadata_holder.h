@@ -1,4 +1,4 @@
-// A worker's part in the restart rule of docs/operations/etcd.md: its list of holders and its copy of the
+// A worker's part in the restart rule of docs/design/metadata.md: its list of holders and its copy of the
 // metadata.
 #pragma once
 

@@ -1,4 +1,4 @@
-// Visits every state of a small model of the restart rule in docs/operations/etcd.md.
+// Visits every state of a small model of the restart rule in docs/design/metadata.md.
 //
 // A leader may stop at any point, and its store may then return to any version that ever existed. Clocks do
 // not raise terms. One holder at a time may return to any earlier version and forget its promise.

@@ -1,4 +1,4 @@
-"""Checks Halograph's promises from outside. docs/reference/guarantees.md describes the commands."""
+"""Checks Halograph's promises from outside. docs/design/testing.md describes the commands."""
 
 import signal
 import sys

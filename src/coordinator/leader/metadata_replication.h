@@ -1,4 +1,4 @@
-// Copies every commit to the holders, and tells which changes are confirmed. docs/operations/etcd.md has the
+// Copies every commit to the holders, and tells which changes are confirmed. docs/design/metadata.md has the
 // rule.
 #pragma once
 

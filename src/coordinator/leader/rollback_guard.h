@@ -1,5 +1,5 @@
 // Keeps a leader from serving until the holders have shown that its store has every confirmed change, and
-// finds the copy to adopt if it has not. docs/operations/etcd.md has the rule.
+// finds the copy to adopt if it has not. docs/design/metadata.md has the rule.
 #pragma once
 
 #include <string>

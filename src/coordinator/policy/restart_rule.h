@@ -1,4 +1,4 @@
-// The quorums of the machines that hold a copy of the metadata. docs/operations/etcd.md has the invariants.
+// The quorums of the machines that hold a copy of the metadata. docs/design/metadata.md has the invariants.
 //
 // A change is confirmed once W of the N holders have synced it. A restarted leader needs R replies, with
 // W + R > N + 1, so that a reply shows each confirmed change even if one disk is old.
