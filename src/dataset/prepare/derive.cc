@@ -250,7 +250,7 @@ class Derivation {
     }
     const PairInput pairs(import_directory_, parent.node_count, options, findings_, workspace_);
     if (options.import_options.is_link_prediction) {
-      check_links_are_held_out(pairs, parent_.get_dataset(), global_ids, workspace_);
+      check_links_are_held_out(pairs, parent_.get_dataset(), global_ids, findings_.notes, workspace_);
     }
     workspace_.get_progress().begin_phase("writing pairs", 0.93, 4 * pairs.endpoints.get_edge_count());
     write_pairs(pairs, {parent_.get_dataset(), global_ids}, options, directory_, manifest_, findings_,

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <mutex>
 
 #include "common/arithmetic.h"
 #include "common/random.h"
@@ -62,6 +63,50 @@ bool has_held_out_link(std::span<const LinkRecord> pairs, const PairInput& input
   }
   return is_held_out;
 }
+
+// Counts the links that also occur with label 0. Thread-safe.
+class LabelConflicts {
+ public:
+  // `pairs` join the same two nodes.
+  void add_pairs(std::span<const LinkRecord> pairs, const PairInput& input, const RowSelection& link_rows,
+                 bool is_undirected) {
+    // By direction, then by label.
+    std::array<Rows, 2> first_rows = {kNoRows, kNoRows};
+    for (const LinkRecord& pair : pairs) {
+      if (input.targets.splits[pair.row] != Split::kNone) {
+        uint64_t& row =
+            first_rows[get_direction(pair, is_undirected)][link_rows.contains_row(pair.row) ? 1 : 0];
+        row = std::min<uint64_t>(row, pair.row);
+      }
+    }
+    for (const Rows& rows : first_rows) {
+      if (std::ranges::max(rows) != kNoRow) {
+        const std::scoped_lock lock(mutex_);
+        ++link_count_;
+        example_rows_ = std::min(example_rows_, rows);
+      }
+    }
+  }
+
+  void add_warning(const PairInput& input, std::vector<std::string>& notes) const {
+    if (link_count_ > 0) {
+      notes.push_back(
+          fmt::format("warning: {}: {} links also occur with label 0, as pair {} does in pair {} (from 0); "
+                      "each counts both "
+                      "as a link and as a negative, so remove the rows with the wrong label",
+                      input.source_name, link_count_, example_rows_[1], example_rows_[0]));
+    }
+  }
+
+ private:
+  using Rows = std::array<uint64_t, 2>;
+  static constexpr uint64_t kNoRow = UINT64_MAX;
+  static constexpr Rows kNoRows = {kNoRow, kNoRow};
+
+  std::mutex mutex_;
+  uint64_t link_count_ = 0;
+  Rows example_rows_ = kNoRows;
+};
 
 std::span<const LinkRecord> select_records(std::span<const LinkRecord> records, LinkOrigin origin) {
   return std::ranges::equal_range(records, origin, {}, &LinkRecord::origin);
@@ -125,6 +170,9 @@ class LinkSplitter {
     pairs_ != nullptr ? write_input_pairs(writer) : write_edge_links(writer);
     write_negatives(writer, row_count, negative_count);
     writer.finish_files(row_count + negative_count);
+    if (pairs_ != nullptr) {
+      label_conflicts_->add_warning(*pairs_, notes);
+    }
     notes.push_back(
         fmt::format("Link prediction removed {} of the {} edges from the graph, and drew {} negative pairs "
                     "for validation and test.",
@@ -175,6 +223,7 @@ class LinkSplitter {
   void group_records() {
     removed_edges_ = RowSelection(edges_.get_edge_count());
     accepted_candidates_ = RowSelection(candidate_count_);
+    label_conflicts_.emplace();
     if (pairs_ == nullptr) {
       link_rows_ = RowSelection(edges_.get_edge_count());
       validation_negative_count_ = test_negative_count_ = 0;
@@ -217,8 +266,11 @@ class LinkSplitter {
       return;
     }
     const std::span edges = select_records(records, LinkOrigin::kEdge);
-    const bool is_held_out = pairs_ != nullptr ? has_held_out_link(select_records(records, LinkOrigin::kPair),
-                                                                   *pairs_, link_rows_, is_undirected_)
+    const std::span pairs = select_records(records, LinkOrigin::kPair);
+    if (pairs.size() > 1) {
+      label_conflicts_->add_pairs(pairs, *pairs_, link_rows_, is_undirected_);
+    }
+    const bool is_held_out = pairs_ != nullptr ? has_held_out_link(pairs, *pairs_, link_rows_, is_undirected_)
                                                : !is_self_loop && select_edge_links(edges) != Split::kTrain;
     for (const LinkRecord& edge : edges) {
       // In a labeled edge list, only the rows with label 1 are edges.
@@ -306,6 +358,7 @@ class LinkSplitter {
   // The pairs with label 1 or, without pairs_, the edges that become pairs.
   RowSelection link_rows_;
   RowSelection removed_edges_;
+  std::optional<LabelConflicts> label_conflicts_;
   uint64_t candidate_count_ = 0;
   RowSelection accepted_candidates_;
   // The negatives to draw.
@@ -365,7 +418,8 @@ std::optional<uint64_t> split_links(const fs::path& directory, const EdgeInput& 
 }
 
 void check_links_are_held_out(const PairInput& pairs, const Dataset& dataset,
-                              std::span<const GlobalNodeId> global_ids, Workspace& workspace) {
+                              std::span<const GlobalNodeId> global_ids, std::vector<std::string>& notes,
+                              Workspace& workspace) {
   if (std::ranges::none_of(pairs.targets.splits, [](Split split) {
         return split == Split::kValidation || split == Split::kTest;
       })) {
@@ -397,12 +451,15 @@ void check_links_are_held_out(const PairInput& pairs, const Dataset& dataset,
           }
         });
   };
+  const bool is_undirected = info.is_symmetric || info.has_unequal_reverse_edges;
   std::atomic<uint64_t> leak_count = 0;
+  LabelConflicts label_conflicts;
   group_link_records(
       info.edge_count + pairs.endpoints.get_edge_count(), scan_records,
       [&](std::span<const LinkRecord> records) {
-        if (has_held_out_link(select_records(records, LinkOrigin::kPair), pairs, link_rows,
-                              info.is_symmetric || info.has_unequal_reverse_edges) &&
+        const std::span pair_records = select_records(records, LinkOrigin::kPair);
+        label_conflicts.add_pairs(pair_records, pairs, link_rows, is_undirected);
+        if (has_held_out_link(pair_records, pairs, link_rows, is_undirected) &&
             records[0].origin == LinkOrigin::kEdge) {
           ++leak_count;
         }
@@ -414,6 +471,7 @@ void check_links_are_held_out(const PairInput& pairs, const Dataset& dataset,
                 "reveals their labels; prepare the original input with --task link-prediction",
                 pairs.source_name, leak_count.load());
   }
+  label_conflicts.add_warning(pairs, notes);
 }
 
 }  // namespace halograph

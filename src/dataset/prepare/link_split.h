@@ -24,6 +24,7 @@ std::optional<uint64_t> split_links(const std::filesystem::path& directory, cons
 // For links on a prepared graph, whose edges cannot be removed. Throws kInvalidArgument if an edge joins the
 // two nodes of a validation or test link, or if a link is in two splits. `global_ids` is by input node.
 void check_links_are_held_out(const PairInput& pairs, const Dataset& dataset,
-                              std::span<const GlobalNodeId> global_ids, Workspace& workspace);
+                              std::span<const GlobalNodeId> global_ids, std::vector<std::string>& notes,
+                              Workspace& workspace);
 
 }  // namespace halograph

@@ -141,6 +141,29 @@ def test_links_of_a_derived_dataset_must_be_held_out(tmp_path, link, message):
     assert_array_equal(import_pairs(parent, LINKS, "--pairs", write_pairs(0, 2)).splits, [1, 3, 3])
 
 
+@pytest.mark.parametrize("is_derived", [False, True])
+@pytest.mark.parametrize(
+    ("direction", "message"),
+    [
+        ("--directed", "1 links also occur with label 0, as pair 1 does in pair 3"),
+        ("--undirected", "2 links also occur with label 0, as pair 0 does in pair 2"),
+    ],
+)
+def test_links_with_both_labels_get_a_warning(tmp_path, is_derived, direction, message):
+    path, flags = write_layout(tmp_path, edge_index=np.array([[0, 1, 2], [1, 2, 3]])), [LINKS, direction]
+    if is_derived:
+        run_prepare(path, flags.pop())
+        path = (tmp_path / "dataset").rename(tmp_path / "parent")
+    columns = {"source": [5, 7, 6, 7], "destination": [6, 8, 5, 8], "split": ["train", "test"] * 2}
+
+    def prepare_labels(*labels):
+        pairs = write_columns(tmp_path / "pairs.csv", {**columns, "label": labels})
+        return run_prepare(path, *flags, "--pairs", pairs)
+
+    assert message in prepare_labels(1, 1, 0, 0)
+    assert "also occur" not in prepare_labels(1, 0, 1, 0)
+
+
 def test_pairs_without_labels_are_links(tmp_path):
     pairs = import_pairs(write_layout(tmp_path, edge_label_index=SIMPLE_EDGES), LINKS)
     assert_array_equal(pairs.index[:, pairs.labels[:, 0] == 1], SIMPLE_EDGES)
