@@ -14,6 +14,7 @@
 #include "model/pair_spec.h"
 #include "model/program_spec.h"
 #include "model/residual.h"
+#include "program/compiler.h"
 
 namespace halograph {
 namespace {
@@ -49,8 +50,7 @@ std::span<const Architecture* const> list_architectures() {
 
 const Architecture& get_architecture(const ModelSpec& spec) {
   // It has no layers; see program_spec.h.
-  static constexpr Architecture kProgramArchitecture = {.name = kProgramModel,
-                                                        .edge_features = EdgeFeatureUse::kMessages};
+  static constexpr Architecture kProgramArchitecture = {.name = kProgramModel};
   if (is_captured(spec.config)) {
     return kProgramArchitecture;
   }
@@ -192,7 +192,8 @@ std::unique_ptr<LayerFactory> make_layer_factory(const ModelContext& context, Cs
 
 bool uses_edge_features(const ModelSpec& spec) {
   return spec.edge_feature_count > 0 && spec.config.edge_features &&
-         get_architecture(spec).edge_features != EdgeFeatureUse::kNone;
+         (is_captured(spec.config) ? spec.program->get_input_width(program::Opcode::kEdgeFeatures) > 0
+                                   : get_architecture(spec).edge_features != EdgeFeatureUse::kNone);
 }
 
 bool reads_edge_feature_columns(const ModelSpec& spec) {

@@ -44,7 +44,10 @@ json describe_layers(const ModelSpec& spec) {
   const std::string standardize =
       standardization.is_identity() ? "off" : format_standardization(standardization).dump();
   if (is_captured(config)) {
-    return {{"model", config.model}, {"program", config.program}, {"standardize", standardize}};
+    return {{"model", config.model},
+            {"program", config.program},
+            {"edge_features", reads_edge_feature_columns(spec)},
+            {"standardize", standardize}};
   }
   return {{"model", config.model},
           {"layers", config.layers},

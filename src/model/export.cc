@@ -135,7 +135,7 @@ bool has_decoder_tensors(const json& header) { return header.contains(format_dec
 // The key prefixes of the output layers of `spec` and of the model whose tensors `header` lists.
 std::vector<std::string> list_output_prefixes(const ModelSpec& spec, const json& header) {
   const std::string decoder_prefix(kDecoderKeyPrefix);
-  if (spec.pairs && has_decoder_tensors(header)) {
+  if (spec.pairs && (has_decoder_tensors(header) || is_captured(spec.config))) {
     return {decoder_prefix};
   }
   if (is_captured(spec.config)) {
@@ -292,7 +292,7 @@ std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file, Outp
   header.erase(std::string(kMetadataKey));
   std::vector<std::string> new_prefixes =
       output_layer == OutputLayer::kNew ? list_output_prefixes(spec, header) : std::vector<std::string>();
-  // A captured module is the encoder alone.
+  // A captured module is the encoder alone. Without steps, a random decoder needs OutputLayer::kNew.
   if (is_captured(spec.config) && spec.pairs && spec.config.steps != 0 && !has_decoder_tensors(header)) {
     new_prefixes.emplace_back(kDecoderKeyPrefix);
   }

@@ -34,11 +34,8 @@ bool has_binary_pairs(const ModelSpec& spec) {
          spec.output_count == (spec.task == Task::kMulticlass ? 2 : 1);
 }
 
-// For a captured model, config.edge_features describes the program.
 uint32_t count_decoder_features(const ModelSpec& spec) {
-  return has_mlp_decoder(spec) && (spec.config.edge_features || is_captured(spec.config))
-             ? spec.pairs->feature_count
-             : 0;
+  return has_mlp_decoder(spec) && spec.config.edge_features ? spec.pairs->feature_count : 0;
 }
 
 uint32_t count_drawn_negatives(const ModelSpec& spec) {

@@ -46,7 +46,6 @@ void derive_settings(ModelSpec& spec) {
     config.hidden = std::ranges::max(widths);
   }
   config.edge_weights = spec.program->get_input_width(Opcode::kEdgeWeights) > 0;
-  config.edge_features = spec.program->get_input_width(Opcode::kEdgeFeatures) > 0;
 }
 
 }  // namespace
@@ -69,6 +68,9 @@ void validate_program_spec(const ModelSpec& spec) {
   require_equal_counts("features", program.get_input_width(Opcode::kFeatures), spec.feature_count);
   require_equal_counts("edge features", program.get_input_width(Opcode::kEdgeFeatures),
                        spec.edge_feature_count);
+  if (program.get_input_width(Opcode::kEdgeFeatures) > 0 && !config.edge_features) {
+    throw_error(ErrorCode::kInvalidArgument, "the captured model reads edge_attr, but edge_features is off");
+  }
   require_equal_counts("outputs", program.graph[program.evaluation.scores].width,
                        get_node_output_width(spec));
   require_equal_counts("labels per node", program.get_input_width(Opcode::kLabels),
@@ -99,7 +101,7 @@ std::vector<std::string> describe_unused_inputs(const ModelSpec& spec) {
     notes.emplace_back(
         "The captured model does not read edge_weight, so it ignores the dataset's edge weights.");
   }
-  if (spec.edge_feature_count > 0 && !uses_edge_features(spec)) {
+  if (spec.edge_feature_count > 0 && spec.config.edge_features && !uses_edge_features(spec)) {
     notes.emplace_back(
         "The captured model does not read edge_attr, so it ignores the dataset's edge features.");
   }

@@ -256,8 +256,9 @@ void attach_captured_weights(const JobFlags& flags, Submission& submission) {
   const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
   const ModelSpec spec = make_model_spec(submission.config, dataset);
   validate_model_spec(spec);
-  submission.initial_model_state =
-      make_initial_model_state(spec, read_weights_file(spec, model_directory / kCapturedWeightsFileName));
+  submission.initial_model_state = make_initial_model_state(
+      spec, read_weights_file(spec, model_directory / kCapturedWeightsFileName,
+                              spec.pairs ? OutputLayer::kNew : OutputLayer::kFromFile));
   if (!flags.read_settings().contains("standardize") && spec.standardization != dataset.standardization) {
     print_notice(
         "warning: the dataset has badly scaled columns, which a captured model receives as they are; scale "

@@ -158,15 +158,29 @@ def test_captured_encoder_gets_a_decoder(task, decoder, datasets, run_job, tmp_p
         assert_first_step(initial, run, graph, encoder)
 
 
-@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
-@pytest.mark.parametrize("flags", [("--steps", 0), ("--steps", 1, "--edge-features", "off")])
-def test_captured_encoder_accepts_the_flags_of_built_in_encoders(flags, datasets, run_job, tmp_path):
+def test_captured_encoder_accepts_the_flags_of_built_in_encoders(datasets, shared_cluster, run_job, tmp_path):
     graph, dataset = datasets["regression"]
+    torch.manual_seed(0)
     encoder = pyg.nn.models.GraphSAGE(graph.features.shape[1], 12, 2)
     data = pyg.data.Data(torch.as_tensor(graph.features), torch.as_tensor(graph.edge_index))
-    run = run_job(dataset, "--model", halograph.export_model(encoder, data, tmp_path / "model"), *flags)
+    flags = ("--model", halograph.export_model(encoder, data, tmp_path / "model"), "--edge-features", "off")
+    initial, run = run_job(dataset, *flags, "--steps", 0), run_job(dataset, *flags, *GRADIENT_FLAGS)
 
-    assert torch_models.load_model(run.path, encoder=encoder).pair_decoder.kind == "mlp"
+    assert torch_models.load_model(run.path, encoder=encoder).pair_decoder.lin_edge is None
+    assert_first_step(initial, run, graph, encoder)
+    restored = run_job(dataset, "--initial-weights", run.path / "model.safetensors", "--steps", 0)
+    shared_cluster.run_command("predict", run.path, dataset, "--output", tmp_path / "predicted", "--scores")
+    for scores in (restored.read_array("scores"), np.load(tmp_path / "predicted/scores.npy")):
+        assert_close(scores, torch.tensor(run.read_array("scores")))
+
+
+def test_captured_encoder_that_reads_edge_features_refuses_to_ignore_them(datasets, tmp_path):
+    graph, dataset = datasets["regression"]
+    data = pyg.data.Data(*map(torch.as_tensor, (graph.features, graph.edge_index, graph.edge_features)))
+    encoder = pyg.nn.models.GAT(graph.features.shape[1], 12, 1, edge_dim=2)
+    flags = ("--model", halograph.export_model(encoder, data, tmp_path / "model"), "--edge-features", "off")
+    result = run_halograph("plan", dataset, "--workers", 2, *flags, exit_status=1)
+    assert "reads edge_attr, but edge_features is off" in result.stderr
 
 
 def hash_keys(seed, *keys):
