@@ -16,3 +16,17 @@
 | Store the task in the checkpoint | Needless. The keys of `best_metrics` determine it, also in checkpoints of earlier releases. |
 
 **Tests.** `tests/training/continuation_test.cc` continues every checkpoint of 54 settings with each of the 54, for two optimizers, and compares with the undisturbed job. `tests/e2e/continuation/test_routes.py` runs four stopping rules by seven routes.
+
+## The rules
+
+| Change | If the job takes a further step | If it does not |
+|---|---|---|
+| None | It ends as if undisturbed | `--resume-from` restores the results |
+| More `--steps` | The final evaluation is undone, so it stops where a longer job would have | Refused if it had stopped early. To train on, pass `--resume-from` with another stopping rule |
+| `--steps` of the saved step | | It ends there |
+| `--learning-rate` | `digest_comparable` becomes false | Refused |
+| `--early-stopping-evaluations`, `--target-metric` | `digest_comparable` becomes false, unless early stopping is only relaxed or disabled | Refused, unless the new rule ends a job that would have trained on, or changes whether a whitened job returns its best model |
+
+Only the workers can find that the stopping rule ends an extension by `resume` at once, or check a checkpoint that the API uploaded. The job then fails with the refusal, and keeps its checkpoint.
+
+For a checkpoint of release 0.3.0 or earlier, the workers take the settings of the last step from its manifest. Its restored result keeps the averaged weights that those releases returned.

@@ -39,3 +39,7 @@ The test with 1,000-byte names found that `overflow-wrap: break-word` made a tab
 | Each tab asked for the token | `localStorage` would keep it on disk, for any later program on the same loopback port. Open tabs pass it through a `BroadcastChannel` | |
 
 The times are from one run in Chromium over HTTPS. The same run went through nginx with a path prefix, for which the page's URLs are now relative. With the table, a redraw of 1,000 partitions from the mock API takes 50 to 67 ms.
+
+## Tokens
+
+The token is kept in `sessionStorage` and sent only in the `Authorization` header. Open tabs pass it to new ones, so it lasts until you sign out or close the last tab. The Content-Security-Policy allows files only from the serving coordinator, and requests only to the cluster's coordinators. The page's files and the list of coordinator URLs need no token.

@@ -39,3 +39,17 @@ The last two rows close [the untested cases of a small, oscillating loss](oscill
 **Wrong guess:** that the start had made most rules needless. Four rules act only before step 128 or with a fixed start, but they still gain there.
 
 **Not ablated:** the decays and step counts that parameterize these rules, and the recovery of the backoff, which acts over thousands of steps. [A shorter start](early-end-of-start.md) shows what the rules of the start gain, and [denoised rows](denoised-rows.md) what the limit on dropout noise does.
+
+## What each part gained when it was added
+
+These precede the synchronous start. Later, `--guard off` made 51 of 60 jobs on high cuts miss, by up to 53 points.
+
+| Part | Gain by itself |
+|---|---|
+| Exchanging cut edges at all | 27 points on road-sensor-1m, against `training_accuracy --ignore-cut-edges` |
+| [Staggering](staleness-schedule.md) | 4 points on far-signal, and 8 to 14 at rate 0.03 |
+| The drift predictor | 20 points on far-signal, and 13 on far-signal-half |
+| [Delay compensation](oscillation.md) | Over 2 points at road-sensor's worst step without the guard |
+| [Fresh periods, damping and averaging](accuracy-policy.md) together | 12 points on far-signal with 4 layers |
+| [Damping of loss spikes](loss-spikes.md) | 6.6 points on amazon-computers without a synchronous start |
+| Start-up passes | 7 points on highcut-small with dropout 0.3, ten cache rebuilds and the guard off |

@@ -125,3 +125,16 @@ faster after these runs.
 |  | gcn | 810 (762-834) | 141 (132-169) | 83 (64-89) | 5.8x | 9.8x |
 |  | gin | 1,647 (1,637-2,091) | 348 (321-426) | 190 (187-243) | 4.7x | 8.7x |
 |  | gat | 1,855 (1,840-1,861) | 348 (287-353) | 266 (240-304) | 5.3x | 7.0x |
+
+## Release 0.3.0: the example settings
+
+These are of commit f10fe2e. The guard kept every job synchronous.
+
+| `examples/` | Metric | Seeds | Halograph | Published |
+|---|---|---|---|---|
+| `cora-gcn.toml` | accuracy | 10 | 81.48 ± 0.96 | 81.0 |
+| `cora-sage.toml` | accuracy | 10 | 80.95 ± 0.64 | 83.3 (DGL's example) |
+| `cora-gat.toml` | accuracy | 10 | 82.08 ± 0.82 | |
+| `amazon-computers-sage.toml` | accuracy | 3 | 93.15 ± 0.13 | 93.25 (tunedGNN) |
+| `minesweeper-sage.toml` | ROC-AUC | 3 | 94.58 ± 0.25 | 93.51 (Platonov et al.) |
+| `tolokers-sage.toml` | ROC-AUC | 3 | 83.45 ± 0.56 | 82.43 (Platonov et al.) |

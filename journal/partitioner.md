@@ -111,3 +111,8 @@ the same node and edge loads. Halograph also balances halo rows, and to 1% inste
 | Chameleon | 2,277 | 0.94 | 1.05 | 0.98 | 0.98 | 0.97 | 70.7% | 2.41 |
 
 A regular grid is the weak case: shards of 128 nodes cannot follow a straight line.
+
+## Speed of release 0.3.0
+
+The road-sensor graph of 20 million nodes and 352 million edges takes 30 to 35 s and 1.23 GiB in three runs of commit 13b9ec5 on an idle 32-core Zen 3, with the files
+in the page cache (`python -m bench.prepare.measure_scaling`).

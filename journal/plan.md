@@ -110,3 +110,14 @@ constants were fitted to 56 of them. The four largest ran afterwards, and gave 0
 |---|---|
 | Memory | 0.92 to 1.10, and 1.17 for GCN on a random graph of degree 300 |
 | Reserved memory | At least 1.06 |
+
+## What the estimates assume
+
+`plan` counts the rows that each pair of partitions exchanges. The split is stored with the features, so above 4 GiB
+of features it assumes that training nodes are spread at random.
+
+For the step time, `plan` runs the real trainer on a sample of one partition, for one or two seconds on up to 16
+cores and 2.5 GiB. Run it on a machine like the workers'. With `--skip-timing`, or for a model too large for
+that, it assumes an AMD Zen 5 core, and `is_step_time_calibrated` is false. The times are those of stale steps; add `--staleness 0` for those of fresh ones.
+
+A hub that is not split and exceeds a worker's share bounds `load_imbalance` from below. A load is 24 per node, 1 per edge and 24 per halo row.

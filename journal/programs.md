@@ -59,7 +59,7 @@ The fastest step in ms, of three alternating runs on a heavily loaded host, at 3
 
 The guess that the first-level cache limits the loops over edges was wrong: smaller blocks lost. The profile is flat, with 23% in matrix products, 21% in gathers and scatters, and about 8% in the interpreter. An online softmax would save one of the three loops, and was not tried.
 
-A first comparison with PyTorch Geometric, by the difference in CPU time of two jobs, gave only 1.7 and 1.8 for the transformer and GATv2. It preceded these changes and shared its cores with three clusters, and that method's results varied tenfold. [The guide](../docs/guide/your-own-models.md#speed) has the step times.
+A first comparison with PyTorch Geometric, by the difference in CPU time of two jobs, gave only 1.7 and 1.8 for the transformer and GATv2. It preceded these changes and shared its cores with three clusters, and that method's results varied tenfold. [The later step times](#step-times) replace it.
 
 ## Built-in layers as programs
 
@@ -128,3 +128,22 @@ None was a point worse. The last four had alarms, and were at times over a point
 | road-sensor-200k | gin | 128 steps | 9 | 0 to 21% | **-2.47** |
 
 In the last row, five jobs stayed synchronous, and the other four all missed, by 1.3 to 2.5 points. Their references differ by at least 5 points between worker counts, and their gaps at step 400 were -1.7, +13.3, -1.5 and -0.4. In the two that were examined, the guard damped 74 and 86 steps while the accuracy still rose quickly.
+
+## Step times
+
+These are of release 0.4.0, by `python -m bench.models.captured_speed`. A step of two pre-normalized layers of width 64, with 10 edges per node, on one core of a heavily loaded Zen 5. The graph has 1 million nodes, or as many as PyTorch Geometric fits in 20 GB with edge lists and jemalloc. Times are the median and range of three alternating runs.
+
+| Layer | Nodes | Halograph, s | PyTorch Geometric, s | Ratio |
+|---|---|---|---|---|
+| `SAGEConv` | 1,000,000 | 1.42 (1.37 to 1.48) | 5.3 (4.9 to 5.5) | 3.7 |
+| with maximum | 790,000 | 2.18 (2.10 to 2.35) | 15.8 (11.6 to 16.7) | 7.2 |
+| in both directions | 1,000,000 | 2.11 (2.11 to 2.21) | 10.8 (9.7 to 12.8) | 5.1 |
+| twice, with batch normalization and jumping knowledge | 1,000,000 | 4.95 (4.53 to 5.34) | 15.0 (12.8 to 15.4) | 3.0 |
+| `GCNConv` | 1,000,000 | 1.16 (1.11 to 1.38) | 6.1 (5.9 to 6.6) | 5.2 |
+| `GINConv` | 1,000,000 | 1.48 (1.39 to 1.56) | 5.5 (5.0 to 5.9) | 3.7 |
+| `APPNP` | 1,000,000 | 2.66 (2.59 to 2.84) | 14.9 (12.8 to 15.2) | 5.6 |
+| `GatedGraphConv` | 1,000,000 | 8.29 (8.25 to 8.33) | 22.8 (22.0 to 24.3) | 2.8 |
+| `GATv2Conv` | 580,000 | 4.60 (3.80 to 4.67) | 11.5 (11.1 to 12.2) | 2.5 |
+| `TransformerConv` | 590,000 | 4.20 (4.14 to 4.37) | 11.8 (11.6 to 12.6) | 2.8 |
+| `ResGatedGraphConv` | 420,000 | 3.30 (3.29 to 3.34) | 20.9 (20.4 to 21.7) | 6.3 |
+| Gated by edge features, in both directions | 290,000 | 3.82 (3.47 to 5.00) | 23.8 (22.2 to 42.5) | 6.2 |

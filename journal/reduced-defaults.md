@@ -539,3 +539,24 @@ The build was a33c9ed4 with the candidates. 9 of the 955 judged jobs of the firs
 | cora | layers 4, dropout 0, learning_rate 0.03, steps 800, staleness 8, 32 partitions | 3 | 70.0 | +0.00, +0.00 | -0.27 | 16% | 0 |
 
 0 of 111 jobs miss, and 0 of 37 cells fail.
+
+## The misses beside release 0.3.0
+
+These are the seeds 3004 to 3023. Each pair is 0.4.0, then 0.3.0.
+
+| Graph | Settings | Misses of 20 | Worst gap | Mean final test gap |
+| --- | --- | --- | --- | --- |
+| voter-blocks | default | 4, 7 | -1.40, -1.70 | +0.19, -0.03 |
+| rare-labels | default | 8, 8 | -8.62, -9.29 | +2.01, +1.33 |
+| rare-labels-large | hidden 32 | 1, 1 | -9.42, -3.58 | +0.08, +0.02 |
+| rare-labels-large | hidden 32, dropout 0.05 | 0, 0 | +0.00, +0.00 | +0.00, +0.00 |
+| critical-bridges | GCN | 8, 9 | -1.57, -2.08 | +0.68, +0.55 |
+| critical-bridges | GAT | 8, 14 | -1.75, -2.60 | +1.13, +0.94 |
+| road-small | GCN with 5 layers | 2, 7 | -1.57, -1.92 | +0.10, -0.14 |
+| far-signal | 2,000 steps | 2, 2 | -1.36, -1.16 | -0.05, +0.01 |
+
+## The accuracy of the main job
+
+This is road-sensor with hidden 32 and dropout 0.1. On ten graphs of 1 million nodes, with 16, 64 or 1,000 partitions and 400 or 1,000 steps, the worst gap at any fourth step is -0.07 to -0.47. The final gaps are at least -0.21. Eight jobs have 65 fresh steps, and the others 94 and 104. The generator seeds, 8301 to 8310, played no part in the design.
+
+With dropout 0.4 or 0.5, a job denoises its rows unless the masks raise its loss during the start. All three such jobs on 1 million nodes did, and three of nine on 200,000 nodes; the worst gap was -0.14. With 256 features, hidden 256 and 100,000 nodes, the job stays synchronous.

@@ -128,3 +128,31 @@ The third recipe was frozen in commit f4454a1, and the four graphs of `held_out_
 | road-small: int8, S = 15, S = 20 | 95.0 | +2.5, +1.9, +2.5 | -1.4, -2.0, -1.3 |
 
 supply-tiers varies by over a point between seeds, and statistics in every step repaired its cell with normalization. The miss on forum-posts is systematic, and was not examined, so that the graph stays held out. The cells that were not run are those of width 256 on the six axis graphs, on road-sensor and on chameleon, and road-small with 256 partitions.
+
+## The update
+
+Each *map*, the weights and bias that produce one row of pre-activations, is updated as one matrix W. For GraphSAGE its input z is the neighbor mean and the node's own row. With k inputs, n training nodes and step t:
+
+```
+C, m = correlation matrix and mean of z over sampled nodes;  D = its standard deviations
+d    = 0.1 + (2,000 + 20 k + 100 (sum of squared correlations between columns)) / n
+P    = the map that centers z with m and satisfies P'P = sqrt(1 + d) inverse(D (C + d I) D)
+M    = moving average of gradient / loss, with decay 0.58
+X    = P M, scaled to a largest singular value of 1, after one Newton-Schulz iteration
+a    = min(1, 32 / t)
+r    = learning_rate sqrt(a), shortened to predict at most 15% less loss over all maps
+W   -= r (P'X + weight_decay a² W)
+```
+
+The model is a moving average of W with rate min(0.45, 12 / t), also at `--staleness 0`.
+
+- **Damping** d grows with the correlation of the inputs and falls with the number of labels, so noise in weak directions is not amplified.
+- **A rising loss** shortens r, down to an eighth, by how much of the progress since the first step it undoes.
+- **The weight decay** fades, so the best validated step also selects its strength.
+- **The initial weights** pair each hidden unit with its negation, so the model starts linear. The first update rescales them to the features and, for a regression, to the targets. `--initial-weights` stay as they are.
+- **Attention and normalization** tensors follow their normalized momentum.
+- **Statistics** join the step's one reduction: 16,384 sampled nodes for the features at the first step, and 4,096 per hidden layer in the first five steps and then every fourth. The sample does not depend on the partitioning.
+
+The update is bit-identical on every instruction set and for every thread count.
+
+For GraphSAGE, the statistics add about a quarter to the all-reduce. The accuracy figures above are of release 0.2.0, with rounded activations, 4-bit rows and no synchronous start; [four of its misses](whitened-staleness.md) were repeated with 0.3.0's start.

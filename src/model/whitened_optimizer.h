@@ -1,5 +1,5 @@
 // Momentum in the coordinates that whiten each layer's input, with updates of a fixed spectral norm.
-// docs/guide/optimizers.md has the formulas, and journal/whitened-optimizer.md the reasons.
+// journal/whitened-optimizer.md has the formulas and the reasons.
 #pragma once
 
 #include "model/optimizer.h"
