@@ -98,9 +98,7 @@ def add_record_arguments(command: argparse.ArgumentParser) -> None:
 
 
 def build_parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(
-        prog="python3 tests/promises", description="See docs/design/testing.md."
-    )
+    parser = argparse.ArgumentParser(prog="python3 tests/promises", description="See docs/design/testing.md.")
     commands = parser.add_subparsers(dest="command", required=True)
 
     def add_command(name: str, handler: object, description: str) -> argparse.ArgumentParser:
