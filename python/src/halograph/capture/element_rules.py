@@ -10,6 +10,22 @@ from .rules import Call, register_rule
 from .symbols import Operand, Symbol, join_domains, make_references
 
 MAX_DROPOUT_PROBABILITY = 0.95
+# Here, rounding 1 + x and truncating a series after x ** 3 both give a relative error of about 3e-6.
+MAX_SERIES_ARGUMENT = 0.02
+
+
+def apply_near_zero(
+    apply: Callable[..., Symbol], x: Operand, coefficients: tuple[float, ...], other_result: Symbol
+) -> Symbol:
+    """The power series with `coefficients`, from that of x, where `other_result` would lose its digits."""
+    is_small = apply("greater", MAX_SERIES_ARGUMENT**2, apply("multiply", x, x))
+    # An overflow in the discarded branch would give a NaN gradient.
+    small = apply("select", is_small, x, 0)
+    series: Operand = 0
+    for coefficient in reversed(coefficients):
+        series = apply("multiply", apply("add", series, coefficient), small)
+    return apply("select", is_small, series, other_result)
+
 
 # The first argument of each formula is SymbolicContext.apply_operator.
 FORMULAS: dict[str, Callable[..., Symbol]] = {
@@ -22,9 +38,11 @@ FORMULAS: dict[str, Callable[..., Symbol]] = {
     "sqrt": lambda apply, x: apply("sqrt", x),
     "rsqrt": lambda apply, x: apply("divide", 1, apply("sqrt", x)),
     "exp": lambda apply, x: apply("exp", x),
-    "expm1": lambda apply, x: apply("subtract", apply("exp", x), 1),
+    "expm1": lambda apply, x: apply_near_zero(
+        apply, x, (1, 1 / 2, 1 / 6), apply("subtract", apply("exp", x), 1)
+    ),
     "log": lambda apply, x: apply("log", x),
-    "log1p": lambda apply, x: apply("log", apply("add", x, 1)),
+    "log1p": lambda apply, x: apply_near_zero(apply, x, (1, -1 / 2, 1 / 3), apply("log", apply("add", x, 1))),
     "log2": lambda apply, x: apply("divide", apply("log", x), math.log(2)),
     "log10": lambda apply, x: apply("divide", apply("log", x), math.log(10)),
     "xlogy": lambda apply, x, y: apply("multiply", x, apply("log", apply("select", x, y, 1))),
@@ -124,7 +142,10 @@ def apply_elu(
     call: Call, symbol: Symbol, alpha: float = 1, scale: float = 1, input_scale: float = 1
 ) -> Symbol:
     apply = call.context.apply_operator
-    decay = FORMULAS["expm1"](apply, apply("multiply", limit_elements(call, symbol, 0), input_scale))
+    # An activation needs no more than an absolute precision, so it omits the series of expm1.
+    decay = apply(
+        "subtract", apply("exp", apply("multiply", limit_elements(call, symbol, 0), input_scale)), 1
+    )
     result = apply("select", apply("greater", symbol, 0), symbol, apply("multiply", decay, alpha))
     return apply("multiply", result, scale)
 
@@ -134,10 +155,7 @@ def apply_softplus(call: Call, symbol: Symbol, beta: float = 1, threshold: float
     apply = call.context.apply_operator
     scaled = apply("multiply", symbol, beta)
     power = apply("exp", limit_elements(call, scaled, threshold))
-    # Below this, 1 + power would lose most of its digits, and finally give a result of 0.
-    is_small = apply("greater", 0.003, power)
-    series = apply("multiply", power, apply("subtract", 1, apply("multiply", power, 0.5)))
-    result = apply("divide", apply("select", is_small, series, FORMULAS["log1p"](apply, power)), beta)
+    result = apply("divide", FORMULAS["log1p"](apply, power), beta)
     return apply("select", apply("greater", scaled, threshold), symbol, result)
 
 
