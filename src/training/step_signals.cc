@@ -64,6 +64,7 @@ void StepSignals::add_step(Step step, const StepObservation& observation) {
     state_.set_window_loss(loss);
   }
   const bool is_initial = step <= parameters_.initial_step_count;
+  is_repeated_pass_ = observation.is_repeated_pass;
   initial_loss_change_ = 0;
   if (observation.has_stale_rows && step < parameters_.initial_step_count) {
     const double change = (loss - state_.average_loss()) / std::max(state_.average_loss(), kMinLossScale);
@@ -150,6 +151,9 @@ std::string StepSignals::describe_curvature_excess(Step step, double limit_facto
 
 // The comparisons count NaN as an excess.
 std::string StepSignals::describe_excess(Step step, double limit_factor) const {
+  if (is_repeated_pass_) {
+    return "cached rows gave a non-finite loss or gradient, so the pass was repeated with fresh rows";
+  }
   if (std::abs(initial_loss_change_) > parameters_.max_initial_loss_change) {
     return fmt::format("an initial update changed the training loss by {:+.1f}% (limit {:.1f}%)",
                        100 * initial_loss_change_, 100 * parameters_.max_initial_loss_change);

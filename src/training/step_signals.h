@@ -24,6 +24,8 @@ struct StepObservation {
   bool has_stale_rows = true;
   // Of the model before the update. Present if the policy needs it and the graph has validation nodes.
   std::optional<EvaluatedLosses> evaluated_losses;
+  // Whether these values are of a fresh pass that replaced a non-finite one of the stale mode.
+  bool is_repeated_pass = false;
 };
 
 class StepSignals {
@@ -93,6 +95,7 @@ class StepSignals {
   double step_increase_ = 0;
   // Zero unless the latest step followed an initial update and had stale rows.
   double initial_loss_change_ = 0;
+  bool is_repeated_pass_ = false;
 };
 
 }  // namespace halograph

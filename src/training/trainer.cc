@@ -100,9 +100,15 @@ class PartitionTrainer final : public Trainer {
     const std::optional<EvaluatedLosses> evaluated_losses =
         policy_.needs_evaluated_losses() ? evaluator_->compute_losses(updater_->get_model_weights())
                                          : std::nullopt;
-    const StepTotals totals = compute_gradient(requests);
+    StepTotals totals = compute_gradient(requests);
+    // Coded or predicted rows may leave the domain of a function, or the range of int16.
+    const bool repeats_pass = stale_exchange_ && is_guard_enabled(spec_.config) && !is_pass_finite(totals);
+    if (repeats_pass) {
+      release_caches();
+      totals = compute_gradient(requests);
+    }
     is_state_resumable_ = false;
-    const UpdateDecision decision = update_weights(totals, evaluated_losses);
+    const UpdateDecision decision = update_weights(totals, evaluated_losses, repeats_pass);
     record_step(totals, decision);
     const bool has_replay_ended = replay_verifier_->verify_step(state_);
     evaluator_->evaluate_if_due(updater_->get_model_weights());
@@ -231,15 +237,21 @@ class PartitionTrainer final : public Trainer {
     return reduction_->reduce_share({loss, max_staleness_, requests, effects}, weights_digest_, *transport_);
   }
 
+  bool is_pass_finite(const StepTotals& totals) {
+    return std::isfinite(totals.loss) && are_all_finite(reduction_->get_gradient());
+  }
+
   // Applies the gradient that compute_gradient has left.
-  UpdateDecision update_weights(const StepTotals& totals, std::optional<EvaluatedLosses> evaluated_losses) {
-    if (!std::isfinite(totals.loss) || !are_all_finite(reduction_->get_gradient())) {
+  UpdateDecision update_weights(const StepTotals& totals, std::optional<EvaluatedLosses> evaluated_losses,
+                                bool is_repeated_pass) {
+    if (!is_pass_finite(totals)) {
       throw_non_finite(std::isfinite(totals.loss) ? "gradient" : "loss", state_.step() + 1, totals.loss);
     }
     UpdateDecision decision = policy_.observe_step({.loss = totals.loss,
                                                     .curvatures = totals.effects.curvatures,
                                                     .has_stale_rows = !is_fresh_pass(),
-                                                    .evaluated_losses = evaluated_losses});
+                                                    .evaluated_losses = evaluated_losses,
+                                                    .is_repeated_pass = is_repeated_pass});
     updater_->apply_update({reduction_->get_gradient(), reduction_->get_statistics(), totals.loss}, decision);
     const Parameters& parameters = updater_->get_parameters();
     if (!are_all_finite(parameters.weights) || !are_all_finite(parameters.optimizer.second_moments)) {

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "kernels/int16_rows.h"
 #include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
 #include "training/model_state.h"
@@ -163,6 +164,22 @@ TEST(TrainerTest, EveryPartitionSeesTheUnionOfRequests) {
     EXPECT_TRUE(first.checkpoint && !first.checkpoint_pending && !second.checkpoint &&
                 second.checkpoint_pending);
   });
+}
+
+TEST(TrainerTest, PassBeyondTheRangeOfInt16IsRepeatedWithFreshRows) {
+  if (!has_int16_kernels()) {
+    GTEST_SKIP() << "the instruction set has no int16 kernels";
+  }
+  MemoryGraph graph = make_memory_graph(200);
+  std::ranges::for_each(graph.features, [](float& value) { value *= 1e21F; });
+  JobConfig config = {.steps = 10, .max_gradient_norm = 1, .staleness = 0};
+  const std::vector<double> expected_losses = run_job(graph, config, 3).get_losses();
+  config.staleness = config.synchronous_steps = 8;
+  const JobOutcome outcome = run_job(graph, config, 3, roll_back_one_step);
+
+  EXPECT_THAT(outcome.state.history(8).guard_decision(), testing::HasSubstr("repeated with fresh rows"));
+  EXPECT_TRUE(outcome.state.history(8).is_fresh());
+  EXPECT_EQ(outcome.get_losses(), expected_losses);
 }
 
 TEST(TrainerTest, NonFiniteLossFailsEveryPartitionAndKeepsTheState) {

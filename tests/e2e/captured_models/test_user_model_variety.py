@@ -80,6 +80,13 @@ def weight_by_cosine(layer, x, edge_index):
     return layer.gate * aggregate_messages(similarity[:, None] * x[edge_index[0]], x, edge_index)
 
 
+def apply_functions_near_zero(layer, x, _):
+    """The columns' arguments range from far below the resolution of 1 + x to about 1."""
+    scales = torch.logspace(-9, 0, WIDTH)
+    arguments = layer.linear(x).tanh() * scales
+    return (arguments.expm1() + (0.9 * arguments).log1p()) / scales
+
+
 def subtract_moving_average(layer, x, _):
     if layer.training:
         layer.average = 0.5 * layer.average + 0.5 * x.mean(dim=0).detach()
@@ -140,6 +147,7 @@ SUPPORTED_LAYERS = {
     "reversed_gat": lambda: layers.GATConv(WIDTH, WIDTH // 2, 2, edge_dim=3, flow="target_to_source"),
     "graph_norm": lambda: layers.GraphNorm(WIDTH),
     "pair_norm": layers.PairNorm,
+    "functions_near_zero": lambda: FunctionLayer(apply_functions_near_zero),
     "tied_maxima": lambda: FunctionLayer(compute_tied_maxima),
     "unread_infinite_factor": lambda: FunctionLayer(normalize_by_reciprocal),
     "unread_infinite_linear_input": lambda: FunctionLayer(project_log_degree),
@@ -195,6 +203,18 @@ def test_layer_has_the_outputs_and_gradients_of_pytorch(name, dataset, run_job, 
     module = build_network(SUPPORTED_LAYERS[name], layer_count=2)
     run = run_job(dataset, "--model", halograph.export_model(module, DATA, tmp_path), *GRADIENT_FLAGS)
     assert_first_step(run, module, compute_cross_entropy(module))
+
+
+def test_pass_whose_cached_rows_give_no_finite_gradient_is_repeated(dataset, run_job, tmp_path):
+    """The root of a power mean has no derivative at 0, to which the codec rounds small values."""
+    torch.manual_seed(0)
+    aggregation = layers.aggr.PowerMeanAggregation(p=2.5)
+    module = layers.GraphSAGE(DATA.num_features, 32, 3, CLASS_COUNT, aggr=aggregation, act="leaky_relu")
+    flags = ("--model", halograph.export_model(module, DATA, tmp_path), "--steps", 10, "--threads", 1)
+    run = run_job(dataset, *flags, "--synchronous-steps", 8)
+
+    assert "repeated with fresh rows" in run.read_history()[8]["guard_decision"]
+    assert run.read_losses() == run_job(dataset, *flags, "--staleness", 0).read_losses()
 
 
 class FeatureWeightedConv(layers.GCNConv):
