@@ -130,7 +130,21 @@ TEST_F(StragglerDetectorTest, PartitionThatWasAlwaysSlowNeedsALargerSlowdown) {
   EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.24, 1e-9), 1, 1));
 }
 
-TEST_F(StragglerDetectorTest, SmallerSlowdownInLockstepNeedsTheLongWindow) {
+TEST_F(StragglerDetectorTest, PartitionThatIsAlwaysTwiceAsSlowNeedsTheLongestWindow) {
+  timings_[1].busy_seconds *= 2;
+  run_steps(95);
+  EXPECT_THAT(get_speeds(), Each(1));
+  run_steps(1);
+  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.36, 1e-9), 1, 1));
+}
+
+TEST_F(StragglerDetectorTest, SlowdownWithinTheSpreadOfHealthyMachinesChangesNoSpeed) {
+  timings_[1].busy_seconds *= 1.65;
+  run_steps(1000);
+  EXPECT_THAT(get_speeds(), Each(1));
+}
+
+TEST_F(StragglerDetectorTest, SmallerSlowdownNeedsTheLongWindow) {
   run_steps(20);
   timings_[3].busy_seconds *= 2.5;
   run_steps(20);

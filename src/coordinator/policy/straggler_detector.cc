@@ -20,13 +20,15 @@ struct WindowLength {
 };
 using Window = std::ranges::subrange<std::deque<StepSample>::const_iterator>;
 
+// A slowdown moves work once it has lasted for a window. Noise is shorter the larger it is, so a longer
+// window has a lower threshold.
 constexpr WindowLength kShortWindow = {12, std::chrono::seconds(3)};
 constexpr double kShortWindowSlowdown = 3;
-// A smaller slowdown than kShortWindowSlowdown moves work too, relative to the median worker or to
-// the partition's baseline. Noise reaches both for the short window.
 constexpr WindowLength kLongWindow = {24, std::chrono::seconds(6)};
-constexpr double kLockstepSlowdown = 2.4;
-constexpr double kSlowdownOverBaseline = 1.9;
+constexpr double kLongWindowSlowdown = 2.4;
+constexpr double kSlowdownOverBaseline = 1.9;  // also for kLongWindow
+constexpr WindowLength kLongestWindow = {96, std::chrono::seconds(24)};
+constexpr double kLongestWindowSlowdown = 1.7;
 // One sample in this many may contradict the others.
 constexpr ptrdiff_t kSamplesPerException = 8;
 // A throttled partition has this starvation and is busy for this share of a step, in most of the long window.
@@ -66,19 +68,12 @@ bool is_sustained(const Window& window, PartitionId partition, Predicate predica
   });
 }
 
-bool is_computing_slowly(const Window& short_window, const Window& long_window, PartitionId partition,
-                         double lockstep_slowdown) {
-  const auto exceeds_slowdown = [](const PartitionObservation& step, double slowdown) {
-    return step.cause == StragglerCause::kCompute && step.slowdown > slowdown;
-  };
-  return is_sustained(short_window, partition,
-                      [&](const PartitionObservation& step) {
-                        return exceeds_slowdown(step,
-                                                step.starvation > kStarvedRatio ? 1 : kShortWindowSlowdown);
-                      }) ||
-         is_sustained(long_window, partition, [&](const PartitionObservation& step) {
-           return exceeds_slowdown(step, lockstep_slowdown);
-         });
+// Starvation is not noise, so it needs no more than the slowdown that names a straggler.
+bool is_computing_slowly(const Window& window, PartitionId partition, double slowdown) {
+  return is_sustained(window, partition, [&](const PartitionObservation& step) {
+    return step.cause == StragglerCause::kCompute &&
+           (step.slowdown > slowdown || step.starvation > kStarvedRatio);
+  });
 }
 
 // A CPU quota stops a worker in bursts, also while it waits for its network thread, so some steps look
@@ -138,7 +133,7 @@ void StragglerDetector::add_step(Step step, Instant now, std::span<const Partiti
   std::ranges::transform(timings, planned_speeds_.begin(), &PartitionTiming::planned_speed);
   samples_.push_back(std::move(*sample));
   update_baselines();
-  if (const Window window = select_window(samples_, kLongWindow); !window.empty()) {
+  if (const Window window = select_window(samples_, kLongestWindow); !window.empty()) {
     samples_.erase(samples_.begin(), window.begin());
   }
 }
@@ -180,6 +175,7 @@ SpeedEstimate StragglerDetector::estimate_speeds() const {
     return {};
   }
   const Window long_window = select_window(samples_, kLongWindow);
+  const Window longest_window = select_window(samples_, kLongestWindow);
   // A partition whose link has always been the bottleneck may only have the most rows to send.
   const bool are_steps_slow =
       compute_median_of(window, compute_step_ratio) >
@@ -189,12 +185,14 @@ SpeedEstimate StragglerDetector::estimate_speeds() const {
   };
   SpeedEstimate estimate;
   for (PartitionId partition = 0; partition < planned_speeds_.size(); ++partition) {
-    const double lockstep_slowdown =
-        std::min(kLockstepSlowdown,
-                 kSlowdownOverBaseline * baseline_slowdowns_[partition].get_value_or(kLockstepSlowdown));
-    const StragglerCause cause = is_computing_slowly(window, long_window, partition, lockstep_slowdown) ||
-                                         is_throttled(long_window, partition)
-                                     ? StragglerCause::kCompute
+    const double long_window_slowdown =
+        std::min(kLongWindowSlowdown,
+                 kSlowdownOverBaseline * baseline_slowdowns_[partition].get_value_or(kLongWindowSlowdown));
+    const bool is_slow = is_computing_slowly(window, partition, kShortWindowSlowdown) ||
+                         is_computing_slowly(long_window, partition, long_window_slowdown) ||
+                         is_computing_slowly(longest_window, partition, kLongestWindowSlowdown) ||
+                         is_throttled(long_window, partition);
+    const StragglerCause cause = is_slow ? StragglerCause::kCompute
                                  : are_steps_slow && is_sustained(window, partition, has_slow_link)
                                      ? StragglerCause::kNetwork
                                      : StragglerCause::kNone;
