@@ -112,3 +112,8 @@ step against a mean of 186, and no work moved, because [the detector](stragglers
 median. That threshold dates from the quorum, which hid such a machine. On the busy times of the first run, relieving every
 worker above 1.5 times the median over 50 steps would have shortened the slowest pass by 13%, and shares for all workers by
 22%. Neither is built.
+
+## Fourth question
+
+Do shares by measured speed shorten the main job as the simulations predict, once the move and the larger cut are paid for?
+And what does the final code take beside 0.3.0? One host has no machines of unequal speed.
