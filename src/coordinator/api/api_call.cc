@@ -7,6 +7,7 @@
 
 #include "common/api_condition.h"
 #include "common/checksum.h"
+#include "common/sweep.h"
 #include "coordinator/api/tokens.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/rollback_guard.h"
@@ -207,6 +208,11 @@ nlohmann::json ApiCall::parse_json_body(const std::vector<std::string_view>& all
 }
 
 Job& ApiCall::get_job(ClusterState& state) const {
+  if (get_path_parameter(0).starts_with(kSweepIdPrefix)) {
+    throw_error(ErrorCode::kNotFound,
+                "'{0}' is the ID of a sweep, expected that of a job; `halograph list {0}` shows its jobs",
+                abbreviate_text(get_path_parameter(0), kMaxQuotedBytes));
+  }
   const auto entry = state.jobs.find(get_path_parameter(0));
   if (entry == state.jobs.end()) {
     require_initialized_store(state);

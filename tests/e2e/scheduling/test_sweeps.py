@@ -97,6 +97,8 @@ def test_cancellation_saves_running_jobs_and_starts_no_queued_one(start_cluster,
     refusal = cluster.run_command("cancel", sweep_id, *add_user(cluster, tmp_path), exit_status=1)
     assert "belongs to admin" in refusal.stderr
     assert "cancel it" in cluster.run_command("delete", sweep_id, exit_status=1).stderr
+    refusal = cluster.run_command("update", sweep_id, "--priority", "low", exit_status=1)
+    assert f"`halograph list {sweep_id}` shows its jobs" in refusal.stderr
     cluster.run_command("wait", sweep_id, "--timeout", 0.1, exit_status=6)
     assert [job["pending_stop"] for job in list_jobs(cluster, sweep_id)] == [None] * 3
 
