@@ -5,7 +5,7 @@ import os
 
 import numpy as np
 import pytest
-from e2e_support import RunDirectory, run_halograph, wait_until
+from e2e_support import RunDirectory, run_halograph, train_graph, wait_until
 
 
 def assert_within_reservation(directory, arrays, *flags):
@@ -302,3 +302,19 @@ def test_job_with_more_weights_than_activations_stays_within_its_reservation(tmp
     flags = "--workers 2 --threads 1 --layers 8 --hidden 512 --staleness 0 --steps 2"
 
     assert_within_reservation(tmp_path, arrays, *flags.split())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_synchronous_job_with_a_high_cut_needs_no_more_memory_than_in_0_3_0(tmp_path):
+    # Three runs of this job with that release peaked at 349 to 362 MiB.
+    released_peak_bytes = 362 << 20
+    node_count, generator = 50_000, np.random.default_rng(0)
+    np.savez(
+        tmp_path / "graph.npz",
+        edge_index=generator.integers(0, node_count, (2, 10 * node_count)),
+        features=generator.standard_normal((node_count, 512), np.float32),
+        labels=generator.integers(0, 6, node_count),
+    )
+    run = train_graph(tmp_path / "graph.npz", tmp_path / "run", 2, "--steps", 3)
+
+    assert run.read_summary()["peak_worker_memory_bytes"] <= 1.02 * released_peak_bytes
