@@ -156,3 +156,22 @@ The model is a moving average of W with rate min(0.45, 12 / t), also at `--stale
 The update is bit-identical on every instruction set and for every thread count.
 
 For GraphSAGE, the statistics add about a quarter to the all-reduce. The accuracy figures above are of release 0.2.0, with rounded activations, 4-bit rows and no synchronous start; [four of its misses](whitened-staleness.md) were repeated with 0.3.0's start.
+
+## Release 0.4.0
+
+`python -m bench.accuracy.optimizers --cells '^held-out'`, with three seeds. The median gain in steps is 3.6, and 3.8 for synchronous jobs. On crop-yields, Adam's best is far below the whitened result, so the steps to that score say little. The other cells were not run again.
+
+| Cell | Adam | Mean gap | Worst gap | Worst gap to synchronous | Adam's steps | Steps | |
+|---|---|---|---|---|---|---|---|
+| seismic-stations none | 77.1 | +4.1 | +3.5 | -0.8 | 25 | 16 |  |
+| crop-yields none | 16.4 | +71.8 | +38.3 | -0.4 | 10 | 4 |  |
+| machine-faults none | 67.2 | +0.6 | +0.1 | -0.2 | 75 | 44 |  |
+| forum-posts none | 63.3 | +3.0 | +2.3 | -0.2 | 45 | 8 |  |
+| seismic-stations dropout 0.3 | 77.9 | +4.1 | +3.5 | -0.2 | 35 | 12 |  |
+| crop-yields dropout 0.3 | 27.2 | +53.0 | +38.4 | +0.4 | 170 | 8 |  |
+| machine-faults dropout 0.3 | 61.0 | +1.7 | +1.0 | -0.1 | 325 | 92 |  |
+| forum-posts dropout 0.3 | 66.0 | +2.6 | +0.4 | -0.5 | 75 | 8 |  |
+| seismic-stations layers 2 | 75.6 | +4.7 | +4.6 | -0.4 | 15 | 16 |  |
+| crop-yields layers 2 | 43.6 | +40.8 | +40.3 | -0.6 | 370 | 8 |  |
+| machine-faults layers 2 | 65.9 | +2.0 | +1.8 | -0.1 | 155 | 32 |  |
+| forum-posts layers 2 | 66.1 | -1.1 | -1.5 | +0.0 | 40 | inf | miss |
