@@ -42,8 +42,8 @@ Instant migrate_job_records(const CoordinatorEnvironment& environment, Leader& l
         if (const proto::Piece* piece = find_unmigrated_model(job)) {
           models.push_back(locate_piece(state, job, *piece));
           // The interval grows with the term, because a model may be lost for good.
-          retry_time =
-              state.now + get_timeouts(state).failure / 10 + (state.now - state.guard.start_time) / 4;
+          retry_time = state.now + get_timeouts(state).failure / 10 +
+                       (state.now - state.rollback_guard.start_time) / 4;
         }
       }
     });

@@ -27,7 +27,7 @@ using namespace std::chrono_literals;
 
 // A handshake ends after this long without progress.
 constexpr auto kHandshakeTimeout = 10s;
-// Above the steps of a handshake. It bounds the time of a stranger who sends single bytes.
+// Above the steps of a handshake. It bounds the time of a client that sends single bytes.
 constexpr int kMaxHandshakeExtensionCount = 6;
 constexpr auto kAcceptRetryDelay = 100ms;
 constexpr int kMaxAcceptsPerRound = 64;

@@ -74,10 +74,10 @@ struct AccuracyParameters {
   Step max_backoff = 6'400;
   Step backoff_growth = 2;
   Step backoff_recovery_step_count = 8;
-  // After a fresh period, the limits are multiplied by probation_limit_factor for the start-up passes and
+  // After a fresh period, the limits are multiplied by reduced_limit_factor for the start-up passes and
   // this many steps, or two staleness windows if that is more.
-  Step min_probation_step_count = 24;
-  double probation_limit_factor = 0.5;
+  Step min_reduced_limit_step_count = 24;
+  double reduced_limit_factor = 0.5;
 
   // The first phase of training decides which minimum a job reaches and when it leaves its plateau. Stale
   // rows and damping change both, and no signal shows that. By default, a job is therefore synchronous for

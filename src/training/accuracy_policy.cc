@@ -12,7 +12,7 @@
 namespace halograph {
 namespace {
 
-// The end_step of a suspension that never ends. Adding a probation to it does not overflow.
+// The end_step of a suspension that never ends. Adding a period of reduced limits to it does not overflow.
 constexpr Step kPermanentEndStep = Step{1} << 62;
 
 double get_max_averaging_rate(const OptimizerTraits& traits, double step_count) {
@@ -113,11 +113,11 @@ void AccuracyPolicy::store_state(proto::ModelState& model_state) const {
 }
 
 // Zero if the job has never been fresh.
-Step AccuracyPolicy::get_probation_end_step() const {
+Step AccuracyPolicy::get_reduced_limit_end_step() const {
   const Step start_step = state_.stale_rows().end_step();
   return start_step == 0 ? 0
                          : start_step + phase_count_ +
-                               std::max(parameters_.min_probation_step_count, 2 * Step{phase_count_});
+                               std::max(parameters_.min_reduced_limit_step_count, 2 * Step{phase_count_});
 }
 
 ExchangeMode AccuracyPolicy::get_mode() const {
@@ -281,11 +281,11 @@ std::string AccuracyPolicy::update_mode(ExchangeMode mode) {
     signals_.start_period();
     return get_mode() == mode
                ? ""
-               : fmt::format("returns to stale: on probation until step {}", get_probation_end_step());
+               : fmt::format("returns to stale: reduced limits until step {}", get_reduced_limit_end_step());
   }
-  const bool is_on_probation = step_ <= get_probation_end_step();
+  const bool has_reduced_limits = step_ <= get_reduced_limit_end_step();
   const std::string excess =
-      signals_.describe_excess(step_ - 1, is_on_probation ? parameters_.probation_limit_factor : 1);
+      signals_.describe_excess(step_ - 1, has_reduced_limits ? parameters_.reduced_limit_factor : 1);
   if (excess.empty()) {
     proto::LevelSuspension& suspension = *state_.mutable_stale_rows();
     if (step_ % parameters_.backoff_recovery_step_count == 0) {

@@ -4,7 +4,7 @@
 // is unstable or on a plateau, any deviation would lead to another model, so the job stays synchronous.
 // Otherwise, after this warm-up, which a job that learns steadily ends early, it uses stale rows. When
 // StepSignals reports an excess, the policy suspends them with a backoff. A job that returns from fresh rows
-// is on probation, with tighter limits. The policy also damps loss spikes and controls the weight average.
+// first has reduced limits. The policy also damps loss spikes and controls the weight average.
 //
 // It reads all-reduced values only, so every partition makes the same decisions. None of them
 // depends on config.steps, so an extended job equals one that was longer from the start.
@@ -70,7 +70,7 @@ class AccuracyPolicy {
  private:
   Step get_warm_up_step_count(bool is_pretrained) const;
   bool is_warming_up() const;
-  Step get_probation_end_step() const;
+  Step get_reduced_limit_end_step() const;
   double get_time_scale() const;
   bool is_on_plateau() const;
   bool overfits_on_plateau(const EvaluatedLosses& losses) const;

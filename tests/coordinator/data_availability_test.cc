@@ -63,7 +63,7 @@ TEST_F(RetainedCheckpointTest, WeightsAreLostOnlyOnceNoWorkerCanBringThemBack) {
   }
   EXPECT_EQ(get_progress()["data_state"], "unavailable");
   EXPECT_THAT(get_progress()["data_error"].get<std::string>(), HasSubstr("workers a, b;"));
-  forget_worker(state_, "a");
+  unregister_worker(state_, "a");
   heartbeats_.at("b").clear_stored_jobs();
   start_workers({"b"});
   EXPECT_THAT(get_progress()["data_error"].get<std::string>(), HasSubstr("only the workers c may have"));

@@ -436,9 +436,9 @@ TEST(EtcdRestartRulesTest, SelectsARemovedMemberOnlyIfNoOtherHasItsTerm) {
 
 TEST(EtcdRestartRulesTest, InvitesALaggingMemberRatherThanOneThatFailedToStart) {
   SupervisorStatus advanced = make_waiting_status({2, 20});
-  EXPECT_TRUE(is_better_partner(advanced, make_waiting_status({2, 10})));
+  EXPECT_TRUE(is_preferred_restart_peer(advanced, make_waiting_status({2, 10})));
   advanced.has_failed_start = true;
-  EXPECT_TRUE(is_better_partner(make_waiting_status({2, 10}), advanced));
+  EXPECT_TRUE(is_preferred_restart_peer(make_waiting_status({2, 10}), advanced));
 }
 
 TEST(EtcdRestartRulesTest, PartnerThatWaitsAgainCanGiveTheSourceNoQuorum) {

@@ -42,7 +42,7 @@ class HolderTest : public LeaderTest {
     give_up_awaited_holders(state_, name);
     if (const Worker* worker = find_worker(state_, name);
         worker != nullptr && worker->status != WorkerStatus::kLive) {
-      forget_worker(state_, name);
+      unregister_worker(state_, name);
     }
     commit_changes();
   }

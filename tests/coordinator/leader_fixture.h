@@ -33,9 +33,9 @@ class LeaderTest : public testing::Test {
   void start_term(bool is_store_continuous = true) {
     const Instant now = state_.now + std::chrono::seconds(1);
     state_ = ClusterState();
-    state_.now = state_.guard.start_time = now;
+    state_.now = state_.rollback_guard.start_time = now;
     state_.wall_time = convert_to_seconds(now.time_since_epoch());
-    state_.guard.is_store_continuous = is_store_continuous;
+    state_.rollback_guard.is_store_continuous = is_store_continuous;
     state_.config.cluster_id = "test";
     state_.config.is_simulated = true;  // A new store then names its holders at once.
     load_cluster_state(store_, state_);
@@ -51,8 +51,8 @@ class LeaderTest : public testing::Test {
       has_new_report = false;
       const Holders holders = list_metadata_holders(state_);
       for (auto& [name, worker] : state_.workers) {
-        has_new_report |= !state_.guard.is_active && worker.metadata && !blocked_holders_.contains(name) &&
-                          store_metadata(worker, holders.contains(name));
+        has_new_report |= !state_.rollback_guard.is_active && worker.metadata &&
+                          !blocked_holders_.contains(name) && store_metadata(worker, holders.contains(name));
       }
     }
   }
@@ -117,7 +117,7 @@ class LeaderTest : public testing::Test {
       info.set_memory_bytes(kHostMemoryBytes);
       send_heartbeat(name);
     }
-    if (!state_.guard.is_active) {
+    if (!state_.rollback_guard.is_active) {
       plan_holder_change(state_);
       commit_changes();
     }

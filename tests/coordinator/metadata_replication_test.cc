@@ -113,7 +113,7 @@ TEST_F(RunningJobTest, HoldersThatFailTogetherBlockSavingButNoShutdownUntilTheyA
   EXPECT_THAT(get_reason(), HasSubstr("waits for machines [c, d, e], 1 of which"));
   for (const char* name : {"c", "d", "e"}) {
     EXPECT_EQ(get_directive("a").manifests_size(), 0);
-    forget_worker(state_, name);
+    unregister_worker(state_, name);
     advance_seconds(1);
   }
   store_ordered_manifest("a");

@@ -103,7 +103,7 @@ TEST_F(PreemptionTest, NewLeaderPreemptsNoJobWhileAnIdleWorkerIsUnconfirmed) {
   start_term();
   send_heartbeat("a");
   send_heartbeat("b");
-  ASSERT_FALSE(state_.guard.is_active);
+  ASSERT_FALSE(state_.rollback_guard.is_active);
   submit_other_job(Priority::kHigh, 1);
   send_heartbeat("c");
   EXPECT_EQ(get_directive("c").job_id(), kOtherId);

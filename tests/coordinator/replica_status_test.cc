@@ -29,7 +29,7 @@ TEST_F(RetainedCheckpointTest, DrainWaitsForAHolderThatHasNotReachedANewLeader) 
   start_term();
   start_workers({"b", "c", "d"});
   advance_seconds(11);
-  ASSERT_FALSE(state_.guard.is_active);
+  ASSERT_FALSE(state_.rollback_guard.is_active);
   EXPECT_THAT(describe_replica_dependency(state_, "a"), HasSubstr("two other machines"));
 }
 
@@ -40,8 +40,8 @@ TEST_F(RetainedCheckpointTest, AbsentHoldersBlockDrainsUntilTheyAreRemoved) {
   drain_machine("e");
   execute_orders();
   EXPECT_THAT(describe_replica_dependency(state_, "e"), HasSubstr("worker a"));
-  forget_worker(state_, "a");
-  forget_worker(state_, "b");
+  unregister_worker(state_, "a");
+  unregister_worker(state_, "b");
   EXPECT_EQ(describe_replica_dependency(state_, "e"), "");
   EXPECT_THAT(list_under_replicated_jobs(state_), SizeIs(1));
 }
@@ -65,7 +65,7 @@ TEST_F(RetainedCheckpointTest, LostMachineMayHoldTheOnlyCopyOfAnOlderStep) {
 
 TEST_F(RetainedCheckpointTest, UnreadableLastReplicaBlocksTheDrain) {
   lose_worker("b");
-  forget_worker(state_, "b");
+  unregister_worker(state_, "b");
   edit_stored_job("a").mutable_pieces()->Swap(edit_stored_job("a").mutable_unreadable_pieces());
   drain_machine("a");
   execute_orders();

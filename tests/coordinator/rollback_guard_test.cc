@@ -16,12 +16,12 @@ class RollbackGuardTest : public HolderTest {
     store_ = std::move(store);
     start_term(/*is_store_continuous=*/false);
     change_record(state_).set_leader_term(term);
-    state_.guard.start_time -= get_timeouts(state_).failure;
+    state_.rollback_guard.start_time -= get_timeouts(state_).failure;
   }
 
   std::vector<std::vector<MetadataWrite>> make_later_copy_writes() {
     const Worker* holder = find_later_copy_holder(state_);
-    check_invariant(holder != nullptr && state_.guard.is_active, "the guard has found a later copy");
+    check_invariant(holder != nullptr && state_.rollback_guard.is_active, "the guard has found a later copy");
     proto::MetadataUpdate copy;
     *copy.mutable_header() = holder->metadata->copy_header();
     for (const auto& [key, value] : metadata_copies_.at(holder->info.name())) {
@@ -54,7 +54,7 @@ class RollbackGuardTest : public HolderTest {
 TEST_F(RollbackGuardTest, NoTimeoutReplacesAReply) {
   hide_change_on_c();
   advance_seconds(1000);
-  ASSERT_TRUE(state_.guard.is_active);
+  ASSERT_TRUE(state_.rollback_guard.is_active);
   EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("waits for machines [c]"));
   start_workers({"c"});
   adopt_later_copy();
@@ -73,7 +73,7 @@ TEST_F(RollbackGuardTest, MachineThatWasGivenUpHaltsNothingByReturning) {
   start_term();
   reconnect_workers({"a", "b"});
   start_workers({"c"});
-  EXPECT_FALSE(state_.guard.is_active);
+  EXPECT_FALSE(state_.rollback_guard.is_active);
   expect_current_copy("c");
 }
 
@@ -82,9 +82,9 @@ TEST_F(RollbackGuardTest, FiveOfEightRestartedHoldersAreAReadQuorumUnlessOneIsEm
   restart_on_store(store_);
   heartbeats_.erase("a");
   start_workers({"a", "b", "c", "d", "e"});
-  EXPECT_TRUE(state_.guard.is_active);
+  EXPECT_TRUE(state_.rollback_guard.is_active);
   start_workers({"f"});
-  EXPECT_FALSE(state_.guard.is_active);
+  EXPECT_FALSE(state_.rollback_guard.is_active);
 }
 
 TEST_F(RollbackGuardTest, HoldersThatKeptRunningNeedNoFurtherReply) {
@@ -108,7 +108,7 @@ TEST_F(RollbackGuardTest, ReplacedHoldersRevealTheirSuccessors) {
   start_workers({"a", "b"});
   adopt_later_copy();
   reconnect_workers({"a", "b"});
-  ASSERT_TRUE(state_.guard.is_active);
+  ASSERT_TRUE(state_.rollback_guard.is_active);
   EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("waits for machines [c, d]"));
 }
 
@@ -118,7 +118,7 @@ TEST_F(RollbackGuardTest, EmptiedStoreLearnsTheHoldersFromAnyWorker) {
   ASSERT_EQ(get_holder_names(), "ab");
   restart_on_store({});
   start_workers({"c", "x", "y"});
-  ASSERT_TRUE(state_.guard.is_active);
+  ASSERT_TRUE(state_.rollback_guard.is_active);
   EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("waits for machines [a, b]"));
   remove_machine("a");
   remove_machine("b");
@@ -131,7 +131,7 @@ TEST_F(RollbackGuardTest, EmptiedStoreAcceptsNoJobBeforeLiveWorkersCanConnect) {
     start_term(/*is_store_continuous=*/false);
     state_.config.is_simulated = false;
     start_workers({"c", "d"});
-    ASSERT_FALSE(state_.guard.is_active);
+    ASSERT_FALSE(state_.rollback_guard.is_active);
     EXPECT_THROW(require_initialized_store(state_), Error);
   }
   advance_seconds(3);
@@ -157,7 +157,7 @@ TEST_F(RollbackGuardTest, HistoryWithoutJobsGivesWayToAnEarlierOneAndKeepsItsUse
   start_workers({"a"});
   adopt_later_copy();
   reconnect_workers({"x", "y", "a", "b"});
-  EXPECT_FALSE(state_.guard.is_active);
+  EXPECT_FALSE(state_.rollback_guard.is_active);
   EXPECT_THAT(state_.users, ElementsAre(Key("ada"), Key("bob")));
   EXPECT_TRUE(state_.jobs.contains(kJobId));
 }
@@ -170,7 +170,7 @@ TEST_F(RollbackGuardTest, SecondHistoryIsNotOverwrittenBeforeItIsGivenUp) {
   submit_job(5, {}, "later-job");
   start_workers({"a", "b"});
   advance_seconds(1000);
-  ASSERT_TRUE(state_.guard.is_active);
+  ASSERT_TRUE(state_.rollback_guard.is_active);
   EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("machines [a, b] (workers [a, b]) hold confirmed"));
   EXPECT_TRUE(metadata_copies_.at("a").contains("jobs/job"));
   remove_machine("a");
@@ -207,11 +207,11 @@ TEST_F(RollbackGuardTest, InterruptedAdoptionIsRepeated) {
   commit_transactions({make_later_copy_writes().at(0)});
   restart_on_store(store_);
   start_workers({"x", "y"});
-  EXPECT_TRUE(state_.guard.is_active);
+  EXPECT_TRUE(state_.rollback_guard.is_active);
   send_heartbeat("a");
   adopt_later_copy();
   reconnect_workers({"a", "b"});
-  EXPECT_FALSE(state_.guard.is_active);
+  EXPECT_FALSE(state_.rollback_guard.is_active);
   EXPECT_EQ(state_.jobs.size(), 150);
 }
 
@@ -268,11 +268,11 @@ TEST_F(UpgradedStoreTest, StoreThatLacksASavedStepOrItsJobIsNotServed) {
   for (const auto& store : {store_without_step, store_without_job}) {
     upgrade_on_store(store);
     EXPECT_EQ(get_directive("a").retentions_size(), 0);
-    ASSERT_TRUE(state_.guard.is_active);
+    ASSERT_TRUE(state_.rollback_guard.is_active);
     EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("manifests of jobs [job]"));
   }
   upgrade_on_store(latest_store);
-  EXPECT_FALSE(state_.guard.is_active);
+  EXPECT_FALSE(state_.rollback_guard.is_active);
 }
 
 TEST_F(RunningJobTest, FilesOfAnAbandonedHistoryAreDeletedAndItsGenerationIsNotReused) {

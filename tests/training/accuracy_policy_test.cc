@@ -318,7 +318,7 @@ TEST(ExchangeModeTest, RareAlarmsCostFewFreshStepsEach) {
   EXPECT_THAT(run_policy(140, alarm_every(80)).decisions, ElementsAre(_, _, Pair(87, kSwitchesToFresh)));
 }
 
-TEST(ExchangeModeTest, ProbationHasHalfTheLimits) {
+TEST(ExchangeModeTest, ReturnToStaleRowsHalvesTheLimits) {
   const auto run_with_curvature = [](double curvature) {
     return run_policy(100, observe_curvatures([=](Step step) { return step == 9 ? 1 : curvature; }));
   };

@@ -1,4 +1,4 @@
-// Declares a subcommand that talks to a cluster.
+// Declares a subcommand that sends requests to a cluster.
 #pragma once
 
 #include <memory>

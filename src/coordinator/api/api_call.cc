@@ -20,7 +20,7 @@ constexpr int kMaxJsonDepth = 8;
 constexpr size_t kMaxQuotedBytes = 100;
 
 void throw_if_guard_is_active(const ClusterState& state) {
-  if (state.guard.is_active) {
+  if (state.rollback_guard.is_active) {
     throw Error(ErrorCode::kUnavailable, describe_rollback_guard(state));
   }
 }
@@ -79,7 +79,7 @@ void ApiCall::wait_for_confirmation() {
             std::pair(state.record.leader_term(), index);
       },
       [&](const ClusterState& state) {
-        return state.guard.is_active || is_index_confirmed(state, index) ||
+        return state.rollback_guard.is_active || is_index_confirmed(state, index) ||
                !describe_missing_quorum(state).empty();
       },
       environment_.runtime.get_time() + kReplicationTimeout);

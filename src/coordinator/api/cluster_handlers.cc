@@ -106,7 +106,7 @@ void remove_absent_workers(ClusterState& state, const std::string& machine) {
     set_machine_draining(state, machine, false);
   }
   for (const Worker* worker : workers) {
-    forget_worker(state, std::string(worker->info.name()));
+    unregister_worker(state, std::string(worker->info.name()));
   }
 }
 
@@ -216,7 +216,7 @@ ApiResponse handle_remove_machine(ApiCall& call) {
       call.mark_request_applied(state);
     }
     is_removed = list_machine_workers(state, machine).empty();
-    has_quorum = !state.guard.is_active && describe_missing_quorum(state).empty();
+    has_quorum = !state.rollback_guard.is_active && describe_missing_quorum(state).empty();
   });
   // Otherwise the removal may be one of several that restore the quorum.
   if (has_quorum) {

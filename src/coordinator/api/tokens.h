@@ -17,7 +17,7 @@ bool is_administrator_token(const CoordinatorOptions& options, std::string_view 
 std::string generate_user_token(const CoordinatorOptions& options);
 
 // Whether this cluster issued `token`, although it may have been revoked since. It needs no leader, so every
-// coordinator can refuse a stranger before it reads a large body.
+// coordinator can refuse an unknown client before it reads a large body.
 bool is_issued_token(const CoordinatorOptions& options, std::string_view token);
 
 }  // namespace halograph

@@ -73,12 +73,12 @@ bool check_member(SupervisedMember& member, MemberMaintenance& maintenance) {
     const std::vector<EtcdMember> members =
         member.make_client({get_etcd_client_url(member.self)}).list_members();
     member.quorum_time = get_system_runtime().get_time();
-    // The last founder of a cluster may still start, as long as it has not been replaced.
-    const bool awaits_founder = members.size() == member.cluster.coordinators.size() &&
-                                std::ranges::none_of(members, &EtcdMember::is_learner) &&
-                                !std::ranges::all_of(members, &EtcdMember::has_started);
+    // The last initial member of a cluster may still start, as long as it has not been replaced.
+    const bool is_bootstrap_incomplete = members.size() == member.cluster.coordinators.size() &&
+                                         std::ranges::none_of(members, &EtcdMember::is_learner) &&
+                                         !std::ranges::all_of(members, &EtcdMember::has_started);
     member.update_status([&](SupervisorStatus& status) {
-      if (status.new_cluster_token == 0 || !awaits_founder) {
+      if (status.new_cluster_token == 0 || !is_bootstrap_incomplete) {
         status.invited_wait_ids.clear();
       }
     });

@@ -106,9 +106,9 @@ std::string describe_wait(const ClusterConfig& cluster, const SupervisorStatuses
              : "etcd has no quorum yet; the coordinators are restarting it from the most advanced log";
 }
 
-std::optional<CoordinatorConfig> find_inviting_coordinator(const ClusterConfig& cluster,
-                                                           const SupervisorStatuses& statuses,
-                                                           uint64_t wait_id) {
+std::optional<CoordinatorConfig> find_restart_source_for_wait(const ClusterConfig& cluster,
+                                                              const SupervisorStatuses& statuses,
+                                                              uint64_t wait_id) {
   for (const CoordinatorConfig& coordinator : list_coordinators(cluster)) {
     const auto entry = statuses.find(coordinator.name);
     if (entry != statuses.end() && entry->second.invited_wait_ids.contains(wait_id)) {
@@ -201,7 +201,7 @@ bool is_outdated_voter(const SupervisedMember& member, const SupervisorStatuses&
 }
 
 // Returns the members once they are current and have stopped changing, or none if the process ends. etcd
-// lists earlier members during the replay, and a partner that is listed with another ID discards its
+// lists earlier members during the replay, and a peer that is listed with another ID discards its
 // directory.
 std::vector<EtcdMember> wait_for_log_replay(SupervisedMember& member, const SupervisorStatuses& statuses) {
   Runtime& runtime = get_system_runtime();
@@ -224,29 +224,29 @@ void start_as_source(SupervisedMember& member, SupervisorStatuses statuses) {
   end_wait(member);
   ++member.cluster_restart_count;
   start_process(member, list_coordinators(member.cluster));
-  const SupervisorStatus* partner = nullptr;
+  const SupervisorStatus* peer = nullptr;
   for (const EtcdMember& other : wait_for_log_replay(member, statuses)) {
     // A learner may be a replacement whose address this coordinator has not read yet.
     if (other.is_learner) {
       continue;
     }
     const auto entry = statuses.find(find_coordinator(member.cluster, other).name);
-    // Such a partner would discard its directory, perhaps only because these members are outdated.
+    // Such a peer would discard its directory, perhaps only because these members are outdated.
     if (entry != statuses.end() && entry->second.log.member_id != other.id) {
       entry->second.log = {};
     }
     if (entry != statuses.end() && entry->first != member.self.name &&
-        (partner == nullptr || is_better_partner(entry->second, *partner))) {
-      partner = &entry->second;
+        (peer == nullptr || is_preferred_restart_peer(entry->second, *peer))) {
+      peer = &entry->second;
     }
   }
-  if (partner != nullptr) {
-    member.update_status([&](SupervisorStatus& status) { status.invited_wait_ids = {partner->wait_id}; });
+  if (peer != nullptr) {
+    member.update_status([&](SupervisorStatus& status) { status.invited_wait_ids = {peer->wait_id}; });
   }
 }
 
-bool accept_invitation(SupervisedMember& member, const CoordinatorConfig& source,
-                       const SupervisorStatus& status) {
+bool start_as_restart_peer(SupervisedMember& member, const CoordinatorConfig& source,
+                           const SupervisorStatus& status) {
   // The wait ends before the invitation is confirmed, so no later comparison of logs can count on it.
   end_wait(member);
   const std::vector<EtcdMember> members = member.fetch_members_of(source);
@@ -304,8 +304,8 @@ bool start_member_safely(SupervisedMember& member) {
       status.is_damaged ? runtime.get_time() + kDamagedDirectoryRetryInterval : kNoDeadline;
   do {
     const SupervisorStatuses statuses = member.fetch_statuses();
-    if (const auto source = find_inviting_coordinator(member.cluster, statuses, status.wait_id)) {
-      return accept_invitation(member, *source, status);
+    if (const auto source = find_restart_source_for_wait(member.cluster, statuses, status.wait_id)) {
+      return start_as_restart_peer(member, *source, status);
     }
     if (select_restart_source(statuses, member.may_omit_third()) == member.self.name) {
       status.log.has_data() ? start_as_source(member, statuses) : create_cluster(member, statuses);

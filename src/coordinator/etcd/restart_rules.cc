@@ -85,7 +85,7 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
   return std::nullopt;
 }
 
-bool is_better_partner(const SupervisorStatus& left, const SupervisorStatus& right) {
+bool is_preferred_restart_peer(const SupervisorStatus& left, const SupervisorStatus& right) {
   const auto get_rank = [](const SupervisorStatus& status) {
     return std::tuple(!status.is_relayed, !status.is_removed, !status.is_damaged && !status.has_failed_start,
                       status.log.position);

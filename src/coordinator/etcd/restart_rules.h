@@ -55,7 +55,7 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
                                                  bool may_omit_third = false);
 
 // Whether the source should invite `left` rather than `right`. Either is safe.
-bool is_better_partner(const SupervisorStatus& left, const SupervisorStatus& right);
+bool is_preferred_restart_peer(const SupervisorStatus& left, const SupervisorStatus& right);
 
 // Whether another member than that of `own_name` runs or is invited to start, and so may yet give it a
 // quorum.

@@ -150,7 +150,7 @@ struct ClusterState : DurableRecord<proto::ClusterRecord> {
   // The latest API requests with an ID, by a hash of the user and that ID.
   std::map<std::string, proto::RequestRecord> requests;
   ReplicaIndex replicas;
-  RollbackGuard guard;
+  RollbackGuard rollback_guard;
   Replication replication;
 
   // Raised whenever the set of usable workers changes.

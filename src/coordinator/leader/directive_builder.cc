@@ -281,7 +281,7 @@ proto::JobList list_writing_jobs(const ClusterState& state) {
 
 proto::Directive build_directive(const ClusterState& state, const Worker& worker) {
   proto::Directive directive = build_keep_alive_directive(state);
-  if (state.guard.is_active) {
+  if (state.rollback_guard.is_active) {
     return directive;
   }
   directive.set_keep_previous(false);

@@ -68,7 +68,7 @@ struct Outage {
   // Why the job cannot continue on the workers that remain, once that was tried.
   std::string shrink_error;
   // The member whose crash began the outage, while that counts as its fault.
-  std::string blamed_worker;
+  std::string suspected_worker;
 };
 
 // Crashes and failed runs without progress in between: no commit, and no step above `highest_step`.
@@ -87,7 +87,7 @@ struct FailureSeries {
   Instant backoff_deadline = Instant::min();
   std::string reason;
   // Of the outage that the backoff ended. Other members' crashes belong to that outage until the deadline.
-  std::string blamed_worker;
+  std::string suspected_worker;
   Instant common_crash_deadline = Instant::min();
 };
 

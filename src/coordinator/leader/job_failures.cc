@@ -71,7 +71,7 @@ void begin_backoff(ClusterState& state, Job& job, const Fault& fault) {
       fault.cause, is_crash ? "crashed" : "failed", failures.failure_count, failures.highest_step,
       convert_to_seconds(backoff),
       is_crash ? ". If the job runs out of memory, cancel it and resume it on more workers" : "");
-  failures.blamed_worker = job.generation.outage->blamed_worker;
+  failures.suspected_worker = job.generation.outage->suspected_worker;
   failures.common_crash_deadline = state.now + get_timeouts(state).grace_period;
   requeue_job(state, job);
 }
@@ -99,7 +99,7 @@ void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {
   if (Worker* worker = find_worker(state, get_member_name(job, fault.partition));
       worker != nullptr && has_observed_generation(state, job) && !report.is_cache_undelivered()) {
     if (is_crash && !worker->faults.is_excluded) {
-      job.generation.outage->blamed_worker = worker->info.name();
+      job.generation.outage->suspected_worker = worker->info.name();
     }
     record_worker_fault(
         state, *worker,
@@ -127,7 +127,7 @@ void attribute_common_crash(ClusterState& state, Job& job) {
   if (!outage && state.now >= job.failures.common_crash_deadline) {
     return;
   }
-  std::string& blamed_worker = outage ? outage->blamed_worker : job.failures.blamed_worker;
+  std::string& suspected_worker = outage ? outage->suspected_worker : job.failures.suspected_worker;
   std::set<std::string> machines;
   for (const proto::JobMember& member : job.record.members()) {
     if (const Worker* worker = find_worker(state, member.member().worker());
@@ -137,9 +137,9 @@ void attribute_common_crash(ClusterState& state, Job& job) {
     }
     machines.insert(member.member().machine());
   }
-  if (Worker* worker = find_worker(state, blamed_worker); worker != nullptr && machines.size() >= 2) {
+  if (Worker* worker = find_worker(state, suspected_worker); worker != nullptr && machines.size() >= 2) {
     withdraw_worker_fault(state, *worker);
-    blamed_worker.clear();
+    suspected_worker.clear();
   }
 }
 

@@ -120,7 +120,7 @@ void Leader::post_event(Event event) {
 }
 
 void Leader::load_state() {
-  state_.guard.own_holder_list = environment_.get_holder_list();
+  state_.rollback_guard.own_holder_list = environment_.get_holder_list();
   watchdog_.run_bounded_operation([&] {
     const std::map<std::string, Bytes> contents = environment_.store.read_prefix("");
     state_.now = environment_.runtime.get_time();
@@ -129,9 +129,10 @@ void Leader::load_state() {
   });
   // A mark from before the first term that this process watched may itself come from an old copy of the
   // store.
-  state_.guard.is_store_continuous = first_seen_term_ && state_.record.verified_term() >= *first_seen_term_;
-  state_.guard.store_term = term_;
-  state_.guard.start_time = state_.now;
+  state_.rollback_guard.is_store_continuous =
+      first_seen_term_ && state_.record.verified_term() >= *first_seen_term_;
+  state_.rollback_guard.store_term = term_;
+  state_.rollback_guard.start_time = state_.now;
   const bool is_first_term = state_.record.leader_term() == 0;
   change_record(state_).set_leader_term(std::max(state_.record.leader_term() + 1, term_));
   if (is_first_term) {
@@ -167,8 +168,8 @@ void Leader::run_iteration() {
     event();
     watchdog_.record_progress();
   }
-  if (state_.guard.later_copy) {
-    commit_transactions(make_adoption_writes(state_, *state_.guard.later_copy));
+  if (state_.rollback_guard.later_copy) {
+    commit_transactions(make_adoption_writes(state_, *state_.rollback_guard.later_copy));
     throw_error(ErrorCode::kAborted, "the metadata store was rolled back; replaced it with a worker's copy");
   }
   const bool is_check_due = state_.now >= next_check_time_;

@@ -160,7 +160,7 @@ std::optional<proto::MetadataUpdate> make_metadata_update(const ClusterState& st
                                                           const proto::MetadataStatus& status) {
   const Replication& replication = state.replication;
   const uint64_t term = state.record.leader_term();
-  if (state.guard.is_active || replication.header.version().term() != term) {
+  if (state.rollback_guard.is_active || replication.header.version().term() != term) {
     return std::nullopt;
   }
   const proto::MetadataPosition& position = status.position();

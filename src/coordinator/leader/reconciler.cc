@@ -72,10 +72,10 @@ void delete_expired_uploads(ClusterState& state) {
 }  // namespace
 
 void reconcile_cluster(ClusterState& state) {
-  if (state.guard.is_active) {
+  if (state.rollback_guard.is_active) {
     update_rollback_guard(state);
   }
-  if (state.guard.is_active) {
+  if (state.rollback_guard.is_active) {
     return;
   }
   update_confirmed_index(state);
@@ -100,7 +100,7 @@ void reconcile_cluster(ClusterState& state) {
 }
 
 void run_periodic_checks(ClusterState& state) {
-  if (state.guard.is_active) {
+  if (state.rollback_guard.is_active) {
     return;
   }
   update_exclusions(state);
@@ -113,7 +113,7 @@ void run_periodic_checks(ClusterState& state) {
   plan_spare_prefetches(state);
   plan_candidate_probes(state);
   repair_replicas(state);
-  forget_expired_workers(state);
+  unregister_expired_workers(state);
   plan_holder_change(state);
   delete_expired_uploads(state);
   remove_expired_download_leases(state);

@@ -40,7 +40,7 @@ bool is_later_than_store(const ClusterState& state, const proto::MetadataHeader&
 
 // Whether the worker's copy has a confirmed change without which the store has continued.
 bool has_diverged_copy(const ClusterState& state, const Worker& worker) {
-  if (!worker.metadata || state.guard.removed_holders.contains(worker.info.name())) {
+  if (!worker.metadata || state.rollback_guard.removed_holders.contains(worker.info.name())) {
     return false;
   }
   const proto::MetadataHeader& header = worker.metadata->copy_header();
@@ -61,9 +61,9 @@ bool is_history_missing(const ClusterState& state) {
     return status && (status->has_damaged_file() || status->has_unreadable_file() ||
                       is_list_without_holders(status->holder_list()));
   };
-  return state.guard.is_store_incomplete ||
-         (state.guard.is_store_new && state.replication.header.version().term() == 0 &&
-          (is_list_without_holders(state.guard.own_holder_list) ||
+  return state.rollback_guard.is_store_incomplete ||
+         (state.rollback_guard.is_store_new && state.replication.header.version().term() == 0 &&
+          (is_list_without_holders(state.rollback_guard.own_holder_list) ||
            std::ranges::any_of(state.workers, has_unusable_file)));
 }
 
@@ -86,7 +86,7 @@ Holders list_diverged_workers(const ClusterState& state) {
 // Returns the IDs of the jobs with such a manifest.
 std::set<std::string> list_jobs_ahead_of_upgraded_store(const ClusterState& state) {
   std::set<std::string> job_ids;
-  if (state.guard.is_store_new || state.guard.is_store_incomplete ||
+  if (state.rollback_guard.is_store_new || state.rollback_guard.is_store_incomplete ||
       state.replication.header.version().term() > 0) {
     return job_ids;
   }
@@ -111,7 +111,7 @@ const proto::MetadataHeader& find_latest_header(const ClusterState& state) {
       latest_header = &header;
     }
   };
-  compare_header(state.guard.own_holder_list.header());
+  compare_header(state.rollback_guard.own_holder_list.header());
   for (const auto& [name, worker] : state.workers) {
     if (worker.metadata) {
       compare_header(worker.metadata->copy_header());
@@ -129,7 +129,7 @@ bool has_replied(const ClusterState& state, const Worker& worker) {
 HolderReply get_holder_reply(const ClusterState& state, const std::string& name, bool expects_list) {
   const Worker* worker = find_worker(state, name);
   if (worker == nullptr) {
-    return state.guard.removed_holders.contains(name) || list_metadata_holders(state).contains(name)
+    return state.rollback_guard.removed_holders.contains(name) || list_metadata_holders(state).contains(name)
                ? HolderReply::kEmpty
                : HolderReply::kAbsent;
   }
@@ -166,7 +166,7 @@ Holders list_required_holders(const ClusterState& state, const Holders& holders,
 
 // The absent workers that may hold a confirmed change which no reply shows.
 Holders list_required_holders(const ClusterState& state) {
-  if (state.guard.is_store_continuous) {
+  if (state.rollback_guard.is_store_continuous) {
     return {};
   }
   const proto::MetadataHeader& header = find_latest_header(state);
@@ -184,10 +184,10 @@ Holders list_required_holders(const ClusterState& state) {
 // Safety does not depend on these workers. The leader gives them time to connect, so that it neither reports
 // nor repairs a loss that is none.
 Holders list_connecting_workers(const ClusterState& state) {
-  if (has_lasted(state, state.guard.start_time, get_timeouts(state).failure)) {
+  if (has_lasted(state, state.rollback_guard.start_time, get_timeouts(state).failure)) {
     return {};
   }
-  const bool is_failover = state.guard.is_store_continuous;
+  const bool is_failover = state.rollback_guard.is_store_continuous;
   const Holders workers = select_workers(state, [&](const Worker& worker) {
     return !has_replied(state, worker) &&
            !(is_failover && worker.status == WorkerStatus::kLost && !worker.was_lost_in_term);
@@ -206,9 +206,10 @@ std::string describe_workers(const Holders& workers) {
 // No later report of these versions starts the guard again.
 void record_abandoned_versions(ClusterState& state) {
   const proto::MetadataHeader& header = find_latest_header(state);
-  const auto is_given_up = [&](const auto& holder) { return !state.workers.contains(holder.first); };
-  if (!std::exchange(state.guard.removed_holders, {}).empty() ||
-      (!state.guard.is_store_continuous && std::ranges::any_of(list_metadata_holders(state), is_given_up))) {
+  const auto is_unregistered = [&](const auto& holder) { return !state.workers.contains(holder.first); };
+  if (!std::exchange(state.rollback_guard.removed_holders, {}).empty() ||
+      (!state.rollback_guard.is_store_continuous &&
+       std::ranges::any_of(list_metadata_holders(state), is_unregistered))) {
     give_up_earlier_terms(state);
   } else if (is_later_than_store(state, header)) {
     put_known_version(state, header.history_id(),
@@ -239,12 +240,13 @@ void apply_metadata_status(ClusterState& state, Worker& worker, proto::MetadataS
   worker.metadata = std::make_shared<const proto::MetadataStatus>(std::move(status));
   state.pending.outdated_workers.insert(worker.info.name());
   if (is_later) {
-    state.guard.is_store_continuous = false;
+    state.rollback_guard.is_store_continuous = false;
     change_record(state).set_verified_term(0);
   }
-  if (!state.guard.is_active && (is_later || has_diverged_copy(state, worker) || is_history_missing(state))) {
-    state.guard.is_active = true;
-    state.guard.start_time = state.now;
+  if (!state.rollback_guard.is_active &&
+      (is_later || has_diverged_copy(state, worker) || is_history_missing(state))) {
+    state.rollback_guard.is_active = true;
+    state.rollback_guard.start_time = state.now;
     spdlog::warn("{}", describe_rollback_guard(state));
   }
 }
@@ -260,7 +262,7 @@ void apply_metadata_report(ClusterState& state, Worker& worker, proto::Heartbeat
     apply_metadata_status(state, worker, std::move(*heartbeat.mutable_metadata_status()));
   }
   if (heartbeat.has_metadata_copy() && is_later_than_store(state, heartbeat.metadata_copy().header())) {
-    state.guard.later_copy = std::move(*heartbeat.mutable_metadata_copy());
+    state.rollback_guard.later_copy = std::move(*heartbeat.mutable_metadata_copy());
   }
 }
 
@@ -268,7 +270,7 @@ void compare_generation_with_store(ClusterState& state, const Worker& worker, co
   const ReplicaIndex::Inventory& inventory = state.replicas.get_inventory(worker.info.name());
   const auto stored_job = inventory.find(job_id);
   const auto entry = state.jobs.find(job_id);
-  if (state.guard.is_active || stored_job == inventory.end() || entry == state.jobs.end() ||
+  if (state.rollback_guard.is_active || stored_job == inventory.end() || entry == state.jobs.end() ||
       stored_job->second.highest_generation() <= entry->second.record.generation()) {
     return;
   }
@@ -305,14 +307,14 @@ void update_rollback_guard(ClusterState& state) {
     return;
   }
   spdlog::info("leader of term {} is ready after {:.3f} s", state.record.leader_term(),
-               convert_to_seconds(state.now - state.guard.start_time));
+               convert_to_seconds(state.now - state.rollback_guard.start_time));
   record_abandoned_versions(state);
-  state.guard.is_active = false;
+  state.rollback_guard.is_active = false;
   change_record(state).clear_removal_terms();
-  change_record(state).set_verified_term(state.guard.store_term);
+  change_record(state).set_verified_term(state.rollback_guard.store_term);
   for (auto& [job_id, job] : state.jobs) {
     state.pending.outdated_job_ids.insert(job_id);
-    if (!state.guard.is_store_continuous && job.manifest && !is_manifest_saved(job)) {
+    if (!state.rollback_guard.is_store_continuous && job.manifest && !is_manifest_saved(job)) {
       change_record(state, job).set_is_saved_step_unknown(true);
       mark_job_changed(state, job);
     }
@@ -368,7 +370,7 @@ std::string describe_rollback_guard(const ClusterState& state) {
 }
 
 void record_removal(ClusterState& state, const std::string& worker_name) {
-  if (state.guard.is_active) {
+  if (state.rollback_guard.is_active) {
     (*change_record(state).mutable_removal_terms())[worker_name] = state.record.leader_term();
   }
 }
@@ -376,16 +378,16 @@ void record_removal(ClusterState& state, const std::string& worker_name) {
 bool give_up_awaited_holders(ClusterState& state, const std::string& machine) {
   bool was_awaited = false;
   for (const auto& [name, worker_machine] :
-       state.guard.is_active ? list_required_holders(state) : Holders()) {
+       state.rollback_guard.is_active ? list_required_holders(state) : Holders()) {
     if (worker_machine == machine) {
-      state.guard.removed_holders.insert(name);
+      state.rollback_guard.removed_holders.insert(name);
       record_removal(state, name);
       was_awaited |= !state.workers.contains(name);
     }
   }
   for (const auto& [name, worker_machine] : list_diverged_workers(state)) {
     if (worker_machine == machine) {
-      state.guard.removed_holders.insert(name);
+      state.rollback_guard.removed_holders.insert(name);
       was_awaited = true;
     }
   }
@@ -394,12 +396,12 @@ bool give_up_awaited_holders(ClusterState& state, const std::string& machine) {
 
 bool is_new_store_awaiting_workers(const ClusterState& state) {
   // Simulated machines share one disk.
-  return state.guard.is_store_new && !state.config.is_simulated &&
-         !has_lasted(state, state.guard.start_time, get_timeouts(state).report);
+  return state.rollback_guard.is_store_new && !state.config.is_simulated &&
+         !has_lasted(state, state.rollback_guard.start_time, get_timeouts(state).report);
 }
 
 void require_initialized_store(const ClusterState& state) {
-  if (!state.guard.is_store_new || !state.replication.header.holders().empty()) {
+  if (!state.rollback_guard.is_store_new || !state.replication.header.holders().empty()) {
     return;
   }
   if (const size_t machine_count = list_machines(state).size(); machine_count < 2) {

@@ -262,7 +262,8 @@ void append_to_log(ClusterState& state, std::vector<Transaction>& transactions) 
   proto::MetadataHeader& header = replication.header;
   header.set_has_jobs(!state.jobs.empty() || !state.tombstones.empty());
   // Without the promise, a later leader might not learn of this term, and use a lower one.
-  const bool has_version = replication.promised_term == state.record.leader_term() && !state.guard.is_active;
+  const bool has_version =
+      replication.promised_term == state.record.leader_term() && !state.rollback_guard.is_active;
   if (has_version) {
     header.mutable_version()->set_term(replication.promised_term);
     header.mutable_version()->set_index(replication.log.get_last_index());
@@ -274,7 +275,7 @@ void append_to_log(ClusterState& state, std::vector<Transaction>& transactions) 
   proto::HeaderRecord intermediate_record;
   *intermediate_record.mutable_header() = std::exchange(replication.committed_header, header);
   intermediate_record.set_is_modified(true);
-  intermediate_record.set_is_incomplete(state.guard.is_store_incomplete);
+  intermediate_record.set_is_incomplete(state.rollback_guard.is_store_incomplete);
   proto::HeaderRecord final_record = intermediate_record;
   *final_record.mutable_header() = header;
   final_record.set_is_modified(!has_version);
@@ -301,8 +302,8 @@ void load_replication(const std::map<std::string, Bytes>& contents, ClusterState
   replication.header = replication.committed_header = record.header();
   replication.loaded_version = record.header().version();
   replication.loaded_index = record.is_modified() ? 0 : replication.log.get_last_index();
-  state.guard.is_store_incomplete = record.is_incomplete();
-  state.guard.is_store_new =
+  state.rollback_guard.is_store_incomplete = record.is_incomplete();
+  state.rollback_guard.is_store_new =
       record.header().version().term() == 0 && !has_retired_key && !contents.contains(kKnownVersionsKey);
   if (has_retired_key) {
     // It tells the next leader too that the store is not new.
@@ -342,7 +343,7 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
     if (key == kClusterKey) {
       change_record_in_memory(state) = parse_record<proto::ClusterRecord>(key, value);
       change_record_in_memory(state).DiscardUnknownFields();
-    } else if (state.guard.is_store_incomplete && !key.starts_with(kUserPrefix)) {
+    } else if (state.rollback_guard.is_store_incomplete && !key.starts_with(kUserPrefix)) {
       continue;
     } else if (key.starts_with(kJobPrefix) || key.starts_with(kManifestPrefix)) {
       load_job_entry(state, contents, key);
@@ -359,7 +360,7 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
       load_worker(state, parse_record<proto::WorkerRecord>(key, value));
     }
   }
-  state.guard.is_store_new &= state.jobs.empty();
+  state.rollback_guard.is_store_new &= state.jobs.empty();
   state.replication.user_digest = compute_user_digest(state.users);
   for (auto& [job_id, job] : state.jobs) {
     initialize_job_from_record(state, job);

@@ -127,14 +127,14 @@ void mark_worker_lost(ClusterState& state, Worker& worker, const std::string& ca
   mark_membership_changed(state);
 }
 
-void forget_worker(ClusterState& state, const std::string& name) {
+void unregister_worker(ClusterState& state, const std::string& name) {
   state.pending.changed_workers.insert(name);
   record_removal(state, name);
   state.workers.erase(name);
   mark_membership_changed(state);
 }
 
-void forget_expired_workers(ClusterState& state) {
+void unregister_expired_workers(ClusterState& state) {
   const Holders metadata_holders = list_metadata_holders(state);
   std::vector<std::string> names;
   for (const auto& [name, worker] : state.workers) {
@@ -148,7 +148,7 @@ void forget_expired_workers(ClusterState& state) {
     const std::set<std::string> awaited_holders = list_awaited_holders(state);
     for (const std::string& name : names) {
       if (!awaited_holders.contains(name)) {
-        forget_worker(state, name);
+        unregister_worker(state, name);
       }
     }
   }

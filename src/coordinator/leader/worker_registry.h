@@ -17,9 +17,9 @@ void mark_worker_lost(ClusterState& state, Worker& worker, const std::string& ca
 
 // Removes a worker that is not live from the state. If it holds the metadata, no quorum waits for it any
 // more.
-void forget_worker(ClusterState& state, const std::string& name);
+void unregister_worker(ClusterState& state, const std::string& name);
 
 // Forgets the workers that have been lost for a long time.
-void forget_expired_workers(ClusterState& state);
+void unregister_expired_workers(ClusterState& state);
 
 }  // namespace halograph

@@ -250,7 +250,7 @@ void WorkerSessions::send_changed_directives() {
 }
 
 void WorkerSessions::send_metadata_directives() {
-  if (!state_.guard.is_active) {
+  if (!state_.rollback_guard.is_active) {
     for (const auto& [name, machine] : list_metadata_holders(state_)) {
       if (const Worker* worker = find_worker(state_, name); worker != nullptr && worker->metadata) {
         send_metadata_directive(*worker);
@@ -265,13 +265,14 @@ void WorkerSessions::send_metadata_directives() {
 void WorkerSessions::send_metadata_directive(const Worker& worker) {
   Session& session = sessions_.at(worker.info.name());
   const proto::MetadataStatus& status = *worker.metadata;
-  Bytes answered_status = fmt::format("{} {} {} {}", state_.record.leader_term(), state_.guard.is_active,
-                                      status.failure_count(), status.position().SerializeAsString());
+  Bytes answered_status =
+      fmt::format("{} {} {} {}", state_.record.leader_term(), state_.rollback_guard.is_active,
+                  status.failure_count(), status.position().SerializeAsString());
   if (!session.connection || session.answered_metadata_status == answered_status) {
     return;
   }
   proto::Directive directive = build_keep_alive_directive(state_);
-  if (state_.guard.is_active) {
+  if (state_.rollback_guard.is_active) {
     directive.set_request_metadata_copy(true);
   } else if (std::optional<proto::MetadataUpdate> update = make_metadata_update(state_, status)) {
     *directive.mutable_metadata_update() = std::move(*update);
