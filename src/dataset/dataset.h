@@ -18,8 +18,7 @@
 #include "common/standardization.h"
 #include "common/task.h"
 #include "dataset/feature_names.h"
-#include "dataset/missing_values.h"
-#include "dataset/vocabulary.h"
+#include "dataset/preparation.h"
 
 namespace halograph {
 
@@ -59,27 +58,16 @@ struct DatasetInfo {
   Standardization standardization;
   // Present if prepare drew the split from the node IDs. Not covered by `checksum`, which covers the split.
   std::optional<uint64_t> split_seed;
-  // The preparation, which the input of a model of this dataset needs too. Not covered by `checksum`.
-  // Release 0.2.0 or an earlier one prepared it, or PrepareOptions::uses_legacy_values was true.
-  bool has_legacy_values = false;
-  // PrepareOptions::uses_legacy_values would have given other features.
-  bool has_corrected_features = false;
-  // --undirected was given, but some edge and its reverse differ in their values, so is_symmetric is false.
-  bool has_unequal_reverse_edges = false;
-  // --undirected may have been given although both are false, because releases up to 0.2.0 did not record it.
-  bool is_direction_unknown = false;
-  // "mean" or "zero" if --missing-features of the import had that value, and otherwise empty.
-  std::string missing_features;
-  // The missing value policy of the features that each derivation wrote, by their first column.
-  std::map<uint32_t, std::string> derived_missing_features;
-  ReplacementRecord feature_replacements;
-  ReplacementRecord edge_feature_replacements;
-  Vocabularies vocabularies;
-  // The ID of the first row, 0 or 1, if the edges were a Matrix Market file.
-  std::optional<int64_t> matrix_first_id;
+  // Not covered by `checksum`.
+  Preparation preparation;
   // Shard s holds the GlobalNodeIds in [shard_offsets[s], shard_offsets[s + 1]).
   std::vector<GlobalNodeId> shard_offsets;
 };
+
+// Whether each edge is known to have a reverse, possibly with other values.
+inline bool has_reverse_edges(const DatasetInfo& info) {
+  return info.is_symmetric || info.preparation.has_unequal_reverse_edges;
+}
 
 // Assigns every shard to a partition. A partition may be empty.
 struct PartitionMap {

@@ -25,7 +25,7 @@ struct FeatureNameHashes {
   bool differs_from(const FeatureNameHashes& other) const;
   // Whether the names are those of list_generated_feature_names.
   bool are_generated() const;
-  // Whether the features were generated as with PrepareOptions::uses_legacy_values.
+  // Whether the features were generated as with ValueRules::has_input_row_degrees.
   bool has_input_row_degrees() const;
 };
 

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/checksum.h"
+#include "dataset/preparation_migration.h"
 
 namespace halograph {
 
@@ -44,8 +45,7 @@ constexpr const char* kPairFeatureCountKey = "pair_feature_count";
 constexpr const char* kLinkPredictionKey = "is_link_prediction";
 constexpr const char* kTrainingNegativesKey = "has_training_negatives";
 constexpr const char* kSampleWeightsKey = "has_sample_weights";
-// An object with the keys below. It is part of kFeatureNameHashesKey, because release 0.2.0 would include a
-// new top-level key in the checksum, and so report every new dataset as damaged.
+// An object with the keys below. It is part of kFeatureNameHashesKey, which `checksum` does not cover.
 constexpr const char* kPreparationKey = "preparation";
 constexpr const char* kLegacyValuesKey = "has_legacy_values";
 constexpr const char* kCorrectedFeaturesKey = "has_corrected_features";
@@ -68,6 +68,42 @@ std::string compute_manifest_checksum(nlohmann::json object) {
 [[noreturn]] void throw_invalid_manifest(const std::string& location, std::string_view cause) {
   throw_error(ErrorCode::kCorruption, "{}/{} is damaged: {}; copy or prepare the dataset again", location,
               kManifestFileName, cause);
+}
+
+nlohmann::json format_preparation(const Preparation& preparation) {
+  nlohmann::json object = {{kLegacyValuesKey, has_legacy_values(preparation)},
+                           {kCorrectedFeaturesKey, preparation.has_rule_dependent_features},
+                           {kUnequalReverseEdgesKey, preparation.has_unequal_reverse_edges},
+                           {kUnknownDirectionKey, preparation.is_direction_unknown},
+                           {kMissingFeaturesKey, preparation.missing_features},
+                           {kFeatureReplacementsKey, preparation.feature_replacements},
+                           {kEdgeFeatureReplacementsKey, preparation.edge_feature_replacements},
+                           {kDerivedMissingFeaturesKey, preparation.derived_missing_features}};
+  if (!preparation.vocabularies.is_empty()) {
+    object[kVocabulariesKey] = preparation.vocabularies;
+  }
+  if (preparation.matrix_first_id) {
+    object[kMatrixFirstIdKey] = *preparation.matrix_first_id;
+  }
+  return object;
+}
+
+// An absent key keeps its value in `info`.
+void read_preparation(const nlohmann::json& object, DatasetInfo& info) {
+  const auto read_key = [&](const char* key, auto& value) { value = object.value(key, value); };
+  Preparation& preparation = info.preparation;
+  apply_legacy_values_flag(object.value(kLegacyValuesKey, true), info);
+  read_key(kCorrectedFeaturesKey, preparation.has_rule_dependent_features);
+  read_key(kUnequalReverseEdgesKey, preparation.has_unequal_reverse_edges);
+  read_key(kUnknownDirectionKey, preparation.is_direction_unknown);
+  read_key(kMissingFeaturesKey, preparation.missing_features);
+  read_key(kFeatureReplacementsKey, preparation.feature_replacements);
+  read_key(kEdgeFeatureReplacementsKey, preparation.edge_feature_replacements);
+  read_key(kDerivedMissingFeaturesKey, preparation.derived_missing_features);
+  read_key(kVocabulariesKey, preparation.vocabularies);
+  if (object.contains(kMatrixFirstIdKey)) {
+    preparation.matrix_first_id = object.at(kMatrixFirstIdKey) == 0 ? 0 : 1;
+  }
 }
 
 bool has_valid_counts(const DatasetManifest& manifest) {
@@ -203,21 +239,7 @@ DatasetManifest parse_dataset_manifest(ByteView text, const std::string& locatio
 
 void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object) {
   object[kFeatureNameHashesKey] = info.feature_name_hashes;
-  object[kFeatureNameHashesKey][kPreparationKey] = {
-      {kLegacyValuesKey, info.has_legacy_values},
-      {kCorrectedFeaturesKey, info.has_corrected_features},
-      {kUnequalReverseEdgesKey, info.has_unequal_reverse_edges},
-      {kUnknownDirectionKey, info.is_direction_unknown},
-      {kMissingFeaturesKey, info.missing_features},
-      {kFeatureReplacementsKey, info.feature_replacements},
-      {kEdgeFeatureReplacementsKey, info.edge_feature_replacements},
-      {kDerivedMissingFeaturesKey, info.derived_missing_features}};
-  if (!info.vocabularies.is_empty()) {
-    object[kFeatureNameHashesKey][kPreparationKey][kVocabulariesKey] = info.vocabularies;
-  }
-  if (info.matrix_first_id) {
-    object[kFeatureNameHashesKey][kPreparationKey][kMatrixFirstIdKey] = *info.matrix_first_id;
-  }
+  object[kFeatureNameHashesKey][kPreparationKey] = format_preparation(info.preparation);
   if (info.edge_feature_count > 0) {
     object[kEdgeFeatureCountKey] = info.edge_feature_count;
   }
@@ -259,23 +281,11 @@ void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info)
   if (object.contains(kSplitSeedKey)) {
     info.split_seed = object.at(kSplitSeedKey).get<uint64_t>();
   }
-  const nlohmann::json preparation = object.value(kFeatureNameHashesKey, nlohmann::json::object())
-                                         .value(kPreparationKey, nlohmann::json::object());
-  info.has_legacy_values = preparation.value(kLegacyValuesKey, true);
-  info.has_corrected_features = preparation.value(kCorrectedFeaturesKey, false);
-  info.has_unequal_reverse_edges = preparation.value(kUnequalReverseEdgesKey, false);
-  // Without edge weights, --undirected always gives a symmetric graph.
-  info.is_direction_unknown =
-      preparation.value(kUnknownDirectionKey, info.has_edge_weights && !info.is_symmetric);
-  info.missing_features = preparation.value(kMissingFeaturesKey, "");
-  info.feature_replacements = preparation.value(kFeatureReplacementsKey, ReplacementRecord());
-  info.edge_feature_replacements = preparation.value(kEdgeFeatureReplacementsKey, ReplacementRecord());
-  info.vocabularies = preparation.value(kVocabulariesKey, Vocabularies());
-  if (preparation.contains(kMatrixFirstIdKey)) {
-    info.matrix_first_id = preparation.at(kMatrixFirstIdKey) == 0 ? 0 : 1;
+  infer_unrecorded_preparation(info);
+  if (const auto hashes = object.find(kFeatureNameHashesKey);
+      hashes != object.end() && hashes->contains(kPreparationKey)) {
+    read_preparation(hashes->at(kPreparationKey), info);
   }
-  info.derived_missing_features =
-      preparation.value(kDerivedMissingFeaturesKey, std::map<uint32_t, std::string>());
 }
 
 std::vector<ShardEntry> read_shard_table(const Dataset& dataset) {

@@ -26,7 +26,7 @@ struct ReplacementRecord {
                : std::nullopt;
   }
 
-  // Of the first columns. Releases up to 0.2.0 recorded none.
+  // Of the first columns. May be empty.
   std::vector<Column> columns;
 };
 

@@ -10,6 +10,7 @@
 #include "common/files.h"
 #include "dataset/input_description.h"
 #include "dataset/job_view.h"
+#include "dataset/preparation_migration.h"
 #include "model/export.h"
 #include "training/initial_architecture.h"
 #include "training/model_state.h"
@@ -235,7 +236,7 @@ void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_fro
     }
   }
   if (!allows_mismatch_ && (training.feature_count > 0 || is_result_file(initial_weights_path_))) {
-    check_preparation_release(training, graph);
+    check_value_rules(training, graph);
   }
   if (!allows_mismatch_ && !is_from_input_files) {
     check_reverse_edges(training, graph);

@@ -13,6 +13,7 @@
 #include "cli/notice.h"
 #include "common/checksum.h"
 #include "dataset/job_view.h"
+#include "dataset/preparation_migration.h"
 #include "model/architecture.h"
 #include "model/pair_spec.h"
 #include "training/initial_architecture.h"
@@ -35,7 +36,7 @@ struct PredictFlags {
 // Throws kInvalidArgument where `graph` has the model's shape, but probably not the meaning of its input.
 void check_graph_matches_training(const DatasetInfo& training, const DatasetInfo& graph, bool is_prepared) {
   check_feature_names(training, graph);
-  check_preparation_release(training, graph);
+  check_value_rules(training, graph);
   // The direction of input files follows the training graph or a flag.
   if (is_prepared) {
     check_reverse_edges(training, graph);
@@ -74,11 +75,11 @@ PrepareOptions adapt_prepare_options(const PredictFlags& flags, const DatasetInf
     return adapt_targets(input.get_prepare_options(), training);
   }
   PrepareOptions options = repeat_preparation(training, input.get_prepare_options());
-  options.requires_recorded_means =
-      input.get_prepare_options().import_options.missing_features.empty() && !training.has_legacy_values;
-  // Release 0.2.0 did not record whether the training graph was a Matrix Market file.
+  options.requires_recorded_means = input.get_prepare_options().import_options.missing_features.empty() &&
+                                    !training.preparation.is_imputation_unknown;
+  // Such a model does not record whether its training graph was a Matrix Market file.
   options.requires_known_first_id =
-      options.uses_legacy_values && !training.has_node_ids && !flags.allows_mismatch;
+      options.rules.counts_rows_beside_arrays_from_zero && !training.has_node_ids && !flags.allows_mismatch;
   options.is_undirected = options.is_undirected.value_or(false);
   return adapt_targets(std::move(options), training);
 }

@@ -18,6 +18,7 @@
 #include "cli/notice.h"
 #include "common/build_info.h"
 #include "common/checksum.h"
+#include "dataset/preparation_migration.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -200,11 +201,11 @@ class TrainingRun {
       return location;
     }
     PrepareOptions other_options = options;
-    other_options.uses_legacy_values = !options.uses_legacy_values;
+    other_options.rules = get_alternative_value_rules(options.rules);
     other_options.is_fine_tuning = false;
     if (!submission.checkpoint && !submission.replay) {
       // Those releases never implied --undirected for --initial-weights.
-      other_options.uses_legacy_values = true;
+      other_options.rules = kLegacyValueRules;
       other_options.is_undirected = flags_.input.get_prepare_options().is_undirected;
     }
     std::string location;

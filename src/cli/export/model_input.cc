@@ -12,6 +12,7 @@
 #include "common/files.h"
 #include "dataset/import/fields.h"
 #include "dataset/input_description.h"
+#include "dataset/preparation_migration.h"
 #include "model/architecture.h"
 #include "model/export.h"
 #include "training/trainer.h"
@@ -20,14 +21,14 @@ namespace halograph {
 namespace {
 
 void read_direction_from_summary(const std::filesystem::path& weights_path, DatasetInfo& training) {
-  training.is_direction_unknown = true;
+  training.preparation.is_direction_unknown = true;
   if (is_result_file(weights_path)) {
     const DatasetInfo recorded =
         parse_dataset_info(read_json_file(weights_path.parent_path() / kSummaryFileName).at("dataset_info"));
     training.is_symmetric = recorded.is_symmetric;
     // The same input then needs no flag for its direction or its missing values.
     training.checksum = recorded.checksum;
-    training.is_direction_unknown = recorded.is_direction_unknown;
+    training.preparation.is_direction_unknown = recorded.preparation.is_direction_unknown;
   }
 }
 
@@ -87,44 +88,12 @@ void compare_vocabularies(std::span<const Vocabulary> training, std::span<const 
   }
 }
 
-bool uses_unrecorded_replacement(const ReplacementRecord& training, const ReplacementRecord& graph) {
-  for (size_t column = 0; column < graph.columns.size(); ++column) {
-    if (graph.columns[column].is_used && !training.find_value(column)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-void check_direction_is_known(const DatasetInfo& training, const DatasetInfo& graph) {
-  if (training.is_direction_unknown && !graph.is_symmetric && graph.checksum != training.checksum) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "the graph is not symmetric, and the model does not record whether its "
-                "training graph got reverse edges; pass --undirected if it did, and otherwise --directed");
-  }
-}
-
-void check_missing_value_policy_is_known(const DatasetInfo& training, const DatasetInfo& graph) {
-  // Weights without a feature count are of another program, or of release 0.1.0, which had no such flag.
-  if (!training.has_legacy_values || training.feature_count == 0 || !training.missing_features.empty() ||
-      graph.missing_features != "mean" || graph.checksum == training.checksum) {
-    return;
-  }
-  if (graph.feature_count > kMaxRecordedReplacementCount ||
-      uses_unrecorded_replacement(training.feature_replacements, graph.feature_replacements) ||
-      uses_unrecorded_replacement(training.edge_feature_replacements, graph.edge_feature_replacements)) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "the graph has missing features, and a model of release 0.2.0 does not record whether it was "
-                "trained with --missing-features zero; pass the input files with that flag if it was, and "
-                "otherwise with --missing-features mean, or pass --allow-mismatch");
-  }
-}
-
 }  // namespace
 
 DatasetInfo read_input_description(const std::filesystem::path& weights_path) {
   const Bytes file = read_file(weights_path);
-  DatasetInfo training{.has_legacy_values = true};
+  DatasetInfo training;
+  infer_unrecorded_preparation(training);
   try {
     const WeightsHeader header = decode_weights_header(file);
     const std::string& text = header.input_description;
@@ -146,10 +115,10 @@ Vocabularies read_recorded_vocabularies(const std::string& location) {
       is_prepared_dataset(location)
           ? open_dataset(location)->get_info()
           : read_input_description(std::filesystem::is_directory(path) ? path / kModelFileName : path);
-  if (info.vocabularies.is_empty()) {
+  if (info.preparation.vocabularies.is_empty()) {
     throw_error(ErrorCode::kInvalidArgument, "--categories-from {} has no categorical columns", location);
   }
-  return info.vocabularies;
+  return info.preparation.vocabularies;
 }
 
 nlohmann::json read_architecture(const std::filesystem::path& weights_path, bool is_for_captured_model) {
@@ -199,35 +168,28 @@ void check_unrecorded_weights_are_of_run(const std::filesystem::path& weights_pa
   }
 }
 
-bool has_reverse_edges(const DatasetInfo& dataset) {
-  return dataset.is_symmetric || dataset.has_unequal_reverse_edges;
-}
-
 PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions options) {
   options.min_sparse_feature_count = training.feature_count;
   options.unnamed_feature_count = training.feature_name_hashes.unnamed_count;
   options.model_class_names = training.label_names;
   if (options.known_vocabularies.is_empty()) {
-    options.known_vocabularies = training.vocabularies;
+    options.known_vocabularies = training.preparation.vocabularies;
   }
-  options.model_matrix_first_id = training.matrix_first_id;
-  // A cluster of release 0.2.0 keeps the feature names of a later dataset, but not its has_legacy_values.
-  const FeatureNameHashes& names = training.feature_name_hashes;
-  options.uses_legacy_values =
-      names.are_generated() ? names.has_input_row_degrees() : training.has_legacy_values;
+  options.model_matrix_first_id = training.preparation.matrix_first_id;
+  options.rules = training.preparation.rules;
   // Any other split would call some of the model's training nodes test nodes.
   options.seed = training.split_seed.value_or(options.seed);
   if (!options.is_undirected.has_value() && has_reverse_edges(training)) {
     options.is_undirected = true;
     print_notice("Each edge of the model's training graph had a reverse, so --undirected is implied.");
   }
-  if (training.missing_features != "zero" || options.import_options.missing_features.empty()) {
-    options.feature_replacements = training.feature_replacements;
-    options.edge_feature_replacements = training.edge_feature_replacements;
+  if (training.preparation.missing_features != "zero" || options.import_options.missing_features.empty()) {
+    options.feature_replacements = training.preparation.feature_replacements;
+    options.edge_feature_replacements = training.preparation.edge_feature_replacements;
   }
   if (options.import_options.missing_features.empty()) {
-    options.import_options.missing_features = training.missing_features;
-    options.derived_missing_features = training.derived_missing_features;
+    options.import_options.missing_features = training.preparation.missing_features;
+    options.derived_missing_features = training.preparation.derived_missing_features;
   }
   return options;
 }
@@ -253,30 +215,19 @@ void check_preparation_is_known(const DatasetInfo& training, const DatasetInfo& 
 void check_missing_value_replacements(const ModelSpec& spec, const DatasetInfo& training,
                                       const DatasetInfo& graph) {
   check_missing_value_policy_is_known(training, graph);
-  compare_replacements("feature", training.feature_replacements, graph.feature_replacements);
+  compare_replacements("feature", training.preparation.feature_replacements,
+                       graph.preparation.feature_replacements);
   if (reads_edge_feature_columns(spec)) {
-    compare_replacements("edge feature", training.edge_feature_replacements, graph.edge_feature_replacements);
-  }
-}
-
-void check_preparation_release(const DatasetInfo& training, const DatasetInfo& graph) {
-  if (graph.checksum == training.checksum || training.has_legacy_values == graph.has_legacy_values ||
-      (training.feature_name_hashes.are_generated() && training.edge_feature_count == 0)) {
-    return;
-  }
-  if ((training.has_legacy_values ? graph : training).has_corrected_features) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "the {} has the features of release 0.2.0 or earlier, which computed other degrees or other "
-                "means for missing values; pass the input files instead of a dataset, or --allow-mismatch",
-                training.has_legacy_values ? "model" : "dataset");
+    compare_replacements("edge feature", training.preparation.edge_feature_replacements,
+                         graph.preparation.edge_feature_replacements);
   }
 }
 
 void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) {
-  compare_vocabularies(training.vocabularies.nodes, graph.vocabularies.nodes,
+  compare_vocabularies(training.preparation.vocabularies.nodes, graph.preparation.vocabularies.nodes,
                        training.feature_count == graph.feature_count);
-  // The releases name equal generated features differently.
-  if (graph.checksum == training.checksum && training.has_legacy_values != graph.has_legacy_values) {
+  // Other rules name equal generated features differently.
+  if (graph.checksum == training.checksum && training.preparation.rules != graph.preparation.rules) {
     return;
   }
   const FeatureNameHashes& training_names = training.feature_name_hashes;
@@ -289,16 +240,7 @@ void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) 
                       "leave them out with --feature-columns none");
   }
   if (training_names.are_generated()) {
-    // The two kinds of degree differ only where reverse edges were added.
-    if (graph_names.ordered != training_names.ordered && has_reverse_edges(graph) &&
-        graph.checksum != training.checksum) {
-      throw_error(
-          ErrorCode::kInvalidArgument,
-          "the {} has the degree features of release 0.2.0 or earlier, which omit the reverse edges that "
-          "--undirected adds; pass the input files instead of a dataset, or --allow-mismatch if both "
-          "inputs listed each edge in both directions",
-          training_names.has_input_row_degrees() ? "model" : "dataset");
-    }
+    check_generated_degrees(training, graph);
   } else if (graph_names.differs_from(training_names) &&
              graph_names.unnamed_count != training_names.unnamed_count) {
     throw_error(
@@ -321,7 +263,7 @@ void check_edge_feature_names(const ModelSpec& spec, const DatasetInfo& training
   if (!reads_edge_feature_columns(spec)) {
     return;
   }
-  compare_vocabularies(training.vocabularies.edges, graph.vocabularies.edges,
+  compare_vocabularies(training.preparation.vocabularies.edges, graph.preparation.vocabularies.edges,
                        training.edge_feature_count == graph.edge_feature_count);
   if (graph.edge_feature_name_hashes.differs_from(training.edge_feature_name_hashes)) {
     throw_error(
@@ -348,8 +290,8 @@ bool has_ambiguous_class_numbers(const DatasetInfo& training, const DatasetInfo&
 std::optional<size_t> find_renamed_output(const DatasetInfo& training, const DatasetInfo& graph) {
   for (size_t index = 0; index < std::min(training.label_names.size(), graph.label_names.size()); ++index) {
     const std::string& name = training.label_names[index];
-    // Releases up to 0.2.0 capitalized the classes true and false.
-    const bool is_same_boolean = training.has_legacy_values != graph.has_legacy_values &&
+    const bool is_same_boolean = training.preparation.rules.capitalizes_boolean_classes !=
+                                     graph.preparation.rules.capitalizes_boolean_classes &&
                                  parse_boolean(name).has_value() &&
                                  parse_boolean(name) == parse_boolean(graph.label_names[index]);
     if (name != graph.label_names[index] && !is_same_boolean) {

@@ -12,8 +12,9 @@
 namespace halograph {
 
 // The inverse of format_input_description, from a safetensors file. For weights from another program, the
-// result has no names and no standardization. It has_legacy_values, as the weights of release 0.1.0 look the
-// same. The files of releases up to 0.2.0 lack the edges' direction, so their RUN_DIR's summary supplies it.
+// result has no names and no standardization. Its preparation is unrecorded, as the weights of release 0.1.0
+// look the same. The files of releases up to 0.2.0 lack the edges' direction, so their RUN_DIR's summary
+// supplies it.
 DatasetInfo read_input_description(const std::filesystem::path& weights_path);
 
 // Those of a dataset, a RUN_DIR or a safetensors file. Throws kInvalidArgument if it has none.
@@ -25,9 +26,6 @@ nlohmann::json read_architecture(const std::filesystem::path& weights_path, bool
 
 // Throws kInvalidArgument for a file of release 0.3.0 or earlier in the directory of another run.
 void check_unrecorded_weights_are_of_run(const std::filesystem::path& weights_path);
-
-// Whether each edge of `dataset` is known to have a reverse, possibly with other values.
-bool has_reverse_edges(const DatasetInfo& dataset);
 
 // Returns the options with which input files are prepared as `training` was. The user's flags in `options`
 // take precedence.
@@ -44,10 +42,6 @@ void check_preparation_is_known(const DatasetInfo& training, const DatasetInfo& 
 // Throws kInvalidArgument if a missing feature of `graph` may have got another value in `training`.
 void check_missing_value_replacements(const ModelSpec& spec, const DatasetInfo& training,
                                       const DatasetInfo& graph);
-
-// Throws kInvalidArgument if only one of them has_legacy_values, and that changes the features.
-// check_feature_names covers a model that has only generated features.
-void check_preparation_release(const DatasetInfo& training, const DatasetInfo& graph);
 
 // Throws kInvalidArgument where the features of `graph` probably do not mean what those of `training` did.
 void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph);

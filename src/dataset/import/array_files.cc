@@ -76,8 +76,7 @@ void add_target_ids(const TableOptions& options, bool is_required, NodeCollector
 int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, const TableOptions& options,
                       ImportContext& context) {
   std::optional<int64_t> model_first_id = context.model_matrix_first_id;
-  // Release 0.2.0 always counted from 0 beside an array.
-  if (!model_first_id && context.uses_legacy_values && rows.default_first_id == 0) {
+  if (!model_first_id && context.rules.counts_rows_beside_arrays_from_zero && rows.default_first_id == 0) {
     model_first_id = 0;
   }
   NodeCollector collector(/*has_text_ids=*/false, context);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/parallel.h"
+#include "dataset/preparation.h"
 #include "dataset/progress.h"
 #include "dataset/vocabulary.h"
 
@@ -145,7 +146,7 @@ struct ImportContext {
   // As in PrepareOptions.
   bool is_fine_tuning = false;
   std::filesystem::path assignment_file;
-  bool uses_legacy_values = false;
+  ValueRules rules;
   // Whether PrepareOptions::is_undirected has a value.
   bool is_direction_stated = false;
   // Whether the input is for a link model whose training input may have had pairs with label 0.

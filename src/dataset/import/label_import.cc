@@ -39,7 +39,7 @@ bool is_unlabeled(std::string_view text, const TableOptions& options) {
 }
 
 // The class of each label. In a column of only booleans, these are "False" and "True" in any letter case.
-// Releases up to 0.2.0 used those two names beside other classes too. A model's spelling takes precedence.
+// A model's spelling takes precedence.
 std::map<std::string, std::string> name_classes(const LabelSummary& summary, const TableOptions& options,
                                                 const ImportContext& context) {
   const auto labels = std::views::keys(summary.name_lines);
@@ -52,8 +52,9 @@ std::map<std::string, std::string> name_classes(const LabelSummary& summary, con
   for (const std::string& label : labels) {
     const std::optional<bool> boolean = options.has_text_labels ? std::nullopt : parse_boolean(label);
     const std::string boolean_name = boolean == true ? "True" : "False";
-    const bool is_boolean = boolean && !is_model_class(label) &&
-                            (has_only_booleans || context.uses_legacy_values || is_model_class(boolean_name));
+    const bool is_boolean =
+        boolean && !is_model_class(label) &&
+        (has_only_booleans || context.rules.capitalizes_boolean_classes || is_model_class(boolean_name));
     class_names[label] = is_boolean ? boolean_name : label;
   }
   return class_names;

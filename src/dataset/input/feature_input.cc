@@ -39,14 +39,14 @@ FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<s
   }
   const uint32_t first_derived_column =
       derived_policies.empty() ? get_column_count() : derived_policies.begin()->first;
-  const uint32_t legacy_column_count = recorded.uses_legacy_values ? first_derived_column : 0;
-  is_sampled_.assign(get_column_count(), kind.has_ordered_rows || recorded.uses_legacy_values);
+  const uint32_t always_sampled_count = recorded.samples_all_statistics ? first_derived_column : 0;
+  is_sampled_.assign(get_column_count(), kind.has_ordered_rows || recorded.samples_all_statistics);
   if (std::ranges::count(replacements_, 0.0F) > 0 && kind.has_ordered_rows &&
-      legacy_column_count < get_column_count()) {
+      always_sampled_count < get_column_count()) {
     // The sample may miss the few nodes that have a value.
     constexpr uint64_t kMinSampledValueCount = 256;
     const std::vector<ColumnMoments> moments = compute_moments(/*samples_all_columns=*/true);
-    for (size_t column = legacy_column_count; column < moments.size(); ++column) {
+    for (size_t column = always_sampled_count; column < moments.size(); ++column) {
       is_sampled_[column] = moments[column].get_count() >= std::min(kMinSampledValueCount, get_row_count());
     }
   }
@@ -81,7 +81,7 @@ void FeatureInput::record_replacements(uint32_t first_column, ReplacementRecord&
   }
 }
 
-bool FeatureInput::has_corrected_means() const {
+bool FeatureInput::has_unsampled_means() const {
   std::vector<ColumnMoments> sample_moments;
   for (uint32_t column = 0; column < get_column_count(); ++column) {
     if (!uses_mean_[column] || is_sampled_[column] || missing_counts_[column] == 0) {

@@ -32,7 +32,7 @@ constexpr FeatureKind kPairFeatures = {"edge_label_features.npy", 0, kMaxEdgeCou
 
 // What a model's training input determines about missing values. PrepareOptions describes the fields.
 struct RecordedImputation {
-  bool uses_legacy_values = false;
+  bool samples_all_statistics = false;
   std::map<uint32_t, std::string> derived_policies;
   ReplacementRecord replacements;
   bool requires_recorded_means = false;
@@ -72,8 +72,8 @@ class FeatureInput {
   // Records the replacements after all calls of read_rows. `first_column` is this matrix's in the dataset.
   void record_replacements(uint32_t first_column, ReplacementRecord& record) const;
 
-  // Whether read_rows has replaced a value with another mean than uses_legacy_values gives.
-  bool has_corrected_means() const;
+  // Whether read_rows has replaced a value with another mean than samples_all_statistics gives.
+  bool has_unsampled_means() const;
 
  private:
   // The row count of a batch, and the distance between the first rows of two batches.

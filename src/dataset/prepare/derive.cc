@@ -274,24 +274,25 @@ class Derivation {
       info.feature_count = 0;
       info.feature_name_hashes = {};
       info.standardization.features.clear();
-      info.derived_missing_features.clear();
-      info.vocabularies.nodes.clear();
+      info.preparation.derived_missing_features.clear();
+      info.preparation.vocabularies.nodes.clear();
     }
-    std::ranges::copy(findings_.vocabularies.nodes, std::back_inserter(info.vocabularies.nodes));
+    std::ranges::copy(findings_.vocabularies.nodes, std::back_inserter(info.preparation.vocabularies.nodes));
     const uint32_t first_column = info.feature_count;
     const FeatureInput features(import_directory_, findings_.feature_names, findings_.missing_feature_policy,
                                 kNodeFeatures, /*recorded=*/{}, findings_.feature_nodes_file);
     append_feature_columns(features, info, findings_.notes);
     workspace_.get_progress().begin_phase("writing features", 0.9, 2 * info.node_count);
     writer.add_feature_file(features, manifest_);
-    features.record_replacements(first_column, info.feature_replacements);
-    info.has_corrected_features =
-        features.has_corrected_means() ||
-        (info.has_corrected_features && (keeps_features || info.edge_feature_count > 0));
+    features.record_replacements(first_column, info.preparation.feature_replacements);
+    info.preparation.has_rule_dependent_features =
+        features.has_unsampled_means() ||
+        (info.preparation.has_rule_dependent_features && (keeps_features || info.edge_feature_count > 0));
     // Otherwise an import of all columns treats these in the same way.
-    if (info.has_legacy_values || !info.derived_missing_features.empty() || info.missing_features == "zero" ||
-        findings_.missing_feature_policy == "zero" || features.has_missing_values()) {
-      info.derived_missing_features[first_column] = findings_.missing_feature_policy;
+    if (info.preparation.rules.samples_all_statistics || !info.preparation.derived_missing_features.empty() ||
+        info.preparation.missing_features == "zero" || findings_.missing_feature_policy == "zero" ||
+        features.has_missing_values()) {
+      info.preparation.derived_missing_features[first_column] = findings_.missing_feature_policy;
     }
     features.report_missing_values(findings_.notes);
   }

@@ -451,7 +451,7 @@ void check_links_are_held_out(const PairInput& pairs, const Dataset& dataset,
           }
         });
   };
-  const bool is_undirected = info.is_symmetric || info.has_unequal_reverse_edges;
+  const bool is_undirected = has_reverse_edges(info);
   std::atomic<uint64_t> leak_count = 0;
   LabelConflicts label_conflicts;
   group_link_records(

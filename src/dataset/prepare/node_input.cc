@@ -39,8 +39,8 @@ TargetInput read_node_targets(const std::filesystem::path& directory, uint32_t n
 NodeInput::NodeInput(const std::filesystem::path& directory, const PrepareOptions& options,
                      ImportFindings& findings)
     : features(directory, findings.feature_names, findings.missing_feature_policy, kNodeFeatures,
-               {options.uses_legacy_values, options.derived_missing_features, options.feature_replacements,
-                options.requires_recorded_means},
+               {options.rules.samples_all_statistics, options.derived_missing_features,
+                options.feature_replacements, options.requires_recorded_means},
                findings.feature_nodes_file),
       targets(read_node_targets(directory, features.get_row_count(), options, findings)) {
   if (targets.labels.has_labels()) {

@@ -345,7 +345,7 @@ std::optional<FeatureInput> open_pair_features(const fs::path& directory, const 
     return std::nullopt;
   }
   FeatureInput features(directory, findings.pair_feature_names, findings.missing_edge_feature_policy,
-                        kPairFeatures, {.replacements = info.edge_feature_replacements});
+                        kPairFeatures, {.replacements = info.preparation.edge_feature_replacements});
   if (info.pair_feature_count == 0) {
     throw_error(ErrorCode::kInvalidArgument, "{}: the pairs have features, but {}", path.native(),
                 info.edge_feature_count == 0 ? "the edges have none; both need the same columns"

@@ -88,9 +88,10 @@ std::optional<FeatureInput> open_edge_features(const fs::path& directory, const 
   if (!fs::exists(path)) {
     return std::nullopt;
   }
-  FeatureInput features(
-      directory, findings.edge_feature_names, findings.missing_edge_feature_policy, kEdgeFeatures,
-      {.uses_legacy_values = options.uses_legacy_values, .replacements = options.edge_feature_replacements});
+  FeatureInput features(directory, findings.edge_feature_names, findings.missing_edge_feature_policy,
+                        kEdgeFeatures,
+                        {.samples_all_statistics = options.rules.samples_all_statistics,
+                         .replacements = options.edge_feature_replacements});
   if (features.get_row_count() != edges.get_edge_count()) {
     throw_error(ErrorCode::kInvalidArgument, "{} has {} rows, expected one for each of the {} edges",
                 path.native(), features.get_row_count(), edges.get_edge_count());
@@ -144,14 +145,14 @@ LargeVector<GlobalNodeId> write_shards(const PrepareOptions& options, const Node
   write_nodes(options, nodes, {directory, sharding.shard_offsets, sharding.global_ids, workspace},
               shard_table, manifest);
   progress.begin_phase("writing edges", 0.88, (adds_reverse_edges ? 3 : 2) * edges.get_edge_count());
-  const ReverseEdges reverse_edges = !adds_reverse_edges          ? ReverseEdges::kNone
-                                     : options.uses_legacy_values ? ReverseEdges::kMatchedByCount
-                                                                  : ReverseEdges::kMatchedByValue;
+  const ReverseEdges reverse_edges = !adds_reverse_edges ? ReverseEdges::kNone
+                                     : options.rules.matches_reverse_edges_by_count
+                                         ? ReverseEdges::kMatchedByCount
+                                         : ReverseEdges::kMatchedByValue;
   WrittenEdges written =
       write_edge_blocks(directory, edges, edge_features, reverse_edges, sharding, shard_table, workspace);
 
   info.is_symmetric = written.is_symmetric;
-  info.has_unequal_reverse_edges = options.is_undirected.value_or(false) && !written.is_symmetric;
   for (const ShardEntry& entry : shard_table) {
     info.edge_count += entry.edge_count;
   }
@@ -230,13 +231,41 @@ bool are_pairs_only_scored(const fs::path& directory, const PrepareOptions& opti
 void update_degree_features(const fs::path& directory, const EdgeInput& edges, bool has_removed_edges,
                             const PrepareOptions& options, Workspace& workspace) {
   workspace.get_progress().begin_phase("counting degrees", 0.005, 4 * edges.get_edge_count());
-  if (options.is_undirected.value_or(false) && !options.uses_legacy_values) {
+  if (options.is_undirected.value_or(false) && !options.rules.has_input_row_degrees) {
     write_degree_features(count_undirected_degrees(edges, workspace), directory);
   } else if (has_removed_edges) {
     EdgeSummary summary = summarize_edges(edges, workspace);
     std::ranges::transform(summary.in_degrees, summary.out_degrees, summary.in_degrees.begin(), std::plus());
     write_degree_features(summary.in_degrees, directory);
   }
+}
+
+// `info` describes the written shards.
+Preparation describe_preparation(const PrepareOptions& options, const ImportFindings& findings,
+                                 const FeatureInput& features,
+                                 const std::optional<FeatureInput>& edge_features, const EdgeInput& edges,
+                                 const DatasetInfo& info) {
+  const bool has_added_degrees = findings.has_generated_features && !options.rules.has_input_row_degrees &&
+                                 info.edge_count > edges.get_edge_count();
+  Preparation preparation{
+      .rules = options.rules,
+      .has_rule_dependent_features = has_added_degrees || features.has_unsampled_means() ||
+                                     (edge_features && edge_features->has_unsampled_means()),
+      .has_unequal_reverse_edges = options.is_undirected.value_or(false) && !info.is_symmetric,
+      .derived_missing_features = options.derived_missing_features,
+      .vocabularies = findings.vocabularies,
+      .matrix_first_id = findings.matrix_first_id};
+  // Unless training used a mean, NaN in an array stays an error for its model.
+  if (options.import_options.missing_features == "zero") {
+    preparation.missing_features = "zero";
+  } else if (features.has_missing_values() || (edge_features && edge_features->has_missing_values())) {
+    preparation.missing_features = "mean";
+  }
+  features.record_replacements(/*first_column=*/0, preparation.feature_replacements);
+  if (edge_features) {
+    edge_features->record_replacements(/*first_column=*/0, preparation.edge_feature_replacements);
+  }
+  return preparation;
 }
 
 PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput& input,
@@ -265,7 +294,7 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
     edges = EdgeInput(input_directory, node_count, options.allows_negative_weights);
   }
   if (findings.has_generated_features) {
-    findings.feature_names = list_generated_feature_names(options.uses_legacy_values);
+    findings.feature_names = list_generated_feature_names(options.rules.has_input_row_degrees);
     update_degree_features(input_directory, edges, splits_links, options, workspace);
   }
   workspace.get_progress().begin_phase("reading labels", 0.01, 1);
@@ -283,24 +312,9 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
       write_shards(options, nodes, edges, edge_features ? &*edge_features : nullptr, staging.get_path(),
                    manifest, workspace);
   DatasetInfo& info = manifest.info;
-  info.has_legacy_values = options.uses_legacy_values;
-  info.has_corrected_features = (findings.has_generated_features && !options.uses_legacy_values &&
-                                 info.edge_count > edges.get_edge_count()) ||
-                                nodes.features.has_corrected_means() ||
-                                (edge_features && edge_features->has_corrected_means());
-  // Unless training used a mean, NaN in an array stays an error for its model.
-  if (options.import_options.missing_features == "zero") {
-    info.missing_features = "zero";
-  } else if (nodes.features.has_missing_values() || (edge_features && edge_features->has_missing_values())) {
-    info.missing_features = "mean";
-  }
-  info.derived_missing_features = options.derived_missing_features;
-  info.vocabularies = findings.vocabularies;
-  info.matrix_first_id = findings.matrix_first_id;
-  nodes.features.record_replacements(/*first_column=*/0, info.feature_replacements);
+  info.preparation = describe_preparation(options, findings, nodes.features, edge_features, edges, info);
   nodes.features.report_missing_values(findings.notes);
   if (edge_features) {
-    edge_features->record_replacements(/*first_column=*/0, info.edge_feature_replacements);
     edge_features->report_missing_values(findings.notes);
   }
   const auto write_manifest = [&] {

@@ -49,16 +49,14 @@ struct PrepareOptions {
   uint64_t seed = 0;
   // If false, every labeled node of an input without a split is a training node.
   bool draws_split = true;
-  // Computes what releases up to 0.2.0 did, for their models and checkpoints: generated degrees count the
-  // input's rows, all feature statistics cover a sample, reverse edges are matched without their values, and
-  // the classes true and false are capitalized beside others.
-  bool uses_legacy_values = false;
-  // As in a model's DatasetInfo. In its columns, it overrides --missing-features and uses_legacy_values.
+  // As in a model's Preparation.
+  ValueRules rules;
+  // As in a model's Preparation. In its columns, it overrides --missing-features and `rules`.
   std::map<uint32_t, std::string> derived_missing_features;
-  // As in a model's DatasetInfo. They take precedence over the means of the input's own columns.
+  // As in a model's Preparation. They take precedence over the means of the input's own columns.
   ReplacementRecord feature_replacements;
   ReplacementRecord edge_feature_replacements;
-  // As in a model's DatasetInfo. It applies if no table decides.
+  // As in a model's Preparation. It applies if no table decides.
   std::optional<int64_t> model_matrix_first_id;
   // Refuses a Matrix Market file whose first ID neither a table nor the model decides.
   bool requires_known_first_id = false;

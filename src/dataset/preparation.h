@@ -1,0 +1,53 @@
+// How a dataset's values were computed from its input. The input of a model of that dataset is prepared in
+// the same way.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "dataset/missing_values.h"
+#include "dataset/vocabulary.h"
+
+namespace halograph {
+
+// No flag sets these. They differ from the defaults only for stored data that was computed with other rules;
+// see preparation_migration.h.
+struct ValueRules {
+  // A generated degree counts the input's rows, without the reverse edges that --undirected adds.
+  bool has_input_row_degrees = false;
+  // Feature statistics cover a sample even for edge features and for columns with few values.
+  bool samples_all_statistics = false;
+  // An edge is another's reverse whatever its weight and features.
+  bool matches_reverse_edges_by_count = false;
+  // The classes true and false are capitalized beside other classes too.
+  bool capitalizes_boolean_classes = false;
+  // The rows of a Matrix Market file beside an array count from 0, unless an ID shows otherwise.
+  bool counts_rows_beside_arrays_from_zero = false;
+
+  bool operator==(const ValueRules&) const = default;
+};
+
+struct Preparation {
+  ValueRules rules;
+  // The features would be different under other ValueRules. Known only if `rules` are the defaults.
+  bool has_rule_dependent_features = false;
+  // --undirected was given, but some edge and its reverse differ in their values, so is_symmetric is false.
+  bool has_unequal_reverse_edges = false;
+  // --undirected may have been given although both are false.
+  bool is_direction_unknown = false;
+  // An empty `missing_features` or an absent replacement may only be unrecorded.
+  bool is_imputation_unknown = false;
+  // "mean" or "zero" if --missing-features of the import had that value, and otherwise empty.
+  std::string missing_features;
+  // The missing value policy of the features that each derivation wrote, by their first column.
+  std::map<uint32_t, std::string> derived_missing_features;
+  ReplacementRecord feature_replacements;
+  ReplacementRecord edge_feature_replacements;
+  Vocabularies vocabularies;
+  // The ID of the first row, 0 or 1, if the edges were a Matrix Market file.
+  std::optional<int64_t> matrix_first_id;
+};
+
+}  // namespace halograph
