@@ -1,12 +1,12 @@
 // train: one job on a temporary local cluster, from the input files to the results.
 #include "cli/arguments/common_flags.h"
 #include "cli/arguments/graph_input.h"
-#include "cli/arguments/resumed_checkpoint.h"
 #include "cli/arguments/submission_flags.h"
 #include "cli/client/job_progress.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/temporary_cluster.h"
 #include "cli/commands.h"
+#include "cli/commands/run_settings.h"
 #include "cli/commands/training_state.h"
 #include "cli/exit_status.h"
 #include "cli/export/best_model.h"
@@ -24,18 +24,6 @@
 namespace halograph {
 namespace {
 
-// Keys of a run's settings.
-constexpr const char* kLearningRateKey = "--learning-rate";
-constexpr const char* kArchiveDirectoryKey = "--archive-directory";
-constexpr const char* kDatasetChecksumKey = "the dataset's checksum";
-constexpr const char* kResumedChecksumKey = "the checksum of --resume-from";
-// Present once --resume has changed the learning rate.
-constexpr const char* kChangedRateKey = "has_changed_learning_rate";
-// The checksum of the summary.json that the run may replace, because it began with --overwrite.
-constexpr const char* kReplacedSummaryKey = "replaced_summary_checksum";
-// Absent up to release 0.2.0.
-constexpr const char* kReleaseKey = "release";
-
 struct TrainFlags {
   GraphInput input;
   SubmissionFlags submission;
@@ -43,42 +31,6 @@ struct TrainFlags {
   bool exports_best = false;
   bool resumes = false;
 };
-
-// What must be equal for a second run to continue the first, by the name that a refusal shows. Unless
-// `has_dataset`, it omits the numbers that are automatic, because the dataset may decide them.
-nlohmann::json describe_settings(const Submission& submission, bool has_dataset) {
-  nlohmann::json settings = {{"--workers", submission.worker_count}};
-  const nlohmann::json config = format_job_config(submission.config);
-  for (const JobConfigField& field : get_job_config_fields()) {
-    const nlohmann::json& value = config.at(std::string(field.name));
-    if (has_dataset || !field.is_automatic_by_default || value != "auto") {
-      settings[get_flag_name(field.name)] = value;
-    }
-  }
-  return settings;
-}
-
-nlohmann::json describe_inputs(const Submission& submission, const DatasetInfo& dataset) {
-  const Bytes& initial_state = submission.initial_model_state;
-  const auto& checkpoint = submission.checkpoint;
-  return {{kDatasetChecksumKey, dataset.checksum},
-          {"the checksum of --initial-weights", initial_state.empty() ? "" : compute_checksum(initial_state)},
-          {kResumedChecksumKey, checkpoint ? get_model_checksum(*checkpoint) : ""}};
-}
-
-// For a run that recorded no job ID.
-bool has_settings_of_run(const nlohmann::json& summary, const nlohmann::json& settings) {
-  const nlohmann::json& config = summary.at("config");
-  for (const auto& [name, value] : config.items()) {
-    const nlohmann::json setting = settings.value(get_flag_name(name), value);
-    const bool is_automatic =
-        setting == "auto" || (setting == 0 && (name == "threads" || name == "wire_bits"));
-    if (setting != value && !is_automatic) {
-      return false;
-    }
-  }
-  return summary.at("dataset_checksum") == settings.at(kDatasetChecksumKey);
-}
 
 // A cluster waits without a bound for a dataset that its workers cannot read, but a local run must end.
 // A transient error, as of a server that is down, still only stalls it.
@@ -242,39 +194,14 @@ class TrainingRun {
 
   // Whether the earlier run has these settings. Unless it may be overwritten, a difference throws kConflict.
   bool can_continue_run(const nlohmann::json& settings) const {
-    nlohmann::json previous = settings_;
-    // A setting that the earlier run's release lacked has its default in that run.
-    const nlohmann::json defaults = format_job_config(parse_job_config(nlohmann::json::object()));
-    for (const auto& [name, value] : defaults.items()) {
-      if (!previous.contains(get_flag_name(name)) && flags_.submission.has_setting(name)) {
-        previous[get_flag_name(name)] = value;
-      }
-    }
-    if (flags_.resumes) {
-      previous.erase(kLearningRateKey);
-    }
-    // It changes no result, and may be what a run that ran out of memory needs.
-    previous.erase(get_flag_name("recompute_activations"));
-    // Release 0.1.0, which had no --optimizer, had other defaults for these. Its runs keep them.
-    for (const char* name : {"learning_rate", "layer_norm"}) {
-      if (!settings_.contains("--optimizer") && !flags_.submission.has_setting(name)) {
-        previous.erase(get_flag_name(name));
-      }
-    }
-    // The archive may have been moved, like the dataset.
-    if (!previous.value(kArchiveDirectoryKey, "").empty() &&
-        std::filesystem::is_directory(settings.value(kArchiveDirectoryKey, ""))) {
-      previous.erase(kArchiveDirectoryKey);
-    }
     std::vector<std::string> differences;
-    for (const auto& item : settings.items()) {
-      if (previous.contains(item.key()) && previous.at(item.key()) != item.value()) {
-        differences.push_back(fmt::format("{} was {:.200} and is now {:.200}", item.key(),
-                                          previous.at(item.key()).dump(), item.value().dump()));
-        if (item.key() == kDatasetChecksumKey && is_prepared_dataset(state_.get_dataset_directory())) {
-          differences.back() +=
-              fmt::format("; the run's dataset is {}", state_.get_dataset_directory().native());
-        }
+    for (const SettingChange& change :
+         list_changed_settings(settings_, settings, flags_.submission, flags_.resumes)) {
+      differences.push_back(
+          fmt::format("{} was {:.200} and is now {:.200}", change.key, change.previous_value, change.value));
+      if (change.key == kDatasetChecksumKey && is_prepared_dataset(state_.get_dataset_directory())) {
+        differences.back() +=
+            fmt::format("; the run's dataset is {}", state_.get_dataset_directory().native());
       }
     }
     if (!differences.empty() && !flags_.export_options.overwrites) {

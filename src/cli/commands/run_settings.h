@@ -1,0 +1,46 @@
+// The settings that train records for a run, and their comparison with those of a later command.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "cli/arguments/submission_flags.h"
+
+namespace halograph {
+
+// Keys of a run's settings.
+constexpr const char* kLearningRateKey = "--learning-rate";
+constexpr const char* kArchiveDirectoryKey = "--archive-directory";
+constexpr const char* kDatasetChecksumKey = "the dataset's checksum";
+constexpr const char* kResumedChecksumKey = "the checksum of --resume-from";
+// Present once --resume has changed the learning rate.
+constexpr const char* kChangedRateKey = "has_changed_learning_rate";
+// The checksum of the summary.json that the run may replace, because it began with --overwrite.
+constexpr const char* kReplacedSummaryKey = "replaced_summary_checksum";
+// Absent up to release 0.2.0.
+constexpr const char* kReleaseKey = "release";
+
+// What must be equal for a second run to continue the first, by the name that a refusal shows. Unless
+// `has_dataset`, it omits the numbers that are automatic, because the dataset may decide them.
+nlohmann::json describe_settings(const Submission& submission, bool has_dataset);
+
+// The checksums of the dataset and of the state from which the job starts.
+nlohmann::json describe_inputs(const Submission& submission, const DatasetInfo& dataset);
+
+// For a run that recorded no job ID.
+bool has_settings_of_run(const nlohmann::json& summary, const nlohmann::json& settings);
+
+// The values are JSON text.
+struct SettingChange {
+  std::string key;
+  std::string previous_value;
+  std::string value;
+};
+
+// Those of `settings` that prevent a command with `flags` from continuing the run of the `recorded` ones.
+std::vector<SettingChange> list_changed_settings(const nlohmann::json& recorded,
+                                                 const nlohmann::json& settings, const SubmissionFlags& flags,
+                                                 bool may_change_learning_rate);
+
+}  // namespace halograph
