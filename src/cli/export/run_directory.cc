@@ -59,13 +59,35 @@ std::vector<proto::Piece> select_checkpoint_pieces(ApiClient& client, const Save
   return pieces;
 }
 
+// A backup gets the job's current settings, so its model state must name those that computed it, which one of
+// release 0.3.0 or earlier does not. Returns nothing if they are the same.
+std::optional<EncodedPiece> complete_model_piece(ApiClient& client, const SavedJob& job) {
+  if (job.manifest.config_json().empty() ||
+      nlohmann::json::parse(job.manifest.config_json()) == job.description.at("config")) {
+    return std::nullopt;
+  }
+  const proto::Piece& piece = *find_piece(job.manifest, kModelPieceName);
+  Bytes payload = download_payload(client, job.job_id, piece);
+  add_missing_applied_settings(make_applied_settings(job.spec.config), payload);
+  return encode_piece(piece.name(), piece.step(), piece.generation(), std::move(payload));
+}
+
 void download_checkpoint(ApiClient& client, const SavedJob& job, const std::filesystem::path& directory) {
   FileSystem& file_system = get_system_file_system();
   file_system.create_directory(directory);
-  const std::vector<proto::Piece> pieces = select_checkpoint_pieces(client, job);
+  std::vector<proto::Piece> pieces = select_checkpoint_pieces(client, job);
+  const std::optional<EncodedPiece> model = complete_model_piece(client, job);
+  if (model) {
+    *std::ranges::find(pieces, kModelPieceName, &proto::Piece::name) = model->piece;
+  }
   transfer_pieces(pieces, "exporting", [&](const proto::Piece& piece, const ReportBytes& report_bytes) {
-    PieceDownload download(client, job.job_id, piece, report_bytes);
     PieceWriter writer(file_system, directory, piece);
+    if (model && piece.name() == kModelPieceName) {
+      writer.write_encoded_piece(*model);
+      report_bytes(piece.byte_count());
+      return;
+    }
+    PieceDownload download(client, job.job_id, piece, report_bytes);
     while (download.get_remaining_size() > 0) {
       writer.append_bytes(download.read_bytes(std::min(kTransferChunkBytes, download.get_remaining_size())));
     }
