@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <ranges>
+#include <regex>
 #include <set>
 
 #include "common/error.h"
@@ -254,6 +255,31 @@ bool starts_with_column_numbers(std::span<const Fields> rows) {
   return true;
 }
 
+// As ClickHouse, SQL databases and data frames spell them, with any parameters.
+bool is_type_name(const std::string& field) {
+  constexpr size_t kMaxMatchedLength = 32;
+  static const std::regex kTypeName(
+      R"((str(ing)?|text|object|uuid|bool(ean)?|integer|(big|small|u)?int\d*|float\d*|double|date(time)?\d*|)"
+      R"(timestamp|n?varchar|decimal\d*|fixedstring|enum\d+|nullable|lowcardinality|array)([(\[].*)?)",
+      std::regex::icase);
+  return std::regex_match(field.substr(0, kMaxMatchedLength), kTypeName);
+}
+
+// In a table of text, such a row would be a valid node or edge. If more follow, they are data.
+void check_no_type_row(const std::filesystem::path& path, const TableLayout& layout,
+                       const TableFormat& format) {
+  const std::vector<Fields>& rows = layout.sample_rows;
+  const auto has_only_types = [](const Fields& row) { return std::ranges::all_of(row, is_type_name); };
+  if (layout.header_line.empty() || layout.column_count < 2 || format.has_names_as_data || rows.empty() ||
+      !has_only_types(rows[0]) || (rows.size() > 1 && has_only_types(rows[1]))) {
+    return;
+  }
+  throw_error(ErrorCode::kInvalidArgument,
+              "{}: the row below the header, which starts with {}, looks like a row of column types; remove "
+              "it, as ClickHouse's CSVWithNames does, or pass --text-ids --header {} if it is data",
+              path.native(), quote_text(rows[0][0]), format.role);
+}
+
 // Returns TableLayout::is_number_column.
 std::vector<bool> find_number_columns(std::span<const Fields> rows, size_t column_count) {
   std::vector<bool> is_number_column(rows.empty() ? 0 : column_count, true);
@@ -419,6 +445,7 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
   for (Fields& row : rows) {
     row.resize(layout.column_count);
   }
+  check_no_type_row(path, layout, format);
   layout.is_number_column = find_number_columns(rows, layout.column_count);
   return layout;
 }

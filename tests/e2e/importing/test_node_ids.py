@@ -85,7 +85,6 @@ def test_later_row_of_column_names_is_data_only_with_a_header_flag(tmp_path, par
     [
         ["source,target\na,b\n", "cited,citing\nc,b\n"],
         ["a,b\ntarget,source\nc,b\n"],
-        ["source,target\nString,String\na,b\nb,c\n"],
     ],
 )
 def test_later_header_among_text_ids_is_refused(tmp_path, parts):
@@ -106,9 +105,17 @@ def test_text_ids_need_no_flag_if_a_table_lists_every_node(tmp_path, flag):
     assert_edges(import_graph(edges, flag, table), np.array([[0, 1], [1, 2]]))
 
 
-@pytest.mark.xfail(strict=True, reason="In a table of text, a row of column types is a valid node")
-def test_row_of_column_types_in_every_table_is_refused(tmp_path):
-    types = ("String", "String")
-    write_rows(tmp_path / "graph/edges.csv", "source,target", [types, "ab", "bc"])
+@pytest.mark.parametrize("types", [("String", "String"), ("VARCHAR(20)", "LowCardinality(Nullable(String))")])
+def test_row_of_column_types_in_every_table_is_refused(tmp_path, types):
+    edges = write_rows(tmp_path / "graph/edges.csv", "source,target", [types, "ab", "bc"])
     write_rows(tmp_path / "graph/nodes.csv", "id,label", [types, "ax", "bx", "cy"])
-    read_refusal(tmp_path / "graph")
+    for arguments in ([tmp_path / "graph"], [edges], [edges, "--text-ids"]):
+        assert "looks like a row of column types" in read_refusal(*arguments)
+
+
+@pytest.mark.parametrize(
+    ("second_edge", "flags"), [(("text", "object"), ()), (("text", "word"), ("--header", "edges"))]
+)
+def test_node_ids_may_be_type_names(tmp_path, second_edge, flags):
+    edges = write_rows(tmp_path / "edges.csv", "source,target", [("string", "text"), second_edge])
+    assert import_graph(edges, "--text-ids", *flags).manifest["edge_count"] == 2
