@@ -1,6 +1,7 @@
 """Fixtures of the tests that drive real processes."""
 
 import contextlib
+import itertools
 import shutil
 
 import pytest
@@ -61,6 +62,18 @@ def shared_cluster(tmp_path_factory):
     """Four workers on two machines, for tests that inject no fault and leave no job running."""
     with run_cluster(tmp_path_factory.mktemp("cluster"), workers_per_machine=2) as cluster:
         yield cluster
+
+
+@pytest.fixture
+def run_job(shared_cluster, tmp_path):
+    """Runs a job on `shared_cluster`, and exports it with its scores."""
+    indices = itertools.count()
+
+    def run(dataset, *flags, worker_count=4):
+        job_id = shared_cluster.submit_job(dataset, worker_count, *flags, "--scores")
+        return shared_cluster.finish_job(job_id, tmp_path / f"run-{next(indices)}")
+
+    return run
 
 
 @pytest.fixture(scope="session")

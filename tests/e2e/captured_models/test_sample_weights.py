@@ -20,7 +20,7 @@ from test_user_models import (
     torch,
 )
 
-dataset, run_job = test_user_models.dataset, test_user_models.run_job
+dataset = test_user_models.dataset
 # Their sum is below 1, and every fifth is 0.
 WEIGHTS = 1e-5 * (torch.arange(NODE_COUNT) % 5) ** 2
 

@@ -28,7 +28,7 @@ from test_user_models import (
     user_models,
 )
 
-dataset, run_job = test_user_models.dataset, test_user_models.run_job
+dataset = test_user_models.dataset
 nn, layers = torch.nn, geometric.nn
 WIDTH = 12
 STEP_COUNT = 6

@@ -1,7 +1,6 @@
 """Captured models on a cluster, against the same modules in PyTorch."""
 
 import copy
-import itertools
 import json
 import re
 
@@ -107,18 +106,6 @@ def assert_first_step(run, module, loss):
 def dataset(tmp_path_factory):
     torch.set_num_threads(1)
     return prepare_graph(GRAPH, tmp_path_factory.mktemp("graph"))
-
-
-@pytest.fixture
-def run_job(shared_cluster, tmp_path):
-    """Runs a job and exports it with its scores."""
-    names = itertools.count()
-
-    def run(dataset, *flags, worker_count=4):
-        job_id = shared_cluster.submit_job(dataset, worker_count, *flags, "--scores")
-        return shared_cluster.finish_job(job_id, tmp_path / f"run-{next(names)}")
-
-    return run
 
 
 @pytest.mark.parametrize("name", user_models.LAYERS)

@@ -1,5 +1,6 @@
 """Small graphs in the NumPy layout."""
 
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -81,3 +82,14 @@ def prepare_graph(graph: Graph, directory: Path, *flags: object) -> Path:
     dataset = directory / "dataset"
     run_halograph("prepare", graph.write_files(directory / "input"), "--output", dataset, *flags)
     return dataset
+
+
+def prepare_task_graphs(
+    make_graph: Callable[[str], Graph], tasks: Iterable[str], tmp_path_factory: Any
+) -> dict[str, tuple[Graph, Path]]:
+    """Returns the graph and the dataset of each task. "binary" stands for multiclass with two classes."""
+    results = {}
+    for task in tasks:
+        graph, flags = make_graph(task), ("--task", task.replace("binary", "multiclass"))
+        results[task] = graph, prepare_graph(graph, tmp_path_factory.mktemp(task), *flags)
+    return results

@@ -14,6 +14,7 @@ from e2e_support import (
     run_halograph,
     train_graph,
 )
+from e2e_support.graphs import prepare_task_graphs
 
 torch = pytest.importorskip("torch")
 safetensors = pytest.importorskip("safetensors.torch")
@@ -58,28 +59,7 @@ def make_graph(task):
 def datasets(tmp_path_factory):
     """The graph and the prepared dataset of each task."""
     torch.set_num_threads(1)
-    graphs = {task: make_graph(task) for task in (*TASKS, "binary")}
-    return {
-        task: (
-            graph,
-            prepare_graph(
-                graph, tmp_path_factory.mktemp(task), "--task", task.replace("binary", "multiclass")
-            ),
-        )
-        for task, graph in graphs.items()
-    }
-
-
-@pytest.fixture
-def run_job(shared_cluster, tmp_path):
-    """Runs a job on four workers and exports it with its scores."""
-    names = itertools.count()
-
-    def run(dataset, *flags):
-        job_id = shared_cluster.submit_job(dataset, 4, *flags, "--output-scores", "on")
-        return shared_cluster.finish_job(job_id, tmp_path / f"run-{next(names)}", "--scores")
-
-    return run
+    return prepare_task_graphs(make_graph, (*TASKS, "binary"), tmp_path_factory)
 
 
 def read_description(run):

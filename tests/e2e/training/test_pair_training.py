@@ -6,8 +6,8 @@ import json
 
 import numpy as np
 import pytest
-from e2e_support import make_community_graph, prepare_graph, run_halograph
-from e2e_support.graphs import move_targets_to_pairs
+from e2e_support import make_community_graph, run_halograph
+from e2e_support.graphs import move_targets_to_pairs, prepare_task_graphs
 
 torch = pytest.importorskip("torch")
 metrics = pytest.importorskip("sklearn.metrics")
@@ -49,29 +49,17 @@ def make_graph(task):
 def datasets(tmp_path_factory):
     """The graph and the prepared dataset of each task."""
     torch.set_num_threads(1)
-    graphs = {task: make_graph(task) for task in ("regression", "multiclass", "binary", "multilabel")}
-    return {
-        task: (
-            graph,
-            prepare_graph(
-                graph, tmp_path_factory.mktemp(task), "--task", task.replace("binary", "multiclass")
-            ),
-        )
-        for task, graph in graphs.items()
-    }
+    return prepare_task_graphs(
+        make_graph, ("regression", "multiclass", "binary", "multilabel"), tmp_path_factory
+    )
 
 
 @pytest.fixture
-def run_job(shared_cluster, tmp_path):
-    names = itertools.count()
-
-    def run(dataset, *flags, worker_count=4, thread_count=1):
-        job_id = shared_cluster.submit_job(
-            dataset, worker_count, *flags, "--threads", thread_count, "--scores"
-        )
-        return shared_cluster.finish_job(job_id, tmp_path / f"run-{next(names)}")
-
-    return run
+def run_job(run_job):
+    """Sets the thread count."""
+    return lambda *arguments, thread_count=1, **options: run_job(
+        *arguments, "--threads", thread_count, **options
+    )
 
 
 def compute_embeddings(model, run, graph):
