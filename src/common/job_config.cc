@@ -141,6 +141,8 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"model_outputs", &Config::model_outputs,
        "With 0 steps: ignore the dataset's labels and compute these outputs, such as multiclass:7"},
       {"program", &Config::program, "The text of a captured model's program.json; --model DIR sets it"},
+      // whitened needs about 4 times fewer steps. It is not the default, because 9 of 285 runs ended over
+      // half a point behind Adam. Select it when time matters more (journal/whitened-optimizer.md).
       {"optimizer",
        &Config::optimizer,
        "Update rule; it determines the settings that are auto",
@@ -195,6 +197,8 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"seed", &Config::seed, "Seed of the initial weights, dropout masks and negative pairs", 0, 1e15},
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
+      // 4 halves the bytes of stale rows. It is not the default, because the accuracy matrix does not cover
+      // it. Select it when the network limits the steps (journal/default-rounding.md).
       make_zero_automatic({"wire_bits", &Config::wire_bits,
                            "Bits per stale value: 4, 8, 16 or 32; auto is 8, and 4 can cost accuracy", 0,
                            32}),
@@ -231,6 +235,8 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"keep_checkpoints", &Config::keep_checkpoints, "Number of saved checkpoints to retain", 1, 100},
       {"archive_directory", &Config::archive_directory,
        "Shared directory for checkpoint copies that outlive the cluster"},
+      // Lets the staleness bound be checked from outside. It is off because a wide job logs millions of
+      // lines. Turn it on for an audit (journal/promise-checker.md).
       {"trace_rows", &Config::trace_rows,
        "Log the version stamps of the rows that each worker sends and uses"},
       {"output_scores", &Config::output_scores, "Save the final class scores of every node or pair"},

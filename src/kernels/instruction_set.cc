@@ -26,6 +26,9 @@ InstructionSet detect_avx512_extensions() {
 
 }  // namespace
 
+// A limit makes different processors compute the same bits. None is the default, because a step takes up
+// to about twice as long with AVX2 as with AVX-512. Set one on a cluster of mixed processors
+// (journal/fp32-tuning.md).
 InstructionSet internal::read_environment_limit() {
   const char* name = std::getenv("HALOGRAPH_INSTRUCTION_SET");
   if (name == nullptr || *name == '\0') {

@@ -107,6 +107,8 @@ void add_syntax_flags(CLI::App& command, TableOptions& options) {
                "Read lines that start with # or % as data"),
            command.add_flag("--skip-unknown-edges", options.skips_unknown_edges,
                             "Drop edges whose node is in no node table"),
+           // Accepts any directory of parts. It is off because an unfinished write would silently lose rows.
+           // Pass it for parts that are known to be complete (journal/import-structural-rules.md).
            command.add_flag("--skip-part-checks", options.skips_part_checks,
                             "Read a directory of part files despite irregular names or a writer's markers"),
        }) {

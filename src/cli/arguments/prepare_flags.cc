@@ -44,6 +44,8 @@ void add_prepare_flags(CLI::App& command, PrepareOptions& options) {
                   "Your own partition: each node's part, in a .npy file or one per line of a text file")
       ->type_name("FILE")
       ->group(group);
+  // Accepts signed graphs. It is off because GCN's normalization turns a negative weight into NaN. Pass it
+  // for the other models (journal/model-options.md).
   command
       .add_flag("--allow-negative-weights", options.allows_negative_weights,
                 "Accept negative edge weights, which rules out --model gcn")
