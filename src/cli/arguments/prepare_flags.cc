@@ -4,7 +4,7 @@
 #include <array>
 
 #include "cli/arguments/import_flags.h"
-#include "cli/export/model_input.h"
+#include "cli/export/weights_description.h"
 #include "cli/interruption.h"
 #include "cli/notice.h"
 #include "common/error.h"

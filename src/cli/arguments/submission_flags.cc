@@ -6,6 +6,7 @@
 #include "cli/exit_status.h"
 #include "cli/export/model_input.h"
 #include "cli/export/staged_results.h"
+#include "cli/export/weights_description.h"
 #include "cli/notice.h"
 #include "common/files.h"
 #include "dataset/input_description.h"

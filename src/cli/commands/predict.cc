@@ -8,6 +8,7 @@
 #include "cli/export/model_input.h"
 #include "cli/export/node_results.h"
 #include "cli/export/staged_results.h"
+#include "cli/export/weights_description.h"
 #include "cli/interruption.h"
 #include "cli/json_files.h"
 #include "cli/notice.h"

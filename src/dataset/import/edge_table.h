@@ -1,4 +1,4 @@
-// Tables of edges or of other node pairs, and their files of the NumPy layout.
+// Tables of edges or of other node pairs, and the roles of their columns.
 #pragma once
 
 #include <array>
@@ -8,10 +8,8 @@
 #include <string>
 
 #include "dataset/import/categorical_columns.h"
-#include "dataset/import/node_dictionary.h"
 #include "dataset/import/pair_targets.h"
 #include "dataset/import/table.h"
-#include "dataset/npy.h"
 
 namespace halograph {
 
@@ -35,35 +33,5 @@ EdgeTable open_pair_table(const TableOptions& options, std::span<const Vocabular
 
 // Opens a file with a source and a destination on each line, and no header.
 EdgeTable open_edge_pairs(const std::filesystem::path& path, std::optional<char> delimiter);
-
-// Writes edge_index.npy, and the weights, features and targets of tables that have them.
-class EdgeWriter {
- public:
-  // `dictionary` and `context` must outlive the writer. `node_source` says in messages what defines the
-  // nodes. If it `writes_pairs`, the files are edge_label_index.npy and edge_label_features.npy.
-  EdgeWriter(const NodeDictionary& dictionary, std::string node_source, ImportContext& context,
-             bool writes_pairs = false);
-
-  // Throws kInvalidArgument for a negative weight and, unless options.skips_unknown_edges applies, for an
-  // unknown ID. A table with targets must be the only one.
-  void append_table(const EdgeTable& edges, const TableOptions& options = {});
-
-  // Appends an integer array of shape [E, 2].
-  void append_array(const std::filesystem::path& path);
-
-  uint64_t get_edge_count() const { return endpoints_.get_appended_count() / 2; }
-
-  void finish_files() const;
-
- private:
-  const NodeDictionary& dictionary_;
-  std::string node_source_;
-  ImportContext& context_;
-  bool writes_pairs_;
-  NpyWriter<InputNodeId> endpoints_;
-  std::optional<NpyWriter<float>> weights_;
-  std::optional<NpyWriter<float>> features_;
-  size_t feature_count_ = 0;
-};
 
 }  // namespace halograph

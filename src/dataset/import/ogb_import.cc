@@ -5,7 +5,7 @@
 #include <set>
 
 #include "common/error.h"
-#include "dataset/import/edge_table.h"
+#include "dataset/import/edge_writer.h"
 #include "dataset/import/fields.h"
 #include "dataset/import/formats.h"
 #include "dataset/import/matrix_writer.h"

@@ -1,7 +1,7 @@
 #include "dataset/import/pair_import.h"
 
 #include "dataset/import/columns.h"
-#include "dataset/import/edge_table.h"
+#include "dataset/import/edge_writer.h"
 #include "dataset/input/layout_files.h"
 
 namespace halograph {

@@ -6,7 +6,7 @@
 #include "dataset/import/array_files.h"
 #include "dataset/import/array_order.h"
 #include "dataset/import/columns.h"
-#include "dataset/import/edge_table.h"
+#include "dataset/import/edge_writer.h"
 #include "dataset/import/feature_import.h"
 #include "dataset/import/formats.h"
 #include "dataset/import/label_import.h"
