@@ -51,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--features", type=int, default=32, help="features per node")
     parser.add_argument("--seed", type=int, default=0, help="seed of the graph and of the jobs")
     parser.add_argument("--hidden", type=int, default=32, help="hidden width")
+    parser.add_argument("--learning-rate", type=float, default=0.01, help="rate of Adam")
     parser.add_argument(
         "--deep", action="store_true", help="5 layers with residual connections and layer normalization"
     )
@@ -142,7 +143,7 @@ class Benchmark:
             "--dropout",
             0.1,
             "--learning-rate",
-            0.01,
+            arguments.learning_rate,
             "--seed",
             arguments.seed,
             "--evaluation-interval",
