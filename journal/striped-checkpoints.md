@@ -50,3 +50,23 @@ masked rows from the restore's exchange.
 How long do a save and a recovery of the lab's model take when caches of hundreds of megabytes cross real links, and
 does a default job of that model finish through a lost machine? One host has neither the memory for sixteen such
 partitions nor links of unequal speed. Sixteen eight-core machines are the fewest that give each stripe its own target.
+
+### Answer
+
+Commit fce8abc1, 15 workers and a spare on eight-core Zen 5 machines with 32 GiB, 44.8 million nodes from `bench/lab_job`, 256 features and
+hidden 256. Each job ran once, and lost one machine for good. The machines had no NumPy, so no independent pass checked the weights.
+
+| | Defaults, 300 steps, cancelled at step 147 | `--synchronous-steps 8`, 90 steps |
+|---|---|---|
+| Step | About 5 s, all fresh | 3.6 s, stale; `plan` had predicted about 2 |
+| Caches of a worker | None | 614 MB |
+| Snapshot to saved step | Under 1 s | 6.0 to 11.7 s in 12 saves of one worker; 5.5 s for `halograph checkpoint` |
+| First load and set-up | 5 + 22 s | 1 + 17 s, with warm dataset caches |
+| Detection to the next step | 17 s and a step, with no step repeated | 30 s and a step, from the last checkpoint |
+| Peak memory of a worker | | 20.5 GiB, of 28.0 reserved |
+
+A **wrong guess** was that the default job would have caches from step 128. At this width the default learning rate is 0.003, so the
+synchronous start lasts up to 432 steps. The second job forced stale rows for that reason.
+
+**Set-up is now the recovery.** It sends 2.2 GB per worker, 13 s at the links' 170 MB/s, and every survivor repeats it. Reading the caches
+overlaps it, and restoring them took 3.7 s.
