@@ -132,7 +132,7 @@ With either process count, the whitened optimizer is **2.1 times** faster than s
 
 ## The accuracy of `plan`
 
-`python -m bench.local_jobs CASE...` prints predicted over measured values. For 0.1.0, [on graphs of many shapes](benchmarks-0.1.0.md#the-accuracy-of-plan), they were 0.88 to 1.05 for memory, 0.96 to 1.07 for boundary bytes, 0.88 to 1.16 for checkpoints and 0.87 to 1.31 for the step time. 0.2.0 was compared only [at full size](#300-million-nodes), and 0.3.0 only [for memory](jobs-exceeded-reserved-memory.md). The step time holds only if every thread has its own core, as fast as those of the host where `plan` runs.
+`python -m bench.local_jobs CASE...` prints predicted over measured values. For 0.1.0, [on graphs of many shapes](benchmarks-0.1.0.md#the-accuracy-of-plan), they were 0.88 to 1.05 for memory, 0.96 to 1.07 for boundary bytes, 0.88 to 1.16 for checkpoints and 0.87 to 1.31 for the step time. 0.2.0 was compared only [at full size](#300-million-nodes), and 0.3.0 only [for memory](bugs/memory.md#workers-used-more-memory-than-admission-reserved). The step time holds only if every thread has its own core, as fast as those of the host where `plan` runs.
 
 ## 300 million nodes
 

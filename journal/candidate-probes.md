@@ -13,7 +13,7 @@
 | A failed link probe makes the worker unusable | Built first. Where links open slowly, it excluded healthy workers in 9 of 20 simulation seeds. |
 | A failed link probe ranks the worker last, and excludes it once its machine has a broken link | Chosen: none of those seeds fails. |
 
-The probe only opens the dataset, so the [rule for common causes](common-cause-never-expired.md) stays for errors in data files.
+The probe only opens the dataset, so the [rule for common causes](bugs/failure-detection.md#a-past-dataset-outage-hid-the-one-machine-that-still-lacked-the-dataset) stays for errors in data files.
 
 ## The detailed rules of 0.4.0
 

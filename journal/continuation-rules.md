@@ -1,6 +1,6 @@
 # One function decides how a job continues
 
-**Problem.** Five places decided whether a job had stopped and which model it returns: the trainer, the leader's `resume`, the CLI's `--resume-from`, the export and `status`. Each inferred it from the present settings and `stopped_early`. Release 0.3.0 fixed such bugs one by one, and independent tests then found four more: [two wrong summaries](changed-stopping-rule.md), [a refused replay](replay-claimed-target.md), and a second Slurm job that reported a learning rate of 0.0001 with the weights of 0.01.
+**Problem.** Five places decided whether a job had stopped and which model it returns: the trainer, the leader's `resume`, the CLI's `--resume-from`, the export and `status`. Each inferred it from the present settings and `stopped_early`. Release 0.3.0 fixed such bugs one by one, and independent tests then found four more: [two wrong summaries](bugs/jobs.md#two-summaries-are-wrong-after-a-change-of-the-stopping-rule), [a refused replay](bugs/jobs.md#the-replay-of-an-unfinished-job-claimed-to-have-reached-its-target), and a second Slurm job that reported a learning rate of 0.0001 with the weights of 0.01.
 
 **Cause.** A checkpoint said neither which settings had computed it nor which weights its `final_metrics` describe. Its manifest cannot say so: a backup has the job's pending settings on purpose.
 

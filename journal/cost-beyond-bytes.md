@@ -36,7 +36,7 @@ The host's load average was 200 to 570, so the counts are reliable, the CPU time
 
 Sharing alone **loses**: whole frames are freed at once, so glibc trims its heap after each round. Keeping the pages alone gave 138 and 139 ms, against 155 and 176. These runs had trim thresholds of 256 MiB or more; workers use 64 MiB, the upper limit of glibc's own dynamic threshold. A pool of our own would need a release call at every consumer of a frame, and was not built.
 
-The retained pages cost memory between jobs. An idle worker held 75 MiB instead of 50 after jobs whose peak of 295 MiB was unchanged. The peak of a small job that followed five others rose from 40 to 49 MiB, which adds to [an open issue](worker-retains-memory-of-earlier-jobs.md).
+The retained pages cost memory between jobs. An idle worker held 75 MiB instead of 50 after jobs whose peak of 295 MiB was unchanged. The peak of a small job that followed five others rose from 40 to 49 MiB, which adds to [an open issue](bugs/memory.md#a-worker-retained-freed-memory).
 
 | Bare acknowledgments per data packet, fresh steps | 64 workers, one run | 16 workers at 50 Mbit/s |
 |---|---|---|

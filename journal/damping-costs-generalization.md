@@ -21,7 +21,7 @@ The size of a spike does not tell the two apart: synchronous runs of both have l
 - If one update of the synchronous start raises the loss by the guard's existing limit, 3% of the loss scale, the start never ends. That increase was 5 to 56% for the GIN, over 60% for amazon-computers, and at most 0.1% for GraphSAGE on road-sensor with 250,000 nodes. A job that dropout noise keeps fresh is no longer damped or averaged either.
 - The order of a sum is such a deviation too. Jobs in fp32 with 32-bit rows now have one row order, whether their staleness is 0 or the default, so they compute the same bits.
 
-**Cost.** Such a job gains nothing from stale rows or a quorum, however long it is. Dropout on a few thousand training nodes, and the whitened optimizer on road-sensor, also exceed the limit. Without damping, it can [end inside a spike](synchronous-job-ended-in-spike.md). After a move, it is the synchronous run of another partition map, and differs as much as those do. Boundary rows now come first in stale fp32 steps too, which [once cost 0 to 11%](guard.md) of their processor time.
+**Cost.** Such a job gains nothing from stale rows or a quorum, however long it is. Dropout on a few thousand training nodes, and the whitened optimizer on road-sensor, also exceed the limit. Without damping, it can [end inside a spike](bugs/training.md#a-job-that-stayed-synchronous-could-return-a-collapsed-model). After a move, it is the synchronous run of another partition map, and differs as much as those do. Boundary rows now come first in stale fp32 steps too, which [once cost 0 to 11%](guard.md) of their processor time.
 
 **Still open: training that becomes unstable after the start.** rare-labels and GAT with balanced class weights [end up to 3.4 behind](../docs/guide/accuracy.md#misses), where their synchronous runs move further with the worker count. Their starts raise the loss by 0.5 to 2.6%, as do those of most graphs that end within 0.3. A limit of zero would cover them, and would leave few small graphs with stale rows.
 

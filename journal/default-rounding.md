@@ -33,7 +33,7 @@ On 5 million nodes and 16 workers, a job took 98 to 108 s with bf16 and 4-bit ro
 
 **Still open** where a user asks for `--precision bf16` or fewer `--wire-bits`. Over 10 seeds of the tree, which now [stays synchronous](damping-costs-generalization.md), the worst gaps are -2.9 with bf16, -2.9 with 4 bits, and -1.5 for fp32 on another worker count.
 
-**Tried and failed: [int8's measurement](int8-error-measurement.md) and fallback.**
+**Tried and failed: [int8's measurement](bugs/quorum-and-int8.md#int8-lost-up-to-69-points-on-ordinary-data) and fallback.**
 
 - **The error does not predict the miss.** Measured on one partition, bf16 stayed within int8's limits on both seeds that miss (gradient errors of 0.22 and 0.23). It exceeded them on five of the eight that do not, and never before step 225.
 - **A fallback comes too late.** With fp32 and 32 bits from step 5 on, the worst gaps were still -2.8 and -3.2.

@@ -8,7 +8,7 @@ node's label and split with its features, so no file could be shared.
 | Option | Outcome |
 |---|---|
 | The manifest names a parent dataset, or symbolic links | Not built. Deleting or replacing the parent breaks the child, and an HTTP reader needs a second location. |
-| Hard links | Chosen, measured below, and later [replaced by reflinks and copies](derived-dataset-overwritten.md). Every dataset is an ordinary whole directory. Another file system, or another user's files under `fs.protected_hardlinks`, get a copy and a note. |
+| Hard links | Chosen, measured below, and later [replaced by reflinks and copies](bugs/importing.md#copying-over-a-dataset-damaged-those-derived-from-it). Every dataset is an ordinary whole directory. Another file system, or another user's files under `fs.protected_hardlinks`, get a copy and a note. |
 
 A link may have another name than its source. The parent's `nodes.bin` therefore becomes the child's `features_0.bin`, whose
 first words per record are skipped, and a dataset of format 1 needs no migration. The cost is reading 12 unused bytes per node.

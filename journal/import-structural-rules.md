@@ -3,7 +3,7 @@
 **Problem.** The importer refused ambiguous input, but decided what was ambiguous by guessing what words mean.
 `comment_check.cc` (187 lines) classified a comment as prose, metadata or a header, and repeated the whole column selection
 for each candidate. `list_foreign_files` listed the spellings of backups. Each round of testing found another spelling
-([import-commented-header-part.md](import-commented-header-part.md)), and four known issues remained. Three more inputs were read
+([import-commented-header-part](bugs/importing.md#a-part-files-commented-header-was-ignored)), and four known issues remained. Three more inputs were read
 silently: a Spark directory with a part in `_temporary` and a gzip file with appended text each gave 500 of 1,972 edges, and
 ClickHouse's row of types became the node `String`.
 

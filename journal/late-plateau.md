@@ -1,6 +1,6 @@
 # A job that left a plateau after its synchronous start ended behind
 
-**Found by** the validation of [another fix](dropout-noise-lengthened-average.md) on a new graph.
+**Found by** the validation of [another fix](bugs/training.md#with-dropout-the-weight-average-lagged) on a new graph.
 
 **Symptom.** On a parity task, a default job ended 3.3 points behind. Further graphs and seeds had possible last steps up to 24 points behind.
 

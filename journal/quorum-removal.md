@@ -4,7 +4,7 @@
 
 ## Problem
 
-The quorum let an update close without its slowest partitions, and predicted their gradients. Without the guard it [cost up to two points](unguarded-quorum-gap.md). With the guard it admitted almost no late pass on jobs with dropout.
+The quorum let an update close without its slowest partitions, and predicted their gradients. Without the guard it [cost up to two points](bugs/quorum-and-int8.md#a-quorum-without-the-guard-can-end-over-a-point-behind). With the guard it admitted almost no late pass on jobs with dropout.
 
 | Option | Measured | Cost |
 |---|---|---|

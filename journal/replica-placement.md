@@ -2,7 +2,7 @@
 
 **Problem.** An idle cluster gives a job of W workers the first W machine names, and release 0.3.0 kept all of its files there. On 64 machines, losing the first 16 destroyed the finished jobs of 2, 4, 8 and 16 workers, and losing the first two destroyed the smallest. `status` still said `succeeded`, and `export` blamed an unavailable cluster.
 
-Repair, drains and the deletion of surplus replicas each had their own rule. Two further faults followed from that: [a running job kept its surplus](running-job-keeps-surplus-replicas.md), and [repair filled disks](repair-fills-coordinator-disks.md).
+Repair, drains and the deletion of surplus replicas each had their own rule. Two further faults followed from that: [a running job kept its surplus](bugs/checkpoints.md#a-running-jobs-surplus-replicas-block-its-next-save), and [repair filled disks](bugs/checkpoints.md#repair-fills-disks-that-workers-share-with-coordinators).
 
 ## Placement
 

@@ -1,11 +1,11 @@
 # Which model a job returns
 
-**Problem.** Release 0.3.0 listed three kinds of job that could end over a point behind their synchronous run, each with a failing test: [a lagging weight average](average-lagged-on-rare-classes.md), [a plateau hidden by overfitting](late-plateau.md), and [late instability](damping-costs-generalization.md). The guess was that returning the best validated model would fix the last two. It fixes neither.
+**Problem.** Release 0.3.0 listed three kinds of job that could end over a point behind their synchronous run, each with a failing test: [a lagging weight average](bugs/training.md#the-weight-average-lagged-while-rare-classes-were-learned), [a plateau hidden by overfitting](late-plateau.md), and [late instability](damping-costs-generalization.md). The guess was that returning the best validated model would fix the last two. It fixes neither.
 
 **Decision.**
 
 - A job returns the optimizer's last weights if they beat their average in both the validation metric and the training loss. That fixes the lag.
-- An earlier model is still returned only [after an undamped spike](synchronous-job-ended-in-spike.md).
+- An earlier model is still returned only [after an undamped spike](bugs/training.md#a-job-that-stayed-synchronous-could-return-a-collapsed-model).
 - The guard detects [the hidden plateau](#a-plateau-that-overfitting-hides) from the validation loss.
 - [Late instability](#late-instability) remains a miss.
 

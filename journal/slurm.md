@@ -9,7 +9,7 @@
 | `--initial-weights` contradicted `--resume-from` in the second allocation | The script drops it when an archive exists |
 | Archives piled up | Each start and the end delete all but the newest |
 
-One problem appeared only in the run. With `--no-kill`, Slurm does not requeue a job whose script's node stays dead: it removes the node, and the workers train on with nobody to export. A first version of the test missed this, because it restarted the node at once. A step on the last node now watches the allocation's node list and requeues. If both of those nodes died, the allocation lasted until its time limit; [slurm-lost-nodes.md](slurm-lost-nodes.md) has the fix.
+One problem appeared only in the run. With `--no-kill`, Slurm does not requeue a job whose script's node stays dead: it removes the node, and the workers train on with nobody to export. A first version of the test missed this, because it restarted the node at once. A step on the last node now watches the allocation's node list and requeues. If both of those nodes died, the allocation lasted until its time limit; [slurm-lost-nodes](bugs/operations.md#a-slurm-job-idled-or-ended-after-the-loss-of-nodes) has the fix.
 
 ## The detailed rules of 0.4.0
 

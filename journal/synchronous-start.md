@@ -4,9 +4,9 @@
 
 **Symptom.** A job with a low cut that ended in its first tens of steps was up to 9 points behind. At rate 0.03 and width 128, jobs ended 1 to 2 points behind, and one seed of amazon-computers 40.
 
-**Cause.** The first phase decides which minimum a model reaches and when it leaves its plateau. Stale rows changed it, and so did the guard's ramp. [Removing the ramp alone](ramp-on-sparse-features.md) had failed with bf16 and rounded rows, which change it too.
+**Cause.** The first phase decides which minimum a model reaches and when it leaves its plateau. Stale rows changed it, and so did the guard's ramp. [Removing the ramp alone](bugs/training.md#the-initial-ramp-changed-jobs-that-did-not-overshoot) had failed with bf16 and rounded rows, which change it too.
 
-**Fix.** Every job with the guard runs 1.28 / rate steps, and at least 128, as synchronous training: fresh, undamped and unaveraged. That length is the former [warm-up for a high cut](high-cut-warm-up.md). The ramp, its measurement of the features and three rules for warm-ups are deleted.
+**Fix.** Every job with the guard runs 1.28 / rate steps, and at least 128, as synchronous training: fresh, undamped and unaveraged. That length is the former [warm-up for a high cut](bugs/training.md#stale-rows-delayed-the-start-of-training-on-graphs-with-a-high-cut). The ramp, its measurement of the features and three rules for warm-ups are deleted.
 
 Gaps in fp32 with 32-bit rows, as the worst final one and the worst at any tenth step, over 3 or 4 seeds:
 

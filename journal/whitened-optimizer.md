@@ -155,7 +155,7 @@ The model is a moving average of W with rate min(0.45, 12 / t), also at `--stale
 
 The update is bit-identical on every instruction set and for every thread count.
 
-For GraphSAGE, the statistics add about a quarter to the all-reduce. The accuracy figures above are of release 0.2.0, with rounded activations, 4-bit rows and no synchronous start; [four of its misses](whitened-staleness.md) were repeated with 0.3.0's start.
+For GraphSAGE, the statistics add about a quarter to the all-reduce. The accuracy figures above are of release 0.2.0, with rounded activations, 4-bit rows and no synchronous start; [four of its misses](bugs/training.md#whitened-jobs-ended-behind-their-synchronous-runs) were repeated with 0.3.0's start.
 
 ## Release 0.4.0
 

@@ -1,5 +1,5 @@
 // The process's lookups of host names. A slow or failing name server delays only a name's first use.
-// See journal/slow-name-lookups.md.
+// See journal/bugs/network.md.
 #pragma once
 
 #include <optional>

@@ -3,7 +3,7 @@
 // Messages are cut into numbered chunks, which the sender keeps until they are acknowledged. Whenever it
 // switches to another connection it resends all of them, and the receiver drops the numbers it has seen.
 // The two ends need not agree on a connection, so both may open one at the same time.
-// See journal/slow-link-resends.md for what counts as progress.
+// See journal/bugs/network.md for what counts as progress.
 #pragma once
 
 #include <deque>
