@@ -82,6 +82,15 @@ std::optional<std::vector<std::string>> poll_host_addresses(const std::string& h
   return entry.addresses;
 }
 
+std::vector<std::string> wait_for_host_addresses(const std::string& host) {
+  while (true) {
+    if (std::optional<std::vector<std::string>> addresses = poll_host_addresses(host)) {
+      return std::move(*addresses);
+    }
+    get_system_runtime().sleep_for(kLookupPollInterval);
+  }
+}
+
 bool is_numeric_host(const std::string& host) {
   in6_addr address{};
   return ::inet_pton(AF_INET, host.c_str(), &address) == 1 ||

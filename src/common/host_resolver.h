@@ -19,6 +19,9 @@ constexpr Duration kLookupPollInterval = std::chrono::milliseconds(2);
 // lookup fails or is slow, the result is that of the name's last successful one.
 std::optional<std::vector<std::string>> poll_host_addresses(const std::string& host);
 
+// The same, but blocks during the first lookup of a name.
+std::vector<std::string> wait_for_host_addresses(const std::string& host);
+
 // Whether `host` is an IPv4 or IPv6 address, without brackets.
 bool is_numeric_host(const std::string& host);
 

@@ -45,6 +45,22 @@ void require_same_scope(const std::string& host, const std::string& other_host) 
   }
 }
 
+void require_unicast_host(const std::string& host) {
+  const std::vector<std::string> addresses = wait_for_host_addresses(host);
+  if (addresses.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "host '{}' does not resolve; correct it, or add the name to DNS or /etc/hosts", host);
+  }
+  for (const std::string& text : addresses) {
+    const auto address = boost::asio::ip::make_address(text);
+    if (address.is_unspecified() || address.is_multicast() ||
+        address == boost::asio::ip::address_v4::broadcast()) {
+      throw_error(ErrorCode::kInvalidArgument, "host '{}' has the address {}, expected that of one machine",
+                  host, text);
+    }
+  }
+}
+
 std::string find_local_address(const std::string& remote_host) {
   using boost::asio::ip::udp;
   try {

@@ -23,6 +23,10 @@ bool is_loopback_host(const std::string& host);
 // Throws kInvalidArgument if only one of two coordinators' hosts is a loopback host.
 void require_same_scope(const std::string& host, const std::string& other_host);
 
+// Throws kInvalidArgument unless `host` resolves, and only to addresses that can belong to one machine. It
+// blocks during the lookup.
+void require_unicast_host(const std::string& host);
+
 // The IP address of the local interface through which `remote_host` is routed. Sends no packet.
 std::string find_local_address(const std::string& remote_host);
 

@@ -55,6 +55,7 @@ ApiResponse handle_replace_coordinator(ApiCall& call) {
   }
   validate_address(table, replacement);
   if (replacement != *entry) {
+    require_unicast_host(replacement.host);
     if (call.get_environment().is_api_reachable(*entry, kProbeTimeout)) {
       throw_error(ErrorCode::kConflict, "{} still runs at {}; stop it first", name,
                   format_address({entry->host, entry->http_port}));

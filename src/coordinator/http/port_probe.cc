@@ -7,18 +7,6 @@
 #include "common/host_resolver.h"
 
 namespace halograph {
-namespace {
-
-std::vector<std::string> wait_for_host_addresses(const std::string& host) {
-  while (true) {
-    if (std::optional<std::vector<std::string>> addresses = poll_host_addresses(host)) {
-      return std::move(*addresses);
-    }
-    get_system_runtime().sleep_for(kLookupPollInterval);
-  }
-}
-
-}  // namespace
 
 bool is_port_reachable(const std::string& host, uint16_t port, Duration timeout) {
   using boost::asio::ip::tcp;

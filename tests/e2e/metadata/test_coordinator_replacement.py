@@ -144,12 +144,19 @@ def test_a_replacement_that_could_cost_the_quorum_is_refused(start_cluster):
     assert cluster.cluster_file.read_text() == original_text
 
 
-@pytest.mark.xfail(strict=False, reason="docs/known-issues.md")
-def test_the_unspecified_address_is_refused(small_dataset, tmp_path):
+def test_a_host_that_is_no_machine_is_refused(small_dataset, tmp_path):
+    """No name server is reachable from the test's network namespace."""
     hosts = [f"10.77.0.{index}" for index in range(11, 14)]
     for host in hosts:
         add_local_address(host)
     with deploy_cluster(tmp_path / "cluster", hosts, small_dataset.parent) as cluster:
         wait_for_members(cluster, COORDINATORS)
         kill_processes(cluster, ["coordinator-2"])
-        replace_coordinator(cluster.cluster_file, "coordinator-2", "--host", "0.0.0.0", exit_status=1)
+        original_text = cluster.cluster_file.read_text()
+        for host in ("0.0.0.0", "0", "::", "224.0.0.1", "255.255.255.255", "coordinator.invalid"):
+            result = replace_coordinator(cluster.cluster_file, "coordinator-2", "--host", host, exit_status=1)
+            message = "does not resolve" if host.endswith(".invalid") else "expected that of one machine"
+            assert message in result.stderr
+        assert cluster.cluster_file.read_text() == original_text
+        cluster.restart_process("coordinator-2")
+        wait_for_members(cluster, COORDINATORS)

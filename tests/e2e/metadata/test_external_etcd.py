@@ -9,7 +9,8 @@ import time
 from pathlib import Path
 
 import pytest
-from e2e_support import EndlessJob, send_request, wait_until
+from e2e_support import EndlessJob, is_process_running, run_halograph, send_request, wait_until
+from e2e_support.store_faults import get_directory
 
 FAILURE_TIMEOUT = 2
 
@@ -99,6 +100,41 @@ def test_a_leader_stays_if_no_http_port_is_reachable_between_the_coordinators(cl
     cluster.restart_process("coordinator-2")
     time.sleep(2 * FAILURE_TIMEOUT)
     assert wait_for_health(urls["coordinator-0"])["leader_term"] == term
+
+
+def test_a_replaced_coordinator_exits_and_its_successor_leads(cluster, small_dataset, tmp_path):
+    for name in ("coordinator-0", "coordinator-1"):
+        cluster.restart_process(name)
+    job = EndlessJob(cluster, small_dataset, 2)
+    saved_step = job.save_checkpoint()["saved_step"]
+    # Only the successor gets the updated cluster file.
+    directory = tmp_path / "administrator"
+    shutil.copytree(cluster.directory / "credentials", directory / "credentials")
+    for name in ("token", "cluster.json"):
+        shutil.copy(cluster.directory / name, directory)
+    run_halograph(
+        "cluster", "replace-coordinator", "coordinator-2", "--host", "127.0.0.2", "--directory", directory
+    )
+
+    cluster.restart_process("coordinator-2")
+    wait_until(lambda: not is_process_running(cluster.processes["coordinator-2"]["pid"]), "the exit")
+    assert "was replaced by the one at 127.0.0.2" in cluster.get_log_path("coordinator-2").read_text()
+
+    process = cluster.processes["coordinator-2"]
+    shutil.rmtree(process["directory"])
+    process["command"][process["command"].index("--cluster") + 1] = str(directory / "cluster.json")
+    for name in cluster.get_process_names("worker"):
+        wait_until((get_directory(cluster, name) / "coordinators.json").exists, "the new address")
+    for name in ("coordinator-0", "coordinator-1"):
+        cluster.kill_process(name)
+    cluster.restart_process("coordinator-2")
+    successor_url = json.loads((directory / "cluster.json").read_text())["coordinator_urls"][2]
+    assert wait_for_health(successor_url)["leader"] == "coordinator-2"
+    # This follower knows the successor only from the store.
+    shutil.rmtree(get_directory(cluster, "coordinator-0"))
+    cluster.restart_process("coordinator-0")
+    assert wait_for_health(cluster.config["coordinator_urls"][0])["leader"] == "coordinator-2"
+    assert job.save_checkpoint()["saved_step"] > saved_step
 
 
 def test_an_emptied_store_with_only_empty_workers_denies_no_job(cluster, etcd, small_dataset, tmp_path):
