@@ -207,6 +207,10 @@ bool LeaderLink::has_leader() const {
   return leader_ != nullptr && runtime_.get_time() - last_directive_time_ < failure_timeout_ / 4;
 }
 
+bool LeaderLink::has_recent_leader() const {
+  return highest_term_ > 0 && runtime_.get_time() - last_directive_time_ < failure_timeout_;
+}
+
 Instant LeaderLink::get_connect_time() const {
   Instant connect_time = kNoDeadline;
   for (const Coordinator& coordinator : coordinators_) {

@@ -36,6 +36,9 @@ class LeaderLink {
   // Whether a leader has spoken within a quarter of the failure timeout.
   bool has_leader() const;
 
+  // Whether one has spoken within the failure timeout, and so may still rely on this worker.
+  bool has_recent_leader() const;
+
   // Whether a connection has not had a heartbeat yet, or the leader has changed since the last one.
   bool needs_heartbeat() const { return needs_heartbeat_; }
 

@@ -266,7 +266,7 @@ class Worker::Implementation {
     if (runtime_.get_time() >= shutdown_deadline) {
       return true;
     }
-    has_had_leader_in_shutdown_ |= link_.has_leader();
+    has_had_leader_in_shutdown_ |= link_.has_recent_leader();
     // A leader that has not verified its store sends no full directive, and commits nothing.
     if ((link_.has_leader() && directive_.leader_term() == leader_term_) ||
         leader_wait_deadline_ == kNoDeadline) {

@@ -178,6 +178,62 @@ TEST_F(WorkerControlTest, AShutdownEndsAtItsTimeoutOrWhenNoCoordinatorIsLeft) {
   }
 }
 
+// Any idle worker may be the replica target of another worker's last checkpoint.
+class IdleShutdownTest : public WorkerControlTest {
+ protected:
+  void start_idle_worker(Duration failure_timeout) {
+    options_.failure_timeout = failure_timeout;
+    options_.shutdown_timeout = 10h;
+    start_worker(0);
+  }
+
+  static bool wait_for_heartbeat(ScriptedLeader& coordinator, uint64_t leader_term, bool is_shutting_down) {
+    return wait_until([&] {
+      const proto::Heartbeat heartbeat = coordinator.get_heartbeat(get_name(0));
+      return heartbeat.highest_leader_term() == leader_term &&
+             heartbeat.is_shutting_down() == is_shutting_down;
+    });
+  }
+
+  void expect_exit_only_after_release(ScriptedLeader& leader) {
+    EXPECT_FALSE(has_shut_down(0, 300ms));
+    leader.set_silent(false);
+    leader.update_directive(get_name(0), [](proto::Directive& directive) { directive.set_may_exit(true); });
+    EXPECT_TRUE(has_shut_down(0, 60s));
+  }
+
+  // After the first heartbeat, it receives further ones only while the worker has no leader.
+  ScriptedLeader& follower_ = *leaders_[0];
+};
+
+TEST_F(IdleShutdownTest, WorkerStaysWhileItsLeaderIsSilent) {
+  start_idle_worker(10s);
+  ASSERT_TRUE(wait_for_heartbeat(*leader_, 1, /*is_shutting_down=*/false));
+  nodes_[0].worker->request_shutdown();
+  ASSERT_TRUE(wait_for_heartbeat(*leader_, 1, /*is_shutting_down=*/true));
+  leader_->set_silent(true);
+  ASSERT_TRUE(wait_for_heartbeat(follower_, 1, /*is_shutting_down=*/true));
+  expect_exit_only_after_release(*leader_);
+}
+
+TEST_F(IdleShutdownTest, WorkerStaysIfItsShutdownBeginsDuringAFailover) {
+  start_idle_worker(20s);
+  ASSERT_TRUE(wait_for_heartbeat(*leader_, 1, /*is_shutting_down=*/false));
+  leader_networks_[1].reset();
+  ASSERT_TRUE(wait_for_heartbeat(follower_, 1, /*is_shutting_down=*/false));
+  nodes_[0].worker->request_shutdown();
+  follower_.set_silent(true);
+  follower_.set_term(2);
+  expect_exit_only_after_release(follower_);
+}
+
+TEST_F(IdleShutdownTest, WorkerThatNeverHadALeaderDoesNotWaitForOne) {
+  leader_->set_silent(true);
+  start_idle_worker(1h);
+  nodes_[0].worker->request_shutdown();
+  EXPECT_TRUE(has_shut_down(0, 60s));
+}
+
 TEST(StepStatisticsTest, SeparatesEvaluationsFromTheQuantilesOfPlainSteps) {
   StepStatistics statistics;
   for (int index = 1; index <= 200; ++index) {

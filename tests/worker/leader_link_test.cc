@@ -64,6 +64,19 @@ TEST_F(LeaderLinkTest, ReplacesASilentConnectionOnlyIfItsHostStopsAcknowledging)
   EXPECT_EQ(network_.connections.size(), 2);
 }
 
+TEST_F(LeaderLinkTest, ASilentLeaderIsRecentForOneFailureTimeout) {
+  run_seconds(1);
+  EXPECT_FALSE(link_.has_recent_leader());
+  proto::Directive directive;
+  directive.set_leader_term(1);
+  network_.last_handler->handle_message(network_.connections.at(0), directive.SerializeAsString());
+  run_seconds(9);
+  EXPECT_FALSE(link_.has_leader());
+  EXPECT_TRUE(link_.has_recent_leader());
+  run_seconds(1);
+  EXPECT_FALSE(link_.has_recent_leader());
+}
+
 TEST_F(LeaderLinkTest, SendsAnInventoryAboveTheMessageLimitInFragments) {
   inventory_.add_stored_jobs()->add_pieces()->set_name(std::string(kMaxMessageBytes, 'x'));
   run_seconds(1);
