@@ -1,9 +1,12 @@
 #include "cli/export/run_directory.h"
 
+#include <fcntl.h>
+
 #include <set>
 
 #include "checkpoint/checkpoint_directory.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/piece_reader.h"
 #include "checkpoint/piece_writer.h"
 #include "cli/client/piece_transfer.h"
 #include "cli/cluster/cluster_directory.h"
@@ -43,9 +46,9 @@ std::map<std::string, std::string> fetch_missing_pieces(ApiClient& client, const
 }
 
 // A generation restores either all caches or none.
-std::vector<proto::Piece> select_checkpoint_pieces(ApiClient& client, const SavedJob& job) {
+std::vector<proto::Piece> select_checkpoint_pieces(const SavedJob& job,
+                                                   std::map<std::string, std::string> data_states) {
   std::vector<proto::Piece> pieces = get_restorable_pieces(job.manifest);
-  std::map<std::string, std::string> data_states = fetch_missing_pieces(client, job);
   const auto lost_cache = std::ranges::find_if(pieces, [&](const proto::Piece& piece) {
     return is_cache_piece(piece) && data_states[piece.name()] == "lost";
   });
@@ -72,15 +75,30 @@ std::optional<EncodedPiece> complete_model_piece(ApiClient& client, const SavedJ
   return encode_piece(piece.name(), piece.step(), piece.generation(), std::move(payload));
 }
 
-void download_checkpoint(ApiClient& client, const SavedJob& job, const std::filesystem::path& directory) {
+// The result replaces `earlier_directory`, which may have the last copy of a cache piece.
+void download_checkpoint(ApiClient& client, const SavedJob& job, const std::filesystem::path& directory,
+                         const std::filesystem::path& earlier_directory) {
   FileSystem& file_system = get_system_file_system();
   file_system.create_directory(directory);
-  std::vector<proto::Piece> pieces = select_checkpoint_pieces(client, job);
+  std::map<std::string, std::string> data_states = fetch_missing_pieces(client, job);
+  std::set<std::string> kept_names;
+  for (const proto::Piece& piece : job.manifest.pieces()) {
+    if (is_cache_piece(piece) && data_states.contains(piece.name()) && is_piece_file_intact(file_system, earlier_directory, piece)) {
+      kept_names.insert(data_states.extract(piece.name()).key());
+    }
+  }
+  std::vector<proto::Piece> pieces = select_checkpoint_pieces(job, std::move(data_states));
   const std::optional<EncodedPiece> model = complete_model_piece(client, job);
   if (model) {
     *std::ranges::find(pieces, kModelPieceName, &proto::Piece::name) = model->piece;
   }
   transfer_pieces(pieces, "exporting", [&](const proto::Piece& piece, const ReportBytes& report_bytes) {
+    if (const std::string file_name = get_piece_file_name(piece); kept_names.contains(piece.name())) {
+      std::filesystem::copy_file(earlier_directory / file_name, directory / file_name);
+      File(directory / file_name, O_RDONLY).sync_to_disk();
+      report_bytes(piece.byte_count());
+      return;
+    }
     PieceWriter writer(file_system, directory, piece);
     if (model && piece.name() == kModelPieceName) {
       writer.write_encoded_piece(*model);
@@ -257,7 +275,8 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
   const std::filesystem::path& directory = staging.get_path();
   check_archive_is_kept(options.output_directory, job.spec.config.archive_directory, options.has_checkpoint);
   if (options.has_checkpoint) {
-    download_checkpoint(client, job, directory / kExportedCheckpointName);
+    download_checkpoint(client, job, directory / kExportedCheckpointName,
+                        options.output_directory / kExportedCheckpointName);
   }
   const std::string input_description = format_input_description(job.dataset);
   write_file_atomically(directory / kModelFileName, encode_safetensors(job.spec, weights, input_description));
