@@ -98,6 +98,14 @@ TEST_F(RunningJobTest, DrainingHolderIsNotSentItsManifestAgain) {
   EXPECT_EQ(get_directive("b").manifests_size(), 0);
 }
 
+TEST_F(RunningJobTest, StepIsSavedAlthoughTwoOfFourHoldersFailTogether) {
+  start_workers({"c", "d"});
+  lose_worker("c");
+  lose_worker("d");
+  save_checkpoint(10);
+  EXPECT_EQ(get_saved_step(get_job()), 10);
+}
+
 TEST_F(RunningJobTest, HoldersThatFailTogetherBlockSavingButNoShutdownUntilTheyAreGivenUp) {
   start_workers({"c", "d", "e"});
   for (const char* name : {"c", "d", "e"}) {

@@ -228,6 +228,100 @@ TEST_F(RollbackGuardTest, TermRisesAboveThatOfALostLeader) {
   EXPECT_GT(state_.record.leader_term(), lost_term);
 }
 
+// A job that has saved step 10 on the holders "a" and "b", and was then cancelled.
+class RolledBackJobTest : public RollbackGuardTest {
+ protected:
+  RolledBackJobTest() {
+    start_machines(2);
+    store_without_job_ = store_;
+    submit_job(2);
+    report_step("a", 0);
+    report_step("b", 0);
+    save_checkpoint(10);
+    store_of_running_job_ = store_;
+    finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "");
+    commit_changes();
+  }
+
+  void recover_from_rollback(std::map<std::string, Bytes> store) {
+    restart_on_store(std::move(store));
+    reconnect_workers({"a", "b"});
+    adopt_later_copy();
+    reconnect_workers({"a", "b"});
+    ASSERT_FALSE(state_.guard.is_active);
+  }
+
+  std::map<std::string, Bytes> store_without_job_;
+  std::map<std::string, Bytes> store_of_running_job_;
+};
+
+TEST_F(RolledBackJobTest, ResumedJobShrinksOnlyIfItHasRun) {
+  *change_record(state_, get_job()).mutable_layout() = make_test_layout(3);
+  enqueue_job(state_, get_job(), state_.now);
+  commit_changes();
+  recover_from_rollback(store_of_running_job_);
+  // No generation starts before it is confirmed, so this one belongs to a history that was given up.
+  edit_stored_job("b").set_highest_generation(get_job().record.first_generation());
+  advance_seconds(60);
+  ASSERT_EQ(get_job().record.state(), proto::JobRecord::QUEUED);
+  EXPECT_FALSE(get_job().generation.move);
+
+  start_workers({"c"});
+  ASSERT_TRUE(get_job().record.is_generation_running());
+  lose_worker("c");
+  requeue_job(state_, get_job());
+  commit_changes();
+  recover_from_rollback(store_of_running_job_);
+  advance_seconds(60);
+  EXPECT_TRUE(get_job().generation.move);
+}
+
+TEST_F(RolledBackJobTest, GenerationOfAFinishedJobDoesNotFallInASecondRollback) {
+  const Generation generation = get_job().record.generation() + 5;
+  edit_stored_job("b").set_highest_generation(generation);
+  recover_from_rollback({});
+  ASSERT_EQ(get_job().record.generation(), generation);
+  heartbeats_.at("b").clear_stored_jobs();
+  recover_from_rollback({});
+  EXPECT_EQ(get_job().record.generation(), generation);
+  EXPECT_EQ(get_job_state_name(get_job()), "cancelled");
+}
+
+TEST_F(RolledBackJobTest, NoFileIsReleasedUntilTheMissingHolderReplies) {
+  restart_on_store(store_);
+  start_workers({"a"});
+  store_piece("a", encode_piece("results-0", 50, 1, "payload").piece);
+  advance_seconds(1000);
+  EXPECT_EQ(get_directive("a").retentions_size(), 0);
+  restart_on_store(store_);
+  reconnect_workers({"a"});
+  advance_seconds(1000);
+  EXPECT_EQ(get_directive("a").retentions_size(), 0);
+  start_workers({"b"});
+  EXPECT_EQ(get_directive("a").retentions_size(), 1);
+}
+
+TEST_F(RolledBackJobTest, OldStoreWithEvictedTombstonesDeletesNoLaterJob) {
+  restart_on_store(store_without_job_);
+  change_record(state_).set_evicted_sequence_number(1000);
+  start_workers({"a", "b"});
+  advance_seconds(1000);
+  EXPECT_EQ(get_directive("a").retentions_size(), 0);
+  adopt_later_copy();
+  reconnect_workers({"a", "b"});
+  EXPECT_EQ(get_saved_step(get_job()), 10);
+}
+
+TEST_F(RollbackGuardTest, HolderThatRestartedUnderTheGuardStaysRestartedForTheNextLeader) {
+  start_machines(3);
+  for (int term = 0; term < 2; ++term) {
+    restart_on_store(store_);
+    term == 0 ? start_workers({"a", "b"}) : reconnect_workers({"a", "b"});
+    advance_seconds(11);
+    EXPECT_TRUE(state_.guard.is_active);
+  }
+}
+
 TEST_F(RunningJobTest, FilesOfADeletedJobAreDeletedAfterTheEvictionOfItsTombstone) {
   save_checkpoint(10);
   lose_worker("b");
