@@ -192,7 +192,6 @@ void FaultInjector::inject_fault(Node* suggested_node) {
         suggested_node != nullptr && !suggested_node->is_coordinator && random_.draw_chance(0.6);
     Node& worker = follows_suggestion ? *suggested_node : *random_.draw_element(workers);
     const FaultKind& kind = *random_.draw_element(enabled_kinds_);
-    latest_kind_ = &kind;
     if ((this->*kind.inject)(worker)) {
       spdlog::warn("FAULT {}: {} (worker: {} on {})", remaining_fault_count_, kind.name, worker.name,
                    worker.machine);
@@ -211,24 +210,26 @@ void FaultInjector::inject_fault(Node* suggested_node) {
   }
 }
 
-Duration FaultInjector::draw_fault_duration() {
+Duration FaultInjector::draw_fault_duration(bool silences_member) {
   const Duration timeout = scenario_.failure_timeout;
   if (scenario_.fault_duration > 0s) {
     return scenario_.fault_duration;
   }
   if (scenario_.fault_mix == FaultMix::kBrief) {
-    const auto inject = latest_kind_->inject;
-    const bool is_cut = inject == &FaultInjector::isolate_machine ||
-                        inject == &FaultInjector::isolate_minority ||
-                        inject == &FaultInjector::cut_one_direction;
-    if (scenario_.jobs[0].worker_count < scenario_.worker_count &&
-        (is_cut || inject == &FaultInjector::pause_worker)) {
+    if (silences_member && scenario_.jobs[0].worker_count < scenario_.worker_count) {
       return random_.draw_duration(timeout / 20, 2s);
     }
     return random_.draw_duration(timeout / 20, get_max_brief_duration(scenario_));
   }
   return random_.draw_chance(0.5) ? random_.draw_duration(10ms, timeout)
                                   : random_.draw_duration(timeout / 2, kMaxFaultTimeouts * timeout);
+}
+
+bool FaultInjector::may_separate_members(const Nodes& nodes, const Nodes& other_nodes) const {
+  const auto may_be_member = [&](const Node* node) {
+    return !node->is_coordinator && workload_.may_be_member(node->name);
+  };
+  return std::ranges::any_of(nodes, may_be_member) && std::ranges::any_of(other_nodes, may_be_member);
 }
 
 bool FaultInjector::can_finish_without_faulty_machines() const {
@@ -255,7 +256,7 @@ bool FaultInjector::can_two_machines_store_job() {
   return machines.size() >= 2;
 }
 
-void FaultInjector::undo_later(std::function<void()> undo) {
+void FaultInjector::undo_later(std::function<void()> undo, bool silences_member) {
   ++pending_undo_count_;
   const auto end_fault = [this, undo = std::move(undo), fault_number = remaining_fault_count_,
                           start_time = scheduler_.get_time()] {
@@ -268,7 +269,7 @@ void FaultInjector::undo_later(std::function<void()> undo) {
   if (scenario_.fault_mix == FaultMix::kLasting) {
     end_lasting_fault_if_checked(scheduler_.get_time(), end_fault);
   } else {
-    scheduler_.schedule_action(draw_fault_duration(), nullptr, end_fault);
+    scheduler_.schedule_action(draw_fault_duration(silences_member), nullptr, end_fault);
   }
 }
 

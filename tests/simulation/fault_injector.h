@@ -49,9 +49,12 @@ class FaultInjector {
   void delay_reports(Node& worker);
   void handle_event(const std::string& name);
   void inject_fault(Node* suggested_node);
-  // Runs `undo` after a time that may be far below or above the failure timeout.
-  void undo_later(std::function<void()> undo);
-  Duration draw_fault_duration();
+  // Runs `undo` after a time that may be far below or above the failure timeout. With `silences_member`,
+  // the leader and a peer may both miss a member of the first job, which a spare then soon replaces.
+  void undo_later(std::function<void()> undo, bool silences_member = false);
+  Duration draw_fault_duration(bool silences_member);
+  // Whether the first job may have members in both sets.
+  bool may_separate_members(const Nodes& nodes, const Nodes& other_nodes) const;
   // Whether the job would finish if the machines with the lasting fault were dead.
   bool can_finish_without_faulty_machines() const;
   // Whether the lasting fault leaves workers on two machines that can store a file and reach two
@@ -128,7 +131,6 @@ class FaultInjector {
 
   // A seed uses only some kinds, each repeated by its weight, so that rare combinations are frequent in it.
   std::vector<const FaultKind*> enabled_kinds_;
-  const FaultKind* latest_kind_ = nullptr;
   int remaining_fault_count_;
   int pending_undo_count_ = 0;
   // The event at which the next fault is injected, if it happens soon enough.

@@ -31,6 +31,25 @@ bool lacks_holder_list(MemoryFileSystem& files) {
       [](const std::string& name) { return parse_piece_file_name(name).has_value(); });
 }
 
+// After a restart, the documented read quorum of up to four machines is all of them.
+bool may_need_all_holders(MemoryFileSystem& files) {
+  const auto is_small_set = [](const auto& holders) {
+    std::set<std::string> machines;
+    std::ranges::transform(holders, std::inserter(machines, machines.end()), &proto::Member::machine);
+    return machines.size() <= 4;
+  };
+  try {
+    const proto::MetadataHeader header =
+        read_holder_list(files, std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName)
+            .value_or(proto::HolderList())
+            .header();
+    return is_small_set(header.holders()) ||
+           (!header.next_holders().empty() && is_small_set(header.next_holders()));
+  } catch (const Error&) {
+    return true;
+  }
+}
+
 }  // namespace
 
 const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
@@ -153,7 +172,8 @@ bool FaultInjector::pause_temporarily(Node& node) {
     spdlog::warn("pausing {}", node.name);
     process->pause_process();
     unwritable_nodes_.insert(&node);
-    undo_later([process] { process->resume_process(); });
+    undo_later([process] { process->resume_process(); },
+               may_separate_members({&node}, get_other_nodes({&node})));
   }
   return process != nullptr;
 }
@@ -172,7 +192,9 @@ void FaultInjector::cut_temporarily(const Nodes& sources, const Nodes& destinati
     }
   };
   change_links(&Fabric::cut_link);
-  undo_later([=] { change_links(&Fabric::heal_link); });
+  const bool is_single_link = sources.size() == 1 && destinations.size() == 1;
+  undo_later([=] { change_links(&Fabric::heal_link); },
+             !is_single_link && may_separate_members(sources, destinations));
 }
 
 // The promises cover no further loss of files during a rollback of the store.
@@ -251,12 +273,16 @@ bool FaultInjector::destroy_machine(Node& worker) {
 // A restarted leader may then have to wait for `destroyed_nodes`: it sees the same if another holder has an
 // old disk while they are only down, and hold the last copy of a confirmed change.
 bool FaultInjector::may_other_disk_be_lost(const Nodes& destroyed_nodes) {
-  return std::ranges::any_of(select_workers(get_other_nodes(destroyed_nodes)), [&](Node* node) {
-    // The leader may not have updated a process that a fault has cut off since its start.
+  const Nodes workers = select_workers(get_other_nodes(destroyed_nodes));
+  // The leader may not have updated a process that a fault has cut off since its start.
+  const auto is_new_process = [&](const Node* node) {
     return node->start_time + (kMaxFaultTimeouts + 1) * scenario_.failure_timeout >
-               workload_.get_last_reply_time() ||
-           lacks_holder_list(node->disk.get_files());
-  });
+           workload_.get_last_reply_time();
+  };
+  return std::ranges::any_of(workers, [](Node* node) { return lacks_holder_list(node->disk.get_files()); }) ||
+         (std::ranges::any_of(workers, is_new_process) && std::ranges::any_of(workers, [](Node* node) {
+            return may_need_all_holders(node->disk.get_files());
+          }));
 }
 
 // The leader must then wait for `destroyed_nodes`, because an old disk of the other holder would hide their

@@ -127,13 +127,13 @@ std::string RetentionChecker::find_unrepaired_piece() {
   return "";
 }
 
-std::string RetentionChecker::find_unspread_piece() {
+std::string RetentionChecker::find_unspread_piece(const std::set<std::string>& excluded_machines) {
   constexpr size_t kIrreplaceableMachineCount = 5;
   std::map<std::string, std::string> machine_racks;
   std::set<std::string> running_machines;
   for (const Node* worker : cluster_.get_workers()) {
     machine_racks[worker->machine] = worker->rack;
-    if (worker->stop_count == 0) {
+    if (worker->stop_count == 0 && !excluded_machines.contains(worker->machine)) {
       running_machines.insert(worker->machine);
     }
   }
@@ -147,7 +147,7 @@ std::string RetentionChecker::find_unspread_piece() {
     const size_t expected_count =
         std::min(running_machines.size(), is_irreplaceable(stored.piece) ? kIrreplaceableMachineCount : 2);
     if (!machines.empty() &&
-        (machines.size() < expected_count || spans_racks(machines) != spans_racks(running_machines))) {
+        (machines.size() < expected_count || (spans_racks(running_machines) && !spans_racks(machines)))) {
       return get_piece_file_name(stored.piece);
     }
   }

@@ -22,8 +22,8 @@ class RetentionChecker {
   // A retained piece that survives on only one machine, or an empty string.
   std::string find_unrepaired_piece();
   // The same for a model or history piece on fewer than five of the running machines, and for any piece in
-  // only one of their several racks.
-  std::string find_unspread_piece();
+  // only one of their several racks. `excluded_machines` need no replica.
+  std::string find_unspread_piece(const std::set<std::string>& excluded_machines = {});
 
   void handle_store_rollback() { has_rollback_ = true; }
   void handle_job_deletion() { are_jobs_deleted_ = true; }

@@ -102,6 +102,10 @@ void run_simulation(const Scenario& scenario) {
     check_cleanup(scheduler, workload);
     wait_for_files(
         scheduler, [&] { return retention_checker.find_unrepaired_piece(); }, "retention", "repaired");
+    workload.watch_exclusions();
+    wait_for_files(
+        scheduler, [&] { return retention_checker.find_unspread_piece(workload.get_excluded_machines()); },
+        "retention", "spread over the machines that are not excluded");
     // A worker gets such a copy only after its exclusion, which can last for 43 minutes.
     wait_for_files(
         scheduler, [&] { return retention_checker.find_unspread_piece(); }, "retention", "spread",

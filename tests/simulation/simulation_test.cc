@@ -19,7 +19,6 @@ constexpr uint64_t kStorageSeedCount = 100;
 const std::vector<std::string> kRequiredEvents = {
     "ambiguous commit applied",
     "ambiguous commit fenced",
-    "cache segment re-created",
     "caches restored",
     "digest after a move or rebuild",
     "digest of the undisturbed run",
@@ -62,12 +61,6 @@ std::vector<Scenario> draw_selected_scenarios() {
   return draw_scenarios(std::stoull(range), std::stoull(range.substr(range.find('-') + 1)));
 }
 
-void expect_events(const EventCounts& seed_counts, const std::vector<std::string>& names) {
-  for (const std::string& name : names) {
-    EXPECT_TRUE(seed_counts.contains(name)) << "no seed had the event '" << name << "'";
-  }
-}
-
 // Returns the number of seeds that had each event.
 EventCounts expect_no_violation(const std::vector<Scenario>& scenarios) {
   const std::vector<Outcome> outcomes =
@@ -102,42 +95,64 @@ EventCounts expect_no_violation(const std::vector<Scenario>& scenarios) {
   return seed_counts;
 }
 
+// Also requires each of the events `names`. Any change of the code redraws all faults, so a rare event can be
+// absent by chance. The scenarios are then repeated with other faults, under the same checkers.
+EventCounts expect_events(const std::vector<Scenario>& scenarios, const std::vector<std::string>& names) {
+  constexpr size_t kMaxRepetitionCount = 7;
+  constexpr size_t kBatchSize = 32;
+  // It keeps a seed in its family, and its remainders, which select racks and segments.
+  constexpr uint64_t kSeedOffset = 120'000;
+  EventCounts seed_counts = expect_no_violation(scenarios);
+  const auto has_event = [&](const std::string& name) { return seed_counts.contains(name); };
+  const size_t end_index = (1 + kMaxRepetitionCount) * scenarios.size();
+  for (size_t index = scenarios.size(); index < end_index && !std::ranges::all_of(names, has_event);) {
+    std::vector<Scenario> batch;
+    for (; index < end_index && batch.size() < kBatchSize; ++index) {
+      batch.emplace_back(scenarios[index % scenarios.size()]).seed += index / scenarios.size() * kSeedOffset;
+    }
+    for (const auto& [name, count] : expect_no_violation(batch)) {
+      seed_counts[name] += count;
+    }
+  }
+  for (const std::string& name : names) {
+    EXPECT_TRUE(has_event(name)) << "no seed had the event '" << name << "'";
+  }
+  return seed_counts;
+}
+
 TEST(SimulationTest, KeepsEveryPromiseUnderFaults) {
   const std::vector<Scenario> scenarios = draw_selected_scenarios();
-  const EventCounts seed_counts = expect_no_violation(scenarios);
+  std::vector<std::string> events;
   if (scenarios.size() >= kDefaultSeedCount && scenarios.front().seed < kFirstStragglerSeed) {
-    expect_events(seed_counts, kRequiredEvents);
-    expect_events(seed_counts, FaultInjector::list_fault_events());
+    events = FaultInjector::list_fault_events();
+    events.insert(events.end(), kRequiredEvents.begin(), kRequiredEvents.end());
   }
+  expect_events(scenarios, events);
 }
 
 TEST(SimulationTest, StragglersAreMovedUnderFaults) {
-  expect_events(
-      expect_no_violation(draw_scenarios(kFirstStragglerSeed, kFirstStragglerSeed + kStragglerSeedCount - 1)),
-      {"shards moved", "job shrank", "job grew"});
+  expect_events(draw_scenarios(kFirstStragglerSeed, kFirstStragglerSeed + kStragglerSeedCount - 1),
+                {"shards moved", "job shrank", "job grew"});
 }
 
 TEST(SimulationTest, StaleJobsWithASlowWorkerSurviveFaults) {
   expect_events(
-      expect_no_violation(
-          draw_scenarios(kFirstSlowWorkerSeed, kFirstSlowWorkerSeed + kSlowWorkerSeedCount - 1)),
+      draw_scenarios(kFirstSlowWorkerSeed, kFirstSlowWorkerSeed + kSlowWorkerSeedCount - 1),
       {"history continues across a recovery", "digest after a move or rebuild", "finished job extended"});
 }
 
 TEST(SimulationTest, LinksThatAreSlowToOpenExcludeNoWorker) {
-  expect_events(
-      expect_no_violation(draw_scenarios(kFirstSlowLinkSeed, kFirstSlowLinkSeed + kLinkSeedCount - 1)),
-      {"link took over 10 s to open"});
+  expect_events(draw_scenarios(kFirstSlowLinkSeed, kFirstSlowLinkSeed + kLinkSeedCount - 1),
+                {"link took over 10 s to open"});
 }
 
 TEST(SimulationTest, MissingLinksExcludeOnlyTheirCommonEnd) {
-  expect_events(
-      expect_no_violation(draw_scenarios(kFirstMissingLinkSeed, kFirstMissingLinkSeed + kLinkSeedCount - 1)),
-      {"link took over 10 s to open", "state recovering"});
+  expect_events(draw_scenarios(kFirstMissingLinkSeed, kFirstMissingLinkSeed + kLinkSeedCount - 1),
+                {"link took over 10 s to open", "state recovering"});
 }
 
 void expect_retained_checkpoints(uint64_t first_seed, const std::vector<std::string>& events) {
-  expect_events(expect_no_violation(draw_scenarios(first_seed, first_seed + kStorageSeedCount - 1)), events);
+  expect_events(draw_scenarios(first_seed, first_seed + kStorageSeedCount - 1), events);
 }
 
 TEST(SimulationTest, RetainedCheckpointsSurviveReadErrorsAndDrains) {
@@ -157,10 +172,10 @@ TEST(SimulationTest, RetainedCheckpointsSurviveARollbackOfThreeStoresWithALostDi
 }
 
 TEST(SimulationTest, EightHoldersNeedNoAdministrator) {
-  const EventCounts seed_counts = expect_no_violation(
-      draw_scenarios(kFirstLargeClusterSeed, kFirstLargeClusterSeed + kStorageSeedCount - 1));
-  expect_events(seed_counts, {"fault: store rollback with a lost disk", "fault: permanent loss of a machine",
-                              "fault: power loss of all machines", "saved step survived a rollback"});
+  const EventCounts seed_counts =
+      expect_events(draw_scenarios(kFirstLargeClusterSeed, kFirstLargeClusterSeed + kStorageSeedCount - 1),
+                    {"fault: store rollback with a lost disk", "fault: permanent loss of a machine",
+                     "fault: power loss of all machines", "saved step survived a rollback"});
   EXPECT_FALSE(seed_counts.contains("destroyed machine removed"));
 }
 
@@ -185,7 +200,7 @@ TEST(SimulationTest, JobFinishesWhileATrainingThreadHangs) {
     scenario.fault_count = 1;
     scenario.jobs[0].config.staleness = 4;
   }
-  expect_events(expect_no_violation(scenarios), {"success despite a lasting fault", "state recovering"});
+  expect_events(scenarios, {"success despite a lasting fault", "state recovering"});
 }
 
 // One fault hits one of four workers, while a job with stale rows trains on `job_worker_count` of them.
@@ -297,9 +312,8 @@ TEST(SimulationTest, PreemptionsAndUpdatesSurviveAnyFaults) {
       job.update_count = scenario.seed % 2 == 0 ? 3 : 0;
     }
   }
-  expect_events(expect_no_violation(scenarios),
-                {"job preempted", "running job resized", "fault: SIGKILL of a worker",
-                 "digest of the undisturbed run"});
+  expect_events(scenarios, {"job preempted", "running job resized", "fault: SIGKILL of a worker",
+                            "digest of the undisturbed run"});
 }
 
 // The job is extended after its first step, so the rollbacks follow a confirmed resumption.
@@ -344,6 +358,19 @@ TEST(SimulationTest, LostCachesAreRebuilt) {
   EXPECT_EQ(expect_no_violation(scenarios)["lost caches were rebuilt"], scenarios.size());
 }
 
+// Every worker is a member, and the only checkpoint is the final one, so each fault destroys its segments.
+TEST(SimulationTest, LostCacheSegmentsAreRecreated) {
+  std::vector<Scenario> scenarios = draw_outages("empty directory", 5s, 4);
+  for (Scenario& scenario : scenarios) {
+    JobScenario& job = scenario.jobs[0];
+    job.config.checkpoint_interval = 1000;
+    job.config.steps = job.submitted_step_count = 8;
+    scenario.min_cache_segment_bytes = 1;
+    scenario.may_lose_caches = false;
+  }
+  EXPECT_EQ(expect_no_violation(scenarios)["cache segment re-created"], scenarios.size());
+}
+
 TEST(SimulationTest, SurvivorCheckpointsTolerateASecondFault) {
   const std::vector<std::string> kinds = {"SIGKILL of a worker",         "SIGKILL of a coordinator",
                                           "minority with the leader",    "SIGTERM of a worker",
@@ -370,12 +397,12 @@ TEST(SimulationTest, SurvivorCheckpointsTolerateASecondFault) {
     scenario.fault_count = 8;
     scenario.max_fault_interval = 8s;
   }
-  const EventCounts seed_counts = expect_no_violation(scenarios);
-  expect_events(seed_counts, {"survivors' step on a new map", "survivors' step without caches",
-                              "digest of the undisturbed run"});
+  std::vector<std::string> events = {"survivors' step on a new map", "survivors' step without caches",
+                                     "digest of the undisturbed run"};
   for (const std::string& kind : kinds) {
-    expect_events(seed_counts, {kind + " during a survivor checkpoint"});
+    events.push_back(kind + " during a survivor checkpoint");
   }
+  expect_events(scenarios, events);
 }
 
 TEST(SimulationTest, SurvivorsRepeatAStepWhoseEvaluationWasInterrupted) {
@@ -390,8 +417,8 @@ TEST(SimulationTest, SurvivorsRepeatAStepWhoseEvaluationWasInterrupted) {
     scenario.delays_faults_until_saved = false;
     scenario.fault_count = 5;
   }
-  EventCounts seed_counts = expect_no_violation(scenarios);
-  expect_events(seed_counts, {"survivors' step on a new map", "survivors' step without caches"});
+  EventCounts seed_counts =
+      expect_events(scenarios, {"survivors' step on a new map", "survivors' step without caches"});
   EXPECT_GE(seed_counts["survivor's evaluation interrupted"], scenarios.size() / 2);
 }
 
@@ -402,7 +429,7 @@ TEST(SimulationTest, StepsOfTenFailureTimeoutsExcludeNoWorker) {
     scenario.step_time = 10 * scenario.failure_timeout * job.worker_count;
     job.config.steps = job.submitted_step_count = 3;
   }
-  expect_events(expect_no_violation(scenarios), {"digest of the undisturbed run"});
+  expect_events(scenarios, {"digest of the undisturbed run"});
 }
 
 TEST(SimulationTest, ASeedReplaysExactly) {

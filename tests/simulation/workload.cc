@@ -58,8 +58,8 @@ void Workload::run_client(Process& process, Coordinator& coordinator) {
     }
     send_drain_requests(coordinator);
     remove_awaited_machine(coordinator);
-    if (scenario_.fault_count == 0) {
-      check_exclusions(coordinator);
+    if (scenario_.fault_count == 0 || watches_exclusions_) {
+      poll_exclusions(coordinator);
     }
   }
 }
@@ -253,10 +253,14 @@ void Workload::record_refusal(const json& body) {
   }
 }
 
-void Workload::check_exclusions(Coordinator& coordinator) const {
+void Workload::poll_exclusions(Coordinator& coordinator) {
   const auto [status, body] = send_request(coordinator, {"GET", "/v1/workers"});
   for (const json& worker : status == 200 ? body.at("workers") : json::array()) {
-    if (worker.at("exclusion_reason") != "" &&
+    if (worker.at("exclusion_reason") == "") {
+      continue;
+    }
+    excluded_machines_.insert(worker.at("machine").get<std::string>());
+    if (scenario_.fault_count == 0 &&
         worker.at("name") != fmt::format("worker-{}", scenario_.partly_connected_worker)) {
       report_violation("availability", "a healthy worker is excluded: {}", worker.dump());
     }
@@ -302,6 +306,13 @@ bool Workload::have_all_jobs_saved() const {
 bool Workload::have_all_jobs_succeeded() const {
   return std::ranges::all_of(
       jobs_, [](const Job& job) { return job.progress_checker.get_reported().has_succeeded; });
+}
+
+bool Workload::may_be_member(const std::string& worker) const {
+  const json& progress = jobs_.front().progress;
+  return progress.is_null() || progress.at("partitions").empty() ||
+         std::ranges::any_of(progress.at("partitions"),
+                             [&](const json& partition) { return partition.at("worker") == worker; });
 }
 
 bool Workload::is_any_job_stalled() const {

@@ -45,6 +45,8 @@ class Workload {
   // Whether a leader has reported every job since the latest rollback.
   bool has_recovered_from_rollback() const;
 
+  // False if the first job was last reported with other workers.
+  bool may_be_member(const std::string& worker) const;
   bool is_any_job_stalled() const;
   // Whether the leader has refused the first job since the last call, for lack of a second machine.
   bool take_machine_refusal();
@@ -60,6 +62,10 @@ class Workload {
   std::string describe_jobs() const;
 
   void check_results(const UpdateChecker& update_checker);
+
+  void watch_exclusions() { watches_exclusions_ = true; }
+  // Those with a worker that was reported as excluded since watch_exclusions.
+  const std::set<std::string>& get_excluded_machines() const { return excluded_machines_; }
 
   void delete_jobs() { is_deleting_ = true; }
   // A file that the finished, or deleted, jobs do not need, or an empty string.
@@ -94,8 +100,8 @@ class Workload {
   void remove_awaited_machine(Coordinator& coordinator);
   void exit_if_cluster_looks_new(const Job& job) const;
   void record_refusal(const nlohmann::json& body);
-  // For a scenario without random faults.
-  void check_exclusions(Coordinator& coordinator) const;
+  // In a scenario without random faults, an exclusion is a violation.
+  void poll_exclusions(Coordinator& coordinator);
 
   const Scenario& scenario_;
   DurabilityChecker& durability_checker_;
@@ -107,6 +113,8 @@ class Workload {
   std::function<bool()> may_guard_await_machine_;
   std::deque<Job> jobs_;
   std::map<std::string, bool> drain_requests_;
+  bool watches_exclusions_ = false;
+  std::set<std::string> excluded_machines_;
   bool is_deleting_ = false;
   Instant last_progress_time_;
   Instant last_reply_time_ = Instant::min();
