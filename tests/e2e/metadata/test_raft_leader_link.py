@@ -74,10 +74,7 @@ def assert_service_after_restart(cluster, coordinator, dataset):
     kill_coordinator(cluster, coordinator["name"])
     cluster.restart_process(coordinator["name"])
     # The old leader may still answer reads, so only a commit shows that etcd has a quorum.
-    wait_until(
-        lambda: cluster.run_command("submit", dataset, "--workers", 4, exit_status=None).returncode == 0,
-        "an accepted submission",
-    )
+    cluster.submit_job(dataset, 4, "--retry-timeout", 30)
 
 
 def test_follower_whose_link_drops_large_packets_blocks_no_restart(start_cluster, small_dataset):

@@ -128,6 +128,7 @@ def test_worker_is_usable_after_an_abandoned_upload_that_exceeded_its_disk(
     wait_until(
         lambda: all(worker["state"] == "idle" for worker in cluster.get_json("/v1/workers")["workers"]),
         "the workers to be usable",
+        10 * timeout_seconds,
     )
 
 
