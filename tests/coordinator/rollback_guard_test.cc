@@ -248,7 +248,7 @@ class RolledBackJobTest : public RollbackGuardTest {
     reconnect_workers({"a", "b"});
     adopt_later_copy();
     reconnect_workers({"a", "b"});
-    ASSERT_FALSE(state_.guard.is_active);
+    ASSERT_FALSE(state_.rollback_guard.is_active);
   }
 
   std::map<std::string, Bytes> store_without_job_;
@@ -318,7 +318,7 @@ TEST_F(RollbackGuardTest, HolderThatRestartedUnderTheGuardStaysRestartedForTheNe
     restart_on_store(store_);
     term == 0 ? start_workers({"a", "b"}) : reconnect_workers({"a", "b"});
     advance_seconds(11);
-    EXPECT_TRUE(state_.guard.is_active);
+    EXPECT_TRUE(state_.rollback_guard.is_active);
   }
 }
 

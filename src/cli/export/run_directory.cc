@@ -83,7 +83,8 @@ void download_checkpoint(ApiClient& client, const SavedJob& job, const std::file
   std::map<std::string, std::string> data_states = fetch_missing_pieces(client, job);
   std::set<std::string> kept_names;
   for (const proto::Piece& piece : job.manifest.pieces()) {
-    if (is_cache_piece(piece) && data_states.contains(piece.name()) && is_piece_file_intact(file_system, earlier_directory, piece)) {
+    if (is_cache_piece(piece) && data_states.contains(piece.name()) &&
+        is_piece_file_intact(file_system, earlier_directory, piece)) {
       kept_names.insert(data_states.extract(piece.name()).key());
     }
   }
