@@ -39,7 +39,7 @@ class HolderTest : public LeaderTest {
   }
 
   void remove_machine(const std::string& name) {
-    give_up_awaited_holders(state_, name);
+    stop_awaiting_holders(state_, name);
     if (const Worker* worker = find_worker(state_, name);
         worker != nullptr && worker->status != WorkerStatus::kLive) {
       unregister_worker(state_, name);

@@ -98,7 +98,7 @@ void remove_absent_workers(ClusterState& state, const std::string& machine) {
     throw_error(ErrorCode::kUnavailable, "the workers of machine {} are still connecting to the leader",
                 machine);
   }
-  const bool was_awaited = give_up_awaited_holders(state, machine);
+  const bool was_awaited = stop_awaiting_holders(state, machine);
   if (has_live_worker && workers.empty() && !was_awaited) {
     throw_error(ErrorCode::kConflict, "machine {} has a live worker; drain and stop it first", machine);
   }

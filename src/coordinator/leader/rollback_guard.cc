@@ -210,7 +210,7 @@ void record_abandoned_versions(ClusterState& state) {
   if (!std::exchange(state.rollback_guard.removed_holders, {}).empty() ||
       (!state.rollback_guard.is_store_continuous &&
        std::ranges::any_of(list_metadata_holders(state), is_unregistered))) {
-    give_up_earlier_terms(state);
+    discard_earlier_terms(state);
   } else if (is_later_than_store(state, header)) {
     put_known_version(state, header.history_id(),
                       header.version());  // A list names it, but no holder has it.
@@ -375,7 +375,7 @@ void record_removal(ClusterState& state, const std::string& worker_name) {
   }
 }
 
-bool give_up_awaited_holders(ClusterState& state, const std::string& machine) {
+bool stop_awaiting_holders(ClusterState& state, const std::string& machine) {
   bool was_awaited = false;
   for (const auto& [name, worker_machine] :
        state.rollback_guard.is_active ? list_required_holders(state) : Holders()) {

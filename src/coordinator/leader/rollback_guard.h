@@ -27,7 +27,7 @@ std::string describe_rollback_guard(const ClusterState& state);
 
 // Gives up the absent holders on `machine`, and any diverged history that its live workers hold. Returns
 // whether the guard was waiting for either.
-bool give_up_awaited_holders(ClusterState& state, const std::string& machine);
+bool stop_awaiting_holders(ClusterState& state, const std::string& machine);
 
 // Makes the removal of a worker outlast the adoption of a copy that still has it.
 void record_removal(ClusterState& state, const std::string& worker_name);

@@ -472,7 +472,7 @@ void put_known_version(ClusterState& state, uint64_t history_id, const proto::Me
   state.pending.transactions.push_back({{kKnownVersionsKey, versions.SerializeAsString()}});
 }
 
-void give_up_earlier_terms(ClusterState& state) {
+void discard_earlier_terms(ClusterState& state) {
   proto::KnownVersions& versions = state.replication.known_versions;
   versions.clear_entries();
   versions.set_dropped_term(state.record.leader_term() - 1);

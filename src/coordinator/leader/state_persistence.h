@@ -26,7 +26,7 @@ void delete_job(ClusterState& state, const std::string& job_id);
 
 void put_known_version(ClusterState& state, uint64_t history_id, const proto::MetadataVersion& version);
 // Every version of an earlier term then counts as known.
-void give_up_earlier_terms(ClusterState& state);
+void discard_earlier_terms(ClusterState& state);
 
 proto::HolderList make_holder_list(const std::string& cluster_id, const proto::MetadataHeader& header);
 
