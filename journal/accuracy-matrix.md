@@ -1,5 +1,7 @@
 # The accuracy matrix at commit 099f62c
 
+**Superseded** by the matrix in [reduced-defaults](reduced-defaults.md).
+
 The output of `bench/accuracy.sh`, without its section on last steps. [accuracy.md](../docs/guide/accuracy.md) explains the columns and the misses. Axes, ablations and combinations have hidden 32 unless they name another. Most synchronous runs are from ee1ffc8, whose policy differs in stale steps only.
 
 ## defaults

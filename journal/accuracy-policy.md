@@ -1,5 +1,7 @@
 # One accuracy policy
 
+**Partly superseded:** its rules for the quorum, and those that [guard-ablation](guard-ablation.md) deleted.
+
 ## Problem
 
 [The guard](guard.md) and [the spike damper](loss-spikes.md) had grown to 26 constants in five files, with three warm-up mechanisms and two copies of the smoothed loss. Both assumed Adam and knew nothing of a quorum. The matrix judged means over seeds against undamped synchronous runs, which hid single bad runs and credited staleness with the damper's gain.

@@ -1,5 +1,7 @@
 # Backups that outlast the checkpoint interval
 
+**Partly superseded:** URLs without an expiry, which now last one hour.
+
 With the API port limited to 20 Mbit/s, exports of a running job's 28 MB checkpoint failed: the next checkpoint replaced the pieces during the download. All bytes also crossed the leader, in both directions.
 
 ## Keeping the step

@@ -1,5 +1,7 @@
 # The benchmarks of 0.1.0
 
+**Superseded** by [the current benchmarks](../docs/benchmarks.md).
+
 Every job here ran in lockstep and in bf16 or fp32. [Benchmarks](../docs/benchmarks.md) has the current figures.
 
 ## One host

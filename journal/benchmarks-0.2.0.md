@@ -1,5 +1,7 @@
 # The benchmarks of 0.2.0
 
+**Superseded** by [the current benchmarks](../docs/benchmarks.md), except for other trainers and 300 million nodes, which were not measured again.
+
 [Benchmarks](../docs/benchmarks.md) has the current figures.
 
 **Every figure below is of release 0.2.0.** There, "default" means int8, 4-bit rows, no synchronous start and, from 16 workers, a quorum of 0.7. int8 had no fallback. No setting of a later release was measured to reach these times, so repeat the commands with 0.2.0.

@@ -1,5 +1,7 @@
 # Rounding cost default jobs 1 to 7 points
 
+**Superseded** by [reduced-defaults](reduced-defaults.md).
+
 **Found by** the outside check of 0.2.0, whose case with a count column beside embeddings still failed in bf16, and by independent tests of training.
 
 **Symptom.** That case ended 1.15 points behind, where synchronous runs on other worker counts differ by 0.2. Single runs of chameleon-regression lost up to 6.8.

@@ -1,5 +1,7 @@
 # Evaluations without a barrier
 
+**Superseded** by [quorum-removal](quorum-removal.md).
+
 ## The problem
 
 On 64 machines, an evaluation of the main job took 235 to 375 ms, and the 15 of a job about a tenth of its time. The median

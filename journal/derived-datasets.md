@@ -1,5 +1,7 @@
 # Derived datasets
 
+**Partly superseded:** hard links, which reflinks and copies replaced.
+
 New labels needed a whole `prepare`: 337 GB and up to 50 minutes at the lab's size (projected). `nodes.bin` interleaved each
 node's label and split with its features, so no file could be shared.
 

@@ -1,5 +1,7 @@
 # Bytes and time of the exchange
 
+**Partly superseded:** the default of 4 bits, which is now 8; see [reduced-defaults](reduced-defaults.md).
+
 ## Problem
 
 A worker of the main job has 312,000 owned rows and 110,000 halo rows. A stale step may take 1.2 times its kernels, which leaves about 100 ns per halo row. It must send 40 times fewer bytes than the 384 per halo row of a synchronous step, so 9.6 bytes, of which the 4-bit codes take 8.

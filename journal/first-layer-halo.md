@@ -1,5 +1,7 @@
 # Computing the first layer's halo rows locally
 
+**Superseded** by [exact-savings](exact-savings.md), which does so in every precision.
+
 ## The problem
 
 With 8-bit kernels and the quorum, a pass took 93 ms on the median of 64 machines. Raising the phases per pass from 1.16

@@ -1,5 +1,7 @@
 # The run on 300 million nodes
 
+**Partly superseded:** the times of saves and recoveries; see [striped-checkpoints](striped-checkpoints.md).
+
 ## Problem
 
 Every figure for 300 million nodes was a projection from two partitions. No run had exceeded 2^32 edges, and no test machine

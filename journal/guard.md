@@ -1,5 +1,7 @@
 # The guard
 
+**Superseded** by [accuracy-policy](accuracy-policy.md).
+
 This entry describes release 0.1.0. [accuracy-policy.md](accuracy-policy.md) continues it.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Importing text tables
 
+**Partly superseded:** its guesses about comments, part files and text IDs, which [import-structural-rules](import-structural-rules.md) replaced.
+
 ## Problem
 
 Users bring edge lists and node tables that are larger than memory, with arbitrary IDs, saved by pandas, R,

@@ -1,5 +1,7 @@
 # Tuning the 8-bit step
 
+**Superseded** by [int16](int16.md).
+
 ## Problem
 
 On the main job's machines the [8-bit kernels](int8.md) took 44 ms per step, of a training thread's 56. The goal was 25 to 35% less. **The result is 14% less.**

@@ -1,5 +1,7 @@
 # 8-bit kernels
 
+**Superseded** by [int16](int16.md).
+
 ## Problem
 
 In bf16, a node's arithmetic and its memory traffic each take about half of a step ([kernels.md](kernels.md)), so no tuning doubles the speed. A monolithic prototype of one model in 8-bit integers was 1.8 to 2.1 times faster than release 0.1.0. The product needs that gain in its general passes, without losing accuracy.

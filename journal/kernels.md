@@ -1,5 +1,7 @@
 # Kernels
 
+**Partly superseded:** bf16 arithmetic, which [int16](int16.md) replaced.
+
 ## Problem
 
 The model's step is most of the main job. A hand-written AVX-512 prototype without halo rows took 298 ns per node and step in bf16, against an estimated limit of 160. The product needs to be faster than that, with halo rows, any width, several layer types and run-time dispatch.

@@ -1,5 +1,7 @@
 # The structure of the leader
 
+**Partly superseded:** its rules for an emptied or rolled-back store, which [restart-rule](restart-rule.md) replaced.
+
 ## The problem
 
 The leader must never show a change that the store may not have, whether in a reply or in a directive. It must answer

@@ -1,5 +1,7 @@
 # Speed and memory on one host
 
+**Superseded** by [fp32-tuning](fp32-tuning.md) and [cost-beyond-bytes](cost-beyond-bytes.md).
+
 [docs/benchmarks.md](../docs/benchmarks.md) has the current figures. Those here are single runs on a Zen 5 host at a load of 200 to 700, so only CPU shares and memory mean anything.
 
 ## Where the CPU time goes

@@ -1,6 +1,6 @@
 # Tuning the peers
 
-A ratio means little unless the other side is tuned. [docs/benchmarks.md](benchmarks-0.2.0.md#against-other-trainers) has the current figures.
+A ratio means little unless the other side is tuned. [The benchmarks of 0.2.0](benchmarks-0.2.0.md#against-other-trainers) have the latest figures.
 
 ## The Gloo peer
 

@@ -40,7 +40,7 @@ held, and the final pass. It had assumed that a partition sends as many rows as 
 of a hub, and a training share of 0.3. Both are now counted. The bytes per edge and per index were read from the
 mappings of a running worker, and the process's own 24 MiB from the 3,000-node job.
 
-[docs/benchmarks.md](benchmarks-0.2.0.md#the-accuracy-of-plan) has the ratios. No constant was adjusted after those
+[The benchmarks of 0.2.0](benchmarks-0.2.0.md#the-accuracy-of-plan) have the ratios. No constant was adjusted after those
 runs. With 16 threads
 per worker on a host at a load of 400, the real-size step was 0.71, and with the workers' cores shared the others were
 0.47 to 0.83: processor time is the right measure only for a job that has its cores.

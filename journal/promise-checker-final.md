@@ -1,5 +1,7 @@
 # The final check of release 0.2.0
 
+**Superseded** by [quorum-removal](quorum-removal.md) and [restart-rule](restart-rule.md), which changed what it checked.
+
 ## Problem
 
 After [the first check of this release](promise-checker-quorum.md), evaluations and rows were deferred, late gradients were settled

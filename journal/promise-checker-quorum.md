@@ -1,5 +1,7 @@
 # Checking release 0.2.0 from outside
 
+**Superseded** by [quorum-removal](quorum-removal.md).
+
 ## Problem
 
 [The checker](promise-checker.md) judged promises 2 and 3 by comparing a job with the same job without faults. Under a

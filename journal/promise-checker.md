@@ -266,7 +266,7 @@ checked on real machines.
 | 8a2541c | `small` | 49 | 32 | 24 | 13 | 1 | 1,116 damped steps | Passed |
 | 70d5f59 | `damped` | 50 | 33 | 20 | 13 | 2 | 240 damped steps, 1 generation started at one; 20 switches to fresh | Passed |
 
-A `long` run, seed 46, was stopped for lack of time while it computed its references, before any fault. `wide` was not run.
+A `long` run, seed 46, was stopped while it computed its references, before any fault. `wide` was not run.
 
 ### The failed run
 

@@ -1,5 +1,7 @@
 # The Python package
 
+**Partly superseded:** the conversion of Parquet to CSV, which [linear-import](linear-import.md) replaced.
+
 ## Problem
 
 Users hold graphs as arrays, PyTorch Geometric objects and Parquet tables, and want results in Python. A second

@@ -1,5 +1,7 @@
 # Updates that close on a quorum
 
+**Superseded** by [quorum-removal](quorum-removal.md).
+
 ## The problem
 
 On 64 shared one-core machines, a step of release 0.1.0 took 262 to 275 ms, and the median machine was idle for 57% of

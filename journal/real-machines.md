@@ -1,5 +1,7 @@
 # The main job on 64 one-core machines
 
+**Superseded** by [modes-on-machines](modes-on-machines.md) and [hundreds-of-machines](hundreds-of-machines.md).
+
 ## Setting
 
 64 one-core virtual machines (Zen 5, AVX-512 BF16) on shared hosts, each capped at 400 Mbit/s, with a 2 ms round

@@ -1,6 +1,6 @@
 # One restart rule
 
-This replaces the witnesses, the lists of machines, the record manifests and the merge after a rollback. It supersedes `late-machine-lost-cancellation.md`, `late-machine-list-overwritten.md` and `resume-repeated-after-rollback.md`. [docs/operations/etcd.md](../docs/operations/etcd.md) has the rule.
+This replaces the witnesses, the lists of machines, the record manifests and the merge after a rollback. It supersedes the notes on [a lost cancellation](bugs/rollback.md#a-cancellation-that-only-a-late-machine-holds-is-lost-open), [an overwritten list](bugs/rollback.md#a-leader-overwrote-the-list-of-a-late-worker-and-with-it-a-revocation) and [a repeated `resume`](bugs/rollback.md#a-repeated-resume-gets-409-after-a-rollback-open). [docs/operations/etcd.md](../docs/operations/etcd.md) has the rule.
 
 ## Problem
 

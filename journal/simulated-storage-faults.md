@@ -1,5 +1,7 @@
 # Storage faults in the simulation
 
+**Partly superseded:** the lists of machines, which [restart-rule](restart-rule.md) replaced.
+
 The simulation passed with every storage bug of 0.2.0. It read no `is_drained`, checked no deletion when it happened, and looked only at the latest checkpoint. `RetentionChecker` now does all three, for every seed. Two new seed ranges add read errors, delayed reports, drains of stopped machines, and a rollback with a lost disk. The earlier seeds draw the same scenarios.
 
 | Seeds from | Failures with the logic of 0.2.0 | With the fixes |

@@ -1,5 +1,7 @@
 # When to move a straggler's work
 
+**Partly superseded:** its rules for the quorum; see [quorum-removal](quorum-removal.md).
+
 ## The problem
 
 A move changes the job's numbers and costs seconds, so noise must never cause one. A worker that is 3 times slower must

@@ -1,5 +1,7 @@
 # Why stale jobs were behind while accuracy rose fastest
 
+**Superseded** by [quorum-removal](quorum-removal.md) and [synchronous-start](synchronous-start.md).
+
 ## Problem
 
 Around step 110, road-sensor gains 0.55 points per step, so a lag of two steps breaks the one-point limit. On ten graphs of 1 million nodes (generator seeds 4101 to 4110), lockstep jobs were up to 1.9 points behind there, and jobs with a quorum up to 4.4. Two special cases hid that: Adam [exchanged point 0 until step 256](first-layer-halo.md), and `--quorum auto` was lockstep for Adam jobs of fewer than 256 steps.

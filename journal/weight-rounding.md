@@ -1,5 +1,7 @@
 # Rounding the weights to bf16
 
+**Superseded** by [int16](int16.md).
+
 ## Problem
 
 On road-small at rate 0.003, the default job ended 1.2 points behind the synchronous one. Accuracy still climbs at step 400 there, and the job looked like one that staleness delays by a few steps. That explanation was wrong.

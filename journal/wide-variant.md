@@ -1,5 +1,7 @@
 # The wide variant on 16 one-core machines
 
+**Partly superseded:** the number formats that it timed; see [reduced-defaults](reduced-defaults.md).
+
 ## Problem and setting
 
 The wide variant had never run to its end beside its baselines. Its only accuracy figures came from seed 0, stopped

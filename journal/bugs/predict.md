@@ -28,7 +28,7 @@ Bug notes on `predict`, `--initial-weights` and the models of earlier releases. 
 
 ## Corrected import values would have stranded runs of 0.2.0
 
-**Found by** the developer who corrected the degree features, before the release.
+**Found by** a review of the corrected degree features, before the release.
 
 **Symptom.** `train INPUT` prepares its input again. Where 0.3.0 computes other values, the checksum differed from that of an interrupted run, a checkpoint or a replayed job, and the command was refused.
 

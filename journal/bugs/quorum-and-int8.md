@@ -2,6 +2,8 @@
 
 Bug notes on the gradient quorum and the int8 kernels, both removed in 0.4.0. Each describes the code at the time of its fix. The [index](../README.md#bug-notes) lists the other subsystems.
 
+**Superseded** by [quorum-removal](../quorum-removal.md) and [int16](../int16.md).
+
 ## int8 lost up to 69 points on ordinary data
 
 **Found by** the outside check of 0.2.0 (training).

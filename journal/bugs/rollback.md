@@ -2,6 +2,8 @@
 
 Bug notes on a store that was emptied or rolled back. Each describes the code at the time of its fix. The [index](../README.md#bug-notes) lists the other subsystems.
 
+**Superseded** by [one restart rule](../restart-rule.md), which replaced the witnesses, the lists of machines and the merge after a rollback. "Open" below means open in 0.3.0.
+
 ## A deleted job returned after 10,000 further deletions
 
 The outside check of 0.2.0 (storage) kept a worker down for that many deletions. Its job then trained again.

@@ -75,7 +75,7 @@ The first two demanded what no safe system can do. In seed 130 the leader sees t
 
 ## Judging a `wide` run took over 30 minutes
 
-**Found by** a developer's run of `tests/promises run --workload wide --seed 302`. An outside check of 0.2.0 had seen it take over 20 GB.
+**Found by** a run of `tests/promises run --workload wide --seed 302`. An outside check of 0.2.0 had seen it take over 20 GB.
 
 **Cause.** Each job of 108 workers logs about 13 million lines of row traces. One process read and recompressed all record files. Then each line became a JSON object and each frame a tuple of 16 objects, which the garbage collector traversed repeatedly.
 
@@ -87,7 +87,7 @@ On 12 auditors' records of two such jobs, the trace check fell from 53 s and 998
 
 ## The promise checker reported late deletions in a `wide` run
 
-**Found by** a developer's run of `tests/promises run --workload wide --seed 302` on eight cores. Nine files of deleted jobs were removed after the deadline of 20 failure timeouts, or 60 s. Its records were not kept.
+**Found by** a run of `tests/promises run --workload wide --seed 302` on eight cores. Nine files of deleted jobs were removed after the deadline of 20 failure timeouts, or 60 s. Its records were not kept.
 
 **The cause is not proved.** The same command on eff809b passed. No auditor saw a file more than 14 s after its job's deletion, and that file's worker had been down. A review of the leader's and the worker's deletion code found no defect. The run did show two ways in which the check could blame a correct system.
 

@@ -1,4 +1,4 @@
-"""Every relative link of the documentation resolves, and so does every page that the source names."""
+"""The documentation's links and the pages that the source names resolve, and the journal is indexed."""
 
 import re
 from collections import Counter
@@ -24,6 +24,7 @@ SOURCE_DIRECTORIES = [
 CODE_BLOCK = re.compile(r"^ *```.*?^ *```", re.DOTALL | re.MULTILINE)
 CODE_SPAN = re.compile(r"`[^`\n]*`")
 HEADING = re.compile(r"^#+ +(.*?) *$", re.MULTILINE)
+INDEX_ROW_TARGET = re.compile(r"^\| \[[^]]+\]\(([^)]+)\) \|", re.MULTILINE)
 LINK_TARGET = re.compile(r"\]\(([^)\s]+)\)")
 NAMED_PAGE = re.compile(r"(?<![\w/-])(?:docs|journal)/[\w/.-]+\.(?:md|png)(?:#[\w-]+)?")
 
@@ -80,6 +81,16 @@ def test_relative_links_resolve():
     ]
     assert links
     assert not broken_links, "\n".join(broken_links)
+
+
+def test_journal_index_lists_every_entry():
+    journal_directory = REPOSITORY / "journal"
+    index_path = journal_directory / "README.md"
+    entry_paths = {str(path.relative_to(journal_directory)) for path in journal_directory.rglob("*.md")}
+    entry_paths.remove(index_path.name)
+    indexed_paths = set(INDEX_ROW_TARGET.findall(index_path.read_text()))
+    assert entry_paths
+    assert entry_paths == indexed_paths, "each entry needs a table row in journal/README.md"
 
 
 def test_pages_named_in_the_source_exist():
