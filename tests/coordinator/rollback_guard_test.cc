@@ -369,6 +369,17 @@ TEST_F(UpgradedStoreTest, StoreThatLacksASavedStepOrItsJobIsNotServed) {
   EXPECT_FALSE(state_.rollback_guard.is_active);
 }
 
+TEST_F(UpgradedStoreTest, StoreWithEvictedTombstonesDeletesNoJobThatItLacks) {
+  change_record(state_).set_evicted_sequence_number(1);
+  commit_changes();
+  auto store_without_job = store_;
+  store_without_job.erase("jobs/job");
+  save_checkpoint(10);
+  upgrade_on_store(store_without_job);
+  EXPECT_EQ(get_directive("a").retentions_size(), 0);
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("manifests of jobs [job]"));
+}
+
 TEST_F(RunningJobTest, FilesOfAnAbandonedHistoryAreDeletedAndItsGenerationIsNotReused) {
   save_checkpoint(10);
   start_workers({"c"});

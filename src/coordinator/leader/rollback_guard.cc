@@ -83,7 +83,7 @@ Holders list_diverged_workers(const ClusterState& state) {
 }
 
 // Up to release 0.3.0 no worker holds a copy, so only a manifest shows that an upgraded store is an old one.
-// Returns the IDs of the jobs with such a manifest.
+// Returns the IDs of the jobs with such a manifest. That of a job whose tombstone was evicted looks the same.
 std::set<std::string> list_jobs_ahead_of_upgraded_store(const ClusterState& state) {
   std::set<std::string> job_ids;
   if (state.rollback_guard.is_store_new || state.rollback_guard.is_store_incomplete ||
@@ -94,8 +94,7 @@ std::set<std::string> list_jobs_ahead_of_upgraded_store(const ClusterState& stat
     for (const auto& [job_id, stored_job] : state.replicas.get_inventory(name)) {
       const auto job = state.jobs.find(job_id);
       if (job != state.jobs.end() ? stored_job.manifest_step() > get_committed_step(job->second)
-                                  : stored_job.manifest_step() >= 0 && !state.tombstones.contains(job_id) &&
-                                        state.record.evicted_sequence_number() == 0) {
+                                  : stored_job.manifest_step() >= 0 && !state.tombstones.contains(job_id)) {
         job_ids.insert(job_id);
       }
     }
