@@ -73,6 +73,22 @@ Bug notes on tests, the simulation, the promise checker and the build. Each desc
 
 The first two demanded what no safe system can do. In seed 130 the leader sees the same as if the destroyed machine were only down, and had saved a step together with the emptied one. A last witness [cannot be replaced](rollback.md#a-machine-that-was-off-blocked-a-restarted-sole-coordinator). And a job that one machine has stored is lost with that machine's disk and the store.
 
+## Fault tests were loosened during the work on 0.4.0
+
+**Found by** a review of every fault test that was changed or deleted after 0.3.0.
+
+| Change | Judgement | Now |
+|---|---|---|
+| Two etcd link tests and an upload test waited 120 s instead of 30 s. | Not needed. The failures were a race in the set-up and a bug of the storage monitor, both fixed. With 120 s, a restart after the 30 s fallback would pass too. | 30 s. With six test runners and five simulations on five cores, 20 link recoveries took 10.9 to 16.4 s, and 10 upload recoveries 7.4 to 7.7 s. |
+| With a spare, every brief pause or cut lasted at most 2 s instead of 7 s. | Too wide. A spare replaces only a member that both the leader and a peer miss, after 3 s. | Only a fault that separates two members has that limit. |
+| Caches could be rebuilt after faults of 2 s instead of two failure timeouts. | Right for jobs with `rebalance`, whose shortest wait fell from three timeouts to 3 s. Both limits are two thirds of the wait. | Unchanged. Other jobs have the old limit. |
+| Any recent restart of a worker justified `remove-machine`. | Right only for up to four holders, whose read quorum is all of them. | A restart justifies it only if a worker's list names such a set. |
+| Pieces had an hour instead of 5 minutes to spread, and only over running machines. | A destroyed machine can hold nothing, and an exclusion lasts up to 43 minutes. But the hour also applied without any exclusion. | 5 minutes for the machines that are not excluded, and an hour for all. |
+| The tests of witnesses and of the merge after a rollback were deleted with that code. | Six of their promises still held and had no test. | Restored for holders. One showed a bug: an upgraded old store with evicted tombstones had the files of a later job deleted. |
+| Two expected failures became tests of documented limits. | Up to four machines cannot restart without one: it and an old disk may be the only two with a change. Two voters could in principle be recovered from the survivor's log, but that needs a forced change of etcd's members, and the outage takes two overlapping faults. | Unchanged. Both tests require the refusal's message and the recovery. |
+
+Twelve required events of the simulation occurred in only 2 to 4 seeds, and any change of the code redraws the faults. An absent event now causes up to seven repetitions of the scenarios with other faults. Lost cache segments have a scenario in which every seed destroys one.
+
 ## Judging a `wide` run took over 30 minutes
 
 **Found by** a run of `tests/promises run --workload wide --seed 302`. An outside check of 0.2.0 had seen it take over 20 GB.
