@@ -13,7 +13,7 @@ from e2e_support import LocalCluster, make_community_graph, prepare_graph, train
 from falsifications import FALSIFICATIONS
 from promise_checker.checker import check_evidence
 from promise_checker.evidence import Evidence, load_records
-from promise_checker.local.faults import FAULTS, REPEATED_JOB_FAULTS
+from promise_checker.local.fault_catalog import FAULTS, REPEATED_JOB_FAULTS
 from promise_checker.local.network import can_create_namespaces
 
 PROCESS_FAULTS = [name for name in REPEATED_JOB_FAULTS if not FAULTS[name].needs_namespaces]

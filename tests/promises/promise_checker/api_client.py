@@ -1,9 +1,11 @@
 """An HTTP client of one cluster."""
 
 import http.client
+import itertools
 import json
 import ssl
 import time
+import uuid
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -54,11 +56,19 @@ class ApiClient:
         return http.client.HTTPConnection(parts.netloc, timeout=REQUEST_TIMEOUT_SECONDS)
 
     def send_request(
-        self, url: str, method: str, path: str, body: object = None, idempotency_key: str | None = None
+        self,
+        url: str,
+        method: str,
+        path: str,
+        body: object = None,
+        idempotency_key: str | None = None,
+        attempt: str = "",
     ) -> Reply:
         headers = {"Authorization": f"Bearer {self._access.token}", "Content-Type": "application/json"}
         if idempotency_key:
             headers["Idempotency-Key"] = idempotency_key
+        if attempt:
+            headers["Halograph-Attempt"] = attempt
         content = None if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         if isinstance(body, bytes):
             content, body, headers["Content-Type"] = body, None, "application/octet-stream"
@@ -92,12 +102,16 @@ class ApiClient:
         body: object = None,
         idempotency_key: str | None = None,
         timeout: float = 600,
+        numbers_attempts: bool = False,
     ) -> Reply:
-        """Tries each coordinator in turn until one gives a status other than 503."""
+        """Tries each coordinator in turn until one gives a status other than 503. With
+        `numbers_attempts`, an abandoned attempt cannot take effect after a later one."""
+        request_id = uuid.uuid4()
+        attempts = (f"{request_id}/{number}" if numbers_attempts else "" for number in itertools.count(1))
         deadline = time.monotonic() + timeout
         while time.monotonic() < deadline:
             for url in self._access.urls:
-                reply = self.send_request(url, method, path, body, idempotency_key)
+                reply = self.send_request(url, method, path, body, idempotency_key, next(attempts))
                 if reply.status not in (0, 503):
                     return reply
             time.sleep(0.2)

@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import pickle
 import shutil
 import signal
 import socket
@@ -14,6 +15,7 @@ from .auditor import SCANS_PER_RECORD, Auditor
 from .checker import check_directory
 from .recorder import ROLE_SETTINGS, JobRecorder, RecorderOptions, Workload
 from .records import RecordWriter
+from .report import REPORT_FILE_NAME, Report
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[3] / "build/release/halograph"
 # File timestamps come from a clock that ticks at least every 10 ms, and only ever lag.
@@ -55,8 +57,7 @@ def note_fault(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def print_report(directory: Path, clock_tolerance: float, clock_offsets: dict[str, float]) -> int:
-    report = check_directory(directory, clock_tolerance, clock_offsets)
+def print_report(report: Report) -> int:
     print(report.format_text())
     return 1 if report.violations else 0
 
@@ -75,12 +76,28 @@ def run_local_cluster(arguments: argparse.Namespace) -> int:
     if arguments.command == "soak":
         scenarios.run_soak(*settings, arguments.config)
     else:
-        scenarios.run_faults(*settings, arguments.workload, arguments.config, arguments.replay_all)
-    exit_status = print_report(output_directory / "records", LOCAL_CLOCK_TOLERANCE, {})
+        scenarios.run_faults(
+            *settings,
+            arguments.workload,
+            arguments.config,
+            arguments.replay_all,
+            arguments.layout,
+            arguments.administrator,
+        )
+    report = check_directory(output_directory / "records", LOCAL_CLOCK_TOLERANCE, {})
+    (output_directory / REPORT_FILE_NAME).write_bytes(pickle.dumps(report))
+    exit_status = print_report(report)
     if exit_status == 0:
         for disks_directory in output_directory.glob("*/disks"):
             shutil.rmtree(disks_directory)
     return exit_status
+
+
+def run_local_suite(arguments: argparse.Namespace) -> int:
+    from .local.suite import run_suite
+
+    settings = (arguments.scenarios, arguments.seed, arguments.duration, arguments.parallel)
+    return print_report(run_suite(arguments.output.resolve(), *settings))
 
 
 def add_record_arguments(command: argparse.ArgumentParser) -> None:
@@ -126,7 +143,7 @@ def build_parser() -> argparse.ArgumentParser:
     command = add_command(
         "check",
         lambda arguments: print_report(
-            arguments.directory, arguments.clock_tolerance, arguments.clock_offsets
+            check_directory(arguments.directory, arguments.clock_tolerance, arguments.clock_offsets)
         ),
         "Check the records below a directory. Exits with 1 after a violation.",
     )
@@ -134,6 +151,14 @@ def build_parser() -> argparse.ArgumentParser:
     command.add_argument("--clock-tolerance", type=float, default=0.05, help="seconds between machines")
     command.add_argument(
         "--clock-offsets", type=json.loads, default={}, help="JSON: by machine, seconds ahead of the recorder"
+    )
+
+    command = add_command("suite", run_local_suite, "Run every scenario of the check of a release.")
+    command.add_argument("--seed", type=int, default=0, help="of the first scenario; each later one adds 1")
+    command.add_argument("--duration", type=float, default=480, help="seconds of faults per scenario")
+    command.add_argument("--scenarios", nargs="+", default=[], help="names of scenarios; by default, all")
+    command.add_argument(
+        "--parallel", type=int, default=len(os.sched_getaffinity(0)), help="scenarios at a time"
     )
 
     for name, duration, description in (
@@ -163,6 +188,17 @@ def build_parser() -> argparse.ArgumentParser:
                 "wide",
             )
             command.add_argument("--workload", choices=workloads, default="small")
+            command.add_argument(
+                "--layout",
+                choices=("machines", "racks"),
+                default="machines",
+                help="5 machines, or 8 in 4 racks",
+            )
+            command.add_argument(
+                "--administrator",
+                action="store_true",
+                help="also change users, and list users, jobs and workers",
+            )
             command.add_argument(
                 "--replay-all",
                 action="store_true",

@@ -75,6 +75,10 @@ class JobEvidence:
         deletions = (request for request in self.requests if request["method"] == "DELETE")
         return min((r["reply_time"] for r in deletions if r["status"] in (200, 404)), default=math.inf)
 
+    @cached_property
+    def first_deletion_request_time(self) -> float:
+        return min((r["request_time"] for r in self.requests if r["method"] == "DELETE"), default=math.inf)
+
     def get_replies(self, route: str) -> list[Record]:
         """The successful requests to /v1/jobs/{id}/`route`, by reply time."""
         path = f"/v1/jobs/{self.job_id}/{route}"
@@ -113,6 +117,18 @@ class Evidence:
         for (worker, path), trace in traces.items():
             if job := self.jobs.get(path.split("/")[0]):
                 job.traces[worker, path] = trace
+
+    @property
+    def racks(self) -> dict[str, str]:
+        """By machine. Empty without racks."""
+        return {
+            machine: rack for record in self.records["racks"] for machine, rack in record["racks"].items()
+        }
+
+    def list_replies(self, method: str, path: str) -> list[Record]:
+        """The successful requests."""
+        expected = (method, path, 200)
+        return [r for r in self.records["request"] if (r["method"], r["path"], r["status"]) == expected]
 
     def find_result(self, label: str, role: str) -> Record | None:
         for job in self.jobs.values():

@@ -25,7 +25,8 @@ ROLE_SETTINGS: dict[str, dict[str, Any]] = {
     "undisturbed": REFERENCE_SETTINGS,
     "synchronous": REFERENCE_SETTINGS | {"staleness": 0, "wire_bits": 32, "precision": "fp32"},
 }
-TERMINAL_STATES = ("succeeded", "failed", "cancelled")
+# Whoever else cancels a job also resumes it.
+TERMINAL_STATES = ("succeeded", "failed")
 CLIENTS_PER_COORDINATOR = 2
 CLUSTER_UNAVAILABLE_EXIT_STATUS = 5
 
@@ -210,6 +211,7 @@ class JobRecorder:
                 message = f"{job_id} saved no step for {self._options.progress_timeout} s"
                 self._writer.write_record("incident", message=f"{message}: {self.latest_progress}")
             if is_stuck or self.cancel_request.is_set():
+                self._writer.write_record("cancellation", job_id=job_id)
                 self._client.retry_request("POST", f"/v1/jobs/{job_id}/cancel")
                 return
 

@@ -4,6 +4,7 @@ import enum
 from collections import Counter, defaultdict
 
 PRINTED_VIOLATIONS_PER_PROMISE = 5
+REPORT_FILE_NAME = "report.pickle"
 
 
 class Promise(enum.Enum):
@@ -12,6 +13,9 @@ class Promise(enum.Enum):
     TRACE_MATCHES = "every row in use was received, and every received frame was sent"
     CONSISTENT_MANIFEST = "a manifest is complete, of one step, and never changes"
     TWO_REPLICAS = "each piece is on two machines when its step is reported as saved"
+    TWO_RACKS = "each piece is in two racks when its step is reported as saved"
+    FIVE_REPLICAS = "a job succeeds with its weights and history on five machines, or on all usable ones"
+    DATA_NOT_LOST = "no job reports its weights as lost"
     REPLICAS_RETAINED = "the latest saved step's replicas stay, and no piece file is torn"
     ARCHIVED = "a saved step is archived unless archive_error is set, and each archived step is complete"
     FILES_DELETED = "a deleted job's files disappear from every worker"
@@ -29,12 +33,15 @@ class Promise(enum.Enum):
     SAVED_STEP_NEVER_FALLS = "saved_step never falls"
     STEP_ORDER = "step falls only with a higher generation, and never below a saved step"
     PREEMPTION = "a preempted job has saved its step, unless its next start counts as a recovery"
+    NO_STEP_LOST = "a preemption, drain, resize, cancellation or SIGTERM costs no step"
+    CHANGES_KEPT = "no confirmed submission, deletion or change of users is undone"
     PARTITIONS_REPORTED = "a running job reports each partition"
     REASON_GIVEN = "a job that waits says why"
     API_CONTRACT = "statuses are as documented, and an idempotency key gives one job"
     ACCURACY = "validation accuracy is within one point of synchronous training"
     JOBS_FINISH = "jobs continue by themselves, and no node exits"
     FLAT_RESOURCES = "memory, disk, descriptors and etcd's size stay flat"
+    COVERAGE = "each scenario of a suite ends, and reaches what it is meant to check"
 
 
 class Report:
@@ -44,6 +51,9 @@ class Report:
         self.undecided_counts: Counter[Promise] = Counter()
         self.violations: dict[Promise, list[str]] = defaultdict(list)
         self.notes: list[str] = []
+        # What the disturbed jobs have reached, such as "stale steps".
+        self.feature_counts: Counter[str] = Counter()
+        self.fault_counts: Counter[str] = Counter()
 
     def check_promise(self, promise: Promise, is_kept: object, *message_parts: object) -> None:
         """The parts are formatted only for a violation."""
@@ -55,12 +65,19 @@ class Report:
     def add_report(self, other: "Report") -> None:
         self.confirmed_counts += other.confirmed_counts
         self.undecided_counts += other.undecided_counts
+        self.feature_counts += other.feature_counts
+        self.fault_counts += other.fault_counts
         self.notes += other.notes
         for promise, messages in other.violations.items():
             self.violations[promise] += messages
 
     def format_text(self) -> str:
-        lines = [*self.notes, f"{'confirmed':>10} {'undecided':>10} {'violated':>9}"]
+        lines = [
+            *self.notes,
+            ", ".join(f"{count:d} {name}" for name, count in self.feature_counts.items()),
+            f"{self.fault_counts.total()} faults: {dict(self.fault_counts)}",
+            f"{'confirmed':>10} {'undecided':>10} {'violated':>9}",
+        ]
         for promise in Promise:
             counts = f"{self.confirmed_counts[promise]:10} {self.undecided_counts[promise]:10}"
             lines.append(f"{counts} {len(self.violations.get(promise, [])):9}  {promise.value}")

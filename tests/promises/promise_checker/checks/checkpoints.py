@@ -11,6 +11,7 @@ from .replies import get_saved_step
 
 # In failure timeouts. It is several times the longest outage of a worker in a run on one host.
 DELETION_TIMEOUT = 20
+FINAL_MACHINE_COUNT = 5
 
 
 @dataclass
@@ -115,6 +116,7 @@ class ReplicaChecker:
             copies = select_copies(self._holdings.by_job_and_step, checkpoint.job_id, piece)
             self._check_replica_count(checkpoint, piece, copies)
             self._check_retention(checkpoint, piece["name"], copies)
+            self._check_rack_count(checkpoint, piece, copies)
         piece = {"name": "manifest", "step": checkpoint.step, "generation": manifest["generation"]}
         copies = select_copies(self._holdings.by_job_and_step, checkpoint.job_id, piece)
         self._check_replica_count(checkpoint, piece, copies)
@@ -147,6 +149,18 @@ class ReplicaChecker:
             f"{checkpoint.job_id} reported step {checkpoint.step} as saved by {checkpoint.first_time:.3f}, "
             f"but {name} was stored at {[(copy.machine, round(copy.stored_time, 3)) for copy in copies]}",
         )
+
+    def _check_rack_count(self, checkpoint: SavedCheckpoint, piece: Record, copies: list[Holding]) -> None:
+        if not (racks := self._evidence.racks):
+            return
+        machines = {copy.machine for copy in copies if copy.stored_time <= checkpoint.first_time}
+        possible_machines = machines | self._find_unobserved_machines(checkpoint, piece, copies)
+        rack_count, possible_rack_count = (len(set(map(racks.get, m))) for m in (machines, possible_machines))
+        if rack_count < 2 <= possible_rack_count:
+            self._report.undecided_counts[Promise.TWO_RACKS] += 1
+            return
+        message = f"{checkpoint.job_id} saved step {checkpoint.step} by {checkpoint.first_time:.3f} with"
+        self._report.check_promise(Promise.TWO_RACKS, rack_count >= 2, message, piece["name"], "on", machines)
 
     def _check_retention(self, checkpoint: SavedCheckpoint, name: str, copies: list[Holding]) -> None:
         """Only an injected fault may reduce a piece of the latest saved step to fewer than two machines."""
@@ -192,10 +206,47 @@ def check_deletions(evidence: Evidence, holdings: Holdings, report: Report) -> N
                 )
 
 
+def count_usable_machines(evidence: Evidence, start_time: float, end_time: float) -> int:
+    """Those that no fault affects, and that have a usable worker in every list within the interval."""
+    machine_sets = [
+        {worker["machine"] for worker in reply["body"]["workers"] if worker["state"] in ("idle", "busy")}
+        for reply in evidence.list_replies("GET", "/v1/workers")
+        if start_time <= reply["request_time"] <= end_time
+    ]
+    machines = set.intersection(*machine_sets) if machine_sets else set()
+    return sum(not evidence.find_faults(machine, start_time, end_time) for machine in machines)
+
+
+def check_final_replicas(evidence: Evidence, holdings: Holdings, job: JobEvidence, report: Report) -> None:
+    """Only the administrator's lists of workers show all changes of their states."""
+    success = next((r for r in job.get_replies("progress") if r["body"]["state"] == "succeeded"), None)
+    manifests = [reply["body"] for reply in job.get_replies("checkpoint") if reply["body"]["is_final"]]
+    if not (success and manifests and evidence.list_replies("GET", "/v1/users")):
+        return
+    time, timeout = success["reply_time"] + evidence.clock_tolerance, job.submission["failure_timeout"]
+    expected_count = min(FINAL_MACHINE_COUNT, count_usable_machines(evidence, time - timeout, time + 1))
+    manifest = manifests[0]
+    pieces = [piece for piece in manifest["pieces"] if piece["name"] == "model"] + manifest["history_pieces"]
+    pieces.append({"name": "manifest", "step": manifest["step"], "generation": manifest["generation"]})
+    for piece in pieces:
+        machines = {
+            copy.machine
+            for source in (holdings.by_job_and_step, holdings.transient_by_job_and_step)
+            for copy in select_copies(source, job.job_id, piece)
+            if copy.stored_time <= time
+        }
+        if expected_count <= 2:
+            report.undecided_counts[Promise.FIVE_REPLICAS] += 1
+            continue
+        message = f"{job.job_id} succeeded by {time:.3f} with {piece['name']} on {machines}, expected"
+        report.check_promise(Promise.FIVE_REPLICAS, len(machines) >= expected_count, message, expected_count)
+
+
 def check_checkpoints(evidence: Evidence, holdings: Holdings, report: Report) -> None:
     check_deletions(evidence, holdings, report)
     replica_checker = ReplicaChecker(evidence, holdings, report)
     for job in evidence.jobs.values():
+        check_final_replicas(evidence, holdings, job, report)
         for checkpoint in find_checkpoints(job, evidence.clock_tolerance):
             check_manifests(checkpoint, report)
             check_survivor_checkpoint(job, checkpoint, report)
@@ -204,6 +255,6 @@ def check_checkpoints(evidence: Evidence, holdings: Holdings, report: Report) ->
     for audit, piece in holdings.damaged_pieces:
         report.check_promise(
             Promise.REPLICAS_RETAINED,
-            evidence.is_disk_damaged(audit["machine"], 0, audit["time"]),
+            evidence.is_disk_damaged(audit["machine"], piece["stored_time"], audit["time"]),
             f"{audit['worker']} has a piece that contradicts its name, without an injected fault: {piece}",
         )

@@ -66,6 +66,9 @@ def check_progress(job: JobEvidence, reply: Record, report: Report) -> None:
         f"{text} has max_staleness {staleness} with S = {job.staleness_bound}",
     )
     report.check_promise(Promise.STEP_ORDER, progress["step"] >= get_saved_step(reply), text)
+    report.check_promise(
+        Promise.DATA_NOT_LOST, progress["data_state"] != "lost", text, progress["data_error"]
+    )
     if progress["state"] in WAITING_STATES:
         report.check_promise(Promise.REASON_GIVEN, progress["reason"], text)
     if progress["state"] == "running":
@@ -100,18 +103,20 @@ def check_preemptions(job: JobEvidence, report: Report) -> None:
 
 
 def check_statuses(job: JobEvidence, report: Report) -> None:
-    """The recorder sends nothing but repeated deletions after it deletes a job."""
+    """A change may be refused, because the job's state can change before the request arrives."""
     first_save_time = min(
         (reply["reply_time"] for reply in job.get_replies("progress") if get_saved_step(reply) >= 0),
         default=float("inf"),
     )
     for request in job.requests:
-        may_be_absent = request["method"] == "DELETE" or (
+        may_be_absent = request["reply_time"] > job.first_deletion_request_time or (
             request["path"].endswith("/checkpoint") and request["request_time"] < first_save_time
         )
         report.check_promise(
             Promise.API_CONTRACT,
-            request["status"] in (0, 200, 503) or (request["status"] == 404 and may_be_absent),
+            request["status"] in (0, 200, 503)
+            or (request["status"] == 404 and may_be_absent)
+            or (request["status"] == 409 and request["path"].endswith(("/update", "/resume"))),
             f"{describe_reply(request)} has status {request['status']}",
         )
 

@@ -65,6 +65,10 @@ def may_map_have_changed(job: JobEvidence, generation: int) -> bool:
     return not unchanged_generations >= set(range(2, generation + 1))
 
 
+def was_resized(job: JobEvidence) -> bool:
+    return any("workers" in reply["request_body"] for reply in job.get_replies("update"))
+
+
 def find_restore_time(job: JobEvidence, generation: int) -> float:
     """When the leader started `generation`. Without that event, every replica counts as preceding it."""
     events = (event for reply in job.get_replies("logs") for event in reply["body"]["events"])
@@ -131,7 +135,9 @@ def check_divergence(
     is_rebuilt = summary["cache_rebuild_count"] > 0
     if summary["digest_comparable"]:
         report.check_promise(Promise.SAME_DIGEST, False, message)
-    elif summary["rebalance_count"] > 0 and may_map_have_changed(job, first["generation"]):
+    elif was_resized(job) or (
+        summary["rebalance_count"] > 0 and may_map_have_changed(job, first["generation"])
+    ):
         report.confirmed_counts[Promise.JUSTIFIED_DIVERGENCE] += 1
     elif is_rebuilt and not evidence.records["fault"]:
         report.undecided_counts[Promise.JUSTIFIED_DIVERGENCE] += 1
@@ -187,11 +193,12 @@ def check_results(evidence: Evidence, holdings: Holdings, report: Report) -> Non
         check_export_retry(evidence, retry, report)
     for incident in evidence.records["incident"]:
         report.check_promise(Promise.JOBS_FINISH, False, incident["message"])
+    cancelled_job_ids = {record["job_id"] for record in evidence.records["cancellation"]}
     for job in evidence.jobs.values():
         last_progress = [reply["body"] for reply in job.get_replies("progress")[-1:]]
         report.check_promise(
             Promise.JOBS_FINISH,
-            job.result and (job.result["summary"]["is_finished"] or job.get_replies("cancel")),
+            job.result and (job.result["summary"]["is_finished"] or job.job_id in cancelled_job_ids),
             f"{job.job_id} has no result; its last progress is {last_progress}",
         )
         if job.result:

@@ -1,10 +1,12 @@
-"""Five machines' processes, deployed as docs/operations/cluster.md describes, each worker with an auditor."""
+"""The machines' processes, deployed as docs/operations/cluster.md describes, each worker with an auditor."""
 
 import contextlib
+import fcntl
 import glob
 import os
 import random
 import signal
+import struct
 import subprocess
 import sys
 import threading
@@ -17,15 +19,48 @@ from ..api_client import ApiClient, ClusterAccess
 from ..records import RecordWriter
 from .network import CHILD_PREFIX, Network
 
-MACHINES = [f"machine-{index}" for index in range(5)]
-# Some workers share a machine, so that two replicas on two workers are not always on two machines.
-WORKER_MACHINES = [*MACHINES, *MACHINES[3:]]
-COORDINATOR_MACHINES = MACHINES[:3]
+COORDINATOR_COUNT = 3
 FIRST_WORKER_PORT = 7500
 # Only above 3 s does the leader replace a silent worker before the timeout.
 FAILURE_TIMEOUT = int(os.environ.get("HALOGRAPH_PROMISES_FAILURE_TIMEOUT", "3"))
+# With a failure timeout of 3 s, a loaded host can lose a healthy worker, and with it steps, at any time.
+EXPECTS_GRACEFUL_STOPS = FAILURE_TIMEOUT > 3
+EXIT_TIMEOUT = 120
+SHUTDOWN_TIMEOUT = 100 if EXPECTS_GRACEFUL_STOPS else FAILURE_TIMEOUT
 DISK_SIZE = "1g"
 FREEZABLE_WORKER_INDEX = 1
+# The journal is committed only by a sync.
+IMAGE_OPTIONS = "nobarrier,discard,commit=600"
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+
+@dataclass(frozen=True)
+class Layout:
+    """The first machines also run the coordinators."""
+
+    machine_count: int
+    rack_count: int = 0
+    # Such a disk can lose its unsynced writes, but cannot be filled.
+    has_disk_images: bool = False
+
+    @property
+    def machines(self) -> list[str]:
+        return [f"machine-{index}" for index in range(self.machine_count)]
+
+    @property
+    def worker_machines(self) -> list[str]:
+        """Further workers share a machine, so that two replicas are not always on two machines."""
+        return [*self.machines, *self.machines[COORDINATOR_COUNT:]]
+
+    @property
+    def racks(self) -> dict[str, str]:
+        """By machine. Empty without racks."""
+        machines = self.machines if self.rack_count else []
+        return {machine: f"rack-{index % self.rack_count}" for index, machine in enumerate(machines)}
+
+
+LAYOUTS = {"machines": Layout(5), "racks": Layout(8, rack_count=4, has_disk_images=True)}
 
 
 @dataclass
@@ -35,7 +70,7 @@ class Node:
     directory: Path
     command: list[str]
     process: subprocess.Popen[bytes] | None = None
-    is_freezable: bool = False
+    has_disk_image: bool = False
     # Keeps the SIGCONT of a slowdown from ending a pause.
     pause_lock: threading.RLock = field(default_factory=threading.RLock)
 
@@ -57,22 +92,46 @@ def send_signal(pids: list[int], signal_number: int) -> None:
             os.kill(pid, signal_number)
 
 
+def discard_unsynced_writes(node: Node) -> None:
+    """No process may use the disk of `node`, which must be an image."""
+    disk = node.directory.parent
+    assert node.has_disk_image and disk.is_mount(), f"{disk} is not a mounted image"
+    device = subprocess.check_output(
+        ["findmnt", "--noheadings", "--output", "SOURCE", disk], text=True
+    ).strip()
+    descriptor = os.open(disk, os.O_RDONLY)
+    fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+    os.close(descriptor)
+    # The kernel detaches a loop device that is neither mounted nor open.
+    with open(device, "rb"):
+        subprocess.run(["umount", disk], check=True)
+        subprocess.run(["mount", "-o", IMAGE_OPTIONS, device, disk], check=True)
+
+
 class Cluster:
-    """Runs until `stack` closes. With namespaces, each disk is a tmpfs and each machine has an interface."""
+    """Runs until `stack` closes. With namespaces, each node has a disk and each machine an interface."""
 
     def __init__(
-        self, directory: Path, worker_count: int, has_namespaces: bool, stack: contextlib.ExitStack
+        self,
+        directory: Path,
+        layout: Layout,
+        worker_count: int,
+        has_namespaces: bool,
+        stack: contextlib.ExitStack,
     ) -> None:
+        self.layout = layout
+        self.machines = layout.machines
+        self._auditors: list[subprocess.Popen[bytes]] = []
         self._directory = directory
         self._records_directory = directory.parent / "records"
         self._stack = stack
         self.writer = RecordWriter(self._records_directory, "driver")
-        self.network = Network(MACHINES, stack) if has_namespaces else None
+        self.network = Network(self.machines, stack) if has_namespaces else None
         # A random loopback subnet keeps concurrent runs from sharing a port.
         subnet = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
-        addresses = {machine: f"{subnet}.{index + 1}" for index, machine in enumerate(MACHINES)}
+        addresses = {machine: f"{subnet}.{index + 1}" for index, machine in enumerate(self.machines)}
         self._addresses = self.network.addresses if self.network else addresses
-        hosts = ",".join(self._addresses[machine] for machine in COORDINATOR_MACHINES)
+        hosts = ",".join(self._addresses[machine] for machine in self.machines[:COORDINATOR_COUNT])
         flags = [
             "--coordinator",
             hosts,
@@ -87,10 +146,10 @@ class Cluster:
         self.client = ApiClient(self.access, self.writer)
         self.coordinators = [
             self._make_node("coordinator", index, machine)
-            for index, machine in enumerate(COORDINATOR_MACHINES)
+            for index, machine in enumerate(self.machines[:COORDINATOR_COUNT])
         ]
         self.workers = [
-            self._make_worker(index, WORKER_MACHINES[index % len(WORKER_MACHINES)])
+            self._make_worker(index, layout.worker_machines[index % len(layout.worker_machines)])
             for index in range(worker_count)
         ]
         self.archive_directory = directory / "archive"
@@ -98,6 +157,8 @@ class Cluster:
         self._mount_disk(self.archive_directory)
         self.nodes = self.coordinators + self.workers
         stack.callback(self.stop_nodes, self.nodes)
+        stack.callback(self.stop_auditors)
+        self.writer.write_record("racks", racks=layout.racks)
         self.start_nodes(self.nodes)
 
     def _make_node(self, role: str, index: int, machine: str) -> Node:
@@ -107,14 +168,18 @@ class Cluster:
         command = [*CHILD_PREFIX, *(self.network.get_command_prefix(machine) if self.network else [])]
         command += [str(BINARY), role, "--cluster", str(self.access.cluster_file)]
         command += ["--name", name, "--machine", machine, "--directory", str(directory)]
-        return Node(name, machine, directory, command)
+        node = Node(name, machine, directory, command)
+        if self.layout.has_disk_images or (role, index) == ("worker", FREEZABLE_WORKER_INDEX):
+            node.has_disk_image = self._mount_disk_image(directory.parent)
+        return node
 
     def _make_worker(self, index: int, machine: str) -> Node:
         node = self._make_node("worker", index, machine)
         node.command += ["--listen", f"{self._addresses[machine]}:{FIRST_WORKER_PORT + index}"]
-        node.command += ["--shutdown-timeout", str(FAILURE_TIMEOUT)]
-        node.is_freezable = index == FREEZABLE_WORKER_INDEX and self._mount_disk_image(node.directory.parent)
-        if not node.is_freezable:
+        node.command += ["--shutdown-timeout", str(SHUTDOWN_TIMEOUT)]
+        if rack := self.layout.racks.get(machine):
+            node.command += ["--rack", rack]
+        if not node.has_disk_image:
             self._mount_disk(node.directory.parent)
         return node
 
@@ -124,7 +189,7 @@ class Cluster:
             return False
         image = disk.with_suffix(".img")
         subprocess.run(["mkfs.ext4", "-q", image, DISK_SIZE], check=True, capture_output=True)
-        is_mounted = subprocess.run(["mount", "-o", "loop,nobarrier", image, disk]).returncode == 0
+        is_mounted = subprocess.run(["mount", "-o", f"loop,{IMAGE_OPTIONS}", image, disk]).returncode == 0
         image.unlink()
         if is_mounted:
             self._stack.callback(lambda: subprocess.run(["umount", disk], check=True))
@@ -140,8 +205,13 @@ class Cluster:
             command = [*CHILD_PREFIX, sys.executable, str(Path(__file__).parents[2]), "audit"]
             command += ["--directory", str(node.directory), "--output", str(self._records_directory)]
             command += ["--worker", node.name, "--machine", node.machine]
-            auditor = self._stack.enter_context(subprocess.Popen(command))
-            self._stack.callback(auditor.terminate)
+            self._auditors.append(subprocess.Popen(command))
+
+    def stop_auditors(self) -> None:
+        for auditor in self._auditors:
+            auditor.terminate()
+        while self._auditors:
+            self._auditors.pop().wait()
 
     def start_nodes(self, nodes: list[Node]) -> None:
         """Skips those that run."""
@@ -162,7 +232,7 @@ class Cluster:
             send_signal(node.get_pids(), signal.SIGCONT)
         for node in nodes:
             if node.process:
-                node.process.wait(timeout=120)
+                node.process.wait(timeout=EXIT_TIMEOUT)
                 node.process = None
 
     def _record_unexpected_exit(self, node: Node) -> None:

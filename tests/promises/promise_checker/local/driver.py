@@ -1,6 +1,7 @@
 """Injects a seeded sequence of faults, and waits for the jobs to recover between them."""
 
 import contextlib
+import subprocess
 import time
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -8,8 +9,9 @@ from typing import Any
 from e2e_support import wait_until
 
 from ..recorder import JobRecorder
-from .cluster import FAILURE_TIMEOUT, Node
-from .faults import FAULTS, Targets
+from .cluster import EXPECTS_GRACEFUL_STOPS, FAILURE_TIMEOUT, Node
+from .fault_catalog import ALL_FAULTS
+from .faults import Targets
 
 RECOVERY_TIMEOUT = 180
 # docs/design/scheduling.md: 43 minutes with a failure timeout of 10 s.
@@ -27,7 +29,9 @@ class FaultDriver:
         self._cluster = targets.cluster
         self._random = targets.random
         self._recorders = recorders
-        self._names = [name for name in names if self._cluster.network or not FAULTS[name].needs_namespaces]
+        self._names = [
+            name for name in names if self._cluster.network or not ALL_FAULTS[name].needs_namespaces
+        ]
         self._overlap_probability = overlap_probability
         self._affected_machines: set[str] = set()
 
@@ -44,16 +48,16 @@ class FaultDriver:
                         return
                 if not duration:
                     return
-        except TimeoutError as error:
+        except (TimeoutError, subprocess.TimeoutExpired) as error:
             progress = [recorder.latest_progress for recorder in self._recorders]
             self._cluster.writer.write_record("incident", message=f"{error}: {progress}")
             for recorder in self._recorders:
                 recorder.cancel_request.set()
 
     def _run_round(self, name: str) -> None:
-        candidates = [other for other in self._names if FAULTS[other].can_overlap]
+        candidates = [other for other in self._names if ALL_FAULTS[other].can_overlap]
         has_second_fault = candidates and self._random.random() < self._overlap_probability
-        is_nested = self._random.random() < 0.5 and not FAULTS[name].lasts_until_recovery
+        is_nested = self._random.random() < 0.5 and not ALL_FAULTS[name].lasts_until_recovery
         time.sleep(self._random.uniform(0, 1))
         with self._inject_fault(name):
             if has_second_fault and is_nested:
@@ -67,7 +71,7 @@ class FaultDriver:
     @contextlib.contextmanager
     def _inject_fault(self, name: str) -> Iterator[None]:
         """The body runs at a random time within the fault's duration."""
-        fault = FAULTS[name]
+        fault = ALL_FAULTS[name]
         duration = self._random.uniform(*fault.durations)
         delay = self._random.uniform(0, duration)
         start_time = time.time()
@@ -89,6 +93,7 @@ class FaultDriver:
             start_time=start_time,
             end_time=time.time(),
             damages_disk=fault.damages_disk,
+            is_graceful=fault.is_graceful and EXPECTS_GRACEFUL_STOPS,
             frozen_workers=[node.name for node in nodes if fault.freezes_disk],
         )
 

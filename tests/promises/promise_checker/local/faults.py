@@ -9,24 +9,19 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
 from pathlib import Path
 
 from e2e_support import freeze_file_system, wait_until
 
 from ..recorder import start_thread
-from .cluster import DISK_SIZE, FAILURE_TIMEOUT, FIRST_WORKER_PORT, MACHINES, Cluster, Node, send_signal
+from .cluster import DISK_SIZE, FAILURE_TIMEOUT, FIRST_WORKER_PORT, Cluster, Node, send_signal
 from .network import Network
 from .thread_suspension import suspend_thread
 
 Injection = Iterator[list[Node]]
-SHORT = (0.0, FAILURE_TIMEOUT / 2)
-LONG = (FAILURE_TIMEOUT * 1.7, FAILURE_TIMEOUT * 2.7)
-BEYOND_GRACE_PERIOD = (FAILURE_TIMEOUT * 3.5, FAILURE_TIMEOUT * 5.0)
 # The API and the control port. Blocking etcd's too would end the quorum while the third member is a learner.
 COORDINATOR_PORTS = "7400-7401"
 HTTP_PORT = "7400"
-ANY = (0.0, FAILURE_TIMEOUT * 2.0)
 
 
 class Targets:
@@ -36,6 +31,7 @@ class Targets:
         self, cluster: Cluster, dataset: Path, generator: random.Random, protected_machines: list[str]
     ) -> None:
         self.cluster = cluster
+        self.machines = cluster.machines
         self.dataset = dataset
         self.random = generator
         self._protected_machines = protected_machines
@@ -57,7 +53,7 @@ class Targets:
         return self.random.choice(self.cluster.workers)
 
     def draw_machine(self) -> list[Node]:
-        return self.get_nodes(self.random.choice(MACHINES))
+        return self.get_nodes(self.random.choice(self.machines))
 
     def draw_stoppable_workers(self) -> list[Node]:
         """All workers of one machine."""
@@ -98,21 +94,30 @@ def slow_worker(node: Node) -> Injection:
     thread.join()
 
 
+def copy_directories(targets: Targets, nodes: list[Node]) -> None:
+    """Returns once the copies are outdated."""
+    for node in nodes:
+        for _ in pause_nodes([node]):
+            # A file may vanish while the signal takes effect; the copy is then merely a damaged one.
+            command = ["cp", "-a", "--sparse=always", str(node.directory), f"{node.directory}.old"]
+            subprocess.run(command, capture_output=True)
+    time.sleep(targets.random.uniform(1, FAILURE_TIMEOUT))
+
+
+def replace_directory(node: Node, with_old_copy: bool) -> None:
+    node.directory.mkdir(exist_ok=True)
+    discarded_directory = node.directory.rename(f"{node.directory}.discarded")
+    if with_old_copy:
+        Path(f"{node.directory}.old").rename(node.directory)
+    shutil.rmtree(discarded_directory)
+
+
 def replace_directories(targets: Targets, nodes: list[Node], with_old_copy: bool) -> Injection:
     if with_old_copy:
-        for node in nodes:
-            for _ in pause_nodes([node]):
-                # A file may vanish while the signal takes effect; the copy is then merely a damaged one.
-                command = ["cp", "-a", "--sparse=always", str(node.directory), f"{node.directory}.old"]
-                subprocess.run(command, capture_output=True)
-        time.sleep(targets.random.uniform(1, FAILURE_TIMEOUT))
+        copy_directories(targets, nodes)
     for stopped_nodes in stop_nodes(targets, nodes):
         for node in stopped_nodes:
-            node.directory.mkdir(exist_ok=True)
-            discarded_directory = node.directory.rename(f"{node.directory}.discarded")
-            if with_old_copy:
-                Path(f"{node.directory}.old").rename(node.directory)
-            shutil.rmtree(discarded_directory)
+            replace_directory(node, with_old_copy)
         yield stopped_nodes
 
 
@@ -140,7 +145,7 @@ def roll_back_quorum(targets: Targets) -> Injection:
 def empty_store_with_empty_workers(targets: Targets) -> Injection:
     """Each coordinator keeps only its list of holders, and the only live workers have empty directories."""
     cluster = targets.cluster
-    empty_workers = targets.get_nodes(*MACHINES[3:])
+    empty_workers = targets.get_nodes(*targets.machines[3:])
     for _ in stop_nodes(targets, cluster.nodes):
         for node in cluster.coordinators + empty_workers:
             node.directory.rename(f"{node.directory}.old")
@@ -197,7 +202,7 @@ def fill_disk(disk: Path, writers: list[Node]) -> Injection:
 
 def fill_worker_disks(targets: Targets, disk_count: int) -> Injection:
     nodes = targets.random.sample(
-        [node for node in targets.cluster.workers if not node.is_freezable], disk_count
+        [node for node in targets.cluster.workers if not node.has_disk_image], disk_count
     )
     with contextlib.ExitStack() as stack:
         for node in nodes:
@@ -206,7 +211,7 @@ def fill_worker_disks(targets: Targets, disk_count: int) -> Injection:
 
 
 def freeze_disk(targets: Targets) -> Injection:
-    nodes = [node for node in targets.cluster.workers if node.is_freezable]
+    nodes = [node for node in targets.cluster.workers if node.has_disk_image][:1]
     with contextlib.ExitStack() as stack:
         for node in nodes:
             stack.enter_context(freeze_file_system(node.directory.parent))
@@ -266,7 +271,7 @@ def fill_archive(targets: Targets) -> Injection:
 
 
 def isolate_machines(targets: Targets, machines: list[str], directions: str = "in out") -> Injection:
-    others = [machine for machine in MACHINES if machine not in machines]
+    others = [machine for machine in targets.machines if machine not in machines]
     with contextlib.ExitStack() as stack:
         if "in" in directions:
             stack.enter_context(targets.network.drop_packets(others, machines))
@@ -279,7 +284,7 @@ def block_leader_ports(targets: Targets, ports: str = COORDINATOR_PORTS) -> Inje
     """The leader keeps its quorum and its lease. Another coordinator must take over while that lasts."""
     cluster = targets.cluster
     leader = cluster.find_leader()
-    others = [machine for machine in MACHINES if machine != leader.machine]
+    others = [machine for machine in targets.machines if machine != leader.machine]
     with targets.network.drop_packets(others, [leader.machine], f"tcp dport {ports}"):
         wait_until(
             lambda: cluster.client.retry_request("GET", "/v1/health").body["leader"] != leader.name,
@@ -323,7 +328,7 @@ def cut_worker_from_peers(targets: Targets) -> Injection:
         yield []
         return
     node = draw_busy_worker(targets, candidates)
-    others = [machine for machine in MACHINES if machine != node.machine]
+    others = [machine for machine in targets.machines if machine != node.machine]
     for _ in block_worker_ports(targets, [node.machine], others):
         yield [node]
 
@@ -381,120 +386,3 @@ def preempt_jobs(targets: Targets, killed_nodes: list[Node]) -> Injection:
     wait_until(lambda: not is_queued(), "the urgent job to leave the queue")
     client.retry_request("POST", f"{path}/cancel", {"save": False})
     client.retry_request("DELETE", path)
-
-
-@dataclass(frozen=True)
-class Fault:
-    inject: Callable[[Targets], Injection]
-    # The range of its duration, in seconds.
-    durations: tuple[float, float] = ANY
-    damages_disk: bool = False
-    freezes_disk: bool = False
-    needs_namespaces: bool = False
-    # Whether it may start while another fault lasts. Such a fault needs no reply from the cluster.
-    can_overlap: bool = False
-    # Whether it may take both replicas of a cache away, which ends the comparison of digests.
-    may_lose_cache: bool = False
-    # Whether it also lasts until every job has saved new steps, as they would if the machine were dead.
-    lasts_until_recovery: bool = False
-
-
-FAULTS = {
-    "kill_worker": Fault(lambda t: stop_nodes(t, [t.draw_worker()]), can_overlap=True),
-    "terminate_worker": Fault(lambda t: stop_nodes(t, [t.draw_worker()], signal.SIGTERM), SHORT),
-    "kill_leader": Fault(lambda t: stop_nodes(t, [t.cluster.find_leader()]), can_overlap=True),
-    "kill_coordinators": Fault(lambda t: stop_nodes(t, t.cluster.coordinators), can_overlap=True),
-    "kill_coordinators_in_turn": Fault(kill_coordinators_in_turn, SHORT, can_overlap=True),
-    "kill_machine": Fault(lambda t: stop_nodes(t, t.draw_machine()), can_overlap=True),
-    "kill_everything": Fault(lambda t: stop_nodes(t, t.cluster.nodes), SHORT, can_overlap=True),
-    "leave_one_machine": Fault(
-        lambda t: stop_nodes(t, [node for node in t.cluster.workers if node.machine != MACHINES[3]]),
-        BEYOND_GRACE_PERIOD,
-        may_lose_cache=True,
-    ),
-    "kill_more_workers_than_spares": Fault(
-        lambda t: stop_nodes(t, t.get_nodes(MACHINES[3])), BEYOND_GRACE_PERIOD
-    ),
-    "pause_worker_briefly": Fault(lambda t: pause_nodes([t.draw_worker()]), SHORT, can_overlap=True),
-    "pause_worker": Fault(lambda t: pause_nodes([t.draw_worker()]), LONG, can_overlap=True),
-    "pause_leader_briefly": Fault(lambda t: pause_nodes([t.cluster.find_leader()]), SHORT, can_overlap=True),
-    "pause_leader": Fault(
-        lambda t: pause_nodes([t.cluster.find_leader()], t.random.random() < 0.5), LONG, can_overlap=True
-    ),
-    "pause_machine": Fault(lambda t: pause_nodes(t.draw_machine()), can_overlap=True),
-    "slow_worker": Fault(lambda t: slow_worker(t.draw_worker()), LONG),
-    "slow_worker_without_spare": Fault(lambda t: stop_spare(t, slow_worker), LONG),
-    "drain_machine": Fault(lambda t: drain_machine(t, t.random.choice(MACHINES))),
-    "drain_without_spare": Fault(lambda t: stop_spare(t, lambda node: drain_machine(t, node.machine))),
-    "empty_worker_directory": Fault(
-        lambda t: replace_directories(t, t.draw_stoppable_workers(), False), damages_disk=True
-    ),
-    "old_worker_directory": Fault(
-        lambda t: replace_directories(t, t.draw_stoppable_workers(), True), SHORT, damages_disk=True
-    ),
-    "empty_coordinator_directory": Fault(lambda t: replace_directories(t, [t.unreliable_coordinator], False)),
-    "old_coordinator_directory": Fault(
-        lambda t: replace_directories(t, [t.unreliable_coordinator], True), SHORT
-    ),
-    "roll_back_quorum": Fault(roll_back_quorum),
-    "roll_back_all_coordinators": Fault(
-        lambda t: replace_directories(t, t.cluster.coordinators, True), SHORT
-    ),
-    "truncate_pieces": Fault(lambda t: damage_pieces(t, os.ftruncate), SHORT, damages_disk=True),
-    "flip_bits": Fault(lambda t: damage_pieces(t, flip_bit), SHORT, damages_disk=True),
-    "lose_cache": Fault(lose_cache, SHORT, damages_disk=True, may_lose_cache=True),
-    "fill_disk": Fault(lambda t: fill_worker_disks(t, 1), needs_namespaces=True),
-    "isolate_machine": Fault(
-        lambda t: isolate_machines(t, [t.random.choice(MACHINES)]), needs_namespaces=True, can_overlap=True
-    ),
-    "isolate_leader": Fault(
-        lambda t: isolate_machines(t, [t.cluster.find_leader().machine]), LONG, needs_namespaces=True
-    ),
-    "isolate_minority_with_leader": Fault(
-        lambda t: isolate_machines(t, [t.cluster.find_leader().machine, t.random.choice(MACHINES[3:])]),
-        LONG,
-        needs_namespaces=True,
-        may_lose_cache=True,
-    ),
-    "cut_one_way": Fault(
-        lambda t: isolate_machines(t, [t.random.choice(MACHINES)], t.random.choice(["in", "out"])),
-        needs_namespaces=True,
-        can_overlap=True,
-    ),
-    "block_leader_ports": Fault(block_leader_ports, LONG, needs_namespaces=True),
-    "cut_worker_link": Fault(cut_worker_link, LONG, needs_namespaces=True),
-    "limit_bandwidth": Fault(lambda t: limit_bandwidth(t, t.draw_worker()), LONG, needs_namespaces=True),
-    "limit_bandwidth_without_spare": Fault(
-        lambda t: stop_spare(t, lambda node: limit_bandwidth(t, node)),
-        BEYOND_GRACE_PERIOD,
-        needs_namespaces=True,
-    ),
-    "fill_archive": Fault(fill_archive, needs_namespaces=True),
-    "empty_all_coordinators": Fault(lambda t: replace_directories(t, t.cluster.coordinators, False), SHORT),
-    "block_leader_http_port": Fault(lambda t: block_leader_ports(t, HTTP_PORT), LONG, needs_namespaces=True),
-    "empty_store_with_empty_workers": Fault(empty_store_with_empty_workers, LONG, damages_disk=True),
-    "fill_two_disks": Fault(lambda t: fill_worker_disks(t, 2), LONG, needs_namespaces=True),
-    "keep_disk_full": Fault(
-        lambda t: fill_worker_disks(t, 1), SHORT, needs_namespaces=True, lasts_until_recovery=True
-    ),
-    "freeze_disk": Fault(
-        freeze_disk, SHORT, freezes_disk=True, needs_namespaces=True, lasts_until_recovery=True
-    ),
-    "flap_worker": Fault(flap_worker, LONG, lasts_until_recovery=True),
-    "damage_dataset_copy": Fault(
-        damage_dataset_copy, SHORT, needs_namespaces=True, lasts_until_recovery=True
-    ),
-    "cut_worker_from_peers": Fault(
-        cut_worker_from_peers, SHORT, needs_namespaces=True, lasts_until_recovery=True
-    ),
-    # The privilege to create namespaces also permits ptrace.
-    "hang_training_thread": Fault(
-        hang_training_thread, SHORT, needs_namespaces=True, lasts_until_recovery=True
-    ),
-    "preempt_jobs": Fault(lambda t: preempt_jobs(t, []), SHORT),
-    "preempt_and_kill_leader": Fault(lambda t: preempt_jobs(t, [t.cluster.find_leader()]), SHORT),
-    "preempt_and_kill_worker": Fault(lambda t: preempt_jobs(t, [t.draw_worker()]), SHORT),
-}
-# These lose jobs that have no saved step, so they suit only a single long job.
-STORE_LOSS_FAULTS = ("roll_back_all_coordinators", "empty_all_coordinators", "empty_store_with_empty_workers")
-REPEATED_JOB_FAULTS = [name for name in FAULTS if name not in STORE_LOSS_FAULTS]

@@ -9,10 +9,12 @@ from typing import Any
 
 from e2e_support import BINARY, make_community_graph, prepare_graph, wait_until
 
+from ..administrator import record_administration
 from ..recorder import JobRecorder, RecorderOptions, Workload, start_thread
-from .cluster import MACHINES, WORKER_MACHINES, Cluster
+from .cluster import LAYOUTS, Cluster, Layout
 from .driver import FaultDriver
-from .faults import FAULTS, REPEATED_JOB_FAULTS, STORE_LOSS_FAULTS, Targets, slow_worker
+from .fault_catalog import FAULTS, REPEATED_JOB_FAULTS, STORE_LOSS_FAULTS
+from .faults import Targets, slow_worker
 from .resource_sampler import record_resources
 from .workloads import SHAPES, make_workloads
 
@@ -22,9 +24,9 @@ SOAK_EXCLUSIONS = ("block_leader_http_port", "kill_everything", "roll_back_quoru
 
 
 def start_cluster(
-    directory: Path, worker_count: int, has_namespaces: bool, stack: contextlib.ExitStack
+    directory: Path, layout: Layout, worker_count: int, has_namespaces: bool, stack: contextlib.ExitStack
 ) -> Cluster:
-    cluster = Cluster(directory, worker_count, has_namespaces, stack)
+    cluster = Cluster(directory, layout, worker_count, has_namespaces, stack)
     wait_until(lambda: cluster.get_live_worker_count() == len(cluster.workers), "all workers to join")
     return cluster
 
@@ -43,11 +45,15 @@ def run_faults(
     shape_name: str,
     config: dict[str, Any],
     replays_all: bool,
+    layout_name: str,
+    has_administrator: bool,
 ) -> None:
     shape = replace(SHAPES[shape_name], config=SHAPES[shape_name].config | config)
     dataset = prepare_graph(shape.make_graph(seed), directory)
     with contextlib.ExitStack() as stack:
-        cluster = start_cluster(directory / "cluster", sum(shape.worker_counts) + 1, has_namespaces, stack)
+        layout = LAYOUTS[layout_name]
+        worker_count = max(sum(shape.worker_counts) + 1, layout.machine_count)
+        cluster = start_cluster(directory / "cluster", layout, worker_count, has_namespaces, stack)
         cluster.start_auditors()
         options = RecorderOptions(BINARY, replays_all=replays_all)
         recorders = [
@@ -60,6 +66,10 @@ def run_faults(
         slow_down_workers(cluster, shape.slow_worker_indexes, stack)
         stop_request = threading.Event()
         threads = [start_thread(recorder.repeat_job, stop_request) for recorder in recorders]
+        if has_administrator:
+            threads.append(
+                start_thread(record_administration, cluster.access, directory / "records", stop_request)
+            )
         targets = Targets(cluster, dataset, random.Random(seed), protected_machines=[])
         FaultDriver(targets, recorders, names or REPEATED_JOB_FAULTS, overlap_probability=0.4).inject_faults(
             duration
@@ -84,14 +94,16 @@ def run_soak(
     config = {"steps": 1_000_000, "hidden": 32, "threads": 1, "dropout": 0.2, "seed": seed}
     config |= {"checkpoint_interval": 50, "rebalance": False} | overrides
     options = RecorderOptions(BINARY, poll_interval=0.5)
-    protected_machines = [] if names else MACHINES[:1]
+    layout = LAYOUTS["machines"]
+    worker_count = len(layout.worker_machines)
+    protected_machines = [] if names else layout.machines[:1]
     names = names or [
         name for name, fault in FAULTS.items() if not fault.may_lose_cache and name not in SOAK_EXCLUSIONS
     ]
     with contextlib.ExitStack() as stack:
-        cluster = start_cluster(directory / "cluster", len(WORKER_MACHINES), has_namespaces, stack)
+        cluster = start_cluster(directory / "cluster", layout, worker_count, has_namespaces, stack)
         cluster.start_auditors()
-        reference_cluster = start_cluster(directory / "reference-cluster", len(WORKER_MACHINES), False, stack)
+        reference_cluster = start_cluster(directory / "reference-cluster", layout, worker_count, False, stack)
         workload = Workload(
             "soak", str(dataset), 4, config | {"archive_directory": str(cluster.archive_directory)}
         )
