@@ -358,6 +358,21 @@ TEST_F(JobResizeTest, GrowthWaitsForWorkersLikeAQueuedJob) {
   EXPECT_EQ(state_.workers.at("c").job_id, kJobId);
 }
 
+TEST_F(JobResizeTest, JobThatWaitsForALostWorkerContinuesOnTheRequestedCount) {
+  start_workers({"c"});
+  submit_other_job(Priority::kNormal, 1);
+  get_job().config.rebalance = false;
+  lose_worker("b");
+  advance_seconds(60);
+  ASSERT_EQ(get_progress()["state"], "stalled");
+  resize_job(1);
+  advance_seconds(1);
+  EXPECT_EQ(get_progress()["workers"], 1);
+  EXPECT_EQ(get_directive("a").assignment().restore_manifest().step(), 10);
+  EXPECT_TRUE(get_job().record.totals().has_numerical_change());
+  EXPECT_FALSE(get_job().record.scheduling().has_requested_layout());
+}
+
 TEST_F(JobResizeTest, PresentCountWithdrawsTheRequest) {
   start_workers({"c"});
   resize_job(3);

@@ -63,7 +63,7 @@ size_t count_workers_to_add(const ClusterState& state, const Job& job) {
 
 bool try_begin_resize(ClusterState& state, Job& job) {
   const proto::Layout& layout = get_target_layout(job);
-  std::vector<std::string> workers = select_workers_for_layout(state, job, layout);
+  std::vector<std::string> workers = select_requested_workers(state, job);
   if (workers.empty()) {
     return false;
   }
@@ -72,6 +72,12 @@ bool try_begin_resize(ClusterState& state, Job& job) {
               .workers = std::move(workers),
               .layout = layout});
   return true;
+}
+
+std::vector<std::string> select_requested_workers(const ClusterState& state, const Job& job) {
+  return job.record.scheduling().has_requested_layout()
+             ? select_workers_for_layout(state, job, get_target_layout(job))
+             : std::vector<std::string>();
 }
 
 const proto::Layout& get_target_layout(const Job& job) {

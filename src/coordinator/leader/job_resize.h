@@ -18,6 +18,9 @@ size_t count_workers_to_add(const ClusterState& state, const Job& job);
 // Begins the move to the requested layout. Returns false if the job's and the idle workers cannot hold it.
 bool try_begin_resize(ClusterState& state, Job& job);
 
+// Workers for the requested layout, from the job's and the idle ones. Empty without a request, or if too few.
+std::vector<std::string> select_requested_workers(const ClusterState& state, const Job& job);
+
 // The requested layout if there is one, and otherwise the present one.
 const proto::Layout& get_target_layout(const Job& job);
 

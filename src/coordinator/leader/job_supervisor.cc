@@ -12,6 +12,7 @@
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_replay.h"
+#include "coordinator/leader/job_resize.h"
 #include "coordinator/leader/link_diagnosis.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_repair.h"
@@ -223,6 +224,11 @@ void recover_job(ClusterState& state, Job& job, const Fault& fault) {
   const std::optional<Move> move = job.generation.move;
   if (std::ranges::count(workers, "") == 0) {
     restart_generation(state, job, workers, job.record.layout(), std::string(job.generation.outage->cause));
+  } else if (const auto requested_workers = select_requested_workers(state, job);
+             !requested_workers.empty()) {
+    restart_generation(state, job, requested_workers, get_target_layout(job),
+                       fmt::format("{}; an update asked for {} workers", job.generation.outage->cause,
+                                   requested_workers.size()));
   } else if (!move) {
     wait_for_workers(state, job, fault, workers);
   } else if (move->phase != Move::Phase::kPlanning) {
