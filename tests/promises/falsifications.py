@@ -1,6 +1,7 @@
 """Edits of a correct run's records, each of which the checker must report as a violation of one promise."""
 
 import json
+import math
 import re
 
 from promise_checker.evidence import TraceLog, compress_lines
@@ -328,3 +329,37 @@ def change_one_replayed_digest(evidence, job):
 def drop_replay(evidence, job):
     job.result["summary"]["digest_comparable"] = False
     job.replay = None
+
+
+@expect_violation(Promise.TWO_RACKS)
+def store_replicas_in_one_rack(evidence, job):
+    evidence.records["racks"] = [{"racks": {audit["machine"]: "rack" for audit in evidence.records["audit"]}}]
+
+
+@expect_violation(Promise.FIVE_REPLICAS)
+def succeed_before_further_replicas(evidence, job):
+    success = next(reply for reply in job.get_replies("progress") if reply["body"]["state"] == "succeeded")
+    workers = [
+        {"name": f"worker-{index}", "machine": f"machine-{index}", "state": "idle"} for index in range(5)
+    ]
+    evidence.records["fault"].clear()
+    evidence.records["request"] += [
+        success | {"path": f"/v1/{name}", "body": {name: elements}}
+        for name, elements in (("workers", workers), ("users", []))
+    ]
+    job.first_deletion_request_time = math.inf
+    for audit, piece in list_audited_pieces(evidence, job, "model"):
+        piece["stored_time"] += 1000 * (audit["machine"] == "machine-0")
+    evidence.records["transient_piece"].clear()
+
+
+@expect_violation(Promise.DATA_NOT_LOST)
+def report_lost_weights(evidence, job):
+    append_progress(job, data_state="lost")
+
+
+@expect_violation(Promise.CHANGES_KEPT)
+def list_deleted_job(evidence, job):
+    times = {"request_time": job.deletion_time + 1, "reply_time": job.deletion_time + 1}
+    reply = job.get_replies("progress")[-1] | times
+    evidence.records["request"].append(reply | {"path": "/v1/jobs", "body": {"jobs": [reply["body"]]}})

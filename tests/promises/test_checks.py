@@ -8,7 +8,9 @@ from unittest.mock import Mock, PropertyMock
 
 import pytest
 from promise_checker.auditor import PIECE_HEADER, Auditor
+from promise_checker.checks.changes import check_changes
 from promise_checker.checks.checkpoints import check_deletions, compute_deletion_deadline
+from promise_checker.checks.graceful_stops import check_graceful_stops
 from promise_checker.checks.holdings import Holdings
 from promise_checker.checks.resources import check_resources
 from promise_checker.checks.results import was_cache_lost
@@ -174,3 +176,56 @@ def test_driver_accepts_only_a_delay_by_exclusions_that_end_by_themselves(
     else:
         driver._wait_for_saved_steps()
         assert workers[1]["state"] == "idle"
+
+
+def make_request(method, path, time, body, status=200, request_body=None):
+    times = {"request_time": time, "reply_time": time + 1}
+    fields = {"url": "", "method": method, "path": path, "status": status, "request_body": request_body}
+    return {"type": "request", "body": body} | times | fields
+
+
+@pytest.mark.parametrize(
+    ("list_time", "is_listed", "deletion_status", "is_violation"),
+    [
+        (10.5, False, 200, False),
+        (15, False, 200, True),
+        (15, True, 200, False),
+        (19.5, False, 200, False),
+        (25, True, 200, True),
+        (25, True, 503, False),
+        (25, False, 503, False),
+    ],
+)
+def test_list_of_users_must_show_each_confirmed_change(list_time, is_listed, deletion_status, is_violation):
+    records = [
+        make_request("POST", "/v1/users", 10, {"token": ""}, request_body={"name": "ada"}),
+        make_request("DELETE", "/v1/users/ada", 20, {}, deletion_status),
+        make_request("GET", "/v1/users", list_time, {"users": [{"name": "ada"}] * is_listed}),
+    ]
+    report = Report()
+
+    check_changes(Evidence(records, 0), report)
+
+    assert bool(report.violations) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("kept_step", "crash_time", "is_violation"), [(5, 0, False), (4, 0, True), (4, 21, False)]
+)
+def test_only_a_crash_excuses_the_steps_that_a_graceful_stop_loses(kept_step, crash_time, is_violation):
+    requests = [
+        make_reply("progress", time, generation=generation, step=step) | {"url": ""}
+        for time, generation, step in ((19, 1, 3), (20, 1, 5), (23, 2, 6))
+    ]
+    result = {"history": [{"generation": 1 if step <= kept_step else 2} for step in range(1, 9)]}
+    faults = [
+        {"type": "fault", "kind": "", "start_time": time, "end_time": time, "is_graceful": is_graceful}
+        for time, is_graceful in ((20, True), (crash_time, False))
+    ]
+    evidence = Evidence(faults, 0)
+    evidence.jobs["job"] = JobEvidence("job", {"failure_timeout": 1}, result, requests=requests)
+    report = Report()
+
+    check_graceful_stops(evidence, report)
+
+    assert bool(report.violations) == is_violation

@@ -206,15 +206,17 @@ def check_deletions(evidence: Evidence, holdings: Holdings, report: Report) -> N
                 )
 
 
-def count_usable_machines(evidence: Evidence, start_time: float, end_time: float) -> int:
-    """Those that no fault affects, and that have a usable worker in every list within the interval."""
-    machine_sets = [
-        {worker["machine"] for worker in reply["body"]["workers"] if worker["state"] in ("idle", "busy")}
+def find_usable_workers(evidence: Evidence, start_time: float, end_time: float) -> dict[str, str]:
+    """Maps to their machines those that no fault affects, and that each list in the interval shows usable."""
+    worker_sets = [
+        {(w["name"], w["machine"]) for w in reply["body"]["workers"] if w["state"] in ("idle", "busy")}
         for reply in evidence.list_replies("GET", "/v1/workers")
         if start_time <= reply["request_time"] <= end_time
     ]
-    machines = set.intersection(*machine_sets) if machine_sets else set()
-    return sum(not evidence.find_faults(machine, start_time, end_time) for machine in machines)
+    workers = set.intersection(*worker_sets) if worker_sets else set()
+    return {
+        name: machine for name, machine in workers if not evidence.find_faults(machine, start_time, end_time)
+    }
 
 
 def check_final_replicas(evidence: Evidence, holdings: Holdings, job: JobEvidence, report: Report) -> None:
@@ -224,7 +226,13 @@ def check_final_replicas(evidence: Evidence, holdings: Holdings, job: JobEvidenc
     if not (success and manifests and evidence.list_replies("GET", "/v1/users")):
         return
     time, timeout = success["reply_time"] + evidence.clock_tolerance, job.submission["failure_timeout"]
-    expected_count = min(FINAL_MACHINE_COUNT, count_usable_machines(evidence, time - timeout, time + 1))
+    workers = find_usable_workers(evidence, time - timeout, time + 1)
+    expected_count = min(FINAL_MACHINE_COUNT, len(set(workers.values())))
+    unscanned_machines = {
+        machine
+        for worker, machine in workers.items()
+        if not holdings.was_scanned(worker, time, job.first_deletion_request_time)
+    }
     manifest = manifests[0]
     pieces = [piece for piece in manifest["pieces"] if piece["name"] == "model"] + manifest["history_pieces"]
     pieces.append({"name": "manifest", "step": manifest["step"], "generation": manifest["generation"]})
@@ -235,7 +243,7 @@ def check_final_replicas(evidence: Evidence, holdings: Holdings, job: JobEvidenc
             for copy in select_copies(source, job.job_id, piece)
             if copy.stored_time <= time
         }
-        if expected_count <= 2:
+        if expected_count <= 2 or len(machines) < expected_count <= len(machines | unscanned_machines):
             report.undecided_counts[Promise.FIVE_REPLICAS] += 1
             continue
         message = f"{job.job_id} succeeded by {time:.3f} with {piece['name']} on {machines}, expected"

@@ -13,10 +13,10 @@ import threading
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from e2e_support import BINARY, run_halograph
+from e2e_support import BINARY, run_halograph, wait_until
 
 from ..api_client import ApiClient, ClusterAccess
-from ..records import RecordWriter
+from ..records import RecordWriter, list_record_files
 from .network import CHILD_PREFIX, Network
 
 COORDINATOR_COUNT = 3
@@ -25,6 +25,7 @@ FIRST_WORKER_PORT = 7500
 FAILURE_TIMEOUT = int(os.environ.get("HALOGRAPH_PROMISES_FAILURE_TIMEOUT", "3"))
 # With a failure timeout of 3 s, a loaded host can lose a healthy worker, and with it steps, at any time.
 EXPECTS_GRACEFUL_STOPS = FAILURE_TIMEOUT > 3
+AUDITOR_START_TIMEOUT = 600
 EXIT_TIMEOUT = 120
 SHUTDOWN_TIMEOUT = 100 if EXPECTS_GRACEFUL_STOPS else FAILURE_TIMEOUT
 DISK_SIZE = "1g"
@@ -201,11 +202,18 @@ class Cluster:
             self._stack.callback(lambda: subprocess.run(["umount", disk], check=True))
 
     def start_auditors(self) -> None:
+        """Returns once each has created its record file."""
+
+        def count_record_files() -> int:
+            return len(list_record_files(self._records_directory, "audit-"))
+
+        expected_count = count_record_files() + len(self.workers)
         for node in self.workers:
             command = [*CHILD_PREFIX, sys.executable, str(Path(__file__).parents[2]), "audit"]
             command += ["--directory", str(node.directory), "--output", str(self._records_directory)]
             command += ["--worker", node.name, "--machine", node.machine]
             self._auditors.append(subprocess.Popen(command))
+        wait_until(lambda: count_record_files() == expected_count, "the auditors to start", AUDITOR_START_TIMEOUT)
 
     def stop_auditors(self) -> None:
         for auditor in self._auditors:

@@ -63,6 +63,7 @@ SCENARIOS = {
     "store-loss": Scenario(
         (*STORE_LOSS_FAULTS, "roll_back_quorum", "old_worker_directory", "empty_worker_directory"),
         ("restarts at a stale step",),
+        config={"steps": 2000, "synchronous_steps": 128},
     ),
     "captured": Scenario(
         (*CRASHES, *PREEMPTIONS, *MAP_CHANGES, "silence_busy_worker"),
@@ -88,7 +89,10 @@ def run_scenario(name: str, directory: Path, seed: int, duration: float) -> Repo
     environment = os.environ | {"HALOGRAPH_PROMISES_FAILURE_TIMEOUT": str(scenario.failure_timeout)}
     log_path, report_path = directory / f"{name}.log", directory / name / REPORT_FILE_NAME
     with log_path.open("w") as log:
-        subprocess.run(list(map(str, command)), env=environment, stdout=log, stderr=log)
+        # The kernel divides the cores among sessions, and each node has its own.
+        subprocess.run(
+            list(map(str, command)), env=environment, stdout=log, stderr=log, start_new_session=True
+        )
     report: Report = pickle.loads(report_path.read_bytes()) if report_path.exists() else Report()
     for feature in ("jobs", *scenario.required_features):
         report.check_promise(Promise.COVERAGE, report.feature_counts[feature], log_path, "has no", feature)
