@@ -363,3 +363,10 @@ def list_deleted_job(evidence, job):
     times = {"request_time": job.deletion_time + 1, "reply_time": job.deletion_time + 1}
     reply = job.get_replies("progress")[-1] | times
     evidence.records["request"].append(reply | {"path": "/v1/jobs", "body": {"jobs": [reply["body"]]}})
+
+
+@expect_violation(Promise.EARLY_EXPORT)
+def export_weights_of_another_step(evidence, job):
+    digests = [entry["weights_digest"] for entry in job.result["history"][:10]]
+    export = {"job_id": job.job_id, "end_time": 0, "message": "", "digests": digests}
+    evidence.records["early_export"].append(export | {"model_digest": digests[-2]})

@@ -20,6 +20,7 @@ class Promise(enum.Enum):
     ARCHIVED = "a saved step is archived unless archive_error is set, and each archived step is complete"
     FILES_DELETED = "a deleted job's files disappear from every worker"
     RESUMES_FROM_SAVED_STEP = "no saved step is computed again"
+    EARLY_EXPORT = "the export of a running job has the weights of a step of its final history"
     SURVIVOR_CHECKPOINT = "a checkpoint without caches follows a recovery, and precedes a fresh pass"
     EACH_STEP_ONCE = "the history has each step once"
     EACH_PASS_ONCE = "each computed pass joins exactly one update"

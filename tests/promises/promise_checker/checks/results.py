@@ -188,7 +188,25 @@ def check_export_retry(evidence: Evidence, retry: Record, report: Report) -> Non
     report.check_promise(Promise.API_CONTRACT, not answering_urls, message)
 
 
+def check_early_export(job: JobEvidence, export: Record, report: Report) -> None:
+    digests = export["digests"]
+    if not job.result or (not digests and job.first_deletion_request_time < export["end_time"]):
+        report.undecided_counts[Promise.EARLY_EXPORT] += 1
+        return
+    final_digests = [entry["weights_digest"] for entry in job.result["history"]]
+    report.check_promise(
+        Promise.EARLY_EXPORT,
+        digests
+        and digests == final_digests[: len(digests)]
+        and (export["model_digest"] == digests[-1] or export["model_digest"] == job.result["model_digest"]),
+        f"the export of {job.job_id} at {export['end_time']:.3f} has {len(digests)} steps:",
+        export["message"],
+    )
+
+
 def check_results(evidence: Evidence, holdings: Holdings, report: Report) -> None:
+    for export in evidence.records["early_export"]:
+        check_early_export(evidence.jobs[export["job_id"]], export, report)
     for retry in evidence.records["export_retry"]:
         check_export_retry(evidence, retry, report)
     for incident in evidence.records["incident"]:

@@ -213,7 +213,9 @@ class Cluster:
             command += ["--directory", str(node.directory), "--output", str(self._records_directory)]
             command += ["--worker", node.name, "--machine", node.machine]
             self._auditors.append(subprocess.Popen(command))
-        wait_until(lambda: count_record_files() == expected_count, "the auditors to start", AUDITOR_START_TIMEOUT)
+        wait_until(
+            lambda: count_record_files() == expected_count, "the auditors to start", AUDITOR_START_TIMEOUT
+        )
 
     def stop_auditors(self) -> None:
         for auditor in self._auditors:

@@ -38,6 +38,7 @@ from .faults import (
 )
 from .operations import (
     drain_and_empty_machine,
+    export_running_job,
     resize_job,
     restart_workers_in_turn,
     shut_down_cluster,
@@ -191,7 +192,10 @@ OPTIONAL_FAULTS = {
     ),
     "restart_workers_in_turn": Fault(restart_workers_in_turn, SHORT, is_graceful=True),
     "drain_and_empty_machine": Fault(drain_and_empty_machine, SHORT, is_graceful=True),
-    "resize_job": Fault(resize_job, is_graceful=True),
+    "resize_job": Fault(lambda t: resize_job(t, []), is_graceful=True),
+    "resize_job_and_kill_machine": Fault(lambda t: resize_job(t, t.draw_machine()), SHORT),
+    "export_running_job": Fault(lambda t: export_running_job(t, []), SHORT, is_graceful=True),
+    "export_running_job_and_kill_machine": Fault(lambda t: export_running_job(t, t.draw_machine()), SHORT),
     "cancel_and_resume_job": Fault(lambda t: suspend_job(t, "cancel", {}), SHORT, is_graceful=True),
     "reach_time_limit": Fault(lambda t: suspend_job(t, "update", {"time_limit": 1}), SHORT, is_graceful=True),
 }

@@ -7,7 +7,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 
-from bench.main_job.namespaces import create_topology
+from bench.main_job.namespaces import INTERFACE, create_topology
 
 UNSHARE_COMMAND = ["unshare", "--net", "--mount"]
 NAMESPACE_VARIABLE = "HALOGRAPH_PROMISES_HAS_NAMESPACES"
@@ -59,6 +59,17 @@ class Network:
         yield
         for machine in destinations:
             self._run_command(machine, "nft", f"delete {table}")
+
+    @contextlib.contextmanager
+    def congest_link(self, machine: str, megabits_per_second: int, queue_seconds: float) -> Iterator[None]:
+        """Limits both directions, and queues the excess, so that a transfer delays every other message."""
+        limit = ["tbf", "rate", f"{megabits_per_second}mbit", "burst", "16kb", "latency", f"{queue_seconds}s"]
+        devices = (([], self._ports[machine]), (self.get_command_prefix(machine), INTERFACE))
+        for prefix, device in devices:
+            subprocess.run([*prefix, "tc", "qdisc", "add", "dev", device, "root", *limit], check=True)
+        yield
+        for prefix, device in devices:
+            subprocess.run([*prefix, "tc", "qdisc", "delete", "dev", device, "root"], check=True)
 
     @contextlib.contextmanager
     def limit_bandwidth(self, machine: str, megabits_per_second: int) -> Iterator[None]:

@@ -1,16 +1,23 @@
 """Planned interruptions by administrators and users, none of which may cost a step."""
 
 import contextlib
+import json
 import signal
+import subprocess
+import tempfile
 import time
+from pathlib import Path
 
-from e2e_support import wait_until
+from e2e_support import BINARY, wait_until
 
 from ..api_client import Reply
+from ..recorder import compute_weights_digest
 from ..records import Record
+from .cluster import COORDINATOR_COUNT, FAILURE_TIMEOUT, Node
 from .faults import Injection, Targets, drain_machine, replace_directories, stop_nodes
 
 CONGESTED_MEGABITS_PER_SECOND = (2, 5, 10)
+QUEUE_SECONDS = (0.1, FAILURE_TIMEOUT / 3)
 
 
 def shut_down_cluster(targets: Targets) -> Injection:
@@ -22,13 +29,15 @@ def shut_down_cluster(targets: Targets) -> Injection:
 
 
 def shut_down_on_congested_link(targets: Targets) -> Injection:
-    """The checkpoint's replicas delay the leader's directives to one machine, or to all."""
-    machines = targets.random.choice([targets.machines, [targets.random.choice(targets.machines)]])
+    """The checkpoint's replicas delay the leader's directives to some machines."""
+    # The links of the coordinators' machines also carry etcd.
+    candidates = targets.machines[COORDINATOR_COUNT:]
+    machines = targets.random.sample(candidates, targets.random.randint(1, len(candidates)))
     rate = targets.random.choice(CONGESTED_MEGABITS_PER_SECOND)
+    queue_seconds = targets.random.choice(QUEUE_SECONDS)
     with contextlib.ExitStack() as stack:
-        # The links of the coordinators' machines also carry etcd.
-        for machine in set(machines) - {node.machine for node in targets.cluster.coordinators}:
-            stack.enter_context(targets.network.limit_bandwidth(machine, rate))
+        for machine in machines:
+            stack.enter_context(targets.network.congest_link(machine, rate, queue_seconds))
         time.sleep(targets.random.uniform(0, 2))
         for nodes in shut_down_cluster(targets):
             stack.close()
@@ -80,13 +89,44 @@ def wait_for_job(targets: Targets, job: Record, field: str, expected: object) ->
     wait_until(is_wait_over, f"{job['job_id']} to have {field} {expected}")
 
 
-def resize_job(targets: Targets) -> Injection:
+def crash_nodes(targets: Targets, nodes: list[Node]) -> None:
+    """Kills and restarts them during the operation that has just begun."""
+    if nodes:
+        time.sleep(targets.random.uniform(0, 0.5))
+        for _ in stop_nodes(targets, nodes):
+            time.sleep(targets.random.uniform(0, 1))
+
+
+def resize_job(targets: Targets, killed_nodes: list[Node]) -> Injection:
     job = draw_running_job(targets, "elastic")
     worker_count = job["requested_workers"] + targets.random.choice([-1, 1])
     if change_job(targets, job, "update", {"workers": worker_count}).status == 200:
+        crash_nodes(targets, killed_nodes)
         wait_for_job(targets, job, "workers", worker_count)
-    yield []
+    yield killed_nodes
     change_job(targets, job, "update", {"workers": job["requested_workers"]})
+
+
+def export_running_job(targets: Targets, killed_nodes: list[Node]) -> Injection:
+    """The scores need a short job, which preempts others."""
+    job_id = draw_running_job(targets, "")["job_id"]
+    with tempfile.TemporaryDirectory() as directory:
+        run_directory = Path(directory, "run")
+        command = [BINARY, "export", job_id, "--checkpoint", "--scores", "--output", run_directory]
+        command += ["--cluster", targets.cluster.access.cluster_file]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as export:
+            crash_nodes(targets, killed_nodes)
+            message = export.communicate()[0]
+        lines = (run_directory / "history.jsonl").read_text().splitlines() if export.returncode == 0 else []
+        targets.cluster.writer.write_record(
+            "early_export",
+            job_id=job_id,
+            end_time=time.time(),
+            message=message,
+            digests=[json.loads(line)["weights_digest"] for line in lines],
+            model_digest=compute_weights_digest(run_directory / "model.safetensors"),
+        )
+    yield killed_nodes
 
 
 def suspend_job(targets: Targets, route: str, body: Record) -> Injection:

@@ -16,7 +16,13 @@ from .network import CHILD_PREFIX
 
 CRASHES = ("kill_worker", "kill_leader", "kill_machine")
 PREEMPTIONS = ("preempt_jobs", "preempt_and_kill_leader", "preempt_and_kill_worker")
-MAP_CHANGES = ("kill_more_workers_than_spares", "drain_without_spare", "resize_job")
+MAP_CHANGES = (
+    "kill_more_workers_than_spares",
+    "drain_without_spare",
+    "resize_job",
+    "resize_job_and_kill_machine",
+)
+EXPORTS = ("export_running_job", "export_running_job_and_kill_machine")
 
 
 @dataclass(frozen=True)
@@ -34,7 +40,7 @@ class Scenario:
 SCENARIOS = {
     "all-faults": Scenario((), ("restarts at a stale step",), failure_timeout=3),
     "modes": Scenario(
-        (*CRASHES, "silence_busy_worker", "lose_cache", "preempt_jobs"),
+        (*CRASHES, "silence_busy_worker", "lose_cache", "preempt_jobs", *EXPORTS),
         ("switches to fresh", "returns to stale", "restarts at a stale step", "restarts at a fresh step"),
         workload="damped",
         config={"steps": 400},
@@ -66,13 +72,13 @@ SCENARIOS = {
         config={"steps": 2000, "synchronous_steps": 128},
     ),
     "captured": Scenario(
-        (*CRASHES, *PREEMPTIONS, *MAP_CHANGES, "silence_busy_worker"),
+        (*CRASHES, *PREEMPTIONS, *MAP_CHANGES, *EXPORTS, "silence_busy_worker"),
         ("stale steps", "recoveries"),
         workload="captured",
         config={"steps": 250, "synchronous_steps": 64},
     ),
     "pairs": Scenario(
-        (*CRASHES, *PREEMPTIONS, *MAP_CHANGES, "silence_busy_worker"),
+        (*CRASHES, *PREEMPTIONS, *MAP_CHANGES, *EXPORTS, "silence_busy_worker"),
         ("stale steps", "recoveries"),
         workload="pairs",
         config={"steps": 300, "synchronous_steps": 64},
