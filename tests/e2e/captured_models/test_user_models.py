@@ -138,7 +138,16 @@ def compute_poisson_loss(scores, labels):
     return functional.poisson_nll_loss(scores, labels, reduction="none").mean(dim=1)
 
 
-@pytest.mark.parametrize("loss", [compute_smoothed_loss, compute_poisson_loss])
+def compute_saturated_loss(scores, labels):
+    """Half of the probabilities are exactly 0 or 1."""
+    factors = torch.tensor([1, 1, 1e9, 1e9])
+    indicators = functional.one_hot(labels, CLASS_COUNT).to(scores.dtype)
+    return functional.binary_cross_entropy((factors * scores).sigmoid(), indicators, reduction="none").sum(
+        dim=1
+    )
+
+
+@pytest.mark.parametrize("loss", [compute_smoothed_loss, compute_poisson_loss, compute_saturated_loss])
 def test_captured_loss_trains_and_evaluates_as_in_pytorch(loss, run_job, tmp_path):
     graph = copy.deepcopy(GRAPH)
     is_regression = loss is compute_poisson_loss

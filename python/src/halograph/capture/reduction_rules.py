@@ -6,7 +6,7 @@ from typing import Any, TypeAlias
 
 import torch
 
-from .element_rules import FORMULAS
+from .element_rules import FORMULAS, stop_gradient
 from .program import UnsupportedOperationError, Value
 from .rules import Call, register_rule
 from .shape_rules import select_index, stack_symbols, transpose_axes, unbind_axis
@@ -14,6 +14,9 @@ from .symbols import MAX_VIEW_RANK, Operand, Symbol, find_layout, join_domains, 
 
 # That of the operator `normalize`.
 NORMALIZATION_EPSILON = 1e-5
+# Those of PyTorch's binary_cross_entropy.
+MIN_LOG_PROBABILITY = -100
+MIN_BERNOULLI_VARIANCE = 1e-12
 
 # None and an empty list mean all axes.
 Axes: TypeAlias = int | Sequence[int] | None
@@ -185,6 +188,30 @@ def apply_batch_norm(call: Call, symbol: Symbol, *arguments: Any) -> tuple[Symbo
                 running.references.copy_(average.references)
     normalized = standardize_elements(call, symbol, mean, variance, epsilon)
     return apply_affine_map(call, normalized, weight, bias), None, None
+
+
+@register_rule("binary_cross_entropy")
+def compute_binary_cross_entropy(
+    call: Call, probability: Symbol, label: Symbol, weight: Symbol | None = None, reduction: int = 1
+) -> Symbol:
+    """PyTorch bounds the logarithms and the derivative separately, so both are finite at 0 and 1."""
+    apply = call.context.apply_operator
+    constant = stop_gradient(call, probability)
+    complement = apply("subtract", 1, constant)
+    log_probability = apply("maximum", apply("log", constant), MIN_LOG_PROBABILITY)
+    log_complement = apply(
+        "maximum", FORMULAS["log1p"](apply, apply("multiply", constant, -1)), MIN_LOG_PROBABILITY
+    )
+    losses = apply(
+        "subtract",
+        apply("multiply", apply("subtract", label, 1), log_complement),
+        apply("multiply", label, log_probability),
+    )
+    variance = apply("maximum", apply("multiply", constant, complement), MIN_BERNOULLI_VARIANCE)
+    derivative = apply("divide", apply("subtract", constant, label), variance)
+    losses = apply("add", losses, apply("multiply", apply("subtract", probability, constant), derivative))
+    losses = apply("multiply", losses, weight or 1)
+    return losses if reduction == 0 else (compute_mean if reduction == 1 else compute_sum)(call, losses)
 
 
 def sum_products(call: Call, left: Symbol, right: Symbol) -> Symbol:
