@@ -12,6 +12,7 @@ using enum Opcode;
 
 constexpr OperatorTraits kTotal = {.is_total = true};
 constexpr OperatorTraits kActivation = {.is_total = true, .is_activation = true};
+constexpr OperatorTraits kPartialActivation = {.is_activation = true};
 constexpr OperatorTraits kProduct = {.is_total = true, .is_expensive = true};
 
 Term scale_term(Term term, double factor) { return term * make_constant_like(term, factor); }
@@ -126,11 +127,13 @@ constexpr auto
                  }},
                 {kMaximum, "maximum", Access::kRowWise, is_elementwise<2>, evaluate_elements, derive_maximum,
                  kTotal},
-                {kGreater, "greater", Access::kRowWise, is_elementwise<2>, evaluate_elements},
+                // Piecewise activations, such as ELU, PReLU and clamp, start with it.
+                {kGreater, "greater", Access::kRowWise, is_elementwise<2>, evaluate_elements, nullptr,
+                 kPartialActivation},
                 {kEqual, "equal", Access::kRowWise, is_elementwise<2>, evaluate_elements},
                 {kSelect, "select", Access::kRowWise, is_elementwise<3>, evaluate_elements, derive_selection},
                 {kExp, "exp", Access::kRowWise, is_elementwise<1>, evaluate_elements,
-                 [](const Derivation& rule) { return rule.gradient * rule.result; }},
+                 [](const Derivation& rule) { return rule.gradient * rule.result; }, kPartialActivation},
                 {kLog, "log", Access::kRowWise, is_elementwise<1>, evaluate_elements,
                  [](const Derivation& rule) { return rule.gradient / rule.get_input(); }},
                 {kSqrt, "sqrt", Access::kRowWise, is_elementwise<1>, evaluate_elements,
@@ -168,7 +171,7 @@ constexpr auto
                 {kNormalize, "normalize", Access::kRowWise, is_elementwise<1>, evaluate_normalization,
                  derive_by_operator<kNormalizeGradient>, kActivation},
                 {kDropout, "dropout", Access::kRowWise, is_dropout, evaluate_dropout,
-                 derive_by_transpose<kDropout>, OperatorTraits{.is_activation = true}},
+                 derive_by_transpose<kDropout>, kPartialActivation},
                 {kView, "view", Access::kRowWise, is_view, evaluate_view, derive_by_transpose<kSumColumns>,
                  kTotal},
                 {kSumColumns, "sum_columns", Access::kRowWise, is_column_reduction, evaluate_column_reduction,

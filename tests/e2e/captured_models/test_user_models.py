@@ -197,6 +197,19 @@ def test_caches_of_slowly_changing_weights_give_the_synchronous_result(name, dat
     assert_close(stale_update.detach().numpy(), fresh_update, tolerance=0.005)
 
 
+@pytest.mark.parametrize("activation", ["elu", "prelu", "relu6", "softplus"])
+def test_piecewise_activation_has_the_exchange_points_of_relu(activation, dataset, tmp_path):
+    """Later points would cache the next layer's linear map of earlier weights, which costs accuracy."""
+
+    def plan_traffic(name):
+        module = geometric.nn.GAT(DATA.num_features, 16, 3, CLASS_COUNT, act=name)
+        flags = ("--model", halograph.export_model(module, DATA, tmp_path / name), "--json", "--skip-timing")
+        plan = json.loads(run_halograph("plan", dataset, "--workers", 4, *flags).stdout)
+        return plan["boundary_bytes_per_step"], plan["boundary_bytes_per_fresh_step"]
+
+    assert plan_traffic(activation) == plan_traffic("relu")
+
+
 def test_killed_worker_changes_no_bit(dataset, start_cluster, tmp_path):
     model = halograph.export_model(build_dropout_model(), DATA, tmp_path / "model")
     cluster = start_cluster(machines=3)
