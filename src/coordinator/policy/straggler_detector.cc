@@ -1,7 +1,6 @@
 #include "coordinator/policy/straggler_detector.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <ranges>
 
@@ -177,25 +176,6 @@ SpeedEstimate StragglerDetector::estimate_speeds() const {
   }
   const Window long_window = select_window(samples_, kLongWindow);
   const Window longest_window = select_window(samples_, kLongestWindow);
-  // Once, after 24 steps, every worker that is slower than the median gets a share by its mean slowdown.
-  if (const Window steps = select_window(samples_, {24, Duration{}}); true) {
-    SpeedEstimate shares{.speeds = planned_speeds_,
-                         .causes = std::vector(planned_speeds_.size(), StragglerCause::kNone),
-                         .critical_seconds = compute_median_of(window, &StepSample::critical_seconds)};
-    if (steps.empty() || std::ranges::any_of(planned_speeds_, [](double speed) { return speed != 1; })) {
-      return shares;
-    }
-    std::vector<double> sums(planned_speeds_.size());
-    for (const StepSample& sample : steps) {
-      for (size_t index = 0; index < sums.size(); ++index) {
-        sums[index] += std::min(3.0, sample.partitions[index].slowdown);
-      }
-    }
-    const double median = compute_median(sums);
-    std::ranges::transform(sums, shares.speeds.begin(),
-                           [&](double sum) { return std::min(1.0, std::pow(median / sum, 0.8)); });
-    return shares;
-  }
   // A partition whose link has always been the bottleneck may only have the most rows to send.
   const bool are_steps_slow =
       compute_median_of(window, compute_step_ratio) >
