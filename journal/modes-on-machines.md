@@ -111,9 +111,27 @@ That cluster had Zen 4 machines, and gave only 2.9 times. In its third run, one 
 step against a mean of 186, and no work moved, because [the detector](stragglers.md#the-third-detector) needs 2.4 times the
 median. That threshold dates from the quorum, which hid such a machine. On the busy times of the first run, relieving every
 worker above 1.5 times the median over 50 steps would have shortened the slowest pass by 13%, and shares for all workers by
-22%. Neither is built.
+22%. [Both were then built](#shares-by-speed).
 
 ## Fourth question
 
 Do shares by measured speed shorten the main job as the simulations predict, once the move and the larger cut are paid for?
 And what does the final code take beside 0.3.0? One host has no machines of unequal speed.
+
+### Shares by speed
+
+Commit 652719f6 gives every worker that is slower than the median a share by its mean slowdown over the first 24 steps, to the power 0.8, and
+never moves again. The next commit reverts it. It alternated with the defaults on 64 Zen 3 machines, generator seed 71143. Accuracies are the jobs' own,
+94.87 to 95.00%.
+
+| Rule | `job_seconds` | Median step, ms | Moves |
+|---|---|---|---|
+| Defaults, which relieve single stragglers | 184, 178, 167 | 340, 362, 323 | 1, 1, 2 |
+| Shares by speed | 198, 183, 141 | 323, 331, 279 | 1 each |
+
+The median step is 5 to 14% shorter, not the simulated 22%, and the whole job gains nothing that these runs can show. The 141 s had a quieter
+cluster: its steps before the move took 558 ms, against 1,055 and 1,301. The simulations were wrong because they assumed that the slow machines stay
+the same. In four consecutive jobs, three different machines were the slowest in the second half, at 1.6 to 1.9 times the median, also after the
+shares had been set. **Not adopted:** every job on unequal machines would move, and no two would have the same weights.
+
+What was built is [a third window](stragglers.md#the-third-detector) for one machine that stays slow. It matters to a job of days, and changes little in 400 steps.

@@ -254,6 +254,10 @@ Under a quorum, a slow worker has one long pass and then skipped steps that take
 now reports its longest recent pass for every step in which it is late. The leader takes lateness from those reports instead of
 from the job's settings, so a job that the guard has returned to lockstep gets the lockstep rules.
 
+With the quorum removed, nothing hid a worker between 1.6 and 2.4 times the median any more. One that was twice as slow doubled every step for good, which
+is four times the cost of one that is three times slower and is moved. A third window now moves it: 1.7 times the median for 96 steps and 24 s. The recorded healthy
+machines hold at most 1.36 for 100 steps, and neither they nor the 100 modeled jobs cause a move. Its gain on real machines was not measured by itself.
+
 ## A worker that is ten times slower left the job
 
 `test_shards_leave_a_straggler_and_return_when_it_recovers` timed out in CI, on an idle host. It stops one of three workers for
