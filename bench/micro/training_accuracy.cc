@@ -94,7 +94,7 @@ PartitionOutcome run_without_exchange(const GenerationPlan& plan, const DatasetI
   const ModelSpec spec = make_model_spec(options.config, dataset);
   Partition partition =
       build_partition(spec.config, dataset, options.partition_map, std::move(shards), transport, pool);
-  TransportStaticExchange static_exchange(partition.layout, transport);
+  TransportStaticExchange static_exchange(partition.layout, transport, pool);
   const auto model = make_model(spec, std::move(partition.graph), static_exchange, pool);
   const auto optimizer = make_adam(spec);
   IdleBoundary boundary;

@@ -346,7 +346,7 @@ class PartitionBuilder {
 
   void fetch_halo_node_ids() {
     graph_.input_node_ids.resize(graph_.owned_count + graph_.halo_count);
-    TransportStaticExchange(layout_, transport_)
+    TransportStaticExchange(layout_, transport_, pool_)
         .fetch_halo_rows(std::as_bytes(std::span(graph_.input_node_ids).first(graph_.owned_count)),
                          std::as_writable_bytes(std::span(graph_.input_node_ids).last(graph_.halo_count)),
                          sizeof(InputNodeId));

@@ -88,7 +88,7 @@ void move_boundary_rows_first(LocalGraph& graph, std::span<LocalRowId> boundary_
   }
   permute_edges(graph, old_rows, new_rows, pool);
   permute_rows(graph.input_node_ids, old_rows, pool);
-  permute_rows(graph.features, old_rows, pool);
+  graph.feature_rows = old_rows;
   permute_rows(graph.targets.splits, old_rows, pool);
   permute_rows(graph.targets.classes, old_rows, pool);
   permute_rows(graph.targets.values, old_rows, pool);

@@ -10,6 +10,9 @@
 namespace halograph {
 namespace {
 
+// The link carries one round while the threads unpack and pack others, or wait for the slowest neighbor.
+constexpr uint32_t kConcurrentRoundCount = 2;
+
 // Round `index` of `count` carries that part of every group.
 struct Round {
   uint64_t index = 0;
@@ -21,35 +24,51 @@ struct Round {
   }
 };
 
-Bytes write_rows(const HaloLayout& layout, uint32_t neighbor, Round round,
-                 std::span<const std::byte> owned_rows, size_t row_bytes) {
+void write_rows(const HaloLayout& layout, uint32_t neighbor, Round round, const StaticRows& rows,
+                Bytes& payload) {
   const SlotGroups& groups = layout.boundary_groups;
-  Bytes payload;
-  payload.reserve(
-      (groups.count_neighbor_slots({0, groups.phase_count}, neighbor) / round.count + groups.phase_count) *
-      row_bytes);
   for (uint32_t phase = 0; phase < groups.phase_count; ++phase) {
     const RowRange slots = round.select_slots(groups.get_group_slots(phase, neighbor));
     for (SlotId slot = slots.begin; slot < slots.end; ++slot) {
-      if (const size_t offset = layout.boundary_rows[slot] * row_bytes; offset < owned_rows.size()) {
-        payload.append(view_bytes(owned_rows.subspan(offset, row_bytes)));
+      if (const std::span row = rows.get_source_row(layout.boundary_rows[slot]); !row.empty()) {
+        payload.append(view_bytes(row));
       } else {
-        payload.append(row_bytes, 0);
+        payload.append(rows.row_bytes, 0);
       }
     }
   }
-  return payload;
+}
+
+std::vector<Bytes> write_payloads(const HaloLayout& layout, Round round, const StaticRows& rows,
+                                  ThreadPool& pool) {
+  const SlotGroups& groups = layout.boundary_groups;
+  std::vector<Bytes> payloads(layout.neighbors.size());
+  // This thread allocates, so that one arena reuses the buffers of every round.
+  for (uint32_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
+    payloads[neighbor].reserve(
+        (groups.count_neighbor_slots({0, groups.phase_count}, neighbor) / round.count + groups.phase_count) *
+        rows.row_bytes);
+  }
+  pool.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
+    // Adjacent elements of `payloads` share a cache line.
+    Bytes payload = std::move(payloads[neighbor]);
+    write_rows(layout, neighbor, round, rows, payload);
+    payloads[neighbor] = std::move(payload);
+  });
+  return payloads;
 }
 
 void read_rows(const HaloLayout& layout, uint32_t neighbor, Round round, ByteView payload,
-               std::span<std::byte> halo_rows, size_t row_bytes) {
+               const StaticRows& rows) {
   const SlotGroups& groups = layout.halo_groups;
   ByteReader reader(payload, "frame of static rows");
   for (uint32_t phase = 0; phase < groups.phase_count; ++phase) {
     const RowRange slots = round.select_slots(groups.get_group_slots(phase, neighbor));
-    layout.halo_slots_to_rows.visit_ranges(slots, [&](RowRange /*slots*/, RowRange rows) {
-      const ByteView bytes = reader.read_bytes(rows.get_row_count() * row_bytes);
-      bytes.copy(reinterpret_cast<char*>(halo_rows.data()) + rows.begin * row_bytes, bytes.size());
+    layout.halo_slots_to_rows.visit_ranges(slots, [&](RowRange /*slots*/, RowRange halo_rows) {
+      for (LocalRowId row = halo_rows.begin; row < halo_rows.end; ++row) {
+        reader.read_bytes(rows.row_bytes)
+            .copy(reinterpret_cast<char*>(rows.halo_rows.data()) + row * rows.stride_bytes, rows.row_bytes);
+      }
     });
   }
   reader.expect_end();
@@ -57,28 +76,31 @@ void read_rows(const HaloLayout& layout, uint32_t neighbor, Round round, ByteVie
 
 }  // namespace
 
-void TransportStaticExchange::fetch_halo_rows(std::span<const std::byte> owned_rows,
-                                              std::span<std::byte> halo_rows, size_t row_bytes) {
-  check_invariant((owned_rows.size() == layout_.source_row_count * row_bytes ||
-                   owned_rows.size() == layout_.owned_count * row_bytes) &&
-                      halo_rows.size() == layout_.halo_groups.get_slot_count() * row_bytes,
-                  "owned_rows and halo_rows have row_bytes bytes per row");
-  RoundSize round_size =
-      agree_on_round_size(transport_, layout_.neighbors.size(), halo_rows.size(), /*is_single_use=*/true);
-  const double round_count =
-      std::max(std::ceil(round_size.byte_count / static_cast<double>(max_round_bytes_)), 1.0);
-  round_size.byte_count /= round_count;
+void TransportStaticExchange::transfer_rows(const StaticRows& rows) {
+  const size_t source_bytes = rows.owned_rows.size() + rows.mean_rows.size();
+  const size_t halo_count = layout_.halo_groups.get_slot_count();
+  check_invariant((source_bytes == layout_.source_row_count * rows.stride_bytes ||
+                   source_bytes == layout_.owned_count * rows.stride_bytes) &&
+                      rows.halo_rows.size() == halo_count * rows.stride_bytes &&
+                      rows.row_bytes <= rows.stride_bytes,
+                  "the source rows and halo_rows have stride_bytes >= row_bytes bytes per row");
+  RoundSize round_size = agree_on_round_size(transport_, layout_.neighbors.size(),
+                                             halo_count * rows.row_bytes, /*is_single_use=*/true);
+  const auto round_count = static_cast<uint64_t>(std::max(
+      std::ceil(kConcurrentRoundCount * round_size.byte_count / static_cast<double>(max_round_bytes_)), 1.0));
+  round_size.byte_count /= static_cast<double>(round_count);
   AllToAll all_to_all(transport_, layout_.neighbors, round_size);
-  for (Round round{.count = static_cast<uint64_t>(round_count)}; round.index < round.count; ++round.index) {
-    std::vector<Bytes> payloads(layout_.neighbors.size());
-    for (uint32_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
-      payloads[neighbor] = write_rows(layout_, neighbor, round, owned_rows, row_bytes);
+  uint64_t started_count = 0;
+  for (uint64_t index = 0; index < round_count; ++index) {
+    for (; started_count < std::min(index + kConcurrentRoundCount, round_count); ++started_count) {
+      all_to_all.start_round(kStaticRowsTag,
+                             write_payloads(layout_, {started_count, round_count}, rows, pool_),
+                             TrafficClass::kSetup);
     }
-    all_to_all.start_round(kStaticRowsTag, std::move(payloads), TrafficClass::kSetup);
-    payloads = all_to_all.finish_round(kStaticRowsTag);
-    for (uint32_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
-      read_rows(layout_, neighbor, round, payloads[neighbor], halo_rows, row_bytes);
-    }
+    const std::vector<Bytes> payloads = all_to_all.finish_round(kStaticRowsTag);
+    pool_.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
+      read_rows(layout_, neighbor, {index, round_count}, payloads[neighbor], rows);
+    });
   }
 }
 

@@ -1,6 +1,7 @@
 // Exact exchange of values that never change, counted as set-up traffic.
 #pragma once
 
+#include "common/parallel.h"
 #include "exchange/halo_layout.h"
 #include "model/boundary.h"
 #include "net/transport.h"
@@ -11,14 +12,14 @@ constexpr size_t kMaxStaticRoundBytes = 30'000'000;
 
 class TransportStaticExchange final : public StaticExchange {
  public:
-  // `layout` and `transport` must outlive the object. In one round, the partitions send at most about
-  // `max_round_bytes` on average, so that the buffers of a large halo are reused instead of touched anew.
-  TransportStaticExchange(const HaloLayout& layout, Transport& transport,
+  // `layout`, `transport` and `pool` must outlive the object. In concurrent rounds, the partitions send at
+  // most about `max_round_bytes` on average, so that the buffers of a large halo are reused instead of
+  // touched anew.
+  TransportStaticExchange(const HaloLayout& layout, Transport& transport, ThreadPool& pool,
                           size_t max_round_bytes = kMaxStaticRoundBytes)
-      : layout_(layout), transport_(transport), max_round_bytes_(max_round_bytes) {}
+      : layout_(layout), transport_(transport), pool_(pool), max_round_bytes_(max_round_bytes) {}
 
-  void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
-                       size_t row_bytes) override;
+  void transfer_rows(const StaticRows& rows) override;
 
   std::vector<Bytes> exchange_payloads(std::vector<Bytes> payloads) override;
 
@@ -27,6 +28,7 @@ class TransportStaticExchange final : public StaticExchange {
  private:
   const HaloLayout& layout_;
   Transport& transport_;
+  ThreadPool& pool_;
   size_t max_round_bytes_;
 };
 

@@ -114,16 +114,45 @@ struct RowMasks {
   std::vector<Bytes> boundary_masks;
 };
 
+// The operands of a transfer of static rows. Rows are `stride_bytes` apart, and the first `row_bytes` bytes
+// of each travel.
+struct StaticRows {
+  // Row `row` of owned_rows followed by mean_rows. It is empty after their end.
+  std::span<const std::byte> get_source_row(LocalRowId row) const {
+    const size_t offset = row * stride_bytes;
+    if (offset < owned_rows.size()) {
+      return owned_rows.subspan(offset, row_bytes);
+    }
+    const size_t mean_offset = offset - owned_rows.size();
+    return mean_offset < mean_rows.size() ? mean_rows.subspan(mean_offset, row_bytes)
+                                          : std::span<const std::byte>();
+  }
+
+  // Together, these have owned_count + mean_count rows, or owned_count if the partial means are zeros.
+  std::span<const std::byte> owned_rows;
+  std::span<const std::byte> mean_rows;
+  std::span<std::byte> halo_rows;  // halo_count rows
+  size_t row_bytes = 0;
+  size_t stride_bytes = 0;
+};
+
 // Collective operations for values that never change, such as input features and degrees. Every partition
 // makes the same calls in the same order.
 class StaticExchange {
  public:
   virtual ~StaticExchange() = default;
 
-  // Copies each halo row's `row_bytes` bytes from its owner. `owned_rows` has owned_count + mean_count rows,
-  // or owned_count if the partial means are zeros. `halo_rows` has halo_count rows. Neither has padding.
-  virtual void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
-                               size_t row_bytes) = 0;
+  // Copies each halo row from its owner.
+  virtual void transfer_rows(const StaticRows& rows) = 0;
+
+  // The same for rows without padding. `owned_rows` includes any partial means.
+  void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
+                       size_t row_bytes) {
+    transfer_rows({.owned_rows = owned_rows,
+                   .halo_rows = halo_rows,
+                   .row_bytes = row_bytes,
+                   .stride_bytes = row_bytes});
+  }
 
   // Sends one payload to each of LocalGraph::neighbors, and returns theirs.
   virtual std::vector<Bytes> exchange_payloads(std::vector<Bytes> payloads) = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "common/ids.h"
@@ -36,6 +37,17 @@ struct LocalPairs : PairData {
 
 // Rows [0, owned_count) are owned nodes, and the next halo_count rows are copies of other partitions' nodes.
 struct LocalGraph {
+  LocalRowId get_feature_row(LocalRowId row) const { return feature_rows.empty() ? row : feature_rows[row]; }
+
+  std::span<const float> get_features(LocalRowId row) const {
+    return std::span(features).subspan(size_t{get_feature_row(row)} * feature_count, feature_count);
+  }
+
+  void release_features() {
+    features = LargeVector<float>();
+    feature_rows = LargeVector<LocalRowId>();
+  }
+
   LocalRowId owned_count = 0;
   LocalRowId halo_count = 0;
   // No other partition reads an owned row at or after interior_begin. Computing those rows overlaps with
@@ -53,8 +65,11 @@ struct LocalGraph {
   LargeVector<uint32_t> dataset_positions;
 
   uint32_t feature_count = 0;
-  LargeVector<float> features;  // [owned_count, feature_count]
-  NodeTargets targets;          // of the owned rows
+  LargeVector<float> features;  // [owned_count, feature_count]; see get_features
+  // [owned_count], or empty for the identity: the row of `features` for each owned row. The model reorders
+  // the features while it copies them.
+  LargeVector<LocalRowId> feature_rows;
+  NodeTargets targets;  // of the owned rows
   // With pairs, `targets` has only the splits: kTrain for each row on which the training loss depends.
   LocalPairs pairs;
 

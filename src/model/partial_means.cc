@@ -45,18 +45,20 @@ std::span<const LocalRowId> PartialMeans::find_halo_rows(RowRange rows) const {
   return {std::ranges::lower_bound(halo_rows_, rows.begin), std::ranges::lower_bound(halo_rows_, rows.end)};
 }
 
-void PartialMeans::append_means(LargeVector<float>& owned_rows, size_t width) const {
-  std::vector<double> means(terms_.get_row_count() * width);
-  for (uint32_t mean = 0; mean < terms_.get_row_count(); ++mean) {
+Matrix PartialMeans::compute_exact_means(const MatrixView& rows, ThreadPool& pool) const {
+  Matrix means(ElementType::kFloat32, terms_.get_row_count(), rows.column_count);
+  pool.run_tasks(terms_.get_row_count(), [&](size_t mean, int /*thread_index*/) {
+    std::vector<double> sums(rows.column_count);
     for (EdgeIndex entry = terms_.offsets[mean]; entry < terms_.offsets[mean + 1]; ++entry) {
-      for (size_t column = 0; column < width; ++column) {
-        means[mean * width + column] +=
-            double{terms_.weights[entry]} * owned_rows[terms_.columns[entry] * width + column];
+      const float* values = rows.get_row(terms_.columns[entry]);
+      for (size_t column = 0; column < sums.size(); ++column) {
+        sums[column] += double{terms_.weights[entry]} * values[column];
       }
     }
-  }
-  owned_rows.reserve(owned_rows.size() + means.size());
-  owned_rows.insert(owned_rows.end(), means.begin(), means.end());
+    std::ranges::transform(sums, means.get_view().get_row(mean),
+                           [](double sum) { return static_cast<float>(sum); });
+  });
+  return means;
 }
 
 }  // namespace halograph

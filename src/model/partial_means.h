@@ -24,8 +24,8 @@ class PartialMeans {
   // The counterpart of Architecture::compute_source_scales for the partial means that this partition sends.
   std::span<const float> get_source_scales() const { return source_scales_; }
 
-  // Extends `owned_rows`, of `width` values each, by their partial means.
-  void append_means(LargeVector<float>& owned_rows, size_t width) const;
+  // The partial means of the fp32 `rows`, summed in double precision.
+  Matrix compute_exact_means(const MatrixView& rows, ThreadPool& pool) const;
 
   // One row per partial mean that this partition sends. The weights of a row add up to 1.
   const CsrMatrix& get_terms() const { return terms_; }

@@ -67,7 +67,7 @@ class ProgramModel final : public Model {
         load_node_input(id, graph);
       }
     }
-    graph.features = LargeVector<float>();
+    graph.release_features();
     decoder_ = make_pair_decoder(spec_, graph, exchange, pool);
     loss_ = decoder_ ? nullptr : make_loss(spec_, std::move(graph.targets), training_rows_, exchange);
     executor_.run_schedule(
@@ -140,7 +140,7 @@ class ProgramModel final : public Model {
                        float* output) const {
     const NodeTargets& targets = graph.targets;
     if (input.opcode == Opcode::kFeatures) {
-      std::copy_n(&graph.features[row * input.width], input.width, output);
+      std::copy_n(graph.get_features(row).begin(), input.width, output);
     } else if (input.opcode == Opcode::kSampleWeights) {
       *output = get_sample_weight(targets.sample_weights, row);
     } else if (input.opcode == Opcode::kTrainingShares) {

@@ -285,7 +285,7 @@ double estimate_final_pass_bytes(const JobShape& job) {
   return estimate_inference_layer_bytes(job) + frame_bytes + output_bytes;
 }
 
-// Of one round that carries the halo's features or their aggregate.
+// Of the concurrent rounds that carry the halo's features or their aggregate.
 double estimate_setup_frame_bytes(const JobShape& job) {
   return count_frame_copies(job) *
          std::min<double>(4 * get_max_slot_count(job) * job.features, kMaxStaticRoundBytes);

@@ -61,7 +61,7 @@ class PartitionTrainer final : public Trainer {
         input_pair_ids_(partition.graph.pairs.input_pair_ids),
         uses_stale_rows_(uses_stale_rows(spec_.config, transport)),
         partition_map_(options.partition_map) {
-    TransportStaticExchange static_exchange(layout_, transport);
+    TransportStaticExchange static_exchange(layout_, transport, pool);
     model_ = make_model(spec_, std::move(partition.graph), static_exchange, pool);
   }
 

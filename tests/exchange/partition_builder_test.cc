@@ -46,12 +46,34 @@ TEST_P(PartitionBuilderTest, StaticRowsArriveInAnyNumberOfRounds) {
       const auto& [graph, layout] = partitions_[transport.get_partition()];
       const std::span<const InputNodeId> node_ids = graph.input_node_ids;
       std::vector<InputNodeId> halo_ids(graph.halo_count);
-      TransportStaticExchange(layout, transport, max_round_bytes)
+      ThreadPool pool(1);
+      TransportStaticExchange(layout, transport, pool, max_round_bytes)
           .fetch_halo_rows(std::as_bytes(node_ids.first(graph.owned_count)),
                            std::as_writable_bytes(std::span(halo_ids)), sizeof(InputNodeId));
       EXPECT_TRUE(std::ranges::equal(halo_ids, node_ids.last(graph.halo_count)));
     });
   }
+}
+
+TEST_P(PartitionBuilderTest, PaddingOfStaticRowsIsNotTransferred) {
+  using PaddedRow = std::array<InputNodeId, 2>;
+  run_partitions_in_memory(partitions_.size(), [&](Transport& transport) {
+    const auto& [graph, layout] = partitions_[transport.get_partition()];
+    std::vector<PaddedRow> expected_rows;
+    for (const InputNodeId node_id : graph.input_node_ids) {
+      expected_rows.push_back({node_id, transport.get_partition()});
+    }
+    std::vector<PaddedRow> rows = expected_rows;
+    const std::span halo_rows = std::span(rows).last(graph.halo_count);
+    std::ranges::fill(halo_rows, PaddedRow{0, transport.get_partition()});
+    ThreadPool pool(3);
+    TransportStaticExchange(layout, transport, pool, /*max_round_bytes=*/50)
+        .transfer_rows({.owned_rows = std::as_bytes(std::span(rows).first(graph.owned_count)),
+                        .halo_rows = std::as_writable_bytes(halo_rows),
+                        .row_bytes = sizeof(InputNodeId),
+                        .stride_bytes = sizeof(PaddedRow)});
+    EXPECT_EQ(rows, expected_rows);
+  });
 }
 
 TEST_P(PartitionBuilderTest, LocalGraphsHoldEveryNodeWithItsEdgesAndValues) {
@@ -73,8 +95,7 @@ TEST_P(PartitionBuilderTest, LocalGraphsHoldEveryNodeWithItsEdgesAndValues) {
       EXPECT_THAT(sources, testing::UnorderedElementsAreArray(graph_.sources[node]));
       EXPECT_EQ(local.targets.classes[row], graph_.classes[node]);
       EXPECT_EQ(local.targets.splits[row], graph_.splits[node]);
-      EXPECT_EQ(local.features[row * local.feature_count + 3],
-                graph_.features[node * local.feature_count + 3]);
+      EXPECT_EQ(local.get_features(row)[3], graph_.features[node * local.feature_count + 3]);
     }
     EXPECT_EQ(halo_rows.size(), local.halo_count);
     EXPECT_EQ(std::set(local.input_node_ids.begin(), local.input_node_ids.end()).size(),

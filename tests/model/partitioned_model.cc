@@ -243,17 +243,16 @@ class PartitionedModel::Partition final : public StaleBoundary, public FreshBoun
     }
   }
 
-  void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
-                       size_t row_bytes) override {
-    EXPECT_EQ(owned_rows.size(), halo_rows_.begin * row_bytes);
-    EXPECT_EQ(halo_rows.size(), halo_rows_.get_row_count() * row_bytes);
+  void transfer_rows(const StaticRows& rows) override {
+    EXPECT_EQ(rows.owned_rows.size(), halo_rows_.begin * rows.stride_bytes);
+    EXPECT_EQ(rows.halo_rows.size(), halo_rows_.get_row_count() * rows.stride_bytes);
     for (LocalRowId row = 0; row < halo_rows_.begin; ++row) {
-      shared_.static_rows[nodes_[row]] = &owned_rows[row * row_bytes];
+      shared_.static_rows[nodes_[row]] = rows.get_source_row(row).data();
     }
     shared_.barrier.arrive_and_wait();
     for (LocalRowId row = halo_rows_.begin; row < halo_rows_.end; ++row) {
-      std::memcpy(&halo_rows[(row - halo_rows_.begin) * row_bytes], shared_.static_rows[nodes_[row]],
-                  row_bytes);
+      std::memcpy(&rows.halo_rows[(row - halo_rows_.begin) * rows.stride_bytes],
+                  shared_.static_rows[nodes_[row]], rows.row_bytes);
     }
     shared_.barrier.arrive_and_wait();
   }

@@ -32,8 +32,9 @@ class IdleBoundary : public StaleBoundary, public FreshBoundary, public StaticEx
   void finish_round() override {}
 
   // Static halo rows repeat the owned ones.
-  void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
-                       size_t /*row_bytes*/) override {
+  void transfer_rows(const StaticRows& rows) override {
+    const std::span owned_rows = rows.owned_rows;
+    const std::span halo_rows = rows.halo_rows;
     for (size_t offset = 0; offset < halo_rows.size(); offset += owned_rows.size()) {
       std::copy_n(owned_rows.begin(), std::min(owned_rows.size(), halo_rows.size() - offset),
                   &halo_rows[offset]);
