@@ -43,6 +43,8 @@ From the start of `submit`, on the tests' small graph with three workers and thr
 
 The first version took 30 s when a worker of the preempted job was killed and stayed down. Like a cancellation, it waited the grace period for that worker. The tests had missed it, because they restarted the worker. A preemption now ends at an outage, as a recovery with a spare does: 0.16 and 0.23 s in two runs.
 
+A worker that fell silent (SIGSTOP) instead still cost the failure timeout: 10.3 and 10.4 s. A preempted job now has the [wait limit](wait-limit.md) of a job with a spare: 3.2 and 3.5 s. With a silent leader, `submit` itself took 4.7 to 4.9 s in two runs and 13.7 s in two others, which misses the 5 s.
+
 Storing the usage once a minute also failed an existing test, that a lasting fault writes nothing to the store. It is now stored periodically only while a job trains.
 
 ## Results of 0.4.0 beside 0.3.0

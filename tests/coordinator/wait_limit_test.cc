@@ -1,6 +1,7 @@
 // How long a job waits for a silent or lost worker.
 #include <gmock/gmock.h>
 
+#include "common/scheduling_settings.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/worker_sessions.h"
 #include "tests/coordinator/leader_fixture.h"
@@ -221,6 +222,21 @@ TEST_F(SilentMemberTest, WithoutASpareASynchronousJobWaitsForTheTimeoutAndTheGra
   set_synchronous(true);
   EXPECT_EQ(measure_detection(), 10'000);
   EXPECT_EQ(count_seconds_until_shrinking(), 30);
+}
+
+TEST_F(SilentMemberTest, PreemptedJobWaitsForItAsLongAsWithASpare) {
+  submit_job(1, {}, "other");
+  set_synchronous(true);
+  for (const char* job_id : {"other", "urgent"}) {
+    change_record_in_memory(state_.jobs[job_id])
+        .mutable_scheduling()
+        ->set_priority(static_cast<int>(Priority::kHigh));
+  }
+  submit_job(1, {}, "urgent");
+  ASSERT_EQ(get_progress()["pending_stop"], "preemption");
+  EXPECT_EQ(measure_detection(), 3000);
+  run_checks(100ms, "b");
+  EXPECT_EQ(get_directive("a").job_id(), "urgent");
 }
 
 TEST_F(SilentMemberTest, RecentGapInAnotherWorkersHeartbeatsExtendsTheWait) {

@@ -21,12 +21,6 @@ bool should_stop_at_time_limit(const Job& job) {
          is_generation_training(job) && !job.generation.outage && !is_checkpoint_stalled(job);
 }
 
-// As with an idle spare, a job that can use the other workers does not wait for a lost one to return.
-bool should_end_outage_for_preemptor(const ClusterState& state, const Job& job) {
-  const Job* preemptor = find_preemptor(state, job);
-  return job.generation.outage && preemptor != nullptr && preemptor->stall_reason.empty();
-}
-
 void withdraw_stop(ClusterState& state, Job& job) {
   change_record(state, job).clear_cancellation();
   change_record(state, job).mutable_scheduling()->clear_preemptor_job_id();
@@ -92,7 +86,8 @@ void advance_automatic_stop(ClusterState& state, Job& job) {
   if (is_preemption ? preemptor == nullptr || has_final_manifest(job) || is_checkpoint_stalled(job)
                     : !should_stop_at_time_limit(job)) {
     withdraw_stop(state, job);
-  } else if (is_saving_before_stop(state, job) && !should_end_outage_for_preemptor(state, job)) {
+  } else if (is_saving_before_stop(state, job) &&
+             !(job.generation.outage && is_yielding_workers(state, job))) {
     return;
   } else if (is_preemption) {
     finish_preemption(state, job, *preemptor);
@@ -101,6 +96,11 @@ void advance_automatic_stop(ClusterState& state, Job& job) {
                fmt::format("reached its time limit of {:.10g} s{}",
                            job.record.scheduling().time_limit_seconds(), describe_unsaved_steps(job)));
   }
+}
+
+bool is_yielding_workers(const ClusterState& state, const Job& job) {
+  const Job* preemptor = find_preemptor(state, job);
+  return preemptor != nullptr && preemptor->stall_reason.empty();
 }
 
 bool is_waiting_for_preemptor(const ClusterState& state, const Job& job) {

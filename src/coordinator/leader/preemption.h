@@ -13,6 +13,10 @@ void preempt_job(ClusterState& state, Job& job, const Job& preemptor);
 // Unlike a user's cancellation, neither gives up the steps of a generation that can continue.
 void advance_automatic_stop(ClusterState& state, Job& job);
 
+// Whether the running job's preemptor can use its workers. As with an idle spare, the job then does not wait
+// for a silent or lost one to return.
+bool is_yielding_workers(const ClusterState& state, const Job& job);
+
 // Whether the queued job could not run even with all its workers, because its preemptor keeps them.
 bool is_waiting_for_preemptor(const ClusterState& state, const Job& job);
 

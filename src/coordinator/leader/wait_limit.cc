@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/preemption.h"
 #include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/worker_pool.h"
 
@@ -58,8 +59,9 @@ std::vector<std::string> list_replaceable_job_members(const ClusterState& state,
   const size_t worker_count =
       remaining_members.size() +
       select_idle_workers(state, job, partition_count - remaining_members.size(), remaining_members).size();
-  const Duration wait_limit = worker_count == partition_count ? compute_replacement_limit(job)
-                                                              : compute_wait_limit(state, job, worker_count);
+  const Duration wait_limit = worker_count == partition_count || is_yielding_workers(state, job)
+                                  ? compute_replacement_limit(job)
+                                  : compute_wait_limit(state, job, worker_count);
   return wait_time >= wait_limit ? silent_members : std::vector<std::string>();
 }
 

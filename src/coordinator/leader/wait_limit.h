@@ -21,7 +21,8 @@ Duration compute_wait_limit(const ClusterState& state, const Job& job, size_t re
 bool has_reached_wait_limit(const ClusterState& state, const Job& job, size_t remaining_worker_count);
 
 // The members for which no job should await the failure timeout: a peer receives nothing from them either,
-// and their job would continue at once on spares or on fewer workers. `silences` is by worker name.
+// and their job would at once continue on spares or on fewer workers, or yield the others to its preemptor.
+// `silences` is by worker name.
 std::vector<std::string> list_replaceable_members(const ClusterState& state,
                                                   const std::map<std::string, Duration>& silences);
 
