@@ -45,3 +45,7 @@ It needs no new state, and one more evaluation. All 12 runs of the main job on t
 **Cost.** A plateau or an instability that begins between the early end and step 128 no longer keeps such a job synchronous. Graphs without validation nodes never end early.
 
 [The matrix](reduced-defaults.md) has the result on new seeds.
+
+## Other layer types
+
+Only GraphSAGE, GCN and GIN end their start early. With width 16 on `relay-ring-large`, GAT still gains one to two points per ten steps at step 100, and an alarm soon after step 64 delayed it. The built-in GAT had worst gaps of -0.51, **-1.03** and -0.84 there, and with the whole start has -0.36, -0.42 and -0.36. The same change helped [captured models](programs.md#exchange-points-before-piecewise-activations). The built-in GCN was at most 0.64 behind in three seeds, and GraphSAGE 0.12. The other types lose at most 64 stale steps by this.

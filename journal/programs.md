@@ -129,6 +129,36 @@ None was a point worse. The last four had alarms, and were at times over a point
 
 In the last row, five jobs stayed synchronous, and the other four all missed, by 1.3 to 2.5 points. Their references differ by at least 5 points between worker counts, and their gaps at step 400 were -1.7, +13.3, -1.5 and -0.4. In the two that were examined, the guard damped 74 and 86 steps while the accuracy still rose quickly.
 
+### Exchange points before piecewise activations
+
+Those models all had GELU and layer normalization. Stock classes of width 16 without a normalization did worse on `relay-ring-large`. ELU, PReLU, softplus and clamps consist of comparisons, which did not count as activations, so the point fell after the next linear map. The caches then held products of earlier weights, and GAT had two points per layer. Comparisons and `exp` now count as activations. Logarithms, roots and powers do not, because a coded row may leave their domain.
+
+Worst gaps with the seeds 7301 and 7302, with each change added to the one before:
+
+| Model | Before | Points before ELU | No [early end](early-end-of-start.md#other-layer-types) of the start |
+|---|---|---|---|
+| `GAT` with ELU | **-2.02**, **-1.09** | **-1.17**, -0.57 | -0.81, -0.75 |
+| `GAT` with ReLU | | **-1.16**, -0.86 | -0.37, -0.94 |
+| `GCN` with ELU | **-1.54**, -0.98 | -0.90, **-1.05** | Both stay synchronous |
+
+The references of the first row differ by at most 0.13 between worker counts.
+
+### Running statistics
+
+With batch normalization, the same graph and seeds gave these worst gaps:
+
+| Model | Features | Worst gaps |
+|---|---|---|
+| `GraphSAGE` | As generated | Synchronous, -0.11 |
+| | Plus 2 | **-2.78**, **-2.55** |
+| `GCN` | As generated | **-1.09**, **-1.32** |
+
+At the misses of the second row, the training losses differed by only 2%. The likely cause, which was not isolated: a shift of a column does not change the training loss, so nothing corrects what stale gradients add in that direction, and the running mean follows ten steps later. The guard reads only the training loss. Such jobs therefore stay synchronous by default. Computing exact statistics for each evaluation was not built, because the results would no longer be those of PyTorch.
+
+### Rows outside a function's domain
+
+`PowerMeanAggregation` trained synchronously, and failed in its first pass with 8-bit rows: the codec rounds small values to exactly 0, where the root has no derivative. 32-bit rows avoid that case, but not a predicted row that turns negative. The guard now repeats any non-finite pass with fresh rows, which also covers the range of int16.
+
 ## Step times
 
 These are of release 0.4.0, by `python -m bench.models.captured_speed`. A step of two pre-normalized layers of width 64, with 10 edges per node, on one core of a heavily loaded Zen 5. The graph has 1 million nodes, or as many as PyTorch Geometric fits in 20 GB with edge lists and jemalloc. Times are the median and range of three alternating runs.

@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "exchange/schedule.h"
 #include "model/architecture.h"
+#include "program/compiler.h"
 #include "training/guard_state_migration.h"
 
 namespace halograph {
@@ -51,6 +52,12 @@ bool can_denoise_rows(const JobConfig& config) {
   return config.correction && config.layers == 3 && is_linear_in_neighbors(config);
 }
 
+bool updates_buffers(const ModelSpec& spec) {
+  return spec.program && std::ranges::any_of(spec.program->tensors, [](const program::Tensor& tensor) {
+           return tensor.update != program::kNoValue;
+         });
+}
+
 }  // namespace
 
 bool stays_synchronous(const proto::ModelState& model_state) {
@@ -65,6 +72,8 @@ AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& tra
       has_stale_rows_(has_stale_rows),
       is_enabled_(is_guard_enabled(spec.config)),
       may_stay_synchronous_(may_stay_synchronous(spec.config)),
+      may_end_start_early_(get_architecture(spec).has_linear_aggregation),
+      updates_buffers_(updates_buffers(spec)),
       corrects_drift_(spec.config.correction && traits.needs_delay_compensation),
       phase_count_(get_phase_count(spec.config)),
       rate_warmup_step_count_(spec.config.warmup_steps),
@@ -153,7 +162,7 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
         std::min(decision.averaging_rate, std::max(parameters_.min_averaging_rate, compute_trend_share()));
   }
   const std::optional<EvaluatedLosses>& losses = observation.evaluated_losses;
-  if (losses && can_end_start_early(*losses)) {
+  if (losses && may_end_start_early_ && can_end_start_early(*losses)) {
     state_.mutable_stale_rows()->set_end_step(round_up_to_window(step_, phase_count_));
   }
   const std::string excess =
@@ -203,6 +212,11 @@ std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
   const Step end_step = state_.stale_rows().end_step();
   if (!may_stay_synchronous_ || end_step == kPermanentEndStep) {
     return {};
+  }
+  // Stale gradients move the weights in directions that the normalization hides from the training loss. The
+  // running statistics lag behind that (journal/programs.md).
+  if (updates_buffers_) {
+    return "the model keeps running statistics, whose error its training loss does not show";
   }
   if (is_synchronous && signals_.get_step_increase() > parameters_.max_loss_rise) {
     return fmt::format(

@@ -90,6 +90,9 @@ class AccuracyPolicy {
   bool has_stale_rows_;
   bool is_enabled_;
   bool may_stay_synchronous_;
+  // Attention and captured models lose more to early stale rows (journal/early-end-of-start.md).
+  bool may_end_start_early_;
+  bool updates_buffers_;
   bool corrects_drift_;
   uint32_t phase_count_;
   Step rate_warmup_step_count_;  // config.warmup_steps

@@ -288,6 +288,14 @@ TEST(SynchronousStartTest, AnEarlyEndNeedsEveryKindOfEvidence) {
   }
 }
 
+TEST(SynchronousStartTest, OnlyALinearAggregationEndsItEarly) {
+  const Scenario scenario = observe_generalization(get_steady_loss);
+  for (const auto& [model, last_step] : {std::pair{"gcn", 63}, {"gat", 127}, {kProgramModel, 127}}) {
+    EXPECT_THAT(run_configured_policy(130, scenario, {.model = model}).decisions,
+                ElementsAre(Pair(last_step, kReturnsToStale)));
+  }
+}
+
 TEST(SynchronousStartTest, APlateauThatHasJustBegunPreventsAnEarlyEnd) {
   const Scenario scenario =
       observe_generalization([](Step step) { return std::pow(0.99, std::min<Step>(step, 55)); });

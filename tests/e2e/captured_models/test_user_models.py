@@ -210,6 +210,20 @@ def test_piecewise_activation_has_the_exchange_points_of_relu(activation, datase
     assert plan_traffic(activation) == plan_traffic("relu")
 
 
+def test_running_statistics_keep_a_job_synchronous_unless_it_sets_its_start(dataset, run_job, tmp_path):
+    flags = (
+        "--model",
+        halograph.export_model(build_dropout_model(), DATA, tmp_path / "model"),
+        "--steps",
+        20,
+    )
+    assert (
+        "stays fresh: the model keeps running" in run_job(dataset, *flags).read_history()[0]["guard_decision"]
+    )
+    history = run_job(dataset, *flags, "--synchronous-steps", 8).read_history()
+    assert any(record.get("guard_decision", "").startswith("returns to stale") for record in history)
+
+
 def test_killed_worker_changes_no_bit(dataset, start_cluster, tmp_path):
     model = halograph.export_model(build_dropout_model(), DATA, tmp_path / "model")
     cluster = start_cluster(machines=3)
