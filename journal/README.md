@@ -60,6 +60,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [real-size-partition](real-size-partition.md) | Large buffers are released between phases, and halo features travel in rounds. | Current |
 | [large-workers](large-workers.md) | A worker with many cores has an event loop per thread and NUMA-local rows. | Current |
 | [time-outside-steps](time-outside-steps.md) | Loading keeps four ranges in flight, and the set-up builds its matrices by counting sort. | Current |
+| [setup-speed](setup-speed.md) | The set-up copies the features once and keeps two rounds in flight. The links bound it. | Current |
 
 ## Models and optimizers
 
