@@ -47,6 +47,8 @@ I expected a small sample of candidates to cost accuracy, because the model coul
 
 New negatives make the loss noisy. The guard kept all four default link jobs on Dayton, Cora and Paris synchronous to their end, although Dayton's negatives are fixed.
 
+Of 17 further default jobs on seven pair datasets with four workers, three used stale rows, for 45 to 169 steps. They were at most 0.11 points behind `--staleness 0` at any tenth step from 100, on both splits. All three were on generated graphs of 60,000 nodes or more.
+
 ## Results
 
 Means of the test score at the best step, with width 32, Adam at 0.01 and two workers (`bench.models.pair_accuracy`):

@@ -141,7 +141,7 @@ Worst gaps with the seeds 7301 and 7302, with each change added to the one befor
 | `GAT` with ReLU | | **-1.16**, -0.86 | -0.37, -0.94 |
 | `GCN` with ELU | **-1.54**, -0.98 | -0.90, **-1.05** | Both stay synchronous |
 
-The references of the first row differ by at most 0.13 between worker counts.
+The references of the first row differ by at most 0.13 between worker counts. With the new seeds 7501 and 7502, `GAT` with ELU had **-1.18** and -0.51, with ReLU -0.94 and -0.51, and `GCN` with PReLU -0.43 and -0.39. On the small `relay-ring`, one of five seeds of `GAT` with ELU missed, by 1.03. That remains open. The built-in GAT is only about 0.4 behind. One untested explanation: its owners apply their current ReLU mask to the cached gradients, where a program's readers apply that of the cached rows.
 
 ### Running statistics
 

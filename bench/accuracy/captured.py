@@ -9,6 +9,7 @@ from pathlib import Path
 import halograph
 import torch
 from torch_geometric.data import Data
+from torch_geometric.nn import GAT
 
 from bench.accuracy.__main__ import make_parser, select_cells
 from bench.accuracy.cells import Cell
@@ -18,7 +19,18 @@ from bench.accuracy.runner import Job, Runner
 from bench.models.user_models import build_model
 
 LAYER_NAMES = ("sage", "sage_max", "gcn", "gin", "batch_norm_jumping_knowledge", "gatv2", "transformer")
+# PyTorch Geometric's class, which has neither a normalization nor residual connections.
+STOCK_GAT_NAME = "stock_gat"
 GRAPHS = (*(f"{name}-large" for name in REPEATABLE_GRAPHS), "road-sensor-200k")
+
+
+def build_module(layer_name: str, feature_count: int, output_count: int) -> torch.nn.Module:
+    module: torch.nn.Module = (
+        GAT(feature_count, 16, 3, output_count, act="elu", heads=2)
+        if layer_name == STOCK_GAT_NAME
+        else build_model(layer_name, feature_count, None, output_count, 16, 3)
+    )
+    return module
 
 
 class CapturingRunner(Runner):
@@ -39,7 +51,7 @@ class CapturingRunner(Runner):
             if not (directory / "program.json").exists():
                 torch.manual_seed(seed)
                 feature_count = dataset["feature_count"]
-                module = build_model(layer_name, feature_count, None, dataset["output_count"], 16, 3)
+                module = build_module(layer_name, feature_count, dataset["output_count"])
                 example = Data(torch.randn(100, feature_count), torch.randint(100, (2, 400)))
                 halograph.export_model(module, example, directory)
         settings |= {"model": "program", "program": (directory / "program.json").read_text()}
@@ -55,7 +67,7 @@ def main() -> int:
     runner = CapturingRunner(arguments.build, arguments.output, arguments.graphs)
     cells = [
         Cell("captured", graph, {"layer": name}, seed_count=arguments.seeds)
-        for name in LAYER_NAMES
+        for name in (*LAYER_NAMES, STOCK_GAT_NAME)
         for graph in GRAPHS
     ]
     results = compare_cells(runner, select_cells(runner, cells, arguments.cells), arguments.first_seed)

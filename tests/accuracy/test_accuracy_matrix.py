@@ -14,7 +14,7 @@ from bench.accuracy.baseline import (
     has_more_frequent_misses,
 )
 from bench.accuracy.cells import Cell
-from bench.accuracy.comparison import compare_cells, equals_reference, make_reference
+from bench.accuracy.comparison import compare_cells, equals_reference, make_reference, measure_final_gaps
 from bench.accuracy.graphs import write_graph
 from bench.accuracy.report import format_report
 from bench.accuracy.results import CellResult, Comparison
@@ -151,6 +151,18 @@ def test_job_with_rare_classes_and_a_plateau_is_within_the_limit(runner):
 )
 def test_job_that_becomes_unstable_after_its_synchronous_start_is_within_the_limit(runner):
     assert measure_gap(runner, "rare-labels", 8, {"seed": 2, "steps": 175}) > -1
+
+
+@pytest.mark.xfail(
+    reason="docs/known-issues.md; the gap depends on the instruction set", strict=False, raises=AssertionError
+)
+def test_narrow_captured_gat_is_within_the_limit(tmp_path):
+    captured = pytest.importorskip("bench.accuracy.captured")
+    runner = captured.CapturingRunner(BINARY.parent, tmp_path, graph_directory=None)
+    runner.prepare_graph("relay-ring")
+    settings = {"layer": captured.STOCK_GAT_NAME, "seed": 3, "steps": 230}
+    job = Job("relay-ring", runner.graphs["relay-ring"].partition_count, settings)
+    assert min(measure_final_gaps(runner, job).values()) > -1
 
 
 def test_job_with_another_staleness_bound_starts_with_the_bits_of_its_reference(runner):
