@@ -87,6 +87,8 @@ The first two demanded what no safe system can do. In seed 130 the leader sees t
 | The tests of witnesses and of the merge after a rollback were deleted with that code. | Six of their promises still held and had no test. | Restored for holders. One showed a bug: an upgraded old store with evicted tombstones had the files of a later job deleted. |
 | Two expected failures became tests of documented limits. | Up to four machines cannot restart without one: it and an old disk may be the only two with a change. Two voters could in principle be recovered from the survivor's log, but that needs a forced change of etcd's members, and the outage takes two overlapping faults. | Unchanged. Both tests require the refusal's message and the recovery. |
 
+Seed 28,000,860 emptied the store and one of two holders, and then the store and the other holder while the first was still down. No copy of the metadata was left, so no system could have kept the job. That fault is now skipped if it would destroy the last copy.
+
 Twelve required events of the simulation occurred in only 2 to 4 seeds, and any change of the code redraws the faults. An absent event now causes up to seven repetitions of the scenarios with other faults. Lost cache segments have a scenario in which every seed destroys one.
 
 ## Judging a `wide` run took over 30 minutes

@@ -31,6 +31,11 @@ bool lacks_holder_list(MemoryFileSystem& files) {
       [](const std::string& name) { return parse_piece_file_name(name).has_value(); });
 }
 
+bool has_metadata_copy(Node* worker) {
+  const auto path = std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName / kMetadataFileName;
+  return worker->disk.get_files().get_file_size(path).has_value();
+}
+
 // After a restart, the documented read quorum of up to four machines is all of them.
 bool may_need_all_holders(MemoryFileSystem& files) {
   const auto is_small_set = [](const auto& holders) {
@@ -288,10 +293,9 @@ bool FaultInjector::may_other_disk_be_lost(const Nodes& destroyed_nodes) {
 // The leader must then wait for `destroyed_nodes`, because an old disk of the other holder would hide their
 // replacement. It takes a recent drain of every further machine, or one that has no copy yet.
 bool FaultInjector::may_be_one_of_two_holders(const Nodes& destroyed_nodes) {
-  const auto path = std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName / kMetadataFileName;
   std::set<std::string> machines;
   for (Node* node : select_workers(get_other_nodes(destroyed_nodes))) {
-    if (!recently_drained_machines_.contains(node->machine) && node->disk.get_files().get_file_size(path)) {
+    if (!recently_drained_machines_.contains(node->machine) && has_metadata_copy(node)) {
       machines.insert(node->machine);
     }
   }
@@ -635,7 +639,11 @@ bool FaultInjector::roll_back_shared_disk(Node& worker) {
       backups_.erase(node->name);
     }
   }
-  if (would_resemble_new_cluster(workers, worker.machine) ||
+  // The other one of two holders may not have received a copy since it was emptied.
+  const bool has_last_copy =
+      std::ranges::any_of(workers, has_metadata_copy) &&
+      std::ranges::none_of(select_workers(get_other_nodes(workers)), has_metadata_copy);
+  if (has_last_copy || would_resemble_new_cluster(workers, worker.machine) ||
       std::ranges::any_of(workers, &Node::power_loss_count) ||
       !durability_checker_.are_manifests_replicated() || !permit_loss_of_directories(workers) ||
       !roll_back_store(worker)) {
