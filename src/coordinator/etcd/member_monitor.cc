@@ -124,11 +124,8 @@ void force_raft_election(SupervisedMember& member) {
   member.process->send_signal(SIGCONT);
 }
 
-bool should_stop_member(SupervisedMember& member, Duration time_without_quorum) {
-  if (time_without_quorum < kQuorumTimeoutWithWaitingPeer) {
-    return false;
-  }
-  const SupervisorStatuses statuses = member.fetch_statuses();
+bool should_stop_member(const SupervisedMember& member, const SupervisorStatuses& statuses,
+                        Duration time_without_quorum) {
   // Slow machines get longer after each attempt that reached no quorum.
   if (has_active_peer(statuses, member.self.name) &&
       time_without_quorum < extend_duration(kQuorumTimeoutWithWaitingPeer, member.stop_count)) {
@@ -166,6 +163,7 @@ void monitor_member(SupervisedMember& member) {
          member.stop_signal.sleep_for(member.learner_id ? kSupervisorWaitInterval : kMonitorInterval)) {
     if (check_member(member, maintenance)) {
       has_had_quorum = true;
+      member.set_wait_reason("");
       member.is_learner = member.is_removed = false;
       member.failed_start_count = member.stop_count = 0;
       // If the next check fails, the requests below may have blocked for lack of a quorum too.
@@ -200,7 +198,13 @@ void monitor_member(SupervisedMember& member) {
       continue;
     }
     quorum_loss_time = std::min(quorum_loss_time, runtime.get_time());
-    if (!member.is_sole_member() && should_stop_member(member, runtime.get_time() - quorum_loss_time)) {
+    const Duration time_without_quorum = runtime.get_time() - quorum_loss_time;
+    if (member.is_sole_member() || time_without_quorum < kQuorumTimeoutWithWaitingPeer) {
+      continue;
+    }
+    const SupervisorStatuses statuses = member.fetch_statuses();
+    member.set_wait_reason(describe_missing_coordinators(member.cluster, statuses));
+    if (should_stop_member(member, statuses, time_without_quorum)) {
       spdlog::warn("stopping the etcd member, which has no quorum, to compare the coordinators' logs");
       const std::vector<EtcdMember> members = member.fetch_members_of(member.self);
       const EtcdMember* own_member = member.find_own_member(members);

@@ -91,15 +91,8 @@ void start_sole_member(SupervisedMember& member) {
 }
 
 std::string describe_wait(const ClusterConfig& cluster, const SupervisorStatuses& statuses) {
-  std::vector<std::string> missing_names;
-  for (const CoordinatorConfig& coordinator : list_coordinators(cluster)) {
-    if (!statuses.contains(coordinator.name)) {
-      missing_names.push_back(coordinator.name);
-    }
-  }
-  if (!missing_names.empty()) {
-    return fmt::format("etcd has no quorum, and waits for {}, which may hold the latest writes",
-                       fmt::join(missing_names, " and "));
+  if (std::string reason = describe_missing_coordinators(cluster, statuses); !reason.empty()) {
+    return reason;
   }
   return std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.is_damaged; })
              ? "etcd has no quorum, and cannot start on a coordinator's directory; see the coordinators' logs"

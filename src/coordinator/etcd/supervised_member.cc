@@ -12,6 +12,18 @@ Duration extend_duration(Duration duration, int attempt_count) {
   return compute_backoff(duration, 16 * duration, attempt_count);
 }
 
+std::string describe_missing_coordinators(const ClusterConfig& cluster, const SupervisorStatuses& statuses) {
+  std::vector<std::string> names;
+  for (const CoordinatorConfig& coordinator : list_coordinators(cluster)) {
+    if (!statuses.contains(coordinator.name)) {
+      names.push_back(coordinator.name);
+    }
+  }
+  return names.empty() ? ""
+                       : fmt::format("etcd has no quorum, and waits for {}, which may hold the latest writes",
+                                     fmt::join(names, " and "));
+}
+
 SupervisedMember::SupervisedMember(ClusterConfig cluster_config, CoordinatorConfig coordinator,
                                    const std::filesystem::path& path, Duration peer_removal_timeout)
     : cluster(std::move(cluster_config)),

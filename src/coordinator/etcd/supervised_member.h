@@ -18,6 +18,9 @@ constexpr Duration kSupervisorWaitInterval = std::chrono::milliseconds(50);
 // A delay or a timeout after `attempt_count` unsuccessful attempts.
 Duration extend_duration(Duration duration, int attempt_count);
 
+// The wait reason of a member without a quorum. Empty if every coordinator is in `statuses`.
+std::string describe_missing_coordinators(const ClusterConfig& cluster, const SupervisorStatuses& statuses);
+
 // Other threads may call get_report and get_wait_reason, and abort the requests and sleeps.
 class SupervisedMember {
  public:

@@ -22,7 +22,7 @@ class EtcdSupervisor {
  public:
   virtual ~EtcdSupervisor() = default;
 
-  // Why the member is stopped; empty while it runs. Thread-safe.
+  // Why the member is stopped, or which coordinators it needs for a quorum; otherwise empty. Thread-safe.
   virtual std::string get_wait_reason() = 0;
 
   // Whether the member waits for the other coordinators, or for space on its disk. Thread-safe.

@@ -260,13 +260,14 @@ def test_two_voters_wait_for_a_failed_one_and_name_it(start_cluster):
     kill_coordinator(cluster, "coordinator-1")
     cluster.restart_process("coordinator-2")
 
-    def names_the_voter():
+    def names_the_voter(index):
         with contextlib.suppress(OSError):
-            response = send_request(cluster.config["coordinator_urls"][2], "GET", "/v1/health")
+            response = send_request(cluster.config["coordinator_urls"][index], "GET", "/v1/health")
             return response.status == 503 and b"waits for coordinator-1" in response.body
         return False
 
-    wait_until(names_the_voter, "an error that names the voter")
+    wait_until(lambda: names_the_voter(2), "the coordinator without a member to name the voter")
+    wait_until(lambda: names_the_voter(0), "the running voter to name the other")
     cluster.restart_process("coordinator-1")
     cluster.get_json("/v1/jobs")
     wait_for_members(cluster, cluster.get_process_names("coordinator"))
