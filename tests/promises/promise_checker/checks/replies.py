@@ -116,7 +116,7 @@ def check_statuses(job: JobEvidence, report: Report) -> None:
             Promise.API_CONTRACT,
             request["status"] in (0, 200, 503)
             or (request["status"] == 404 and may_be_absent)
-            or (request["status"] == 409 and request["path"].endswith(("/update", "/resume"))),
+            or (request["status"] == 409 and request["path"].endswith(("/update", "/resume", "/cancel"))),
             f"{describe_reply(request)} has status {request['status']}",
         )
 

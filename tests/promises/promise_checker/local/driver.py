@@ -51,6 +51,7 @@ class FaultDriver:
         except (TimeoutError, subprocess.TimeoutExpired) as error:
             progress = [recorder.latest_progress for recorder in self._recorders]
             self._cluster.writer.write_record("incident", message=f"{error}: {progress}")
+            self._cluster.start_nodes(self._cluster.nodes)
             for recorder in self._recorders:
                 recorder.cancel_request.set()
 

@@ -377,7 +377,9 @@ def preempt_jobs(targets: Targets, killed_nodes: list[Node]) -> Injection:
         "config": {"steps": 1_000_000, "hidden": 8, "threads": 1, "checkpoint_interval": 1_000_000},
     }
     key = f"urgent-{targets.random.getrandbits(64)}"
-    path = "/v1/jobs/" + client.retry_request("POST", "/v1/jobs", body, key).body["job_id"]
+    # The key ends with the job, which may be deleted while an abandoned attempt is still being planned.
+    reply = client.retry_request("POST", "/v1/jobs", body, key, numbers_attempts=True)
+    path = "/v1/jobs/" + reply.body["job_id"]
     yield from stop_nodes(targets, killed_nodes)
 
     def is_queued() -> bool:

@@ -2,12 +2,15 @@
 
 import subprocess
 
-from .cluster import Node, discard_unsynced_writes
+from e2e_support import wait_until
+
+from .cluster import COORDINATOR_COUNT, Node, discard_unsynced_writes
 from .faults import Injection, Targets, copy_directories, replace_directories, replace_directory, stop_nodes
 
 
 def draw_rack(targets: Targets) -> list[str]:
-    """Returns its machines."""
+    """Returns its machines. It waits for three voters first, because two voters need both."""
+    wait_until(lambda: targets.cluster.count_voters() == COORDINATOR_COUNT, "every etcd member to vote")
     racks = targets.cluster.layout.racks
     rack = racks[targets.random.choice(targets.machines)]
     return [machine for machine in targets.machines if racks[machine] == rack]
