@@ -183,14 +183,25 @@ TEST(EtcdIntegrityTest, OnlyTheMemberThatDiffersFromBothOthersIsReplaced) {
   const std::pair pids(cluster.find_member_pid(0), cluster.find_member_pid(1));
   const uint64_t member_id = cluster.make_client(2).get_member_status().member_id;
   // etcd maps the file, so the running member sees the damage. No checksum verification reads this key.
+  constexpr size_t kMaxFieldGapBytes = 16;  // between a record's key and its value
   const std::string commit_key = StoreKeys(cluster.get_config()).commit_key;
   const Bytes value = cluster.make_client(2).read_value(commit_key).value().bytes;
+  cluster.signal_member(2, SIGSTOP);
   const Bytes database = read_file(get_database_path(cluster, 2));
-  File(get_database_path(cluster, 2), O_WRONLY)
-      .write_at(database.find(value, database.find(commit_key)), "x");
+  // A later write to the record's page, as by an election, leaves an unused copy of it in the file.
+  for (size_t offset = 0; (offset = database.find(commit_key, offset + 1)) != Bytes::npos;) {
+    if (const size_t value_offset = database.find(value, offset);
+        value_offset - offset < commit_key.size() + kMaxFieldGapBytes) {
+      File(get_database_path(cluster, 2), O_WRONLY).write_at(value_offset, "x");
+    }
+  }
+  cluster.signal_member(2, SIGCONT);
 
-  wait_until("the replacement",
-             [&] { return cluster.make_client(2, 10s).get_member_status().member_id != member_id; });
+  wait_until("the replacement", [&] {
+    // Until its next write, etcd may serve the intact value from memory.
+    cluster.make_client(0).run_transaction({}, {{{"unrelated", ""}}});
+    return cluster.make_client(2, 10s).get_member_status().member_id != member_id;
+  });
   EXPECT_EQ(std::pair(cluster.find_member_pid(0), cluster.find_member_pid(1)), pids);
 }
 
