@@ -133,6 +133,8 @@ In the last row, five jobs stayed synchronous, and the other four all missed, by
 
 Those models all had GELU and layer normalization. Stock classes of width 16 without a normalization did worse on `relay-ring-large`. ELU, PReLU, softplus and clamps consist of comparisons, which did not count as activations, so the point fell after the next linear map. The caches then held products of earlier weights, and GAT had two points per layer. Comparisons and `exp` now count as activations. Logarithms, roots and powers do not, because a coded row may leave their domain.
 
+At first, that included the `exp` of a self-loop's attention weight. The point then preceded the mean of the heads, so `GATConv(concat=False)` with 8 heads sent 8 times the bytes. That `exp` no longer counts. A comparison inside a layer still does, as a ReLU there would: `EGConv` with the aggregators `symnorm`, `max` and `std`, whose variance is clamped, sends 12 times its earlier bytes, and a `GINConv` with ELU between widths 128 and 16 sends 8 times. The table below was measured before this exception.
+
 Worst gaps with the seeds 7301 and 7302, with each change added to the one before:
 
 | Model | Before | Points before ELU | No [early end](early-end-of-start.md#other-layer-types) of the start |

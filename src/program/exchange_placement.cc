@@ -32,7 +32,20 @@ bool is_source_gather(const Value& value) {
   return value.opcode == kGather && value.get_integer(0) == kSource;
 }
 
-Requirement find_requirement(ValueId id, const Value& value, std::span<const Requirement> requirements) {
+// A softmax over edges weights a self-loop by exp(logit - maximum), of which the reader lacks only the
+// maximum. That is no activation: as one, it would put the point before the mean of the attention heads.
+bool is_activation(const ValueGraph& graph, const Value& value, std::span<const Requirement> requirements) {
+  if (value.opcode == kExp) {
+    const Value& exponent = graph[value.inputs[0]];
+    if (exponent.opcode == kSubtract && requirements[exponent.inputs[0]].value == kNoValue) {
+      return false;
+    }
+  }
+  return get_operator(value.opcode).traits.is_activation;
+}
+
+Requirement find_requirement(const ValueGraph& graph, ValueId id, std::span<const Requirement> requirements) {
+  const Value& value = graph[id];
   const bool has_edge_masks =
       std::ranges::any_of(value.inputs, [&](ValueId input) { return requirements[input].has_edge_masks; });
   if (is_edge_domain(value.domain)) {
@@ -41,10 +54,10 @@ Requirement find_requirement(ValueId id, const Value& value, std::span<const Req
   // Such rows carry masks anyway, so the dropout of a self-loop's message does not separate it from the
   // others.
   if (get_access(value) == Access::kScatter ||
-      (has_edge_masks && !get_operator(value.opcode).traits.is_activation)) {
+      (has_edge_masks && !is_activation(graph, value, requirements))) {
     return {.value = id, .has_edge_masks = has_edge_masks};
   }
-  Requirement result = {kNoValue, get_operator(value.opcode).traits.is_activation, value.opcode == kDropout};
+  Requirement result = {kNoValue, is_activation(graph, value, requirements), value.opcode == kDropout};
   for (const ValueId input : value.inputs) {
     if (const Requirement& other = requirements[input]; other.value != kNoValue) {
       result.value =
@@ -69,7 +82,7 @@ void provide_halo_rows(const ValueGraph& graph, ValueId target, std::vector<Halo
   std::vector<Requirement> requirements(target + 1);
   for (ValueId id = 0; id <= target; ++id) {
     if ((is_missing(id) || is_edge_domain(graph[id].domain)) && !graph.is_static(id)) {
-      requirements[id] = find_requirement(id, graph[id], requirements);
+      requirements[id] = find_requirement(graph, id, requirements);
     }
   }
   for (std::vector<ValueId> pending_ids = {target}; !pending_ids.empty();) {

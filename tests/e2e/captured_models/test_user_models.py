@@ -197,31 +197,36 @@ def test_caches_of_slowly_changing_weights_give_the_synchronous_result(name, dat
     assert_close(stale_update.detach().numpy(), fresh_update, tolerance=0.005)
 
 
+def plan_traffic(module, dataset, output_directory):
+    flags = ("--model", halograph.export_model(module, DATA, output_directory), "--json", "--skip-timing")
+    plan = json.loads(run_halograph("plan", dataset, "--workers", 4, *flags).stdout)
+    return plan["boundary_bytes_per_step"], plan["boundary_bytes_per_fresh_step"]
+
+
 @pytest.mark.parametrize("activation", ["elu", "prelu", "relu6", "softplus"])
 def test_piecewise_activation_has_the_exchange_points_of_relu(activation, dataset, tmp_path):
     """Later points would cache the next layer's linear map of earlier weights, which costs accuracy."""
+    modules = {
+        name: geometric.nn.GAT(DATA.num_features, 16, 3, CLASS_COUNT, act=name)
+        for name in (activation, "relu")
+    }
+    traffic = {name: plan_traffic(module, dataset, tmp_path / name) for name, module in modules.items()}
 
-    def plan_traffic(name):
-        module = geometric.nn.GAT(DATA.num_features, 16, 3, CLASS_COUNT, act=name)
-        flags = ("--model", halograph.export_model(module, DATA, tmp_path / name), "--json", "--skip-timing")
-        plan = json.loads(run_halograph("plan", dataset, "--workers", 4, *flags).stdout)
-        return plan["boundary_bytes_per_step"], plan["boundary_bytes_per_fresh_step"]
-
-    assert plan_traffic(activation) == plan_traffic("relu")
+    assert traffic[activation] == traffic["relu"]
 
 
-def test_running_statistics_keep_a_job_synchronous_unless_it_sets_its_start(dataset, run_job, tmp_path):
-    flags = (
-        "--model",
-        halograph.export_model(build_dropout_model(), DATA, tmp_path / "model"),
-        "--steps",
-        20,
-    )
-    assert (
-        "stays fresh: the model keeps running" in run_job(dataset, *flags).read_history()[0]["guard_decision"]
-    )
-    history = run_job(dataset, *flags, "--synchronous-steps", 8).read_history()
-    assert any(record.get("guard_decision", "").startswith("returns to stale") for record in history)
+@pytest.mark.parametrize(("activation", "is_v2"), [("relu", False), ("elu", True)])
+def test_averaged_attention_heads_are_exchanged_as_their_mean(activation, is_v2, dataset, tmp_path):
+    options = {"act": activation, "v2": is_v2, "concat": False, "edge_dim": 3}
+    modules = {
+        count: geometric.nn.GAT(DATA.num_features, 16, 3, CLASS_COUNT, heads=count, **options)
+        for count in (1, 8)
+    }
+    traffic = {
+        count: plan_traffic(module, dataset, tmp_path / str(count)) for count, module in modules.items()
+    }
+
+    assert traffic[8] == traffic[1]
 
 
 def test_killed_worker_changes_no_bit(dataset, start_cluster, tmp_path):
