@@ -128,6 +128,14 @@ class ProgramReader {
       refuse_program("has an invalid domain, width, input or attribute in value {}: {:.200}", ids_.size(),
                      entry.dump());
     }
+    if (opcode == Opcode::kFeatures || opcode == Opcode::kLabels || opcode == Opcode::kEdgeFeatures) {
+      // A job compares one width of each input with its dataset.
+      if (const uint32_t width = input_widths_.try_emplace(*opcode, value.width).first->second;
+          width != value.width) {
+        refuse_program("reads {} with width {} in value {}, expected the earlier width {}", name, value.width,
+                       ids_.size(), width);
+      }
+    }
     ids_.push_back(program_.graph.add_value(value));
   }
 
@@ -156,6 +164,7 @@ class ProgramReader {
 
   Program program_;
   std::vector<ValueId> ids_;  // by index in the text, where equal values may repeat
+  std::map<Opcode, uint32_t> input_widths_;
 };
 
 }  // namespace

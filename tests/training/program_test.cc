@@ -317,5 +317,17 @@ TEST(ProgramTest, RefusesProgramBeyondItsLimits) {
   }
 }
 
+TEST(ProgramTest, RefusesInputWithTwoWidths) {
+  for (const auto& [name, domain] :
+       {std::pair("features", "node"), std::pair("labels", "node"), std::pair("edge_features", "loop")}) {
+    json program = ProgramGenerator(1).generate_program(false);
+    for (const int width : {2, 60'000}) {
+      program["values"].push_back({name, domain, width, json::array()});
+    }
+    EXPECT_THAT([&] { program::parse_program(program.dump()); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr(fmt::format("reads {} with width", name))));
+  }
+}
+
 }  // namespace
 }  // namespace halograph
