@@ -31,6 +31,8 @@ One run each, on three cores of a host with other load, with the guard off. The 
 
 The first row misses its target of 75%: each fault also cost 4.0 s of repeated steps and 2.3 s of slower ones. Another run missed it too; its figure was not kept. In the last row, the leader is ready only 42 s after the restart. Without spares, a returned worker often served as the next spare before the job had grown back.
 
+The wait did not carry over at first, although a test said so: that test's worker only reconnected, whereas a restarted one reset the wait. The 94% came from outages that exceeded the limit by themselves. With 12 machines that were each down for 2 s, the goodput was 0%, and is now 54% (one run each, on a loaded host).
+
 ## Short cuts and silent spares
 
 TCP doubles its retransmission timeout, so a cut of 1.5 s can keep a worker silent for the 3 s after which a spare takes over. Twelve real cuts of 1 to 2 s evicted nobody.

@@ -83,6 +83,20 @@ TEST_F(WaitLimitTest, EarlierWaitCountsLessTheTimeBetweenTheOutages) {
   EXPECT_EQ(count_seconds_until_shrinking(), 6 - (5 - 1));
 }
 
+TEST_F(WaitLimitTest, EarlierWaitCountsAfterTheWorkersRestart) {
+  lose_worker("b");
+  advance_seconds(5);
+  start_workers({"b"});
+  ASSERT_EQ(get_job().record.generation(), 2);
+  report_step("a", 1);
+  report_step("b", 1);
+  set_startup_seconds(1);
+  set_synchronous(false);
+  advance_seconds(1);
+  lose_worker("a");
+  EXPECT_EQ(count_seconds_until_shrinking(), 6 - (5 - 1));
+}
+
 TEST_F(WaitLimitTest, CachesWhoseHoldersAreLostAreRebuiltAtTheWaitLimit) {
   save_checkpoint(10);
   start_workers({"c", "d"});

@@ -202,9 +202,12 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
 }
 
 void recover_job(ClusterState& state, Job& job, const Fault& fault) {
-  job.generation.outage->grace_period.record_arrivals(state);
-  job.wait_expiry_time = state.now + std::min(job.generation.outage->grace_period.get_wait_time(state),
-                                              get_timeouts(state).grace_period);
+  GracePeriod& grace_period = job.generation.outage->grace_period;
+  // The return of a worker restarts the period, but the wait until then still counts towards the next outage.
+  job.wait_expiry_time =
+      std::max(job.wait_expiry_time,
+               state.now + std::min(grace_period.get_wait_time(state), get_timeouts(state).grace_period));
+  grace_period.record_arrivals(state);
   attribute_common_crash(state, job);
   if (is_generation_unobservable(state, job)) {
     abort_generation(state, job);
