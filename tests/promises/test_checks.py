@@ -180,7 +180,14 @@ def test_driver_accepts_only_a_delay_by_exclusions_that_end_by_themselves(
 
 def make_request(method, path, time, body, status=200, request_body=None):
     times = {"request_time": time, "reply_time": time + 1}
-    fields = {"url": "", "method": method, "path": path, "status": status, "request_body": request_body}
+    fields = {
+        "cluster_id": "",
+        "url": "",
+        "method": method,
+        "path": path,
+        "status": status,
+        "request_body": request_body,
+    }
     return {"type": "request", "body": body} | times | fields
 
 

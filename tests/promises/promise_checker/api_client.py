@@ -30,6 +30,7 @@ class ClusterAccess:
     def __init__(self, cluster_file: Path) -> None:
         config = json.loads(cluster_file.read_text())
         self.cluster_file = cluster_file
+        self.cluster_id: str = config.get("cluster_id", "")
         self.urls: list[str] = config["coordinator_urls"]
         self.failure_timeout: float = config.get("failure_timeout_seconds", 10)
         self.token = (cluster_file.parent / config["token_file"]).read_text().strip()
@@ -86,6 +87,7 @@ class ApiClient:
             request_time=request_time,
             reply_time=time.time(),
             url=url,
+            cluster_id=self._access.cluster_id,
             method=method,
             path=path,
             request_body=body,

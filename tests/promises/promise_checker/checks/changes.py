@@ -9,6 +9,7 @@ from ..report import Promise, Report
 
 @dataclass
 class Lifetime:
+    cluster_id: str
     creation_time: float
     removal_request_time: float = math.inf
     removal_time: float = math.inf
@@ -18,7 +19,9 @@ def find_lifetimes(evidence: Evidence, collection: str, key: str) -> dict[str, L
     """Of the elements whose creation was confirmed, by their `key`."""
     lifetimes: dict[str, Lifetime] = {}
     for reply in sorted(evidence.list_replies("POST", f"/v1/{collection}"), key=lambda r: r["reply_time"]):
-        lifetimes.setdefault((reply["request_body"] | reply["body"])[key], Lifetime(reply["reply_time"]))
+        lifetimes.setdefault(
+            (reply["request_body"] | reply["body"])[key], Lifetime(reply["cluster_id"], reply["reply_time"])
+        )
     for request in evidence.records["request"]:
         lifetime = lifetimes.get(request["path"].removeprefix(f"/v1/{collection}/"))
         if lifetime and request["method"] == "DELETE":
@@ -36,7 +39,8 @@ def check_collection(evidence: Evidence, collection: str, key: str, report: Repo
         wrong_elements = {
             name: lifetime
             for name, lifetime in lifetimes.items()
-            if (
+            if lifetime.cluster_id == reply["cluster_id"]
+            and (
                 lifetime.removal_time < start_time
                 if name in listed
                 else lifetime.creation_time < start_time and end_time < lifetime.removal_request_time
