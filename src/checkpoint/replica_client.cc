@@ -193,7 +193,10 @@ class ReplicaClient::Session {
   }
 
   proto::ReplicaResponse receive_response() {
-    uint64_t byte_count = channel_->connection->get_received_byte_count();
+    const auto get_byte_counts = [&connection = *channel_->connection] {
+      return std::pair(connection.get_received_byte_count(), connection.get_outstanding_byte_count());
+    };
+    auto byte_counts = get_byte_counts();
     // Counts intervals instead of reading a deadline, so a pause of this process does not expire the timeout.
     for (Duration waited{}; waited < client_.response_timeout_; waited += kCancellationInterval) {
       const Instant deadline = client_.runtime_.get_time() + kCancellationInterval;
@@ -207,9 +210,8 @@ class ReplicaClient::Session {
         return response;
       }
       transfer_.get_priority();
-      // A retry would discard the progress of the handshake or the response.
-      if (const uint64_t count = channel_->connection->get_received_byte_count();
-          std::exchange(byte_count, count) != count) {
+      // A retry would discard the progress of the handshake, the request or the response.
+      if (const auto counts = get_byte_counts(); std::exchange(byte_counts, counts) != counts) {
         waited = {};
       }
     }

@@ -54,6 +54,8 @@ class Connection {
   virtual uint64_t get_sent_byte_count() const = 0;
   // Bytes read from the socket, including those of an incomplete message.
   virtual uint64_t get_received_byte_count() const { return 0; }
+  // Bytes written to the socket that the peer's host has not acknowledged yet.
+  virtual uint64_t get_outstanding_byte_count() const { return 0; }
 
   // A closed connection keeps its last phase.
   virtual ConnectionPhase get_phase() const { return ConnectionPhase::kOpen; }

@@ -47,6 +47,12 @@ void TcpConnection::close_connection() {
 
 uint64_t TcpConnection::get_received_byte_count() const { return stream_.get_received_byte_count(); }
 
+uint64_t TcpConnection::get_outstanding_byte_count() const {
+  const std::lock_guard lock(mutex_);
+  int byte_count = 0;
+  return !is_closed_ && descriptor_ >= 0 && ::ioctl(descriptor_, SIOCOUTQ, &byte_count) == 0 ? byte_count : 0;
+}
+
 bool TcpConnection::is_host_responsive(Duration timeout) const {
   const std::lock_guard lock(mutex_);
   int outstanding_byte_count = 0;

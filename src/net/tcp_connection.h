@@ -22,6 +22,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void close_connection() override;
   uint64_t get_sent_byte_count() const override { return sent_byte_count_; }
   uint64_t get_received_byte_count() const override;
+  uint64_t get_outstanding_byte_count() const override;
   ConnectionPhase get_phase() const override { return phase_; }
   bool is_host_responsive(Duration timeout) const override;
   bool is_retransmitting() const override;

@@ -95,6 +95,19 @@ TEST_F(ReplicaServiceTest, ReceivedBytesExtendTheResponseTimeout) {
   EXPECT_GT(poll_count, 6);
 }
 
+TEST_F(ReplicaServiceTest, AcknowledgedBytesOfASlowRequestExtendTheResponseTimeout) {
+  FakeNetwork network;
+  ReplicaClient client(network, runtime_, /*response_timeout=*/std::chrono::milliseconds(100));
+  uint64_t poll_count = 0;
+  transfer_.get_priority = [&] {
+    network.connections.at(0)->outstanding_byte_count = 10 - std::min<uint64_t>(++poll_count, 6);
+    return TransferPriority::kUrgent;
+  };
+  EXPECT_THAT([&] { client.write_range(transfer_, 0, std::array{ByteView("chunk")}); },
+              throws_error(ErrorCode::kTimeout, "cache-0"));
+  EXPECT_GT(poll_count, 6);
+}
+
 TEST_F(ReplicaServiceTest, ABackgroundTransferHasOneSmallChunkInFlight) {
   const auto silent_inbox = std::make_shared<ConnectionInbox>([] {});
   remote_.network->set_service_handler(Service::kReplica, silent_inbox);

@@ -12,12 +12,14 @@ struct FakeConnection final : Connection {
   void close_connection() override { is_closed = true; }
   uint64_t get_sent_byte_count() const override { return 0; }
   uint64_t get_received_byte_count() const override { return received_byte_count; }
+  uint64_t get_outstanding_byte_count() const override { return outstanding_byte_count; }
   ConnectionPhase get_phase() const override { return phase; }
   bool is_host_responsive(Duration /*timeout*/) const override { return is_responsive; }
   bool is_retransmitting() const override { return has_timed_out; }
 
   std::vector<Bytes> messages;
   uint64_t received_byte_count = 0;
+  uint64_t outstanding_byte_count = 0;
   ConnectionPhase phase = ConnectionPhase::kOpen;
   bool is_responsive = true;
   bool has_timed_out = false;
