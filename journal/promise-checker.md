@@ -323,3 +323,47 @@ The soak: with `--seed 31`, on 8 cores shared with other tests, an hour had 489 
 | The coordinator's memory | 62 MB | 65 MB |
 | The worker's memory | 54 MB | 56 MB |
 | The worker's disk | 10 MB | 16 MB |
+
+## The check of 0.4.0
+
+The promises were listed again from the documents, and the checker was read for what it could not report. `suite` now runs eight scenarios side by side, and fails if one does not reach what it is for, such as an early replacement or a switch of modes.
+
+| Gap | Now |
+|---|---|
+| No cluster had racks | Eight machines in four racks. Each saved piece must be in two racks, and a job succeeds with five replicas of its weights |
+| A crash lost no unsynced write | Each disk of that layout is an ext4 image, which a power cut shuts down without its journal |
+| The default timeout of 3 s allows no early replacement | Scenarios have 6 or 10 s |
+| Any recovery excused the lost steps of a preemption, and SIGTERM was not judged | A generation that only a planned stop ended must keep every step that it reported. That is judged only with timeouts above 3 s |
+| The loss of the store met only the soak's one job | It meets repeated jobs, while a client adds and removes users. Each list of users or jobs must show the confirmed changes |
+| Any earlier damage of a machine excused a torn piece | The damage must overlap the file's lifetime |
+| Nothing exported a running job, resized, cancelled or resumed one, or switched off a drained machine | Each is a fault. An early export must be a prefix of the final history |
+
+The check of accuracy stays weak, because these graphs are small and easy.
+
+### What it found
+
+The first round had 39 runs with 860 faults, among them a soak of 26 minutes, at a load average of up to 370. No run lost a saved step or gave a wrong answer.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| A shutdown lost 49 unsaved steps on links of 2 Mbit/s with a queue of 2 s | A transfer's timeout counted only received bytes. A chunk of 256 KiB that needed longer was sent again without end, until its sender was excluded | Fixed: acknowledged bytes count too. On such links, 13 shutdowns before the fix logged 32 timeouts and one lost steps; 10 after it logged one and lost none |
+| A rack failed 3 s after another's coordinator had returned, and no leader was elected | [Two voters need both](bugs/etcd.md#two-voters-need-both). The remaining members kept running, so the API reported only etcd's timeouts | The limit stays, and the error names the awaited coordinator. Faults of racks now wait for three voters |
+| After one of 13 power cuts, a job waited for the rack that stayed off. The other 12 trained again after 23 to 36 s | Its three workers were that rack and the machine with the old disk. Further replicas follow the commit by 0.2 s, and this job saved every 0.3 s | A documented limit, which the fault now avoids. Placing five replicas before the commit would close it, at the cost of another transfer and sync in each save of a small job. That was not built |
+| One idempotency key gave two jobs | An abandoned attempt was still being planned when its retry's job was deleted | A key ends with its job, which the documents now state. `Halograph-Attempt`, which the commands send, prevents it, so that fault sends it too |
+| `update --workers` was accepted for a stalled job with `--rebalance off`, and never applied | Only a training job began the move. Found by reading | Fixed |
+
+The checks were wrong three times. One missed replicas that came and went while restarted auditors waited minutes for a core: the kernel divides cores among sessions, and each node has its own. A scenario now has one too, and such a case is undecided. Another expected the soak's two clusters to list each other's jobs. The third allowed one manifest per step, but a job that is cancelled at its last step and resumed saves that step again; only a resumed job's final checkpoint may now do so.
+
+### After the last fixes
+
+`suite --seed 4470` at ceb10525 took 14 minutes on 8 shared cores. Its only report was that third error, and the same records pass the corrected check.
+
+| | |
+|---|---|
+| Faults; jobs; requests | 192; 117; 171,233 |
+| Recoveries; preemptions; early replacements | 132; 35; 10 |
+| Shrinks; growths; switches to fresh rows | 16; 11; 43 |
+| Uses of rows within the bound | 742,830 |
+| Pieces on two machines in time | 15,125, and none undecided |
+| Step digests equal to the undisturbed run's | 79,289. 16 jobs diverged after a new map or a lost cache, and equal their replays |
+| Generations that a planned stop ended without a lost step | 51 |

@@ -370,3 +370,9 @@ def export_weights_of_another_step(evidence, job):
     digests = [entry["weights_digest"] for entry in job.result["history"][:10]]
     export = {"job_id": job.job_id, "end_time": 0, "message": "", "digests": digests}
     evidence.records["early_export"].append(export | {"model_digest": digests[-2]})
+
+
+@expect_violation(Promise.CONSISTENT_MANIFEST)
+def save_last_step_again_without_resumption(evidence, job):
+    reply = job.get_replies("checkpoint")[-1]
+    job.requests.append(reply | {"body": reply["body"] | {"generation": reply["body"]["generation"] + 1}})

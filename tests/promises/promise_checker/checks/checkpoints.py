@@ -1,6 +1,7 @@
 """Compares the checkpoints that the API reported with the files that the auditors saw."""
 
 import math
+from collections import defaultdict
 from dataclasses import dataclass
 
 from ..evidence import Evidence, JobEvidence
@@ -39,16 +40,28 @@ class SavedCheckpoint:
 
 
 def find_checkpoints(job: JobEvidence, tolerance: float) -> list[SavedCheckpoint]:
-    checkpoints: dict[int, SavedCheckpoint] = {}
+    """A job that is resumed at its last step saves that step again, as a final checkpoint."""
+    replies_by_key: dict[tuple[int, int], list[Record]] = defaultdict(list)
+    is_resumed = any(request["path"].endswith("/resume") for request in job.requests)
     for reply in job.get_replies("checkpoint"):
-        step = get_saved_step(reply)
-        checkpoints.setdefault(step, SavedCheckpoint(job.job_id, [], float("inf"), 0))
-        checkpoints[step].manifests.append(reply["body"])
-    for reply in job.get_replies("checkpoint") + job.get_replies("progress"):
-        if checkpoint := checkpoints.get(get_saved_step(reply)):
-            checkpoint.first_time = min(checkpoint.first_time, reply["reply_time"] + tolerance)
-            checkpoint.last_time = max(checkpoint.last_time, reply["request_time"] - tolerance)
-    return list(checkpoints.values())
+        manifest = reply["body"]
+        may_repeat_step = manifest["is_final"] and is_resumed
+        replies_by_key[manifest["step"], manifest["generation"] if may_repeat_step else 0].append(reply)
+    progress_by_step: dict[int, list[Record]] = defaultdict(list)
+    for reply in job.get_replies("progress"):
+        progress_by_step[get_saved_step(reply)].append(reply)
+    checkpoints = []
+    for key, replies in replies_by_key.items():
+        # The progress does not say which of a step's checkpoints is the saved one.
+        keys = [other for other in replies_by_key if other[0] == key[0]]
+        first_replies = replies + progress_by_step[key[0]] * (key == min(keys))
+        last_replies = replies + progress_by_step[key[0]] * (key == max(keys))
+        first_time = min(reply["reply_time"] for reply in first_replies) + tolerance
+        last_time = max(reply["request_time"] for reply in last_replies) - tolerance
+        checkpoints.append(
+            SavedCheckpoint(job.job_id, [reply["body"] for reply in replies], first_time, last_time)
+        )
+    return checkpoints
 
 
 def check_manifests(checkpoint: SavedCheckpoint, report: Report) -> None:
