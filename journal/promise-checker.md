@@ -367,3 +367,17 @@ The checks were wrong three times. One missed replicas that came and went while 
 | Pieces on two machines in time | 15,125, and none undecided |
 | Step digests equal to the undisturbed run's | 79,289. 16 jobs diverged after a new map or a lost cache, and equal their replays |
 | Generations that a planned stop ended without a lost step | 51 |
+
+### Review of the changed tests
+
+The three open findings are [known issues](../docs/known-issues.md), each with a test that is expected to fail.
+
+| Change | Verdict |
+|---|---|
+| Faults of racks wait for three voters | Too wide. Now only those that stop a coordinator wait. |
+| A power cut restores no old disk if only that and the absent rack have a model piece | Slightly wide, and kept: a piece of an unsaved or superseded step counts too. The rest of the fault still happens. |
+| The urgent job's submission sends `Halograph-Attempt` | As strict for the documented limit. The recorder's repeated submissions still send only the key. |
+| A resumed job may save its final step twice | Too wide: any request to resume excused it, even a refused one. Now the job must also have been cancelled at that step. |
+| 409 is accepted for a cancellation | Too wide. Now every later progress must be `succeeded` or `failed`. For `update` and `resume`, any 409 is still accepted. |
+| The test of diverged etcd members damages every copy of the record, and writes while it waits | As strict: its assertions and timeouts are unchanged. |
+| `planned-stops` has 400 steps at `--hidden 32 --wire-bits 32`, instead of 300 at `--hidden 128` | A change of the workload, with smaller weights. The earlier one was not run again. |

@@ -1,5 +1,6 @@
 // The targets of copies, and of repeated attempts.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "checkpoint/manifest.h"
 #include "tests/coordinator/replica_fixture.h"
@@ -124,6 +125,44 @@ TEST_F(RunningJobTest, PartitionZeroMayUseTheReserveForTheHistoryThatItArchives)
   advance_seconds(1);
   EXPECT_THAT(get_directive("a").copy_orders(),
               testing::ElementsAre(testing::Property(&proto::CopyOrder::reserved_disk_bytes, 0)));
+}
+
+// An expected failure: see docs/known-issues.md.
+TEST_F(LeaderTest, JobThatHasJustSavedRestartsWithoutOneRackAndWithOneOldDisk) {
+  for (const auto& [rack, names] : {std::pair{"0", "ae"}, {"1", "bf"}, {"2", "cg"}, {"3", "dh"}}) {
+    for (const char name : std::string_view(names)) {
+      heartbeats_[std::string(1, name)].mutable_worker()->set_rack(rack);
+    }
+  }
+  start_workers({"a", "b"});
+  submit_job(2);
+  start_workers({"c", "d", "e", "f", "g", "h"});
+  advance_seconds(60);
+  const proto::Heartbeat old_heartbeat = heartbeats_.at("b");
+  store_piece("b", take_checkpoint("a", 10));
+  store_piece("a", take_checkpoint("b", 10));
+  for (const auto& [name, worker] : state_.workers) {
+    if (!get_directive(name).manifests().empty()) {
+      store_ordered_manifest(name);
+    }
+  }
+  ASSERT_EQ(get_progress()["saved_step"], 10);
+
+  // The power fails before any worker has executed its orders for further replicas of the model.
+  start_term(/*is_store_continuous=*/false);
+  heartbeats_.at("b") = old_heartbeat;
+  start_workers({"b", "c", "d", "f", "g", "h"});
+  advance_seconds(10);
+  lose_worker("a");
+  lose_worker("e");
+  advance_seconds(600);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_progress()["state"], "stalled") << get_progress()["reason"],
+                          "no live worker holds piece model of step 10");
+  start_workers({"a", "e"});
+  advance_seconds(60);
+  EXPECT_EQ(get_progress()["state"], "recovering") << get_progress()["reason"];
+  EXPECT_EQ(get_progress()["saved_step"], 10);
 }
 
 TEST_F(RunningJobTest, RepairLeavesRoomForTheNextSave) {

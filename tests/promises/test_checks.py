@@ -9,9 +9,10 @@ from unittest.mock import Mock, PropertyMock
 import pytest
 from promise_checker.auditor import PIECE_HEADER, Auditor
 from promise_checker.checks.changes import check_changes
-from promise_checker.checks.checkpoints import check_deletions, compute_deletion_deadline
+from promise_checker.checks.checkpoints import check_deletions, compute_deletion_deadline, find_checkpoints
 from promise_checker.checks.graceful_stops import check_graceful_stops
 from promise_checker.checks.holdings import Holdings
+from promise_checker.checks.replies import may_conflict
 from promise_checker.checks.resources import check_resources
 from promise_checker.checks.results import was_cache_lost
 from promise_checker.evidence import Evidence, JobEvidence, load_records
@@ -61,6 +62,28 @@ def test_only_an_outage_of_the_wait_limit_justifies_a_cache_rebuild(config, outa
 
     holdings = SimpleNamespace(by_job_and_step={("job", 5): [copy]})
     assert was_cache_lost(evidence, holdings, job, 5, 2) == is_justified
+
+
+@pytest.mark.parametrize(
+    ("cancelled_step", "resume_status", "checkpoint_count"), [(9, 200, 2), (9, 409, 1), (5, 200, 1)]
+)
+def test_only_a_resumption_at_the_last_step_justifies_a_second_manifest(
+    cancelled_step, resume_status, checkpoint_count
+):
+    requests = [
+        make_reply("progress", 1, state="cancelled", saved_step=cancelled_step),
+        make_reply("checkpoint", 2, step=9, generation=1, is_final=False),
+        make_reply("resume", 3) | {"status": resume_status},
+        make_reply("checkpoint", 4, step=9, generation=2, is_final=True),
+    ]
+    assert len(find_checkpoints(JobEvidence("job", {}, requests=requests), 0)) == checkpoint_count
+
+
+@pytest.mark.parametrize("later_state", ["succeeded", "running", "cancelled"])
+def test_cancellation_may_be_refused_only_after_the_job_has_finished(later_state):
+    requests = [make_reply("progress", 1, state="running"), make_reply("progress", 3, state=later_state)]
+    job = JobEvidence("job", {}, requests=requests)
+    assert may_conflict(job, make_reply("cancel", 2) | {"status": 409}) == (later_state == "succeeded")
 
 
 @pytest.mark.parametrize("is_removal_late", [False, True])

@@ -74,6 +74,22 @@ def test_abandoned_attempts_that_arrive_late_change_nothing(start_cluster, small
     assert cluster.get_json("/v1/workers")["workers"][1]["state"] == "draining"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_late_submission_without_an_attempt_number_creates_no_job_after_a_deletion(
+    start_cluster, small_dataset
+):
+    cluster = start_cluster()
+    body = {"dataset": str(small_dataset), "workers": 1, "config": {"steps": 1, "threads": 1}}
+    deliver = partial(cluster.send_request, "POST", "/v1/jobs", body=body, headers={"Idempotency-Key": "key"})
+    job_id = deliver().parse_json()["job_id"]
+    cluster.run_command("wait", job_id)
+    cluster.run_command("delete", job_id)
+
+    deliver()  # The abandoned attempt, which its retry has overtaken.
+
+    assert cluster.get_json("/v1/jobs")["jobs"] == []
+
+
 def test_commands_succeed_if_their_first_reply_is_lost(start_cluster, small_dataset, tmp_path):
     def lose_reply(deliver):
         deliver()

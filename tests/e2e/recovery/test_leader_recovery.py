@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 
+import pytest
 from e2e_support import EndlessJob, is_process_running, send_request, wait_until
 from e2e_support.store_faults import get_directory, kill_coordinator, wait_for_members
 
@@ -250,24 +251,49 @@ def test_damaged_dataset_fails_the_job_and_excludes_no_worker(start_cluster, sma
     assert {worker["state"] for worker in cluster.get_json("/v1/workers")["workers"]} == {"idle"}
 
 
-def test_two_voters_wait_for_a_failed_one_and_name_it(start_cluster):
-    """A restart of all three coordinators also passes through these two voters, while the API serves."""
-    cluster = start_cluster(coordinators=3)
+def fail_one_of_two_voters(cluster):
+    """coordinator-1 fails before the restarted coordinator-2 has caught up."""
     wait_for_members(cluster, cluster.get_process_names("coordinator"))
     kill_coordinator(cluster, "coordinator-2")
     wait_for_members(cluster, ["coordinator-0", "coordinator-1"])
-
     kill_coordinator(cluster, "coordinator-1")
     cluster.restart_process("coordinator-2")
 
-    def names_the_voter(index):
-        with contextlib.suppress(OSError):
-            response = send_request(cluster.config["coordinator_urls"][index], "GET", "/v1/health")
-            return response.status == 503 and b"waits for coordinator-1" in response.body
-        return False
 
-    wait_until(lambda: names_the_voter(2), "the coordinator without a member to name the voter")
-    wait_until(lambda: names_the_voter(0), "the running voter to name the other")
+def names_the_voter(cluster, index):
+    with contextlib.suppress(OSError):
+        response = send_request(cluster.config["coordinator_urls"][index], "GET", "/v1/health")
+        return response.status == 503 and b"waits for coordinator-1" in response.body
+    return False
+
+
+def test_two_voters_wait_for_a_failed_one_and_name_it(start_cluster):
+    """A restart of all three coordinators also passes through these two voters, while the API serves."""
+    cluster = start_cluster(coordinators=3)
+    fail_one_of_two_voters(cluster)
+
+    wait_until(lambda: names_the_voter(cluster, 2), "the coordinator without a member to name the voter")
+    wait_until(lambda: names_the_voter(cluster, 0), "the running voter to name the other")
     cluster.restart_process("coordinator-1")
     cluster.get_json("/v1/jobs")
     wait_for_members(cluster, cluster.get_process_names("coordinator"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_two_running_coordinators_confirm_a_change_although_one_has_not_caught_up(start_cluster):
+    cluster = start_cluster(coordinators=3)
+    fail_one_of_two_voters(cluster)
+
+    def confirm_change():
+        """Unlike a read, a change cannot succeed on the rest of the old leader's lease."""
+        url = cluster.config["coordinator_urls"][0]
+        with contextlib.suppress(OSError):
+            return (
+                send_request(url, "POST", "/v1/machines/machine-1/drain", token=cluster.token).status == 200
+            )
+        return False
+
+    wait_until(
+        lambda: names_the_voter(cluster, 0) or confirm_change(), "a leader, or an error that names the voter"
+    )
+    assert confirm_change()

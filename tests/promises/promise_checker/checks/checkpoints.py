@@ -42,10 +42,15 @@ class SavedCheckpoint:
 def find_checkpoints(job: JobEvidence, tolerance: float) -> list[SavedCheckpoint]:
     """A job that is resumed at its last step saves that step again, as a final checkpoint."""
     replies_by_key: dict[tuple[int, int], list[Record]] = defaultdict(list)
-    is_resumed = any(request["path"].endswith("/resume") for request in job.requests)
+    is_resumed = any(r["path"].endswith("/resume") and r["status"] in (0, 200, 503) for r in job.requests)
+    cancelled_steps = {
+        get_saved_step(reply)
+        for reply in job.get_replies("progress")
+        if reply["body"]["state"] == "cancelled"
+    }
     for reply in job.get_replies("checkpoint"):
         manifest = reply["body"]
-        may_repeat_step = manifest["is_final"] and is_resumed
+        may_repeat_step = manifest["is_final"] and is_resumed and manifest["step"] in cancelled_steps
         replies_by_key[manifest["step"], manifest["generation"] if may_repeat_step else 0].append(reply)
     progress_by_step: dict[int, list[Record]] = defaultdict(list)
     for reply in job.get_replies("progress"):

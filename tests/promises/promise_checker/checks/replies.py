@@ -102,8 +102,18 @@ def check_preemptions(job: JobEvidence, report: Report) -> None:
             report.undecided_counts[Promise.PREEMPTION] += 1
 
 
-def check_statuses(job: JobEvidence, report: Report) -> None:
+def may_conflict(job: JobEvidence, request: Record) -> bool:
     """A change may be refused, because the job's state can change before the request arrives."""
+    if request["path"].endswith("/cancel"):
+        return all(
+            reply["body"]["state"] in ("succeeded", "failed")
+            for reply in job.get_replies("progress")
+            if reply["request_time"] > request["reply_time"]
+        )
+    return bool(request["path"].endswith(("/update", "/resume")))
+
+
+def check_statuses(job: JobEvidence, report: Report) -> None:
     first_save_time = min(
         (reply["reply_time"] for reply in job.get_replies("progress") if get_saved_step(reply) >= 0),
         default=float("inf"),
@@ -116,7 +126,7 @@ def check_statuses(job: JobEvidence, report: Report) -> None:
             Promise.API_CONTRACT,
             request["status"] in (0, 200, 503)
             or (request["status"] == 404 and may_be_absent)
-            or (request["status"] == 409 and request["path"].endswith(("/update", "/resume", "/cancel"))),
+            or (request["status"] == 409 and may_conflict(job, request)),
             f"{describe_reply(request)} has status {request['status']}",
         )
 
