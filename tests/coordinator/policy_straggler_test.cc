@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <random>
@@ -247,6 +248,13 @@ TEST_F(StragglerDetectorTest, RelievedWorkerKeepsItsShareUntilItRecovers) {
   timings_[0].busy_seconds = 0.33 * kBusySeconds;
   run_steps(20);
   EXPECT_THAT(get_speeds(), Each(1));
+}
+
+// Expected to fail (docs/known-issues.md): the slowdown of a small partition is taken for its fixed costs.
+TEST_F(StragglerDetectorTest, WorkerThatIsStillSlowKeepsItsSmallShare) {
+  timings_[0] = {.busy_seconds = 2.5 * 0.1 * kBusySeconds, .expected_seconds = 0.1, .planned_speed = 0.1};
+  run_steps(20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_speeds().at(0), 1), "get_speeds");
 }
 
 TEST_F(StragglerDetectorTest, EndOfStarvationRestoresAShareWithHighFixedCosts) {
