@@ -105,7 +105,17 @@ The two traces were noisier than the timed jobs, so the simulated gains are prob
 ## Third question
 
 What do the released defaults take, alternating with 0.3.0 three times on a new graph, and what do a lost machine and a
-slow one cost on the same cluster? [Benchmarks](../docs/benchmarks.md) has the answer.
+slow one cost on the same cluster?
+
+Commit 422d2f02 ran on 64 Zen 4 machines with generator seed 9257. An independent forward pass gave each accuracy. [Benchmarks](../docs/benchmarks.md#faults) has the faults.
+
+| Job | `job_seconds` | Validation accuracy | Fresh steps | Evaluations | Bytes sent | Moves from slow machines |
+|---|---|---|---|---|---|---|
+| Defaults | 232, 237, 238 | 94.89, 95.03, 95.05% | 65 | **10 to 12 s** | 38 to 42 GB | 2, 2, 0 |
+| Defaults of 0.3.0 | 689, 716, 626 | 95.13, 95.17, 95.14% | 129 to 135 | 22 to 24 s | 472 to 506 GB | 6, 6, 4 |
+| `--staleness 0`, one run | 318 | 95.26% | 400 | 11 s | 83 GB | 1 |
+
+A fresh step took 0.7 to 1.0 s and a stale one 400 to 480 ms. The gain over synchronous training was 1.34 times.
 
 That cluster had Zen 4 machines, and gave only 2.9 times. In its third run, one machine was busy for 370 ms in every stale
 step against a mean of 186, and no work moved, because [the detector](stragglers.md#the-third-detector) needs 2.4 times the
@@ -135,3 +145,13 @@ the same. In four consecutive jobs, three different machines were the slowest in
 shares had been set. **Not adopted:** every job on unequal machines would move, and no two would have the same weights.
 
 What was built is [a third window](stragglers.md#the-third-detector) for one machine that stays slow. It matters to a job of days, and changes little in 400 steps.
+
+### The final series
+
+[Benchmarks](../docs/benchmarks.md#the-main-job) has it: 2.6 times, on Zen 3 machines of which two were up to four times slower than the rest. The ratio follows the
+processor: 0.3.0 spends about 2.3 s of each fresh step on its links with any of them, while this release is bound by arithmetic.
+
+The run of 280 s showed a fault of the rule that gives work back. One machine's share had fallen to 0.09. It was then busy for 56 to 152 ms against a median of about 200, which the
+rule takes for the fixed costs of a small partition, so it got its whole share back at step 162. It was still about 2.3 times slower, and steps took 520 to 600 ms instead of 375 to the end.
+The third window did not move it again; whether its evidence or its predicted gain fell short was not recorded. Returning a share in steps, each at most doubling it, would bound that
+cost. It is not built.
