@@ -30,8 +30,9 @@ FAILURE_TIMEOUT = int(os.environ.get("HALOGRAPH_PROMISES_FAILURE_TIMEOUT", "3"))
 # With a failure timeout of 3 s, a loaded host can lose a healthy worker, and with it steps, at any time.
 EXPECTS_GRACEFUL_STOPS = FAILURE_TIMEOUT > 3
 AUDITOR_START_TIMEOUT = 600
-EXIT_TIMEOUT = 120
-SHUTDOWN_TIMEOUT = 100 if EXPECTS_GRACEFUL_STOPS else FAILURE_TIMEOUT
+# Graceful stops get the default of --shutdown-timeout, since congested links need minutes for a checkpoint.
+SHUTDOWN_TIMEOUT = 600 if EXPECTS_GRACEFUL_STOPS else FAILURE_TIMEOUT
+EXIT_TIMEOUT = max(120, SHUTDOWN_TIMEOUT + 20)
 DISK_SIZE = "1g"
 FREEZABLE_WORKER_INDEX = 1
 # The journal is committed only by a sync.

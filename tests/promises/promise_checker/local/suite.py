@@ -58,7 +58,7 @@ SCENARIOS = {
         ),
         ("restarts at a stale step", "preemptions"),
         workload="heavy",
-        config={"steps": 400, "hidden": 32, "wire_bits": 32, "synchronous_steps": 16, "guard": False},
+        config={"steps": 300, "synchronous_steps": 16, "guard": False},
     ),
     "racks": Scenario(
         ("cut_power", "cut_power_and_keep_rack_off", "lose_rack", "isolate_rack"),
