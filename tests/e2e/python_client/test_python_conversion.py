@@ -1,5 +1,6 @@
 """The Python package uses or reports every column, attribute and option of its input."""
 
+import os
 import resource
 
 import halograph
@@ -23,6 +24,11 @@ def make_nodes(**columns):
     return pa.table(NODE_COLUMNS | columns)
 
 
+def write_partitions(table, directory, partition_columns):
+    # Arrow's threads keep their working directory once an earlier test has entered private namespaces.
+    pq.write_to_dataset(table, os.path.abspath(directory), partition_cols=partition_columns)
+
+
 def import_tables(nodes, edge_columns=None, **options):
     edges = pa.table(EDGE_COLUMNS | (edge_columns or {}))
     return read_dataset(halograph.prepare_parquet("dataset", edges=edges, nodes=nodes, **options).directory)
@@ -34,7 +40,7 @@ def make_masks():
 
 @pytest.mark.parametrize("columns", [{"split": SPLIT_NAMES[SPLITS]}, make_masks()])
 def test_partition_directories_are_columns(tmp_path, columns):
-    pq.write_to_dataset(make_nodes(**columns), "run=3/nodes", partition_cols=[*columns, "label"])
+    write_partitions(make_nodes(**columns), "run=3/nodes", [*columns, "label"])
     for source in ("run=3/nodes", list(tmp_path.rglob("*.parquet"))):
         stored = import_tables(source)
         np.testing.assert_array_equal(stored.splits, SPLITS)
@@ -44,7 +50,7 @@ def test_partition_directories_are_columns(tmp_path, columns):
 
 def test_a_linked_partition_is_read_once_or_refused(tmp_path):
     edges = pa.table(EDGE_COLUMNS | {"day": np.arange(len(EDGES)) % 2})
-    pq.write_to_dataset(edges, "edges", partition_cols=["day"])
+    write_partitions(edges, "edges", ["day"])
     link, target = tmp_path / "edges/day=1", tmp_path / "other-disk"
     link.symlink_to(link.rename(target))
     assert halograph.prepare_parquet("dataset", edges="edges").edge_count == len(EDGES)
@@ -217,7 +223,7 @@ def test_failed_write_of_the_conversion_is_an_input_error(tmp_path):
 
 def test_a_partition_key_is_a_feature_only_if_selected(capsys):
     keys = {"bucket": NODE_IDS % 4, "day": np.array(["2026-01-01", "2026-01-02"])[NODE_IDS % 2]}
-    pq.write_to_dataset(make_nodes(**keys), "nodes", partition_cols=list(keys))
+    write_partitions(make_nodes(**keys), "nodes", list(keys))
     np.testing.assert_allclose(import_tables("nodes").features, FEATURES)
     assert "unused: ['bucket']" in capsys.readouterr().err
     np.testing.assert_allclose(import_tables("nodes", ignore_columns="flow").features, FEATURES[:, :1])
