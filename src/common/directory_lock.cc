@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <charconv>
 #include <vector>
@@ -17,19 +18,6 @@ namespace {
 constexpr std::chrono::milliseconds kRetryInterval{10};
 constexpr int kAttemptCount = 200;
 constexpr const char* kLockFileName = "lock";
-
-// Returns nothing if the previous holder removes `directory` meanwhile.
-std::optional<File> open_lock_file(const std::filesystem::path& directory) {
-  std::filesystem::create_directories(directory);
-  try {
-    return File(directory / kLockFileName, O_RDWR | O_CREAT);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound) {
-      throw;
-    }
-    return std::nullopt;
-  }
-}
 
 // The lock of a file that its previous holder has unlinked excludes no other process.
 bool is_file_at_its_path(const File& file) {
@@ -48,41 +36,79 @@ pid_t read_process_id(const File& file) {
   return process_id;
 }
 
-}  // namespace
+enum class FlockResult : uint8_t { kLocked, kBusy, kUnsupported };
 
-bool try_lock_file(const File& file, int operation) {
+FlockResult apply_flock(const File& file, int operation) {
+  if (::flock(file.get_descriptor(), operation | LOCK_NB) == 0) {
+    return FlockResult::kLocked;
+  }
   // Lustre without the flock option answers ENOSYS, and NFS without a lock daemon ENOLCK.
-  if (::flock(file.get_descriptor(), operation | LOCK_NB) == 0 || errno == ENOSYS || errno == ENOLCK ||
-      errno == EOPNOTSUPP) {
-    return true;
+  if (errno == ENOSYS || errno == ENOLCK || errno == EOPNOTSUPP) {
+    return FlockResult::kUnsupported;
   }
   if (errno != EWOULDBLOCK) {
     throw_system_error("lock", file.get_path().native());
   }
-  return false;
+  return FlockResult::kBusy;
+}
+
+}  // namespace
+
+bool try_lock_file(const File& file, int operation) {
+  return apply_flock(file, operation) != FlockResult::kBusy;
 }
 
 DirectoryLock::DirectoryLock(const std::filesystem::path& directory) : directory_(directory) {
+  Runtime& runtime = get_system_runtime();
   for (int attempt = 1;; ++attempt) {
-    file_ = open_lock_file(directory);
-    if (file_ && try_lock_file(*file_, LOCK_EX) && is_file_at_its_path(*file_)) {
+    std::optional<ClaimOwner> competitor;
+    if (try_acquire_lock(competitor)) {
       break;
+    }
+    claim_.reset();
+    if (attempt == kAttemptCount && competitor && !competitor->is_local) {
+      throw_error(ErrorCode::kConflict,
+                  "directory {} is in use by process {} on host {}; stop that process or choose another "
+                  "directory. If it has ended, delete {}, because this file system has no flock",
+                  directory.native(), competitor->process_id, competitor->host_name,
+                  competitor->path.native());
     }
     if (attempt == kAttemptCount) {
       throw_error(ErrorCode::kConflict,
                   "directory {} is in use by process {}; stop that process or choose another directory",
                   directory.native(), file_ ? read_process_id(*file_) : 0);
     }
-    get_system_runtime().sleep_for(kRetryInterval);
+    // Two claims that exclude each other must not be repeated at the same time.
+    runtime.sleep_for(kRetryInterval * (50 + static_cast<int>(runtime.generate_random_number() % 101)) / 100);
   }
   // A fixed width overwrites the previous ID in place, which needs no free space on the disk.
   file_->write_at(0, fmt::format("{:<10}\n", ::getpid()));
 }
 
+bool DirectoryLock::try_acquire_lock(std::optional<ClaimOwner>& competitor) {
+  try {
+    std::filesystem::create_directories(directory_);
+    file_.emplace(directory_ / kLockFileName, O_RDWR | O_CREAT);
+    const FlockResult result = apply_flock(*file_, LOCK_EX);
+    if (result == FlockResult::kUnsupported) {
+      claim_ = std::make_unique<LockClaim>(directory_);
+      competitor = claim_->find_competitor();
+    }
+    return result != FlockResult::kBusy && !competitor && is_file_at_its_path(*file_);
+  } catch (const Error& error) {
+    // The previous holder has removed the directory meanwhile.
+    if (error.get_code() != ErrorCode::kNotFound) {
+      throw;
+    }
+    return false;
+  }
+}
+
 void DirectoryLock::remove_entries(const std::set<std::string>& kept_names) const {
   const std::vector<std::filesystem::path> paths(std::filesystem::directory_iterator(directory_), {});
   for (const std::filesystem::path& path : paths) {
-    if (path.filename() != kLockFileName && !kept_names.contains(path.filename())) {
+    const std::string name = path.filename();
+    if (name != kLockFileName && !is_claim_name(name) && !kept_names.contains(name)) {
       std::filesystem::remove_all(path);
     }
   }
@@ -93,6 +119,7 @@ void DirectoryLock::remove_directory() {
   std::filesystem::remove(directory_ / kLockFileName);
   // NFS keeps an unlinked file in its directory while it is open.
   file_.reset();
+  claim_.reset();
   // Fails if the next holder has created its lock file.
   ::rmdir(directory_.c_str());
 }
@@ -102,7 +129,13 @@ std::optional<pid_t> find_lock_holder(const std::filesystem::path& directory) {
     return std::nullopt;
   }
   const File file(directory / kLockFileName, O_RDONLY);
-  if (try_lock_file(file, LOCK_SH)) {
+  const FlockResult result = apply_flock(file, LOCK_SH);
+  if (result == FlockResult::kUnsupported) {
+    const std::vector<ClaimOwner> owners = list_live_claims(directory);
+    const auto owner = std::ranges::find_if(owners, &ClaimOwner::is_local);
+    return owner == owners.end() ? std::nullopt : std::optional(owner->process_id);
+  }
+  if (result == FlockResult::kLocked) {
     return std::nullopt;
   }
   const pid_t process_id = read_process_id(file);

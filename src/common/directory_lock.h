@@ -4,11 +4,13 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
 
 #include "common/files.h"
+#include "common/lock_claim.h"
 
 namespace halograph {
 
@@ -17,8 +19,8 @@ namespace halograph {
 bool try_lock_file(const File& file, int operation);
 
 // Holds flock(2) on `directory`/lock, which contains the ID of this process, until it is destroyed or the
-// process ends. Creates `directory` if it is missing. Waits briefly for a previous holder that is still
-// exiting, then throws kConflict naming it.
+// process ends. On a file system without flock, it holds a LockClaim instead. Creates `directory` if it is
+// missing. Waits briefly for a previous holder that is still exiting, then throws kConflict naming it.
 class DirectoryLock {
  public:
   explicit DirectoryLock(const std::filesystem::path& directory);
@@ -31,8 +33,12 @@ class DirectoryLock {
   void remove_directory();
 
  private:
+  // Sets `competitor` if another claim prevents it.
+  bool try_acquire_lock(std::optional<ClaimOwner>& competitor);
+
   std::filesystem::path directory_;
   std::optional<File> file_;
+  std::unique_ptr<LockClaim> claim_;
 };
 
 // The ID of the process that holds the lock of `directory`, if one does.

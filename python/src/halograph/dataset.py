@@ -6,6 +6,7 @@ import json
 import os
 import re
 import shutil
+import tempfile
 from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -90,13 +91,15 @@ def make_conversion_directory(
     output_path = Path(output_directory).resolve()
     directory = output_path.with_name(f".{output_path.name}.input")
     try:
-        with lock_temporary_directory(directory, output_path):
+        with lock_temporary_directory(directory, output_path) as is_exclusive:
+            # Without a lock, files that exist may be those of a running conversion.
+            files = directory / "files" if is_exclusive else Path(tempfile.mkdtemp(dir=directory))
             try:
-                shutil.rmtree(directory / "files", ignore_errors=True)
-                (directory / "files").mkdir(mode=0o700)
-                yield directory / "files"
+                shutil.rmtree(files, ignore_errors=True)
+                files.mkdir(mode=0o700)
+                yield files
             finally:
-                shutil.rmtree(directory / "files", ignore_errors=True)
+                shutil.rmtree(files, ignore_errors=True)
     except OSError as error:
         raise InputError(
             f"cannot convert the input in {directory}, whose disk may be full: {error}"
@@ -104,8 +107,9 @@ def make_conversion_directory(
 
 
 @contextlib.contextmanager
-def lock_temporary_directory(directory: Path, output_path: Path) -> Iterator[None]:
-    """Creates and locks `directory`. Afterwards, removes it if it is empty."""
+def lock_temporary_directory(directory: Path, output_path: Path) -> Iterator[bool]:
+    """Creates and locks `directory`, and yields whether flock works. Then removes it if it is empty."""
+    has_flock = True
     directory.mkdir(parents=True, exist_ok=True)
     lock_path = directory / "lock"
     with lock_path.open("w") as lock_file:
@@ -116,11 +120,12 @@ def lock_temporary_directory(directory: Path, output_path: Path) -> Iterator[Non
         except (BlockingIOError, FileNotFoundError):
             is_locked = False
         except OSError:
-            is_locked = True  # Some cluster file systems are mounted without support for flock.
+            # Some cluster file systems are mounted without support for flock.
+            is_locked, has_flock = True, False
         if not is_locked:
             raise InputError(f"another process is writing {output_path}")
         try:
-            yield
+            yield has_flock
         finally:
             with contextlib.suppress(OSError):
                 lock_path.unlink()
