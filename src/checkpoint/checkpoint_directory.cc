@@ -62,6 +62,17 @@ void drop_damaged_history(FileSystem& file_system, StoredCheckpoint& checkpoint)
   }
 }
 
+// A history piece that the cluster had lost may have been copied from an earlier backup of the job.
+void add_unlisted_history(FileSystem& file_system, StoredCheckpoint& checkpoint) {
+  proto::Manifest& manifest = checkpoint.manifest;
+  for (const proto::Piece& piece : list_piece_files(file_system, checkpoint.directory)) {
+    if (is_history_piece(piece) && may_belong_to_step(piece, manifest.step()) &&
+        piece.generation() <= manifest.generation() && find_piece(manifest, piece.name()) == nullptr) {
+      *manifest.add_pieces() = piece;
+    }
+  }
+}
+
 void verify_piece_sizes(FileSystem& file_system, const StoredCheckpoint& checkpoint) {
   for (const proto::Piece& piece : checkpoint.manifest.pieces()) {
     verify_file_size(file_system, checkpoint.directory / get_piece_file_name(piece), piece,
@@ -80,7 +91,7 @@ void write_checkpoint_manifest(FileSystem& file_system, const std::filesystem::p
   PieceWriter(file_system, directory, encoded.piece, writer_id).write_encoded_piece(encoded);
 }
 
-StoredCheckpoint find_stored_checkpoint(FileSystem& file_system, const std::filesystem::path& path) {
+StoredCheckpoint locate_stored_checkpoint(FileSystem& file_system, const std::filesystem::path& path) {
   std::optional<StoredCheckpoint> checkpoint = read_checkpoint_directory(file_system, path);
   if (!checkpoint) {
     checkpoint = read_checkpoint_directory(file_system, path / kExportedCheckpointName);
@@ -94,9 +105,15 @@ StoredCheckpoint find_stored_checkpoint(FileSystem& file_system, const std::file
         "{} holds no checkpoint; expected the output of `export --checkpoint` or of --archive-directory",
         path.native());
   }
+  add_unlisted_history(file_system, *checkpoint);
   drop_damaged_history(file_system, *checkpoint);
-  verify_piece_sizes(file_system, *checkpoint);
   return *checkpoint;
+}
+
+StoredCheckpoint find_stored_checkpoint(FileSystem& file_system, const std::filesystem::path& path) {
+  StoredCheckpoint checkpoint = locate_stored_checkpoint(file_system, path);
+  verify_piece_sizes(file_system, checkpoint);
+  return checkpoint;
 }
 
 std::string get_archive_entry_name(Step step, Generation generation) {

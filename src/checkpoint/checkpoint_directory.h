@@ -26,9 +26,12 @@ struct StoredCheckpoint {
 };
 
 // Reads the checkpoint that `path` names: a checkpoint directory, a RUN_DIR, one job's archive (its latest
-// checkpoint), or an archive directory with a single job. Checks that every piece's file has the right size.
-// Omits a damaged history piece, with a warning.
+// checkpoint), or an archive directory with a single job. Its history pieces are the intact ones in its
+// directory, and a damaged one causes a warning. Does not check the other pieces' files.
 // Throws kNotFound, kInvalidArgument if `path` is ambiguous, or kCorruption.
+StoredCheckpoint locate_stored_checkpoint(FileSystem& file_system, const std::filesystem::path& path);
+
+// The same, but throws kCorruption unless every piece's file has the right size.
 StoredCheckpoint find_stored_checkpoint(FileSystem& file_system, const std::filesystem::path& path);
 
 // The name of a checkpoint directory in a job's archive.

@@ -31,7 +31,7 @@ bool is_automatic(const JobConfigField& field, const Value& value) {
 }
 
 void read_field(const JobConfigField& field, const nlohmann::json& value, std::string& output) {
-  if (value.is_boolean() && (field.name == "linear_head" || field.name == "standardize")) {
+  if (value.is_boolean() && (std::ranges::count(field.choices, "on") > 0 || field.name == "standardize")) {
     output = value == true ? "on" : "off";
     return;
   }

@@ -127,7 +127,11 @@ std::vector<double> compute_constant_sums(const ModelSpec& spec, std::span<const
 
 void add_constant_metric(const ModelSpec& spec, const Layout& layout, std::span<const double> sums,
                          Metrics& metrics) {
-  const std::string key = spec.task == Task::kRegression ? "validation_rmse" : get_selection_metric(spec).key;
+  std::string key = spec.task == Task::kRegression ? "validation_rmse" : get_selection_metric(spec).key;
+  // A constant ties all ranks, so a random model has more hits. Both have the same ROC-AUC.
+  if (is_link_metric(spec.config.metric)) {
+    key = "validation_roc_auc";
+  }
   if (metrics.contains(key)) {
     const std::string name = key.substr(key.find('_') + 1);
     const std::vector<double> constant_sums =

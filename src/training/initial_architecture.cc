@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "model/architecture.h"
 #include "model/architecture_settings.h"
+#include "training/job_settings.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -76,17 +77,16 @@ json merge_architecture(const json& architecture, json settings) {
       settings.value("model", architecture.at("model")) != architecture.at("model")) {
     settings.emplace("heads", 1);
   }
-  for (const auto& [name, value] : architecture.items()) {
-    if (settings.value(name, json("auto")) == "auto") {
-      settings[name] = value;
-    }
-  }
-  return settings;
+  return merge_job_settings(architecture, settings);
 }
 
 ArchitectureMatch match_architecture(const json& architecture, const json& settings,
                                      const DatasetInfo& dataset) {
   json merged = merge_architecture(architecture, settings);
+  // The user's module would not apply the dataset's standardization to its inputs.
+  if (merged.value("model", json()) == kProgramModel) {
+    merged.emplace("standardize", "off");
+  }
   const ModelSpec spec = make_model_spec(parse_job_config(merged), dataset);
   if (!is_captured(spec.config)) {
     require_determined_architecture(merged, spec, dataset);

@@ -45,7 +45,8 @@ std::filesystem::path load_captured_model(nlohmann::json& settings,
   return path.parent_path();
 }
 
-void complete_program_settings(const nlohmann::json& given_settings, nlohmann::json& settings) {
+void complete_program_settings(const nlohmann::json& given_settings, nlohmann::json& settings,
+                               bool is_inherited) {
   if (settings.value("model", nlohmann::json()) != kProgramModel) {
     return;
   }
@@ -59,7 +60,7 @@ void complete_program_settings(const nlohmann::json& given_settings, nlohmann::j
                   name);
     }
   }
-  if (settings.value("standardize", nlohmann::json("auto")) == "auto") {
+  if (!is_inherited && settings.value("standardize", nlohmann::json("auto")) == "auto") {
     settings["standardize"] = "off";
   }
 }

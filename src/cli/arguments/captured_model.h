@@ -15,7 +15,8 @@ std::filesystem::path load_captured_model(nlohmann::json& settings,
 
 // Does nothing unless `settings` have a program. Throws kInvalidArgument if `given_settings`, the user's part
 // of them, have one that the program determines. Turns an automatic standardization off, because the user's
-// module would not apply it to its inputs.
-void complete_program_settings(const nlohmann::json& given_settings, nlohmann::json& settings);
+// module would not apply it to its inputs, unless `is_inherited`: in a stored job it means the dataset's.
+void complete_program_settings(const nlohmann::json& given_settings, nlohmann::json& settings,
+                               bool is_inherited);
 
 }  // namespace halograph

@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
-#include <nlohmann/json.hpp>
 
 #include "cli/arguments/captured_model.h"
 #include "cli/arguments/scheduling_flags.h"
@@ -33,6 +32,10 @@ nlohmann::json convert_flag_value(const std::string& text, Value JobConfig::* /*
     }
   }
   return text;
+}
+
+nlohmann::json parse_flag_value(const JobConfigField& field, const std::string& text) {
+  return std::visit([&](auto member) { return convert_flag_value(text, member); }, field.member);
 }
 
 std::string get_type_name(const JobConfigField& field, const nlohmann::json& default_value) {
@@ -92,7 +95,7 @@ void JobFlags::add_to_command(CLI::App& command) {
                    ->default_str(field.accepts_auto() ? "auto" : format_default(default_value));
     }
     option->group(kHelpGroup)->take_last()->each([this, &field](const std::string& text) {
-      flag_values_[&field] = text;
+      flag_values_[&field] = parse_flag_value(field, text);
     });
   }
   add_scheduling_flags(command, scheduling_);
@@ -114,7 +117,7 @@ void JobFlags::add_settings(nlohmann::json settings) {
       throw_error(ErrorCode::kInvalidArgument, "{} is no job setting; `halograph submit --help` lists them",
                   name);
     }
-    flag_values_[&*field] = value.is_string() ? value.get<std::string>() : value.dump();
+    flag_values_[&*field] = value.is_string() ? parse_flag_value(*field, value) : value;
   }
 }
 
@@ -138,8 +141,7 @@ nlohmann::json JobFlags::read_given_settings() const {
     make_archive_directory_absolute(settings, std::filesystem::absolute(config_path_).parent_path());
   }
   for (const auto& flag : flag_values_) {
-    settings[std::string(flag.first->name)] =
-        std::visit([&](auto member) { return convert_flag_value(flag.second, member); }, flag.first->member);
+    settings[std::string(flag.first->name)] = flag.second;
   }
   make_archive_directory_absolute(settings, std::filesystem::current_path());
   return settings;
@@ -162,8 +164,16 @@ std::filesystem::path JobFlags::find_model_directory() const {
   return load_model(settings);
 }
 
-JobConfig JobFlags::make_config(nlohmann::json settings) const {
-  complete_program_settings(read_given_settings(), settings);
+std::vector<std::filesystem::path> JobFlags::list_input_files() const {
+  std::vector<std::filesystem::path> paths = {config_path_};
+  if (const std::filesystem::path directory = find_model_directory(); !directory.empty()) {
+    paths.push_back(directory / kCapturedWeightsFileName);
+  }
+  return paths;
+}
+
+JobConfig JobFlags::make_config(nlohmann::json settings, bool is_inherited) const {
+  complete_program_settings(read_given_settings(), settings, is_inherited);
   return parse_job_config(settings);
 }
 

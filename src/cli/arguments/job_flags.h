@@ -3,8 +3,9 @@
 
 #include <filesystem>
 #include <map>
-#include <nlohmann/json_fwd.hpp>
+#include <nlohmann/json.hpp>
 #include <string>
+#include <vector>
 
 #include "common/job_config.h"
 #include "common/scheduling_settings.h"
@@ -31,8 +32,12 @@ class JobFlags {
 
   // The defaults, overridden by read_settings(). Throws kInvalidArgument.
   JobConfig read_config() const;
-  // The same from `settings`, which include those of read_settings.
-  JobConfig make_config(nlohmann::json settings) const;
+  // The same from `settings`, which include those of read_settings, and those of a stored job if
+  // `is_inherited`.
+  JobConfig make_config(nlohmann::json settings, bool is_inherited = false) const;
+
+  // The --config file and the files of a captured model.
+  std::vector<std::filesystem::path> list_input_files() const;
 
   // That of a captured model, or an empty path.
   std::filesystem::path find_model_directory() const;
@@ -51,7 +56,7 @@ class JobFlags {
   SchedulingSettings scheduling_;
   std::string config_path_;
   mutable std::string config_json_;
-  std::map<const JobConfigField*, std::string> flag_values_;
+  std::map<const JobConfigField*, nlohmann::json> flag_values_;
 };
 
 // Workers do not share the client's working directory. Throws kInvalidArgument for a URL.

@@ -1,8 +1,13 @@
 #include "cli/arguments/resumed_checkpoint.h"
 
+#include <atomic>
+
 #include "checkpoint/manifest.h"
+#include "checkpoint/piece_reader.h"
+#include "cli/client/piece_transfer.h"
 #include "cli/export/staged_results.h"
 #include "cli/json_files.h"
+#include "cli/notice.h"
 
 namespace halograph {
 namespace {
@@ -25,6 +30,30 @@ void check_matches_summary(const std::filesystem::path& run_directory, const Sto
   }
 }
 
+// Only the model is indispensable. A generation restores either all caches or none, and never the results.
+StoredCheckpoint drop_damaged_caches(FileSystem& file_system, StoredCheckpoint checkpoint) {
+  std::vector<proto::Piece> pieces = get_restorable_pieces(checkpoint.manifest);
+  const proto::Piece& model = *find_piece(checkpoint.manifest, kModelPieceName);
+  verify_file_size(file_system, checkpoint.directory / get_piece_file_name(model), model,
+                   "copy the checkpoint again");
+  std::atomic<const proto::Piece*> damaged_cache = nullptr;
+  transfer_pieces(pieces, "verifying", [&](const proto::Piece& piece, const ReportBytes& report_bytes) {
+    if (is_cache_piece(piece) && !is_piece_file_intact(file_system, checkpoint.directory, piece)) {
+      damaged_cache = &piece;
+    }
+    report_bytes(piece.byte_count());
+  });
+  if (damaged_cache != nullptr) {
+    print_notice(
+        "warning: {} is missing or damaged, so the job rebuilds its caches; with stale steps, its weights "
+        "then differ slightly from an uninterrupted job's",
+        (checkpoint.directory / get_piece_file_name(*damaged_cache)).native());
+    std::erase_if(pieces, is_cache_piece);
+  }
+  checkpoint.manifest.mutable_pieces()->Assign(pieces.begin(), pieces.end());
+  return checkpoint;
+}
+
 }  // namespace
 
 std::string get_model_checksum(const StoredCheckpoint& checkpoint) {
@@ -37,17 +66,17 @@ StoredCheckpoint find_checkpoint_to_resume(const std::filesystem::path& director
   restore_interrupted_results(directory);
   if (!model_checksum.empty()) {
     for (const std::string& name : list_job_archives(file_system, directory)) {
-      StoredCheckpoint checkpoint = find_stored_checkpoint(file_system, directory / name);
+      StoredCheckpoint checkpoint = locate_stored_checkpoint(file_system, directory / name);
       if (get_model_checksum(checkpoint) == model_checksum) {
-        return checkpoint;
+        return drop_damaged_caches(file_system, std::move(checkpoint));
       }
     }
   }
-  StoredCheckpoint checkpoint = find_stored_checkpoint(file_system, directory);
+  StoredCheckpoint checkpoint = locate_stored_checkpoint(file_system, directory);
   if (checkpoint.directory == directory / kExportedCheckpointName) {
     check_matches_summary(directory, checkpoint);
   }
-  return checkpoint;
+  return drop_damaged_caches(file_system, std::move(checkpoint));
 }
 
 }  // namespace halograph

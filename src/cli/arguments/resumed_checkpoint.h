@@ -8,8 +8,9 @@
 
 namespace halograph {
 
-// Like find_stored_checkpoint, but throws kConflict for a RUN_DIR whose checkpoint is not that of its
-// results. In an archive of several jobs, `model_checksum` selects the one whose latest checkpoint has it.
+// Like locate_stored_checkpoint, with only the pieces that a job can restore. Throws kCorruption without the
+// model's file, and kConflict for a RUN_DIR whose checkpoint is not that of its results. In an archive of
+// several jobs, `model_checksum` selects the one whose latest checkpoint has it.
 StoredCheckpoint find_checkpoint_to_resume(const std::filesystem::path& directory,
                                            const std::string& model_checksum);
 

@@ -12,8 +12,11 @@
 #include "dataset/input_description.h"
 #include "dataset/job_view.h"
 #include "dataset/preparation_migration.h"
+#include "model/architecture.h"
 #include "model/export.h"
+#include "model/pair_spec.h"
 #include "training/initial_architecture.h"
+#include "training/job_settings.h"
 #include "training/model_state.h"
 #include "training/trainer.h"
 
@@ -41,9 +44,9 @@ void attach_replay_record(Submission& submission) {
 }
 
 // The value of standardize that gives `graph` the units of `training`. Those of other outputs fit no target.
-std::string adapt_standardization(DatasetInfo training, const DatasetInfo& graph, bool has_new_output_layer) {
-  if (has_new_output_layer || (training.feature_count > 0 && (training.task != graph.task ||
-                                                              training.output_count != graph.output_count))) {
+std::string adapt_standardization(DatasetInfo training, const DatasetInfo& graph) {
+  if (training.feature_count > 0 &&
+      (training.task != graph.task || training.output_count != graph.output_count)) {
     training.standardization.targets = graph.standardization.targets;
   }
   // The shape of the first layer is then refused.
@@ -55,6 +58,24 @@ std::string adapt_standardization(DatasetInfo training, const DatasetInfo& graph
   JobConfig config;
   adapt_job_settings(training, graph, config);
   return config.standardize;
+}
+
+// Whether the graph layers of `config` would read the edge features of a dataset that has some.
+bool can_encoder_read_edge_features(JobConfig config, const DatasetInfo& dataset) {
+  config.standardize = "off";
+  ModelSpec spec = make_model_spec(config, dataset);
+  spec.config.edge_features = true;
+  spec.edge_feature_count = 1;
+  return uses_edge_features(spec);
+}
+
+// `graph` is the job's view of its dataset.
+void adopt_edge_features(const DatasetInfo& graph, DatasetInfo& training) {
+  training.edge_feature_count = graph.edge_feature_count;
+  training.edge_feature_name_hashes = graph.edge_feature_name_hashes;
+  training.standardization.edge_features = graph.standardization.edge_features;
+  training.preparation.vocabularies.edges = graph.preparation.vocabularies.edges;
+  training.preparation.edge_feature_replacements = graph.preparation.edge_feature_replacements;
 }
 
 }  // namespace
@@ -118,21 +139,48 @@ Submission SubmissionFlags::read_submission(const std::string& model_checksum) c
   if (submission.worker_count == 0) {
     throw CommandExit(kExitUsage, "--workers is required");
   }
-  settings.update(job_flags_.read_settings());
+  // A replay repeats its job's steps, whereas a continuation may ask for the default number.
+  settings = merge_job_settings(settings, job_flags_.read_settings(), submission.checkpoint.has_value());
   if (!initial_weights_path_.empty()) {
     settings = merge_architecture(
         read_architecture(initial_weights_path_, settings.value("model", nlohmann::json()) == kProgramModel),
         settings);
   }
-  submission.config = job_flags_.make_config(settings);
+  submission.config = job_flags_.make_config(settings, submission.checkpoint || submission.replay);
   submission.scheduling = job_flags_.read_scheduling_settings();
   return submission;
 }
 
-void SubmissionFlags::check_weights_are_kept(const std::filesystem::path& output_directory) const {
-  const std::filesystem::path path = initial_weights_path_;
-  if (!path.empty() && !is_result_file(path)) {
-    check_input_is_kept(output_directory, path);
+std::set<std::string> SubmissionFlags::list_explicit_settings() const {
+  const nlohmann::json settings = job_flags_.read_settings();
+  std::set<std::string> names;
+  for (const JobConfigField& field : get_job_config_fields()) {
+    if (const auto value = settings.find(field.name);
+        value != settings.end() && !is_automatic_value(field, *value)) {
+      names.emplace(field.name);
+    }
+  }
+  return names;
+}
+
+void SubmissionFlags::check_inputs_are_kept(const Submission& submission,
+                                            const std::filesystem::path& output_directory,
+                                            bool writes_checkpoint) const {
+  std::vector<std::filesystem::path> paths = job_flags_.list_input_files();
+  std::error_code ignored_error;
+  if (const std::filesystem::path model_path = output_directory / kModelFileName;
+      !is_result_file(model_path) ||
+      !std::filesystem::equivalent(initial_weights_path_, model_path, ignored_error)) {
+    paths.emplace_back(initial_weights_path_);
+  }
+  if (submission.checkpoint) {
+    paths.push_back(submission.checkpoint->directory);
+  }
+  if (submission.replay) {
+    paths.push_back(std::filesystem::path(replay_directory_) / kHistoryFileName);
+  }
+  for (const std::filesystem::path& path : paths) {
+    check_input_is_kept(output_directory, path, writes_checkpoint);
   }
 }
 
@@ -184,20 +232,32 @@ void SubmissionFlags::attach_dataset(Submission& submission, const std::string& 
   }
 }
 
-JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, const DatasetInfo& training,
+JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, DatasetInfo& training,
                                                  const DatasetInfo& dataset) const {
-  nlohmann::json settings = submission.replay ? submission.replay->settings : nlohmann::json::object();
-  settings.update(job_flags_.read_settings());
-  if (settings.value("standardize", nlohmann::json()) == "auto") {
-    settings.erase("standardize");
-  }
+  nlohmann::json settings = merge_job_settings(
+      submission.replay ? submission.replay->settings : nlohmann::json::object(), job_flags_.read_settings());
   nlohmann::json architecture =
       read_architecture(initial_weights_path_, settings.value("model", nlohmann::json()) == kProgramModel);
+  // The new layers get the dataset's units, unless the flags give them others.
+  JobConfig view_config = submission.config;
+  view_config.standardize =
+      parse_job_config({{"standardize", settings.value("standardize", nlohmann::json("auto"))}}).standardize;
+  const DatasetInfo graph = view_dataset_info(view_config, dataset);
+  if (has_new_output_layer_) {
+    training.standardization.targets = graph.standardization.targets;
+  }
+  // A captured module is the encoder alone, so it gets a decoder unless its weights have one.
+  if (has_new_output_layer_ ||
+      (architecture.contains("program") && !architecture.contains("decoder") && dataset.pair_count > 0)) {
+    architecture.erase("decoder");
+    if (!can_encoder_read_edge_features(submission.config, dataset)) {
+      architecture.erase("edge_features");
+      adopt_edge_features(graph, training);
+    }
+  }
   if (training.feature_count > 0 || architecture.value("standardize", nlohmann::json()) == "off") {
-    JobConfig config = submission.config;
-    config.standardize = "auto";
-    architecture["standardize"] =
-        adapt_standardization(training, view_dataset_info(config, dataset), has_new_output_layer_);
+    view_config.standardize = "auto";
+    architecture["standardize"] = adapt_standardization(training, view_dataset_info(view_config, dataset));
   }
   // A new output layer may add or remove the linear head, so the weights are matched with their own.
   const bool may_change_head = has_new_output_layer_ && settings.erase("linear_head") > 0;
@@ -220,7 +280,7 @@ JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, c
 
 void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_from_input_files) const {
   const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
-  const DatasetInfo training = read_input_description(initial_weights_path_);
+  DatasetInfo training = read_input_description(initial_weights_path_);
   submission.config = match_initial_weights(submission, training, dataset);
   const DatasetInfo graph = view_dataset_info(submission.config, dataset);
   const ModelSpec spec = make_model_spec(submission.config, graph);
@@ -242,6 +302,12 @@ void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_fro
   if (!allows_mismatch_ && !is_from_input_files) {
     check_reverse_edges(training, graph);
     check_missing_value_replacements(spec, training, graph);
+  }
+  if (has_mlp_decoder(spec) && spec.pairs->feature_count > 0 && count_decoder_features(spec) == 0 &&
+      !has_setting("edge_features")) {
+    print_notice(
+        "warning: the decoder ignores the pairs' features, because --initial-weights were trained without "
+        "edge features");
   }
   if (submission.config.standardize == "off" && !has_setting("standardize")) {
     print_notice(

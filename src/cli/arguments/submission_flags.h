@@ -1,6 +1,7 @@
 // The flags that describe a new job, for submit and train.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "cli/arguments/job_flags.h"
@@ -22,14 +23,15 @@ class SubmissionFlags {
   // Whether a flag or the --config file has the job setting `name`.
   bool has_setting(const std::string& name) const { return job_flags_.read_settings().contains(name); }
 
-  // Whether attach_dataset may still change the job setting `name`.
-  bool depends_on_dataset(std::string_view name) const {
-    return !initial_weights_path_.empty() && is_architecture_setting(name);
-  }
+  bool has_initial_weights() const { return !initial_weights_path_.empty(); }
 
-  // Throws kConflict if results in `output_directory` could replace --initial-weights, unless those are an
-  // earlier result in it.
-  void check_weights_are_kept(const std::filesystem::path& output_directory) const;
+  // The names of the given settings, except the automatic ones. Their values do not depend on the dataset.
+  std::set<std::string> list_explicit_settings() const;
+
+  // Throws kConflict if results in `output_directory` could replace or remove a file from which `submission`
+  // starts. --initial-weights may be that directory's own model.safetensors, which the new weights replace.
+  void check_inputs_are_kept(const Submission& submission, const std::filesystem::path& output_directory,
+                             bool writes_checkpoint) const;
 
   // `options` with the preparation of the model that the job starts from: that of --initial-weights, or that
   // of the RUN_DIR of --resume-from or --replay.
@@ -51,7 +53,8 @@ class SubmissionFlags {
   void add_settings(nlohmann::json settings);
 
   // The settings with which the job computes on `dataset` what --initial-weights computed on `training`.
-  JobConfig match_initial_weights(const Submission& submission, const DatasetInfo& training,
+  // Replaces the part of `training` that only the replaced layers read by that of `dataset`.
+  JobConfig match_initial_weights(const Submission& submission, DatasetInfo& training,
                                   const DatasetInfo& dataset) const;
   void attach_initial_weights(Submission& submission, bool is_from_input_files) const;
 

@@ -26,12 +26,24 @@ void wait_for_sweep(ApiClient& client, const std::string& sweep_id, const WaitOp
   const Instant start_time = get_system_runtime().get_time();
   const nlohmann::json jobs = list_sweep_jobs(client, sweep_id);
   std::vector<CommandExit> errors;
+  const auto make_timeout_error = [&](const std::string& job_id) {
+    return CommandExit(kExitWaitTimeout, fmt::format("job {} of sweep {} has not ended after --timeout {}",
+                                                     job_id, sweep_id, options.timeout_seconds.value_or(0)));
+  };
+  bool has_sweep_ended = false;
   for (size_t index = 0; index < jobs.size(); ++index) {
     const std::string job_id = jobs[index].at("job_id");
     WaitOptions job_options = options;
     if (options.timeout_seconds) {
       const double elapsed_seconds = convert_to_seconds(get_system_runtime().get_time() - start_time);
       job_options.timeout_seconds = std::max(0.0, *options.timeout_seconds - elapsed_seconds);
+    }
+    // Each further poll could see its own job end, so one listing decides at the deadline.
+    if (job_options.timeout_seconds == 0.0 && !std::exchange(has_sweep_ended, true)) {
+      const nlohmann::json current_jobs = list_sweep_jobs(client, sweep_id);
+      if (const auto job = std::ranges::find_if_not(current_jobs, has_job_ended); job != current_jobs.end()) {
+        throw make_timeout_error(job->at("job_id"));
+      }
     }
     if (options.shows_progress) {
       print_notice("Job {} of {}: {}", index + 1, jobs.size(), job_id);
@@ -40,9 +52,7 @@ void wait_for_sweep(ApiClient& client, const std::string& sweep_id, const WaitOp
       wait_for_job(client, job_id, job_options);
     } catch (const CommandExit& error) {
       if (error.get_exit_status() == kExitWaitTimeout) {
-        throw CommandExit(kExitWaitTimeout,
-                          fmt::format("job {} of sweep {} has not ended after --timeout {}", job_id, sweep_id,
-                                      options.timeout_seconds.value_or(0)));
+        throw make_timeout_error(job_id);
       }
       if (error.get_exit_status() != kExitJobFailed && error.get_exit_status() != kExitJobCancelled) {
         throw;

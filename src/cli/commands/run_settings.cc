@@ -3,28 +3,76 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/arguments/resumed_checkpoint.h"
+#include "cli/export/saved_job.h"
 #include "common/checksum.h"
+#include "training/job_settings.h"
 
 namespace halograph {
 
-nlohmann::json describe_settings(const Submission& submission, bool has_dataset) {
+namespace {
+
+constexpr const char* kCategoriesKey = "the checksum of the category names";
+
+std::string compute_json_checksum(const nlohmann::json& value) {
+  return compute_checksum(value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+std::string compute_category_checksum(const Vocabularies& vocabularies) {
+  nlohmann::json categories = nlohmann::json::array();
+  for (const auto* table : {&vocabularies.nodes, &vocabularies.edges}) {
+    for (const Vocabulary& vocabulary : *table) {
+      categories.emplace_back(vocabulary.categories);
+    }
+  }
+  return compute_json_checksum(categories);
+}
+
+}  // namespace
+
+nlohmann::json describe_settings(const Submission& submission) {
   nlohmann::json settings = {{"--workers", submission.worker_count}};
   const nlohmann::json config = format_job_config(submission.config);
+  for (const auto& [name, value] : config.items()) {
+    settings[get_flag_name(name)] = value;
+  }
+  return settings;
+}
+
+nlohmann::json describe_known_settings(const Submission& submission, const SubmissionFlags& flags) {
+  nlohmann::json settings = describe_settings(submission);
+  // A program or a weights file supplies defaults, which only the dataset resolves.
+  const bool has_known_defaults = !is_captured(submission.config) && !flags.has_initial_weights();
+  const std::set<std::string> explicit_names = flags.list_explicit_settings();
   for (const JobConfigField& field : get_job_config_fields()) {
-    const nlohmann::json& value = config.at(std::string(field.name));
-    if (has_dataset || !field.is_automatic_by_default || value != "auto") {
-      settings[get_flag_name(field.name)] = value;
+    const std::string key = get_flag_name(field.name);
+    if (!explicit_names.contains(std::string(field.name)) &&
+        (!has_known_defaults || is_automatic_value(field, settings.at(key)))) {
+      settings.erase(key);
     }
   }
   return settings;
 }
 
+// The dataset's checksum omits these names, by which a model reads its later input.
 nlohmann::json describe_inputs(const Submission& submission, const DatasetInfo& dataset) {
   const Bytes& initial_state = submission.initial_model_state;
   const auto& checkpoint = submission.checkpoint;
   return {{kDatasetChecksumKey, dataset.checksum},
+          {kCategoriesKey, compute_category_checksum(dataset.preparation.vocabularies)},
+          {"the checksum of the feature names",
+           compute_json_checksum({dataset.feature_name_hashes.ordered, dataset.feature_name_hashes.exact,
+                                  dataset.edge_feature_name_hashes.ordered,
+                                  dataset.edge_feature_name_hashes.exact})},
+          {"the checksum of the label names", compute_json_checksum(dataset.label_names)},
           {"the checksum of --initial-weights", initial_state.empty() ? "" : compute_checksum(initial_state)},
           {kResumedChecksumKey, checkpoint ? get_model_checksum(*checkpoint) : ""}};
+}
+
+void add_unrecorded_names(const nlohmann::json& summary, nlohmann::json& settings) {
+  const Vocabularies vocabularies = parse_dataset_info(summary.at("dataset_info")).preparation.vocabularies;
+  if (!vocabularies.is_empty()) {
+    settings.emplace(kCategoriesKey, compute_category_checksum(vocabularies));
+  }
 }
 
 bool has_settings_of_run(const nlohmann::json& summary, const nlohmann::json& settings) {
@@ -49,6 +97,21 @@ std::vector<SettingChange> list_changed_settings(const nlohmann::json& recorded,
   for (const auto& [name, value] : defaults.items()) {
     if (!previous.contains(get_flag_name(name)) && flags.has_setting(name)) {
       previous[get_flag_name(name)] = value;
+    }
+  }
+  const std::set<std::string> explicit_names = flags.list_explicit_settings();
+  for (const JobConfigField& field : get_job_config_fields()) {
+    // Neither command chose the value, which a release may record before or after it resolves it.
+    if (const auto value = previous.find(get_flag_name(field.name));
+        value != previous.end() && is_automatic_value(field, *value) &&
+        !explicit_names.contains(std::string(field.name))) {
+      previous.erase(value);
+    }
+  }
+  // They follow from the program, which is compared.
+  if (previous.value(get_flag_name("model"), "") == kProgramModel) {
+    for (const char* name : {"layers", "hidden", "dropout", "edge_weights"}) {
+      previous.erase(get_flag_name(name));
     }
   }
   if (may_change_learning_rate) {

@@ -21,12 +21,19 @@ constexpr const char* kReplacedSummaryKey = "replaced_summary_checksum";
 // Absent up to release 0.2.0.
 constexpr const char* kReleaseKey = "release";
 
-// What must be equal for a second run to continue the first, by the name that a refusal shows. Unless
-// `has_dataset`, it omits the numbers that are automatic, because the dataset may decide them.
-nlohmann::json describe_settings(const Submission& submission, bool has_dataset);
+// What must be equal for a second run to continue the first, by the name that a refusal shows. `submission`
+// has its dataset.
+nlohmann::json describe_settings(const Submission& submission);
 
-// The checksums of the dataset and of the state from which the job starts.
+// The part of it that needs no dataset.
+nlohmann::json describe_known_settings(const Submission& submission, const SubmissionFlags& flags);
+
+// The checksums of the dataset, of its names and of the state from which the job starts.
 nlohmann::json describe_inputs(const Submission& submission, const DatasetInfo& dataset);
+
+// Completes the `settings` of a finished run of release 0.4.0, which has its category names only in
+// `summary`.
+void add_unrecorded_names(const nlohmann::json& summary, nlohmann::json& settings);
 
 // For a run that recorded no job ID.
 bool has_settings_of_run(const nlohmann::json& summary, const nlohmann::json& settings);

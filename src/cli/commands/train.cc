@@ -68,16 +68,14 @@ class TrainingRun {
     if (!state_.has_unfinished_job() && !is_finished && !overwrites) {
       check_no_other_results(run_directory_, /*job_id=*/"", flags_.export_options.has_checkpoint);
     }
+    if (is_finished) {
+      add_unrecorded_names(read_json_file(run_directory_ / kSummaryFileName), settings_);
+    }
     check_archive_is_kept(run_directory_, submission.config.archive_directory,
                           flags_.export_options.has_checkpoint);
     // The settings are compared first by themselves, because preparing the input may take minutes.
-    nlohmann::json known_settings = describe_settings(submission, /*has_dataset=*/false);
-    for (const JobConfigField& field : get_job_config_fields()) {
-      if (flags_.submission.depends_on_dataset(field.name)) {
-        known_settings.erase(get_flag_name(field.name));
-      }
-    }
-    bool continues = !settings_.empty() && can_continue_run(known_settings);
+    bool continues =
+        !settings_.empty() && can_continue_run(describe_known_settings(submission, flags_.submission));
     const nlohmann::json settings = attach_dataset(
         submission,
         make_dataset(submission, continues && (state_.has_unfinished_job() || (is_finished && !overwrites))));
@@ -187,7 +185,7 @@ class TrainingRun {
     flags_.submission.attach_dataset(submission, dataset_location, !flags_.input.is_prepared());
     const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
     submission.config = make_model_spec(submission.config, dataset).config;
-    nlohmann::json settings = describe_settings(submission, /*has_dataset=*/true);
+    nlohmann::json settings = describe_settings(submission);
     settings.update(describe_inputs(submission, dataset));
     return settings;
   }
@@ -277,7 +275,7 @@ class TrainingRun {
 
   // The temporary cluster is the only other way to these weights. A run with no saved step is removed, so
   // that other settings are accepted.
-  void export_failed_job(ApiClient& client, const std::string& job_id) const {
+  void export_failed_job(ApiClient& client, const std::string& job_id, const Submission& submission) const {
     const nlohmann::json saved_step = client.get_json(get_job_path(job_id, "/progress")).at("saved_step");
     if (saved_step.is_null()) {
       state_.remove_run();
@@ -285,6 +283,7 @@ class TrainingRun {
     }
     const std::filesystem::path directory = run_directory_ / "last-saved";
     try {
+      flags_.submission.check_inputs_are_kept(submission, directory, /*writes_checkpoint=*/true);
       export_job(client, job_id,
                  {.output_directory = directory,
                   .has_checkpoint = true,
@@ -330,7 +329,7 @@ class TrainingRun {
         print_notice("Saving a checkpoint. Run the same command again to resume.");
         cluster.stop_gracefully();
       } else if (error.get_exit_status() == kExitJobFailed) {
-        export_failed_job(cluster.get_client(), job_id);
+        export_failed_job(cluster.get_client(), job_id, submission);
       }
       throw;
     }
@@ -386,7 +385,7 @@ void run_train_command(const TrainFlags& flags) {
   Submission submission =
       flags.submission.read_submission(read_run_settings(run_directory).value(kResumedChecksumKey, ""));
   flags.input.check_files_are_kept(run_directory);
-  flags.submission.check_weights_are_kept(run_directory);
+  flags.submission.check_inputs_are_kept(submission, run_directory, flags.export_options.has_checkpoint);
   defer_interruptions();
   TrainingRun(flags).run_to_end(std::move(submission));
 }

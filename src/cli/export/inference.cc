@@ -5,29 +5,29 @@
 #include "cli/export/node_results.h"
 #include "cli/terminal_text.h"
 #include "common/api_condition.h"
-#include "model/architecture_settings.h"
 #include "training/trainer.h"
 
 namespace halograph {
 namespace {
 
-// Keeps only the settings that define the forward pass and its metrics.
-JobConfig make_inference_config(const JobConfig& training, const ResultSelection& selection) {
-  JobConfig config = {.model_outputs = training.model_outputs,
-                      .steps = 0,
-                      .loss = training.loss,
-                      .huber_delta = training.huber_delta,
-                      .focal_gamma = training.focal_gamma,
-                      .class_weights = training.class_weights,
-                      .metric = training.metric,
-                      .staleness = 0,
-                      .output_scores = selection.has_scores,
-                      .output_embeddings = selection.has_embeddings};
-  for (const JobConfigField& field : get_job_config_fields()) {
-    if (is_architecture_setting(field.name)) {
-      std::visit([&](auto member) { config.*member = training.*member; }, field.member);
-    }
-  }
+// Inherits every setting, so that the same weights give the same results and metrics, except those that make
+// a job train, save or reserve resources for training.
+JobConfig make_inference_config(JobConfig config, const ResultSelection& selection) {
+  const JobConfig defaults;
+  config.steps = 0;
+  config.early_stopping_evaluations = 0;
+  config.target_metric = 0;
+  config.optimizer = defaults.optimizer;
+  config.staleness = 0;
+  config.precision = defaults.precision;
+  config.rebalance = defaults.rebalance;
+  config.threads = defaults.threads;
+  config.recompute_activations = defaults.recompute_activations;
+  config.keep_checkpoints = defaults.keep_checkpoints;
+  config.archive_directory.clear();
+  config.trace_rows = false;
+  config.output_scores = selection.has_scores;
+  config.output_embeddings = selection.has_embeddings;
   return config;
 }
 

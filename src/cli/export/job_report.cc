@@ -1,10 +1,14 @@
 #include "cli/export/job_report.h"
 
 #include <algorithm>
+#include <fstream>
 
+#include "checkpoint/checkpoint_directory.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/piece_reader.h"
 #include "cli/client/piece_transfer.h"
 #include "cli/exit_status.h"
+#include "cli/export/result_files.h"
 #include "cli/export/text_writer.h"
 #include "cli/notice.h"
 #include "common/checksum.h"
@@ -74,15 +78,39 @@ nlohmann::json make_summary(const SavedJob& job) {
   return summary;
 }
 
-void write_history(ApiClient& client, const SavedJob& job, const std::filesystem::path& path) {
+void write_history(ApiClient& client, const SavedJob& job, const std::filesystem::path& path,
+                   const std::filesystem::path& earlier_directory) {
   TextWriter writer(path);
+  std::ifstream earlier_history;
+  if (find_result_files(earlier_directory).belongs_to_job(job.job_id)) {
+    earlier_history.open(earlier_directory / kHistoryFileName);
+  }
+  Step last_step = 0;
   const auto write_record = [&](const proto::StepRecord& record) {
+    for (std::string line; last_step + 1 < record.step() && std::getline(earlier_history, line);) {
+      const auto earlier_record = nlohmann::json::parse(line, nullptr, /*allow_exceptions=*/false);
+      const nlohmann::json step = earlier_record.contains("step") ? earlier_record.at("step") : nullptr;
+      if (step.is_number_integer() && step >= record.step()) {
+        // A later gap may need this line.
+        earlier_history.seekg(-std::ssize(line) - 1, std::ios::cur);
+        break;
+      }
+      if (step.is_number_integer() && step > last_step) {
+        writer.write_line(line);
+        last_step = step;
+      }
+    }
     writer.write_line(format_step_record(record).dump());
+    last_step = record.step();
   };
+  FileSystem& file_system = get_system_file_system();
+  const std::filesystem::path earlier_checkpoint = earlier_directory / kExportedCheckpointName;
   for (const proto::Piece& piece : list_history_pieces(job.manifest.pieces())) {
     Bytes records;
     try {
-      records = download_payload(client, job.job_id, piece);
+      records = is_piece_file_intact(file_system, earlier_checkpoint, piece)
+                    ? read_piece_payload(file_system, earlier_checkpoint, piece)
+                    : download_payload(client, job.job_id, piece);
     } catch (const CommandExit& error) {
       throw CommandExit(
           error.get_exit_status(),

@@ -15,8 +15,10 @@ nlohmann::json make_summary(const SavedJob& job);
 // The metrics of the last saved weights, or an empty object if those were not evaluated.
 nlohmann::json get_saved_metrics(const proto::ModelState& state);
 
-// Downloads the history pieces of job.manifest, one at a time.
-void write_history(ApiClient& client, const SavedJob& job, const std::filesystem::path& path);
+// Downloads the history pieces of job.manifest, one at a time. The export in `earlier_directory` may have the
+// last copy of some steps, so its pieces come first, and its history.jsonl fills any gap.
+void write_history(ApiClient& client, const SavedJob& job, const std::filesystem::path& path,
+                   const std::filesystem::path& earlier_directory);
 
 // "validation_accuracy 0.8712, test_accuracy 0.8650": the chief validation and test metric of a summary.
 std::string describe_metrics(const nlohmann::json& summary);

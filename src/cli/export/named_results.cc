@@ -49,6 +49,10 @@ class PredictionFormatter {
     if (dataset.is_link_prediction && std::filesystem::exists(directory / kScoresFileName)) {
       scores_.emplace(directory / kScoresFileName);
     }
+    // With model_outputs, the job's outputs need not be the dataset's.
+    if (scores_ && scores_->get_column_count() != 1) {
+      scores_.reset();
+    }
   }
 
   // Returns the number of node IDs that got an apostrophe, and sets `example` to the smallest of them.

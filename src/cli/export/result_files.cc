@@ -27,7 +27,7 @@ std::set<std::string> list_result_names(bool is_of_training) {
 
 bool is_checkpoint_of_job(const fs::path& path, const std::string& job_id) {
   try {
-    const StoredCheckpoint checkpoint = find_stored_checkpoint(get_system_file_system(), path);
+    const StoredCheckpoint checkpoint = locate_stored_checkpoint(get_system_file_system(), path);
     return checkpoint.directory == path && checkpoint.manifest.job_id() == job_id;
   } catch (const Error&) {
     return false;
@@ -128,7 +128,7 @@ void check_dataset_is_kept(const fs::path& directory) {
   }
 }
 
-void check_input_is_kept(const fs::path& directory, const fs::path& input) {
+void check_input_is_kept(const fs::path& directory, const fs::path& input, bool writes_checkpoint) {
   check_dataset_is_kept(directory);
   std::error_code ignored_error;
   const fs::path relative_path = fs::relative(input, directory, ignored_error);
@@ -139,10 +139,13 @@ void check_input_is_kept(const fs::path& directory, const fs::path& input) {
   const std::vector<std::string> read_names =
       relative_path == "." ? std::vector<std::string>{kNodeIdsFileName, kLabelNamesFileName}
                            : std::vector<std::string>{*relative_path.begin()};
-  const ResultFiles files = find_result_files(directory);
+  ResultFiles files = find_result_files(directory);
+  if (!writes_checkpoint) {
+    files.foreign_names.erase(std::string(kExportedCheckpointName));
+  }
   for (const std::string& name : read_names) {
     if (name == kBestDirectoryName) {
-      check_input_is_kept(directory / name, input);
+      check_input_is_kept(directory / name, input, /*writes_checkpoint=*/false);
     }
     if (files.foreign_names.contains(name) || (files.recorded_names.contains(name) && relative_path != ".")) {
       throw_error(ErrorCode::kConflict,

@@ -57,7 +57,8 @@ void check_archive_is_kept(const std::filesystem::path& directory,
 void check_dataset_is_kept(const std::filesystem::path& directory);
 
 // Throws kConflict if results in `directory` could replace or remove `input`, a file or directory that the
-// command reads.
-void check_input_is_kept(const std::filesystem::path& directory, const std::filesystem::path& input);
+// command reads. `writes_checkpoint` is that of check_no_other_results.
+void check_input_is_kept(const std::filesystem::path& directory, const std::filesystem::path& input,
+                         bool writes_checkpoint = true);
 
 }  // namespace halograph

@@ -75,7 +75,20 @@ std::optional<EncodedPiece> complete_model_piece(ApiClient& client, const SavedJ
   return encode_piece(piece.name(), piece.step(), piece.generation(), std::move(payload));
 }
 
-// The result replaces `earlier_directory`, which may have the last copy of a cache piece.
+// After a rollback of the cluster, an earlier export may have the only copy of a later step.
+void check_no_later_checkpoint(const SavedJob& job, const std::filesystem::path& output_directory) {
+  const std::filesystem::path directory = output_directory / kExportedCheckpointName;
+  for (const proto::Piece& piece : list_piece_files(get_system_file_system(), directory)) {
+    if (piece.name() == kModelPieceName && piece.step() > job.manifest.step()) {
+      throw_error(
+          ErrorCode::kConflict,
+          "{} has step {}, but the job's saved step is {}; choose another --output, or pass --overwrite",
+          directory.native(), piece.step(), job.manifest.step());
+    }
+  }
+}
+
+// The result replaces `earlier_directory`, which may have the last copy of a cache or history piece.
 void download_checkpoint(ApiClient& client, const SavedJob& job, const std::filesystem::path& directory,
                          const std::filesystem::path& earlier_directory) {
   FileSystem& file_system = get_system_file_system();
@@ -83,9 +96,10 @@ void download_checkpoint(ApiClient& client, const SavedJob& job, const std::file
   std::map<std::string, std::string> data_states = fetch_missing_pieces(client, job);
   std::set<std::string> kept_names;
   for (const proto::Piece& piece : job.manifest.pieces()) {
-    if (is_cache_piece(piece) && data_states.contains(piece.name()) &&
+    if ((is_history_piece(piece) || (is_cache_piece(piece) && data_states.contains(piece.name()))) &&
         is_piece_file_intact(file_system, earlier_directory, piece)) {
-      kept_names.insert(data_states.extract(piece.name()).key());
+      kept_names.insert(piece.name());
+      data_states.erase(piece.name());
     }
   }
   std::vector<proto::Piece> pieces = select_checkpoint_pieces(job, std::move(data_states));
@@ -177,10 +191,9 @@ std::string describe_missing_results(ApiClient& client, const SavedJob& job) {
 }
 
 // Returns the error if a piece is lost or has no holder within the retry timeout.
-std::optional<std::string> try_download_node_results(ApiClient& client, const SavedJob& job,
-                                                     const std::filesystem::path& directory) {
+std::optional<std::string> try_download(const std::function<void()>& download_pieces) {
   try {
-    download_node_results(client, job, directory);
+    download_pieces();
     return std::nullopt;
   } catch (const ApiConditionError& error) {
     if (error.get_condition() != kPieceLostCondition) {
@@ -193,6 +206,31 @@ std::optional<std::string> try_download_node_results(ApiClient& client, const Sa
     }
     return error.what();
   }
+}
+
+std::optional<std::string> try_download_node_results(ApiClient& client, const SavedJob& job,
+                                                     const std::filesystem::path& directory) {
+  return try_download([&] { download_node_results(client, job, directory); });
+}
+
+// For --recent-history. Keeps the pieces of an earlier export and, for a backup, those of the cluster.
+void omit_history_pieces(ApiClient& client, SavedJob& job, const ExportOptions& options) {
+  const nlohmann::json checkpoint = client.get_json(get_job_path(job.job_id, "/checkpoint"));
+  const auto is_downloadable = [&](const proto::Piece& piece) {
+    const auto is_available = [&](const nlohmann::json& other) {
+      return other.at("name") == piece.name() && other.at("data_state") == "available";
+    };
+    return std::ranges::any_of(checkpoint.at("history_pieces"), is_available) &&
+           !try_download([&] { download_payload(client, job.job_id, piece); });
+  };
+  const auto is_omitted = [&](const proto::Piece& piece) {
+    return is_history_piece(piece) &&
+           !is_piece_file_intact(get_system_file_system(), options.output_directory / kExportedCheckpointName,
+                                 piece) &&
+           !(options.has_checkpoint && is_downloadable(piece));
+  };
+  auto& pieces = *job.manifest.mutable_pieces();
+  pieces.erase(std::remove_if(pieces.begin(), pieces.end(), is_omitted), pieces.end());
 }
 
 // Waits for the holders of missing results only if the job of `compute_results` would be queued, or is
@@ -244,10 +282,8 @@ nlohmann::json write_node_files(ApiClient& client, SavedJob job, const std::vect
                                  weights == load_result_weights(job.spec, job.state) &&
                                  (job.spec.config.output_scores || !selection.has_scores) &&
                                  (job.spec.config.output_embeddings || !selection.has_embeddings);
-  if (has_saved_results) {
-    selection.has_scores = job.spec.config.output_scores;
-    selection.has_embeddings = job.spec.config.output_embeddings;
-  }
+  selection.has_scores |= job.spec.config.output_scores;
+  selection.has_embeddings |= job.spec.config.output_embeddings;
   const auto compute_results = [&] {
     const InferenceRequest request{job.dataset_location,
                                    job.dataset.checksum,
@@ -276,6 +312,9 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
   const std::filesystem::path& directory = staging.get_path();
   check_archive_is_kept(options.output_directory, job.spec.config.archive_directory, options.has_checkpoint);
   if (options.has_checkpoint) {
+    if (!options.overwrites && is_result_file(options.output_directory / kExportedCheckpointName)) {
+      check_no_later_checkpoint(job, options.output_directory);
+    }
     download_checkpoint(client, job, directory / kExportedCheckpointName,
                         options.output_directory / kExportedCheckpointName);
   }
@@ -287,7 +326,7 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
         encode_safetensors(job.spec, decode_weights(job.spec, job.state.best_weights()), input_description));
   }
   write_json_file(directory / kModelDescriptionFileName, describe_model(job.spec));
-  write_history(client, job, directory / kHistoryFileName);
+  write_history(client, job, directory / kHistoryFileName, options.output_directory);
 
   nlohmann::json summary = make_summary(job);
   if (options.selection.model == "best" && job.state.result_model() != proto::BEST_MODEL) {
@@ -312,8 +351,7 @@ nlohmann::json export_job(ApiClient& client, const std::string& job_id, const Ex
       const CheckpointLease lease(client, job_id);
       SavedJob job = download_saved_job(client, lease);
       if (options.has_only_recent_history) {
-        auto& pieces = *job.manifest.mutable_pieces();
-        pieces.erase(std::remove_if(pieces.begin(), pieces.end(), is_history_piece), pieces.end());
+        omit_history_pieces(client, job, options);
       }
       return write_run_directory(client, job, options);
     } catch (const Error& error) {

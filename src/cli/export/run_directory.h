@@ -22,7 +22,7 @@ struct ExportOptions {
   std::filesystem::path output_directory;
   ResultSelection selection;
   bool has_checkpoint = false;
-  // Leaves out the history pieces, as when all of their holders are lost.
+  // Does not need the history pieces, as when all of their holders are lost.
   bool has_only_recent_history = false;
   // Replaces the results of another job.
   bool overwrites = false;

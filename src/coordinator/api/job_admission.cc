@@ -14,6 +14,7 @@
 #include "dataset/byte_source.h"
 #include "model/optimizer.h"
 #include "model/whitening_layout.h"
+#include "training/job_settings.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -125,14 +126,9 @@ void validate_job_for_dataset(const JobConfig& config, const DatasetInfo& datase
 }
 
 JobConfig merge_checkpoint_config(const JobConfig& requested, const JobConfig& saved) {
-  JobConfig config = replace_automatic_numbers(requested, saved);
-  config.steps = requested.steps;
-  config.early_stopping_evaluations = requested.early_stopping_evaluations;
-  config.precision = config.precision == JobConfig().precision ? saved.precision : config.precision;
-  config.wire_bits = config.wire_bits == 0 ? saved.wire_bits : config.wire_bits;
-  config.threads = config.threads == 0 ? saved.threads : config.threads;
-  const nlohmann::json new_values = format_job_config(config);
   const nlohmann::json saved_values = format_job_config(saved);
+  const nlohmann::json new_values =
+      merge_job_settings(saved_values, format_job_config(requested), /*is_continuation=*/true);
   std::vector<std::string> differences;
   for (const auto& [key, value] : new_values.items()) {
     if (value != saved_values.at(key) && std::ranges::count(kChangeableSettings, key) == 0) {
@@ -146,7 +142,7 @@ JobConfig merge_checkpoint_config(const JobConfig& requested, const JobConfig& s
                 "in the checkpoint {}; keep these settings, or start a new job with --initial-weights",
                 fmt::join(differences, "; "));
   }
-  return config;
+  return parse_job_config(new_values);
 }
 
 JobConfig predict_resolved_config(const ClusterState& state, const JobConfig& config, size_t worker_count) {

@@ -111,6 +111,24 @@ def test_train_and_predict_keep_their_input_also_with_overwrite(small_graph, tmp
     train_graph(arrays, run.path, 1, *JOB, "--initial-weights", run.path / "model.safetensors", "--overwrite")
 
 
+def test_train_keeps_the_state_from_which_it_starts(small_dataset, tmp_path):
+    run = train_graph(small_dataset, tmp_path / "run", 1, *JOB, "--checkpoint", "--export-best")
+    (tmp_path / "link").symlink_to(run.path / "checkpoint")
+    job_id = run.read_summary()["job_id"]
+
+    for flags in [
+        ("--resume-from", run.path),
+        ("--resume-from", run.path / "checkpoint", "--checkpoint"),
+        ("--resume-from", tmp_path / "link"),
+        ("--replay", run.path),
+        ("--initial-weights", run.path / "best/model.safetensors"),
+        ("--initial-weights", run.path / "best_model.safetensors"),
+    ]:
+        train = ("train", small_dataset, "--workers", 1, *JOB, "--output", run.path, "--overwrite")
+        assert "is an input" in run_halograph(*train, *flags, exit_status=1).stderr
+    assert run.read_summary()["job_id"] == job_id
+
+
 def test_a_checkpoint_that_is_older_than_the_results_must_be_named(shared_cluster, small_dataset, tmp_path):
     job_id = shared_cluster.submit_job(small_dataset, 2, *JOB)
     shared_cluster.finish_job(job_id, tmp_path, "--checkpoint")

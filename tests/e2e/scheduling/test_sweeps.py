@@ -6,6 +6,8 @@ import json
 import halograph
 import numpy as np
 import pytest
+from e2e_support import run_halograph
+from e2e_support.proxy import run_proxy
 
 SMALL_JOB = ("--hidden", 8, "--threads", 1)
 
@@ -165,3 +167,24 @@ def test_python_sweeps_from_initial_weights(shared_cluster, small_dataset):
         cluster.get_sweep(sweep.sweep_id)
     with pytest.raises(halograph.UsageError, match="submit_sweep"):
         cluster.submit_job(small_dataset, sweep="sweep.toml")
+
+
+@pytest.mark.parametrize("name", ["standardize", "linear_head", "recompute_activations"])
+def test_a_boolean_stands_for_on_or_off(name, shared_cluster, small_dataset, tmp_path):
+    text = f"{name} = [true, false]\nworkers = 1\nsteps = 1"
+    sweep_id = submit_sweep(shared_cluster, small_dataset, tmp_path, text).stdout.strip()
+    shared_cluster.run_command("wait", sweep_id)
+    assert [job["settings"][name] for job in list_jobs(shared_cluster, sweep_id)] == ["on", "off"]
+
+
+def test_wait_times_out_although_each_job_ends_during_its_poll(shared_cluster, small_dataset, tmp_path):
+    text = "seed = [1, 2, 3]\nworkers = 1\nsteps = 1"
+    sweep_id = submit_sweep(shared_cluster, small_dataset, tmp_path, text).stdout.strip()
+    shared_cluster.run_command("wait", sweep_id)
+    shared_cluster.run_command("wait", sweep_id, "--timeout", 0)
+
+    def list_jobs_as_queued(path, body):
+        return body if "/progress" in path else body.replace(b'"succeeded"', b'"queued"')
+
+    with run_proxy(shared_cluster, tmp_path, list_jobs_as_queued) as cluster_file:
+        run_halograph("wait", sweep_id, "--timeout", 0, "--cluster", cluster_file, exit_status=6)

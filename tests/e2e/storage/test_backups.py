@@ -147,3 +147,35 @@ def test_the_backup_of_a_waiting_job_has_the_settings_of_its_resumption(
 
     summary = shared_cluster.finish_job(restored_id, tmp_path / "restored").read_summary()
     assert (summary["steps"], summary["config"]["learning_rate"]) == (5, 0.002)
+
+
+@pytest.mark.parametrize("piece_name", ["results-1", "cache-1", "model"])
+@pytest.mark.parametrize("damage", ["deleted", "truncated", "altered"])
+def test_a_backup_needs_only_its_model(piece_name, damage, shared_cluster, small_dataset, tmp_path):
+    archive = tmp_path / "archive"
+    job_id = shared_cluster.submit_job(small_dataset, 2, "--steps", 5, "--archive-directory", archive, *JOB)
+    expected_losses = shared_cluster.finish_job(job_id, tmp_path / "first").read_losses()
+    (path,) = archive.glob(f"*/step-*/{piece_name}.*")
+    content = path.read_bytes()
+    path.unlink()
+    if damage != "deleted":
+        path.write_bytes(content[:-1] + (bytes([content[-1] ^ 1]) if damage == "altered" else b""))
+
+    submit = ("submit", small_dataset, "--resume-from", archive, "--steps", 8)
+    result = shared_cluster.run_command(*submit, exit_status=int(piece_name == "model"))
+
+    assert (piece_name in result.stderr) == (piece_name != "results-1")
+    if piece_name != "model":
+        losses = shared_cluster.finish_job(result.stdout.strip(), tmp_path / "restored").read_losses()
+        assert (len(losses), losses[:5]) == (8, expected_losses)
+
+
+def test_an_export_keeps_a_later_step_than_the_cluster_has(shared_cluster, finished_job, tmp_path):
+    """The later model stands for one that the job had saved before a rollback of the cluster."""
+    shared_cluster.export_job(finished_job, tmp_path, "--checkpoint")
+    (model,) = tmp_path.glob("checkpoint/model.*")
+    model = model.rename(model.with_name(model.name.replace("step-20", "step-30")))
+    export = ("export", finished_job, "--checkpoint", "--output", tmp_path)
+    assert "has step 30" in shared_cluster.run_command(*export, exit_status=1).stderr
+    assert model.exists()
+    shared_cluster.run_command(*export, "--overwrite")

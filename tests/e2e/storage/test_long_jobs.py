@@ -84,6 +84,28 @@ def test_the_loss_of_a_history_piece_stops_neither_the_job_nor_its_export(
     assert run.read_history()[-1]["step"] == run.read_summary()["steps"]
 
 
+def test_a_repeated_export_keeps_the_last_copy_of_the_history(start_cluster, tiny_dataset, tmp_path):
+    cluster = start_cluster()
+    job = EndlessJob(cluster, tiny_dataset, 2, *JOB_FLAGS, "--checkpoint-interval", 500)
+    piece = wait_for_history_piece(job)
+    cluster.export_job(job.job_id, tmp_path / "backup", "--checkpoint", "--recent-history")
+    cluster.export_job(job.job_id, tmp_path / "results")
+    job.save_checkpoint()
+    cluster.run_command("cancel", job.job_id)
+    for path in list_piece_files(cluster, piece):
+        path.unlink()
+
+    for name, *flags in [
+        ("backup", "--checkpoint"),
+        ("backup", "--checkpoint", "--recent-history"),
+        ("results", "--recent-history"),
+    ]:
+        run = cluster.export_job(job.job_id, tmp_path / name, *flags)
+        steps = [record["step"] for record in run.read_history()]
+        assert steps == list(range(1, run.read_summary()["steps"] + 1))
+        assert list(tmp_path.glob("backup/checkpoint/history-1.*"))
+
+
 def test_the_job_and_a_restore_report_an_archive_without_a_history_piece(
     start_cluster, tiny_dataset, tmp_path
 ):
@@ -108,6 +130,10 @@ def test_the_job_and_a_restore_report_an_archive_without_a_history_piece(
     submit = ("submit", tiny_dataset, "--resume-from")
     assert "lacks the history" not in cluster.run_command(*submit, complete_archive).stderr
     assert f"lacks the history of {piece['step'] - 1} steps" in cluster.run_command(*submit, archive).stderr
+
+    for entry in archive.glob(f"{job.job_id}/step-*"):
+        shutil.copy(next(complete_archive.glob("step-*/history-1.*")), entry)
+    assert "lacks the history" not in cluster.run_command(*submit, archive / job.job_id).stderr
 
 
 def test_the_history_has_no_gap_after_the_holder_of_a_piece_returns(start_cluster, tiny_dataset):

@@ -1,0 +1,72 @@
+"""The same weights and input give the same results by every route."""
+
+import numpy as np
+import pytest
+from e2e_support import RunDirectory, prepare_graph, run_halograph, train_graph
+from e2e_support.job_kinds import JOB_KINDS, make_task_graph, prepare_job_input
+
+pytestmark = pytest.mark.usefixtures("python_package_environment")
+
+
+def read_metrics(run):
+    prefixes = ("train_", "validation_", "test_", "constant_")
+    summary = run.read_summary()
+    return {key: value for key, value in summary.items() if key.startswith(prefixes) and value is not None}
+
+
+@pytest.mark.parametrize("kind", JOB_KINDS)
+def test_export_and_predict_give_equal_files_and_metrics(kind, shared_cluster, tmp_path):
+    job = prepare_job_input(kind, tmp_path)
+    job_id = shared_cluster.submit_job(job.dataset, 2, *job.start_flags, *job.job_flags, "--steps=20")
+    saved = shared_cluster.finish_job(job_id, tmp_path / "saved")
+    runs = [
+        shared_cluster.export_job(job_id, tmp_path / name, f"--{name}") for name in ("scores", "embeddings")
+    ]
+    flags = ("--workers=2", "--scores", "--embeddings", "--output=predicted")
+    run_halograph("predict", saved.path, job.dataset, *flags, "--cluster", shared_cluster.cluster_file)
+    predicted = RunDirectory(tmp_path / "predicted")
+
+    for run in [*runs, predicted]:
+        assert read_metrics(run) == read_metrics(saved)
+    for run in [saved, *runs]:
+        names = set(run.read_summary()["files"])
+        assert names >= set(saved.read_summary()["files"])
+        names &= set(predicted.read_summary()["files"]) - {"summary.json"}
+        if JOB_KINDS[kind][0] == "links" and "scores.npy" not in names:
+            names.remove("predictions.csv")  # It lacks the column of the scores.
+        assert "predictions.npy" in names
+        for name in names:
+            assert (run.path / name).read_bytes() == (predicted.path / name).read_bytes(), name
+
+
+def test_the_best_model_has_the_outputs_of_its_job(shared_cluster, tmp_path):
+    graph = make_task_graph("scaled classes")
+    graph.labels[graph.valid_index] = (graph.labels[graph.valid_index] + 1) % 4  # Training lowers the metric.
+    flags = ("--steps=20", "--evaluation-interval=1", "--scores", "--embeddings")
+    job_id = shared_cluster.submit_job(prepare_graph(graph, tmp_path), 2, "--threads=1", *flags)
+    best = shared_cluster.finish_job(job_id, tmp_path / "best", "--model=best")
+    assert best.read_digest() != shared_cluster.export_job(job_id, tmp_path / "final").read_digest()
+    assert {"scores.npy", "embeddings.npy"} <= set(best.read_summary()["files"])
+
+
+@pytest.mark.parametrize("metric", ["mrr", "hits_at_10"])
+def test_a_link_model_at_chance_level_is_reported_with_a_ranking_metric(metric, tmp_path):
+    graph = make_task_graph("links")
+    graph.features[:] = 0
+    graph.edge_weight = None
+    dataset = prepare_graph(graph, tmp_path, "--task=link-prediction")
+    # With one layer, no edge brings anything but zeros, so all scores are equal.
+    flags = ("--workers=1", "--steps=1", "--layers=1", "--metric", metric, "--output=run")
+    assert "no better than a constant" in run_halograph("train", dataset, *flags).stderr
+
+
+def test_only_a_link_model_has_a_score_column(tmp_path):
+    links = prepare_graph(make_task_graph("links"), tmp_path / "links", "--task=link-prediction")
+    graph = make_task_graph("flows")
+    graph.labels, graph.edge_features = np.arange(len(graph.labels)) % 3, None
+    classes = prepare_graph(graph, tmp_path / "classes", "--task=multiclass")
+    train_graph(classes, tmp_path / "run", 1, "--steps=1")
+
+    run_halograph("predict", "run", links, "--scores", "--output=predicted")
+
+    assert (tmp_path / "predicted/predictions.csv").read_text().split()[0] == "source,destination,prediction"
