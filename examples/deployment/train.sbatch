@@ -17,6 +17,8 @@
 # A WORK_DIRECTORY serves one Slurm job at a time, so give each job of a sweep its own.
 set -euo pipefail
 shopt -s extglob nullglob
+# sbatch passes on the user's environment. These would filter the output of squeue, or refer to another cluster.
+unset "${!SQUEUE_@}" SLURM_CLUSTERS HALOGRAPH_TOKEN_FILE
 
 # Must be less than the time in --signal.
 save_timeout_seconds=480
@@ -44,13 +46,17 @@ mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 coordinator_count=$((${#hosts[@]} >= 3 ? 3 : 1))
 export HALOGRAPH_CLUSTER="$cluster_directory/cluster.json"
 # The loss of one process or node must not end the others.
-srun=(srun --overlap --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0)
+srun=(srun --export=ALL --overlap --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0)
 srun_process_ids=()
 # Starts a coordinator or worker, unless the process that locked its directory is still running. With
-# topology/tree, the switches above a node name its rack.
+# topology/tree, the leaf switch names the rack. Each earlier component of the address lists a whole level.
 # shellcheck disable=SC2016
 run_node=(bash -c 'directory="$0-$(uname -n)/$1"
-  [[ $SLURM_TOPOLOGY_ADDR_PATTERN != *switch.node ]] || export HALOGRAPH_RACK=${SLURM_TOPOLOGY_ADDR%."$SLURMD_NODENAME"}
+  if [[ $SLURM_TOPOLOGY_ADDR_PATTERN == *switch.node ]]; then
+    rack=${SLURM_TOPOLOGY_ADDR%."$SLURMD_NODENAME"} upper_levels=${SLURM_TOPOLOGY_ADDR_PATTERN%switch.node}
+    rack=${rack#${upper_levels//switch/*}}
+    export HALOGRAPH_RACK=${rack:${#rack} > 253 ? -253 : 0}
+  fi
   { kill -0 $(cat "$directory/lock"); } 2>/dev/null || exec halograph "$@" --directory "$directory"' "$state_prefix")
 
 exit_with_refusal() {
@@ -125,25 +131,51 @@ release_work_directory() {
   ln -sT released "$owner_directory/$((owner_index + 1))" || true
 }
 
-# Sets latest_step to the highest complete step and latest_archive to its archive, if there is one, and
-# deletes all else that earlier allocations left.
+# Prints the checkpoint from which archive $1 continues: the highest step of its latest generation. An earlier
+# generation may have archived a higher step that was never saved.
+find_current_entry() {
+  local manifest
+  for manifest in "$1"/job-*/step-*-generation-*/manifest.*.piece; do
+    if [[ ${manifest%/*} =~ step-([0-9]+)-generation-([0-9]+)$ ]]; then
+      echo "${BASH_REMATCH[2]} ${BASH_REMATCH[1]} ${manifest%/*}"
+    fi
+  done | sort -k1,1n -k2,2n | tail -n 1 | cut -d ' ' -f 3-
+}
+
+# Adds the history pieces that only checkpoint $1 has to latest_entry, where --resume-from finds them.
+keep_history_pieces() {
+  local piece name copies
+  for piece in "$1"/history-*.piece; do
+    name=${piece##*/}
+    copies=("$latest_entry/${name%%.*}".*.piece)
+    ((${#copies[@]} == 0)) || continue
+    cp "$piece" "$latest_entry/.history" && sync "$latest_entry/.history" &&
+      mv "$latest_entry/.history" "$latest_entry/$name" && sync "$latest_entry" || return
+  done
+}
+
+# Sets latest_entry and latest_step to the checkpoint to continue from, if there is one, and deletes all else that
+# earlier allocations left.
 prune_archives() {
-  local manifest latest_manifest='' step directory
+  local directory entry step
   # Listed before the check, so that none belongs to a later owner.
   local directories=("$work_directory"/@(archive|cluster)-+([0-9])-+([0-9]))
+  latest_entry=''
   latest_step=0
-  for manifest in "$work_directory"/archive-+([0-9])-+([0-9])/job-*/step-*/manifest.*.piece; do
-    step=${manifest##*/step-}
-    step=$((10#${step%%-*}))
-    if ((step >= latest_step)); then
-      latest_manifest=$manifest
+  for directory in "${directories[@]}"; do
+    entry=$(find_current_entry "$directory")
+    [[ $entry =~ step-([0-9]+)-generation-[0-9]+$ ]] || continue
+    step=$((10#${BASH_REMATCH[1]}))
+    if ((step > latest_step)) || { ((step == latest_step)) && [[ ! ${entry##*/} < ${latest_entry##*/} ]]; }; then
+      latest_entry=$entry
       latest_step=$step
     fi
   done
-  latest_archive=${latest_manifest%/job-*}
   require_ownership
   for directory in "${directories[@]}"; do
-    if [[ "$directory" != "$latest_archive" && "$directory" != *"-$allocation" ]]; then
+    [[ "$latest_entry" != "$directory"/* && "$directory" != *"-$allocation" ]] || continue
+    entry=$(find_current_entry "$directory")
+    if [[ -z "$entry" ]] || keep_history_pieces "$entry"; then
       rm -rf "$directory"
     fi
   done
@@ -151,7 +183,19 @@ prune_archives() {
 
 list_live_hosts() {
   local node_list
-  node_list=$(squeue --noheader --jobs="$(get_slurm_job)" --format=%N) && scontrol show hostnames "$node_list"
+  node_list=$(squeue --noheader --jobs="$(get_slurm_job)" --format=%N) && [[ -n "$node_list" ]] &&
+    scontrol show hostnames "$node_list"
+}
+
+# The name of Slurm's node $1 may be an alias that does not resolve.
+get_node_address() {
+  local description
+  description=$(scontrol show node "$1") || return
+  if [[ $description =~ NodeAddr=([^[:space:]]+) ]]; then
+    echo "${BASH_REMATCH[1]}"
+  else
+    echo "$1"
+  fi
 }
 
 has_lost_node() {
@@ -171,17 +215,37 @@ requeue_after_node_failure() {
   done
 }
 
-start_cluster() {
-  halograph cluster init --directory "$cluster_directory" --dataset-root "$dataset" \
-    --dataset-root "$work_directory" --coordinator "${hosts[@]:0:coordinator_count}" >/dev/null
+# A file passes the process IDs to stop_cluster, because subshells start steps too.
+start_step() {
+  "${srun[@]}" "$@" --cluster "$HALOGRAPH_CLUSTER" &
+  srun_process_ids+=($!)
+  echo $! >>"$cluster_directory/srun-process-ids"
+}
+
+# Starts those whose node is a line of $1.
+start_coordinators() {
   local index
   for ((index = 0; index < coordinator_count; index++)); do
-    "${srun[@]}" --nodes=1 --ntasks=1 --nodelist="${hosts[index]}" "${run_node[@]}" coordinator \
-      --name "coordinator-$index" --cluster "$HALOGRAPH_CLUSTER" &
-    srun_process_ids+=($!)
+    if grep -qxF "${hosts[index]}" <<<"$1"; then
+      start_step --nodes=1 --ntasks=1 --nodelist="${hosts[index]}" "${run_node[@]}" coordinator \
+        --name "coordinator-$index"
+    fi
   done
-  "${srun[@]}" --ntasks="${#hosts[@]}" --ntasks-per-node=1 "${run_node[@]}" worker --cluster "$HALOGRAPH_CLUSTER" &
-  srun_process_ids+=($!)
+}
+
+start_workers() {
+  start_step --nodes="$1" --ntasks="$1" --ntasks-per-node=1 "${run_node[@]}" worker
+}
+
+start_cluster() {
+  local index addresses=()
+  for ((index = 0; index < coordinator_count; index++)); do
+    addresses+=("$(get_node_address "${hosts[index]}")")
+  done
+  halograph cluster init --directory "$cluster_directory" --dataset-root "$dataset" \
+    --dataset-root "$work_directory" --coordinator "${addresses[@]}" >/dev/null
+  start_coordinators "$(printf '%s\n' "${hosts[@]}")"
+  start_workers "${#hosts[@]}"
   "${srun[@]}" --ntasks="${#hosts[@]}" --ntasks-per-node=1 bash -c \
     "$(declare -f get_slurm_job list_live_hosts requeue_after_node_failure); requeue_after_node_failure ${hosts[0]}" &
   monitor_process_id=$!
@@ -193,30 +257,35 @@ start_cluster() {
   done
 }
 
-# A subshell calls this function, so a file passes the process ID to remove_cluster.
-restart_crashed_workers() (
-  node_count=$(list_live_hosts | wc -l) || exit
-  "${srun[@]}" --nodes="$node_count" --ntasks="$node_count" --ntasks-per-node=1 "${run_node[@]}" worker \
-    --cluster "$HALOGRAPH_CLUSTER" &
-  echo $! >>"$cluster_directory/srun-process-ids"
+# Does nothing on a node whose process is running. The subshell keeps the caller's $!.
+restart_crashed_coordinators() (
+  names=$(list_live_hosts) && start_coordinators "$names"
 )
 
-# Stops the cluster and deletes its replicas from the nodes.
-remove_cluster() {
+restart_crashed_workers() (
+  names=$(list_live_hosts) && start_workers "$(wc -l <<<"$names")"
+)
+
+stop_cluster() {
+  xargs -r -a "$cluster_directory/srun-process-ids" kill 2>/dev/null || true
+  kill "${srun_process_ids[@]}" 2>/dev/null || true
+  wait "${srun_process_ids[@]}" || true
+}
+
+delete_replicas() {
   local node_count
-  xargs -r -a "$cluster_directory/srun-process-ids" kill 2>/dev/null
-  kill "${srun_process_ids[@]}" 2>/dev/null
-  wait "${srun_process_ids[@]}"
   # shellcheck disable=SC2016
   node_count=$(list_live_hosts | wc -l) &&
     timeout 60 "${srun[@]}" --nodes="$node_count" --ntasks="$node_count" --ntasks-per-node=1 \
       bash -c 'rm -rf "$0-$(uname -n)"' "$state_prefix"
 }
 
-# Sets start_flags to the flags that name the job's initial state, and job_flags to the others.
+# Sets start_flags to the flags that name the job's initial state, job_flags to the others, and worker_flags to
+# their default.
 split_flags() {
   start_flags=()
   job_flags=()
+  worker_flags=(--workers "${#hosts[@]}")
   while (($# > 0)); do
     case "$1 ${2-}" in
       --archive-directory[\ =]*)
@@ -227,6 +296,10 @@ split_flags() {
         shift
         ;;
       --@(initial-weights|resume-from|replay|new-output-layer|allow-mismatch)[\ =]*) start_flags+=("$1") ;;
+      --workers[\ =]*)
+        worker_flags=()
+        job_flags+=("$1")
+        ;;
       *) job_flags+=("$1") ;;
     esac
     shift
@@ -236,7 +309,7 @@ split_flags() {
 # The archive replaces the state from which the first allocation started, and no other.
 select_initial_state() {
   local record="$work_directory/.start-flags"
-  if [[ -z "$latest_archive" ]]; then
+  if [[ -z "$latest_entry" ]]; then
     [[ ! -e "$work_directory/run/summary.json" ]] ||
       exit_with_refusal "$work_directory/run holds the results of a job that has no archive to continue from." \
         "Move them away, or choose another WORK_DIRECTORY."
@@ -245,13 +318,13 @@ select_initial_state() {
     exit_with_refusal "$work_directory holds a job that did not start with ${start_flags[*]}." \
       "Omit these flags to continue it, or choose another WORK_DIRECTORY."
   else
-    start_flags=(--resume-from "$latest_archive")
+    start_flags=(--resume-from "$latest_entry")
   fi
 }
 
 # Sets job_id. The upload of the initial state fails if a node fails during it, so an error is retried once.
 submit_job() {
-  local command=(halograph submit "$dataset" --workers "${#hosts[@]}"
+  local command=(halograph submit "$dataset" "${worker_flags[@]}"
     --archive-directory "$work_directory/archive-$allocation" "${start_flags[@]}" "${job_flags[@]}") status=0
   job_id=$("${command[@]}") || status=$?
   ((status == 1)) || return "$status"
@@ -271,6 +344,7 @@ wait_for_start() {
   while is_unfinished_after_timeout; do
     worker_count=$(halograph status "$job_id" --json | sed -n 's/.* but the cluster has \([0-9]*\) usable.*/\1/p') || {
       ! has_lost_node || return 5
+      restart_crashed_coordinators || true
       continue
     }
     if [[ -z "$worker_count" ]]; then
@@ -285,41 +359,25 @@ wait_for_start() {
   done
 }
 
-# A lost worker never repeats a failed write to the archive, so this copies the saved step from the replicas.
+# Exports the job with the flags $@. A lost history piece must not keep back its weights.
+export_job() {
+  local errors status=0
+  { errors=$(halograph export "$job_id" --overwrite "$@" 2>&1 >&3) || status=$?; } 3>&1
+  [[ -z "$errors" ]] || echo "$errors" >&2
+  [[ $status == 1 && $errors == *--recent-history* ]] || return "$status"
+  halograph export "$job_id" --overwrite --recent-history "$@"
+}
+
+# A worker may be lost, or unable to write to the archive, so this copies the saved step from the replicas.
 # It returns 5 if a piece has had no live holder for $1 seconds.
-archive_saved_step() {
+export_saved_step() {
   local archive="$work_directory/archive-$allocation" entry
-  halograph export "$job_id" --checkpoint --output "$archive/.export" --overwrite --retry-timeout "$1" &&
+  export_job --checkpoint --output "$archive/.export" --retry-timeout "$1" &&
     [[ $(cd "$archive/.export/checkpoint" && echo manifest.*) =~ step-([0-9]+)\.generation-([0-9]+) ]] || return
   printf -v entry '%s/step-%010d-generation-%06d' "$archive/$job_id" "${BASH_REMATCH[@]:1}"
   [[ -d "$entry" ]] || {
     mkdir -p "${entry%/*}" && mv -T "$archive/.export/checkpoint" "$entry" && sync "${entry%/*}" "$archive"
   }
-}
-
-# Slurm replaces no failed node or worker. The job may be unable to shrink, and one of two nodes cannot save a step.
-wait_for_job() {
-  local stalled_poll_count=0 progress
-  halograph wait "$job_id" &
-  while kill -0 $! 2>/dev/null && is_unfinished_after_timeout; do
-    progress=$(halograph status "$job_id" --json) || continue
-    if [[ $progress =~ \"state\":\ *\"stalled\" ]]; then
-      ((++stalled_poll_count))
-    else
-      stalled_poll_count=0
-    fi
-    if { ((stalled_poll_count > 4)) && [[ $progress == *" have no worker"* ]]; } ||
-      { ((stalled_poll_count > 4 || ${#hosts[@]} == 2)) && has_lost_node; }; then
-      # A requeue deletes the replicas. An uploaded step still has its source.
-      [[ $progress =~ \"archive_error\":\ *\"step\ [0-9]+\ was\ uploaded ]] ||
-        is_archived "$progress" ||
-        archive_saved_step "$join_timeout_seconds" ||
-        { (($? == 5)) && restart_crashed_workers && archive_saved_step 60; } || continue
-      kill $!
-      return "$stalled_exit_status"
-    fi
-  done
-  wait $!
 }
 
 # $1 is the job's status, which is requested by default. False also if that request fails.
@@ -329,12 +387,64 @@ is_archived() {
   [[ ${1-$(halograph status "$job_id" --json)} =~ $pattern ]]
 }
 
+# Succeeds once the replicas are no longer the only copy of the saved step. Returns 5 if no coordinator answers.
+archive_saved_step() {
+  local progress step entries
+  progress=$(halograph status "$job_id" --json) || { restart_crashed_coordinators && sleep 5 &&
+    progress=$(halograph status "$job_id" --json); } || return 5
+  # An uploaded step still has its source, and a lost one has no replica.
+  if is_archived "$progress" || [[ $progress =~ \"archive_error\":\ *\"step\ [0-9]+\ was\ uploaded ||
+    $progress =~ \"data_state\":\ *\"lost\" || ! $progress =~ \"saved_step\":\ *([0-9]+) ]]; then
+    return 0
+  fi
+  printf -v step '%010d' "${BASH_REMATCH[1]}"
+  entries=("$work_directory/archive-$allocation/$job_id/step-$step"-*)
+  ((${#entries[@]} > 0)) || export_saved_step "$join_timeout_seconds" ||
+    { (($? == 5)) && restart_crashed_workers && export_saved_step 60; } || return 1
+}
+
+# Keeps the allocation until archive_saved_step succeeds or the cluster is lost.
+# shellcheck disable=SC2317
+wait_for_archive() {
+  until archive_saved_step; do
+    (($? != 5)) || return 5
+    echo "Waiting for the archive." >&2
+    sleep 5
+  done
+}
+
+# Slurm replaces no failed node or process. The job may be unable to shrink, and one of two nodes cannot save a step.
+wait_for_job() {
+  local stalled_poll_count=0 progress
+  halograph wait "$job_id" &
+  while kill -0 $! 2>/dev/null; do
+    is_unfinished_after_timeout || true
+    if ! progress=$(halograph status "$job_id" --json); then
+      restart_crashed_coordinators || true
+      continue
+    elif [[ $progress =~ \"state\":\ *\"(succeeded|failed|cancelled)\" ]]; then
+      break
+    elif [[ $progress =~ \"state\":\ *\"stalled\" ]]; then
+      ((++stalled_poll_count))
+    else
+      stalled_poll_count=0
+    fi
+    if { ((stalled_poll_count > 4)) && [[ $progress == *" have no worker"* ]]; } ||
+      { ((stalled_poll_count > 4 || ${#hosts[@]} == 2)) && has_lost_node; }; then
+      archive_saved_step || continue
+      kill $!
+      return "$stalled_exit_status"
+    fi
+  done
+  wait $!
+}
+
 # While the replicas are the only copy of the results, a failed export is repeated.
 export_results() {
   local status
   while true; do
     require_ownership
-    halograph export "$job_id" --output "$work_directory/run" --overwrite && return || status=$?
+    export_job --output "$work_directory/run" && return || status=$?
     ! is_archived || return "$status"
     echo "Repeating the export, because the results may not be archived." >&2
     sleep 30
@@ -343,14 +453,27 @@ export_results() {
   done
 }
 
+# A running job could save another step after the last check of the archive.
+# shellcheck disable=SC2317
+stop_job() {
+  halograph cancel "$job_id" --no-save --retry-timeout 10 &>/dev/null || true
+}
+
+# The step that is already saved comes first, because a stalled job saves no other.
 # shellcheck disable=SC2317
 archive_checkpoint() {
-  while halograph checkpoint "$job_id" --retry-timeout "$1"; do
-    ! is_archived || return 0
-    echo "Waiting for the archive." >&2
-    sleep 5
-  done
-  return 1
+  archive_saved_step || true
+  halograph checkpoint "$job_id" --retry-timeout "$save_timeout_seconds" ||
+    echo "The last steps are not saved, so the next allocation repeats them." >&2
+  stop_job
+  wait_for_archive
+}
+
+# Runs the command $2 for at most $1 seconds.
+run_with_timeout() {
+  timeout "$1" bash -c "shopt -s extglob nullglob; $(declare -f)
+    $(declare -p job_id work_directory cluster_directory allocation hosts coordinator_count srun run_node \
+      join_timeout_seconds save_timeout_seconds); $2"
 }
 
 # Records the archived step at which this allocation ends. Workers that always crash, as for lack of memory,
@@ -371,36 +494,49 @@ copy_output() {
 
 split_flags "$@"
 acquire_work_directory
+((${#hosts[@]} > 1)) || exit_with_refusal "The allocation has one node, but a step is saved only on two." \
+  "Pass --nodes=2 or more, or run halograph train."
 prune_archives
 select_initial_state
 exec > >(copy_output) 2> >(copy_output >&2)
 start_cluster
 
 submit_job && exit_status=0 || exit_status=$?
+may_delete_replicas=true
 if ((exit_status == 0)); then
   # In the background, because the signal interrupts only the shell's `wait`.
   {
+    trap '(($? == 0 || $? == 5)) || wait_for_archive || true' EXIT
     wait_for_start
     wait_for_job
     export_results
   } &
+  job_process_id=$!
   exit_status=1
   if ! $is_ending; then
-    wait $! && exit_status=0 || exit_status=$?
+    wait $job_process_id && exit_status=0 || exit_status=$?
   fi
-  if $is_ending && ((exit_status != 0)); then
-    job_id=$job_id timeout "$save_timeout_seconds" \
-      bash -c "$(declare -f is_archived archive_checkpoint); archive_checkpoint $save_timeout_seconds" ||
-      echo "The last steps are not saved, so the next allocation repeats them." >&2
+  # It must restart no process of the stopped cluster.
+  if kill -KILL $job_process_id 2>/dev/null; then
+    wait $job_process_id 2>/dev/null || true
+    run_with_timeout "$save_timeout_seconds" archive_checkpoint || may_delete_replicas=false
+  else
+    run_with_timeout "$save_timeout_seconds" 'stop_job; archive_saved_step' || may_delete_replicas=false
   fi
 fi
 
-remove_cluster || echo "The nodes may still have the directories $state_prefix-*." >&2
+stop_cluster
+if ! $may_delete_replicas; then
+  echo "The archive may lack the saved step, so the nodes keep its replicas in $state_prefix-*/worker/jobs/$job_id." \
+    "To continue from it, copy one of those directories, and pass the copy as --resume-from." >&2
+elif ! delete_replicas; then
+  echo "The nodes may still have the directories $state_prefix-*." >&2
+fi
 kill "$monitor_process_id" 2>/dev/null || true
 require_ownership
 # Status 1 is a refused request, and 5 means that the cluster cannot continue.
-if ((exit_status == stalled_exit_status)) || { $is_ending && ((exit_status != 0)); } ||
-  { ((exit_status == 1 || exit_status == 5)) && has_lost_node; }; then
+if ((exit_status == stalled_exit_status || exit_status == 5)) || { $is_ending && ((exit_status != 0)); } ||
+  { ((exit_status == 1)) && has_lost_node; }; then
   if has_reached_requeue_limit; then
     echo "The job is not requeued: $max_repeated_allocation_count allocations ended at archived step $latest_step," \
       "although no node failed. Check this log for crashes and out-of-memory kills." >&2

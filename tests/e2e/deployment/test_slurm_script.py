@@ -8,13 +8,13 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from e2e_support import BINARY, REPOSITORY, RunDirectory, train_graph, wait_until
+from e2e_support import BINARY, REPOSITORY, RunDirectory, run_halograph, train_graph, wait_until
 
 pytestmark = pytest.mark.private_namespaces
 
 HOSTS = [f"127.0.0.{index}" for index in range(1, 5)]
 # The file live-hosts is Slurm's view of the allocation. A node in failed-hosts starts no task.
-# The file state-JOB has the state of a job that Slurm knows.
+# The file state-JOB has the state of a job that Slurm knows. A task first runs the file setup-NODE.
 STUBS = {
     "srun": """
         hosts=$SLURM_JOB_NODELIST
@@ -25,11 +25,18 @@ STUBS = {
         trap 'kill -KILL $(jobs -p); wait' TERM
         for host in $hosts; do
           grep -qxF $host failed-hosts && continue
-          unshare --uts bash -c 'hostname $0 && exec "$@"' $host "$@" &
+          SLURMD_NODENAME=$host unshare --uts --mount bash -c \\
+            'hostname $0 && { [[ ! -e setup-$0 ]] || . setup-$0; } && exec "$@"' $host "$@" &
         done
         wait""",
-    "scontrol": "if [[ $1 == show ]]; then printf '%s\\n' $3; else echo $2 >requeued; fi",
+    "scontrol": """
+        case "$1 $2" in
+          "show node") echo "NodeName=$3 NodeAddr=${3/alias-/127.0.0.} NodeHostName=$3" ;;
+          "show hostnames") printf '%s\\n' $3 ;;
+          *) echo $2 >requeued ;;
+        esac""",
     "squeue": """
+        [[ -z $SQUEUE_PARTITION ]] || exit 0
         [[ $* =~ --jobs=([0-9_]+).*%T ]] || exec cat live-hosts
         [[ ! -e controller-down ]] || { echo "Unable to contact slurm controller" >&2; exit 1; }
         cat state-${BASH_REMATCH[1]} 2>/dev/null || { echo "Invalid job id specified" >&2; exit 1; }""",
@@ -176,6 +183,119 @@ def test_the_highest_step_is_kept_whatever_the_times_of_the_files(start_allocati
     with start_allocation(11, "--steps", 200) as script:
         script.wait()
     assert [path.parents[1].name for path in tmp_path.glob("work/archive-*/job-0/step-*")] == ["archive-1-10"]
+
+
+def write_archive_entry(directory, allocation, step, generation, *piece_names):
+    entry = directory / f"work/archive-1-{allocation}/job-0/step-{step:010}-generation-{generation:06}"
+    entry.mkdir(parents=True)
+    for name in ("manifest", *piece_names):
+        (entry / f"{name}.{allocation}.piece").touch()
+    return entry
+
+
+def test_an_unsaved_step_does_not_outrank_a_later_archive_which_gets_the_earlier_history(
+    start_allocation, tmp_path
+):
+    write_archive_entry(tmp_path, 0, 1500, 1, "history-1200")
+    write_archive_entry(tmp_path, 0, 113, 2, "history-1", "history-50")
+    latest_entry = write_archive_entry(tmp_path, 1, 455, 3, "history-50")
+    wrap_binary(tmp_path, '[[ $1 != submit ]] || { echo "$@" >submission; exit 2; }')
+
+    with start_allocation(2) as script:
+        assert script.wait(timeout=60) == 2
+
+    assert f"--resume-from {latest_entry}" in (tmp_path / "submission").read_text()
+    assert list(tmp_path.glob("work/archive-*")) == [latest_entry.parents[1]]
+    assert sorted(path.name for path in latest_entry.glob("h*")) == [
+        "history-1.0.piece",
+        "history-50.1.piece",
+    ]
+
+
+@pytest.mark.parametrize("end", ["signal", "cancellation", "success"])
+def test_a_step_that_one_node_cannot_archive_is_exported(end, start_allocation, tmp_path):
+    (tmp_path / f"setup-{HOSTS[-1]}").write_text("mount --bind work work && mount -o remount,bind,ro work")
+    wrap_binary(tmp_path, f'[[ $1 != status ]] || {BINARY} "$@" >>statuses')
+    flags = ("--steps", 20 if end == "success" else 1_000_000, "--checkpoint-interval", 10)
+    with (tmp_path / "statuses").open("w") as log, start_allocation(0, *flags) as script:
+        saved_step = int(wait_for_match(log, r'"saved_step": *(\d+),')[1])
+        if end == "signal":
+            script.send_signal(signal.SIGUSR1)
+        elif end == "cancellation":
+            job_id = wait_for_match(log, r"job-[0-9a-f]+")[0]
+            run_halograph("cancel", job_id, "--cluster", tmp_path / "work/cluster-1-0/cluster.json")
+        assert script.wait(timeout=120) == (4 if end == "cancellation" else 0)
+    assert max(list_archived_steps(tmp_path)) >= saved_step
+    assert list(tmp_path.glob("tmp/*")) == []
+
+
+def test_a_crashed_coordinator_is_restarted(start_allocation, tmp_path):
+    (tmp_path / "live-hosts").write_text("\n".join(HOSTS[:2]))
+    with start_allocation(0, *ENDLESS_JOB, hosts=HOSTS[:2]):
+        wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
+        (lock_path,) = tmp_path.glob("tmp/*/coordinator/lock")
+        os.kill(int(lock_path.read_text()), signal.SIGKILL)
+        # One further checkpoint needs no coordinator.
+        step = max(list_archived_steps(tmp_path)) + 1000
+        wait_until(lambda: max(list_archived_steps(tmp_path), default=0) > step, "later checkpoints")
+
+
+def test_a_lost_cluster_is_requeued_and_its_replicas_can_be_restored(
+    start_allocation, small_dataset, tmp_path
+):
+    (tmp_path / "live-hosts").write_text("\n".join(HOSTS[:2]))
+    wrap_binary(
+        tmp_path,
+        f"""[[ $1 != coordinator || ! -e has-crashed ]] || exit 1
+        [[ $1 != status ]] || {BINARY} "$@" >>statuses
+        [[ $1 != wait ]] || set -- "$@" --retry-timeout 3""",
+    )
+    mount_full_archive(tmp_path)
+    with (
+        (tmp_path / "statuses").open("w") as log,
+        start_allocation(0, *ENDLESS_JOB, hosts=HOSTS[:2]) as script,
+    ):
+        saved_step = int(wait_for_match(log, r'"saved_step": *(\d+),')[1])
+        (tmp_path / "has-crashed").touch()
+        os.kill(int(next(tmp_path.glob("tmp/*/coordinator/lock")).read_text()), signal.SIGKILL)
+        assert script.wait(timeout=120) == 0
+    assert (tmp_path / "requeued").exists()
+
+    (replicas,) = tmp_path.glob(f"tmp/*{HOSTS[0]}/worker/jobs/job-*")
+    step_count = max(
+        int(path.name.split(".")[1].removeprefix("step-")) for path in replicas.glob("model.*.piece")
+    )
+    assert step_count >= saved_step
+    flags = ("--resume-from", replicas, "--steps", step_count + 1, "--archive-directory", tmp_path / "other")
+    history = train_graph(small_dataset, tmp_path / "restored", 2, *flags).read_history()
+    assert history[saved_step - 1]["generation"] < history[-1]["generation"]
+
+
+def test_the_script_ignores_the_users_variables_and_resolves_the_sites_names(start_allocation, tmp_path):
+    hosts = [f"alias-{index}" for index in (1, 2, 3)]
+    (tmp_path / "live-hosts").write_text("\n".join(hosts))
+    (tmp_path / "token").write_text("of another cluster")
+    spine_switches = ",".join(f"spine-switch-{index:x}{index}" for index in range(30))
+    for host in hosts:
+        (tmp_path / f"setup-{host}").write_text(
+            f"export SLURM_TOPOLOGY_ADDR={spine_switches}.leaf.{host[-1]}.{host}"
+        )
+    wrap_binary(tmp_path, "[[ $1 != worker ]] || echo $HALOGRAPH_RACK >>racks")
+    variables = {
+        "SQUEUE_PARTITION": "debug",
+        "HALOGRAPH_TOKEN_FILE": str(tmp_path / "token"),
+        "SLURM_TOPOLOGY_ADDR_PATTERN": "switch.switch.node",
+    }
+    with start_allocation(0, "--steps", 5, "--workers", 2, hosts=hosts, variables=variables) as script:
+        assert script.wait(timeout=120) == 0
+    assert RunDirectory(tmp_path / "work/run").read_summary()["workers"] == 2
+    assert sorted((tmp_path / "racks").read_text().split()) == ["leaf.1", "leaf.2", "leaf.3"]
+    assert not (tmp_path / "requeued").exists()
+
+
+def test_one_node_is_refused(start_allocation):
+    with start_allocation(0, hosts=HOSTS[:1]) as script:
+        assert script.wait(timeout=60) == 2
 
 
 def test_another_archive_directory_is_refused(start_allocation):
@@ -338,7 +458,10 @@ def test_a_work_directory_is_refused_until_its_job_has_ended(start_allocation, t
     (tmp_path / "state-1").write_text("RUNNING")
     with start_allocation(0, *ENDLESS_JOB, hosts=HOSTS[:2]) as script:
         wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
-        assert "in use by Slurm job 1 (RUNNING)" in run_refused_allocation(start_allocation)
+        for variables in (None, {"SQUEUE_PARTITION": "debug"}):
+            assert "in use by Slurm job 1 (RUNNING)" in run_refused_allocation(
+                start_allocation, variables=variables
+            )
         script.send_signal(signal.SIGUSR1)
         assert script.wait() == 0
 
