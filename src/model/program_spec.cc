@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "model/layer_program.h"
 #include "program/compiler.h"
+#include "program/type_rules.h"
 
 namespace halograph {
 namespace {
@@ -65,6 +66,7 @@ void attach_program(ModelSpec& spec) {
 void validate_program_spec(const ModelSpec& spec) {
   const program::CompiledProgram& program = *spec.program;
   const JobConfig& config = spec.config;
+  validate_operands(program.graph);
   require_equal_counts("features", program.get_input_width(Opcode::kFeatures), spec.feature_count);
   require_equal_counts("edge features", program.get_input_width(Opcode::kEdgeFeatures),
                        spec.edge_feature_count);

@@ -1,6 +1,7 @@
 #include "program/executor.h"
 
 #include <algorithm>
+#include <memory>
 #include <set>
 
 #include "common/compute_progress.h"
@@ -8,8 +9,10 @@
 #include "common/scope_exit.h"
 #include "kernels/prefetch.h"
 #include "kernels/rows.h"
+#include "program/chunk_sums.h"
 #include "program/operators.h"
 #include "program/self_loops.h"
+#include "program/type_rules.h"
 
 namespace halograph::program {
 namespace {
@@ -30,19 +33,17 @@ void run_tiles(RowRange rows, ThreadPool& pool, const RunTile& run_tile) {
 
 // Where an operand is.
 struct Location {
-  enum Kind : uint8_t { kScratch, kTileOfBuffer, kRepeatedRow, kWholeBuffer, kChunkSums, kEndpointRows };
+  enum Kind : uint8_t { kScratch, kTileOfBuffer, kRepeatedRow, kWholeBuffer, kEndpointRows };
 
   Kind kind = kScratch;
-  // For kScratch it has no data, and for kChunkSums it is the first chunk's.
+  // For kScratch it has no data.
   MatrixView rows;
   size_t scratch_column = 0;
   uint32_t endpoint = 0;
 
-  MatrixView resolve_rows(RowRange tile_rows, size_t chunk_index, float* scratch) const {
+  MatrixView resolve_rows(RowRange tile_rows, float* scratch) const {
     MatrixView view = rows;
-    if (kind == kChunkSums) {
-      view.data = rows.get_row(chunk_index * rows.row_count);
-    } else if (kind != kWholeBuffer) {
+    if (kind != kWholeBuffer) {
       view.row_count = tile_rows.get_row_count();
       view.data =
           kind == kScratch ? scratch + scratch_column * view.row_count : rows.get_row(tile_rows.begin);
@@ -52,8 +53,7 @@ struct Location {
 
   // A block of edges starts at row 0.
   IndexedRows resolve_input(const RowBlock& block, float* scratch) const {
-    return {resolve_rows(block.rows, 0, scratch),
-            kind == kEndpointRows ? block.endpoints[endpoint] : nullptr};
+    return {resolve_rows(block.rows, scratch), kind == kEndpointRows ? block.endpoints[endpoint] : nullptr};
   }
 };
 
@@ -67,11 +67,12 @@ struct BoundInstruction {
   const Matrix* gathered_rows = nullptr;
   const std::array<SparseMatrix, 2>* adjacency = nullptr;
   std::optional<PackedWeights> weights;
-  LargeVector<float> chunk_sums;
+  std::unique_ptr<ChunkSums> chunk_sums;  // for Access::kRowSum
 };
 
 }  // namespace
 
+// The constructor packs the weights of linear maps, so no instruction of the stage may compute one.
 class Executor::StageRun {
  public:
   StageRun(Executor& executor, const Schedule& schedule, const Stage& stage, uint64_t dropout_seed)
@@ -111,7 +112,7 @@ class Executor::StageRun {
       });
     }
     for (const BoundInstruction& bound : instructions_) {
-      if (bound.output.kind == Location::kChunkSums) {
+      if (bound.chunk_sums) {
         collect_chunk_sums(bound);
       }
     }
@@ -178,21 +179,14 @@ class Executor::StageRun {
   // The sums are one row or, for outer products, one for each column of the first input.
   void prepare_chunk_sums(BoundInstruction& bound) const {
     const uint32_t row_count = bound.inputs.size() == 1 ? 1 : bound.inputs[0].rows.column_count;
-    const uint32_t column_count = bound.inputs.back().rows.column_count;
-    bound.chunk_sums.assign(size_t{chunk_count_} * row_count * column_count, 0);
-    bound.output = {Location::kChunkSums, view_matrix(bound.chunk_sums.data(), row_count, column_count)};
+    bound.chunk_sums =
+        std::make_unique<ChunkSums>(chunk_count_, row_count, bound.inputs.back().rows.column_count);
+    bound.output.kind = Location::kWholeBuffer;
   }
 
   void collect_chunk_sums(const BoundInstruction& bound) const {
-    const MatrixView& total = bound.output.rows;
-    for (uint32_t chunk_index = 1; chunk_index < chunk_count_; ++chunk_index) {
-      copy_rows(bound.output.resolve_rows({}, chunk_index, nullptr), total, {.accumulate = true});
-    }
-    float* values = executor_.get_rows(schedule_, bound.instruction.value).get_row(0);
-    const size_t width = graph_[bound.value->inputs.back()].width;
-    for (size_t row = 0; row < bound.value->width / width; ++row) {
-      std::copy_n(total.get_row(row), width, values + row * width);
-    }
+    bound.chunk_sums->write_total(graph_[bound.value->inputs.back()].width,
+                                  {bound.output.rows.get_row(0), bound.value->width});
   }
 
   void pack_weights(BoundInstruction& bound) const {
@@ -252,8 +246,9 @@ class Executor::StageRun {
         inputs.push_back(input.resolve_input(block, scratch));
       }
       bound.evaluate_tile({graph_, *bound.value, block, inputs,
-                           bound.output.resolve_rows(block.rows, chunk_index, scratch), dropout_seed_,
-                           bound.gathered_rows, bound.weights ? &*bound.weights : nullptr,
+                           bound.chunk_sums ? bound.chunk_sums->start_tile(chunk_index)
+                                            : bound.output.resolve_rows(block.rows, scratch),
+                           dropout_seed_, bound.gathered_rows, bound.weights ? &*bound.weights : nullptr,
                            bound.adjacency ? &(*bound.adjacency)[block.is_secondary ? 1 : 0] : nullptr});
     }
   }
@@ -277,6 +272,7 @@ Executor::Executor(const CompiledProgram& program, PartitionGraph graph, bool ha
       halo_rows_{owned_rows_.end, owned_rows_.end + graph.halo_count},
       global_values_(program.graph.get_value_count()),
       scratch_(pool.get_thread_count()) {
+  validate_operands(program.graph);
   validate_self_loops(program.graph, graph);
   bool has_edge_dropout = false;
   for (const ValueId id : program.list_used_values(has_training)) {
@@ -345,6 +341,10 @@ void Executor::run_schedule(const Schedule& schedule, uint64_t dropout_seed,
     if (const ValueId id = stage.instructions[0].value;
         get_access(program_.graph[id]) == Access::kCollective) {
       run_collective_stage(current, id, run_collective);
+    } else if (stage.domain == Domain::kGlobal) {
+      for (const Instruction& instruction : stage.instructions) {
+        StageRun(*this, current, {Domain::kGlobal, {instruction}}, dropout_seed).run_stage();
+      }
     } else {
       StageRun(*this, current, stage, dropout_seed).run_stage();
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "program/chunk_sums.h"
 #include "program/executor.h"
 #include "program/operators.h"
 
@@ -34,7 +35,8 @@ double count_stage_values(const ValueGraph& graph, const Schedule& schedule, uin
       const Value& value = graph[instruction.value];
       const double element_count = count_weight_elements(graph, value);
       count += get_access(value) == Access::kRowSum
-                   ? get_node_chunk_count(thread_count) * std::max<double>(element_count, value.width)
+                   ? ChunkSums::kBytesPerElement / 4.0 * get_node_chunk_count(thread_count) *
+                         std::max<double>(element_count, value.width)
                    : 2 * element_count;
     }
     max_count = std::max(max_count, count);

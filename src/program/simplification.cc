@@ -25,6 +25,16 @@ Term make_finite_input(Term gather) {
              : rows;
 }
 
+// Makes a global operand of `edges` finite if there are none, as their mean then is not.
+Term make_finite_operand(Term operand, Domain edges) {
+  if (!operand.graph->may_be_non_finite(operand.id)) {
+    return operand;
+  }
+  const Term count = change_domain(kSumRows, make_ones(*operand.graph, edges), Domain::kGlobal);
+  return apply_operator(
+      kSelect, {make_view(count, {0, 1.0 * operand->width, 0}), operand, make_constant_like(operand, 1)});
+}
+
 // Adds `value`, as the gather of a node value if all its rows come from one endpoint.
 Term add_hoisted_term(ValueGraph& graph, const Value& value) {
   if (!is_edge_domain(value.domain) || !get_operator(value.opcode).traits.is_total ||
@@ -41,6 +51,8 @@ Term add_hoisted_term(ValueGraph& graph, const Value& value) {
       }
       endpoint = input.attributes;
       id = make_finite_input({&graph, id}).id;
+    } else {
+      id = make_finite_operand({&graph, id}, value.domain).id;
     }
   }
   return change_domain(kGather, add_term(graph, node_value), value.domain, endpoint);
@@ -90,7 +102,7 @@ class SumFactorizer {
   Factors find_factors(Term term, int depth) const {
     Factors factors;
     if (term->domain == Domain::kGlobal) {
-      factors[kReceiver] = term;
+      factors[kReceiver] = make_finite_operand(term, messages_->domain);
     } else if (term->opcode == kGather) {
       factors[term->get_integer(0) == endpoint_ ? kReceiver : kSender] = make_finite_input(term);
     } else if (depth < kMaxDepth && term->opcode == kMultiply) {
@@ -190,7 +202,9 @@ ValueGraph fuse_operators(const ValueGraph& graph, std::span<ValueId> roots) {
       value.opcode = kAggregate;
       value.inputs = input->inputs;
       value.attributes.push_back(static_cast<double>(input->domain));
-    } else if (value.opcode == kSumEdges && input->opcode == kScaleGroups) {
+    } else if (value.opcode == kSumEdges && input->opcode == kScaleGroups &&
+               input.get_input()->domain == input->domain) {
+      // The first input of a scatter selects its edges.
       value.inputs = input->inputs;
     } else if (value.opcode == kAdd && input->opcode == kLinear && input->inputs.size() == 2 &&
                input->domain == value.domain && use_counts[graph[id].inputs[0]] == 1 &&

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/error.h"
 #include "kernels/indexing.h"
+#include "program/operators.h"
 
 namespace halograph::program {
 namespace {
@@ -33,6 +35,67 @@ bool keeps_domain(const ValueGraph& graph, const Value& value) {
 
 bool keeps_width(const ValueGraph& graph, const Value& value, size_t attribute_count) {
   return has_counts(value, 1, attribute_count) && graph[value.inputs[0]].width == value.width;
+}
+
+// Whether a loop over the rows of `loop` can read them from a value of the domain `input`.
+bool covers_rows(Domain input, Domain loop) {
+  return input == loop || (input == Domain::kLocal && loop == Domain::kNode);
+}
+
+bool has_executable_domains(const ValueGraph& graph, const Value& value) {
+  const Domain first = graph[value.inputs[0]].domain;
+  const auto other_inputs = std::span(value.inputs).subspan(1);
+  const auto are_covering = [&](std::span<const ValueId> ids, Domain loop) {
+    return std::ranges::all_of(ids, [&](ValueId id) { return covers_rows(graph[id].domain, loop); });
+  };
+  switch (get_access(value)) {
+    case Access::kGather:
+      // An aggregation reads the endpoint at which it does not sum.
+      return covers_rows(first, (value.attributes[0] == kSource) == (value.opcode == Opcode::kGather)
+                                    ? Domain::kLocal
+                                    : Domain::kNode);
+    case Access::kScatter:
+      return is_edge_domain(first) && are_covering(other_inputs, first);
+    case Access::kRowSum:
+      return value.domain == Domain::kGlobal && are_covering(other_inputs, first);
+    case Access::kCollective:
+      return !is_edge_domain(first) && (first == Domain::kGlobal) == (value.domain == Domain::kGlobal);
+    default:
+      break;
+  }
+  if (value.opcode == Opcode::kLinear || value.opcode == Opcode::kTransposedLinear) {
+    return covers_rows(first, value.domain) && are_covering(other_inputs, Domain::kGlobal);
+  }
+  const Domain loop = value.opcode == Opcode::kZeroHalo ? Domain::kNode : value.domain;
+  return std::ranges::all_of(value.inputs, [&](ValueId id) {
+    return graph[id].domain == Domain::kGlobal || covers_rows(graph[id].domain, loop);
+  });
+}
+
+bool has_executable_widths(const ValueGraph& graph, const Value& value) {
+  const auto get_width = [&](size_t index) -> uint64_t { return graph[value.inputs[index]].width; };
+  switch (value.opcode) {
+    case Opcode::kView:
+      return is_layout(value.attributes, value.width, get_width(0));
+    case Opcode::kSumColumns:
+    case Opcode::kMaxColumns:
+      return is_layout(value.attributes, get_width(0), value.width);
+    case Opcode::kConcatenate:
+      return true;  // No rewrite changes its parts' widths.
+    case Opcode::kLinear:
+    case Opcode::kTransposedLinear:
+      return get_width(1) == get_width(0) * value.width &&
+             (value.inputs.size() == 2 || get_width(2) == value.width);
+    case Opcode::kSumOuterProducts:
+      return value.width == get_width(0) * get_width(1);
+    case Opcode::kScaleGroups:
+    case Opcode::kSumEdges:
+      return get_width(0) == value.width && value.width % get_width(value.inputs.size() - 1) == 0;
+    case Opcode::kGroupProducts:
+      return get_width(0) == get_width(1) && get_width(0) % value.width == 0;
+    default:
+      return std::ranges::all_of(value.inputs, [&](ValueId id) { return graph[id].width == value.width; });
+  }
 }
 
 }  // namespace
@@ -122,6 +185,22 @@ bool is_single_loop(const ValueGraph& graph, const Value& value) {
 bool is_row_sum(const ValueGraph& graph, const Value& value) {
   return keeps_width(graph, value, 0) && graph[value.inputs[0]].domain != Domain::kGlobal &&
          value.domain == Domain::kGlobal;
+}
+
+bool is_executable(const ValueGraph& graph, const Value& value) {
+  return value.inputs.empty() ||
+         (has_executable_domains(graph, value) && has_executable_widths(graph, value));
+}
+
+void validate_operands(const ValueGraph& graph) {
+  for (ValueId id = 0; id < graph.get_value_count(); ++id) {
+    if (!is_executable(graph, graph[id])) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "the compiler gave the program's operator {} an operand of the wrong domain or width; this "
+                  "is a bug in Halograph",
+                  get_operator(graph[id].opcode).name);
+    }
+  }
 }
 
 }  // namespace halograph::program

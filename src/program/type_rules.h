@@ -32,4 +32,11 @@ bool is_edge_reduction(const ValueGraph& graph, const Value& value);
 bool is_single_loop(const ValueGraph& graph, const Value& value);
 bool is_row_sum(const ValueGraph& graph, const Value& value);
 
+// The rule of a compiled value, which may be fused and have halo rows: each operand is either global or has
+// the rows over which the kernel loops, and is as wide as the kernel reads it.
+bool is_executable(const ValueGraph& graph, const Value& value);
+
+// Throws kInvalidArgument unless every value is executable, so a wrong rewrite cannot end a worker.
+void validate_operands(const ValueGraph& graph);
+
 }  // namespace halograph::program
