@@ -113,14 +113,19 @@ class Results:
         """Returns the name of each class or output column."""
         return self._read_lines("label_names.txt", "the input had no label names")
 
-    def load_model(self, weights: ModelChoice = "final") -> "torch.nn.Module":
-        """Returns the PyTorch Geometric model, in evaluation mode. Needs the extra `torch`."""
+    def load_model(
+        self, weights: ModelChoice = "final", encoder: "torch.nn.Module | None" = None
+    ) -> "torch.nn.Module":
+        """Returns the PyTorch Geometric model, in evaluation mode. Needs the extra `torch`.
+
+        A captured model needs `encoder`, an instance of its class, which stays unchanged.
+        """
         from .torch_models import WEIGHT_FILE_NAMES, load_model
 
         self._find_file("model.json", "only train and export write it")
         if weights in WEIGHT_FILE_NAMES:
             self._refuse_foreign_file(WEIGHT_FILE_NAMES[weights], f"the job has no {weights} weights")
-        return load_model(self.directory, weights)
+        return load_model(self.directory, weights, encoder)
 
     def _read_description(self) -> dict[str, Any]:
         """Returns the part of the summary that has the dataset's counts."""

@@ -11,6 +11,7 @@ The model of a job on node pairs returns the nodes' embeddings ``z``. Its scores
 import copy
 import functools
 import hashlib
+import inspect
 import json
 import os
 from collections.abc import Mapping, Sequence
@@ -24,6 +25,8 @@ from torch import Tensor
 from torch_geometric.nn import GINEConv, TransformerConv, models
 from torch_geometric.nn.models.basic_gnn import BasicGNN
 from torch_geometric.utils import scatter
+
+from .object_graph import copy_module
 
 WEIGHT_FILE_NAMES = {"final": "model.safetensors", "best": "best_model.safetensors"}
 
@@ -289,14 +292,9 @@ def check_edge_arguments(
 def build_encoder(description: Mapping[str, Any]) -> torch.nn.Module:
     class_name = description.get("class")
     if description.get("library") == "halograph.export_model":
-        remedy = (
-            "pass it as encoder"
-            if "pair_decoder" in description
-            else "call its load_state_dict with safetensors.torch.load_file of model.safetensors"
-        )
         raise ValueError(
             f"the run is of a captured model, whose code it does not hold; construct your {class_name} "
-            f"and {remedy}"
+            "and pass it as encoder"
         )
     if class_name not in MODEL_CLASSES:
         raise ValueError(f"the model's class is {class_name!r}, expected one of {', '.join(MODEL_CLASSES)}")
@@ -306,12 +304,52 @@ def build_encoder(description: Mapping[str, Any]) -> torch.nn.Module:
     return model
 
 
+def standardize_arguments(
+    standardization: Standardization,
+    model: torch.nn.Module,
+    arguments: tuple[Any, ...],
+    options: dict[str, Any],
+) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    """A forward pre-hook of a captured module, whose parameters select its inputs by name."""
+    bound = inspect.signature(model.forward).bind(*arguments, **options)
+    holders = [bound.arguments]
+    if bound.arguments.get("data") is not None:
+        bound.arguments["data"] = copy.copy(bound.arguments["data"])
+        holders.append(bound.arguments["data"])
+    for holder in holders:
+        for name, key in [("x", "features"), ("edge_attr", "edge_features")]:
+            if standardization.get(key) and name in holder and (values := holder[name]) is not None:
+                columns = values.reshape(len(values), values.shape[1:].numel())
+                columns = columns if columns.is_floating_point() else columns.float()
+                holder[name] = standardize_columns(columns, standardization[key]).reshape(values.shape)
+    return bound.args, bound.kwargs
+
+
+def restore_output_units(
+    scalings: Scalings, _model: torch.nn.Module, _arguments: Any, scores: Tensor
+) -> Tensor:
+    """A forward hook."""
+    return restore_units(scores.reshape(len(scores), -1), scalings).reshape(scores.shape)
+
+
+def copy_encoder(description: Mapping[str, Any], encoder: torch.nn.Module) -> torch.nn.Module:
+    model = copy_module(encoder)
+    standardization = description.get("standardization", NO_STANDARDIZATION)
+    if standardization["features"] or standardization.get("edge_features"):
+        hook = functools.partial(standardize_arguments, standardization)
+        model.register_forward_pre_hook(hook, prepend=True, with_kwargs=True)
+    if standardization["targets"]:
+        model.register_forward_hook(functools.partial(restore_output_units, standardization["targets"]))
+    return model
+
+
 def build_model(description: Mapping[str, Any], encoder: torch.nn.Module | None = None) -> torch.nn.Module:
     """Returns a model with random weights, given the contents of model.json.
 
-    The model of a captured module is a copy of ``encoder``, an instance of its class.
+    The model of a captured module is a copy of ``encoder``, an instance of its class. Hooks apply
+    the job's standardization.
     """
-    model = build_encoder(description) if encoder is None else copy.deepcopy(encoder)
+    model = build_encoder(description) if encoder is None else copy_encoder(description, encoder)
     if "pair_decoder" in description:
         model.add_module("pair_decoder", PairDecoder(**description["pair_decoder"]))
     return model
@@ -321,7 +359,7 @@ def check_description(path: Path, recorded: Mapping[str, Any], description: Mapp
     """Raises ValueError if `description` gives the weights in `path` another function than `recorded`."""
     expected, actual = (
         {
-            **entry.get("arguments", {}),
+            **entry.get("arguments", {name: entry[name] for name in entry.keys() & {"standardization"}}),
             "uses_edge_weights": bool(entry.get("uses_edge_weights")),
             "pair_decoder": entry.get("pair_decoder"),
         }

@@ -260,7 +260,7 @@ def test_run_directory_serves_prediction_and_fine_tuning(dataset, shared_cluster
     assert_close(np.load(output / "embeddings.npy"), embeddings[0])
     tuned = run_job(dataset, "--initial-weights", run.path / "model.safetensors", "--steps", 1)
     assert tuned.read_losses() == pytest.approx([compute_cross_entropy(trained).item()], rel=1e-5)
-    with pytest.raises(ValueError, match=r"PreNormNetwork.*load_state_dict"):
+    with pytest.raises(ValueError, match=r"PreNormNetwork.*as encoder"):
         halograph.Results(run.path).load_model()
 
 

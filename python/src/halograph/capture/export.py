@@ -1,7 +1,6 @@
 """Captures a module on two graphs, verifies the program and writes the model's directory."""
 
 import contextlib
-import copy
 import inspect
 import itertools
 import json
@@ -12,16 +11,19 @@ from typing import Any
 
 import safetensors.torch
 import torch
-from torch.utils._pytree import tree_leaves
 
 from ..errors import InputError, UnsupportedModelError
-from .module_checks import read_random_state, require_equal_attributes, require_plain_tensors
-from .recording import LossFunction, Recorder, Recording, select_arguments
+from .module_checks import require_plain_tensors
+from .python_state import PythonState
+from .recording import LossFunction, Recorder, Recording, Subject, select_arguments
 from .sample_graph import SampleGraph, generate_sample_graphs, select_example_subgraph
 from .tracer import describe_location
-from .verification import verify_evaluation, verify_recording
+from .verification import require_standard_gradients, verify_evaluation, verify_recording
 
 MAX_PROGRAM_BYTES = 128 << 10
+# The factors by which further traces overstate the numbers of nodes and edges, up to billions. They are
+# primes, so that no width is mistaken for such a number.
+ROW_COUNT_FACTORS = (11, 211, 4001, 16_777_259)
 
 
 def initialize_lazy_tensors(module: torch.nn.Module, example_data: Any) -> None:
@@ -59,37 +61,50 @@ def adapt_loss(loss: LossFunction, example_data: Any) -> LossFunction:
     )
 
 
+def find_training_modes(module: torch.nn.Module, loss: LossFunction | None) -> dict[torch.nn.Module, bool]:
+    """Maps the submodules of `module`, and of a loss that is a module, to their mode in a training step."""
+    owner = getattr(loss, "func", loss)
+    roots = [getattr(owner, "__self__", owner), module]
+    # A submodule in evaluation mode is frozen, such as a batch normalization with fixed statistics.
+    return {
+        submodule: submodule.training or not root.training
+        for root in roots
+        if isinstance(root, torch.nn.Module)
+        for submodule in root.modules()
+    }
+
+
 @torch.no_grad()
 def perturb_parameters(module: torch.nn.Module) -> None:
     """A gate that starts near 0 would hide all that it multiplies. Other parameters keep their signs."""
     for parameter in module.parameters():
         if parameter.requires_grad and parameter.abs().max() < 0.01:
-            parameter.uniform_(0.05, 0.2)
+            parameter.data.uniform_(0.05, 0.2)
         elif parameter.requires_grad:
-            parameter.mul_(torch.empty_like(parameter).uniform_(0.9, 1))
+            parameter.data.mul_(torch.empty_like(parameter).uniform_(0.9, 1))
 
 
-def record_on_graph(module: torch.nn.Module, loss: LossFunction | None, graph: SampleGraph) -> Recording:
-    perturb_parameters(module)
+def record_on_graph(subject: Subject, graph: SampleGraph, row_count_factor: int = 1) -> Recording:
     try:
-        return Recorder(module, loss, graph).record_program()
+        return Recorder(subject, graph, row_count_factor).record_program()
     except UnsupportedModelError:
         raise
     except Exception as error:
         raise UnsupportedModelError(
-            f"the module fails on a generated graph of {graph.node_count} nodes. It must run on any graph, "
-            "so it can have neither a cached graph (cached=True) nor a parameter per node. "
+            f"the module fails on a generated graph of {graph.node_count * row_count_factor} nodes. It must "
+            "run on any graph, so it can have neither a cached graph (cached=True) nor a parameter per node. "
             f"{type(error).__name__}: {error}{describe_location(traceback.extract_tb(error.__traceback__))}"
         ) from error
 
 
-def require_equal_programs(first: dict[str, Any], second: dict[str, Any]) -> None:
+def require_equal_programs(first: dict[str, Any], second: dict[str, Any], node_count: int) -> None:
     if first != second:
         pairs = itertools.zip_longest(first["values"], second["values"])
         difference = next((f": {left} became {right}" for left, right in pairs if left != right), "")
         raise UnsupportedModelError(
-            "the module computes differently on a second graph, so its Python code depends on the graph's "
-            f"size, on random numbers or on state outside its state_dict{difference:.300}"
+            f"the module computes differently on a second graph, of {node_count} nodes, so its Python code "
+            "depends on the graph's size, on random numbers or on state outside its "
+            f"state_dict{difference:.300}"
         )
 
 
@@ -103,38 +118,42 @@ def use_default_dtype(dtype: torch.dtype) -> Iterator[None]:
         torch.set_default_dtype(previous_dtype)
 
 
-def copy_module(module: torch.nn.Module) -> torch.nn.Module:
-    """deepcopy alone refuses the computed tensors that a module keeps, such as a pruned weight."""
-    attributes = tree_leaves([vars(submodule) for submodule in module.modules()])
-    copies = {
-        id(value): value.detach().clone()
-        for value in attributes
-        if isinstance(value, torch.Tensor) and not value.is_leaf
-    }
-    return copy.deepcopy(module, copies).to("cpu", torch.get_default_dtype())
-
-
-def record_twice(
-    module: torch.nn.Module, example_data: Any, loss: LossFunction | None, widths: set[int]
-) -> Recording:
-    """One copy of `module` runs on two graphs, which reveals what it keeps from the first."""
-    traced_module, random_state = copy_module(module), read_random_state()
-    with torch.random.fork_rng(devices=[]):
-        torch.default_generator.manual_seed(0)
-        graphs = generate_sample_graphs(example_data, widths, has_labels=loss is not None)
-        first, second = (record_on_graph(traced_module, loss, next(graphs)) for _ in range(2))
-    if read_random_state() != random_state:
-        raise UnsupportedModelError(
-            "forward draws from random or numpy.random, but only dropout may be random"
-        )
-    require_equal_attributes(module, traced_module)
-    require_equal_programs(first.program, second.program)
-    return second
+def record_repeatedly(subject: Subject, example_data: Any, widths: set[int]) -> Recording:
+    """The second graph reveals what the module keeps from the first, and its larger sizes reveal branches."""
+    torch.default_generator.manual_seed(0)
+    graphs = generate_sample_graphs(example_data, widths, has_labels=subject.loss is not None)
+    perturb_parameters(subject.module)
+    program = record_on_graph(subject, next(graphs)).program
+    perturb_parameters(subject.module)
+    graph = next(graphs)
+    for factor in (1, *ROW_COUNT_FACTORS):
+        recording = record_on_graph(subject, graph, factor)
+        require_equal_programs(program, recording.program, graph.node_count * factor)
+    return recording
 
 
 def verify_program(module: torch.nn.Module, example_data: Any, recording: Recording) -> None:
     verify_recording(recording)
-    verify_evaluation(copy_module(module), recording.program, select_example_subgraph(example_data))
+    verify_evaluation(module, recording.program, select_example_subgraph(example_data))
+
+
+def record_verified_program(subject: Subject, example_data: Any, widths: set[int]) -> dict[str, Any]:
+    with subject.state.isolate_changes():
+        recording = record_repeatedly(subject, example_data, widths)
+        try:
+            verify_program(subject.module, example_data, recording)
+        except UnsupportedModelError as error:
+            # A deep model can amplify rounding errors beyond any useful tolerance. This second check does not
+            # replace the first, because a module may require float32, or derive constants from its type.
+            with use_default_dtype(torch.float64), subject.state.isolate_changes():
+                try:
+                    verify_program(
+                        subject.module, example_data, record_repeatedly(subject, example_data, widths)
+                    )
+                except UnsupportedModelError:
+                    raise error from None
+        require_standard_gradients(recording)
+    return recording.program
 
 
 @torch.enable_grad()
@@ -146,23 +165,12 @@ def capture_model(module: torch.nn.Module, example_data: Any, loss: LossFunction
             raise UnsupportedModelError(
                 f"example_data has no attribute {name}, expected a Data object with it"
             )
-    if loss is not None:
-        loss = adapt_loss(loss, example_data)
+    adapted_loss = None if loss is None else adapt_loss(loss, example_data)
     initialize_lazy_tensors(module, example_data)
     require_plain_tensors(module)
     widths = set(example_data.x.shape[1:]).union(*(tensor.shape for tensor in module.state_dict().values()))
-    recording = record_twice(module, example_data, loss, widths)
-    try:
-        verify_program(module, example_data, recording)
-    except UnsupportedModelError as error:
-        # A deep model can amplify rounding errors beyond any useful tolerance. This second check does not
-        # replace the first, because a module may require float32, or derive constants from its type.
-        with use_default_dtype(torch.float64):
-            try:
-                verify_program(module, example_data, record_twice(module, example_data, loss, widths))
-            except UnsupportedModelError:
-                raise error from None
-    text = json.dumps(recording.program, separators=(",", ":"))
+    subject = Subject(module, adapted_loss, find_training_modes(module, loss), PythonState(module, loss))
+    text = json.dumps(record_verified_program(subject, example_data, widths), separators=(",", ":"))
     if len(text) > MAX_PROGRAM_BYTES:
         raise UnsupportedModelError(
             f"the program has {len(text)} bytes, expected at most {MAX_PROGRAM_BYTES}; use fewer layers"

@@ -12,6 +12,7 @@ from torch_geometric.data import Data
 from ..errors import UnsupportedModelError
 from .interpreter import INPUT_NAMES
 from .program import DESTINATION, SOURCE, Value
+from .python_state import PythonState
 from .sample_graph import SampleGraph
 from .symbols import Symbol, SymbolicContext, make_references
 from .tracer import FunctionMode, Tracer
@@ -19,6 +20,25 @@ from .tracer import FunctionMode, Tracer
 FORMAT_VERSION = 1
 
 LossFunction: TypeAlias = Callable[..., Tensor]
+
+
+@dataclasses.dataclass
+class Subject:
+    """The user's own objects, and what all their traces share."""
+
+    module: torch.nn.Module
+    loss: LossFunction | None
+    training_modes: dict[torch.nn.Module, bool]
+    state: PythonState
+    # By ID, the tensors that earlier passes computed.
+    earlier_tensors: dict[int, Tensor] = dataclasses.field(default_factory=dict)
+
+    def set_mode(self, is_training: bool) -> None:
+        # An override of `train` may freeze further submodules, so parents come last.
+        for submodule in reversed(self.training_modes):
+            submodule.train(is_training)
+        for submodule, is_trained in self.training_modes.items():
+            submodule.training &= is_trained
 
 
 @dataclasses.dataclass
@@ -63,15 +83,12 @@ def select_arguments(
 
 
 class Recorder:
-    def __init__(self, module: torch.nn.Module, loss: LossFunction | None, graph: SampleGraph) -> None:
-        self._module, self._loss, self._graph = module, loss, graph
-        # Such as a batch normalization whose statistics the user has frozen.
-        self._frozen_modules = [
-            submodule for submodule in module.modules() if module.training and not submodule.training
-        ]
+    def __init__(self, subject: Subject, graph: SampleGraph, row_count_factor: int) -> None:
+        self._subject, self._module, self._loss, self._graph = subject, subject.module, subject.loss, graph
         self._context = SymbolicContext(graph.count_rows())
         self._builder = self._context.builder
-        self._tracer = Tracer(self._context)
+        self._tracer = Tracer(self._context, subject.earlier_tensors)
+        self._function_mode = FunctionMode(self._tracer, row_count_factor)
         self._outputs: dict[tuple[str, str], Tensor] = {}
         self._roots: dict[tuple[str, str], int] = {}
         self._tensor_values: dict[str, int] = {}
@@ -136,17 +153,21 @@ class Recorder:
         return inputs
 
     def _trace_module(self, mode: str) -> None:
-        self._module.train(mode == "training")
-        for submodule in self._frozen_modules:
-            submodule.training = False
+        self._subject.set_mode(mode == "training")
         inputs = self._bind_inputs()
         labels, weights = inputs.pop("y", None), inputs.pop("sample_weight", None)
         arguments = select_arguments(self._module, inputs, self._graph.other_names)
-        with FunctionMode(self._tracer), self._tracer:
+        with self._function_mode, self._tracer:
             scores = self._module(**arguments)
         self._add_output(mode, "scores", scores)
-        if self._loss is None:
-            return
+        if self._loss is not None:
+            self._trace_loss(mode, self._loss, scores, [labels, weights])
+        self._tracer.finish_pass(self._get_tensors().values())
+        self._subject.state.check_pass(mode)
+
+    def _trace_loss(
+        self, mode: str, loss: LossFunction, scores: Tensor, targets: list[Tensor | None]
+    ) -> None:
         symbol, scores = self._tracer.get_symbol(scores), scores.clone()
         if mode == "training":
             # This discards the gradient of other nodes, which is NaN where they have no label.
@@ -155,8 +176,8 @@ class Recorder:
             symbol = self._context.apply_operator("select", mask_symbol, symbol, 0)
         self._tracer.bind_symbol(scores, symbol)
         self._builder.forbids_row_sums = True
-        with FunctionMode(self._tracer), self._tracer:
-            losses = self._loss(scores, labels, weights)
+        with self._function_mode, self._tracer:
+            losses = loss(scores, *targets)
         self._builder.forbids_row_sums = False
         self._add_output(mode, "losses", losses)
 
@@ -181,10 +202,21 @@ class Recorder:
         self._roots[mode, name] = self._context.build_rows(self._tracer.get_symbol(output))
 
     def _find_embeddings(self) -> None:
-        """They are the input of the last linear map of node rows."""
-        for index in self._builder.list_dependencies([self._roots["evaluation", "scores"]]):
-            if (value := self._builder.values[index])[:2] == ("linear", "node"):
-                self._roots["evaluation", "embeddings"] = value.inputs[0]
+        """They are the input of the last linear map of the nodes, unless that skips layers of another."""
+        builder = self._builder
+
+        def rank_input(index: int) -> tuple[bool, int]:
+            operators = [
+                builder.values[dependency].operator for dependency in builder.list_dependencies([index])
+            ]
+            return "features" in operators, operators.count("tensor")
+
+        used_indices = builder.list_dependencies([self._roots["evaluation", "scores"]])
+        inputs = [
+            builder.values[index].inputs[0] for index in used_indices if index in self._context.node_maps
+        ]
+        if inputs:
+            self._roots["evaluation", "embeddings"] = max(reversed(inputs), key=rank_input)
 
     def _find_updates(self) -> dict[str, int]:
         values = {

@@ -185,6 +185,9 @@ def apply_batch_norm(call: Call, symbol: Symbol, *arguments: Any) -> tuple[Symbo
                 average = apply(
                     "add", apply("multiply", running, 1 - momentum), apply("multiply", current, momentum)
                 )
+                if symbol.row_axis is not None and "node" not in symbol.domains:
+                    # PyTorch keeps the statistics if there are no such edges.
+                    average = apply("select", count_elements(call, symbol, axes), average, running)
                 running.references.copy_(average.references)
     normalized = standardize_elements(call, symbol, mean, variance, epsilon)
     return apply_affine_map(call, normalized, weight, bias), None, None
@@ -235,7 +238,10 @@ def multiply_matrices(call: Call, left: Symbol, right: Symbol) -> Symbol:
     for references in left.references:
         rows = context.build_value(references)
         product = Value("linear", context.builder.values[rows].domain, width, (rows, weight))
-        products.append(make_references(context.builder.add_value(product), [width]))
+        index = context.builder.add_value(product)
+        if left.domains == (product.domain,) == ("node",):
+            context.node_maps.add(index)
+        products.append(make_references(index, [width]))
     return left.replace_references(torch.stack(products))
 
 

@@ -96,6 +96,8 @@ class SymbolicContext:
         self.row_counts = row_counts
         # The mask of each dropout, with its domain and one row per node or edge.
         self.dropout_masks: list[tuple[str, Tensor]] = []
+        # The linear maps of the nodes themselves. Appended self-loops are rows of the node domain too.
+        self.node_maps: set[int] = set()
         self._domains_by_size: dict[float, tuple[str, ...]] = {}
         for domains in [*((domain,) for domain in row_counts), ("edge", "node"), ("non_loop", "node")]:
             self.register_domains(domains)
@@ -106,6 +108,9 @@ class SymbolicContext:
     def register_domains(self, domains: tuple[str, ...]) -> None:
         """From now on, a new axis or a number of this size means the rows of `domains`."""
         self._domains_by_size[self.count_rows(domains)] = domains
+
+    def is_row_count_multiple(self, number: float) -> bool:
+        return any(number % size == 0 for size in self._domains_by_size)
 
     def expand_symbol(self, symbol: Symbol, shape: Sequence[int]) -> Symbol:
         """Broadcasts to the shape of a tensor."""

@@ -23,6 +23,18 @@ from .program import UnsupportedOperationError
 from .rules import RULES, Call
 from .symbols import Symbol, SymbolicContext
 
+TENSOR_PROPERTIES = vars(torch._C.TensorBase)
+SIZE_FUNCTIONS = (
+    Tensor.size,
+    TENSOR_PROPERTIES["shape"].__get__,
+    Tensor.__len__,
+    Tensor.numel,
+    Tensor.nelement,
+    torch.numel,
+)
+# The backward hooks of modules use grad_fn.
+HOOK_FUNCTIONS = (Tensor.register_hook, TENSOR_PROPERTIES["grad_fn"].__get__)
+
 
 def describe_location(stack: Iterable[traceback.FrameSummary]) -> str:
     """Names the innermost line of the user's code, and that of PyTorch Geometric if it is deeper."""
@@ -47,20 +59,26 @@ def describe_location(stack: Iterable[traceback.FrameSummary]) -> str:
 
 
 class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
-    def __init__(self, context: SymbolicContext) -> None:
+    def __init__(self, context: SymbolicContext, earlier_tensors: dict[int, Tensor]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self.context = context
         # By the ID of a tensor, which the entry keeps alive. None marks a result that no rule computes.
         self._entries: dict[int, tuple[Tensor, Symbol | None]] = {}
+        self._earlier_tensors = earlier_tensors
         self._is_decomposing = False
-        # The addresses of the references of detached tensors, which do not alias those of their originals.
-        self._detached_addresses: set[int] = set()
+        # By address, the references of detached tensors, which do not alias those of their originals.
+        self._detached_references: dict[int, Tensor] = {}
 
     def bind_symbol(self, tensor: Tensor, symbol: Symbol | None) -> None:
         self._entries[id(tensor)] = (tensor, symbol and dataclasses.replace(symbol, dtype=tensor.dtype))
 
     def get_symbol(self, tensor: Tensor) -> Symbol:
         if id(tensor) not in self._entries:
+            if id(tensor) in self._earlier_tensors:
+                raise UnsupportedOperationError(
+                    "it reads a tensor that an earlier pass computed; keep such state in a buffer of the "
+                    "module or, if it is a cached graph, pass cached=False"
+                )
             if tensor.requires_grad:
                 raise UnsupportedOperationError(
                     "it reads a trainable tensor that is not in the module's state_dict"
@@ -72,7 +90,20 @@ class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         return symbol
 
     def is_constant(self, tensor: Tensor) -> bool:
-        return id(tensor) not in self._entries or self._is_global_constant(self.get_symbol(tensor))
+        if id(tensor) not in self._entries:
+            return id(tensor) not in self._earlier_tensors
+        return self._is_global_constant(self.get_symbol(tensor))
+
+    def find_row_axis(self, tensor: Tensor) -> int | None:
+        symbol = self._entries.get(id(tensor), (tensor, None))[1]
+        return symbol.row_axis if symbol else None
+
+    def finish_pass(self, state_tensors: Iterable[Tensor]) -> None:
+        """A program carries only `state_tensors` from one pass to the next."""
+        for key in self._entries.keys() - set(map(id, state_tensors)):
+            tensor, symbol = self._entries.pop(key)
+            if symbol is None or not self._is_global_constant(symbol):
+                self._earlier_tensors[key] = tensor
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         is_nested = self._is_decomposing
@@ -107,13 +138,13 @@ class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         except (TypeError, ValueError, RuntimeError) as error:
             raise UnsupportedOperationError(f"its rule does not support these arguments ({error})") from error
         if name == "detach" and (arguments[0].requires_grad or self._is_decomposing):
-            self._detached_addresses.add(results.references.untyped_storage().data_ptr())
+            self._detached_references[results.references.untyped_storage().data_ptr()] = results.references
         elif name == "detach":
             results = symbols[0]
         if not torch.is_grad_enabled() and not function.is_view:
             results = tree_map_only(Symbol, lambda symbol: stop_gradient(call, symbol), results)
         if function.overloadpacket.__name__ != name and torch.Tag.inplace_view not in function.tags:
-            if symbols[0].references.untyped_storage().data_ptr() in self._detached_addresses:
+            if symbols[0].references.untyped_storage().data_ptr() in self._detached_references:
                 raise UnsupportedOperationError("it changes a tensor with a gradient through .data or detach")
             if not torch.is_grad_enabled() and arguments[0].requires_grad:
                 # Autograd does not see the update, so the tensor keeps its earlier derivative.
@@ -153,21 +184,59 @@ class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
 
 
 class FunctionMode(TorchFunctionMode):
-    """Handles the functions whose ATen operators do not show what they do."""
+    """Handles the functions whose ATen operators do not show what they do.
 
-    def __init__(self, tracer: Tracer) -> None:
+    The Python code sees `row_count_factor` times the numbers of nodes and edges, so it takes the branches
+    of a larger graph. The sizes that it passes to PyTorch are divided by that factor again.
+    """
+
+    def __init__(self, tracer: Tracer, row_count_factor: int) -> None:
         super().__init__()
-        self._tracer = tracer
+        self._tracer, self._factor = tracer, row_count_factor
+
+    def _read_size(self, func: Any, tensor: Tensor, axis: int | None) -> Any:
+        row_axis = self._tracer.find_row_axis(tensor)
+        shape = torch.Size(
+            size * self._factor if index == row_axis else size for index, size in enumerate(tensor.shape)
+        )
+        if func in (Tensor.numel, Tensor.nelement, torch.numel):
+            return shape.numel()
+        return shape if axis is None else shape[axis]
+
+    def _restore_sizes(self, value: Any) -> Any:
+        if type(value) in (list, tuple, torch.Size):
+            return type(value)(map(self._restore_sizes, value))
+        if isinstance(value, slice):
+            return slice(*self._restore_sizes((value.start, value.stop, value.step)))
+        # Every float beyond 2 ** 53 is a multiple of many numbers.
+        if (
+            type(value) in (int, float)
+            and 0 < abs(value) < 2**53
+            and self._tracer.context.is_row_count_multiple(value / self._factor)
+        ):
+            return value // self._factor
+        return value
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
+        if func in SIZE_FUNCTIONS and args[0].dim() > 0:
+            axis = 0 if func is Tensor.__len__ else [*args[1:], *kwargs.values(), None][0]
+            return self._read_size(func, args[0], axis)
+        if self._factor != 1:
+            args = self._restore_sizes(args)
+            kwargs = {name: self._restore_sizes(value) for name, value in kwargs.items()}
+        if func in HOOK_FUNCTIONS:
+            raise UnsupportedModelError(
+                f"cannot capture a gradient hook or another use of grad_fn:"
+                f"{describe_location(traceback.extract_stack())}"
+            )
         if func is functional.dropout and kwargs["training"] and kwargs["p"] > 0:
             result = torch.native_dropout(args[0], kwargs["p"], True)[0]
             return args[0].copy_(result) if kwargs["inplace"] else result
         if func is functional.one_hot and (class_count := [*args[1:], *kwargs.values(), -1][0]) > 0:
             return (args[0].unsqueeze(-1) == torch.arange(class_count)).long()
         is_conversion = func in (Tensor.numpy, Tensor.tolist, Tensor.__array__)
-        if func == vars(torch._C.TensorBase)["data"].__set__ or (
+        if func == TENSOR_PROPERTIES["data"].__set__ or (
             is_conversion and not self._tracer.is_constant(args[0])
         ):
             operation = f"Tensor.{func.__name__}" if is_conversion else "an assignment to Tensor.data"

@@ -73,6 +73,19 @@ def verify_recording(recording: Recording) -> None:
         require_close(subject, actual, expected, min_norm)
 
 
+def require_standard_gradients(recording: Recording) -> None:
+    """A custom backward function may agree with the derivative only for the gradients that were compared."""
+    pending, visited = [output.grad_fn for output in recording.outputs.values()], set()
+    while pending:
+        if (node := pending.pop()) is not None and node not in visited:
+            visited.add(node)
+            if isinstance(node, torch.autograd.function.BackwardCFunction):
+                raise UnsupportedModelError(
+                    f"cannot capture {node.name()}, the gradient of a custom autograd.Function"
+                )
+            pending += [function for function, _ in node.next_functions]
+
+
 def verify_evaluation(module: torch.nn.Module, program: dict[str, Any], graph: SampleGraph) -> None:
     """Compares the scores on a graph that was not traced, unless they are random or not finite."""
     entries = program["values"][: program["evaluation"]["scores"] + 1]

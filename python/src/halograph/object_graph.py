@@ -1,0 +1,147 @@
+"""Finds the Python objects that a module or a loss can reach, also through closures and global variables."""
+
+import argparse
+import collections
+import contextlib
+import copy
+import functools
+import sys
+import types
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import torch
+
+LIBRARY_NAMES = sys.stdlib_module_names | {"halograph", "numpy", "torch", "torch_geometric"}
+# The other instances of a library's classes, such as loggers, have only caches that do not affect a result.
+ATTRIBUTE_HOLDERS = (torch.nn.Module, types.SimpleNamespace, argparse.Namespace)
+
+
+def is_user_defined(definition: Any) -> bool:
+    """`definition` is a class or a function."""
+    return str(definition.__module__).partition(".")[0] not in LIBRARY_NAMES
+
+
+def has_user_attributes(value: Any) -> bool:
+    return isinstance(value, ATTRIBUTE_HOLDERS) or is_user_defined(
+        value if isinstance(value, type) else type(value)
+    )
+
+
+def list_names(code: types.CodeType) -> list[str]:
+    """Returns the global names and the attribute names that `code` and its nested functions use."""
+    nested = [
+        name for item in code.co_consts if isinstance(item, types.CodeType) for name in list_names(item)
+    ]
+    return list(dict.fromkeys([*code.co_names, *nested]))
+
+
+class Namespace:
+    """The variables `names` of a Python module, which may not exist yet."""
+
+    def __init__(self, variables: dict[str, Any], names: list[str]) -> None:
+        self.variables, self.names = variables, names
+
+
+def list_members(value: Any) -> dict[Any, Any]:
+    """Returns the mutable bindings of `value`: its items, variables or attributes."""
+    if isinstance(value, Namespace):
+        return {name: value.variables[name] for name in value.names if name in value.variables}
+    if isinstance(value, types.CellType):
+        with contextlib.suppress(ValueError):  # The variable is unbound.
+            return {"": value.cell_contents}
+        return {}
+    if isinstance(value, dict):
+        return dict(dict.items(value))
+    if isinstance(value, list | set | collections.deque):
+        return dict(enumerate(value))
+    if not has_user_attributes(value) and not isinstance(value, types.FunctionType):
+        return {}
+    attributes = dict(getattr(value, "__dict__", {}))
+    for base in type(value).__mro__ if hasattr(type(value), "__slots__") else ():
+        for name, slot in vars(base).items():
+            if isinstance(slot, types.MemberDescriptorType) and hasattr(value, name):
+                attributes[name] = getattr(value, name)
+    return attributes
+
+
+def list_references(value: Any) -> dict[Any, Any]:
+    """Returns the objects that `value` refers to besides its members."""
+    if isinstance(value, tuple | frozenset):
+        return dict(enumerate(value))
+    if isinstance(value, Namespace):
+        modules = {
+            name: item for name, item in list_members(value).items() if isinstance(item, types.ModuleType)
+        }
+        # Importing a module is no reference to all of its variables.
+        return {
+            name: Namespace(vars(module), [other for other in value.names if other not in modules])
+            for name, module in modules.items()
+            if module.__name__.partition(".")[0] not in LIBRARY_NAMES
+        }
+    if isinstance(value, types.FunctionType):
+        references: dict[Any, Any] = dict(
+            zip(value.__code__.co_freevars, value.__closure__ or (), strict=True)
+        )
+        references |= {"__defaults__": value.__defaults__, "__kwdefaults__": value.__kwdefaults__}
+        if is_user_defined(value):
+            references["__globals__"] = Namespace(value.__globals__, list_names(value.__code__))
+        return references
+    if isinstance(value, types.GeneratorType):
+        return dict(value.gi_frame.f_locals) if value.gi_frame else {}
+    for kind, names in [
+        (types.MethodType | staticmethod | classmethod, ["__func__", "__self__"]),
+        (types.BuiltinMethodType | types.MethodWrapperType, ["__self__"]),
+        (functools.partial, ["func", "args", "keywords"]),
+        (property, ["fget"]),
+    ]:
+        if isinstance(value, kind):
+            return {name: getattr(value, name, None) for name in names}
+    return {base.__name__: base for base in type(value).__mro__ if is_user_defined(base)}
+
+
+def walk_objects(roots: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
+    """Yields each reference with its shortest path. The members of an object follow only the first."""
+    pending = collections.deque(roots.items())
+    visited: dict[int, Any] = {}
+    while pending:
+        path, value = pending.popleft()
+        yield path, value
+        if id(value) not in visited and not isinstance(value, int | float | str | bytes | torch.Tensor):
+            visited[id(value)] = value
+            for name, item in [*list_members(value).items(), *list_references(value).items()]:
+                pending.append((path if name in ("", "_modules") else f"{path}.{name}", item))
+
+
+def copy_module(module: torch.nn.Module) -> torch.nn.Module:
+    """deepcopy alone shares functions, so a lambda that refers to `self` would use the original module."""
+    memo: dict[int, Any] = {}
+    functions: dict[int, types.FunctionType] = {}
+    for _, value in walk_objects({"module": module}):
+        if isinstance(value, torch.Tensor) and not value.is_leaf:
+            memo[id(value)] = value.detach().clone()
+        elif isinstance(value, types.FunctionType):
+            functions[id(value)] = value
+            cells = tuple(types.CellType() for _ in value.__closure__ or ())
+            memo[id(value)] = types.FunctionType(value.__code__, value.__globals__, closure=cells)
+    result = copy.deepcopy(module, memo)
+
+    def copy_variable(value: Any) -> Any:
+        is_bound = isinstance(value, types.MethodType | functools.partial | list | tuple | dict)
+        return copy.deepcopy(value, memo) if is_bound else memo.get(id(value), value)
+
+    for key, function in functions.items():
+        clone = functools.update_wrapper(memo[key], function)
+        clone.__dict__ = {name: copy_variable(value) for name, value in vars(function).items()}
+        memo[key].__defaults__ = copy_variable(function.__defaults__)
+        memo[key].__kwdefaults__ = copy_variable(function.__kwdefaults__)
+        for cell, new_cell in zip(function.__closure__ or (), memo[key].__closure__ or (), strict=True):
+            for value in list_members(cell).values():
+                new_cell.cell_contents = copy_variable(value)
+    originals = {id(value) for value in [*module.modules(), *module.parameters(), *module.buffers()]}
+    for path, value in walk_objects({"encoder": result}):
+        if id(value) in originals:
+            raise ValueError(
+                f"{path} refers to the original module, so a copy would use its weights; use self"
+            )
+    return result
