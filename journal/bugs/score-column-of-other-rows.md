@@ -4,6 +4,6 @@
 
 **Cause.** The dataset's task decided whether there is a `score` column, and the writer read one value per row whatever the width.
 
-**Fix.** The writer requires scores of width 1.
+**Fix.** `predict` takes the task from the model, and the writer requires scores of width 1.
 
 **Test.** `test_only_a_link_model_has_a_score_column` in tests/e2e/export/test_inference_routes.py.

@@ -8,7 +8,7 @@ namespace halograph {
 namespace {
 
 constexpr auto kResettableSettings = std::to_array<std::string_view>(
-    {"steps", "early_stopping_evaluations", "checkpoint_interval", "recompute_activations"});
+    {"steps", "checkpoint_interval", "recompute_activations"});
 
 }  // namespace
 

@@ -237,10 +237,11 @@ void run_predict_command(const PredictFlags& flags) {
   ResultSelection selection = flags.selection;
   // Links are ranked by their scores.
   selection.has_scores |= training.is_link_prediction;
-  const SavedJob job =
+  SavedJob job =
       run_inference(environment->get_client(),
                     {location, graph.checksum, flags.worker_count, "predict", spec, weights, selection},
                     staging.get_path());
+  job.dataset.is_link_prediction = training.is_link_prediction;
   write_named_results(job, training.label_names, staging.get_path());
 
   nlohmann::json summary = {{"weights_digest", encode_hex(compute_weights_digest(weights))},

@@ -191,10 +191,12 @@ float LabelInput::convert_to_target(uint64_t row, double value) const {
 
 void LabelInput::count_outputs(uint32_t min_class_count) {
   output_count_ = labels_->get_column_count();
+  std::vector<std::string> single_name;
+  bool has_other_class = false;
   if (task_ == Task::kMulticlass && output_count_ == 1) {
-    // A single name is the name of the column, not of a class.
+    // A single name is the name of the column, unless there is only one class.
     if (label_names_.size() == 1) {
-      label_names_.clear();
+      single_name = std::exchange(label_names_, {});
     }
     output_count_ = std::max<size_t>(label_names_.size(), min_class_count);
   }
@@ -203,11 +205,17 @@ void LabelInput::count_outputs(uint32_t min_class_count) {
       const int32_t node_class = convert_to_class(row, values);
       output_count_ = std::max<uint32_t>(output_count_, node_class + 1);
       is_labeled_[row] = node_class >= 0;
+      has_other_class |= node_class > 0;
     } else {
       const auto is_missing = [&](double value) { return std::isnan(convert_to_target(row, value)); };
       is_labeled_[row] = std::ranges::count_if(values, is_missing) < std::ssize(values);
     }
   });
+  // Without its name, that class would be scored as the first one of a model.
+  if (!single_name.empty() && !has_other_class && min_class_count > 1) {
+    throw_error(ErrorCode::kInvalidArgument, "every label is {:?}, which is none of the model's {} classes",
+                single_name.front(), min_class_count);
+  }
 }
 
 std::vector<uint32_t> LabelInput::read_target_words(uint64_t first_row, uint64_t row_count) const {

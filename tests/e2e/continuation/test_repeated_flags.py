@@ -61,6 +61,7 @@ def test_a_repeated_command_and_a_restored_backup_give_the_uninterrupted_digest(
 
 def test_an_automatic_value_inherits_that_of_the_checkpoint(small_dataset, tmp_path):
     settings = {"learning_rate": 0.002, "weight_decay": 0.1, "loss": "focal", "linear_head": "on"}
+    settings["early_stopping_evaluations"] = 9
     flags = {name: f"--{name.replace('_', '-')}" for name in settings}
     first_flags = [f"{flags[name]}={value}" for name, value in settings.items()]
     train_graph(small_dataset, tmp_path / "first", 1, "--steps=2", "--checkpoint", *first_flags)

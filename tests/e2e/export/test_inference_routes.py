@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from e2e_support import RunDirectory, prepare_graph, run_halograph, train_graph
 from e2e_support.job_kinds import JOB_KINDS, make_task_graph, prepare_job_input
+from e2e_support.tables import NODE_COUNT, write_tables
 
 pytestmark = pytest.mark.usefixtures("python_package_environment")
 
@@ -60,13 +61,31 @@ def test_a_link_model_at_chance_level_is_reported_with_a_ranking_metric(metric, 
     assert "no better than a constant" in run_halograph("train", dataset, *flags).stderr
 
 
-def test_only_a_link_model_has_a_score_column(tmp_path):
+@pytest.mark.parametrize("task", ["multiclass", "regression"])
+def test_only_a_link_model_has_a_score_column(task, tmp_path):
     links = prepare_graph(make_task_graph("links"), tmp_path / "links", "--task=link-prediction")
     graph = make_task_graph("flows")
     graph.labels, graph.edge_features = np.arange(len(graph.labels)) % 3, None
-    classes = prepare_graph(graph, tmp_path / "classes", "--task=multiclass")
-    train_graph(classes, tmp_path / "run", 1, "--steps=1")
+    train_graph(prepare_graph(graph, tmp_path / "other", "--task", task), tmp_path / "run", 1, "--steps=1")
 
     run_halograph("predict", "run", links, "--scores", "--output=predicted")
 
     assert (tmp_path / "predicted/predictions.csv").read_text().split()[0] == "source,destination,prediction"
+
+
+@pytest.mark.parametrize(("classes", "name"), [(["busy", "calm"], "calm"), (["busy", "calm"], "Calm"), ([0, 1], "calm")])
+def test_labels_of_a_single_class_are_scored_as_that_class_or_not_at_all(classes, name, tmp_path):
+    labels = np.random.default_rng(0).choice(classes, NODE_COUNT)
+    train_graph(write_tables(tmp_path / "graph", label=labels), tmp_path / "run", 1, "--steps=1")
+    splits = np.resize(["train", "validation", "test"], NODE_COUNT)
+    later_graph = write_tables(tmp_path / "later", label=[name] * NODE_COUNT, split=splits)
+
+    result = run_halograph("predict", "run", later_graph, "--output=predicted")
+
+    predicted = RunDirectory(tmp_path / "predicted")
+    if name in classes:
+        expected = predicted.read_array()[splits == "test"].mean()
+        assert predicted.read_summary()["test_accuracy"] == pytest.approx(expected)
+    else:
+        assert "test_accuracy" not in predicted.read_summary()
+        assert f'every label is "{name}"' in result.stderr
