@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cerrno>
 #include <charconv>
 #include <vector>
@@ -124,22 +123,29 @@ void DirectoryLock::remove_directory() {
   ::rmdir(directory_.c_str());
 }
 
-std::optional<pid_t> find_lock_holder(const std::filesystem::path& directory) {
+bool is_directory_locked(const std::filesystem::path& directory) {
   if (!std::filesystem::exists(directory / kLockFileName)) {
+    return false;
+  }
+  const FlockResult result = apply_flock(File(directory / kLockFileName, O_RDONLY), LOCK_SH);
+  return result == FlockResult::kUnsupported ? !list_live_claims(directory).empty()
+                                             : result == FlockResult::kBusy;
+}
+
+std::optional<pid_t> find_lock_holder(const std::filesystem::path& directory) {
+  if (!is_directory_locked(directory)) {
     return std::nullopt;
   }
-  const File file(directory / kLockFileName, O_RDONLY);
-  const FlockResult result = apply_flock(file, LOCK_SH);
-  if (result == FlockResult::kUnsupported) {
-    const std::vector<ClaimOwner> owners = list_live_claims(directory);
-    const auto owner = std::ranges::find_if(owners, &ClaimOwner::is_local);
-    return owner == owners.end() ? std::nullopt : std::optional(owner->process_id);
+  // The ID may be that of another host or PID namespace, and name an unrelated process here.
+  const pid_t process_id = read_process_id(File(directory / kLockFileName, O_RDONLY));
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process_id), error), end;
+       entry != end; entry.increment(error)) {
+    if (std::filesystem::equivalent(entry->path(), directory / kLockFileName, error)) {
+      return process_id;
+    }
   }
-  if (result == FlockResult::kLocked) {
-    return std::nullopt;
-  }
-  const pid_t process_id = read_process_id(file);
-  return process_id > 0 ? std::optional(process_id) : std::nullopt;
+  return std::nullopt;
 }
 
 }  // namespace halograph

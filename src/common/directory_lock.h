@@ -41,7 +41,10 @@ class DirectoryLock {
   std::unique_ptr<LockClaim> claim_;
 };
 
-// The ID of the process that holds the lock of `directory`, if one does.
+// Whether a process of any host holds the lock of `directory`.
+bool is_directory_locked(const std::filesystem::path& directory);
+
+// The ID of that process, if this one can see it and its open files.
 std::optional<pid_t> find_lock_holder(const std::filesystem::path& directory);
 
 }  // namespace halograph

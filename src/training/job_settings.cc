@@ -7,8 +7,8 @@
 namespace halograph {
 namespace {
 
-constexpr auto kResettableSettings = std::to_array<std::string_view>(
-    {"steps", "checkpoint_interval", "recompute_activations"});
+constexpr auto kResettableSettings =
+    std::to_array<std::string_view>({"steps", "checkpoint_interval", "recompute_activations"});
 
 }  // namespace
 

@@ -171,6 +171,7 @@ void LocalCluster::start_cluster(const LocalClusterOptions& options) {
                   role, directory_.native(), ids.front().pid);
     }
   }
+  check_no_node_runs_elsewhere();
   if (nodes_.empty() && !options.layout) {
     throw_error(ErrorCode::kInvalidArgument, "{} holds no cluster; pass --machines to create one",
                 directory_.native());
@@ -288,6 +289,18 @@ std::vector<ProcessId> LocalCluster::find_node_processes(std::string_view role,
     }
   }
   return ids;
+}
+
+void LocalCluster::check_no_node_runs_elsewhere() const {
+  for (const Node& node : nodes_) {
+    if (is_directory_locked(directory_ / node.name)) {
+      throw_error(
+          ErrorCode::kConflict,
+          "{} of the cluster in {} is running on another host, in another container or as another user; "
+          "run `halograph cluster down` there. If it has ended, delete {}/lock.claim.*",
+          node.name, directory_.native(), (directory_ / node.name).native());
+    }
+  }
 }
 
 // Workers stop first, because only a coordinator can commit the checkpoint that they save.

@@ -47,6 +47,9 @@ class LocalCluster {
   // Stops the nodes of the directory, whoever started them. Workers get `timeout` to save a checkpoint.
   void stop_cluster(Duration timeout) const;
 
+  // For a cluster of which this host shows no process. Throws kConflict if a node's directory is locked.
+  void check_no_node_runs_elsewhere() const;
+
   // Starts again the nodes that start_cluster started and that have ended, with a warning.
   // Throws, with the end of its log, for a node that has ended more than max_restart_count times.
   void restart_ended_nodes();

@@ -177,7 +177,9 @@ void stop_local_cluster(const ClusterFlags& flags) {
                 kClusterFileName);
   }
   const DirectoryLock lock(flags.directory);
-  LocalCluster(flags.directory).stop_cluster(convert_to_duration(flags.stop_timeout_seconds));
+  const LocalCluster cluster(flags.directory);
+  cluster.stop_cluster(convert_to_duration(flags.stop_timeout_seconds));
+  cluster.check_no_node_runs_elsewhere();
 }
 
 CLI::Option* add_dataset_root_flag(CLI::App& command, ClusterFlags& flags, std::string_view default_text) {

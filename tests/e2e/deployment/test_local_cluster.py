@@ -1,5 +1,6 @@
 """`cluster up` and `cluster down`."""
 
+import fcntl
 import json
 import shutil
 import socket
@@ -53,6 +54,23 @@ def test_down_does_not_signal_a_process_that_has_a_recorded_pid(start_cluster):
         cluster.stop_cluster()
 
         assert is_process_running(unrelated.pid)
+
+
+@pytest.mark.parametrize("command", ["down", "up"])
+def test_a_node_of_another_host_is_reported_and_its_pid_is_not_signaled(command, start_cluster):
+    cluster = start_cluster()
+    cluster.stop_cluster()
+    with (
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE) as unrelated,
+        (cluster.directory / "worker-0/lock").open("w") as lock_file,
+    ):
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        print(unrelated.pid, file=lock_file, flush=True)
+
+        result = run_halograph("cluster", command, "--directory", cluster.directory, exit_status=1)
+
+        assert "is running on another host" in result.stderr
+        assert unrelated.poll() is None
 
 
 def test_up_brings_back_a_stopped_cluster_and_its_running_job(start_cluster, small_dataset):

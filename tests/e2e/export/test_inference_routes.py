@@ -73,7 +73,9 @@ def test_only_a_link_model_has_a_score_column(task, tmp_path):
     assert (tmp_path / "predicted/predictions.csv").read_text().split()[0] == "source,destination,prediction"
 
 
-@pytest.mark.parametrize(("classes", "name"), [(["busy", "calm"], "calm"), (["busy", "calm"], "Calm"), ([0, 1], "calm")])
+@pytest.mark.parametrize(
+    ("classes", "name"), [(["busy", "calm"], "calm"), (["busy", "calm"], "Calm"), ([0, 1], "calm")]
+)
 def test_labels_of_a_single_class_are_scored_as_that_class_or_not_at_all(classes, name, tmp_path):
     labels = np.random.default_rng(0).choice(classes, NODE_COUNT)
     train_graph(write_tables(tmp_path / "graph", label=labels), tmp_path / "run", 1, "--steps=1")
