@@ -30,8 +30,8 @@ ones. An unknown spelling now causes a refusal instead of a misread. Finished Da
 
 Requiring `--text-ids` only if some edge is disconnected from the rest would spare connected graphs. It was not built: a graph of
 words has real nodes named `source`, and a pipeline would start failing on the day that its data gets a second component. So text
-IDs always need a table of all nodes or `--text-ids`. With that flag or `--skip-unknown-edges`, a header with other names still
-passes. So does a row of types that a node table without any numeric column repeats.
+IDs always need a table of all nodes or `--text-ids`. With that flag or `--skip-unknown-edges`, a header with other names is
+[refused where it resembles one](bugs/later-header-among-text-ids.md). A row of types that a node table without any numeric column repeats still passes.
 
 At first, `--text-ids` also accepted `target,source` below `source,target`. Once the flag was mandatory, that reversed the later
 edges silently, so such a row now needs `--header` or `--no-header` too.

@@ -16,7 +16,8 @@ Only the chosen options were built. The others were rejected by reasoning, so th
 | Endpoints for the results | A second copy in input order, 8 bytes per pair | Sending them from the workers: 20 instead of 12 bytes per pair in each replica of the results |
 
 Three leaks needed their own handling. Generated degree features are computed again without the held-out edges. An undirected link gets a random
-direction, since an input that lists the lower ID first would differ from the negatives. An edge list with labels 0 and 1 is refused where its labels would not be read.
+direction, since an input that lists the lower ID first would differ from the negatives. The rows with label 0 of an edge list never become edges.
+At first, each of these held only for some forms of input; see [the direction of links](bugs/link-direction-reveals-label.md).
 
 ## Measurements
 

@@ -30,6 +30,8 @@ std::string ChecksumStream::get_checksum() const {
   return format_checksum(XXH3_128bits_digest(state_.get()));
 }
 
+uint64_t ChecksumStream::get_hash() const { return XXH3_64bits_digest(state_.get()); }
+
 std::string compute_checksum(ByteView bytes) {
   return format_checksum(XXH3_128bits(bytes.data(), bytes.size()));
 }

@@ -21,6 +21,9 @@ class ChecksumStream {
   // 32 hexadecimal digits, as `xxhsum -H2` prints them.
   std::string get_checksum() const;
 
+  // Equal to compute_hash of the same bytes.
+  uint64_t get_hash() const;
+
  private:
   std::shared_ptr<XXH3_state_s> state_;
 };

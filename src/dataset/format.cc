@@ -52,6 +52,8 @@ constexpr const char* kCorrectedFeaturesKey = "has_corrected_features";
 constexpr const char* kDerivedMissingFeaturesKey = "derived_missing_features";
 constexpr const char* kUnequalReverseEdgesKey = "has_unequal_reverse_edges";
 constexpr const char* kUnknownDirectionKey = "is_direction_unknown";
+constexpr const char* kAddedReverseEdgesKey = "has_added_reverse_edges";
+constexpr const char* kUnlinkedRowsKey = "has_unlinked_rows";
 constexpr const char* kMatrixFirstIdKey = "matrix_first_id";
 constexpr const char* kMissingFeaturesKey = "missing_features";
 constexpr const char* kFeatureReplacementsKey = "feature_replacements";
@@ -82,6 +84,12 @@ nlohmann::json format_preparation(const Preparation& preparation) {
   if (!preparation.vocabularies.is_empty()) {
     object[kVocabulariesKey] = preparation.vocabularies;
   }
+  for (const auto& [key, flag] : {std::pair(kAddedReverseEdgesKey, preparation.has_added_reverse_edges),
+                                  std::pair(kUnlinkedRowsKey, preparation.has_unlinked_rows)}) {
+    if (flag) {
+      object[key] = *flag;
+    }
+  }
   if (preparation.matrix_first_id) {
     object[kMatrixFirstIdKey] = *preparation.matrix_first_id;
   }
@@ -101,6 +109,12 @@ void read_preparation(const nlohmann::json& object, DatasetInfo& info) {
   read_key(kEdgeFeatureReplacementsKey, preparation.edge_feature_replacements);
   read_key(kDerivedMissingFeaturesKey, preparation.derived_missing_features);
   read_key(kVocabulariesKey, preparation.vocabularies);
+  for (const auto& [key, flag] : {std::pair(kAddedReverseEdgesKey, &preparation.has_added_reverse_edges),
+                                  std::pair(kUnlinkedRowsKey, &preparation.has_unlinked_rows)}) {
+    if (object.contains(key)) {
+      *flag = object.at(key).get<bool>();
+    }
+  }
   if (object.contains(kMatrixFirstIdKey)) {
     preparation.matrix_first_id = object.at(kMatrixFirstIdKey) == 0 ? 0 : 1;
   }

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/error.h"
 #include "dataset/format.h"
 
 namespace halograph {
@@ -14,7 +15,7 @@ std::string format_input_description(const DatasetInfo& training) {
                  {"task", get_task_name(training.task)},
                  {"output_count", training.output_count},
                  {"label_names", training.label_names}});
-  return object.dump();
+  return object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 DatasetInfo parse_input_description(const std::string& text) {
@@ -27,6 +28,24 @@ DatasetInfo parse_input_description(const std::string& text) {
   training.is_symmetric = object.value("is_symmetric", false);
   read_optional_dataset_keys(object, training);
   return training;
+}
+
+void check_categories_fit_job_record(const DatasetInfo& info) {
+  // For the checksum and the counts, which a job's record adds.
+  constexpr size_t kReservedBytes = 512;
+  const Vocabularies& vocabularies = info.preparation.vocabularies;
+  if (vocabularies.is_empty()) {
+    return;
+  }
+  if (const size_t byte_count = format_input_description(info).size() + kReservedBytes;
+      byte_count > kMaxDatasetInfoBytes) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "with the names of its labels, its {} categorical columns and their categories, the dataset's "
+        "description takes {} bytes, and a job records at most {}; shorten the names, or encode some "
+        "columns as numbers",
+        vocabularies.nodes.size() + vocabularies.edges.size(), byte_count, kMaxDatasetInfoBytes);
+  }
 }
 
 }  // namespace halograph

@@ -14,4 +14,10 @@ std::string format_input_description(const DatasetInfo& training);
 // The inverse. Throws an Error or a nlohmann::json::exception for another text.
 DatasetInfo parse_input_description(const std::string& text);
 
+// Of a dataset's description in a job's record.
+constexpr size_t kMaxDatasetInfoBytes = size_t{168} << 10;
+
+// Throws kInvalidArgument if `info` has categorical columns, and a description that exceeds that limit.
+void check_categories_fit_job_record(const DatasetInfo& info);
+
 }  // namespace halograph

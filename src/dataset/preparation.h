@@ -35,7 +35,11 @@ struct Preparation {
   bool has_rule_dependent_features = false;
   // --undirected was given, but some edge and its reverse differ in their values, so is_symmetric is false.
   bool has_unequal_reverse_edges = false;
-  // --undirected may have been given although both are false.
+  // --undirected added edges. Releases up to 0.4.0 did not record it.
+  std::optional<bool> has_added_reverse_edges;
+  // For link prediction, the list of edges had rows without the label 1. Likewise unrecorded up to 0.4.0.
+  std::optional<bool> has_unlinked_rows;
+  // --undirected may have been given although is_symmetric and has_unequal_reverse_edges are false.
   bool is_direction_unknown = false;
   // An empty `missing_features` or an absent replacement may only be unrecorded.
   bool is_imputation_unknown = false;

@@ -7,6 +7,7 @@
 #include "cli/exit_status.h"
 #include "cli/export/result_files.h"
 #include "common/error.h"
+#include "dataset/byte_source.h"
 
 namespace halograph {
 
@@ -29,6 +30,11 @@ bool GraphInput::replaces_pairs() const {
   return can_replace_pairs_ && is_prepared() && !prepare_options_.import_options.tables.pairs_file.empty();
 }
 
+bool GraphInput::lacks_pairs() const {
+  return is_prepared() && !is_http_url(location_) && !replaces_pairs() &&
+         open_dataset(location_)->get_info().pair_count == 0;
+}
+
 void GraphInput::check_files_are_kept(const std::filesystem::path& output_directory) const {
   check_input_is_kept(output_directory, location_);
   for (const CLI::Option* flag : prepare_flags_) {
@@ -40,22 +46,41 @@ void GraphInput::check_files_are_kept(const std::filesystem::path& output_direct
 
 std::string GraphInput::make_dataset(const std::filesystem::path& scratch_directory,
                                      PrepareOptions options) const {
-  if (!is_prepared() || replaces_pairs()) {
-    options.is_temporary = true;
-    options.input_path = location_;
-    options.output_directory = scratch_directory;
-    run_prepare(options);
-    return resolve_location(scratch_directory);
-  }
-  for (const CLI::Option* flag : prepare_flags_) {
-    if (flag->count() > 0) {
-      throw CommandExit(kExitUsage,
-                        fmt::format("{} has no effect, because {} is already a prepared dataset; `halograph "
+  if (is_prepared() && !replaces_pairs()) {
+    for (const CLI::Option* flag : prepare_flags_) {
+      if (flag->count() > 0) {
+        throw CommandExit(
+            kExitUsage, fmt::format("{} has no effect, because {} is already a prepared dataset; `halograph "
                                     "prepare` derives one with other labels, splits or features",
                                     flag->get_name(), location_));
+      }
+    }
+    if (!options.uses_edges_as_pairs) {
+      return resolve_location(location_);
     }
   }
-  return resolve_location(location_);
+  options.is_temporary = true;
+  options.input_path = location_;
+  options.output_directory = scratch_directory;
+  run_prepare(options);
+  return resolve_location(scratch_directory);
+}
+
+std::string GraphInput::make_dataset(const std::filesystem::path& scratch_directory,
+                                     const PrepareOptions& options,
+                                     std::string_view expected_checksum) const {
+  std::string location = make_dataset(scratch_directory, options);
+  if (const DatasetInfo info = open_dataset(location)->get_info();
+      expected_checksum.empty() || info.checksum == expected_checksum ||
+      (!info.is_link_prediction && info.edge_feature_count == 0)) {
+    return location;
+  }
+  PrepareOptions earlier_options = options;
+  earlier_options.depends_on_edge_order = true;
+  location = make_dataset(scratch_directory, earlier_options);
+  return open_dataset(location)->get_info().checksum == expected_checksum
+             ? location
+             : make_dataset(scratch_directory, options);
 }
 
 }  // namespace halograph

@@ -26,6 +26,8 @@ class GraphInput {
   bool is_prepared() const;
   // Whether make_dataset derives a dataset from the prepared one.
   bool replaces_pairs() const;
+  // Whether it is a local dataset without pairs, and no flag supplies any.
+  bool lacks_pairs() const;
   const PrepareOptions& get_prepare_options() const { return prepare_options_; }
 
   // Throws kConflict if results in `output_directory` could replace or remove one of the input's files.
@@ -38,6 +40,11 @@ class GraphInput {
   std::string make_dataset(const std::filesystem::path& scratch_directory) const {
     return make_dataset(scratch_directory, prepare_options_);
   }
+
+  // The same for input files, with PrepareOptions::depends_on_edge_order if only that gives
+  // `expected_checksum`, which may be empty.
+  std::string make_dataset(const std::filesystem::path& scratch_directory, const PrepareOptions& options,
+                           std::string_view expected_checksum) const;
 
  private:
   bool can_replace_pairs_;

@@ -69,7 +69,7 @@ void add_column_flags(CLI::App& command, TableOptions& options) {
       ->type_name("COLUMNS")
       ->group(group);
   add_list_option(command, "--ignore-columns", options.ignored_columns,
-                  "Columns of node tables that get no role")
+                  "Columns of node tables, or edges:COLUMN, that get no role")
       ->type_name("COLUMNS")
       ->group(group);
 }

@@ -53,15 +53,16 @@ PrepareOptions adapt_targets(PrepareOptions options, const DatasetInfo& training
   import_options.is_link_prediction = training.is_link_prediction;
   if (training.pair_count > 0) {
     options.model_pair_feature_count = training.pair_feature_count;
-    // A given split may have negatives only outside training.
+    // Without a record, a given split may have had negatives only outside training.
     options.may_list_negatives =
-        training.is_link_prediction && (training.has_training_negatives || !training.split_seed);
+        training.is_link_prediction && training.preparation.has_unlinked_rows.value_or(
+                                           training.has_training_negatives || !training.split_seed);
   }
   if (TableOptions& tables = import_options.tables; !tables.pairs_file.empty()) {
     if (training.pair_count == 0) {
       throw_error(ErrorCode::kInvalidArgument, "the model predicts nodes, so --pairs does not apply");
     }
-    // A held-out pair may be an edge of this graph, so its metrics need a request.
+    // These may be the model's training pairs, so their metrics need a request.
     import_options.ignores_labels = tables.edge_label_columns.empty();
     options.draws_split = false;
     tables.edge_split_column = tables.edge_split_column.empty() ? "none" : tables.edge_split_column;
@@ -72,10 +73,17 @@ PrepareOptions adapt_targets(PrepareOptions options, const DatasetInfo& training
 // Returns the options with which input files get the shape and the edge directions of `training`.
 PrepareOptions adapt_prepare_options(const PredictFlags& flags, const DatasetInfo& training) {
   const GraphInput& input = flags.input;
+  PrepareOptions options = input.get_prepare_options();
   if (input.is_prepared()) {
-    return adapt_targets(input.get_prepare_options(), training);
+    // The dataset keeps its edges, and only new pairs are prepared.
+    const std::optional<bool> direction = std::exchange(options.is_undirected, false);
+    options = repeat_preparation(training, std::move(options));
+    options.is_undirected = direction;
+    options.uses_edges_as_pairs =
+        training.pair_count > 0 && flags.client.cluster_file.empty() && input.lacks_pairs();
+    return adapt_targets(std::move(options), training);
   }
-  PrepareOptions options = repeat_preparation(training, input.get_prepare_options());
+  options = repeat_preparation(training, std::move(options));
   options.requires_recorded_means = input.get_prepare_options().import_options.missing_features.empty() &&
                                     !training.preparation.is_imputation_unknown;
   // Such a model does not record whether its training graph was a Matrix Market file.
@@ -158,7 +166,8 @@ void check_no_training_results(const std::filesystem::path& directory) {
   }
 }
 
-// Labels and splits serve only the metrics, so an input that is refused with them is read without them.
+// Labels and splits serve only the metrics, so an input that is refused with them is read without them. That
+// gives the same graph, and so repeats any refusal that they did not cause.
 std::unique_ptr<JobEnvironment> make_environment(const PredictFlags& flags, PrepareOptions options,
                                                  const std::filesystem::path& scratch_parent) {
   const auto prepare_environment = [&] {
@@ -168,7 +177,8 @@ std::unique_ptr<JobEnvironment> make_environment(const PredictFlags& flags, Prep
   try {
     return prepare_environment();
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kInvalidArgument || flags.input.is_prepared()) {
+    if (error.get_code() != ErrorCode::kInvalidArgument || flags.input.is_prepared() ||
+        options.import_options.ignores_labels) {
       throw;
     }
     options.import_options.ignores_labels = true;
@@ -179,8 +189,11 @@ std::unique_ptr<JobEnvironment> make_environment(const PredictFlags& flags, Prep
   }
 }
 
-// In a graph without a split, every labeled node is stored as a training node.
-nlohmann::json select_metrics(const SavedJob& job, const DatasetInfo& training, const DatasetInfo& graph) {
+// In a graph without a split, every labeled node is stored as a training node. `is_prepared_for_model` says
+// that this command has prepared the targets, and so has found no training link among the edges.
+nlohmann::json select_metrics(const SavedJob& job, const DatasetInfo& training, const DatasetInfo& graph,
+                              bool is_prepared_for_model) {
+  const bool has_split = graph.validation_count + graph.test_count > 0;
   nlohmann::json metrics = nlohmann::json::object();
   if ((!graph.label_names.empty() && graph.label_names.size() != training.label_names.size()) ||
       find_renamed_output(training, graph) || has_ambiguous_class_numbers(training, graph)) {
@@ -189,8 +202,11 @@ nlohmann::json select_metrics(const SavedJob& job, const DatasetInfo& training, 
     print_notice(
         "warning: no metrics are reported, because the dataset's random split is not the model's, so its "
         "test nodes may include the model's training nodes");
+  } else if (graph.is_link_prediction && graph.train_count > 0 && !has_split && !is_prepared_for_model) {
+    print_notice(
+        "warning: no metrics are reported, because the dataset has no validation or test links, and its "
+        "training links may be edges");
   } else {
-    const bool has_split = graph.validation_count + graph.test_count > 0;
     const nlohmann::json saved_metrics = get_saved_metrics(job.state);
     for (const auto& [key, value] : saved_metrics.items()) {
       metrics[has_split ? key : "labeled" + key.substr(key.find('_'))] = value;
@@ -251,7 +267,8 @@ void run_predict_command(const PredictFlags& flags) {
   if (graph.pair_count > 0) {
     summary["pair_count"] = graph.pair_count;
   }
-  summary.update(select_metrics(job, training, graph));
+  summary.update(
+      select_metrics(job, training, graph, !flags.input.is_prepared() || flags.input.replaces_pairs()));
   staging.publish_files(summary);
   fmt::print("Wrote the predictions of {} {} to {}: {}\n", count_predictions(graph),
              graph.pair_count > 0 ? "pairs" : "nodes", flags.output_directory.native(),

@@ -146,7 +146,8 @@ class TrainingRun {
     const PrepareOptions options =
         flags_.submission.adapt_prepare_options(submission, flags_.input.get_prepare_options());
     if (expected_checksum.empty()) {
-      std::string location = flags_.input.make_dataset(directory, options);
+      std::string location = flags_.input.make_dataset(
+          directory, options, may_continue_run ? settings_.value(kDatasetChecksumKey, "") : "");
       flags_.submission.check_implied_preparation(location, options);
       return location;
     }
@@ -162,7 +163,7 @@ class TrainingRun {
     std::exception_ptr input_error;
     for (const PrepareOptions* candidate : {&options, &std::as_const(other_options)}) {
       try {
-        location = flags_.input.make_dataset(directory, *candidate);
+        location = flags_.input.make_dataset(directory, *candidate, expected_checksum);
         if (open_dataset(location)->get_info().checksum == expected_checksum) {
           return location;
         }

@@ -86,6 +86,16 @@ void check_reverse_edges(const DatasetInfo& training, const DatasetInfo& graph) 
                 "the model was trained on a symmetric graph, but this one is not; prepare it with "
                 "--undirected, or pass --allow-mismatch if its edges have a direction");
   }
+  // Weights without a feature count are of another program, or of release 0.1.0.
+  const bool is_model_directed = training.feature_count > 0 && !has_reverse_edges(training) &&
+                                 !training.preparation.is_direction_unknown;
+  if (const std::optional<bool> has_added_edges = graph.preparation.has_added_reverse_edges;
+      is_model_directed && has_reverse_edges(graph) && has_added_edges != false) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the model was trained on a directed graph, but --undirected {} reverse edges to this one; "
+                "prepare it without that flag, or pass --allow-mismatch",
+                has_added_edges ? "added" : "may have added");
+  }
 }
 
 void check_preparation_is_known(const DatasetInfo& training, const DatasetInfo& graph,

@@ -13,7 +13,8 @@ namespace halograph {
 // take precedence.
 PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions options);
 
-// Throws kInvalidArgument if only `training` has_reverse_edges.
+// Throws kInvalidArgument if only `training` has_reverse_edges, or if only `graph` does and may have got them
+// from --undirected.
 void check_reverse_edges(const DatasetInfo& training, const DatasetInfo& graph);
 
 // For a `graph` that was prepared from input files with `flags`. Throws kInvalidArgument if it may lack

@@ -22,6 +22,7 @@
 #include "coordinator/leader/scheduling_state.h"
 #include "coordinator/policy/replica_policy.h"
 #include "dataset/byte_source.h"
+#include "dataset/input_description.h"
 #include "model/architecture.h"
 #include "model/metrics.h"
 #include "program/program.h"
@@ -35,9 +36,8 @@ using nlohmann::json;
 
 constexpr size_t kMaxNameBytes = 1000;
 constexpr size_t kMaxIdempotencyKeyBytes = 256;
-// The job's record holds both.
+// The job's record holds this and kMaxDatasetInfoBytes.
 constexpr size_t kMaxConfigBytes = (size_t{64} << 10) + program::kMaxProgramBytes;
-constexpr size_t kMaxDatasetInfoBytes = size_t{168} << 10;
 
 struct Submission {
   std::string dataset_location;

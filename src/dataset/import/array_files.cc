@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "dataset/import/columns.h"
+#include "dataset/import/edge_table.h"
 #include "dataset/import/matrix_writer.h"
 #include "dataset/import/node_collector.h"
 #include "dataset/import/sparse_matrices.h"
@@ -71,6 +72,14 @@ void add_target_ids(const TableOptions& options, bool is_required, NodeCollector
   }
 }
 
+// Takes a copy of the context, because the import of the pairs repeats the findings.
+NodeDictionary read_pair_ids(const TableOptions& options, ImportContext context) {
+  const EdgeTable pairs = open_pair_table(options, /*conventions=*/{}, context);
+  NodeCollector collector(/*has_text_ids=*/false, context);
+  collector.add_ids(pairs.table, pairs.endpoint_columns);
+  return std::move(collector).finish_dictionary(options.pairs_file, IdOrigin::kNodeList);
+}
+
 // scipy.io.mmwrite adds 1 to each index, so the files beside its file may count from 0. ID 0 or ID node_count
 // in any table or list decides, and else the model. Without both, any other ID is ambiguous.
 int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, const TableOptions& options,
@@ -90,6 +99,13 @@ int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, const Tab
   bool has_zero = ids.find_node({0}).has_value();
   bool has_node_count = ids.find_node({static_cast<int64_t>(rows.node_count)}).has_value();
   const bool needs_evidence = !model_first_id || context.is_fine_tuning;
+  if (!has_zero && !has_node_count && needs_evidence && !options.pairs_file.empty() &&
+      options.pairs_file.extension() != ".npy") {
+    const NodeDictionary pair_ids = read_pair_ids(options, context);
+    has_ids = true;
+    has_zero = pair_ids.find_node({0}).has_value();
+    has_node_count = pair_ids.find_node({static_cast<int64_t>(rows.node_count)}).has_value();
+  }
   // An array may list row indices beside tables with IDs from 1, so it is the last evidence.
   if (!has_ids && needs_evidence) {
     for (const char* name : {"train_index.npy", "valid_index.npy", "test_index.npy"}) {

@@ -4,6 +4,7 @@
 #include "dataset/import/matrix_writer.h"
 #include "dataset/import/node_matrix_writer.h"
 #include "dataset/input/edge_input.h"
+#include "dataset/input/layout_files.h"
 #include "dataset/input/node_sets.h"
 
 namespace halograph {
@@ -212,6 +213,41 @@ void align_array_rows(const NodeTables& tables, const NodeSet& nodes, const Tabl
   if (!paths.lists.empty() && !(row_nodes.empty() && nodes.dictionary.are_ids_rows())) {
     resolve_lists(paths.lists, row_nodes, nodes, context);
   }
+}
+
+void align_pair_array(const NodeTables& tables, const NodeSet& nodes, const TableOptions& options,
+                      ImportContext& context) {
+  const bool is_requested = options.array_rows == "table";
+  if (tables.find_node_list() == nullptr || options.array_rows == "id") {
+    return;
+  }
+  const std::vector<InputNodeId> row_nodes =
+      find_row_nodes(tables, nodes, options.pairs_file, "--array-rows", is_requested, context);
+  if (row_nodes.empty()) {
+    return;
+  }
+  if (!is_requested) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "node i of {} may be the one with the i-th lowest ID, as in pair_index.npy, or row i of {}; "
+                "pass --array-rows id or table",
+                options.pairs_file.native(), tables.find_node_list()->table.get_path().native());
+  }
+  const EdgeInput pairs(options.pairs_file, row_nodes.size());
+  const fs::path path = context.output_directory / kPairIndexInputName;
+  // This removes the link, not the user's file.
+  fs::remove(path);
+  NpyWriter<InputNodeId> writer(path);
+  std::vector<InputEdge> batch;
+  for (uint64_t first_row = 0; first_row < pairs.get_edge_count(); first_row += batch.size()) {
+    batch.resize(std::min(kValuesPerRead, pairs.get_edge_count() - first_row));
+    pairs.read_endpoints(first_row, batch);
+    std::vector<InputNodeId> endpoints;
+    for (const InputEdge& pair : batch) {
+      endpoints.insert(endpoints.end(), {row_nodes[pair.source], row_nodes[pair.destination]});
+    }
+    writer.append_values(endpoints);
+  }
+  writer.finish_file({2, pairs.get_edge_count()}, /*is_fortran_order=*/true);
 }
 
 }  // namespace halograph

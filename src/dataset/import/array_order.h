@@ -12,4 +12,8 @@ namespace halograph {
 void align_array_rows(const NodeTables& tables, const NodeSet& nodes, const TableOptions& options,
                       bool has_matrix_edges, ImportContext& context);
 
+// Does the same for the rows in edge_label_index.npy, where "id" means the order of node_ids.txt.
+void align_pair_array(const NodeTables& tables, const NodeSet& nodes, const TableOptions& options,
+                      ImportContext& context);
+
 }  // namespace halograph

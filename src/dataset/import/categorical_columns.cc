@@ -31,7 +31,8 @@ std::string_view normalize_category(std::string_view field, std::string& buffer)
   if (const std::optional<bool> boolean = parse_boolean(field)) {
     return *boolean ? "true" : "false";
   }
-  if (field.size() == 3 && convert_to_lower_case(field) == "nan") {
+  // No program spells it Nan, which is a name.
+  if (field == "nan" || field == "NaN" || field == "NAN") {
     return "";
   }
   // Without a point or a plus sign, as in 12E3, it may be a code.
@@ -56,7 +57,7 @@ std::vector<size_t> match_selector(const Table& table, const std::string& select
                  : std::vector<size_t>();
     }
   }
-  if (!selector.empty() && selector.find_first_not_of("-0123456789") == std::string::npos) {
+  if (is_position(selector)) {
     throw_error(ErrorCode::kInvalidArgument,
                 "--categorical-columns {0} may be a position among the columns of the nodes or of the edges; "
                 "pass nodes:{0} or edges:{0}",
@@ -169,10 +170,15 @@ std::vector<NewValues> find_new_values(const Table& table, const ColumnVocabular
 void check_spellings(const Table& table, size_t column, std::span<const std::string> categories) {
   std::map<std::string, std::string_view> first_spellings;
   for (const std::string& category : categories) {
-    if (const auto [entry, is_new] = first_spellings.emplace(fold_spelling(category), category); !is_new) {
+    // Such as 12E3, which is a number only by chance.
+    const bool is_code = category.find_first_of("eE") != std::string::npos &&
+                         category.find_first_of(".+-") == std::string::npos;
+    if (const auto [entry, is_new] =
+            first_spellings.emplace(is_code ? fold_spelling(category) : fold_category(category), category);
+        !is_new) {
       table.refuse_table(
           ": the categories {} and {} of column {} differ only in letter case, Unicode form or a final "
-          "period; correct one, or pass --allow-similar-categories",
+          "period, or are the same number; correct one, or pass --allow-similar-categories",
           quote_text(entry->second), quote_text(category), table.describe_column(column));
     }
   }
@@ -233,7 +239,7 @@ void refuse_unmatched_selectors(std::span<const std::string> selectors) {
       throw_error(ErrorCode::kInvalidArgument,
                   "--categorical-columns: no column matches {} in the edge table or in the table of dense "
                   "node features; to combine it with features of another file, prepare those first and pass "
-                  "its table as --add-features",
+                  "its table as --add-features; beside --edge-feature-columns none, use the prefix edges:",
                   quote_text(selector));
     }
   }

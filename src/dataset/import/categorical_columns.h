@@ -11,6 +11,9 @@
 
 namespace halograph {
 
+// Restricts a selector to the edge table.
+constexpr std::string_view kEdgeSelectorPrefix = "edges:";
+
 // By the column's index in its table.
 using ColumnVocabularies = std::map<size_t, Vocabulary>;
 

@@ -97,6 +97,10 @@ bool ColumnRole::is_named_in(std::span<const std::string> fields) const {
   });
 }
 
+bool is_position(std::string_view selector) {
+  return !selector.empty() && selector.find_first_not_of("-0123456789") == std::string_view::npos;
+}
+
 bool has_column_name(const Table& table, size_t column, std::string_view pattern) {
   return table.has_header() && matches_name(table.get_layout().column_names[column], pattern);
 }

@@ -37,6 +37,9 @@ bool matches_name(std::string_view name, std::string_view pattern);
 // The same for the column's name.
 bool has_column_name(const Table& table, size_t column, std::string_view pattern);
 
+// Whether `selector` is a position or a range, as opposed to a name or a pattern.
+bool is_position(std::string_view selector);
+
 // The column that `role` selects. Throws kInvalidArgument if a selector matches nothing or if several
 // columns match.
 std::optional<size_t> find_column(const Table& table, const ColumnRole& role);

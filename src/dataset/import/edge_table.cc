@@ -30,6 +30,14 @@ std::vector<size_t> list_value_columns(const EdgeTable& edges) {
   return columns;
 }
 
+// The columns that have a role, or are ignored, besides the endpoints.
+std::vector<size_t> list_used_columns(const EdgeTable& edges) {
+  std::vector<size_t> columns = list_value_columns(edges);
+  columns.insert(columns.end(), edges.ignored_columns.begin(), edges.ignored_columns.end());
+  columns.insert(columns.end(), edges.weight_column ? 1 : 0, edges.weight_column.value_or(0));
+  return columns;
+}
+
 // The model must not see a label as its input.
 void check_labels_have_no_other_role(const EdgeTable& edges) {
   for (const size_t column : edges.targets.labels) {
@@ -132,8 +140,7 @@ std::array<size_t, 2> select_endpoint_columns(const EdgeTable& edges, const Colu
   const Table& table = edges.table;
   const std::optional<size_t> source = find_column(table, source_role);
   const std::optional<size_t> destination = find_column(table, destination_role);
-  std::vector<size_t> columns = list_other_columns(table, list_value_columns(edges));
-  std::erase(columns, edges.weight_column);
+  const std::vector<size_t> columns = list_other_columns(table, list_used_columns(edges));
   if (source && destination && source != destination) {
     if (source_role.selector.empty() && destination_role.selector.empty()) {
       check_endpoints_are_not_times(table, *source, *destination, columns);
@@ -149,7 +156,8 @@ std::array<size_t, 2> select_endpoint_columns(const EdgeTable& edges, const Colu
 }
 
 // Throws if the values contradict the roles that the columns have by position alone.
-void check_positional_columns(const EdgeTable& edges, const TableOptions& options) {
+void check_positional_columns(const EdgeTable& edges, bool has_positional_weight,
+                              const TableOptions& options) {
   const Table& table = edges.table;
   if (table.has_header() || table.get_column_count() < 3) {
     return;
@@ -161,8 +169,10 @@ void check_positional_columns(const EdgeTable& edges, const TableOptions& option
   const bool is_counter = third.is_ascending && third.distinct_count >= kMinEvidenceRowCount;
   const bool has_times =
       has_date_range(third) || (!third.has_fraction && (third.maximum >= 1e5 || is_counter));
-  if (options.weight_column.empty() && list_value_columns(edges).empty() &&
-      (has_times || table.get_column_count() > 3)) {
+  // Column 3 is the weight if no other is left.
+  const bool is_undecided = options.weight_column.empty() && list_value_columns(edges).empty() &&
+                            edges.ignored_columns.empty() && table.get_column_count() > 3;
+  if (is_undecided || (has_positional_weight && has_times)) {
     throw_missing_column(table, "is known to be the edge's weight rather than a time",
                          "--weight-column (or pass none)");
   }
@@ -175,42 +185,6 @@ void check_positional_columns(const EdgeTable& edges, const TableOptions& option
                        has_row_index ? "column 1 may be the edge's source or a row index"
                                      : "column 2 may be the edge's destination or its type");
   }
-}
-
-// Returns the unused columns.
-std::vector<size_t> select_edge_columns(EdgeTable& edges, const ColumnRole& source,
-                                        const ColumnRole& destination, const ColumnRole& weight,
-                                        const TableOptions& options) {
-  const Table& table = edges.table;
-  edges.weight_column = find_column(table, weight);
-  edges.feature_columns = select_columns(table, "--edge-feature-columns", options.edge_feature_columns);
-  append_categorical_columns(edges.vocabularies, edges.feature_columns);
-  const auto is_feature = [&](std::optional<size_t> column) {
-    return std::ranges::count(edges.feature_columns, column) > 0;
-  };
-  const auto is_value = [columns = list_value_columns(edges)](size_t column) {
-    return std::ranges::count(columns, column) > 0;
-  };
-  if (edges.weight_column && weight.selector.empty() &&
-      (is_value(*edges.weight_column) || table.is_empty_column(*edges.weight_column))) {
-    edges.weight_column.reset();
-  }
-  edges.endpoint_columns = select_endpoint_columns(edges, source, destination);
-  if (std::ranges::any_of(edges.endpoint_columns, is_feature)) {
-    table.refuse_table(
-        ": --categorical-columns or --edge-feature-columns includes the edge's source or destination");
-  }
-  check_labels_have_no_other_role(edges);
-  check_positional_columns(edges, options);
-
-  std::vector<size_t> other_columns = list_other_columns(table, edges.endpoint_columns);
-  std::erase_if(other_columns, is_value);
-  if (!table.has_header() && weight.selector.empty() && other_columns == std::vector<size_t>{2} &&
-      describe_values(table, 2).width > 0) {
-    edges.weight_column = 2;
-  }
-  std::erase(other_columns, edges.weight_column);
-  return other_columns;
 }
 
 // A comment may be a header that puts the endpoints in other columns.
@@ -237,19 +211,6 @@ void refuse_contradicting_comments(EdgeTable& edges, const ColumnRole& source,
   });
 }
 
-// Without labels, link prediction takes every pair as a link. The sample may precede the first negative.
-void check_no_label_is_ignored(const Table& table, std::span<const size_t> other_columns,
-                               std::string_view remedy) {
-  for (const size_t column : other_columns) {
-    if (std::ranges::all_of(table.get_layout().sample_rows, [&](const std::vector<std::string>& row) {
-          const std::optional<double> value = parse_number_or_boolean(row[column]);
-          return value == 0 || value == 1 || value == -1;
-        })) {
-      table.refuse_table(": column {} may label the pairs; {}", table.describe_column(column), remedy);
-    }
-  }
-}
-
 void report_roles(const EdgeTable& edges, std::span<const size_t> other_columns, ImportContext& context) {
   const Table& table = edges.table;
   context.findings.notes.push_back(fmt::format(
@@ -262,7 +223,143 @@ void report_roles(const EdgeTable& edges, std::span<const size_t> other_columns,
       other_columns.empty() ? "" : "; unused columns: " + describe_columns(table, other_columns)));
 }
 
+struct EdgeRoles {
+  ColumnRole source;
+  ColumnRole destination;
+  ColumnRole weight;
+};
+
+std::vector<size_t> list_unused_columns(const EdgeTable& edges) {
+  std::vector<size_t> columns = list_used_columns(edges);
+  columns.insert(columns.end(), edges.endpoint_columns.begin(), edges.endpoint_columns.end());
+  return list_other_columns(edges.table, columns);
+}
+
+// Gives each column one role: by the flags, then by default names and values, then by position. `edges` has
+// its features and ignored columns.
+void assign_columns(EdgeTable& edges, const EdgeRoles& roles, const TableOptions& options,
+                    ImportContext& context) {
+  Table& table = edges.table;
+  const bool has_pairs = table.get_role() == "pairs";
+  const auto is_used = [&](size_t column) {
+    return std::ranges::count(list_used_columns(edges), column) > 0;
+  };
+  append_categorical_columns(edges.vocabularies, edges.feature_columns);
+  if (!roles.weight.selector.empty()) {
+    edges.weight_column = find_column(table, roles.weight);
+  }
+  std::vector<size_t> used_columns = list_used_columns(edges);
+  for (const ColumnRole& role : {roles.source, roles.destination}) {
+    if (const std::optional<size_t> column = find_column(table, role)) {
+      used_columns.push_back(*column);
+    }
+  }
+  edges.targets =
+      (has_pairs ? select_pair_targets : select_edge_targets)(table, used_columns, options, context);
+  if (const std::optional<size_t> column = find_column(table, roles.weight); column && !is_used(*column)) {
+    if (table.is_empty_column(*column)) {
+      table.sample_empty_columns(context);
+    }
+    edges.weight_column = table.is_empty_column(*column) ? std::nullopt : column;
+  }
+  edges.endpoint_columns = select_endpoint_columns(edges, roles.source, roles.destination);
+  if (std::ranges::find_first_of(edges.endpoint_columns, edges.feature_columns) !=
+      edges.endpoint_columns.end()) {
+    table.refuse_table(
+        ": {} includes the edge's source or destination",
+        has_pairs ? "--pair-feature-columns" : "--categorical-columns or --edge-feature-columns");
+  }
+  check_labels_have_no_other_role(edges);
+
+  const std::vector<size_t> unused_columns = list_unused_columns(edges);
+  const bool has_positional_weight = !table.has_header() && roles.weight.selector.empty() &&
+                                     unused_columns == std::vector<size_t>{2} &&
+                                     describe_values(table, 2).width > 0;
+  if (!has_pairs) {
+    check_positional_columns(edges, has_positional_weight, options);
+  } else if (!table.has_header() && options.pair_columns.empty() && !unused_columns.empty()) {
+    throw_missing_column(table, "is known to be an endpoint",
+                         "--pair-columns, or the labels with --edge-label-columns");
+  }
+  if (has_positional_weight) {
+    edges.weight_column = 2;
+  }
+  if (has_pairs ? options.pair_columns.empty() : roles.source.selector.empty()) {
+    refuse_contradicting_comments(edges, roles.source, roles.destination);
+  }
+  if (edges.targets.labels.empty()) {
+    check_no_label_is_ignored(table, unused_columns, options, context);
+  }
+  report_roles(edges, list_unused_columns(edges), context);
+}
+
+// The selectors of `selectors` with kEdgeSelectorPrefix, without it.
+std::vector<std::string> list_edge_selectors(std::span<const std::string> selectors) {
+  std::vector<std::string> edge_selectors;
+  for (const std::string& selector : selectors) {
+    if (selector.starts_with(kEdgeSelectorPrefix)) {
+      edge_selectors.push_back(selector.substr(kEdgeSelectorPrefix.size()));
+    }
+  }
+  return edge_selectors;
+}
+
+// The names of the edges' source and destination. Each is empty if it is unknown.
+std::array<std::string, 2> get_edge_endpoint_names(const TableOptions& options, const EdgeTable* edges) {
+  if (edges != nullptr && edges->table.has_header()) {
+    const std::vector<std::string> names = list_column_names(edges->table, edges->endpoint_columns);
+    return {names[0], names[1]};
+  }
+  return {is_position(options.source_column) ? "" : options.source_column,
+          is_position(options.destination_column) ? "" : options.destination_column};
+}
+
+// Returns the selectors that give `pairs` the direction of the edges, or empty ones for the defaults.
+std::array<std::string, 2> match_edge_endpoints(const Table& pairs,
+                                                std::span<const std::string, 2> edge_names,
+                                                const TableOptions& options, const EdgeTable* edges) {
+  const std::vector<std::string>& names = pairs.get_layout().column_names;
+  std::array<std::string, 2> selectors;
+  for (size_t index = 0; index < selectors.size(); ++index) {
+    auto name = std::ranges::find(names, edge_names[index]);
+    name = name != names.end() ? name
+                               : std::ranges::find(names, normalize_name(edge_names[index]), normalize_name);
+    if (name != names.end() && !normalize_name(*name).empty()) {
+      selectors[index] = std::to_string(name - names.begin() + 1);
+    }
+  }
+  const std::array has_default_names = {ColumnRole{"", "", kSourceNames}.is_named_in(names),
+                                        ColumnRole{"", "", kDestinationNames}.is_named_in(names)};
+  if (selectors[0].empty() != selectors[1].empty() && !has_default_names[selectors[0].empty() ? 0 : 1]) {
+    // The positions decide, unless the one name contradicts them.
+    const size_t first_column = list_other_columns(pairs, {}).at(0);
+    if ((selectors[0] + selectors[1] == std::to_string(first_column + 1)) == selectors[0].empty()) {
+      throw_missing_column(pairs, selectors[0].empty() ? "is the edge's source" : "is the edge's destination",
+                           "--pair-columns");
+    }
+    return {};
+  }
+  const bool are_edges_reversed = edges != nullptr && !options.source_column.empty() &&
+                                  edges->endpoint_columns[0] > edges->endpoint_columns[1];
+  if (!are_edges_reversed || !(selectors[0] + selectors[1]).empty() ||
+      (has_default_names[0] && has_default_names[1])) {
+    return selectors;
+  }
+  if (pairs.has_header() || !is_position(options.source_column) ||
+      edges->endpoint_columns[0] >= pairs.get_column_count()) {
+    pairs.refuse_table(
+        ": its first endpoint may be the source or, as in {}, the destination; select the endpoints with "
+        "--pair-columns",
+        edges->table.get_path().native());
+  }
+  return {std::to_string(edges->endpoint_columns[0] + 1), std::to_string(edges->endpoint_columns[1] + 1)};
+}
+
 }  // namespace
+
+bool is_default_endpoint_name(std::string_view name) {
+  return matches_name(name, kSourceNames) || matches_name(name, kDestinationNames);
+}
 
 EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   const ColumnRole source{"--source-column", options.source_column, kSourceNames};
@@ -280,83 +377,49 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
         "write one edge per row, or select the endpoints with --source-column and --destination-column",
         table.get_column_count());
   }
-  if (const std::optional<size_t> column = find_column(table, weight);
-      column && table.is_empty_column(*column)) {
-    edges.table.sample_empty_columns(context);
-  }
-  if (std::ranges::count(options.edge_feature_columns, kNoColumn) == 0) {
+  edges.ignored_columns =
+      select_columns(table, "--ignore-columns", list_edge_selectors(options.ignored_columns));
+  edges.feature_columns = select_columns(table, "--edge-feature-columns", options.edge_feature_columns);
+  if (std::ranges::count(options.edge_feature_columns, kNoColumn) == 0 ||
+      !list_edge_selectors(options.categorical_columns).empty()) {
     edges.vocabularies = select_categorical_columns(table, options, context);
   }
-  if (context.is_link_prediction && (context.ignores_labels || !options.pairs_file.empty())) {
-    check_rows_are_edges(table, options);
+  for (const size_t column : edges.ignored_columns) {
+    std::erase(edges.feature_columns, column);
+    edges.vocabularies.erase(column);
   }
-  if (options.pairs_file.empty() && has_pair_targets(options, context)) {
-    edges.targets = select_pair_targets(edges.table, options, context);
-  }
-  const std::vector<size_t> other_columns = select_edge_columns(edges, source, destination, weight, options);
-  if (source.selector.empty()) {
-    refuse_contradicting_comments(edges, source, destination);
-  }
-  if (context.may_list_negatives && edges.targets.labels.empty()) {
-    std::vector<size_t> unselected_columns = other_columns;
-    std::erase_if(unselected_columns, [&](size_t column) {
-      return table.is_empty_column(column) ||
-             recognize_split_column(table, column, /*is_selected_feature=*/false).has_value();
-    });
-    if (edges.weight_column && weight.selector.empty() && !table.has_header()) {
-      unselected_columns.push_back(*edges.weight_column);
-    }
-    check_no_label_is_ignored(table, unselected_columns,
-                              "remove it and any rows that are not edges, or pass a prepared dataset");
-  }
-  report_roles(edges, other_columns, context);
+  assign_columns(edges, {source, destination, weight}, options, context);
   read_vocabularies(table, edges.feature_columns, edges.vocabularies, context);
   return edges;
 }
 
-EdgeTable open_pair_table(const TableOptions& options, std::span<const Vocabulary> edge_vocabularies,
+EdgeTable open_pair_table(const TableOptions& options, const EdgeConventions& conventions,
                           ImportContext& context) {
   const bool has_selectors = !options.pair_columns.empty();
-  std::array<ColumnRole, 2> roles = {
-      {{"--pair-columns", has_selectors ? options.pair_columns.front() : options.source_column, kSourceNames},
-       {"--pair-columns", has_selectors ? options.pair_columns.back() : options.destination_column,
-        kDestinationNames}}};
-  EdgeTable pairs{Table(options.pairs_file, make_endpoint_format("pairs", roles[0], roles[1], options))};
+  std::array<std::string, 2> selectors =
+      has_selectors ? std::array{options.pair_columns.front(), options.pair_columns.back()}
+                    : get_edge_endpoint_names(options, conventions.edges);
+  const auto make_roles = [&] {
+    return EdgeRoles{{"--pair-columns", selectors[0], kSourceNames},
+                     {"--pair-columns", selectors[1], kDestinationNames},
+                     {.selector = std::string(kNoColumn)}};
+  };
+  EdgeTable pairs{Table(options.pairs_file, make_endpoint_format("pairs", make_roles().source,
+                                                                 make_roles().destination, options))};
   const Table& table = pairs.table;
   if (table.get_layout().sample_rows.empty()) {
     table.refuse_table(" has no data rows");
   }
-  // The flags of the edge table apply only as names that this table has too.
-  for (ColumnRole& role : roles) {
-    if (!has_selectors && std::ranges::count(table.get_layout().column_names, role.selector) == 0) {
-      role.selector.clear();
-    }
+  if (!has_selectors) {
+    selectors = match_edge_endpoints(table, selectors, options, conventions.edges);
   }
-  pairs.targets = select_pair_targets(pairs.table, options, context);
   pairs.feature_columns = select_columns(table, "--pair-feature-columns", options.pair_feature_columns);
   for (const Vocabulary& vocabulary :
-       pairs.feature_columns.empty() ? edge_vocabularies.first(0) : edge_vocabularies) {
+       pairs.feature_columns.empty() ? conventions.vocabularies.first(0) : conventions.vocabularies) {
     pairs.vocabularies[find_column(table, {"the name of the edges' categorical column", vocabulary.column})
                            .value()] = vocabulary;
   }
-  append_categorical_columns(pairs.vocabularies, pairs.feature_columns);
-  pairs.endpoint_columns = select_endpoint_columns(pairs, roles[0], roles[1]);
-  check_labels_have_no_other_role(pairs);
-  std::vector<size_t> used_columns = list_value_columns(pairs);
-  used_columns.insert(used_columns.end(), pairs.endpoint_columns.begin(), pairs.endpoint_columns.end());
-  const std::vector<size_t> other_columns = list_other_columns(table, used_columns);
-  if (!table.has_header() && !has_selectors && !other_columns.empty()) {
-    throw_missing_column(table, "is known to be an endpoint",
-                         "--pair-columns, or the labels with --edge-label-columns");
-  }
-  if (context.is_link_prediction && !context.ignores_labels && pairs.targets.labels.empty() &&
-      options.edge_label_columns.empty()) {
-    check_no_label_is_ignored(table, other_columns, "pass --edge-label-columns with it or with none");
-  }
-  if (roles[0].selector.empty()) {
-    refuse_contradicting_comments(pairs, roles[0], roles[1]);
-  }
-  report_roles(pairs, other_columns, context);
+  assign_columns(pairs, make_roles(), options, context);
   // The edge table has recorded these vocabularies.
   read_vocabularies(table, /*feature_columns=*/{}, pairs.vocabularies, context);
   return pairs;

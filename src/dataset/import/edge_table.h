@@ -19,6 +19,7 @@ struct EdgeTable {
   std::array<size_t, 2> endpoint_columns = {0, 1};
   std::optional<size_t> weight_column;
   std::vector<size_t> feature_columns;
+  std::vector<size_t> ignored_columns;
   // Of the categorical feature_columns.
   ColumnVocabularies vocabularies;
   PairTargetColumns targets;
@@ -27,9 +28,20 @@ struct EdgeTable {
 // Opens options.edges_file and selects its columns.
 EdgeTable open_edge_table(const TableOptions& options, ImportContext& context);
 
-// The same for options.pairs_file. `edge_vocabularies` are those of the graph's edge features.
-EdgeTable open_pair_table(const TableOptions& options, std::span<const Vocabulary> edge_vocabularies,
+// What a table of pairs takes from the graph's edges.
+struct EdgeConventions {
+  // Of the edge features.
+  std::span<const Vocabulary> vocabularies;
+  // Null unless the edges are a table.
+  const EdgeTable* edges = nullptr;
+};
+
+// The same for options.pairs_file.
+EdgeTable open_pair_table(const TableOptions& options, const EdgeConventions& conventions,
                           ImportContext& context);
+
+// Whether `name` selects a source or a destination by default.
+bool is_default_endpoint_name(std::string_view name);
 
 // Opens a file with a source and a destination on each line, and no header.
 EdgeTable open_edge_pairs(const std::filesystem::path& path, std::optional<char> delimiter);

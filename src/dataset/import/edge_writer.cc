@@ -8,6 +8,7 @@
 #include "dataset/import/endpoint_resolver.h"
 #include "dataset/import/feature_import.h"
 #include "dataset/import/fields.h"
+#include "dataset/import/header_checks.h"
 #include "dataset/input/edge_input.h"
 #include "dataset/input/feature_input.h"
 #include "dataset/input/layout_files.h"
@@ -54,6 +55,9 @@ EdgeWriter::EdgeWriter(const NodeDictionary& dictionary, std::string node_source
 void EdgeWriter::append_table(const EdgeTable& edges, const TableOptions& options) {
   // The results have a row for every row of a table of pairs.
   const bool skips_unknown_edges = options.skips_unknown_edges && !writes_pairs_;
+  // Where the edges define the nodes, one of the first row's may occur nowhere else.
+  check_header_is_no_row(edges.table, edges.endpoint_columns, options.has_text_ids ? 1 : 2, dictionary_);
+  const LaterHeaderCheck later_headers(edges);
   PairTargetWriter targets(edges.table, edges.targets, options, context_);
   if (edges.weight_column && !weights_) {
     weights_.emplace(context_.output_directory / "edge_weight.npy");
@@ -77,6 +81,12 @@ void EdgeWriter::append_table(const EdgeTable& edges, const TableOptions& option
     if (!skips_unknown_edges) {
       resolver.add_row(row, batch.endpoints);
     } else if (!resolver.add_row_if_known(row, batch.endpoints)) {
+      if (std::ranges::none_of(edges.endpoint_columns, [&](size_t column) {
+            const NodeKey key = dictionary_.parse_key(row, column);
+            return key.text.empty() || dictionary_.find_node(key);
+          })) {
+        later_headers.check_skipped_row(row);
+      }
       ++batch.skipped_count;
       return;
     }

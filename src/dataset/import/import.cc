@@ -7,7 +7,6 @@
 #include "dataset/import/pair_import.h"
 #include "dataset/import/part_files.h"
 #include "dataset/import/unused_input.h"
-#include "dataset/input/edge_input.h"
 #include "dataset/input/layout_files.h"
 
 namespace halograph {
@@ -45,20 +44,27 @@ InputFormat detect_file_format(const std::filesystem::path& path) {
                                                                         : InputFormat::kTables;
 }
 
-// In link prediction, an edge with label 0 is only a negative pair.
-void check_edges_have_no_labels(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / kPairLabelsInputName;
-  if (std::filesystem::exists(path) &&
-      NpyReader(path).get_row_count() ==
-          EdgeInput(directory / "edge_index.npy", /*node_count=*/0).get_edge_count()) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "--pairs replaces {}, so edges with label 0 would carry messages; remove those edges and the "
-                "file, or pass a prepared dataset",
-                path.native());
+// In link prediction, the labels that --pairs replaces still say which rows are edges.
+void keep_edge_labels(const std::filesystem::path& directory, ImportContext& context) {
+  const std::filesystem::path label_directory = context.create_edge_label_directory();
+  if (directory != context.output_directory) {
+    link_files(directory, {kPairIndexInputName, kPairLabelsInputName}, label_directory);
+    return;
+  }
+  for (const char* name : {kPairIndexInputName, kPairLabelsInputName}) {
+    if (context.has_output(name)) {
+      std::filesystem::rename(directory / name, label_directory / name);
+    }
   }
 }
 
 }  // namespace
+
+std::filesystem::path ImportContext::create_edge_label_directory() {
+  findings.edge_label_directory = output_directory / "edge_list";
+  std::filesystem::create_directory(findings.edge_label_directory);
+  return findings.edge_label_directory;
+}
 
 void ImportContext::report_file_progress(const std::filesystem::path& path, double completed_share) const {
   if (report_progress) {
@@ -115,11 +121,10 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
     const std::filesystem::path& directory =
         format == InputFormat::kNumpyLayout ? input : context.output_directory;
     if (context.is_link_prediction) {
-      check_edges_have_no_labels(directory);
+      keep_edge_labels(directory, context);
     }
     link_graph_files(directory, context.output_directory);
-    import_pair_file(options.tables, list_layout_ids(context.output_directory), /*edge_vocabularies=*/{},
-                     context);
+    import_pair_file(options.tables, list_layout_ids(context.output_directory), /*conventions=*/{}, context);
   }
   report_unused_names(input, context.findings);
   return format == InputFormat::kNumpyLayout && !replaces_targets ? input : context.output_directory;

@@ -51,7 +51,7 @@ struct TableOptions {
   std::vector<std::string> edge_label_columns;
   // Features of nodes or edges that are one-hot encoded. The prefix "nodes:" or "edges:" selects one table.
   std::vector<std::string> categorical_columns;
-  // Columns of node tables that get no role.
+  // Columns that get no role: of node tables or, with the prefix "edges:", of edges_file.
   std::vector<std::string> ignored_columns;
 
   // "dense" or "sparse".
@@ -112,6 +112,10 @@ struct ImportFindings {
   Vocabularies vocabularies;
   // The file from which the pairs were imported, if any.
   std::filesystem::path pair_source;
+  // In link prediction, has the edge_labels.npy of the edge list if those are not the targets. May be empty.
+  std::filesystem::path edge_label_directory;
+  // As in Preparation.
+  std::optional<bool> has_unlinked_rows;
   // Whether the features are a table's remaining columns, as opposed to an array or the user's selection.
   bool has_default_feature_columns = false;
   // Whether features.npy holds degrees, because the input has no features.
@@ -149,7 +153,7 @@ struct ImportContext {
   ValueRules rules;
   // Whether PrepareOptions::is_undirected has a value.
   bool is_direction_stated = false;
-  // Whether the input is for a link model whose training input may have had pairs with label 0.
+  // Whether the input is for a link model whose edge list may have had rows with label 0.
   bool may_list_negatives = false;
   // As in ImportOptions.
   bool ignores_labels = false;
@@ -166,6 +170,8 @@ struct ImportContext {
   ImportFindings findings;
 
   bool has_output(std::string_view name) const { return std::filesystem::exists(output_directory / name); }
+  // Sets and returns findings.edge_label_directory.
+  std::filesystem::path create_edge_label_directory();
   void report_file_progress(const std::filesystem::path& path, double completed_share) const;
 };
 

@@ -25,15 +25,6 @@ struct LabelSummary {
   bool has_numbers = false;
 };
 
-// A number matches in any spelling, such as -999 and -999.0.
-bool is_missing_label(std::string_view text, const TableOptions& options) {
-  if (options.missing_label.empty()) {
-    return false;
-  }
-  const std::optional<double> number = options.has_text_labels ? std::nullopt : parse_number(text);
-  return text == options.missing_label || (number && number == parse_number(options.missing_label));
-}
-
 bool is_unlabeled(std::string_view text, const TableOptions& options) {
   return text.empty() || is_missing_label(text, options);
 }
@@ -149,6 +140,14 @@ void write_label_names(const Table& table, std::span<const std::string> names, c
 }
 
 }  // namespace
+
+bool is_missing_label(std::string_view text, const TableOptions& options) {
+  if (options.missing_label.empty()) {
+    return false;
+  }
+  const std::optional<double> number = options.has_text_labels ? std::nullopt : parse_number(text);
+  return text == options.missing_label || (number && number == parse_number(options.missing_label));
+}
 
 LabelColumns::LabelColumns(const Table& table, const std::vector<size_t>& columns, TableOptions options,
                            ImportContext& context)

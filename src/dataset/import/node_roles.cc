@@ -339,7 +339,7 @@ void select_value_columns(NodeTables& tables, const TableOptions& options, bool 
   const NodeTable* feature_table =
       find_flag_table(tables, "features", "--feature-columns", options.feature_columns);
   for (NodeTable& nodes : tables.tables) {
-    if (needs_features &&
+    if (needs_features && (!is_none(options.feature_columns) || !nodes.vocabularies.empty()) &&
         (feature_table == nullptr ? may_have_features(nodes.table.get_role(), nodes.table.get_path())
                                   : &nodes == feature_table)) {
       select_feature_columns(nodes, options, label_table);
@@ -408,6 +408,8 @@ const NodeTable* NodeTables::find_node_list() const {
 }
 
 NodeTables open_node_tables(TableOptions options, ImportContext& context) {
+  std::erase_if(options.ignored_columns,
+                [](const std::string& selector) { return selector.starts_with(kEdgeSelectorPrefix); });
   if (has_pair_targets(options, context)) {
     options.sample_weight_column.clear();
   }
@@ -434,7 +436,7 @@ NodeTables open_node_tables(TableOptions options, ImportContext& context) {
     find_flag_table(tables, "", "--ignore-columns", {selector});
   }
   select_sample_weight_column(tables, options.sample_weight_column);
-  const bool needs_features = !is_none(options.feature_columns) && !context.has_output("features.npy");
+  const bool needs_features = !context.has_output("features.npy");
   const bool has_feature_count = context.min_sparse_feature_count != 0;
   select_value_columns(tables, options, needs_features, has_feature_count, context.findings);
   // Where nothing else lists every node, the IDs of ignored labels still add the isolated ones.

@@ -1,11 +1,14 @@
 #include "dataset/import/node_table.h"
 
 #include "dataset/import/fields.h"
+#include "dataset/import/header_checks.h"
 
 namespace halograph {
 
 NodeRowResolver::NodeRowResolver(const NodeTable& table, const NodeSet& nodes, bool allows_duplicates)
-    : table_(table), nodes_(nodes), is_seen_(allows_duplicates ? 0 : nodes.dictionary.get_node_count()) {}
+    : table_(table), nodes_(nodes), is_seen_(allows_duplicates ? 0 : nodes.dictionary.get_node_count()) {
+  check_header_is_no_row(table.table, table.get_id_columns(), /*min_id_count=*/1, nodes.dictionary);
+}
 
 NodeRow NodeRowResolver::resolve_row(const Row& row) const {
   if (!table_.id_column) {

@@ -56,20 +56,21 @@ TableOptions clear_pair_options(TableOptions options) {
   return options;
 }
 
-void import_pair_file(const TableOptions& options, const NodeSet& nodes,
-                      std::span<const Vocabulary> edge_vocabularies, ImportContext& context) {
+void import_pair_file(const TableOptions& options, const NodeSet& nodes, const EdgeConventions& conventions,
+                      ImportContext& context) {
   record_pair_source(options.pairs_file, context.findings);
   if (is_array(options.pairs_file)) {
-    link_pair_array(options.pairs_file, !nodes.dictionary.are_ids_rows(), context);
+    link_pair_array(options.pairs_file, !nodes.dictionary.are_ids_rows() && options.array_rows != "table",
+                    context);
     return;
   }
   EdgeWriter writer(nodes.dictionary, nodes.source, context, /*writes_pairs=*/true);
-  writer.append_table(open_pair_table(options, edge_vocabularies, context), options);
+  writer.append_table(open_pair_table(options, conventions, context), options);
   writer.finish_files();
 }
 
-void import_pair_file(const TableOptions& options, const NodeIdList& ids,
-                      std::span<const Vocabulary> edge_vocabularies, ImportContext& context) {
+void import_pair_file(const TableOptions& options, const NodeIdList& ids, const EdgeConventions& conventions,
+                      ImportContext& context) {
   if (is_array(options.pairs_file)) {
     record_pair_source(options.pairs_file, context.findings);
     link_pair_array(options.pairs_file, ids.scan_ids != nullptr, context);
@@ -77,7 +78,7 @@ void import_pair_file(const TableOptions& options, const NodeIdList& ids,
   }
   const NodeSet nodes{read_node_dictionary(ids, context), ids.directory};
   context.dictionary_bytes = nodes.dictionary.estimate_memory_bytes();
-  import_pair_file(options, nodes, edge_vocabularies, context);
+  import_pair_file(options, nodes, conventions, context);
 }
 
 }  // namespace halograph

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "dataset/import/categorical_columns.h"
 #include "dataset/import/columns.h"
 #include "dataset/input/layout_files.h"
 #include "dataset/input/sample_weight_input.h"
@@ -11,6 +12,65 @@ namespace halograph {
 namespace {
 
 constexpr std::string_view kLabelNames = "(edge)?labels?";
+// Other names under which a column of 0 and 1 is more likely a label than a property of the edges.
+constexpr std::string_view kPossibleLabelNames =
+    "y(true)?|class|target|.*label.*|(ground)?truth|gt|outcome|observed|(link|edge)?exists?|"
+    "(is|has)?(link(ed)?|edge|connected|pos(itive)?|neg(ative)?|real|true|fake|present)";
+
+// The columns with values, other than `used_columns`.
+std::vector<size_t> list_candidate_columns(const Table& table, std::span<const size_t> used_columns) {
+  std::vector<size_t> columns = list_other_columns(table, used_columns);
+  std::erase_if(columns, [&](size_t column) { return table.is_empty_column(column); });
+  return columns;
+}
+
+std::vector<size_t> find_default_labels(const Table& table, std::span<const size_t> used_columns) {
+  std::vector<size_t> columns = list_candidate_columns(table, used_columns);
+  std::erase_if(columns, [&](size_t column) { return !has_column_name(table, column, kLabelNames); });
+  check_one_column(table, columns, "--edge-label-columns");
+  return columns;
+}
+
+// Whether a column has both 1 and 0 or -1, and no other value. The sample may precede the first negative.
+bool has_link_labels(const Table& table, size_t column, ImportContext& context) {
+  enum ValueKind : uint8_t { kLink = 1, kNegative = 2, kOther = 4 };
+  const auto classify_value = [](std::string_view text) -> int {
+    const std::optional<double> value = parse_number_or_boolean(text);
+    return value == 1 ? kLink : value == 0 || value == -1 ? kNegative : is_missing_value(text) ? 0 : kOther;
+  };
+  int kinds = 0;
+  for (const std::vector<std::string>& row : table.get_layout().sample_rows) {
+    kinds |= classify_value(row[column]);
+  }
+  if (kinds == 0 || kinds >= kOther) {
+    return false;
+  }
+  struct Kinds {
+    int bits = 0;
+  };
+  table.read_rows<Kinds>(
+      context, [&](const Row& row, Kinds& batch) { batch.bits |= classify_value(row.fields[column]); },
+      [&](const Kinds& batch) { kinds |= batch.bits; }, std::vector{column});
+  return kinds == (kLink | kNegative);
+}
+
+// --edge-label-columns selects the labels of --pairs, which the edge table may have too.
+std::vector<size_t> find_labels_beside_pairs(const Table& table, std::span<const size_t> used_columns,
+                                             const TableOptions& options, ImportContext& context) {
+  const std::vector<size_t> candidates = list_candidate_columns(table, used_columns);
+  for (const std::string& selector : options.edge_label_columns) {
+    if (selector == kNoColumn) {
+      return {};
+    }
+    for (const size_t column : match_columns(table, {&selector, 1})) {
+      if (std::ranges::count(candidates, column) > 0 &&
+          (table.has_header() ? !is_position(selector) : has_link_labels(table, column, context))) {
+        return {column};
+      }
+    }
+  }
+  return find_default_labels(table, used_columns);
+}
 
 }  // namespace
 
@@ -37,17 +97,8 @@ bool has_pair_targets(const TableOptions& options, const ImportContext& context)
          (!options.edge_label_columns.empty() && options.edge_label_columns[0] != kNoColumn);
 }
 
-void check_rows_are_edges(const Table& table, const TableOptions& options) {
-  const ColumnRole role{"", options.edge_label_columns.empty() ? "" : options.edge_label_columns[0],
-                        kLabelNames};
-  if (role.is_named_in(table.get_layout().column_names)) {
-    table.refuse_table(
-        " has a label column that is not read, so its rows with label 0 would become edges; remove "
-        "those rows and the column, or pass a prepared dataset");
-  }
-}
-
-PairTargetColumns select_pair_targets(Table& table, const TableOptions& options, ImportContext& context) {
+PairTargetColumns select_pair_targets(Table& table, std::span<const size_t> used_columns,
+                                      const TableOptions& options, ImportContext& context) {
   const auto select_flag_columns = [&](std::string_view flag, std::span<const std::string> selectors) {
     return context.ignores_labels ? match_columns(table, selectors) : select_columns(table, flag, selectors);
   };
@@ -59,25 +110,25 @@ PairTargetColumns select_pair_targets(Table& table, const TableOptions& options,
   PairTargetColumns targets{
       .labels = select_flag_columns("--edge-label-columns", options.edge_label_columns),
       .sample_weight = select_flag_column("--sample-weight-column", options.sample_weight_column)};
-  if (options.edge_label_columns.empty()) {
-    if (const std::optional<size_t> column = find_column(table, {"--edge-label-columns", "", kLabelNames})) {
-      targets.labels = {*column};
-    }
-  }
   if (!options.edge_split_column.empty()) {
     if (const std::optional<size_t> column =
             select_flag_column("--edge-split-column", options.edge_split_column)) {
       targets.splits[*column] = Split::kNone;
     }
+  }
+  const auto list_used_columns = [&] {
+    std::vector<size_t> columns = targets.list_columns();
+    columns.insert(columns.end(), used_columns.begin(), used_columns.end());
+    return columns;
+  };
+  table.sample_empty_columns(context);
+  if (options.edge_label_columns.empty()) {
+    targets.labels = find_default_labels(table, list_used_columns());
+  }
+  if (!options.edge_split_column.empty()) {
     return targets;
   }
-  table.sample_empty_columns(context);
-  const std::vector<size_t> feature_columns = match_columns(
-      table, options.pairs_file.empty() ? options.edge_feature_columns : options.pair_feature_columns);
-  for (const size_t column : list_other_columns(table, targets.list_columns())) {
-    if (table.is_empty_column(column) || std::ranges::count(feature_columns, column) > 0) {
-      continue;
-    }
+  for (const size_t column : list_candidate_columns(table, list_used_columns())) {
     if (const std::optional<Split> split =
             recognize_split_column(table, column, /*is_selected_feature=*/false)) {
       targets.splits[column] = *split;
@@ -91,6 +142,46 @@ PairTargetColumns select_pair_targets(Table& table, const TableOptions& options,
   return targets;
 }
 
+PairTargetColumns select_edge_targets(Table& table, std::span<const size_t> used_columns,
+                                      const TableOptions& options, ImportContext& context) {
+  PairTargetColumns targets;
+  if (options.pairs_file.empty() && has_pair_targets(options, context)) {
+    targets = select_pair_targets(table, used_columns, options, context);
+  } else if (context.is_link_prediction) {
+    table.sample_empty_columns(context);
+    targets.labels = find_labels_beside_pairs(table, used_columns, options, context);
+  }
+  if (context.is_link_prediction && (context.ignores_labels || !options.pairs_file.empty())) {
+    targets.only_selects_edges = true;
+    // A flag that matches nothing must not hide the labels.
+    if (targets.labels.empty() && options.pairs_file.empty()) {
+      targets.labels = find_labels_beside_pairs(table, used_columns, options, context);
+    }
+    std::erase_if(targets.labels, [&](size_t column) { return table.is_empty_column(column); });
+  }
+  return targets;
+}
+
+void check_no_label_is_ignored(const Table& table, std::span<const size_t> unused_columns,
+                               const TableOptions& options, ImportContext& context) {
+  const bool has_pairs = table.get_role() == "pairs";
+  if (!context.is_link_prediction || (has_pairs && context.ignores_labels) ||
+      std::ranges::count(options.edge_label_columns, kNoColumn) > 0) {
+    return;
+  }
+  for (const size_t column : unused_columns) {
+    if ((has_pairs || !table.has_header() || context.may_list_negatives ||
+         has_column_name(table, column, kPossibleLabelNames)) &&
+        !recognize_split_column(table, column, /*is_selected_feature=*/false) &&
+        has_link_labels(table, column, context)) {
+      table.refuse_table(
+          ": column {} may label the pairs; pass --edge-label-columns with it or with none{}",
+          table.describe_column(column),
+          has_pairs ? "" : fmt::format(", or --ignore-columns {}{}", kEdgeSelectorPrefix, column + 1));
+    }
+  }
+}
+
 float parse_sample_weight(const Row& row, size_t column, bool is_required) {
   const float weight = is_required ? row.parse_finite_value(column) : row.parse_optional_value(column);
   if (weight < 0) {
@@ -102,7 +193,11 @@ float parse_sample_weight(const Row& row, size_t column, bool is_required) {
 PairTargetWriter::PairTargetWriter(const Table& table, const PairTargetColumns& columns,
                                    const TableOptions& options, ImportContext& context)
     : table_(table),
-      columns_(context.ignores_labels ? PairTargetColumns() : columns),
+      columns_(columns.only_selects_edges
+                   ? PairTargetColumns{.labels = columns.labels, .only_selects_edges = true}
+               : context.ignores_labels ? PairTargetColumns()
+                                        : columns),
+      options_(options),
       context_(context),
       split_columns_(table, columns_.splits) {
   if (columns_.list_columns().empty()) {
@@ -113,8 +208,11 @@ PairTargetWriter::PairTargetWriter(const Table& table, const PairTargetColumns& 
       throw_missing_column(table, "is known to have the labels", "--edge-label-columns");
     }
     label_columns_.emplace(table, columns_.labels, options, context);
+  } else if (!columns_.labels.empty() && table.is_empty_column(columns_.labels[0])) {
+    table.refuse_table(": the label column {} has no values", table.describe_column(columns_.labels[0]));
   }
-  const std::filesystem::path& directory = context.output_directory;
+  const std::filesystem::path directory =
+      columns_.only_selects_edges ? context.create_edge_label_directory() : context.output_directory;
   labels_.emplace(directory / kPairLabelsInputName);
   if (!columns_.splits.empty()) {
     for (const Split split : {Split::kTrain, Split::kValidation, Split::kTest}) {
@@ -126,6 +224,24 @@ PairTargetWriter::PairTargetWriter(const Table& table, const PairTargetColumns& 
   }
 }
 
+float PairTargetWriter::parse_link_label(const Row& row) const {
+  const size_t column = columns_.labels.back();
+  std::optional<double> label = row.fields.find_number(column);
+  if (!label || !options_.missing_label.empty()) {
+    const std::string_view text = row.fields[column];
+    label = is_missing_value(text) || is_missing_label(text, options_) ? NAN : parse_number_or_boolean(text);
+  }
+  if (columns_.labels.size() > 1 || !label || (label != 0 && label != 1 && !std::isnan(*label))) {
+    row.throw_field_error(
+        column, fmt::format("is no label of link prediction, which needs one column of 1 and 0; pass "
+                            "--edge-label-columns with another column or none{}",
+                            columns_.only_selects_edges
+                                ? fmt::format(", or --ignore-columns {}{}", kEdgeSelectorPrefix, column + 1)
+                                : ""));
+  }
+  return static_cast<float>(*label);
+}
+
 void PairTargetWriter::parse_row(const Row& row, Batch& batch) {
   if (!labels_) {
     return;
@@ -134,13 +250,7 @@ void PairTargetWriter::parse_row(const Row& row, Batch& batch) {
   if (label_columns_) {
     label_columns_->parse_row(row, batch.labels);
   } else {
-    const float label = columns_.labels.empty() ? 1 : row.parse_optional_value(columns_.labels[0]);
-    if (columns_.labels.size() > 1 || (label != 0 && label != 1 && !std::isnan(label))) {
-      row.throw_field_error(
-          columns_.labels.back(),
-          "is no label of link prediction, which needs one column of 1 and 0; see --edge-label-columns");
-    }
-    batch.labels.push_back(label);
+    batch.labels.push_back(columns_.labels.empty() ? 1 : parse_link_label(row));
   }
   const bool is_labeled = std::ranges::any_of(std::span(batch.labels).subspan(first_label),
                                               [](float label) { return !std::isnan(label); });

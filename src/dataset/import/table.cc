@@ -130,6 +130,9 @@ void Table::add_part(const std::filesystem::path& path) {
     throw_error(ErrorCode::kInvalidArgument, "{}, line {}: the row {}", path.native(), layout.first_data_line,
                 describe_later_header(format_.role, /*has_header_line=*/false));
   }
+  if (!layout_.header_line.empty() && layout.header_line.empty() && !layout.sample_rows.empty()) {
+    headerless_first_rows_.emplace_back(layout.sample_rows[0]).resize(layout_.column_count);
+  }
   const bool repeats_comment_header =
       !layout.preamble_comments.empty() &&
       split_comment_names(layout.preamble_comments.back(), layout_) == layout_.column_names;

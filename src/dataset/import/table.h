@@ -80,6 +80,23 @@ class Table {
   // Whether the first row is data only because nothing marks it as a header.
   bool is_header_undecided() const { return !has_header() && !format_.has_header; }
 
+  // Whether a flag says if there is a header.
+  bool is_header_stated() const { return format_.has_header.has_value(); }
+  // Whether the first row is a header only because it has text above numbers.
+  bool is_header_inferred() const {
+    return has_header() && !layout_.header_line.empty() && !is_header_stated() && !has_known_header();
+  }
+  // False for a column file, and if the flags make a row of names data. A flag that the first row needs
+  // does not.
+  bool may_have_later_header() const {
+    return !is_column_file_ &&
+           !(format_.has_names_as_data && (layout_.header_line.empty() || has_known_header()));
+  }
+  // Of the later parts that do not repeat the header line.
+  const std::vector<std::vector<std::string>>& list_headerless_first_rows() const {
+    return headerless_first_rows_;
+  }
+
   // The column's quoted name, or its position from 1.
   std::string describe_column(size_t column) const;
 
@@ -186,6 +203,9 @@ class Table {
   static size_t count_blocks_per_round(const ImportContext& context) {
     return std::clamp<uint64_t>(context.memory_limit_bytes >> 26, 1, 32);
   }
+  bool has_known_header() const {
+    return format_.is_known_header && format_.is_known_header(layout_.column_names);
+  }
   void add_part(const std::filesystem::path& path);
   void read_column_file_layout();
   void read_slots(const SlotCallbacks& callbacks, const std::optional<std::vector<size_t>>& used_columns,
@@ -212,6 +232,7 @@ class Table {
   TableLayout layout_;
   NameConflictCheck has_name_conflict_;
   std::vector<Part> parts_;
+  std::vector<std::vector<std::string>> headerless_first_rows_;
   // The part that decided layout_. Earlier ones have no rows.
   size_t layout_part_index_ = 0;
   // Its row i counts as line i + 1.

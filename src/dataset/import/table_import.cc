@@ -9,6 +9,7 @@
 #include "dataset/import/edge_writer.h"
 #include "dataset/import/feature_import.h"
 #include "dataset/import/formats.h"
+#include "dataset/import/header_checks.h"
 #include "dataset/import/label_import.h"
 #include "dataset/import/matrix_writer.h"
 #include "dataset/import/node_collector.h"
@@ -44,11 +45,16 @@ void copy_narrow_columns(NodeTable& nodes, ImportContext& context) {
 // `edges` may be null.
 NodeTables open_tables_for_import(const TableOptions& options, const EdgeTable* edges,
                                   ImportContext& context) {
-  NodeTables tables = open_node_tables(options, context);
   std::vector<std::string> selectors = options.categorical_columns;
   if (edges != nullptr) {
     remove_matched_selectors(edges->table, edges->vocabularies, selectors);
   }
+  TableOptions node_options = options;
+  // A name that both tables have is then meant for the edges.
+  if (std::ranges::count(options.feature_columns, kNoColumn) > 0) {
+    node_options.categorical_columns = selectors;
+  }
+  NodeTables tables = open_node_tables(node_options, context);
   for (const NodeTable& nodes : tables.tables) {
     remove_matched_selectors(nodes.table, nodes.vocabularies, selectors);
   }
@@ -147,12 +153,25 @@ void import_sample_weights(const NodeTable& table, const NodeSet& nodes, const s
   writer.finish_file();
 }
 
-// For an input whose targets are pairs.
-void discard_node_targets(const TableOptions& options, ImportContext& context) {
+// For an input whose targets are pairs. Only the IDs are read, which shows that the files describe nodes.
+void discard_node_targets(const NodeTables& tables, const NodeSet& nodes, const TableOptions& options,
+                          ImportContext& context) {
   if (options.edges_file.empty() && options.pairs_file.empty() && !options.edge_label_columns.empty()) {
     throw_error(ErrorCode::kInvalidArgument, "--edge-label-columns needs a table of edges, or --pairs");
   }
-  if (context.has_output("labels.npy")) {
+  for (const NodeTable& table : tables.tables) {
+    if (!table.has_features()) {
+      scan_node_rows(table, nodes, context, [](const NodeRow&) {});
+    }
+  }
+  SplitImporter splits(nodes, /*is_labeled=*/{}, context);
+  for (const std::filesystem::path& path :
+       {options.train_ids_file, options.validation_ids_file, options.test_ids_file}) {
+    if (!path.empty() && !context.ignores_labels) {
+      splits.read_table(open_id_list(path, make_table_format("splits", options)), Split::kNone);
+    }
+  }
+  if (context.has_output("labels.npy") || tables.find_table(has_labels) != nullptr) {
     context.findings.notes.emplace_back(
         "warning: the targets are node pairs, so the nodes' labels are unused");
   }
@@ -161,12 +180,42 @@ void discard_node_targets(const TableOptions& options, ImportContext& context) {
   context.findings.pair_source = options.edges_file;
 }
 
+// The flag with which the user splits the nodes, or an empty string. The Python package selects the columns
+// that it has recognized in its column files.
+std::string_view find_node_split_flag(const TableOptions& options) {
+  const bool selects_column = !options.split_column.empty() && options.split_column != kNoColumn &&
+                              (options.nodes_file.empty() || !is_column_file(options.nodes_file));
+  return selects_column                         ? "--split-column"
+         : !options.splits_file.empty()         ? "--splits"
+         : !options.train_ids_file.empty()      ? "--train-ids"
+         : !options.validation_ids_file.empty() ? "--valid-ids"
+         : !options.test_ids_file.empty()       ? "--test-ids"
+                                                : "";
+}
+
+// A drawn split would train on the pairs of the user's test nodes.
+void check_node_split_is_not_replaced(std::string_view flag, const TableOptions& options,
+                                      const ImportContext& context) {
+  if (!flag.empty() && options.edge_split_column.empty() && !context.ignores_labels &&
+      !context.has_output("train_mask.npy") &&
+      (context.is_link_prediction || context.has_output(kPairLabelsInputName))) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} splits the nodes, but the targets are node pairs; select their split with "
+                "--edge-split-column, or pass --edge-split-column none to get a random split",
+                flag);
+  }
+}
+
 void import_node_values(const NodeTables& tables, const NodeSet& nodes, const TableOptions& options,
                         ImportContext& context) {
   const NodeTable* features = tables.find_table(&NodeTable::has_features);
   const NodeTable* labels = tables.find_table(has_labels);
   if (features != nullptr) {
     import_features(*features, nodes, context);
+  }
+  if (has_pair_targets(options, context)) {
+    discard_node_targets(tables, nodes, options, context);
+    return;
   }
   const std::vector<bool> is_labeled =
       labels != nullptr ? import_labels(*labels, nodes, options, context) : std::vector<bool>();
@@ -215,10 +264,9 @@ void report_unused_flags(const TableOptions& options, const NodeTables& tables, 
               "a --features table");
   report_flag("--id-column", !options.id_column.empty(), tables.tables.size() > (has_feature_table ? 1 : 0),
               "a table of --nodes, --labels or --splits");
-  report_flag("--missing-label", !options.missing_label.empty(), tables.find_table(has_labels) != nullptr,
-              "a label column");
-  report_flag("--text-labels", options.has_text_labels, tables.find_table(has_labels) != nullptr,
-              "a label column");
+  const bool reads_labels = tables.find_table(has_labels) != nullptr || has_pair_targets(options, context);
+  report_flag("--missing-label", !options.missing_label.empty(), reads_labels, "a label column");
+  report_flag("--text-labels", options.has_text_labels, reads_labels, "a label column");
   report_flag("--array-rows", !options.array_rows.empty(), has_arrays, "an array");
   report_flag("--assignment-rows", !options.assignment_rows.empty(), !context.assignment_file.empty(),
               "--assignment");
@@ -232,6 +280,7 @@ void import_node_tables(const TableOptions& options, const NodeSet& nodes, Impor
 }
 
 void import_tables(const std::filesystem::path& input, TableOptions options, ImportContext& context) {
+  const std::string_view node_split_flag = find_node_split_flag(options);
   select_table_files(input, options, context);
   const std::filesystem::path labels_file = options.labels_file;
   const std::optional<ArrayRows> array_rows = import_array_files(options, context);
@@ -255,14 +304,12 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
     check_row_count(array_rows->path, array_rows->node_count, nodes.dictionary.get_node_count(),
                     nodes.source);
   }
-  report_unused_flags(options, tables, array_rows.has_value(), context);
+  const bool has_pair_array = options.pairs_file.extension() == ".npy";
+  report_unused_flags(options, tables, array_rows || has_pair_array, context);
   nodes.dictionary.write_ids(context.output_directory / "node_ids.txt");
 
   // The node tables come first, because their errors are found sooner than those of the longer edge list.
   import_node_values(tables, nodes, options, context);
-  if (has_pair_targets(options, context)) {
-    discard_node_targets(options, context);
-  }
   if (context.has_output("train_index.npy") && !context.has_output("labels.npy")) {
     throw_error(
         ErrorCode::kInvalidArgument,
@@ -279,10 +326,19 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
                   options.edges_file.native());
     }
     writer.finish_files();
+    if (!array_rows && node_list == nullptr && tables.find_table(&NodeTable::has_features) == nullptr) {
+      LaterHeaderCheck(*edges).check_isolated_edges(context.output_directory / "edge_index.npy",
+                                                    nodes.dictionary);
+    }
   }
   if (!options.pairs_file.empty()) {
-    import_pair_file(options, nodes, context.findings.vocabularies.edges, context);
+    import_pair_file(options, nodes, {context.findings.vocabularies.edges, edges ? &*edges : nullptr},
+                     context);
   }
+  if (has_pair_array) {
+    align_pair_array(tables, nodes, options, context);
+  }
+  check_node_split_is_not_replaced(node_split_flag, options, context);
   write_default_features(nodes.dictionary.get_node_count(), !options.feature_columns.empty(), context);
 }
 

@@ -24,15 +24,26 @@ constexpr ScalingLimits kTargetLimits = {.min_deviation = 0.1, .max_mean_in_devi
 // Receives whole rows.
 using VisitRows = std::function<void(std::span<const float> values)>;
 
+// Calls its argument for all rows.
+using ScanRows = std::function<void(const VisitRows&)>;
+
+// Rounded sums depend on the order of the rows. Exact ones do not, but take 8 KiB per column.
+enum class Summation : uint8_t { kRounded, kExact };
+
 // Returns the rounded mean and standard deviation of each badly scaled column, NaN aside. A column is badly
 // scaled if its root mean square exceeds 10, or if it is not constant and outside `limits`. If there are more
 // than kMaxScalingCount, neighboring columns are pooled. `scan_rows` is called once or twice.
 std::vector<ColumnScaling> compute_column_scalings(uint32_t column_count, const ScalingLimits& limits,
-                                                   const std::function<void(const VisitRows&)>& scan_rows);
+                                                   const ScanRows& scan_rows,
+                                                   Summation summation = Summation::kRounded);
 
 // The moments of a column, NaN aside.
 class ColumnMoments {
  public:
+  ColumnMoments() = default;
+  ColumnMoments(uint64_t count, uint64_t nonzero_count, double mean, double variance)
+      : count_(count), nonzero_count_(nonzero_count), first_value_(mean), square_sum_(variance * count) {}
+
   void add_value(float value);
 
   uint64_t get_count() const { return count_; }
@@ -49,5 +60,9 @@ class ColumnMoments {
   double sum_ = 0;
   double square_sum_ = 0;
 };
+
+// Of each run of `pool_width` neighboring columns. The values are finite or NaN.
+std::vector<ColumnMoments> compute_column_moments(uint32_t column_count, uint32_t pool_width,
+                                                  const ScanRows& scan_rows, Summation summation);
 
 }  // namespace halograph

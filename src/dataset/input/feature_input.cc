@@ -14,7 +14,11 @@ namespace halograph {
 FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
                            const std::string& missing_value_policy, const FeatureKind& kind,
                            const RecordedImputation& recorded, const std::filesystem::path& nodes_path)
-    : reader_(directory / kind.file_name), names_(std::move(names)) {
+    : reader_(directory / kind.file_name),
+      names_(std::move(names)),
+      summation_(kind.has_ordered_rows || recorded.samples_all_statistics || recorded.depends_on_row_order
+                     ? Summation::kRounded
+                     : Summation::kExact) {
   if (reader_.get_row_count() < kind.min_row_count || reader_.get_row_count() > kind.max_row_count ||
       reader_.get_column_count() < 1 || reader_.get_column_count() > kind.max_column_count) {
     throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected {} to {} rows and 1 to {} columns",
@@ -98,18 +102,14 @@ bool FeatureInput::has_unsampled_means() const {
 }
 
 std::vector<ColumnMoments> FeatureInput::compute_moments(bool samples_all_columns) const {
-  std::vector<ColumnMoments> moments(get_column_count());
-  const auto add_values = [&](std::span<const float> values) {
-    for (size_t index = 0; index < values.size(); ++index) {
-      moments[index % moments.size()].add_value(values[index]);
+  const auto scan_rows = [&](const VisitRows& visit_rows) {
+    if (samples_all_columns) {
+      scan_sample([&](uint64_t /*first_row*/, std::span<const float> values) { visit_rows(values); });
+    } else {
+      scan_statistics_rows(visit_rows);
     }
   };
-  if (samples_all_columns) {
-    scan_sample([&](uint64_t /*first_row*/, std::span<const float> values) { add_values(values); });
-  } else {
-    scan_statistics_rows(add_values);
-  }
-  return moments;
+  return compute_column_moments(get_column_count(), /*pool_width=*/1, scan_rows, summation_);
 }
 
 void FeatureInput::scan_statistics_rows(const VisitRows& visit_rows) const {
@@ -219,8 +219,9 @@ void FeatureInput::scan_batches(bool is_sample,
 }
 
 std::vector<ColumnScaling> FeatureInput::compute_scalings() const {
-  return compute_column_scalings(get_column_count(), kFeatureLimits,
-                                 [&](const VisitRows& visit_rows) { scan_statistics_rows(visit_rows); });
+  return compute_column_scalings(
+      get_column_count(), kFeatureLimits,
+      [&](const VisitRows& visit_rows) { scan_statistics_rows(visit_rows); }, summation_);
 }
 
 void FeatureInput::report_missing_values(std::vector<std::string>& notes) const {

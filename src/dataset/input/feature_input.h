@@ -36,6 +36,8 @@ struct RecordedImputation {
   std::map<uint32_t, std::string> derived_policies;
   ReplacementRecord replacements;
   bool requires_recorded_means = false;
+  // As PrepareOptions::depends_on_edge_order.
+  bool depends_on_row_order = false;
 };
 
 class FeatureInput {
@@ -89,6 +91,7 @@ class FeatureInput {
   // With row_nodes_, the rows of the sampled nodes, so that their random reads happen once.
   std::optional<NpyReader> sample_;
   std::vector<std::string> names_;
+  Summation summation_;
   // Whether a column's replacement is its mean.
   std::vector<bool> uses_mean_;
   // Whether that mean is the one of a model's training graph.

@@ -66,6 +66,23 @@ std::string find_class_ambiguity(const LabelStatistics& statistics, bool has_flo
 
 }  // namespace
 
+uint64_t count_label_names(const std::filesystem::path& path) {
+  const NpyReader labels(path);
+  if (labels.get_column_count() != 1) {
+    return labels.get_column_count();
+  }
+  LabelStatistics statistics;
+  std::vector<double> values;
+  for (uint64_t row = 0; row < labels.get_row_count(); row += values.size()) {
+    values.resize(std::min(kValuesPerRead, labels.get_row_count() - row));
+    labels.read_rows(row, std::span(values));
+    statistics.add_row(values);
+  }
+  return statistics.has_fraction || statistics.maximum >= kMaxOutputCount
+             ? 1
+             : static_cast<uint64_t>(statistics.maximum) + 1;
+}
+
 LabelInput::LabelInput(uint64_t row_count, std::optional<Task> task, uint32_t output_count, LabelKind kind)
     : kind_(std::move(kind)),
       task_(task.value_or(Task::kMulticlass)),
@@ -87,7 +104,7 @@ LabelInput::LabelInput(const std::filesystem::path& directory, uint64_t row_coun
                 kind_.row_file_name, kMaxOutputCount);
   }
   const std::filesystem::path names_path = directory / "label_names.txt";
-  if (std::filesystem::exists(names_path)) {
+  if (kind_.has_names && std::filesystem::exists(names_path)) {
     scan_text_lines(names_path, [&](uint64_t line_number, std::string_view line) {
       if (line_number > kMaxOutputCount || line.empty()) {
         throw_error(ErrorCode::kInvalidArgument, "{}: line {} is blank or beyond the limit of {} names",

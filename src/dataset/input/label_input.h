@@ -20,7 +20,12 @@ struct LabelKind {
   std::string row_noun = "node";
   // The file that defines the rows.
   std::string row_file_name = "features.npy";
+  // Whether label_names.txt belongs to these labels.
+  bool has_names = true;
 };
+
+// The number of names that the labels in `path` need: one per column or, with one column, one per class.
+uint64_t count_label_names(const std::filesystem::path& path);
 
 // Reads the labels and label_names.txt. Without the former, every row is unlabeled.
 class LabelInput {

@@ -21,10 +21,14 @@ bool is_layout_name(const std::string& name) {
 }
 
 bool is_target_file_name(const std::string& name) {
-  static const std::regex kTargetName(R"(((edge_)?labels|edge_label_(index|features)|sample_weights)"
-                                      R"(|(train|val|valid|validation|test)_(index|idx|mask))\.npy)"
-                                      R"(|label_names\.txt)");
-  return matches_file_name(name, kTargetName);
+  static const std::regex kTargetName(
+      R"(((edge_)?labels|edge_label_(index|features)|sample_weights)\.npy|label_names\.txt)");
+  return matches_file_name(name, kTargetName) || is_split_file_name(name);
+}
+
+bool is_split_file_name(const std::string& name) {
+  static const std::regex kSplitName(R"((train|val|valid|validation|test)_(index|idx|mask)\.npy)");
+  return matches_file_name(name, kSplitName);
 }
 
 bool has_pair_files(const fs::path& directory) {
@@ -35,6 +39,15 @@ void link_layout_files(const fs::path& directory, const fs::path& output_directo
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     if (is_layout_name(entry.path().filename())) {
       fs::create_symlink(fs::absolute(entry.path()), output_directory / entry.path().filename());
+    }
+  }
+}
+
+void link_files(const fs::path& directory, std::initializer_list<const char*> names,
+                const fs::path& output_directory) {
+  for (const char* name : names) {
+    if (fs::exists(directory / name)) {
+      fs::create_symlink(fs::absolute(directory / name), output_directory / name);
     }
   }
 }

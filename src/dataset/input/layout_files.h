@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <initializer_list>
 #include <string>
 
 namespace halograph {
@@ -15,11 +16,18 @@ bool is_layout_name(const std::string& name);
 // Whether that file describes what to predict, as opposed to the graph.
 bool is_target_file_name(const std::string& name);
 
+// Whether that file lists or masks a split.
+bool is_split_file_name(const std::string& name);
+
 // Whether the targets in `directory` belong to node pairs.
 bool has_pair_files(const std::filesystem::path& directory);
 
 // Creates a symbolic link in `output_directory` for each file of the NumPy layout in `directory`.
 void link_layout_files(const std::filesystem::path& directory, const std::filesystem::path& output_directory);
+
+// The same for those of `names` that `directory` has.
+void link_files(const std::filesystem::path& directory, std::initializer_list<const char*> names,
+                const std::filesystem::path& output_directory);
 
 // Removes the files of `directory` that have an is_target_file_name.
 void remove_target_files(const std::filesystem::path& directory);

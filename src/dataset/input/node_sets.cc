@@ -86,8 +86,7 @@ void read_split_file(const std::array<fs::path, 4>& paths, Split split, const La
                      std::optional<uint32_t> split_index, LargeVector<Split>& splits) {
   const fs::path& path = paths[static_cast<size_t>(split)];
   const NpyReader reader(path);
-  const bool is_mask =
-      reader.get_header().type.kind == NpyKind::kBool || path.native().ends_with("_mask.npy");
+  const bool is_mask = is_mask_file(reader);
   if (!is_mask && reader.get_row_count() > 0) {
     check_dtype_holds_node_ids(reader, splits.size());
   }
@@ -128,6 +127,10 @@ void scan_integers(const NpyReader& reader, const std::function<void(uint64_t, i
                 reader.get_path().native(), format_npy_shape(reader.get_header().shape));
   }
   scan_elements(reader, visit_value);
+}
+
+bool is_mask_file(const NpyReader& reader) {
+  return reader.get_header().type.kind == NpyKind::kBool || reader.get_path().native().ends_with("_mask.npy");
 }
 
 void scan_node_id_hashes(const fs::path& directory, uint32_t node_count,

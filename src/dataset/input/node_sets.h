@@ -18,6 +18,9 @@ namespace halograph {
 // Calls visit_value(row, value) for each element of an integer vector.
 void scan_integers(const NpyReader& reader, const std::function<void(uint64_t, int64_t)>& visit_value);
 
+// Whether a file of a split is a mask, as opposed to a list of indices.
+bool is_mask_file(const NpyReader& reader);
+
 // Reads the index lists or masks in `directory`. The result is empty without any. `split_index` selects from
 // masks of shape [N, S] or [S, N]. Appends what the user should know to `notes`.
 LargeVector<Split> read_splits(const std::filesystem::path& directory, const LabelInput& labels,

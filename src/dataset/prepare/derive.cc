@@ -6,6 +6,7 @@
 #include "dataset/input/label_copy.h"
 #include "dataset/input/layout_files.h"
 #include "dataset/input/node_sets.h"
+#include "dataset/input_description.h"
 #include "dataset/prepare/auxiliary_file_writer.h"
 #include "dataset/prepare/derived_input.h"
 #include "dataset/prepare/import_context.h"
@@ -97,9 +98,13 @@ class Derivation {
     if (!keeps_features || !options_.added_features_file.empty()) {
       write_features(keeps_features, writer);
     }
+    if (options_.uses_edges_as_pairs) {
+      export_edges_as_pairs(nodes.global_ids);
+    }
     if (has_pair_files(import_directory_)) {
       replace_pairs(nodes.global_ids);
     }
+    check_categories_fit_job_record(manifest_.info);
     for (const auto& [name, parent_name] : shared_files_) {
       if (!options_.is_temporary || !parent_.try_link_file(parent_name, directory_ / name)) {
         parent_.copy_file(parent_name, directory_ / name, workspace_.get_progress());
@@ -121,7 +126,9 @@ class Derivation {
     const uint64_t node_count = parent_.get_info().node_count;
     // Pairs need a hash of each node's ID, and then its pair count.
     const uint64_t pair_bytes =
-        has_pair_files(import_directory_)
+        options_.uses_edges_as_pairs
+            ? sizeof(uint64_t) * node_count + compute_pair_memory_bytes(parent_.get_info().edge_count)
+        : has_pair_files(import_directory_)
             ? sizeof(uint64_t) * node_count + compute_pair_memory_bytes(import_directory_, options_)
             : 0;
     return kProgramBytes + kBytesPerNode * node_count + pair_bytes;
@@ -206,7 +213,19 @@ class Derivation {
     return splits;
   }
 
-  bool has_pairs() const { return parent_.get_info().pair_count > 0 || has_pair_files(import_directory_); }
+  bool has_pairs() const {
+    return parent_.get_info().pair_count > 0 || options_.uses_edges_as_pairs ||
+           has_pair_files(import_directory_);
+  }
+
+  void export_edges_as_pairs(std::span<const GlobalNodeId> global_ids) {
+    workspace_.get_progress().begin_phase("reading edges", 0.92, parent_.get_info().edge_count + 1);
+    parent_.export_pairs(global_ids, /*has_features=*/options_.model_pair_feature_count > 0U,
+                         import_directory_, workspace_.get_progress());
+    findings_.notes.emplace_back(
+        "warning: the dataset has no pairs, so its edges are scored, but not in the order of its input; "
+        "predictions.csv and pair_index.npy name each one, and --pairs gives an order");
+  }
 
   // Leaves these files of the parent out of the new dataset.
   void omit_files(std::initializer_list<const char*> names) {
@@ -248,13 +267,20 @@ class Derivation {
     for (const RowFileNames& file : list_row_files(parent)) {
       omit_files({file.rows, file.blocks, kPairNodesFileName});
     }
-    const PairInput pairs(import_directory_, parent.node_count, options, findings_, workspace_);
+    fs::path pair_directory = import_directory_;
+    std::optional<uint64_t> link_split_seed;
     if (options.import_options.is_link_prediction) {
-      check_links_are_held_out(pairs, parent_.get_dataset(), global_ids, findings_.notes, workspace_);
+      pair_directory /= "links";
+      link_split_seed = split_links(import_directory_, parent_.get_dataset(), global_ids, pair_directory,
+                                    options_, findings_, workspace_);
     }
+    const PairInput pairs(pair_directory, parent.node_count, options, findings_, workspace_);
     workspace_.get_progress().begin_phase("writing pairs", 0.93, 4 * pairs.endpoints.get_edge_count());
     write_pairs(pairs, {parent_.get_dataset(), global_ids}, options, directory_, manifest_, findings_,
                 workspace_);
+    if (options.import_options.is_link_prediction) {
+      manifest_.info.split_seed = link_split_seed;
+    }
   }
 
   void write_targets(std::span<const Split> parent_splits, const NodeWriter& writer) {

@@ -3,6 +3,7 @@
 #include "common/error.h"
 #include "dataset/byte_source.h"
 #include "dataset/import/array_files.h"
+#include "dataset/import/columns.h"
 #include "dataset/import/formats.h"
 #include "dataset/import/pair_import.h"
 #include "dataset/node_ids.h"
@@ -16,6 +17,14 @@ namespace fs = std::filesystem;
 bool has_target_file(const TableOptions& tables) {
   return !tables.labels_file.empty() || !tables.splits_file.empty() || !tables.train_ids_file.empty() ||
          !tables.validation_ids_file.empty() || !tables.test_ids_file.empty();
+}
+
+bool is_table(const fs::path& path) { return !path.empty() && path.extension() != ".npy"; }
+
+// Whether a table of nodes can supply a column of their targets.
+bool has_target_table(const TableOptions& tables) {
+  return is_table(tables.labels_file) || is_table(tables.splits_file) ||
+         (has_target_file(tables) && is_table(tables.features_file));
 }
 
 NodeIdList list_parent_ids(const ParentDataset& parent) {
@@ -79,7 +88,7 @@ void validate_derivation(const PrepareOptions& options) {
     }
   }
   const bool changes_features = !tables.features_file.empty() || !options.added_features_file.empty();
-  const bool changes_pairs = !tables.pairs_file.empty();
+  const bool changes_pairs = !tables.pairs_file.empty() || options.uses_edges_as_pairs;
   if (changes_pairs ? changes_targets(options)
                     : options.import_options.is_link_prediction || !tables.edge_label_columns.empty()) {
     throw_error(
@@ -88,9 +97,23 @@ void validate_derivation(const PrepareOptions& options) {
         "hold out edges, prepare the original input",
         input);
   }
-  if (!changes_targets(options) && !changes_pairs && !tables.sample_weight_column.empty()) {
+  const auto selects_column = [](const std::string& selector) {
+    return !selector.empty() && selector != kNoColumn;
+  };
+  if (selects_column(tables.sample_weight_column) && !has_target_table(tables) &&
+      !is_table(tables.pairs_file)) {
     throw_error(ErrorCode::kInvalidArgument,
-                "{} is a dataset, so --sample-weight-column needs --labels, --splits or --pairs", input);
+                "{} is a dataset, so --sample-weight-column needs --labels, --splits or --pairs with a table",
+                input);
+  }
+  if (selects_column(tables.split_column) && !has_target_table(tables)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} is a dataset, so --split-column needs --labels or --splits with a table", input);
+  }
+  if (std::ranges::any_of(tables.categorical_columns, selects_column) && !changes_features &&
+      !changes_pairs) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} is a dataset, so --categorical-columns needs --features or --add-features", input);
   }
   if (!changes_targets(options) && !changes_features && !changes_pairs) {
     throw_error(ErrorCode::kInvalidArgument,
@@ -126,6 +149,8 @@ void import_derived_input(const PrepareOptions& options, const ParentDataset& pa
   // A table of labels does not replace the features with its other columns, nor the reverse.
   if (tables.features_file.empty()) {
     tables.feature_columns = {"none"};
+    tables.categorical_columns.clear();
+    context.known_vocabularies.nodes.clear();
   }
   if (tables.labels_file.empty()) {
     tables.label_columns = {"none"};
@@ -144,7 +169,7 @@ void import_derived_input(const PrepareOptions& options, const ParentDataset& pa
                        context);
   }
   if (!tables.pairs_file.empty()) {
-    import_pair_file(tables, list_parent_ids(parent), parent.get_info().preparation.vocabularies.edges,
+    import_pair_file(tables, list_parent_ids(parent), {parent.get_info().preparation.vocabularies.edges},
                      context);
   }
   if (parent.get_info().has_node_ids) {

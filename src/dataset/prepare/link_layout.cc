@@ -87,6 +87,10 @@ void LinkWriter::finish_files(uint64_t row_count) const {
 void write_remaining_edges(const fs::path& directory, const EdgeInput& edges,
                            const RowSelection& removed_edges, const fs::path& output_directory,
                            Workspace& workspace) {
+  if (removed_edges.count_rows() == 0) {
+    link_files(directory, {"edge_index.npy", "edge_weight.npy", kEdgeFeatures.file_name}, output_directory);
+    return;
+  }
   const NpyWriter<InputNodeId> writer(output_directory / "edge_index.npy");
   edges.scan_numbered_edges(workspace, [&](std::span<InputEdge> batch, int, uint64_t first_row) {
     std::vector<InputNodeId> nodes;

@@ -17,33 +17,25 @@ struct PairInput {
   PairInput(const std::filesystem::path& directory, uint32_t node_count, const PrepareOptions& options,
             ImportFindings& findings, Workspace& workspace);
 
-  // Whether pair i is edge i, for every i.
-  bool matches_edges(const EdgeInput& edges, Workspace& workspace) const;
-
   EdgeInput endpoints;
   TargetInput targets;
   // Names the user's file of the pairs in messages.
   std::string source_name;
 };
 
-// The memory outside the buffers for the pairs in `directory`, if it has any or gets them from its edges.
+// The file of the pairs' endpoints in `directory`.
+std::filesystem::path find_pair_index(const std::filesystem::path& directory);
+
+// Whether pair i is edge i, for every i.
+bool has_equal_endpoints(const EdgeInput& pairs, const EdgeInput& edges, Workspace& workspace);
+
+// By node, as in scan_node_id_hashes.
+LargeVector<uint64_t> hash_node_ids(const std::filesystem::path& directory, uint32_t node_count);
+
+// The memory outside the buffers for this many pairs.
+uint64_t compute_pair_memory_bytes(uint64_t pair_count);
+
+// The same for the pairs in `directory`, if it has any or gets them from its edges.
 uint64_t compute_pair_memory_bytes(const std::filesystem::path& directory, const PrepareOptions& options);
-
-// Draws a pair's split from nothing but the seed and the IDs of its nodes, so that its reverse and its
-// duplicates get the same.
-class PairSplitter {
- public:
-  PairSplitter(const std::filesystem::path& directory, uint32_t node_count, std::optional<uint64_t> seed,
-               const SplitPercentages& percentages);
-
-  Split draw_pair_split(const InputEdge& pair) const {
-    return draw_split(id_hashes_[pair.source] + id_hashes_[pair.destination], seed_, percentages_);
-  }
-
- private:
-  LargeVector<uint64_t> id_hashes_;
-  std::optional<uint64_t> seed_;
-  SplitPercentages percentages_;
-};
 
 }  // namespace halograph

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "common/checksum.h"
 #include "common/random.h"
 #include "dataset/external/record_spool.h"
 #include "dataset/input/label_copy.h"
@@ -35,10 +36,15 @@ class RowFileWriter {
     }
   }
 
-  // Thread-safe.
-  void write_block(ShardId shard, ByteView bytes) {
-    blocks_[shard].hash = compute_hash(bytes);
-    file_.write_at(offsets_[shard], bytes);
+  // Calls read_part() until it returns no bytes. Thread-safe.
+  void write_block(ShardId shard, const std::function<ByteView()>& read_part) {
+    ChecksumStream checksum;
+    uint64_t offset = offsets_[shard];
+    for (ByteView bytes = read_part(); !bytes.empty(); bytes = read_part()) {
+      checksum.add_bytes(bytes);
+      file_.write_at(std::exchange(offset, offset + bytes.size()), bytes);
+    }
+    blocks_[shard].hash = checksum.get_hash();
   }
 
   // Enters the file in `manifest`, or removes it unless `is_kept`.
@@ -239,7 +245,7 @@ class PairBlockWriter {
       for (size_t index = 0; begin < end && index < records.size(); ++index) {
         std::copy(records[index] + begin, records[index] + end, &words[index * (end - begin)]);
       }
-      file.write_block(shard, view_bytes(words));
+      file.write_block(shard, [bytes = view_bytes(words)]() mutable { return std::exchange(bytes, {}); });
     };
     write_words(pair_file_, 0, weight_offset_);
     write_words(weight_file_, weight_offset_, feature_offset_);
@@ -254,35 +260,51 @@ class PairBlockWriter {
     ThreadPool pool(1);
     const ShardData edges = graph_.dataset.read_shard_edges({&shard, 1}, pool);
     const size_t width = copies_edge_features_ ? info_.pair_feature_count : 0;
-    std::vector<float> features(records.size() * width);
-    constexpr uint64_t kSampleWordCount = 1 << 17;
-    const uint64_t sample_stride = info_.pair_count * (width + weight_offset_) / kSampleWordCount + 1;
-    PairStatistics statistics;
-    for (size_t index = 0; index < records.size(); ++index) {
-      const PairHeader header = load_header(records[index]);
-      const GlobalNodeId* sources = edges.edge_sources.data();
-      const EdgeIndex* offsets = &edges.edge_offsets[header.destination - first_node];
-      const auto [begin, end] = std::equal_range(sources + offsets[0], sources + offsets[1], header.source);
-      for (const GlobalNodeId* edge = begin; edge < end; ++edge) {
-        for (size_t column = 0; column < width; ++column) {
-          features[index * width + column] +=
-              edges.edge_features[(edge - sources) * width + column] / static_cast<float>(end - begin);
-        }
+    // The spool's memory does not cover the copied features.
+    const size_t batch_size = kInputBufferBytes / 4 / sizeof(float) / std::max<size_t>(width, 1);
+    std::vector<float> features;
+    const auto join_next_batch = [&] {
+      const std::span batch = records.first(std::min(batch_size, records.size()));
+      records = records.subspan(batch.size());
+      features.assign(batch.size() * width, 0);
+      for (size_t index = 0; index < batch.size(); ++index) {
+        join_pair(shard, first_node, edges, batch[index], std::span(features).subspan(index * width, width));
       }
-      statistics.add_statistics(describe_pair(header, records[index][kPairHeaderWordCount], end - begin));
-      if (end - begin == 1 && mix_bits(header.input_pair_id) % sample_stride == 0) {
-        EdgeSample& sample = samples_[shard];
-        std::copy_n(features.data() + index * width, width, std::back_inserter(sample.values));
-        if (info_.has_edge_weights) {
-          sample.values.push_back(edges.edge_weights[begin - sources]);
-        }
-        sample.target_words.insert(sample.target_words.end(), records[index] + kPairHeaderWordCount,
-                                   records[index] + weight_offset_);
+      return view_bytes(features);
+    };
+    if (copies_edge_features_) {
+      feature_file_.write_block(shard, join_next_batch);
+    }
+    while (!records.empty()) {
+      join_next_batch();
+    }
+  }
+
+  // Adds the mean features of the pair's edges to `features`, which may be empty.
+  void join_pair(ShardId shard, GlobalNodeId first_node, const ShardData& edges, const uint32_t* record,
+                 std::span<float> features) {
+    constexpr uint64_t kSampleWordCount = 1 << 17;
+    const size_t width = features.size();
+    const PairHeader header = load_header(record);
+    const GlobalNodeId* sources = edges.edge_sources.data();
+    const EdgeIndex* offsets = &edges.edge_offsets[header.destination - first_node];
+    const auto [begin, end] = std::equal_range(sources + offsets[0], sources + offsets[1], header.source);
+    for (const GlobalNodeId* edge = begin; edge < end; ++edge) {
+      for (size_t column = 0; column < width; ++column) {
+        features[column] +=
+            edges.edge_features[(edge - sources) * width + column] / static_cast<float>(end - begin);
       }
     }
-    statistics_[shard].add_statistics(statistics);
-    if (copies_edge_features_) {
-      feature_file_.write_block(shard, view_bytes(features));
+    statistics_[shard].add_statistics(describe_pair(header, record[kPairHeaderWordCount], end - begin));
+    const uint64_t sample_stride = info_.pair_count * (width + weight_offset_) / kSampleWordCount + 1;
+    if (end - begin == 1 && mix_bits(header.input_pair_id) % sample_stride == 0) {
+      EdgeSample& sample = samples_[shard];
+      std::ranges::copy(features, std::back_inserter(sample.values));
+      if (info_.has_edge_weights) {
+        sample.values.push_back(edges.edge_weights[begin - sources]);
+      }
+      sample.target_words.insert(sample.target_words.end(), record + kPairHeaderWordCount,
+                                 record + weight_offset_);
     }
   }
 
@@ -339,13 +361,18 @@ void write_pair_nodes(const EdgeInput& pairs, const fs::path& directory, Dataset
 }
 
 std::optional<FeatureInput> open_pair_features(const fs::path& directory, const DatasetInfo& info,
+                                               const PrepareOptions& options,
                                                const ImportFindings& findings) {
   const fs::path path = directory / kPairFeatures.file_name;
   if (!fs::exists(path)) {
     return std::nullopt;
   }
+  // Those of a model take precedence over the graph's.
+  const ReplacementRecord& replacements = options.edge_feature_replacements.columns.empty()
+                                              ? info.preparation.edge_feature_replacements
+                                              : options.edge_feature_replacements;
   FeatureInput features(directory, findings.pair_feature_names, findings.missing_edge_feature_policy,
-                        kPairFeatures, {.replacements = info.preparation.edge_feature_replacements});
+                        kPairFeatures, {.replacements = replacements});
   if (info.pair_feature_count == 0) {
     throw_error(ErrorCode::kInvalidArgument, "{}: the pairs have features, but {}", path.native(),
                 info.edge_feature_count == 0 ? "the edges have none; both need the same columns"
@@ -363,6 +390,26 @@ std::optional<FeatureInput> open_pair_features(const fs::path& directory, const 
                 "the graph");
   }
   return features;
+}
+
+// A model of another graph must not get these replacements unnoticed.
+void record_pair_replacements(const FeatureInput& features, const ImportFindings& findings,
+                              Preparation& preparation) {
+  if (!features.has_missing_values()) {
+    return;
+  }
+  if (preparation.missing_features.empty() && findings.missing_edge_feature_policy == "mean") {
+    preparation.missing_features = "mean";
+  }
+  ReplacementRecord record;
+  features.record_replacements(/*first_column=*/0, record);
+  std::vector<ReplacementRecord::Column>& columns = preparation.edge_feature_replacements.columns;
+  columns.resize(record.columns.size());
+  for (size_t column = 0; column < columns.size(); ++column) {
+    if (record.columns[column].is_used && !columns[column].is_used) {
+      columns[column] = record.columns[column];
+    }
+  }
 }
 
 // For pairs that have no features of their own. Returns whether they keep those of the edges.
@@ -420,15 +467,10 @@ void check_edge_sample(const EdgeSample& sample, const DatasetInfo& info, const 
   }
 }
 
-// split_links passes these checks, but the pairs of a derived dataset or of another task may not.
+// split_links passes these checks, but the pairs of another task may not.
 void check_held_out_pairs(const PairInput& pairs, const PairStatistics& statistics, const DatasetInfo& info,
                           std::vector<std::string>& notes) {
   constexpr const char* kRemedy = "prepare the original input with --task link-prediction";
-  if (info.is_link_prediction && info.validation_count + info.test_count > 0 &&
-      statistics.negative_count == 0) {
-    throw_error(ErrorCode::kInvalidArgument, "{} has no pair with label 0; add some, or {}",
-                pairs.source_name, kRemedy);
-  }
   // If the label is a property of edges, the pairs with label 0 are edges too.
   if (statistics.held_out_edge_count > 0 && statistics.negative_edge_count * 10 < statistics.negative_count) {
     notes.push_back(
@@ -460,7 +502,7 @@ void write_pairs(const PairInput& pairs, const PairGraph& graph, const PrepareOp
   const std::optional<FeatureInput> own_features =
       options.model_pair_feature_count == 0
           ? std::nullopt
-          : open_pair_features(pairs.endpoints.get_path().parent_path(), info, findings);
+          : open_pair_features(pairs.endpoints.get_path().parent_path(), info, options, findings);
   const FeatureInput* features = own_features                  ? &*own_features
                                  : info.pair_feature_count > 0 ? graph.aligned_edge_features
                                                                : nullptr;
@@ -487,6 +529,7 @@ void write_pairs(const PairInput& pairs, const PairGraph& graph, const PrepareOp
   info.has_training_negatives = info.is_link_prediction && statistics.has_training_negatives;
   if (own_features) {
     own_features->report_missing_values(notes);
+    record_pair_replacements(*own_features, findings, info.preparation);
   }
   check_held_out_pairs(pairs, statistics, info, notes);
 }

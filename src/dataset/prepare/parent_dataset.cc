@@ -11,6 +11,8 @@
 #include "common/byte_count.h"
 #include "dataset/byte_source.h"
 #include "dataset/external/record_spool.h"
+#include "dataset/input/feature_input.h"
+#include "dataset/input/layout_files.h"
 #include "dataset/npy.h"
 
 namespace halograph {
@@ -109,6 +111,40 @@ bool ParentDataset::try_link_file(const std::string& name, const fs::path& path)
   std::error_code error;
   fs::create_hard_link(fs::canonical(directory_ / name, error), path, error);
   return !error;
+}
+
+void ParentDataset::export_pairs(std::span<const GlobalNodeId> global_ids, bool has_features,
+                                 const fs::path& directory, ProgressMeter& progress) const {
+  const DatasetInfo& info = get_info();
+  LargeVector<InputNodeId> input_ids(global_ids.size());
+  for (InputNodeId node = 0; node < global_ids.size(); ++node) {
+    input_ids[global_ids[node]] = node;
+  }
+  NpyWriter<InputNodeId> endpoints(directory / kPairIndexInputName);
+  std::optional<NpyWriter<float>> features;
+  if (has_features && info.edge_feature_count > 0) {
+    features.emplace(directory / kPairFeatures.file_name);
+  }
+  ThreadPool pool(1);
+  for (ShardId shard = 0; shard + 1 < info.shard_offsets.size(); ++shard) {
+    const ShardData edges = dataset_->read_shard_edges({&shard, 1}, pool);
+    std::vector<InputNodeId> nodes;
+    for (uint32_t node = 0; node + 1 < edges.edge_offsets.size(); ++node) {
+      for (EdgeIndex edge = edges.edge_offsets[node]; edge < edges.edge_offsets[node + 1]; ++edge) {
+        nodes.insert(nodes.end(),
+                     {input_ids[edges.edge_sources[edge]], input_ids[info.shard_offsets[shard] + node]});
+      }
+    }
+    endpoints.append_values(nodes);
+    if (features) {
+      features->append_values(edges.edge_features);
+    }
+    progress.add_work(edges.edge_sources.size());
+  }
+  endpoints.finish_file({2, info.edge_count}, /*is_fortran_order=*/true);
+  if (features) {
+    features->finish_file({info.edge_count, info.edge_feature_count});
+  }
 }
 
 void ParentDataset::copy_file(const std::string& name, const fs::path& path, ProgressMeter& progress) const {

@@ -34,6 +34,11 @@ class ParentDataset {
   // Writes labels.npy and label_names.txt of the NumPy layout. Reports two units of progress per node.
   void export_labels(const std::filesystem::path& directory, Workspace& workspace) const;
 
+  // Writes the edges as edge_label_index.npy and, if `has_features`, edge_label_features.npy. `global_ids` is
+  // by input node. Reports one unit of progress per edge.
+  void export_pairs(std::span<const GlobalNodeId> global_ids, bool has_features,
+                    const std::filesystem::path& directory, ProgressMeter& progress) const;
+
   // Copies the file `name` to `path`, as a reflink where the file system has them. With a hard link, a write
   // to either dataset would damage both.
   void copy_file(const std::string& name, const std::filesystem::path& path, ProgressMeter& progress) const;

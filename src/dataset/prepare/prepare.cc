@@ -8,6 +8,7 @@
 #include "dataset/input/layout_files.h"
 #include "dataset/input/node_sets.h"
 #include "dataset/input/text_lines.h"
+#include "dataset/input_description.h"
 #include "dataset/partition/stored_maps.h"
 #include "dataset/prepare/auxiliary_file_writer.h"
 #include "dataset/prepare/derive.h"
@@ -91,7 +92,8 @@ std::optional<FeatureInput> open_edge_features(const fs::path& directory, const 
   FeatureInput features(directory, findings.edge_feature_names, findings.missing_edge_feature_policy,
                         kEdgeFeatures,
                         {.samples_all_statistics = options.rules.samples_all_statistics,
-                         .replacements = options.edge_feature_replacements});
+                         .replacements = options.edge_feature_replacements,
+                         .depends_on_row_order = options.depends_on_edge_order});
   if (features.get_row_count() != edges.get_edge_count()) {
     throw_error(ErrorCode::kInvalidArgument, "{} has {} rows, expected one for each of the {} edges",
                 path.native(), features.get_row_count(), edges.get_edge_count());
@@ -211,19 +213,11 @@ ConvertedInput convert_input(const PrepareOptions& options, const fs::path& impo
     }
   };
   fs::path directory = import_input(options.input_path, options.import_options, context);
-  if (options.model_pair_feature_count && !options.import_options.is_link_prediction &&
-      !has_pair_files(directory)) {
+  if (options.model_pair_feature_count && !has_pair_files(directory)) {
     link_graph_files(std::exchange(directory, import_directory), import_directory);
     fs::create_symlink("edge_index.npy", directory / kPairIndexInputName);
   }
   return {std::move(directory), finish_import(options, context)};
-}
-
-// Whether link prediction takes the pairs as they are, and keeps all edges.
-bool are_pairs_only_scored(const fs::path& directory, const PrepareOptions& options) {
-  return has_pair_files(directory) &&
-         (options.import_options.ignores_labels ||
-          (options.model_pair_feature_count && !fs::exists(directory / kPairLabelsInputName)));
 }
 
 // The import counted the rows of the edge list, including the held-out ones that `edges` lacks if
@@ -252,6 +246,8 @@ Preparation describe_preparation(const PrepareOptions& options, const ImportFind
       .has_rule_dependent_features = has_added_degrees || features.has_unsampled_means() ||
                                      (edge_features && edge_features->has_unsampled_means()),
       .has_unequal_reverse_edges = options.is_undirected.value_or(false) && !info.is_symmetric,
+      .has_added_reverse_edges = info.edge_count > edges.get_edge_count(),
+      .has_unlinked_rows = findings.has_unlinked_rows,
       .derived_missing_features = options.derived_missing_features,
       .vocabularies = findings.vocabularies,
       .matrix_first_id = findings.matrix_first_id};
@@ -284,14 +280,15 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
       options.report_progress);
 
   ImportFindings findings = input.findings;
-  const bool splits_links =
-      options.import_options.is_link_prediction && !are_pairs_only_scored(input_directory, options);
+  const bool splits_links = options.import_options.is_link_prediction;
   std::optional<uint64_t> link_split_seed;
   if (splits_links) {
     workspace.get_progress().begin_phase("splitting links", 0.004, 6 * edges.get_edge_count());
     input_directory = get_import_directory(staging) / "training_graph";
     link_split_seed = split_links(input.directory, edges, input_directory, options, findings, workspace);
     edges = EdgeInput(input_directory, node_count, options.allows_negative_weights);
+    // The new layout has one split.
+    options.split_index.reset();
   }
   if (findings.has_generated_features) {
     findings.feature_names = list_generated_feature_names(options.rules.has_input_row_degrees);
@@ -323,7 +320,7 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   };
   if (pairs) {
     workspace.get_progress().begin_phase("writing pairs", 0.99, 4 * pairs->endpoints.get_edge_count());
-    const bool is_aligned = edge_features && pairs->matches_edges(edges, workspace);
+    const bool is_aligned = edge_features && has_equal_endpoints(pairs->endpoints, edges, workspace);
     write_pairs(*pairs, {*write_manifest(), global_ids, is_aligned ? &*edge_features : nullptr}, options,
                 staging.get_path(), manifest, findings, workspace);
     if (splits_links) {
@@ -331,6 +328,7 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
     }
   }
 
+  check_categories_fit_job_record(info);
   workspace.get_progress().begin_phase("syncing to disk", 1, 1);
   PrepareResult result{write_manifest()->get_info(), std::move(findings.notes)};
   staging.publish_files();

@@ -28,6 +28,8 @@ struct PrepareOptions {
   uint32_t output_count = 0;
   // Present if the dataset is for a trained model of pairs. The pairs of an input without any are its edges.
   std::optional<uint32_t> model_pair_feature_count;
+  // For such a model, a dataset without pairs is derived with its edges as the pairs.
+  bool uses_edges_as_pairs = false;
   // As in ImportContext.
   bool may_list_negatives = false;
   // Sparse features get at least this many columns, although the highest indices may not occur.
@@ -51,6 +53,9 @@ struct PrepareOptions {
   bool draws_split = true;
   // As in a model's Preparation.
   ValueRules rules;
+  // Repeats what releases up to 0.4.0 computed from the order of the edges, so that their runs can continue:
+  // the directions of an undirected edge list's links, and the rounding in the statistics of edge features.
+  bool depends_on_edge_order = false;
   // As in a model's Preparation. In its columns, it overrides --missing-features and `rules`.
   std::map<uint32_t, std::string> derived_missing_features;
   // As in a model's Preparation. They take precedence over the means of the input's own columns.

@@ -23,6 +23,7 @@ class RowSelection {
 
   // Must follow the last add_row and precede the counts.
   void finish_selection() {
+    prefix_counts_.clear();
     uint64_t count = 0;
     for (size_t index = 0; index < words_.size(); ++index) {
       if (index % kWordsPerCount == 0) {

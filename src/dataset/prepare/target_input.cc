@@ -11,7 +11,7 @@ namespace halograph {
 namespace {
 
 // A drawn split would train on the user's test nodes.
-void check_no_split_is_ignored(const ImportFindings& findings) {
+void check_no_split_is_ignored(const ImportFindings& findings, const LabelKind& kind) {
   if (!findings.possible_split_columns.empty()) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the input has no recognized split, but column {} may be one; name masks train_mask, "
@@ -22,11 +22,13 @@ void check_no_split_is_ignored(const ImportFindings& findings) {
   const std::regex split_name("(^|[^a-z])(train(?!ed)|split|mask)", std::regex::icase);
   for (const std::string& name : findings.other_names) {
     if (std::regex_search(name, split_name)) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "the input has no recognized split, but {:?} may be one; name arrays train_index or "
-                  "train_mask (likewise valid and test), select text files with --train-ids or --splits, or "
-                  "pass --split-column none to get a random split",
-                  name);
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "the input has no recognized split, but {:?} may be one; name arrays train_index or "
+          "train_mask (likewise valid and test), {}, or pass --split-column none to get a random split",
+          name,
+          kind.row_noun == LabelKind().row_noun ? "select text files with --train-ids or --splits"
+                                                : "list all pairs in one table with a split column");
     }
   }
 }
@@ -58,8 +60,8 @@ TargetInput read_targets(const std::filesystem::path& directory, uint64_t row_co
     return targets;
   }
   if (targets.splits.empty()) {
-    if (import_options.tables.split_column != "none") {
-      check_no_split_is_ignored(findings);
+    if (!declines_given_split(options)) {
+      check_no_split_is_ignored(findings, kind);
     }
     if (options.draws_split) {
       targets.split_seed = options.seed;

@@ -31,6 +31,12 @@ inline SplitPercentages get_split_percentages(const PrepareOptions& options) {
   return options.import_options.is_link_prediction ? SplitPercentages{85, 5, 10} : kDefaultSplitPercentages;
 }
 
+// Whether a flag asks for a drawn split although the input may have one.
+inline bool declines_given_split(const PrepareOptions& options) {
+  const TableOptions& tables = options.import_options.tables;
+  return tables.split_column == "none" || tables.edge_split_column == "none";
+}
+
 // `findings` holds what the import of `directory` found, and receives notes. Throws kInvalidArgument.
 TargetInput read_targets(const std::filesystem::path& directory, uint64_t row_count, const LabelKind& kind,
                          const PrepareOptions& options, ImportFindings& findings,

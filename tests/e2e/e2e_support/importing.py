@@ -1,8 +1,11 @@
 """Runs `prepare` on variants of the graph in tables.py."""
 
+import subprocess
+import sys
+
 import numpy as np
 
-from .binary import run_halograph
+from .binary import BINARY, run_halograph
 from .dataset_reader import read_dataset
 from .tables import EDGES, FEATURES, LABELS, NODE_COUNT
 
@@ -28,6 +31,16 @@ def import_graph(path, *flags):
 
 def read_refusal(path, *flags):
     return run_prepare(path, *flags, exit_status=1)
+
+
+def measure_peak_bytes(path, *flags):
+    # A child's peak includes the memory of the process that forked it, so a small interpreter starts it.
+    launcher = (
+        "import resource, subprocess, sys; subprocess.check_call(sys.argv[1:]);"
+        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
+    )
+    command = [BINARY, "prepare", path, "--output", path.parent / "dataset", *flags]
+    return int(subprocess.check_output([sys.executable, "-S", "-c", launcher, *command]).split()[-1]) << 10
 
 
 def assert_edges(stored, edges=EDGES):

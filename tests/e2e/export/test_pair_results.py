@@ -115,10 +115,46 @@ def test_input_without_pairs_gets_a_prediction_per_edge(flow_run):
     assert_allclose(results.read_predictions(), flow_run.read_predictions(), atol=0.1)
 
 
-def test_dataset_of_other_targets_is_refused(flow_run):
+def test_dataset_without_pairs_gets_a_prediction_per_edge(flow_run, shared_cluster):
     dataset = halograph.prepare_files(flow_run.directory.parent / "tables", "dataset", **FEATURE_OPTIONS)
+    results = halograph.predict_pairs(flow_run, dataset, "scored")
+    order, expected_order = np.lexsort(results.read_pair_index()), np.lexsort(EDGES)
+    assert_array_equal(results.read_pair_index()[:, order], EDGES[:, expected_order])
+    assert_allclose(results.read_predictions()[order], flow_run.read_predictions()[expected_order], atol=0.1)
     with pytest.raises(halograph.InputError, match="the model predicts node pairs, but the dataset has none"):
+        halograph.predict_pairs(flow_run, dataset, "remote", cluster=shared_cluster.cluster_file)
+
+
+def test_missing_pair_feature_gets_the_mean_of_training(flow_run, tmp_path):
+    tables = write_graph_tables(tmp_path, EDGE_COLUMNS | {"lanes": EDGE_FEATURES[:, 1] + 3})
+    dataset = halograph.prepare_files(tables, "dataset", **FEATURE_OPTIONS)
+    columns = {"source": ["n1"] * 2, "destination": ["n2"] * 2, "length": [1, 1]}
+    options = {
+        "pairs": write_columns(
+            tmp_path / "pairs.csv", {**columns, "lanes": ["", EDGE_FEATURES[:, 1].mean()]}
+        ),
+        "pair_feature_columns": ["length", "lanes"],
+    }
+    actual, expected = halograph.predict_pairs(flow_run, dataset, "scored", **options).read_predictions()
+    assert actual == pytest.approx(expected, rel=1e-5)
+    with pytest.raises(halograph.InputError, match="missing values of edge feature 1 became"):
+        halograph.predict_pairs(flow_run, halograph.prepare_files(dataset, "derived", **options), "refused")
+
+
+def test_directed_model_refuses_only_added_reverse_edges(flow_run, tmp_path):
+    tables = flow_run.directory.parent / "tables"
+    options = {"edge_label_columns": "flow", "undirected": True, **FEATURE_OPTIONS}
+    dataset = halograph.prepare_files(tables, "dataset", **options)
+    with pytest.raises(halograph.InputError, match="--undirected added reverse edges"):
         halograph.predict_pairs(flow_run, dataset, "scored")
+    halograph.predict_pairs(flow_run, dataset, "scored", allow_mismatch=True)
+
+    edges = pd.DataFrame(EDGE_COLUMNS)
+    edges = pd.concat([edges, edges.assign(source=edges["destination"], destination=edges["source"])])
+    dataset = halograph.prepare_files(
+        write_graph_tables(tmp_path, edges.to_dict("list")), "dataset", **options
+    )
+    assert len(halograph.predict_pairs(flow_run, dataset, "symmetric").read_predictions()) == len(edges)
 
 
 def test_link_model_scores_the_same_pairs_equally_by_every_route(shared_cluster, tmp_path):
@@ -126,7 +162,7 @@ def test_link_model_scores_the_same_pairs_equally_by_every_route(shared_cluster,
     dataset = halograph.prepare_files(layout, "dataset", task="link-prediction", seed=3)
     job_id = shared_cluster.submit_job(dataset.directory, 2, "--steps", 3, "--hidden", 8, "--scores")
     run = halograph.Results(shared_cluster.finish_job(job_id, tmp_path / "run").path)
-    assert_allclose(halograph.predict_pairs(run, layout, "all").read_scores(), run.read_scores(), atol=1e-5)
+    assert_allclose(halograph.predict_pairs(run, dataset, "all").read_scores(), run.read_scores(), atol=1e-5)
 
     np.save("pairs.npy", pairs := run.read_pair_index()[:, ROWS])
     derived = halograph.prepare_files(dataset, "derived", pairs="pairs.npy")

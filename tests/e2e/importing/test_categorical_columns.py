@@ -43,7 +43,9 @@ def test_node_and_edge_columns_get_one_feature_per_category(graph):
 def test_spellings_of_one_value_are_one_category(graph):
     codes = np.array(["7", "7.0", "True", "true", "NaN", "07", "7.10", "70"])[NODE_IDS % 8]
     # A column of this name would otherwise be a second label.
-    stored = import_graph(write_tables(graph, category=codes), "--categorical-columns=category")
+    stored = import_graph(
+        write_tables(graph, category=codes), "--categorical-columns=category", "--allow-similar-categories"
+    )
 
     assert get_vocabularies(stored)["nodes"][0]["categories"] == ["07", "7", "7.10", "70", "true"]
     np.testing.assert_array_equal(stored.features[:8, 2:], encode_values([1, 1, 4, 4, -1, 0, 2, 3], range(5)))
@@ -68,7 +70,10 @@ def test_a_prefix_selects_one_table(graph, selector, feature_counts):
     ("changes", "flags", "cause"),
     [
         ({}, ["zones"], 'no column matches "zones"'),
-        ({}, ["zone", "--feature-columns=none"], 'no column matches "zone"'),
+        ({}, ["road", "--edge-feature-columns=none"], 'no column matches "road"'),
+        ({"zone": np.array(["0.5", "0.50"])[NODE_IDS % 2]}, ["zone"], "the same number"),
+        ({"zone": np.array(["02134", "2134"])[NODE_IDS % 2]}, ["zone"], "the same number"),
+        ({"zone": np.array(["1e-3", "0.001"])[NODE_IDS % 2]}, ["zone"], "the same number"),
         ({}, ["3"], "pass nodes:3 or edges:3"),
         ({}, ["source"], "source or destination"),
         ({}, ["zone", "--label-columns=zone"], "is a label and a feature"),
@@ -206,3 +211,27 @@ def test_parquet_and_csv_give_the_same_encoding(graph, tmp_path):
             prepare_tables(nodes, categorical_columns=selector)
     with pytest.raises(halograph.InputError, match=r"column 'zone' .*interval.* expected one value per row"):
         prepare_tables(nodes.assign(zone=pandas.cut(NODE_IDS, 3)))
+
+
+def test_categorical_columns_may_be_the_only_features(graph):
+    flags = ["--feature-columns=none", "--edge-feature-columns=none", "--categorical-columns=zone,edges:road"]
+    stored = import_graph(write_road_tables(graph), *flags)
+    np.testing.assert_array_equal(stored.features, encode_values(ZONES, ["none", "rural", "urban"]))
+    assert stored.edge_features.shape[1] == 2
+
+
+def test_name_that_resembles_nan_is_a_category(graph):
+    provinces = np.array(["Nan", "Tak", "nan", "NaN"])[NODE_IDS % 4]
+    stored = import_graph(write_tables(graph, province=provinces), "--categorical-columns=province")
+    assert get_vocabularies(stored)["nodes"][0]["categories"] == ["Nan", "Tak"]
+
+
+def test_prepare_accepts_only_as_many_categorical_columns_as_a_job_records(graph, tmp_path):
+    def write_answers(column_count):
+        answers = np.random.default_rng(0).choice(["a", "b"], (column_count, len(NODE_IDS)))
+        return write_tables(graph, **{f"q{index:0400}": values for index, values in enumerate(answers)})
+
+    assert "a job records at most" in read_refusal(write_answers(375), "--categorical-columns=q*")
+    train_graph(
+        write_answers(370), tmp_path / "run", 1, "--categorical-columns=q*", "--steps=1", "--hidden=4"
+    )

@@ -85,10 +85,14 @@ def test_added_reverse_has_the_weight_of_the_unmatched_parallel_edge(tmp_path, f
     assert sorted(stored.edge_weight[stored.edge_index[0] == 1]) == [2, 5]
 
 
-def test_checksum_is_independent_of_the_order_of_edges_with_features(graph):
+@pytest.mark.parametrize("has_extreme_values", [False, True])
+def test_checksum_is_independent_of_the_order_of_edges_with_features(graph, has_extreme_values):
     random = np.random.default_rng(0)
     edges, lengths = random.integers(0, NODE_COUNT, (200_000, 2)), random.lognormal(5, 1, 200_000)
     lengths[::100] = np.nan
+    if has_extreme_values:
+        # They cancel each other, but a rounded sum loses the digits of the values between them.
+        lengths[1:2001] = np.repeat([1e18, -1e18], 1000)
     np.save(graph / "features.npy", FEATURES)
     checksums = set()
     for order in (np.arange(len(edges)), np.argsort(edges[:, 0])):

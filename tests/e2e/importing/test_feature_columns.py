@@ -1,13 +1,19 @@
 """Which columns become features, and what replaces missing ones."""
 
 import itertools
-import subprocess
-import sys
 
 import numpy as np
 import pytest
-from e2e_support import BINARY, run_halograph, train_graph
-from e2e_support.importing import ORDER, SHUFFLED_ROWS, assert_graph, import_graph, read_refusal, run_prepare
+from e2e_support import run_halograph, train_graph
+from e2e_support.importing import (
+    ORDER,
+    SHUFFLED_ROWS,
+    assert_graph,
+    import_graph,
+    measure_peak_bytes,
+    read_refusal,
+    run_prepare,
+)
 from e2e_support.tables import EDGES, FEATURES, LABELS, NODE_COUNT, NODE_IDS, write_rows, write_tables
 
 
@@ -122,14 +128,7 @@ def test_missing_vectors_and_wide_features_stay_within_the_memory_limit(graph, h
     else:
         rows = ((node, "" if node % 1000 else f"[{' 1' * 768}]") for node in range(70_000))
         write_rows(graph / "features.csv", "id,readings", rows)
-    # A child's peak includes the memory of the process that forked it, so a small interpreter starts it.
-    launcher = (
-        "import resource, subprocess, sys; subprocess.check_call(sys.argv[1:]);"
-        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
-    )
-    command = [BINARY, "prepare", graph, "--output=dataset", "--memory-limit=192MiB", "--threads=8"]
-    output = subprocess.check_output([sys.executable, "-S", "-c", launcher, *command])
-    assert int(output.split()[-1]) <= 192 << 10
+    assert measure_peak_bytes(graph, "--memory-limit=192MiB", "--threads=8") <= 192 << 20
 
 
 @pytest.mark.parametrize("flag", ["--feature-format=sparse", "--feature-id-column=2", "--split-index=1"])

@@ -10,6 +10,7 @@ from e2e_support.pairs import (
     EDGES,
     ENDPOINT_COLUMNS,
     NODE_COUNT,
+    NODE_IDS,
     import_pairs,
     write_columns,
     write_graph_tables,
@@ -80,6 +81,63 @@ def test_order_of_the_endpoints_does_not_reveal_undirected_links(tmp_path):
     assert np.less(*pairs.index[:, :SIMPLE_COUNT]).mean() == pytest.approx(0.5, abs=0.06)
 
 
+def test_direction_of_undirected_links_depends_only_on_their_nodes(tmp_path):
+    first, second = (
+        import_pairs(write_layout(tmp_path, edge_index=edges), LINKS, "--undirected")
+        for edges in (SIMPLE_EDGES, SIMPLE_EDGES[::-1, ::-1])
+    )
+    assert set(list_pairs(first.index)) == set(list_pairs(second.index))
+
+
+def test_links_in_both_directions_keep_them(tmp_path):
+    edges = np.hstack([SIMPLE_EDGES, SIMPLE_EDGES[::-1]])
+    pairs = import_pairs(write_layout(tmp_path, edge_index=edges, edge_label_index=edges), LINKS)
+    assert_array_equal(pairs.index[:, : 2 * SIMPLE_COUNT], edges)
+
+
+def test_pairs_that_would_reveal_a_held_out_label_are_in_no_split(tmp_path):
+    rows = [
+        # The source, the destination, the label, and the given and the stored split.
+        (0, 1, 1, 1, 0),
+        (1, 0, 1, 3, 3),
+        (2, 3, 0, 1, 0),
+        (3, 2, 0, 2, 2),
+        (4, 5, 1, 2, 0),
+        (5, 4, 1, 3, 3),
+        (6, 6, 1, 3, 0),
+        (7, 7, 1, 2, 2),
+        (8, 9, 1, 1, 1),
+    ]
+    *index, labels, splits, expected_splits = np.transpose(rows)
+    masks = {f"{name}_mask": splits == split for split, name in enumerate(["train", "val", "test"], 1)}
+    layout = write_layout(tmp_path, edge_index=np.array(index), edge_labels=labels, **masks)
+    pairs = import_pairs(layout, LINKS)
+    assert_array_equal(pairs.splits, [*expected_splits, 3, 3])
+    assert sorted(list_pairs(pairs.graph.edge_index)) == [(6, 6), (8, 9)]
+
+
+@pytest.mark.parametrize("has_node_labels", [False, True])
+@pytest.mark.parametrize("form", ["mask", "index"])
+def test_split_and_sample_weights_of_an_edge_list_are_used(tmp_path, form, has_node_labels):
+    splits = np.arange(SIMPLE_COUNT) % 3 + 1
+    arrays = {
+        f"{name}_{form}": splits == split if form == "mask" else np.flatnonzero(splits == split)
+        for split, name in enumerate(["train", "val", "test"], 1)
+    }
+    labels = np.arange(NODE_COUNT) % 2 if has_node_labels else None
+    layout = write_layout(tmp_path, edge_index=SIMPLE_EDGES, labels=labels, sample_weights=splits, **arrays)
+    pairs = import_pairs(layout, LINKS)
+    assert_array_equal(pairs.splits[:SIMPLE_COUNT], splits)
+    assert_array_equal(pairs.sample_weights, pairs.splits)
+
+
+def test_mask_that_may_be_of_nodes_or_edges_is_refused(tmp_path):
+    edges, values = SIMPLE_EDGES[:, :NODE_COUNT], np.arange(NODE_COUNT) % 2
+    layout = write_layout(tmp_path, edge_index=edges, labels=values, train_mask=values)
+    assert "may describe the nodes or the edges" in read_refusal(layout, LINKS)
+    assert "split_seed" in import_pairs(layout, LINKS, "--split-column=none").graph.manifest
+
+
 def test_seed_selects_the_split(tmp_path):
     layout = write_layout(tmp_path)
     first, second, third = (import_pairs(layout, LINKS, f"--seed={seed}") for seed in (1, 1, 2))
@@ -115,7 +173,7 @@ def test_negatives_are_drawn_only_for_a_split_without_any(tmp_path):
     assert_array_equal(pairs.index[:, :33], index)
     assert_array_equal(pairs.labels[:, 0], [*labels, *[0] * 10])
     assert_array_equal(pairs.splits, [*splits, *[3] * 10])
-    assert_array_equal(pairs.sample_weights, [*range(33), *[1] * 10])
+    assert_array_equal(pairs.sample_weights, [*range(33), *[np.flatnonzero(splits == 3).mean()] * 10])
     assert pairs.graph.manifest["has_training_negatives"]
     remaining = np.delete(SIMPLE_EDGES, np.flatnonzero(splits[3:] > 1), axis=1)
     assert sorted(list_pairs(pairs.graph.edge_index)) == sorted(list_pairs(remaining))
@@ -182,9 +240,16 @@ def test_negatives_never_become_links_or_edges(tmp_path):
         write_graph_tables(tmp_path), LINKS, "--pairs", pairs
     )
     tables = write_graph_tables(tmp_path, {**ENDPOINT_COLUMNS, "label": labels})
-    assert "rows with label 0 would become edges" in read_refusal(tables, LINKS, "--pairs", pairs)
-    layout = write_layout(tmp_path, edge_labels=labels)
-    assert "edges with label 0 would carry messages" in read_refusal(layout, LINKS, "--pairs", pairs)
+    columns = {"source": [0, 1], "destination": [2, 3], "exists": [1, 0], "split": ["train"] * 2}
+    np.savez(tmp_path / "graph.npz", edge_index=EDGES, features=np.ones(NODE_COUNT), edge_labels=labels)
+    for graph, ids in (
+        (tables, NODE_IDS),
+        (write_layout(tmp_path, edge_labels=labels), np.arange(4)),
+        (tmp_path / "graph.npz", np.arange(4)),
+    ):
+        write_columns(pairs, columns | {name: ids[columns[name]] for name in ENDPOINT_COLUMNS})
+        stored = import_pairs(graph, LINKS, "--pairs", pairs, "--edge-label-columns=exists")
+        assert sorted(list_pairs(stored.graph.edge_index)) == sorted(list_pairs(EDGES[:, labels]))
     layout = write_layout(tmp_path, edge_label_index=EDGES, edge_label=labels)
     assert '"edge_label.npy" may hold them' in read_refusal(layout, LINKS)
 

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from e2e_support import run_halograph, train_graph
 from e2e_support.importing import assert_graph, import_graph, read_refusal
+from e2e_support.pairs import import_pairs
 from e2e_support.tables import EDGES, FEATURES, LABELS, NODE_COUNT, NODE_IDS, write_rows, write_tables
 
 LABEL_ROWS = list(enumerate(LABELS))
@@ -180,3 +181,13 @@ def test_a_symmetric_matrix_market_file_gets_its_other_triangle(tmp_path):
         (2, 2, 2),
     ]
     assert (tmp_path / "dataset/node_ids.txt").read_text() == "1\n2\n3\n4\n"
+
+
+def test_pairs_decide_the_first_id_as_labels_do(graph):
+    write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
+    (graph / "labels.csv").unlink()
+    path = graph.with_name("pairs.csv")
+    assert "from 0 or from 1" in read_refusal(graph, "--pairs", write_rows(path, "source,target", [(5, 6)]))
+    for pair, rows in [((0, 6), [0, 6]), ((NODE_COUNT, 6), [NODE_COUNT - 1, 5])]:
+        stored = import_pairs(graph, "--pairs", write_rows(path, "source,target", [pair]))
+        assert stored.index[:, 0].tolist() == rows

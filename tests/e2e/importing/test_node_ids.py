@@ -95,7 +95,30 @@ def test_later_header_among_text_ids_is_refused(tmp_path, parts):
         assert "header" in message.partition("error:")[2].replace(str(tmp_path), "")
         assert "--text-ids" in message
     read_refusal(directory, "--nodes", table)
-    assert import_graph(directory, "--text-ids").manifest["edge_count"] == 3
+    assert "may be another header" in read_refusal(directory, "--text-ids")
+    assert "another header" in read_refusal(directory, "--nodes", table, "--skip-unknown-edges")
+    nodes = write_rows(tmp_path / "nodes.csv", "id", zip([*"abc", "cited", "citing", "source", "target"]))
+    assert import_graph(directory, "--nodes", nodes).manifest["edge_count"] == 3
+
+
+@pytest.mark.parametrize(
+    ("parts", "flags"),
+    [
+        (["source,target\na,b\n", "gene,drug\nc,b\n"], []),
+        (["source,target\na,b\nprotein2,protein1\nc,b\nprotein2,protein1\n"], []),
+        (["gene,drug\na,b\ndrug,gene\nc,b\n"], ["--header=edges"]),
+        (["source,target\n" + "".join(f"p{row},p0\n" for row in range(20)) + "gene,drug\np1,p2\n"], []),
+    ],
+)
+def test_isolated_edge_that_may_be_a_header_is_refused(tmp_path, parts, flags):
+    assert "may be another header" in read_refusal(
+        write_parts(tmp_path / "edges", parts), "--text-ids", *flags
+    )
+
+
+def test_other_isolated_edges_and_connected_names_are_data(tmp_path):
+    parts = ["source,target\na,b\nann,bob\nparent,child\n", "child,b\ncat,dog\n"]
+    assert import_graph(write_parts(tmp_path / "edges", parts), "--text-ids").manifest["edge_count"] == 5
 
 
 @pytest.mark.parametrize("flag", ["--nodes", "--labels"])

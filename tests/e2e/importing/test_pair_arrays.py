@@ -2,7 +2,8 @@
 
 import numpy as np
 import pytest
-from e2e_support.importing import read_refusal, run_prepare
+from e2e_support.dataset_reader import read_pairs
+from e2e_support.importing import measure_peak_bytes, read_refusal, run_prepare
 from e2e_support.pairs import (
     EDGE_COUNT,
     EDGE_FEATURES,
@@ -153,3 +154,24 @@ def test_dataset_depends_on_neither_threads_nor_memory(tmp_path):
 )
 def test_invalid_pairs_are_refused(tmp_path, arrays, message):
     assert message in read_refusal(write_layout(tmp_path, edge_labels=FLOWS, **arrays))
+
+
+@pytest.mark.parametrize(("node_class_count", "edge_class_count"), [(3, 3), (3, 2), (2, 3)])
+def test_names_that_may_be_the_nodes_do_not_name_edge_classes(tmp_path, node_class_count, edge_class_count):
+    layout = write_layout(
+        tmp_path,
+        labels=np.arange(NODE_COUNT) % node_class_count,
+        edge_labels=np.arange(EDGE_COUNT) % edge_class_count,
+    )
+    (layout / "label_names.txt").write_text("a\nb\nc\n")
+    manifest = import_pairs(layout).graph.manifest
+    assert manifest["output_count"] == edge_class_count
+    assert manifest["label_names"] == ([] if node_class_count == 3 else ["a", "b", "c"])
+
+
+def test_many_pairs_that_copy_the_features_of_one_edge_stay_within_the_memory_limit(tmp_path):
+    features = np.random.default_rng(0).random((EDGE_COUNT, 250), np.float32)
+    rows = np.zeros(150_000, int)
+    layout = write_layout(tmp_path, edge_features=features, edge_label_index=EDGES[:, rows])
+    assert measure_peak_bytes(layout, "--memory-limit=100MiB") < 100 << 20
+    assert (read_pairs(tmp_path / "dataset").features == features[0]).all()

@@ -117,7 +117,10 @@ def test_link_prediction_uses_the_labels_and_split_of_an_edge_table(tmp_path):
         write_graph_tables(tmp_path, {**EDGE_COLUMNS, "label": labels}), "--task=link-prediction"
     )
     assert_array_equal(pairs.labels[:, 0], labels)
-    assert_array_equal(pairs.splits, SPLITS)
+    # A pair must not reveal the label of its reverse in a later split.
+    splits = dict(zip(zip(*EDGES, labels, strict=True), SPLITS, strict=True))
+    reverse_splits = [splits.get(key, 0) for key in zip(*EDGES[::-1], labels, strict=True)]
+    assert_array_equal(pairs.splits, np.where(reverse_splits > SPLITS, 0, SPLITS))
 
 
 @pytest.mark.parametrize(
@@ -227,16 +230,19 @@ def test_result_of_random_link_split_is_kept(tmp_path, split_labels):
     pairs = read_pairs(halograph.prepare_pyg_data(splits, tmp_path / "dataset").directory)
     assert pairs.graph.manifest["is_link_prediction"]
     assert sorted(pairs.graph.edge_index.T.tolist()) == sorted(splits[0].edge_index.T.tolist())
-    for split, data in enumerate(splits, 1):
-        for label, prefix in enumerate(["neg", "pos"]):
-            expected = (
+    for label, prefix in enumerate(["neg", "pos"]):
+        later_pairs = []
+        for split, data in reversed(list(enumerate(splits, 1))):
+            index = (
                 data[f"{prefix}_edge_label_index"]
                 if split_labels
                 else data.edge_label_index[:, data.edge_label == label]
             )
-            assert_array_equal(
-                pairs.index[:, (pairs.splits == split) & (pairs.labels[:, 0] == label)], expected
-            )
+            # The direction is drawn, and a pair of a later split is in no earlier one.
+            expected = [pair for pair in np.sort(index.T).tolist() if pair not in later_pairs]
+            stored = pairs.index[:, (pairs.splits == split) & (pairs.labels[:, 0] == label)]
+            assert np.sort(stored.T).tolist() == expected
+            later_pairs += expected
 
 
 def test_sample_weight_column_of_nodes_is_no_feature(tmp_path):
@@ -263,3 +269,30 @@ def test_sample_weight_column_of_nodes_is_no_feature(tmp_path):
     assert "line 4: the node has a label, but no sample weight" in read_refusal(
         graph, "--sample-weight-column=sample_weight"
     )
+
+
+def test_rows_of_a_pair_array_beside_an_unsorted_table_need_a_flag(tmp_path):
+    ids = 10 + 3 * np.random.default_rng(0).permutation(NODE_COUNT)
+    graph = write_graph_tables(tmp_path, {"source": ids[EDGES[0]], "destination": ids[EDGES[1]]})
+    write_columns(graph / "nodes.csv", NODE_COLUMNS | {"id": ids})
+    np.save(path := tmp_path / "edge_label_index.npy", EDGES)
+    assert "pass --array-rows id or table" in read_refusal(graph, "--pairs", path)
+    assert_array_equal(import_pairs(graph, "--pairs", path, "--array-rows=id").index, EDGES)
+    assert_array_equal(
+        np.sort(ids)[import_pairs(graph, "--pairs", path, "--array-rows=table").index], ids[EDGES]
+    )
+
+
+@pytest.mark.parametrize(
+    ("flag", "message"),
+    [
+        ("--sample-weight-column=x0", "--sample-weight-column needs"),
+        ("--split-column=x0", "--split-column needs"),
+        ("--categorical-columns=x0", "--categorical-columns needs"),
+    ],
+)
+def test_column_flag_of_a_derivation_needs_its_table(tmp_path, flag, message):
+    np.save(tmp_path / "labels.npy", labels := np.arange(NODE_COUNT) % 2)
+    run_halograph("prepare", write_layout(tmp_path, labels=labels), "--output", tmp_path / "parent")
+    for change in ("--redraw-split", f"--labels={tmp_path / 'labels.npy'}"):
+        assert message in read_refusal(tmp_path / "parent", change, flag)

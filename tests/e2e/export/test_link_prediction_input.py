@@ -1,0 +1,141 @@
+"""`predict` with a link model uses every link as an edge, and evaluates none that carries messages."""
+
+import json
+
+import numpy as np
+import pytest
+from e2e_support.binary import run_halograph
+from e2e_support.pairs import (
+    EDGES,
+    FEATURES,
+    NODE_COUNT,
+    write_columns,
+    write_layout,
+)
+from numpy.testing import assert_allclose, assert_array_equal
+
+LINKS = EDGES[:, EDGES[0] < EDGES[1]]
+ROWS = np.arange(LINKS.shape[1])
+SPLIT_NAMES = np.array(["train"] * 3 + ["valid", "test"])[ROWS % 5]
+LABELS = (ROWS % 3 > 0).astype(int)
+
+
+def write_tables(directory, edges=LINKS, **columns):
+    directory.mkdir()
+    write_columns(
+        directory / "nodes.csv", {"id": range(NODE_COUNT), **dict(zip("abc", FEATURES.T, strict=True))}
+    )
+    write_columns(directory / "edges.csv", {"source": edges[0], "destination": edges[1], **columns})
+    return directory
+
+
+@pytest.fixture(scope="module")
+def link_run(tmp_path_factory):
+    """Beside it are `tables`, which has a split and a column of 0 and 1 that is no label, and `dataset`."""
+    directory = tmp_path_factory.mktemp("links")
+    tables = write_tables(directory / "tables", split=SPLIT_NAMES, oneway=ROWS % 2)
+    run_halograph("prepare", tables, "--task=link-prediction", "--output", directory / "dataset")
+    flags = ["--workers=1", "--hidden=8", "--steps=3", "--output", directory / "run"]
+    run_halograph("train", directory / "dataset", *flags)
+    return directory / "run"
+
+
+@pytest.fixture
+def run_predict(link_run, tmp_path):
+    def run_command(*arguments):
+        directory = tmp_path / "predicted"
+        flags = ["--embeddings", "--overwrite", "--output", directory]
+        notices = run_halograph("predict", link_run, *arguments, *flags).stderr
+        return {
+            "notices": notices,
+            "metrics": {
+                key for key in json.loads((directory / "summary.json").read_text()) if "roc_auc" in key
+            },
+            **{name: np.load(directory / f"{name}.npy") for name in ("embeddings", "pair_index")},
+        }
+
+    return run_command
+
+
+@pytest.fixture
+def compute_embeddings(run_predict, tmp_path):
+    def run_on_dataset(edges):
+        np.save(tmp_path / "pairs.npy", LINKS[:, :3])
+        run_halograph("prepare", write_layout(tmp_path, edge_index=edges), "--output", tmp_path / "whole")
+        return run_predict(tmp_path / "whole", "--pairs", tmp_path / "pairs.npy")["embeddings"]
+
+    return run_on_dataset
+
+
+@pytest.mark.parametrize("columns", [{}, {"split": SPLIT_NAMES, "oneway": ROWS % 2}], ids=["bare", "split"])
+def test_every_edge_carries_messages_and_is_scored(run_predict, compute_embeddings, tmp_path, columns):
+    result = run_predict(write_tables(tmp_path / "tables", **columns))
+    assert_array_equal(result["pair_index"], LINKS)
+    assert not result["metrics"]
+    assert ("no metrics are reported" in result["notices"]) == bool(columns)
+    assert_allclose(result["embeddings"], compute_embeddings(LINKS), atol=1e-5)
+
+
+@pytest.mark.parametrize("has_pairs", [False, True])
+@pytest.mark.parametrize("form", ["table", "layout", "archive"])
+def test_rows_with_label_0_are_no_edges_although_the_split_is_unusable(
+    run_predict, compute_embeddings, tmp_path, form, has_pairs
+):
+    arrays = {"edge_index": LINKS, "edge_labels": LABELS, "test_index": ROWS[:9]}
+    np.savez(tmp_path / "graph.npz", features=FEATURES, **arrays)
+    graph = {
+        "table": write_tables(tmp_path / "tables", label=LABELS, split=["test"] * len(ROWS)),
+        "layout": write_layout(tmp_path, **arrays),
+        "archive": tmp_path / "graph.npz",
+    }[form]
+    np.save(tmp_path / "candidates.npy", LINKS[::-1, :5])
+    result = run_predict(graph, *["--pairs", tmp_path / "candidates.npy"] * has_pairs)
+    assert_array_equal(result["pair_index"], LINKS[::-1, :5] if has_pairs else LINKS)
+    assert_allclose(result["embeddings"], compute_embeddings(LINKS[:, LABELS == 1]), atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("graph_name", "split_name", "has_metrics"),
+    [("tables", "test", False), ("dataset", "train", False), ("dataset", "test", True)],
+)
+def test_links_are_evaluated_only_if_none_is_an_edge(
+    link_run, run_predict, tmp_path, graph_name, split_name, has_metrics
+):
+    links = LINKS[::-1, split_name == SPLIT_NAMES]
+    columns = {"source": links[0], "destination": links[1], "y": [1] * links.shape[1]}
+    path = write_columns(tmp_path / "pairs.csv", columns)
+    result = run_predict(link_run.with_name(graph_name), "--pairs", path, "--edge-label-columns=y")
+    assert_array_equal(result["pair_index"], links)
+    assert result["metrics"] == ({"labeled_roc_auc"} if has_metrics else set())
+    assert ("the graph reveals their labels" in result["notices"]) != has_metrics
+
+
+def test_input_that_lacks_its_held_out_links_has_the_metrics_of_its_split(run_predict, tmp_path):
+    masks = {f"{name}_mask": name == SPLIT_NAMES for name in ("train", "valid", "test")}
+    layout = write_layout(
+        tmp_path,
+        edge_index=LINKS[:, masks["train_mask"]],
+        edge_label_index=LINKS,
+        edge_labels=LABELS,
+        **masks,
+    )
+    assert {"validation_roc_auc", "test_roc_auc"} <= run_predict(layout)["metrics"]
+
+
+def test_training_links_of_a_dataset_are_not_evaluated_alone(run_predict, tmp_path):
+    tables = write_tables(tmp_path / "tables", split=["train"] * len(ROWS))
+    run_halograph("prepare", tables, "--task=link-prediction", "--output", tmp_path / "dataset")
+    assert not run_predict(tmp_path / "dataset")["metrics"]
+
+
+def test_text_column_with_the_name_of_labels_needs_a_flag(link_run, run_predict, tmp_path):
+    np.save(tmp_path / "pairs.npy", LINKS[:, :3])
+    arguments = [
+        write_tables(tmp_path / "tables", label=["route"] * len(ROWS)),
+        "--pairs",
+        tmp_path / "pairs.npy",
+    ]
+    refusal = run_halograph("predict", link_run, *arguments, "--output", tmp_path / "refused", exit_status=1)
+    assert "--ignore-columns edges:3" in refusal.stderr
+    for flag in ("--edge-label-columns=none", "--ignore-columns=edges:label"):
+        assert_array_equal(run_predict(*arguments, flag)["pair_index"], LINKS[:, :3])
