@@ -316,12 +316,16 @@ EtcdMemberStatus EtcdClient::get_member_status() {
       .revision = get_integer(header, "revision"),
       .commit_index = get_integer(response, "raftIndex"),
       .database_bytes = get_integer(response, "dbSize"),
+      .used_database_bytes = get_integer(response, "dbSizeInUse"),
       .has_space_alarm = response.value("errors", json::array()).dump().find("NOSPACE") != std::string::npos};
 }
 
-void EtcdClient::reclaim_space(const EtcdMemberStatus& status) {
+void EtcdClient::compact_history(uint64_t revision) {
   call_method_ignoring(ErrorCode::kConflict, "kv/compaction",
-                       {{"revision", std::to_string(status.revision)}, {"physical", true}});
+                       {{"revision", std::to_string(revision)}, {"physical", true}});
+}
+
+void EtcdClient::reclaim_space(const EtcdMemberStatus& status) {
   call_method("maintenance/defragment", json::object());
   if (status.has_space_alarm) {
     // An alarm may name a member that has since been replaced.

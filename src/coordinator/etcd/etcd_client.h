@@ -55,6 +55,7 @@ struct EtcdMemberStatus {
   uint64_t revision = 0;
   uint64_t commit_index = 0;
   uint64_t database_bytes = 0;
+  uint64_t used_database_bytes = 0;
   bool has_space_alarm = false;
 };
 
@@ -108,6 +109,8 @@ class EtcdClient {
   EtcdMemberStatus get_member_status();
   // Discards old revisions, shrinks the member's database file and clears space alarms.
   void reclaim_space(const EtcdMemberStatus& status);
+  // Discards the values that were replaced before `revision`. The file keeps its size.
+  void compact_history(uint64_t revision);
 
  private:
   // A response for which `is_final` returns false is followed by a request to the next URL.

@@ -268,7 +268,6 @@ void LeaderElection::start_campaign() {
   // Each member evaluates the comparison itself. One with damaged bytes would elect a leader on only that
   // member.
   const StorePosition position = verify_position(previous_term);
-  const Instant request_time = get_time();
   const LeaderRecord record{.name = options_.candidate_name,
                             .term = select_next_term(position.commit.term),
                             .lease_id = election_client_.grant_lease(options_.lease_duration),
@@ -278,7 +277,14 @@ void LeaderElection::start_campaign() {
        {term_key, previous_term ? std::optional(previous_term->bytes) : std::nullopt}},
       {{{options_.keys.leader_key, record.format_value()}, record.lease_id},
        {{term_key, StorePosition{{record.term, 0}, position.data_checksum}.format_value()}}});
-  if (has_won) {
+  // The comparisons also fail if an earlier attempt, whose response was lost, has been applied.
+  if (!has_won && election_client_.read_value(options_.keys.leader_key).value_or(EtcdValue{}).lease_id !=
+                      record.lease_id) {
+    return;
+  }
+  // On slow disks, the two writes have used most of the lease.
+  const Instant request_time = get_time();
+  if (election_client_.renew_lease(record.lease_id)) {
     set_leader(record, request_time + options_.lease_duration - kLeaseMargin);
   }
 }

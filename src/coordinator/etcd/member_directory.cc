@@ -145,16 +145,17 @@ void MemberDirectory::write_member_ids(const MemberIds& member_ids) const {
   }
 }
 
-bool MemberDirectory::is_disk_full() const {
+bool MemberDirectory::is_disk_full() const { return !has_space_for_bytes(0); }
+
+bool MemberDirectory::has_space_for_bytes(uint64_t byte_count) const {
   std::error_code error;
-  return fs::space(current_path_, error).available < kMinFreeBytes;
+  return fs::space(current_path_, error).available >= kMinFreeBytes + byte_count;
 }
 
 bool MemberDirectory::has_space_for_new_member() const {
   // The log of an earlier member is discarded first.
   const uint64_t log_bytes = fs::exists(get_data_path() / "member" / "wal") ? 0 : kPreallocatedLogBytes;
-  std::error_code error;
-  return fs::space(current_path_, error).available >= 2 * kMinFreeBytes + log_bytes;
+  return has_space_for_bytes(kMinFreeBytes + log_bytes);
 }
 
 std::error_code MemberDirectory::probe_write_access() const {

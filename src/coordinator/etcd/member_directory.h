@@ -50,6 +50,8 @@ class MemberDirectory {
   // Whether etcd is about to fail for lack of space, and whether a new member would be well clear of that.
   bool is_disk_full() const;
   bool has_space_for_new_member() const;
+  // Whether the disk would not be full with `byte_count` more.
+  bool has_space_for_bytes(uint64_t byte_count) const;
   // The error of creating and removing an entry in the directory, if any.
   std::error_code probe_write_access() const;
 

@@ -8,6 +8,7 @@
 #include "common/coordinator_registry.h"
 #include "coordinator/etcd/member_process.h"
 #include "coordinator/etcd/supervisor_peers.h"
+#include "common/byte_count.h"
 
 namespace halograph {
 namespace {
@@ -49,8 +50,10 @@ bool is_member_replaced(const ClusterConfig& cluster, const EtcdMember& member) 
 }
 
 MemberMaintenance::MemberMaintenance(const ClusterConfig& cluster, const CoordinatorConfig& coordinator,
-                                     HttpClient& http_client, Duration removal_timeout)
+                                     const MemberDirectory& directory, HttpClient& http_client,
+                                     Duration removal_timeout)
     : cluster_(cluster),
+      directory_(directory),
       removal_timeout_(removal_timeout),
       http_client_(http_client),
       client_(http_client, {get_etcd_client_url(coordinator)}, 1s),
@@ -103,10 +106,28 @@ void MemberMaintenance::limit_database_size(const EtcdMemberStatus& status,
                                             const std::vector<EtcdMember>& members) {
   const uint64_t turn = std::chrono::system_clock::now().time_since_epoch() / kDefragmentationTurn;
   const bool is_oversized = status.database_bytes > 2 * defragmented_bytes_ + kMinReclaimableBytes;
-  if ((is_oversized || status.has_space_alarm) && members[turn % members.size()].id == status.member_id) {
+  if ((!is_oversized && !status.has_space_alarm) || members[turn % members.size()].id != status.member_id) {
+    return;
+  }
+  // A compaction copies the pages that it changes, and a defragmentation all that remain in use. etcd 3.4
+  // crashes if either runs out of space.
+  if (!has_space_for_copy(status.database_bytes)) {
+    return;
+  }
+  defragmentation_client_.compact_history(status.revision);
+  if (has_space_for_copy(client_.get_member_status().used_database_bytes)) {
     defragmentation_client_.reclaim_space(status);
     defragmented_bytes_ = client_.get_member_status().database_bytes;
   }
+}
+
+bool MemberMaintenance::has_space_for_copy(uint64_t byte_count) {
+  const bool has_space = directory_.has_space_for_bytes(byte_count);
+  if (!has_space && !std::exchange(has_warned_of_space_, true)) {
+    spdlog::warn("the etcd database cannot shrink, because the disk of {} lacks the space for a copy of {}",
+                 directory_.get_data_path().native(), format_byte_count(byte_count));
+  }
+  return has_space;
 }
 
 // After a removal, every commit needs both remaining members. A link with a wrong MTU passes only small

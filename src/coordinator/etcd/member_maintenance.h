@@ -7,6 +7,7 @@
 
 #include "common/cluster_config.h"
 #include "coordinator/etcd/etcd_client.h"
+#include "coordinator/etcd/member_directory.h"
 
 namespace halograph {
 
@@ -20,7 +21,7 @@ bool is_member_replaced(const ClusterConfig& cluster, const EtcdMember& member);
 class MemberMaintenance {
  public:
   MemberMaintenance(const ClusterConfig& cluster, const CoordinatorConfig& coordinator,
-                    HttpClient& http_client, Duration removal_timeout);
+                    const MemberDirectory& directory, HttpClient& http_client, Duration removal_timeout);
 
   // Keeps the database file within about twice its live data. As the Raft leader, also removes a third
   // member that is down: the other two then both hold every entry, so they can restart without it.
@@ -33,15 +34,18 @@ class MemberMaintenance {
  private:
   void probe_commit(uint64_t commit_index);
   void limit_database_size(const EtcdMemberStatus& status, const std::vector<EtcdMember>& members);
+  bool has_space_for_copy(uint64_t byte_count);
   bool do_others_receive_entries(const std::vector<EtcdMember>& members, const EtcdMember& removed_member);
   bool is_member_down(const EtcdMember& member);
 
   const ClusterConfig& cluster_;
+  const MemberDirectory& directory_;
   const Duration removal_timeout_;
   HttpClient& http_client_;
   EtcdClient client_;
   EtcdClient defragmentation_client_;
   uint64_t defragmented_bytes_ = 0;
+  bool has_warned_of_space_ = false;
   uint64_t commit_index_ = 0;
   Instant next_probe_time_;
   int failed_probe_count_ = 0;                     // at commit_index_

@@ -154,7 +154,8 @@ bool should_stop_member(const SupervisedMember& member, const SupervisorStatuses
 
 void monitor_member(SupervisedMember& member) {
   Runtime& runtime = get_system_runtime();
-  MemberMaintenance maintenance(member.cluster, member.self, member.http_client, member.removal_timeout);
+  MemberMaintenance maintenance(member.cluster, member.self, member.directory, member.http_client,
+                                member.removal_timeout);
   Instant verification_time = Instant::min();
   Instant comparison_time = runtime.get_time() + kComparisonInterval;
   Instant quorum_loss_time = kNoDeadline;

@@ -3,8 +3,11 @@
 import contextlib
 import json
 import shutil
+import ssl
 from collections.abc import Iterable
+from http.client import HTTPSConnection
 from pathlib import Path
+from typing import Any
 
 from .cluster import LocalCluster
 from .http_client import HttpResponse, send_request
@@ -72,3 +75,15 @@ def wait_for_members(cluster: LocalCluster, names: list[str], observers: Iterabl
         return False
 
     wait_until(lambda: all(map(has_recorded_members, observers or names)), f"the members {names}", 60)
+
+
+def call_etcd(cluster: LocalCluster, coordinator: dict[str, Any], method: str, request: object) -> Any:
+    credentials = cluster.directory / "credentials"
+    context = ssl.create_default_context(cafile=credentials / "ca.pem")
+    context.load_cert_chain(credentials / "node.pem", credentials / "node-key.pem")
+    connection = HTTPSConnection(
+        coordinator["host"], coordinator["etcd_client_port"], timeout=60, context=context
+    )
+    with contextlib.closing(connection):
+        connection.request("POST", f"/v3/{method}", json.dumps(request))
+        return json.load(connection.getresponse())

@@ -1,13 +1,14 @@
 """One of three coordinators has a full disk, or a faulty copy of a dataset."""
 
+import base64
 import contextlib
 import shutil
 import subprocess
 
 import pytest
 from e2e_support import EndlessJob, make_community_graph, prepare_graph, wait_until
-from e2e_support.disks import hide_directory, unshare_mounts
-from e2e_support.store_faults import get_directory, kill_coordinator, wait_for_members
+from e2e_support.disks import hide_directory, mount_tmpfs, resize_tmpfs, unshare_mounts
+from e2e_support.store_faults import call_etcd, get_directory, kill_coordinator, wait_for_members
 
 pytestmark = pytest.mark.private_namespaces
 
@@ -186,3 +187,31 @@ def test_dataset_that_no_coordinator_can_read_is_refused_without_a_failover(clus
         assert "(on coordinator-" in response.parse_json()["error"]
     for name in cluster.get_process_names("coordinator"):
         assert "(on coordinator-" not in cluster.get_log_path(name).read_text()
+
+
+def test_member_is_not_defragmented_without_space_for_a_copy(start_cluster, request):
+    cluster = start_cluster()
+    directory = get_directory(cluster, "coordinator-0")
+    kill_coordinator(cluster, "coordinator-0")
+    mount_tmpfs(request, directory, "400m")
+    cluster.restart_process("coordinator-0")
+    cluster.run_command("user", "add", "ada")
+    for index in range(30):
+        pair = {"key": f"ballast-{index}".encode(), "value": bytes(1 << 20)}
+        call_etcd(
+            cluster,
+            cluster.config["coordinators"][0],
+            "kv/put",
+            {name: base64.b64encode(value).decode() for name, value in pair.items()},
+        )
+    kill_coordinator(cluster, "coordinator-0")
+    resize_tmpfs(directory, shutil.disk_usage(directory).used + (24 << 20))
+
+    cluster.restart_process("coordinator-0")
+
+    for name in ("bob", "eve"):
+        cluster.run_command("user", "add", name, "--retry-timeout", 25)
+    assert not any(
+        "panic" in path.read_text()
+        for path in [*directory.rglob("*.log"), cluster.get_log_path("coordinator-0")]
+    )

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import socket
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -90,3 +91,23 @@ def test_blocked_planner_does_not_delay_the_next_term(start_cluster, small_datas
             os.kill(etcd_pid, signal.SIGCONT)
         assert cluster.get_json("/v1/health")["leader_term"] > term
         wait_until(has_planner_thread, "the planner, which is still blocked")
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="scripts/test.sh installs strace")
+def test_candidate_whose_campaign_timed_out_recognizes_its_victory(start_cluster):
+    """Each write outlasts the timeout of a request's first attempt."""
+    cluster = start_cluster(machines=3, coordinators=3)
+    leader = cluster.get_json("/v1/health")["leader"]
+    flags = ["-f", "-o", "/dev/null", "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=350000"]
+    with contextlib.ExitStack() as stack:
+        for name in cluster.get_process_names("coordinator"):
+            (etcd_pid,) = find_processes_using(get_directory(cluster, name) / "etcd")
+            tracer = stack.enter_context(
+                subprocess.Popen(["strace", *flags, "-p", str(etcd_pid)], stderr=subprocess.PIPE)
+            )
+            stack.callback(tracer.kill)
+            assert b"attached" in tracer.stderr.readline()
+
+        cluster.kill_process(leader)
+
+        wait_for_leader_other_than(cluster, leader)

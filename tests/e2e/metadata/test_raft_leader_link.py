@@ -3,30 +3,15 @@
 import base64
 import contextlib
 import itertools
-import json
-import ssl
 import subprocess
-from http.client import HTTPSConnection
 
 import pytest
 from e2e_support import wait_until
-from e2e_support.store_faults import kill_coordinator, wait_for_members
+from e2e_support.store_faults import call_etcd, kill_coordinator, wait_for_members
 
 pytestmark = pytest.mark.private_namespaces
 
 FIRST_GROUP_ID = 4321
-
-
-def call_etcd(cluster, coordinator, method, request):
-    credentials = cluster.directory / "credentials"
-    context = ssl.create_default_context(cafile=credentials / "ca.pem")
-    context.load_cert_chain(credentials / "node.pem", credentials / "node-key.pem")
-    connection = HTTPSConnection(
-        coordinator["host"], coordinator["etcd_client_port"], timeout=60, context=context
-    )
-    with contextlib.closing(connection):
-        connection.request("POST", f"/v3/{method}", json.dumps(request))
-        return json.load(connection.getresponse())
 
 
 def find_raft_leader(cluster):

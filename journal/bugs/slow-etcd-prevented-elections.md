@@ -1,0 +1,11 @@
+# No leader was elected while etcd's disks were slow
+
+**Found by** an independent test of the core under faults.
+
+**Symptom.** With 0.25 s per `fdatasync`, the API had no leader for the 60 s after a crash, although etcd committed every write.
+
+**Cause.** The campaign's transaction outlasted the timeout of its first attempt, but was applied. Its retry failed the comparison, so the candidate took its victory for a defeat and revoked it.
+
+**Fix.** After a failed comparison, the candidate reads whether the leader's key has its lease. That alone failed with 0.35 s per sync, because the two writes of a campaign had used up the lease. The winner now renews it first.
+
+**Test.** `test_candidate_whose_campaign_timed_out_recognizes_its_victory`.
