@@ -133,16 +133,24 @@ uint64_t get_payload_size(const proto::Piece& piece) {
 }
 
 void PieceDecoder::append_bytes(ByteView chunk) {
-  check_invariant(offset_ + chunk.size() <= kPieceHeaderBytes + payload_.size(), "the chunks fit the piece");
+  check_invariant(get_offset() + chunk.size() <= kPieceHeaderBytes + payload_.size(),
+                  "the chunks fit the piece");
+  const ByteView payload_part = verifier_.append_bytes(chunk);
+  if (!payload_part.empty()) {
+    std::ranges::copy(payload_part,
+                      payload_.subspan(get_offset() - kPieceHeaderBytes - payload_part.size()).begin());
+  }
+}
+
+ByteView PieceVerifier::append_bytes(ByteView chunk) {
   checksum_.add_bytes(chunk);
   offset_ += chunk.size();
   const ByteView header_part = chunk.substr(0, kPieceHeaderBytes - header_.size());
   header_ += header_part;
-  chunk.remove_prefix(header_part.size());
-  std::ranges::copy(chunk, payload_.subspan(offset_ - header_.size() - chunk.size()).begin());
+  return chunk.substr(header_part.size());
 }
 
-void PieceDecoder::verify_file() const { verify_piece(piece_, offset_, checksum_.get_checksum(), header_); }
+void PieceVerifier::verify_file() const { verify_piece(piece_, offset_, checksum_.get_checksum(), header_); }
 
 void validate_piece(const proto::Piece& piece) {
   if (!is_valid_piece(piece)) {

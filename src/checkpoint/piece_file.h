@@ -60,24 +60,39 @@ Bytes decode_piece(const proto::Piece& piece, Bytes file);
 // The size of the payload of `piece`, if its file is intact.
 uint64_t get_payload_size(const proto::Piece& piece);
 
-// Like decode_piece, for a file that arrives in consecutive chunks.
-class PieceDecoder {
+// Verifies a file that arrives in consecutive chunks.
+class PieceVerifier {
  public:
-  // `payload` receives the get_payload_size(piece) bytes.
-  PieceDecoder(proto::Piece piece, std::span<char> payload) : piece_(std::move(piece)), payload_(payload) {}
+  explicit PieceVerifier(proto::Piece piece) : piece_(std::move(piece)) {}
 
   uint64_t get_offset() const { return offset_; }
-  // The chunks have at most piece.byte_count() bytes in all.
-  void append_bytes(ByteView chunk);
+  // Returns the part of `chunk` that belongs to the payload.
+  ByteView append_bytes(ByteView chunk);
   // Throws as decode_piece does.
   void verify_file() const;
 
  private:
   proto::Piece piece_;
-  std::span<char> payload_;
   Bytes header_;
   ChecksumStream checksum_;
   uint64_t offset_ = 0;
+};
+
+// Like decode_piece, for a file that arrives in consecutive chunks.
+class PieceDecoder {
+ public:
+  // `payload` receives the get_payload_size(piece) bytes.
+  PieceDecoder(proto::Piece piece, std::span<char> payload)
+      : verifier_(std::move(piece)), payload_(payload) {}
+
+  uint64_t get_offset() const { return verifier_.get_offset(); }
+  // The chunks have at most piece.byte_count() bytes in all.
+  void append_bytes(ByteView chunk);
+  void verify_file() const { verifier_.verify_file(); }
+
+ private:
+  PieceVerifier verifier_;
+  std::span<char> payload_;
 };
 
 // Throws kInvalidArgument unless the fields of `piece` form a valid file name.

@@ -114,6 +114,7 @@ class ReplicaClient::Session {
         channel_(client.acquire_channel(transfer.address)),
         initial_sent_byte_count_(channel_->connection->get_sent_byte_count()) {
     request_.set_job_id(transfer.job_id);
+    request_.set_is_user_upload(transfer.is_user_upload);
     *request_.mutable_piece() = transfer.piece;
     request_.mutable_piece()->clear_replicas();
   }

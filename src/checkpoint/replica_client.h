@@ -32,6 +32,7 @@ struct PieceTransfer {
   Duration min_background_duration{};
   // Called with the offset after each chunk of a write that the worker has acknowledged.
   std::function<void(uint64_t offset)> report_progress = [](uint64_t /*offset*/) {};
+  bool is_user_upload = false;  // see proto::ReplicaRequest
 };
 
 // The worker refused written bytes that have the wrong offset, size or checksum.

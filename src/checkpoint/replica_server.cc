@@ -5,7 +5,8 @@ namespace halograph {
 namespace {
 
 constexpr std::chrono::seconds kUploadTimeout{60};
-constexpr size_t kMaxUploadCount = 256;
+// Of users' uploads, and separately of replicas.
+constexpr ptrdiff_t kMaxUploadCount = 256;
 constexpr uint64_t kMaxReadBytes = uint64_t{8} << 20;
 // A piece up to this size is verified before its first byte is served, so that the reader turns to another
 // replica at once. A larger one would delay other requests; its reader and the scrubber verify it.
@@ -134,9 +135,12 @@ void ReplicaServer::write_chunk(const proto::ReplicaRequest& request) {
       return upload.first.parent_path() == path.parent_path() &&
              is_earlier_version(upload.second.writer->get_piece(), request.piece());
     });
-    if (uploads_.size() >= kMaxUploadCount) {
+    const auto is_same_kind = [&](const auto& upload) {
+      return upload.second.is_user_upload == request.is_user_upload();
+    };
+    if (std::ranges::count_if(uploads_, is_same_kind) >= kMaxUploadCount) {
       throw_error(ErrorCode::kResourceExhausted, "write {}: {} uploads are already open", path.native(),
-                  uploads_.size());
+                  kMaxUploadCount);
     }
     writer.reset();
     writer = store_.create_writer(request.job_id(), request.piece());
@@ -153,7 +157,8 @@ void ReplicaServer::write_chunk(const proto::ReplicaRequest& request) {
   if (writer->get_written_byte_count() == request.piece().byte_count()) {
     store_.commit_piece(request.job_id(), *writer);
   } else {
-    uploads_.emplace(path, Upload{std::move(writer), runtime_.get_time() + kUploadTimeout});
+    uploads_.emplace(
+        path, Upload{std::move(writer), runtime_.get_time() + kUploadTimeout, request.is_user_upload()});
   }
 }
 

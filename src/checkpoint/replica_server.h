@@ -22,6 +22,7 @@ class ReplicaServer {
   struct Upload {
     std::unique_ptr<PieceWriter> writer;
     Instant expiry_time;
+    bool is_user_upload = false;
   };
 
   Instant serve_requests();

@@ -62,7 +62,8 @@ HttpResponse transfer_range(Network& network, const TransferGrant& grant, HttpSe
         400, fmt::format("expected an offset and a length of at most {}", kMaxPieceChunkBytes));
   }
   ReplicaClient client(network, get_system_runtime());
-  const PieceTransfer transfer{network.get_address(), grant.job_id, grant.piece};
+  const PieceTransfer transfer{
+      .address = network.get_address(), .job_id = grant.job_id, .piece = grant.piece, .is_user_upload = true};
   if (grant.method == "GET") {
     return {.body = client.read_range(transfer, *offset, *byte_count)};
   }

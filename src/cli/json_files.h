@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/files.h"
+#include "common/json_parser.h"
 
 namespace halograph {
 
@@ -19,11 +20,7 @@ inline void write_json_file(const std::filesystem::path& path, const nlohmann::j
 }
 
 inline nlohmann::json read_json_file(const std::filesystem::path& path) {
-  try {
-    return nlohmann::json::parse(read_file(path));
-  } catch (const nlohmann::json::exception& error) {
-    throw_error(ErrorCode::kInvalidArgument, "{} is not valid JSON: {}", path.native(), error.what());
-  }
+  return parse_json(read_file(path), path.native());
 }
 
 // Rewrites the file if `change_value` changes its value. Its mode and any symbolic link to it stay.

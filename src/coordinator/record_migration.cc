@@ -17,6 +17,15 @@ const proto::Piece* find_unmigrated_model(const Job& job) {
              : nullptr;
 }
 
+std::optional<proto::ModelState> try_download_model_state(const CoordinatorEnvironment& environment,
+                                                          const PieceSources& sources) {
+  try {
+    return download_model_state(environment, sources, [](const proto::StepRecord& /*record*/) {});
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 void migrate_job_record(ClusterState& state, const std::string& job_id, const proto::ModelState& model) {
   // The job may have been deleted or resumed during the download.
   const auto entry = state.jobs.find(job_id);
@@ -51,7 +60,7 @@ Instant migrate_job_records(const CoordinatorEnvironment& environment, Leader& l
       if (sources.holders.empty()) {
         continue;
       }
-      const std::optional<proto::ModelState> model = download_model_state(environment, sources);
+      const std::optional<proto::ModelState> model = try_download_model_state(environment, sources);
       // It is called after a failed download too, so that the loop ends with the term.
       leader.call_with_state([&](ClusterState& state) {
         if (model) {

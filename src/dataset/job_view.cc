@@ -7,6 +7,7 @@
 
 #include "common/arithmetic.h"
 #include "common/error.h"
+#include "common/json_parser.h"
 #include "dataset/format.h"
 
 namespace halograph {
@@ -58,14 +59,14 @@ DatasetInfo view_dataset_info(const JobConfig& config, DatasetInfo dataset) {
   if (config.standardize == "off") {
     dataset.standardization = {};
   } else if (config.standardize != "auto" && config.standardize != "on") {
-    const auto value = nlohmann::json::parse(config.standardize, /*cb=*/nullptr, /*allow_exceptions=*/false);
-    if (!value.is_object()) {
+    if (!config.standardize.starts_with('{')) {
       throw_error(ErrorCode::kInvalidArgument,
                   "standardize is {:?}, expected auto, on, off or the standardization of a model.json",
                   config.standardize.substr(0, 60));
     }
-    dataset.standardization = parse_standardization(value, dataset.feature_count, count_targets(dataset),
-                                                    dataset.edge_feature_count);
+    dataset.standardization =
+        parse_standardization(parse_json(config.standardize, "standardize"), dataset.feature_count,
+                              count_targets(dataset), dataset.edge_feature_count);
   }
   return dataset;
 }

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
+#include "common/json_parser.h"
 #include "model/architecture.h"
 #include "model/pair_spec.h"
 #include "program/compiler.h"
@@ -24,7 +25,6 @@ constexpr const char* kModelDescriptionKey = "halograph_model";
 constexpr size_t kHeaderAlignment = 8;
 constexpr size_t kMaxHeaderBytes = size_t{1} << 20;
 // The header, a tensor, its shape and the shape's numbers.
-constexpr int kMaxHeaderDepth = 3;
 
 template <typename... Arguments>
 [[noreturn]] void refuse_file(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -44,13 +44,7 @@ json read_header(ByteView& file) {
     refuse_file("declares a header of {} bytes, expected at most {}; it is truncated or has another format",
                 header_size, max_header_size);
   }
-  const auto limit_depth = [](int depth, json::parse_event_t /*event*/, json& /*value*/) {
-    if (depth > kMaxHeaderDepth) {
-      refuse_file("has a header nested deeper than {} levels", kMaxHeaderDepth);
-    }
-    return true;
-  };
-  json header = json::parse(reader.read_bytes(header_size), limit_depth, /*allow_exceptions=*/false);
+  json header = parse_json(reader.read_bytes(header_size), "the header of the safetensors file");
   if (!header.is_object()) {
     refuse_file("has a header that is not a JSON object");
   }

@@ -11,7 +11,6 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "common/scope_exit.h"
 #include "net/address.h"
 
 namespace halograph {
@@ -146,6 +145,52 @@ class HandlerThread {
       get_system_runtime().start_thread("http-handler", [this] { context_.run(); });
 };
 
+struct BodyUsage {
+  size_t received_bytes = 0;
+  std::map<std::string, size_t> declared_bytes;  // by Authorization header
+};
+
+// One large request's part of a BodyUsage. Throws no_buffer_space beyond a limit of `options`.
+class BodyReservation {
+ public:
+  BodyReservation(const HttpServerOptions& options, BodyUsage& usage, std::string client,
+                  size_t declared_bytes)
+      : options_(options), usage_(usage), client_(std::move(client)), declared_bytes_(declared_bytes) {
+    const auto entry = usage_.declared_bytes.find(client_);
+    const size_t client_bytes = declared_bytes + (entry == usage_.declared_bytes.end() ? 0 : entry->second);
+    if (client_bytes > options.max_client_body_bytes ||
+        usage_.received_bytes + declared_bytes > options.max_total_body_bytes) {
+      throw boost::system::system_error(asio::error::no_buffer_space);
+    }
+    usage_.declared_bytes[client_] = client_bytes;
+  }
+  BodyReservation(const BodyReservation&) = delete;
+  BodyReservation& operator=(const BodyReservation&) = delete;
+
+  ~BodyReservation() {
+    usage_.received_bytes -= received_bytes_;
+    const auto entry = usage_.declared_bytes.find(client_);
+    entry->second -= declared_bytes_;
+    if (entry->second == 0) {
+      usage_.declared_bytes.erase(entry);
+    }
+  }
+
+  void set_received_bytes(size_t byte_count) {
+    usage_.received_bytes += byte_count - std::exchange(received_bytes_, byte_count);
+    if (usage_.received_bytes > options_.max_total_body_bytes) {
+      throw boost::system::system_error(asio::error::no_buffer_space);
+    }
+  }
+
+ private:
+  const HttpServerOptions& options_;
+  BodyUsage& usage_;
+  const std::string client_;
+  const size_t declared_bytes_;
+  size_t received_bytes_ = 0;
+};
+
 struct ClientConnection {
   beast::tcp_stream socket;
   beast::flat_buffer buffer;
@@ -263,16 +308,22 @@ class BeastServer final : public HttpServer {
     parser.body_limit(std::numeric_limits<uint64_t>::max());
     HttpServerRequest request;
     size_t body_limit = 0;
-    size_t counted_byte_count = 0;
-    const ScopeExit release_body([&] { total_body_bytes_ -= counted_byte_count; });
+    std::optional<BodyReservation> reservation;
     std::optional<HttpResponse> response;
     try {
       connection.socket.expires_after(options_.transfer_timeout);
       co_await http::async_read_header(stream, connection.buffer, parser, use_awaitable);
       request = convert_header(parser.get());
       body_limit = options_.get_body_limit(request);
-      counted_byte_count = reserve_body_bytes(parser.content_length().value_or(body_limit), body_limit);
-      request.body = co_await read_body(stream, connection, parser, body_limit);
+      const size_t declared_byte_count = parser.content_length().value_or(body_limit);
+      if (declared_byte_count > body_limit) {
+        throw boost::system::system_error(http::error::body_limit);
+      }
+      if (declared_byte_count > kMaxUncountedBodyBytes) {
+        reservation.emplace(options_, body_usage_, parser.get()[http::field::authorization],
+                            declared_byte_count);
+      }
+      request.body = co_await read_body(stream, connection, parser, body_limit, reservation);
     } catch (const boost::system::system_error& error) {
       response = make_refusal(error.code(), body_limit);
       if (!response) {
@@ -297,24 +348,9 @@ class BeastServer final : public HttpServer {
     co_return keep_alive;
   }
 
-  // Returns the bytes that it added to total_body_bytes_.
-  size_t reserve_body_bytes(size_t byte_count, size_t body_limit) {
-    if (byte_count > body_limit) {
-      throw boost::system::system_error(http::error::body_limit);
-    }
-    if (byte_count <= kMaxUncountedBodyBytes) {
-      return 0;
-    }
-    if (total_body_bytes_ + byte_count > options_.max_total_body_bytes) {
-      throw boost::system::system_error(asio::error::no_buffer_space);
-    }
-    total_body_bytes_ += byte_count;
-    return byte_count;
-  }
-
   template <typename Stream>
   awaitable<Bytes> read_body(Stream& stream, ClientConnection& connection, RequestParser& parser,
-                             size_t body_limit) {
+                             size_t body_limit, std::optional<BodyReservation>& reservation) {
     parser.body_limit(body_limit);
     if (beast::iequals(parser.get()[http::field::expect], "100-continue")) {
       const http::response<http::string_body> message(http::status::continue_, 11);
@@ -326,6 +362,9 @@ class BeastServer final : public HttpServer {
       connection.socket.expires_after(options_.idle_timeout);
       for (size_t byte_count = 0; byte_count < kBytesPerIdleTimeout && !parser.is_done();) {
         byte_count += co_await http::async_read_some(stream, connection.buffer, parser, use_awaitable);
+      }
+      if (reservation) {
+        reservation->set_received_bytes(parser.get().body().size());
       }
     }
     co_return std::move(parser.get().body());
@@ -362,7 +401,7 @@ class BeastServer final : public HttpServer {
   std::optional<asio::ssl::context> tls_context_;
   // These precede io_context_, whose pending operations refer to them.
   std::vector<std::shared_ptr<HandlerThread>> joined_threads_;
-  size_t total_body_bytes_ = 0;
+  BodyUsage body_usage_;
   asio::io_context io_context_{1};
   tcp::acceptor acceptor_{io_context_};
   uint16_t port_ = 0;

@@ -43,8 +43,10 @@ struct HttpServerOptions {
   std::function<size_t(const HttpServerRequest&)> get_body_limit = [](const HttpServerRequest&) {
     return size_t{1} << 20;
   };
-  // Of all requests at once whose body may exceed 1 MiB. A further one gets status 503 without being read.
+  // Of the received bytes of all requests whose body may exceed 1 MiB, and of the declared bytes of those
+  // with one Authorization header. A request beyond either gets status 503.
   size_t max_total_body_bytes = size_t{2} << 30;
+  size_t max_client_body_bytes = size_t{1} << 30;
   // At the limit the connection that has waited longest for its client is closed or, if none waits, the new
   // one.
   size_t max_connection_count = 512;

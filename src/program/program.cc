@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
+#include "common/json_parser.h"
 #include "program/operators.h"
 
 namespace halograph::program {
@@ -17,7 +18,6 @@ constexpr uint32_t kMaxElementCount = 1 << 26;
 constexpr size_t kMaxTensorRank = 8;
 constexpr size_t kMaxInputCount = 256;
 // The program, its values, one value, its inputs and one input.
-constexpr int kMaxDepth = 4;
 
 template <typename... Arguments>
 [[noreturn]] void refuse_program(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -173,14 +173,8 @@ Program parse_program(std::string_view text) {
   if (text.size() > kMaxProgramBytes) {
     refuse_program("has {} bytes, expected at most {}; use fewer layers", text.size(), kMaxProgramBytes);
   }
-  const auto limit_depth = [](int depth, json::parse_event_t /*event*/, json& /*value*/) {
-    if (depth > kMaxDepth) {
-      refuse_program("is nested deeper than {} levels", kMaxDepth);
-    }
-    return true;
-  };
   try {
-    return ProgramReader().read_program(json::parse(text, limit_depth));
+    return ProgramReader().read_program(parse_json(text, "the program"));
   } catch (const json::exception& error) {
     refuse_program("is malformed: {:?}", std::string_view(error.what()));
   }

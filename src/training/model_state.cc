@@ -11,6 +11,7 @@
 #include "model/program_spec.h"
 #include "training/accuracy_policy.h"
 #include "training/evaluation_schedule.h"
+#include "training/model_state_scan.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -205,8 +206,8 @@ proto::ModelState parse_model_state(const ModelSpec& spec, ByteView bytes) {
 }
 
 void add_missing_applied_settings(const proto::AppliedSettings& settings, Bytes& model_state) {
+  validate_model_state(model_state);
   proto::ModelState state;
-  // parse_model_state reports a malformed state.
   if (state.ParseFromString(model_state) && state.step() > 0 && !state.has_applied_settings()) {
     *state.mutable_applied_settings() = settings;
     model_state = serialize_message(state);
@@ -215,10 +216,15 @@ void add_missing_applied_settings(const proto::AppliedSettings& settings, Bytes&
 
 Parameters load_parameters(const ModelSpec& spec, const proto::ModelState& state) {
   const size_t weight_count = get_weight_count(spec);
+  // An upload of initial weights needs no moments.
+  const auto load_moments = [&](ByteView bytes, std::string_view name) {
+    return bytes.empty() && state.step() == 0 ? std::vector<float>(weight_count)
+                                              : load_array(bytes, weight_count, name);
+  };
   return {
       load_array(state.weights(), weight_count, "weights"),
-      {state.optimizer_step_count(), load_array(state.first_moments(), weight_count, "first_moments"),
-       load_array(state.second_moments(), weight_count, "second_moments"),
+      {state.optimizer_step_count(), load_moments(state.first_moments(), "first_moments"),
+       load_moments(state.second_moments(), "second_moments"),
        load_array(state.preconditioner(), state.preconditioner().size() / sizeof(float), "preconditioner")}};
 }
 

@@ -9,6 +9,7 @@
 
 #include "common/error.h"
 #include "training/model_state.h"
+#include "training/model_state_scan.h"
 
 namespace halograph {
 namespace {
@@ -63,6 +64,7 @@ void add_sealed_record(const proto::StepRecord& record, proto::SealedHistory& hi
 }
 
 Bytes StepHistory::extract_records(ByteView model_state) {
+  validate_model_state(model_state);
   records_.clear();
   Bytes other_fields;
   ByteView last_record;
@@ -73,7 +75,6 @@ Bytes StepHistory::extract_records(ByteView model_state) {
       other_fields.append(field);
     }
   });
-  visit_records([](const proto::StepRecord& /*record*/) {});  // Refuses malformed records.
   other_fields.append(last_record);
   return other_fields;
 }

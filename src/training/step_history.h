@@ -27,7 +27,8 @@ void add_sealed_record(const proto::StepRecord& record, proto::SealedHistory& hi
 // holds only its last records, and this class holds the others until they are sealed.
 class StepHistory {
  public:
-  // Keeps all records of `model_state` but the last, and returns the rest of it. Throws kCorruption.
+  // Keeps all records of `model_state` but the last, and returns the rest of it. Throws like
+  // validate_model_state.
   Bytes extract_records(ByteView model_state);
 
   // Takes over the records of `state`.

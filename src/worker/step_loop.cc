@@ -5,6 +5,7 @@
 #include "checkpoint/cache_segments.h"
 #include "dataset/partition/partition_map_json.h"
 
+#include "common/json_parser.h"
 #include "training/step_summary.h"
 
 namespace halograph {
@@ -73,7 +74,7 @@ std::string format_next_replay_maps(ByteView maps_json, Step step) {
   constexpr size_t kMaxReportedMapBytes = size_t{1} << 20;
   try {
     const std::string text =
-        select_replay_maps(nlohmann::json::parse(maps_json), step, /*max_count=*/1).dump();
+        select_replay_maps(parse_json(maps_json, "replay_maps_json"), step, /*max_count=*/1).dump();
     return text.size() <= kMaxReportedMapBytes ? text : "[]";
   } catch (const std::exception&) {
     return "[]";

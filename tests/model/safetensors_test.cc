@@ -92,7 +92,7 @@ TEST_F(SafetensorsTest, RefusesOverlapsAndBytesOfNoTensor) {
 TEST_F(SafetensorsTest, RefusesOtherTensorsAndOtherHeaders) {
   expect_refusal(make_file("{}"), "lacks the tensor 'convs.0.lin_l.bias'");
   expect_refusal(make_file(make_header(bias_entry_ + R"(, "extra": {})")), "'extra'");
-  expect_refusal(make_file("not JSON"), "not a JSON object");
+  expect_refusal(make_file("not JSON"), "not valid JSON");
   expect_refusal(make_file(std::string(100'000, '[')), "nested");
 }
 

@@ -10,6 +10,7 @@ namespace {
 
 proto::ModelState make_state(int step_count) {
   proto::ModelState state;
+  state.set_step(step_count);
   state.set_weights("before the history");
   state.set_guard_state("after the history");
   for (int step = 1; step <= step_count; ++step) {
@@ -28,6 +29,7 @@ TEST(StepHistoryTest, SerializesLikeTheWholeMessageFromAnyRestoredStep) {
     proto::ModelState state;
     ASSERT_TRUE(state.ParseFromString(history.extract_records(serialize_message(make_state(restored_step)))));
     EXPECT_EQ(history.serialize_state(state), serialize_message(make_state(restored_step)));
+    state.set_step(expected.step());
     proto::ModelState state_with_all_new_records = state;
     state_with_all_new_records.mutable_history()->Add(expected.history().begin() + restored_step,
                                                       expected.history().end());

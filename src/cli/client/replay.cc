@@ -6,6 +6,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/piece_reader.h"
 #include "cli/json_files.h"
+#include "common/json_parser.h"
 #include "dataset/partition/partition_map_json.h"
 #include "training/evaluation_schedule.h"
 #include "training/model_state.h"
@@ -83,7 +84,7 @@ Replay read_replay(const std::filesystem::path& run_directory) {
     proto::TargetForecast forecast;
     std::ifstream history(run_directory / "history.jsonl");
     for (std::string line; std::getline(history >> std::ws, line); ++step) {
-      const json record = json::parse(line);
+      const json record = parse_json(line, "the line");
       add_history_line(record, step, map, replay);
       if (best_model_spec && step + 1 < summary.at("steps")) {
         require_scheduled_evaluation(record, *best_model_spec, forecast);
@@ -108,8 +109,9 @@ Replay read_replay(const std::filesystem::path& run_directory) {
 }
 
 json list_remaining_replay_maps(const proto::Manifest& manifest) {
-  const json maps =
-      manifest.replay_maps_json().empty() ? json::array() : json::parse(manifest.replay_maps_json());
+  const json maps = manifest.replay_maps_json().empty()
+                        ? json::array()
+                        : parse_json(manifest.replay_maps_json(), "replay_maps_json");
   const bool is_complete = maps.empty() || (manifest.is_final() && !maps.back().contains("next_step") &&
                                             manifest.step() >= maps.back().value("end_step", Step{0}));
   return is_complete ? json::array() : maps;
@@ -125,7 +127,7 @@ int count_replay_workers(const StoredCheckpoint& checkpoint) {
   proto::ModelState state;
   if (maps.back().contains("next_step") && model != nullptr &&
       state.ParseFromString(read_piece_payload(get_system_file_system(), checkpoint.directory, *model))) {
-    maps = json::parse(state.replay_maps_json());
+    maps = parse_json(state.replay_maps_json(), "replay_maps_json");
   }
   int worker_count = 0;
   for (const json& map : maps) {

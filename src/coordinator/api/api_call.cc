@@ -7,6 +7,7 @@
 
 #include "common/api_condition.h"
 #include "common/checksum.h"
+#include "common/json_parser.h"
 #include "common/sweep.h"
 #include "coordinator/api/tokens.h"
 #include "coordinator/leader/metadata_replication.h"
@@ -16,7 +17,6 @@
 namespace halograph {
 namespace {
 
-constexpr int kMaxJsonDepth = 8;
 constexpr size_t kMaxQuotedBytes = 100;
 
 void throw_if_guard_is_active(const ClusterState& state) {
@@ -182,19 +182,8 @@ template std::optional<int64_t> ApiCall::get_query_number(const std::string&, in
 template std::optional<double> ApiCall::get_query_number(const std::string&, double, double) const;
 
 nlohmann::json ApiCall::parse_json_body(const std::vector<std::string_view>& allowed_keys) const {
-  nlohmann::json body = nlohmann::json::object();
-  try {
-    if (!request_.body.empty()) {
-      body = nlohmann::json::parse(request_.body, [](int depth, auto /*event*/, auto& /*value*/) {
-        if (depth > kMaxJsonDepth) {
-          throw_error(ErrorCode::kInvalidArgument, "the body is nested deeper than {} levels", kMaxJsonDepth);
-        }
-        return true;
-      });
-    }
-  } catch (const nlohmann::json::exception& error) {
-    throw_error(ErrorCode::kInvalidArgument, "the body is not valid JSON: {}", error.what());
-  }
+  nlohmann::json body =
+      request_.body.empty() ? nlohmann::json::object() : parse_json(request_.body, "the body");
   if (!body.is_object()) {
     throw_error(ErrorCode::kInvalidArgument, "the body has type {}, expected an object", body.type_name());
   }

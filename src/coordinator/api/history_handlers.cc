@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "checkpoint/manifest.h"
-#include "common/byte_count.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_views.h"
 #include "coordinator/api/piece_reader.h"
@@ -15,6 +14,8 @@ namespace {
 using nlohmann::json;
 
 constexpr int64_t kMaxPageStepCount = 10'000;
+// Of serialized records. Those with a partition map are large.
+constexpr size_t kMaxPageBytes = size_t{4} << 20;
 
 // The pieces that hold the records of the saved steps after job.history_step, in order. That step is reset
 // once a skipped piece has a holder again.
@@ -45,19 +46,20 @@ std::vector<PieceSources> locate_unread_history(const ClusterState& state, Job& 
 // Returns nothing if a piece cannot be downloaded. The chart then shows only what heartbeats gave.
 HistorySample download_history(const ApiCall& call, const std::vector<PieceSources>& pieces) {
   HistorySample history;
-  for (const PieceSources& sources : pieces) {
-    const std::optional<proto::ModelState> model = download_model_state(call.get_environment(), sources);
-    if (!model) {
-      return {};
-    }
-    for (const proto::StepRecord& record : model->history()) {
-      proto::HistoryPoint& point = history[record.step()];
-      point.set_loss(record.loss());
-      point.set_max_staleness(record.max_staleness());
-      point.set_is_fresh(record.is_fresh());
-      *point.mutable_metrics() = record.metrics();
-    }
+  const auto add_point = [&](const proto::StepRecord& record) {
+    proto::HistoryPoint& point = history[record.step()];
+    point.set_loss(record.loss());
+    point.set_max_staleness(record.max_staleness());
+    point.set_is_fresh(record.is_fresh());
+    *point.mutable_metrics() = record.metrics();
     thin_history(history);
+  };
+  try {
+    for (const PieceSources& sources : pieces) {
+      download_model_state(call.get_environment(), sources, add_point);
+    }
+  } catch (const Error&) {
+    return {};
   }
   return history;
 }
@@ -95,21 +97,6 @@ std::optional<PieceSources> locate_step_records(ApiCall& call, Step from_step) {
   return sources;
 }
 
-proto::ModelState download_step_records(const ApiCall& call, const PieceSources& sources) {
-  if (sources.piece.byte_count() > kMaxDownloadedPieceBytes) {
-    throw_error(ErrorCode::kResourceExhausted,
-                "piece {} has {}, but the leader reads at most {}; export the job for its history.jsonl",
-                sources.piece.name(), format_byte_count(sources.piece.byte_count()),
-                format_byte_count(kMaxDownloadedPieceBytes));
-  }
-  std::optional<proto::ModelState> model = download_model_state(call.get_environment(), sources);
-  if (!model) {
-    throw_error(ErrorCode::kUnavailable, "cannot read piece {} of step {}; retry the request",
-                sources.piece.name(), sources.piece.step());
-  }
-  return std::move(*model);
-}
-
 }  // namespace
 
 ApiResponse handle_get_history(ApiCall& call) {
@@ -128,8 +115,9 @@ ApiResponse handle_get_history(ApiCall& call) {
     Job& job = call.get_job(state);
     if (!saved_history.empty() && job.history_step == known_step) {
       job.history_step = sources.back().piece.step();
-      job.history.erase(job.history.lower_bound(saved_history.begin()->first),
-                        job.history.upper_bound(job.history_step));
+      std::erase_if(job.history, [&](const auto& item) {
+        return item.first >= saved_history.begin()->first && item.first <= job.history_step;
+      });
       job.history.merge(saved_history);
       thin_history(job.history);
     }
@@ -146,13 +134,14 @@ ApiResponse handle_list_steps(ApiCall& call) {
   std::optional<PieceSources> sources = locate_step_records(call, next_step);
   // A page ends with its piece, so that a lost piece does not hide the steps before it.
   for (; sources && steps.empty(); sources = locate_step_records(call, next_step)) {
-    const proto::ModelState model = download_step_records(call, *sources);
-    for (const proto::StepRecord& record : model.history()) {
-      if (record.step() >= next_step && record.step() <= sources->piece.step() && std::ssize(steps) < limit) {
+    size_t page_bytes = 0;
+    download_model_state(call.get_environment(), *sources, [&](const proto::StepRecord& record) {
+      if (record.step() >= next_step && std::ssize(steps) < limit && page_bytes < kMaxPageBytes) {
         steps.emplace_back(format_step_record(record));
         next_step = record.step() + 1;
+        page_bytes += record.ByteSizeLong();
       }
-    }
+    });
     // An imported checkpoint may lack some history pieces.
     if (steps.empty()) {
       next_step = sources->piece.step() + (is_history_piece(sources->piece) ? 0 : 1);

@@ -16,6 +16,7 @@ using nlohmann::json;
 
 // The control thread describes at most this many jobs between two batches of heartbeats.
 constexpr size_t kBatchJobCount = 200;
+constexpr size_t kMaxListedSettingBytes = 64;
 constexpr std::string_view kUnfinishedFilter = "unfinished";
 
 // The submission's sequence number and the job ID.
@@ -58,7 +59,7 @@ std::span<const ListEntry> select_page(std::span<const ListEntry> entries, uint6
   return {std::ranges::lower_bound(entries, first_number, {}, &ListEntry::first), end};
 }
 
-// A setting that the job's first start will choose is left out, and a program is shown by its checksum.
+// A setting that the job's first start will choose is left out, and a long one is shown by its checksum.
 json format_settings(const Job& job) {
   json settings = format_job_config(job.config);
   for (const char* key : {"threads", "wire_bits"}) {
@@ -66,8 +67,11 @@ json format_settings(const Job& job) {
       settings.erase(key);
     }
   }
-  if (!job.config.program.empty()) {
-    settings["program"] = compute_checksum(job.config.program);
+  for (auto&& item : settings.items()) {
+    const auto* text = item.value().get_ptr<const std::string*>();
+    if (text != nullptr && item.key() != "archive_directory" && text->size() > kMaxListedSettingBytes) {
+      item.value() = compute_checksum(*text);
+    }
   }
   settings["dataset"] = job.record.dataset_location();
   return settings;

@@ -1,6 +1,7 @@
 // Metrics in the text exposition format of Prometheus. No label needs escaping: a user name has only
 // letters, digits and . _ - @.
 #include <algorithm>
+#include <cmath>
 
 #include "coordinator/api/cluster_views.h"
 #include "coordinator/api/handlers.h"
@@ -20,6 +21,9 @@ struct JobMetric {
   double (*get_value)(const Job& job);
   bool needs_step = false;
 };
+
+// The format allows no sign before NaN.
+std::string format_sample(double value) { return std::isnan(value) ? "NaN" : fmt::format("{}", value); }
 
 double get_highest_staleness(const Job& job) {
   int64_t staleness = 0;
@@ -113,7 +117,8 @@ void write_validation_metrics(std::string& text, const ClusterState& state) {
       // An uploaded checkpoint may have any key.
       if (key.starts_with("validation_") &&
           key.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == std::string::npos) {
-        samples[key] += fmt::format("halograph_job_{}{{job_id=\"{}\"}} {}\n", key, job_id, value);
+        samples[key] +=
+            fmt::format("halograph_job_{}{{job_id=\"{}\"}} {}\n", key, job_id, format_sample(value));
       }
     }
   }
@@ -141,7 +146,7 @@ ApiResponse handle_get_metrics(ApiCall& call) {
         if (const Job& job = state.jobs.at(job_id);
             is_progress_confirmed(job) && (!metric.needs_step || has_training_loss(job))) {
           text += fmt::format("halograph_job_{}{{job_id=\"{}\"}} {}\n", metric.name, job_id,
-                              metric.get_value(job));
+                              format_sample(metric.get_value(job)));
         }
       }
     }

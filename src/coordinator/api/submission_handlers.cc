@@ -61,6 +61,9 @@ std::vector<json> expand_sweep(json body) {
       }
       if (merged[key].is_object() && value.is_object()) {
         merged[key].update(value);
+      } else if (key == "config" && !merged[key].is_null()) {
+        throw_error(ErrorCode::kInvalidArgument, "config has type {}, expected an object",
+                    (value.is_object() ? merged[key] : value).type_name());
       } else {
         merged[key] = value;
       }

@@ -2,8 +2,6 @@
 // will have, so the job starts from them as from any checkpoint.
 #include <nlohmann/json.hpp>
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/wire_format_lite.h>
 #include "checkpoint/manifest.h"
 #include "checkpoint/replica_client.h"
 #include "checkpoint/transfer_server.h"
@@ -15,6 +13,7 @@
 #include "coordinator/policy/replica_placement.h"
 #include "model/architecture_settings.h"
 #include "training.pb.h"
+#include "training/model_state_scan.h"
 
 namespace halograph {
 namespace {
@@ -23,7 +22,6 @@ namespace {
 constexpr size_t kMaxManifestBytes = size_t{384} << 10;
 // The model, 1,000 caches, and the history of the longest job.
 constexpr int kMaxPieceCount = 1200;
-constexpr int kMaxNonTensorBytes = 64 << 10;
 constexpr size_t kMaxArchitectureBytes = size_t{128} << 10;
 constexpr Generation kMaxGeneration = Generation{1} << 48;
 // Half of a client's default --retry-timeout, which does not grow with the failure timeout.
@@ -59,36 +57,15 @@ proto::Manifest parse_uploaded_manifest(const Bytes& body) {
   return manifest;
 }
 
-// Whether `body` has few bytes outside of its tensors. Parsing expands those bytes up to a hundredfold.
-bool consists_of_tensors(const Bytes& body) {
-  using google::protobuf::FieldDescriptor;
-  using google::protobuf::internal::WireFormatLite;
-  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()),
-                                               static_cast<int>(body.size()));
-  for (int other_byte_count = 0; other_byte_count <= kMaxNonTensorBytes;) {
-    const int offset = input.CurrentPosition();
-    const uint32_t tag = input.ReadTag();
-    if (tag == 0 || !WireFormatLite::SkipField(&input, tag)) {
-      return std::cmp_equal(offset, body.size());
-    }
-    const FieldDescriptor* field =
-        proto::ModelState::descriptor()->FindFieldByNumber(WireFormatLite::GetTagFieldNumber(tag));
-    const bool is_tensor = field != nullptr && field->type() == FieldDescriptor::TYPE_BYTES &&
-                           WireFormatLite::GetTagWireType(tag) == WireFormatLite::WIRETYPE_LENGTH_DELIMITED;
-    other_byte_count += is_tensor ? 1 : input.CurrentPosition() - offset;
-  }
-  return false;
-}
-
 struct UploadedWeights {
   uint64_t byte_count = 0;
   std::string architecture_json;
 };
 
 UploadedWeights describe_uploaded_weights(const Bytes& body) {
+  validate_model_state(body);
   proto::ModelState model;
-  if (!consists_of_tensors(body) || !model.ParseFromString(body) || model.step() != 0 ||
-      model.weights().empty()) {
+  if (!model.ParseFromString(body) || model.step() != 0 || model.weights().empty()) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the body is not a serialized ModelState with weights at step 0");
   }
@@ -205,7 +182,9 @@ void write_upload_range(ApiCall& call, const std::string& upload_id, const Uploa
   ReplicaClient client(call.get_environment().network, call.get_environment().runtime);
   for (const proto::WorkerInfo& worker : targets.workers) {
     try {
-      client.write_range({worker.address(), upload_id, targets.piece}, offset, segments);
+      client.write_range(
+          {.address = worker.address(), .job_id = upload_id, .piece = targets.piece, .is_user_upload = true},
+          offset, segments);
     } catch (const Error& error) {
       const bool is_invalid = dynamic_cast<const InvalidWriteError*>(&error) != nullptr;
       if (record_upload_failure(call, upload_id, targets.piece.name(), offset, worker.name(), is_invalid)) {

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
+#include "common/json_parser.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/replay_segments.h"
@@ -112,7 +113,7 @@ SegmentPlan plan_deferred_segment(const CoordinatorEnvironment& environment, con
   try {
     dataset = environment.open_dataset(
         record.dataset_location(), {.expected_checksum = record.dataset_checksum(), .roots = dataset_roots});
-    SegmentPlan plan{plan_replay_segments(nlohmann::json::parse(maps_json), *dataset, config, step)};
+    SegmentPlan plan{plan_replay_segments(parse_json(maps_json, "replay_maps_json"), *dataset, config, step)};
     if (plan.segments.empty() || plan.segments[0].first_step() != step) {
       throw_error(ErrorCode::kInvalidArgument, "the model state's replay_maps_json has no valid map for it");
     }

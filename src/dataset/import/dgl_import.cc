@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/error.h"
+#include "common/json_parser.h"
 #include "dataset/import/edge_writer.h"
 #include "dataset/import/formats.h"
 #include "dataset/import/matrix_writer.h"
@@ -31,7 +32,7 @@ class DglImporter {
  public:
   DglImporter(std::filesystem::path metadata_path, ImportContext& context)
       : metadata_path_(std::move(metadata_path)),
-        metadata_(json::parse(read_file(metadata_path_))),
+        metadata_(parse_json(read_file(metadata_path_), metadata_path_.native())),
         context_(context) {}
 
   void import_graph() const {

@@ -4,11 +4,10 @@ import contextlib
 import hmac
 import resource
 import socket
-import struct
 from urllib.parse import urlsplit
 
-import xxhash
 from e2e_support import send_request
+from e2e_support.protobuf import encode_field
 
 
 def test_requests_without_their_bodies_do_not_block_other_users(start_cluster):
@@ -54,35 +53,44 @@ def test_a_signed_url_expires(shared_cluster, small_dataset):
         assert response.status == expected_status
 
 
-def encode_varint(value):
-    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_varint(value >> 7)
+def test_announced_uploads_do_not_block_other_users(shared_cluster):
+    url = shared_cluster.config["coordinator_urls"][0]
+    with contextlib.ExitStack() as stack:
+        for name in ("first", "second"):
+            token = shared_cluster.run_command("user", "add", name).stdout.strip()
+            shared_cluster.run_command("user", "remove", name)
+            headers = f"POST /v1/uploads HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n"
+            headers += f"Content-Length: {1 << 30}\r\nExpect: 100-continue\r\n\r\n"
+            for expected_status in (b" 100 ", b" 503 "):
+                connection = stack.enter_context(socket.create_connection(("127.0.0.1", urlsplit(url).port)))
+                connection.sendall(headers.encode())
+                assert expected_status in connection.recv(100)
+
+        body = encode_field(2, bytes(2 << 20))
+        assert send_request(url, "POST", "/v1/uploads", token=shared_cluster.token, body=body).status == 200
 
 
-def encode_field(number, contents):
-    return encode_varint(number << 3 | 2) + encode_varint(len(contents)) + contents
+def test_a_long_setting_is_listed_by_its_checksum(shared_cluster, small_dataset):
+    job_ids = [
+        shared_cluster.submit_job(
+            small_dataset, 1, "--steps", 1, "--class-weights", f"{weight:.40f},1,1,{1:.40f}"
+        )
+        for weight in (1, 2)
+    ]
+    for job_id in job_ids:
+        shared_cluster.run_command("wait", job_id)
+
+    jobs = shared_cluster.get_json(f"/v1/jobs?job_ids={','.join(job_ids)}")["jobs"]
+
+    assert [len(job["settings"]["class_weights"]) for job in jobs] == [32, 32]
 
 
-def rewrite_piece(directory, name, change_payload):
-    """Returns the piece of step 1 and generation 1 as a field of its manifest."""
-    (path,) = directory.glob(f"{name}.*")
-    payload = change_payload(path.read_bytes()[40:])
-    contents = path.read_bytes()[:32] + struct.pack("<Q", len(payload)) + payload
-    checksum = xxhash.xxh3_128_hexdigest(contents)
-    path.unlink()
-    (directory / f"{name}.step-1.generation-1.{checksum}.piece").write_bytes(contents)
-    piece = encode_field(1, name.encode()) + b"\x10\x01\x18\x01" + encode_field(4, checksum.encode())
-    return encode_field(4, piece + b"\x28" + encode_varint(len(contents)))
+def test_a_sweep_refuses_a_config_that_is_no_object(shared_cluster, small_dataset):
+    body = {"dataset": str(small_dataset), "workers": 1, "config": '{"steps": 5}', "sweep": {"seed": [1, 2]}}
 
+    response = shared_cluster.send_request("POST", "/v1/sweeps", body=body)
 
-def test_a_checkpoint_with_megabytes_of_text_fails_only_its_job(start_cluster, small_dataset, tmp_path):
-    cluster = start_cluster()
-    run = cluster.finish_job(cluster.submit_job(small_dataset, 2, "--steps", 1), tmp_path, "--checkpoint")
-    directory = run.path / "checkpoint"
-    step_record = encode_field(6, b"\x08\x01" + encode_field(8, b"x" * (9 << 20)))
-    old_entry = rewrite_piece(directory, "model", lambda payload: payload)
-    new_entry = rewrite_piece(directory, "model", lambda payload: payload + step_record)
-    rewrite_piece(directory, "manifest", lambda payload: payload.replace(old_entry, new_entry))
-
-    job_id = cluster.submit_job(small_dataset, 2, "--resume-from", run.path, "--steps", 5)
-
-    assert "expected at most" in cluster.run_command("wait", job_id, "--timeout", 60, exit_status=3).stderr
+    assert (response.status, response.parse_json()["error"]) == (
+        400,
+        "config has type string, expected an object",
+    )
