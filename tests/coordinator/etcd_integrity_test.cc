@@ -35,6 +35,7 @@ std::filesystem::path get_database_path(const EtcdTestCluster& cluster, int inde
 void flush_database(EtcdTestCluster& cluster, int index) {
   EtcdClient client = cluster.make_client(index);
   ASSERT_TRUE(client.read_value(kStoredKey));
+  client.compact_history(client.get_member_status().revision);
   client.reclaim_space(client.get_member_status());
 }
 

@@ -107,7 +107,7 @@ class EtcdClient {
   void remove_member(uint64_t member_id);
 
   EtcdMemberStatus get_member_status();
-  // Discards old revisions, shrinks the member's database file and clears space alarms.
+  // Shrinks the member's database file and clears space alarms.
   void reclaim_space(const EtcdMemberStatus& status);
   // Discards the values that were replaced before `revision`. The file keeps its size.
   void compact_history(uint64_t revision);
