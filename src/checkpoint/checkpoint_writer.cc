@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "checkpoint/cache_segments.h"
+#include "checkpoint/deadline_file_system.h"
 #include "checkpoint/manifest.h"
 #include "common/backoff.h"
 #include "common/concurrent_tasks.h"
@@ -113,7 +114,7 @@ CheckpointWriter::CheckpointWriter(Network& network, Runtime& runtime, ReplicaSt
       error_log_(runtime),
       loop_(runtime, "checkpoint"),
       archiver_(runtime, store, response_timeout, notify_change_, [this] { loop_.wake_loop(); }) {
-  loop_.start_loop([this] { return write_checkpoint(); });
+  loop_.start_loop([this] { return run_iteration(); });
 }
 
 // loop_ uses archiver_, which is destroyed first because it wakes loop_.
@@ -170,6 +171,10 @@ void CheckpointWriter::add_pieces(std::vector<PiecePayload> payloads, bool is_la
     }
   }
   checkpoint_->is_complete = is_last;
+  has_new_pieces_ = true;
+  if (activity_deadline_ == kNoDeadline) {
+    activity_deadline_ = runtime_.get_time();
+  }
   loop_.wake_loop();
 }
 
@@ -260,6 +265,27 @@ CheckpointStatus CheckpointWriter::get_status(const std::string& job_id, Generat
   return status;
 }
 
+Instant CheckpointWriter::get_activity_deadline() const {
+  const std::lock_guard lock(mutex_);
+  return activity_deadline_;
+}
+
+void CheckpointWriter::record_activity(Duration duration) {
+  const std::lock_guard lock(mutex_);
+  activity_deadline_ = std::max(activity_deadline_, runtime_.get_time() + response_timeout_ / 2 + duration);
+}
+
+Instant CheckpointWriter::run_iteration() {
+  std::unique_lock lock(mutex_);
+  has_new_pieces_ = false;
+  activity_deadline_ = runtime_.get_time();
+  lock.unlock();
+  const Instant next_time = write_checkpoint();
+  lock.lock();
+  activity_deadline_ = has_new_pieces_ ? runtime_.get_time() : next_time;
+  return next_time;
+}
+
 Instant CheckpointWriter::write_checkpoint() {
   release_saved_checkpoint();
   std::unique_lock lock(mutex_);
@@ -272,6 +298,12 @@ Instant CheckpointWriter::write_checkpoint() {
   const std::vector<proto::Member> targets = targets_;
   lock.unlock();
 
+  uint64_t byte_count = 0;
+  for (const auto& pending : pieces) {
+    byte_count += pending->encoded.payload.size();
+  }
+  // The checksums show no activity, and take longer for larger pieces.
+  record_activity(get_max_transfer_time(byte_count));
   checkpoint->encode_pieces(pieces);
   lock.lock();
   if (checkpoint == checkpoint_) {
@@ -342,6 +374,8 @@ void CheckpointWriter::write_local_pieces(const PendingCheckpoint& checkpoint, c
   for (const auto& pending : pieces) {
     if (!store_.has_piece(job_id, pending->encoded.piece)) {
       store_.store_piece(job_id, pending->encoded, [&] {
+        // Several operations complete a file, and each has a timeout of its own.
+        record_activity(response_timeout_ + get_max_transfer_time(pending->encoded.payload.size()));
         const std::lock_guard lock(mutex_);
         throw_if_abandoned(checkpoint);
       });
@@ -373,6 +407,7 @@ void CheckpointWriter::replicate_pieces(PendingCheckpoint& checkpoint, const Pie
     }
   }
   request.get_priority = [&] {
+    record_activity();
     const std::lock_guard lock(mutex_);
     throw_if_abandoned(checkpoint);
     const bool has_same_targets = is_striped ? std::ranges::equal(targets, targets_, is_same_member)

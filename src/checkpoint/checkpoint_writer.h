@@ -83,6 +83,10 @@ class CheckpointWriter {
   // The memory of the generation's last saved cache piece, for the next snapshot, or an empty buffer.
   Bytes take_spare_buffer();
 
+  // The time by which the writer's threads will be active again unless they hang. kNoDeadline while it is
+  // idle.
+  Instant get_activity_deadline() const;
+
   // The status of `generation` of `job_id`; empty for any other.
   CheckpointStatus get_status(const std::string& job_id, Generation generation) const;
 
@@ -98,7 +102,10 @@ class CheckpointWriter {
     std::string failed_target;  // empty if the local disk failed
   };
 
+  Instant run_iteration();
   Instant write_checkpoint();
+  // Postpones the activity deadline, for an operation that may take `duration` besides the response timeout.
+  void record_activity(Duration duration = {});
   void release_saved_checkpoint();
   // Makes every piece durable locally and on one of `targets`, skipping copies that are confirmed to exist.
   std::optional<StoreFailure> store_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
@@ -131,6 +138,8 @@ class CheckpointWriter {
   std::vector<proto::Member> targets_{proto::Member()};  // the replica target, then the stripe targets
   Step saved_step_ = -1;                                 // of the latest set_saved_step
   Instant archive_wait_deadline_ = kNoDeadline;
+  Instant activity_deadline_ = kNoDeadline;
+  bool has_new_pieces_ = false;  // since the start of the thread's latest iteration
 
   BackgroundLoop loop_;
   CheckpointArchiver archiver_;  // has the step of checkpoint_, since both change under mutex_

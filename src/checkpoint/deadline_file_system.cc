@@ -12,11 +12,11 @@ constexpr double kMinBytesPerSecond = 1 << 20;
 // negligible.
 constexpr size_t kBlockBytes = size_t{1} << 20;
 
+}  // namespace
+
 Duration get_max_transfer_time(uint64_t byte_count) {
   return convert_to_duration(static_cast<double>(byte_count) / kMinBytesPerSecond);
 }
-
-}  // namespace
 
 class DeadlineFileSystem::File final : public WritableFile {
  public:

@@ -9,6 +9,9 @@
 
 namespace halograph {
 
+// The time that a read or write of `byte_count` bytes may take, besides the timeout of each operation.
+Duration get_max_transfer_time(uint64_t byte_count);
+
 // An operation throws kTimeout after `timeout`, plus a second for each MiB that it transfers, and may still
 // take effect later. Until it has, operations on names fail at once, so none overtakes it, and refused
 // removals are repeated afterwards. read_range continues unless a read is overdue, since a frozen disk still

@@ -39,7 +39,8 @@ class FileSystem {
   // Throws kCorruption if the file ends before offset + byte_count.
   virtual Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t byte_count) = 0;
 
-  // A hint that the range is not needed soon, so that its next read comes from the device.
+  // A hint that the range is not needed soon, so that its next read comes from the device. A
+  // `byte_count` of 0 extends it to the end of the file.
   virtual void evict_range(const std::filesystem::path& /*path*/, uint64_t /*offset*/,
                            uint64_t /*byte_count*/) {}
 

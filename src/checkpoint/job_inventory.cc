@@ -57,7 +57,8 @@ std::vector<std::string> JobInventory::remove_pieces(
 }
 
 bool JobInventory::raise_manifest(const proto::Manifest& manifest) {
-  if (manifest_.value && !is_newer_manifest(manifest, *manifest_.value)) {
+  if ((manifest_.value && !is_newer_manifest(manifest, *manifest_.value)) ||
+      revoked_commits_.contains({manifest.step(), manifest.generation()})) {
     return false;
   }
   if (files_.contains(manifest_.file_name)) {
@@ -66,6 +67,19 @@ bool JobInventory::raise_manifest(const proto::Manifest& manifest) {
   manifest_ = {std::make_shared<const proto::Manifest>(manifest),
                get_piece_file_name(encode_manifest(manifest).piece)};
   return true;
+}
+
+bool JobInventory::revoke_manifest(const proto::CheckpointId& commit) {
+  const auto is_revoked = [&](const auto& file) {
+    return file.step() == commit.step() && file.generation() == commit.generation();
+  };
+  if (previous_manifest_.value && is_revoked(*previous_manifest_.value)) {
+    previous_manifest_ = {};
+  }
+  if (manifest_.value && is_revoked(*manifest_.value)) {
+    manifest_ = std::exchange(previous_manifest_, {});
+  }
+  return revoked_commits_.emplace(commit.step(), commit.generation()).second;
 }
 
 bool JobInventory::raise_generation(Generation generation) {
@@ -97,6 +111,9 @@ std::vector<EncodedPiece> JobInventory::encode_missing_metadata() const {
 bool JobInventory::is_superseded_metadata(const proto::Piece& piece) const {
   const std::string& successor =
       piece.name() == kManifestPieceName ? manifest_.file_name : generation_file_name_;
+  if (piece.name() == kManifestPieceName && revoked_commits_.contains({piece.step(), piece.generation()})) {
+    return !manifest_.value || files_.contains(successor);
+  }
   // A manifest that was unreadable at the worker's start may be later than the loaded one.
   if (manifest_.value && piece.step() > manifest_.value->step()) {
     return false;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,9 @@ class JobInventory {
   // Each returns false, and changes nothing, for a value that is not higher than the current one.
   bool raise_manifest(const proto::Manifest& manifest);
   bool raise_generation(Generation generation);
+  // Forgets the manifest of `commit`, whose file any other manifest then supersedes. Returns whether that is
+  // new.
+  bool revoke_manifest(const proto::CheckpointId& commit);
   // Raises the generation if `piece` records one.
   void raise_generation_to_piece(const proto::Piece& piece);
 
@@ -63,6 +67,7 @@ class JobInventory {
   // The latest manifest that manifest_ replaced while its file existed. Its file stays until the new one is
   // durable.
   ManifestFile previous_manifest_;
+  std::set<std::pair<Step, Generation>> revoked_commits_;
 };
 
 }  // namespace halograph

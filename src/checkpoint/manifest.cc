@@ -76,7 +76,7 @@ void validate_manifest(const proto::Manifest& manifest, std::string_view subject
 
 bool is_newer_manifest(const proto::Manifest& left, const proto::Manifest& right) {
   const auto get_order = [](const proto::Manifest& manifest) {
-    return std::tuple(manifest.step(), manifest.generation(), manifest.is_final(), manifest.revision());
+    return std::tuple(manifest.step(), manifest.generation(), manifest.revision(), manifest.is_final());
   };
   return get_order(left) > get_order(right);
 }

@@ -12,6 +12,8 @@ constexpr size_t kStoreBlockBytes = size_t{16} << 20;
 constexpr uint64_t kReadBlockBytes = uint64_t{1} << 20;
 constexpr uint64_t kMinUncachedBytes = uint64_t{4} << 20;
 constexpr size_t kRecentJobCount = 4;
+// No job ID ends with it.
+constexpr std::string_view kUnreadableDirectorySuffix = "~unreadable";
 
 bool is_damage_error(const Error& error) {
   return error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kCorruption;
@@ -47,19 +49,88 @@ ReplicaStore::ReplicaStore(FileSystem& file_system, std::filesystem::path direct
 }
 
 void ReplicaStore::load_job(const std::string& job_id) {
-  const std::filesystem::path directory = get_directory(job_id);
-  Job& job = jobs_[job_id];
-  unflushed_job_ids_.insert(job_id);
-  // The previous process may have ended between a rename and its sync.
-  for (const proto::Piece& piece : list_piece_files(file_system_, directory)) {
-    job.unsynced_files.emplace(get_piece_file_name(piece), piece);
-    job.inventory.raise_generation_to_piece(piece);
+  if (!list_job_files(job_id)) {
+    return;
   }
   try {
-    remove_temporary_files(file_system_, directory);
+    remove_temporary_files(file_system_, get_directory(job_id));
     sync_files(job_id);
   } catch (const Error& error) {
     spdlog::warn("clean up the directory of job {}: {}", job_id, error.what());
+  }
+}
+
+bool ReplicaStore::list_job_files(const std::string& job_id) {
+  const std::filesystem::path directory = get_directory(job_id);
+  std::optional<std::vector<std::string>> file_names;
+  std::vector<proto::Piece> pieces;
+  bool is_complete = true;
+  const auto run_logged = [&](const std::function<void()>& operation) {
+    try {
+      operation();
+    } catch (const Error& error) {
+      spdlog::warn("some replicas of job {} are unreadable: {}", job_id, error.what());
+      is_complete = false;
+    }
+  };
+  run_logged([&] { file_names = file_system_.list_directory(directory); });
+  for (const std::string& file_name : file_names.value_or(std::vector<std::string>())) {
+    run_logged([&] {
+      std::optional<proto::Piece> piece = parse_piece_file_name(file_name);
+      if (const auto byte_count = piece ? file_system_.get_file_size(directory / file_name) : std::nullopt) {
+        piece->set_byte_count(*byte_count);
+        pieces.push_back(std::move(*piece));
+      }
+    });
+  }
+  const std::lock_guard lock(mutex_);
+  Job& job = jobs_[job_id];
+  job.is_listing_incomplete = !is_complete;
+  job.is_directory_unreadable = !file_names;
+  unflushed_job_ids_.insert(job_id);
+  // The previous process may have ended between a rename and its sync.
+  for (const proto::Piece& piece : pieces) {
+    const std::string file_name = get_piece_file_name(piece);
+    if (!job.inventory.has_piece(piece) && !job.inventory.has_unreadable_piece(piece) &&
+        !job.undeleted_files.contains(file_name)) {
+      job.unsynced_files.emplace(file_name, piece);
+      job.inventory.raise_generation_to_piece(piece);
+    }
+  }
+  return file_names.has_value();
+}
+
+void ReplicaStore::repeat_incomplete_listings() {
+  std::vector<std::string> job_ids;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [job_id, job] : jobs_) {
+      if (job.is_listing_incomplete) {
+        job_ids.push_back(job_id);
+      }
+    }
+  }
+  for (const std::string& job_id : job_ids) {
+    list_job_files(job_id);
+  }
+}
+
+// Such a directory usually refuses new files too. It is kept, because a repair of the file system may recover
+// it.
+void ReplicaStore::replace_unreadable_directory(const std::string& job_id) {
+  if (list_job_files(job_id)) {
+    return;
+  }
+  const std::filesystem::path directory = get_directory(job_id);
+  std::filesystem::path new_path = directory;
+  new_path += kUnreadableDirectorySuffix;
+  try {
+    file_system_.rename_path(directory, new_path);
+    spdlog::warn("renamed the unreadable directory of job {} to {}; delete it after a file system check",
+                 job_id, new_path.native());
+    list_job_files(job_id);
+  } catch (const Error& error) {
+    spdlog::warn("rename the unreadable directory of job {}: {}", job_id, error.what());
   }
 }
 
@@ -128,7 +199,11 @@ std::unique_ptr<PieceWriter> ReplicaStore::create_writer(const std::string& job_
   std::unique_lock lock(mutex_);
   const bool has_durable_directory = jobs_[job_id].has_durable_directory;
   const bool is_deletion_pending = jobs_[job_id].undeleted_files.erase(get_piece_file_name(piece)) > 0;
+  const bool is_directory_unreadable = std::exchange(jobs_[job_id].is_directory_unreadable, false);
   lock.unlock();
+  if (is_directory_unreadable) {
+    replace_unreadable_directory(job_id);
+  }
   // Deferred, it could remove the new file. Cancelled, it would leave the old one if this write fails.
   if (is_deletion_pending) {
     delete_file(job_id, get_piece_file_name(piece));
@@ -275,9 +350,7 @@ Bytes ReplicaStore::read_range(const std::string& job_id, const proto::Piece& pi
 }
 
 void ReplicaStore::verify_checksum(const std::string& job_id, const proto::Piece& piece) {
-  read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
-    verify_file_checksum(file_system_, path, piece, [](uint64_t /*offset*/, uint64_t /*byte_count*/) {});
-  });
+  scrub_piece(job_id, piece, [](uint64_t /*byte_count*/) {});
   if (set_readable(job_id, piece, true) && piece.name() == kManifestPieceName) {
     load_manifest(job_id, piece);
     publish_change(job_id);
@@ -287,6 +360,8 @@ void ReplicaStore::verify_checksum(const std::string& job_id, const proto::Piece
 void ReplicaStore::scrub_piece(const std::string& job_id, const proto::Piece& piece,
                                const std::function<void(uint64_t)>& finish_block) {
   read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
+    // Cached pages would hide a damaged block. A length of 0 includes the last, partial page.
+    file_system_.evict_range(path, 0, 0);
     verify_file_checksum(file_system_, path, piece, [&](uint64_t offset, uint64_t byte_count) {
       if (piece.byte_count() >= kMinUncachedBytes) {
         file_system_.evict_range(path, offset, byte_count);
@@ -377,21 +452,26 @@ void ReplicaStore::apply_retention(const proto::Retention& retention) {
   }
 }
 
-void ReplicaStore::withdraw_surplus_pieces(const proto::Retention& retention) {
+void ReplicaStore::withdraw_released_files(const proto::Retention& retention) {
   std::unique_lock lock(mutex_);
   const auto job = jobs_.find(retention.job_id());
-  if (job == jobs_.end() || retention.surplus_pieces().empty()) {
+  if (job == jobs_.end() || (retention.surplus_pieces().empty() && retention.revoked_commits().empty())) {
     return;
   }
-  const std::vector<std::string> file_names =
-      job->second.inventory.remove_pieces([&](const proto::Piece& piece) {
-        return std::ranges::any_of(retention.surplus_pieces(), [&](const proto::Piece& surplus) {
-          return is_same_piece(piece, surplus);
-        });
-      });
+  JobInventory& inventory = job->second.inventory;
+  const std::vector<std::string> file_names = inventory.remove_pieces([&](const proto::Piece& piece) {
+    return std::ranges::any_of(retention.surplus_pieces(),
+                               [&](const proto::Piece& surplus) { return is_same_piece(piece, surplus); });
+  });
+  bool is_changed = !retention.surplus_pieces().empty();
+  for (const proto::CheckpointId& commit : retention.revoked_commits()) {
+    is_changed |= inventory.revoke_manifest(commit);
+  }
   job->second.undeleted_files.insert(file_names.begin(), file_names.end());
   lock.unlock();
-  publish_change(retention.job_id());
+  if (is_changed) {
+    publish_change(retention.job_id());
+  }
 }
 
 void ReplicaStore::delete_pieces(

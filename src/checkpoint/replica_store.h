@@ -46,13 +46,16 @@ class ReplicaStore {
   // Does not verify the checksum.
   Bytes read_range(const std::string& job_id, const proto::Piece& piece, uint64_t offset,
                    uint64_t byte_count);
-  // Compares the checksum of the whole file.
+  // Compares the checksum of the whole file, as the disk has it, and leaves no large piece in the page cache.
   void verify_checksum(const std::string& job_id, const proto::Piece& piece);
-  // The same, but leaves no large piece in the page cache, and calls `finish_block` with the size of each
-  // block read.
+  // The same, but an unreadable piece stays so. Calls `finish_block` with the size of each block read.
   void scrub_piece(const std::string& job_id, const proto::Piece& piece,
                    const std::function<void(uint64_t)>& finish_block);
   void verify_size(const std::string& job_id, const proto::Piece& piece);
+
+  // Looks again for the files that could not be listed at the start. flush_metadata adds them to the
+  // inventory.
+  void repeat_incomplete_listings();
 
   // Each ignores a value that is not higher than the current one. flush_metadata makes the values durable.
   void raise_manifest(const proto::Manifest& manifest);
@@ -64,9 +67,10 @@ class ReplicaStore {
   // Deletes what `retention` allows. Ignores it if its saved_step is below the highest manifest's step, since
   // its author has then lost a commit.
   void apply_retention(const proto::Retention& retention);
-  // Removes the surplus_pieces of `retention` from the inventory without I/O, so that no later heartbeat
-  // offers them to another leader. flush_metadata deletes their files.
-  void withdraw_surplus_pieces(const proto::Retention& retention);
+  // Removes the surplus_pieces and the manifests of the revoked_commits of `retention` from the inventory
+  // without I/O, so that no later heartbeat offers them to another leader. flush_metadata deletes their
+  // files.
+  void withdraw_released_files(const proto::Retention& retention);
 
   Generation get_highest_generation(const std::string& job_id) const;
   // Returns -1 without a manifest.
@@ -94,10 +98,16 @@ class ReplicaStore {
     // Files that have left the inventory, but whose deletion is pending or failed.
     std::set<std::string> undeleted_files;
     bool has_durable_directory = false;
+    // The latest listing of its directory has failed for some files, or for all.
+    bool is_listing_incomplete = false;
+    bool is_directory_unreadable = false;
     bool is_deleted = false;  // Its files are being removed.
   };
 
   void load_job(const std::string& job_id);
+  // Adds the files that the inventory lacks to unsynced_files. Returns false if the directory is unreadable.
+  bool list_job_files(const std::string& job_id);
+  void replace_unreadable_directory(const std::string& job_id);
   // Adds the job's unsynced files to the inventory. Throws if the sync fails again.
   void sync_files(const std::string& job_id);
   void load_manifest(const std::string& job_id, const proto::Piece& piece);

@@ -4,6 +4,7 @@
 
 #include "checkpoint/disk_space.h"
 #include "checkpoint/manifest.h"
+#include "common/backoff.h"
 
 namespace halograph {
 namespace {
@@ -35,15 +36,15 @@ StoreMaintainer::StoreMaintainer(Network& network, Runtime& runtime, ReplicaStor
 }
 
 void StoreMaintainer::apply_directive(const proto::Directive& directive) {
+  for (const proto::Retention& retention : directive.retentions()) {
+    store_.withdraw_released_files(retention);
+  }
   for (const proto::Manifest& manifest : directive.manifests()) {
     validate_stored_manifest(manifest, "the leader's manifest");
     store_.raise_manifest(manifest);
   }
   for (const proto::CopyOrder& order : directive.copy_orders()) {
     validate_piece(order.piece());
-  }
-  for (const proto::Retention& retention : directive.retentions()) {
-    store_.withdraw_surplus_pieces(retention);
   }
   {
     const std::lock_guard lock(mutex_);
@@ -80,6 +81,11 @@ Instant StoreMaintainer::maintain_metadata() {
       metadata_log_.log_warning(fmt::format("maintain stored checkpoints: {}", error.what()));
     }
   };
+  // Each failure makes the worker report a storage error for a moment, so the interval doubles.
+  if (runtime_.get_time() >= next_listing_time_) {
+    next_listing_time_ = runtime_.get_time() + compute_backoff(kMaintenanceInterval, 1h, listing_count_++);
+    store_.repeat_incomplete_listings();
+  }
   for (const std::string& job_id : store_.take_unflushed_job_ids()) {
     run_logged([&] { store_.flush_metadata(job_id); });
   }

@@ -51,6 +51,8 @@ class StoreMaintainer {
 
   LogLimiter metadata_log_;
   Instant next_size_check_time_{};
+  Instant next_listing_time_{};
+  int64_t listing_count_ = 0;
   std::string size_check_cursor_;
 
   LogLimiter replica_log_;

@@ -56,7 +56,11 @@ std::optional<Bytes> agree_on_survivor_state(Transport& transport, const Survivo
   const std::vector<OfferKey> keys =
       gather_offer_keys(transport, offer != nullptr ? make_offer_key(*offer) : OfferKey{});
   const OfferKey highest_key = std::ranges::max(keys);
-  if (highest_key == OfferKey{}) {
+  // Healthy survivors of one step have the same state, and nothing tells which of two is the intact one.
+  const auto is_conflicting = [&](const OfferKey& key) {
+    return key[0] == highest_key[0] && key != highest_key;
+  };
+  if (highest_key == OfferKey{} || std::ranges::any_of(keys, is_conflicting)) {
     return std::nullopt;
   }
   std::vector<PartitionId> senders;

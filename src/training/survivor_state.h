@@ -21,7 +21,8 @@ struct SurvivorState {
 // history piece.
 bool is_descendant_state(const SurvivorState& survivor, ByteView restored_state);
 
-// A collective call. Returns the model state of the partitions' highest `offer`, or nothing if all are null.
+// A collective call. Returns the model state of the partitions' highest `offer`, or nothing if all are
+// null, or if the offers of that step differ.
 std::optional<Bytes> agree_on_survivor_state(Transport& transport, const SurvivorState* offer);
 
 }  // namespace halograph

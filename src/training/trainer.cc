@@ -125,6 +125,10 @@ class PartitionTrainer final : public Trainer {
     if (!is_state_resumable_) {
       return previous_state_;
     }
+    // No later step has compared these weights, and a sole survivor has no peer to compare them with.
+    if (compute_weights_digest(updater_->get_model_weights()) != weights_digest_) {
+      return std::nullopt;
+    }
     return SurvivorState{.step = state_.step(),
                          .model_state = serialize_model_state(),
                          .has_caches = policy_.get_mode() != ExchangeMode::kFresh};

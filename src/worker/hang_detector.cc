@@ -15,10 +15,18 @@ constexpr std::chrono::minutes kSerialComputationTimeout{30};
 
 }  // namespace
 
+// A longer interval means that the whole process was paused.
+Duration HangDetector::take_interval(std::optional<Instant>& sample_time, Instant now) const {
+  return std::min(now - std::exchange(sample_time, now).value_or(now), failure_timeout_ / 2);
+}
+
+void HangDetector::add_checkpoint_sample(Instant now, Instant activity_deadline) {
+  const Duration interval = take_interval(checkpoint_sample_time_, now);
+  checkpoint_overdue_time_ = now < activity_deadline ? Duration{} : checkpoint_overdue_time_ + interval;
+}
+
 void HangDetector::add_sample(Instant now, bool is_waiting, const ComputeProgress& progress) {
-  // A longer interval means that the whole process was paused.
-  const Duration interval =
-      std::min(now - std::exchange(sample_time_, now).value_or(now), failure_timeout_ / 2);
+  const Duration interval = take_interval(sample_time_, now);
   const bool has_advanced = is_waiting || progress.task_version != progress_.task_version;
   const bool has_run = has_advanced || progress.cpu_time != progress_.cpu_time;
   time_without_task_ = has_advanced ? Duration{} : time_without_task_ + interval;
@@ -29,6 +37,10 @@ void HangDetector::add_sample(Instant now, bool is_waiting, const ComputeProgres
 std::string HangDetector::get_hang_reason() const {
   if (const Duration timeout = kBlockedTimeouts * failure_timeout_; time_without_cpu_ >= timeout) {
     return fmt::format("its training thread has had work but no CPU time for {:g} s; restart the worker",
+                       convert_to_seconds(timeout));
+  }
+  if (const Duration timeout = kBlockedTimeouts * failure_timeout_; checkpoint_overdue_time_ >= timeout) {
+    return fmt::format("its checkpoint has made no progress for {:g} s; restart the worker",
                        convert_to_seconds(timeout));
   }
   if (time_without_task_ >= kSerialComputationTimeout) {

@@ -1,4 +1,5 @@
-// Gives the worker's computation a deadline on progress, which is independent of the length of a step.
+// Gives the worker's computation and checkpoints a deadline on progress, which is independent of the length
+// of a step.
 #pragma once
 
 #include <optional>
@@ -17,11 +18,18 @@ class HangDetector {
   // peer, the leader or storage, each of which has a deadline of its own.
   void add_sample(Instant now, bool is_waiting, const ComputeProgress& progress);
 
-  // Empty unless the computation hangs.
+  // The same for the checkpoint's threads, with CheckpointWriter::get_activity_deadline.
+  void add_checkpoint_sample(Instant now, Instant activity_deadline);
+
+  // Empty unless the computation or a checkpoint hangs.
   std::string get_hang_reason() const;
 
  private:
+  Duration take_interval(std::optional<Instant>& sample_time, Instant now) const;
+
   Duration failure_timeout_;
+  std::optional<Instant> checkpoint_sample_time_;
+  Duration checkpoint_overdue_time_{};
   std::optional<Instant> sample_time_;
   ComputeProgress progress_;
   Duration time_without_cpu_{};

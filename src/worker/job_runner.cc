@@ -6,6 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "checkpoint/cache_segments.h"
 #include "checkpoint/manifest.h"
 #include "common/scope_exit.h"
 #include "training/model_state.h"
@@ -73,6 +74,7 @@ void JobRunner::fill_heartbeat(proto::Heartbeat& heartbeat) {
   const bool is_waiting =
       current_run_ ? current_run_->is_waiting(now) : is_latest_run_started_ && !is_thread_busy_;
   hang_detector_.add_sample(now, is_waiting, environment_.get_compute_progress());
+  hang_detector_.add_checkpoint_sample(now, checkpoint_writer_.get_activity_deadline());
   heartbeat.set_hang_reason(hang_detector_.get_hang_reason());
 }
 
@@ -174,14 +176,22 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
   keep_last_update();
   prepare_graph(run, mesh, config);
   const Instant start_time = environment_.runtime.get_time();
-  Snapshot snapshot = run.wait_for_input([&] { return fetcher.wait_for_snapshot(); });
+  Snapshot snapshot = fetcher.wait_for_snapshot();
   if (assignment.has_restored_settings()) {
     add_missing_applied_settings(assignment.restored_settings(), snapshot.model_state);
   }
+  if (assignment.has_diverged_states()) {
+    last_update_.reset();
+  }
+  const SurvivorState* offer = select_survivor_offer(assignment, config, snapshot.model_state);
   const std::optional<Bytes> survivor_state =
-      assignment.generation() == 1
-          ? std::nullopt
-          : agree_on_survivor_state(mesh, select_survivor_offer(assignment, config, snapshot.model_state));
+      assignment.generation() == 1 ? std::nullopt : agree_on_survivor_state(mesh, offer);
+  if (offer != nullptr && !survivor_state) {
+    spdlog::warn(
+        "job {}: the survivors' model states differ, so step {} is restored; check the workers' memory",
+        assignment.job_id(), snapshot.step);
+    last_update_.reset();
+  }
   Trainer& trainer = *graph_->trainer;
   const bool has_restored_caches = trainer.start_generation(
       mesh, assignment.generation(), survivor_state ? *survivor_state : snapshot.model_state,
@@ -215,8 +225,12 @@ const SurvivorState* JobRunner::select_survivor_offer(const proto::Assignment& a
     return nullptr;
   }
   // Only the saved step has every partition's caches, without which the job would not stay bit-identical.
-  const bool needs_saved_caches =
-      last_update_->state.has_caches && last_update_->partition_map == get_partition_map(assignment);
+  const proto::Manifest& manifest = assignment.restore_manifest();
+  const bool rebuilds_caches =
+      manifest.step() > 0 && (!assignment.restores_same_partition_map() ||
+                              find_cache_pieces(manifest, assignment.partition()).empty());
+  const bool needs_saved_caches = last_update_->state.has_caches && !rebuilds_caches &&
+                                  last_update_->partition_map == get_partition_map(assignment);
   return !needs_saved_caches && is_descendant_state(last_update_->state, restored_state)
              ? &last_update_->state
              : nullptr;

@@ -74,7 +74,8 @@ bool RunState::wait_until(std::unique_lock<std::mutex>& lock, Instant deadline,
 
 bool RunState::is_waiting(Instant now) const {
   const std::lock_guard lock(mutex_);
-  return now < wait_deadline_ || is_reading_input_ || (mesh_ != nullptr && mesh_->is_waiting_for_messages());
+  return has_restore_activity_.exchange(false) || now < wait_deadline_ || is_reading_input_ ||
+         (mesh_ != nullptr && mesh_->is_waiting_for_messages());
 }
 
 void RunState::set_mesh(PeerMesh* mesh) {

@@ -53,7 +53,12 @@ class RunState {
     return read_input();
   }
 
-  // Whether the training thread is in one of those waits or in one of the mesh, and has no reason to wake up.
+  // Shows that another thread is still restoring the checkpoint, for which the training thread may be
+  // waiting.
+  void record_restore_activity() const { has_restore_activity_ = true; }
+
+  // Whether the training thread is in one of those waits or in one of the mesh, and has no reason to wake up,
+  // or a restore has been active since the previous call.
   bool is_waiting(Instant now) const;
 
   // The mesh must stay alive until it is replaced with null.
@@ -84,6 +89,7 @@ class RunState {
   bool is_aborted_ = false;
   Instant wait_deadline_ = Instant::min();
   std::atomic<bool> is_reading_input_ = false;
+  mutable std::atomic<bool> has_restore_activity_ = false;
   PeerMesh* mesh_ = nullptr;
   proto::RunReport report_;
   StepStatistics statistics_;

@@ -171,6 +171,7 @@ std::vector<proto::Member> SnapshotFetcher::get_holders(const proto::Piece& piec
 }
 
 void SnapshotFetcher::throw_if_cancelled() const {
+  run_.record_restore_activity();
   run_.throw_if_aborted();
   if (is_cancelled_) {
     throw_error(ErrorCode::kAborted, "the restore was cancelled");

@@ -123,6 +123,9 @@ class Worker::Implementation {
       send_heartbeat(shutdown_deadline.has_value());
     }
     if (shutdown_deadline && is_ready_to_exit(*shutdown_deadline)) {
+      if (!std::exchange(has_logged_exit_, true)) {
+        log_unsaved_steps(*shutdown_deadline);
+      }
       lock.lock();
       is_shutdown_complete_ = true;
       shutdown_condition_->notify_all();
@@ -136,6 +139,8 @@ class Worker::Implementation {
     if (directive.keep_previous()) {
       return;
     }
+    // A run refuses to restore a step below a manifest that this directive may revoke.
+    maintainer_.apply_directive(directive);
     const bool is_same_run =
         directive.job_id() == directive_.job_id() && directive.generation() == directive_.generation();
     const bool has_assignment = !directive.job_id().empty() &&
@@ -155,7 +160,6 @@ class Worker::Implementation {
     for (const proto::Retention& retention : directive_.retentions()) {
       checkpoint_writer_.prune_archive(retention);
     }
-    maintainer_.apply_directive(directive_);
     storage_.apply_directive(directive_);
     if (directive_.has_upcoming_assignment()) {
       shard_loader_.prefetch_shards(directive_.upcoming_assignment());
@@ -262,6 +266,19 @@ class Worker::Implementation {
     return report;
   }
 
+  void log_unsaved_steps(Instant shutdown_deadline) const {
+    const Step saved_step = std::max<Step>(directive_.saved_step(), 0);
+    if (!run_ || run_->get_step() <= saved_step) {
+      return;
+    }
+    spdlog::warn("job {}: exiting although steps {} to {} are not saved, because {}", directive_.job_id(),
+                 saved_step + 1, run_->get_step(),
+                 runtime_.get_time() >= shutdown_deadline
+                     ? fmt::format("--shutdown-timeout {:g} has expired; raise it if the links are slow",
+                                   convert_to_seconds(options_.shutdown_timeout))
+                     : "the cluster cannot save them now");
+  }
+
   bool is_ready_to_exit(Instant shutdown_deadline) {
     if (runtime_.get_time() >= shutdown_deadline) {
       return true;
@@ -338,6 +355,7 @@ class Worker::Implementation {
   bool has_had_leader_in_shutdown_ = false;
   Instant leader_wait_deadline_ = kNoDeadline;
   bool is_archive_wait_limited_ = false;
+  bool has_logged_exit_ = false;
 };
 
 Worker::Worker(WorkerOptions options, WorkerEnvironment environment)

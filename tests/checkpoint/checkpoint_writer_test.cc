@@ -1,5 +1,6 @@
 #include "checkpoint/checkpoint_writer.h"
 
+#include <future>
 #include <set>
 
 #include "checkpoint/checkpoint_directory.h"
@@ -57,6 +58,23 @@ TEST_F(CheckpointWriterTest, GivesNoReceiptWithoutASecondMachine) {
   expect_error_without_receipt("no worker on a machine other than machine-local", "remote");
   writer_.set_replica_target(remote_.member);
   expect_receipt(remote_);
+}
+
+TEST_F(CheckpointWriterTest, BlockedThreadMissesItsActivityDeadline) {
+  std::promise<void> release;
+  const std::shared_future<void> released = release.get_future();
+  CheckpointWriter writer(*local_.network, runtime_, local_.store, std::chrono::milliseconds(100),
+                          [released] { released.wait(); });
+  EXPECT_TRUE(wait_until([&] { return writer.get_activity_deadline() == kNoDeadline; }));
+  writer.start_generation({kJobId, 1, local_.member});
+  writer.begin_checkpoint(10, CheckpointKind::kModelOnly);
+  writer.add_pieces({{"model", "weights", /*is_sent_to_others=*/false}}, /*is_last=*/true);
+  EXPECT_TRUE(wait_until([&] {
+    return writer.get_status(kJobId, 1).receipt && writer.get_activity_deadline() < runtime_.get_time();
+  }));
+  release.set_value();
+  writer.set_saved_step(kJobId, 10);
+  EXPECT_TRUE(wait_until([&] { return writer.get_activity_deadline() == kNoDeadline; }));
 }
 
 TEST_F(CheckpointWriterTest, CheckpointsShareOneConnectionAndReportTheirTransfer) {

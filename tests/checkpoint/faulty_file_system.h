@@ -26,6 +26,20 @@ class FaultyFileSystem final : public MemoryFileSystem {
     return MemoryFileSystem::read_range(path, offset, byte_count);
   }
 
+  void evict_range(const std::filesystem::path& path, uint64_t /*offset*/, uint64_t /*byte_count*/) override {
+    before_eviction(path);
+  }
+
+  std::optional<uint64_t> get_file_size(const std::filesystem::path& path) override {
+    before_lookup(path);
+    return MemoryFileSystem::get_file_size(path);
+  }
+
+  std::vector<std::string> list_directory(const std::filesystem::path& directory) override {
+    before_lookup(directory);
+    return MemoryFileSystem::list_directory(directory);
+  }
+
   void remove_path(const std::filesystem::path& path) override {
     before_removal(path);
     MemoryFileSystem::remove_path(path);
@@ -38,6 +52,8 @@ class FaultyFileSystem final : public MemoryFileSystem {
   Hook before_creation = [](const std::filesystem::path& /*path*/) {};
   Hook before_removal = before_creation;
   Hook after_removal = before_creation;
+  Hook before_eviction = before_creation;
+  Hook before_lookup = before_creation;  // of a file's size or a directory's entries
 };
 
 }  // namespace halograph

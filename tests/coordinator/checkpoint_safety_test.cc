@@ -56,6 +56,7 @@ TEST_F(RunningJobTest, HistoryPieceThatCannotBeCopiedDelaysACommitOnlyForATimeou
   *receipt.add_pieces() = history;
   store_piece("b", receipt.pieces(0));
   advance_seconds(5);
+  copy_pending_models();
   EXPECT_EQ(get_committed_step(get_job()), 10);
   advance_seconds(6);
   EXPECT_EQ(get_committed_step(get_job()), 20);

@@ -12,8 +12,8 @@ using testing::HasSubstr;
 class FinalCopiesTest : public RunningJobTest {
  protected:
   FinalCopiesTest() {
-    start_workers({"c"});
     save_checkpoint(10);
+    start_workers({"c"});
     get_job().manifest->set_is_final(true);
     get_job().is_manifest_changed = true;
     end_generation(state_, get_job());
@@ -21,7 +21,7 @@ class FinalCopiesTest : public RunningJobTest {
   }
 };
 
-TEST_F(FinalCopiesTest, SuccessWaitsForFurtherReplicasButSavingDoesNot) {
+TEST_F(FinalCopiesTest, SuccessWaitsForTheReplicasOfAMachineThatJoinedAfterTheSave) {
   EXPECT_EQ(get_progress()["saved_step"], 10);
   EXPECT_THAT(get_reason(), HasSubstr("copying the final weights"));
   store_piece("c", get_directive("c").copy_orders().at(0).piece());

@@ -136,5 +136,39 @@ TEST_F(JobPauseTest, MoveSavesTheStepsAfterItsFirstCheckpoint) {
   EXPECT_EQ(get_directive("c").assignment().restore_manifest().step(), 54);
 }
 
+TEST_F(JobPauseTest, CancellationWaitsForTheSurvivorsOfASynchronousJob) {
+  edit_run("a").mutable_summary()->set_is_fresh(true);
+  send_heartbeat("a");
+  start_workers({"c"});
+  request_cancellation();
+  lose_worker("b");
+  advance_seconds(5);
+  ASSERT_TRUE(is_job_unfinished(get_job())) << get_reason();
+  ASSERT_EQ(get_job().record.generation(), 2);
+  for (const char* name : {"a", "c"}) {
+    proto::RunReport& run = edit_run(name);
+    run.set_phase(proto::RunReport::LOADING);
+    run.set_begun_checkpoint_step(50);
+    send_heartbeat(name);
+  }
+  store_piece("c", take_checkpoint("a", 50));
+  store_piece("a", take_checkpoint("c", 50));
+  store_ordered_manifest("a");
+  store_ordered_manifest("c");
+  EXPECT_EQ(get_reason(), "cancelled by user");
+  EXPECT_EQ(get_progress()["saved_step"], 50);
+}
+
+TEST_F(JobPauseTest, CancellationEndsOnceTheMembersTrainWithoutASurvivorCheckpoint) {
+  edit_run("a").mutable_summary()->set_is_fresh(true);
+  send_heartbeat("a");
+  request_cancellation();
+  start_workers({"b"});
+  ASSERT_TRUE(is_job_unfinished(get_job())) << get_reason();
+  report_step("a", 10);
+  report_step("b", 10);
+  EXPECT_EQ(get_reason(), "cancelled by user; steps 11 to 50 were not saved");
+}
+
 }  // namespace
 }  // namespace halograph

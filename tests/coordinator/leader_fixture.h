@@ -240,12 +240,35 @@ class LeaderTest : public testing::Test {
       *edit_stored_job(name).add_pieces() = piece;
     }
     send_heartbeat(name);
+    copy_pending_models();
     return piece;
   }
 
   void store_piece(const std::string& name, const proto::Piece& piece) {
     *edit_stored_job(name).add_pieces() = piece;
     send_heartbeat(name);
+    copy_pending_models();
+  }
+
+  // The live workers execute the orders for the further replicas for which a commit waits.
+  void copy_pending_models() {
+    for (const auto& [name, worker] : state_.workers) {
+      if (!copies_pending_models_ || worker.status != WorkerStatus::kLive) {
+        continue;
+      }
+      const proto::Directive directive = get_directive(name);
+      for (const proto::CopyOrder& order : directive.copy_orders()) {
+        const proto::Piece& piece = order.piece();
+        if (order.job_id() == kJobId && piece.name() == kModelPieceName &&
+            get_job().record.is_generation_running() &&
+            (!get_job().manifest ||
+             std::pair(piece.generation(), piece.step()) >
+                 std::pair(get_job().manifest->generation(), get_job().manifest->step()))) {
+          *edit_stored_job(name).add_pieces() = piece;
+          send_heartbeat(name);
+        }
+      }
+    }
   }
 
   void store_ordered_manifest(const std::string& name) {
@@ -272,6 +295,7 @@ class LeaderTest : public testing::Test {
   std::map<std::string, std::map<std::string, Bytes>> metadata_copies_;  // by worker
   std::set<std::string> blocked_holders_;                                // They store no metadata.
   size_t replicated_byte_count_ = 0;
+  bool copies_pending_models_ = true;
 };
 
 // A job at step 0 on workers "a" and "b".

@@ -72,7 +72,8 @@ TEST_F(RunningJobTest, CopyOfALargePieceKeepsItsTargetForSeveralFailureTimeouts)
     for (int second = 0; second < second_count; ++second) {
       advance_seconds(1);
       for (const char* name : {"b", "d", "e", "f"}) {
-        if (!get_directive(name).copy_orders().empty()) {
+        if (std::ranges::any_of(get_directive(name).copy_orders(), is_cache_piece,
+                                &proto::CopyOrder::piece)) {
           targets.insert(name);
         }
       }

@@ -1,6 +1,7 @@
 // The leader's policies for failures, commits, replicas, placement and the queue.
 #include <gmock/gmock.h>
 
+#include "checkpoint/piece_file.h"
 #include "coordinator/policy/commit_tracker.h"
 #include "coordinator/policy/failure_detector.h"
 #include "coordinator/policy/placement.h"
@@ -110,11 +111,16 @@ TEST(CommitTrackerTest, NeverMixesSteps) {
 }
 
 TEST(CommitTrackerTest, RefusesPartitionsWithDifferentWeights) {
-  CommitTracker tracker(2);
-  tracker.add_receipt(0, make_receipt(10, "cache-0"));
-  EXPECT_THAT([&] { tracker.add_receipt(1, make_receipt(10, "cache-1", "other")); },
-              throws_error(ErrorCode::kCorruption, "piece model"));
-  EXPECT_FALSE(tracker.get_complete_checkpoint());
+  for (const uint32_t partition_count : {2, 3}) {
+    CommitTracker tracker(partition_count);
+    tracker.add_receipt(0, make_receipt(10, "cache-0", "other"));
+    for (PartitionId partition = 1; partition < partition_count; ++partition) {
+      tracker.add_receipt(partition, make_receipt(10, get_cache_piece_name(partition)));
+    }
+    EXPECT_FALSE(tracker.get_complete_checkpoint());
+    EXPECT_THAT(tracker.get_diverged_partitions(),
+                testing::Conditional(partition_count == 2, ElementsAre(0, 1), ElementsAre(0)));
+  }
 }
 
 TEST(ReplicaIndexTest, CheckpointNeedsEveryPieceIntactOnTwoMachines) {

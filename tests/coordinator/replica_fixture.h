@@ -31,6 +31,9 @@ class RetainedCheckpointTest : public LeaderTest {
     for (int round = 0; round < 5; ++round) {
       advance_seconds(1);
       for (const auto& [name, worker] : state_.workers) {
+        if (worker.status == WorkerStatus::kLost) {
+          continue;
+        }
         const proto::Directive directive = get_directive(name);
         if (name != unverified_worker_) {
           *heartbeats_.at(name).mutable_verified_pieces() = directive.pieces_to_verify();

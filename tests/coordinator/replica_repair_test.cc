@@ -1,8 +1,8 @@
 // The targets of copies, and of repeated attempts.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "checkpoint/manifest.h"
+#include "coordinator/leader/replica_status.h"
 #include "tests/coordinator/replica_fixture.h"
 
 namespace halograph {
@@ -127,7 +127,6 @@ TEST_F(RunningJobTest, PartitionZeroMayUseTheReserveForTheHistoryThatItArchives)
               testing::ElementsAre(testing::Property(&proto::CopyOrder::reserved_disk_bytes, 0)));
 }
 
-// An expected failure: see docs/known-issues.md.
 TEST_F(LeaderTest, JobThatHasJustSavedRestartsWithoutOneRackAndWithOneOldDisk) {
   for (const auto& [rack, names] : {std::pair{"0", "ae"}, {"1", "bf"}, {"2", "cg"}, {"3", "dh"}}) {
     for (const char name : std::string_view(names)) {
@@ -148,7 +147,7 @@ TEST_F(LeaderTest, JobThatHasJustSavedRestartsWithoutOneRackAndWithOneOldDisk) {
   }
   ASSERT_EQ(get_progress()["saved_step"], 10);
 
-  // The power fails before any worker has executed its orders for further replicas of the model.
+  // The power fails before any worker has executed a further order.
   start_term(/*is_store_continuous=*/false);
   heartbeats_.at("b") = old_heartbeat;
   start_workers({"b", "c", "d", "f", "g", "h"});
@@ -157,10 +156,6 @@ TEST_F(LeaderTest, JobThatHasJustSavedRestartsWithoutOneRackAndWithOneOldDisk) {
   lose_worker("e");
   advance_seconds(600);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_progress()["state"], "stalled") << get_progress()["reason"],
-                          "no live worker holds piece model of step 10");
-  start_workers({"a", "e"});
-  advance_seconds(60);
   EXPECT_EQ(get_progress()["state"], "recovering") << get_progress()["reason"];
   EXPECT_EQ(get_progress()["saved_step"], 10);
 }
@@ -210,6 +205,43 @@ TEST_F(LeaderTest, NewCheckpointsDoNotKeepARepairOnItsFirstTarget) {
   }
 
   EXPECT_GT(targets.size(), 1);
+}
+
+TEST_F(RetainedCheckpointTest, RollingRestartAddsNoReplicaOfTheWeights) {
+  start_workers({"e", "f", "g", "h"});
+  execute_orders();
+  const proto::Piece model = *find_piece(*get_job().manifest, kModelPieceName);
+  const Holders holders = state_.replicas.get_piece_holders(kJobId, model);
+  const auto shut_down_worker = [&](const std::string& name) {
+    heartbeats_.at(name).set_is_shutting_down(true);
+    send_heartbeat(name);
+    heartbeats_.at(name).set_is_shutting_down(false);
+    lose_worker(name);
+    advance_seconds(120);
+    execute_orders();
+  };
+  for (const auto& [name, machine] : holders) {
+    shut_down_worker(name);
+    start_workers({name});
+  }
+  EXPECT_EQ(state_.replicas.get_piece_holders(kJobId, model), holders);
+
+  shut_down_worker(holders.rbegin()->first);
+  advance_seconds(600);
+  execute_orders();
+  EXPECT_GE(state_.replicas.get_piece_holders(kJobId, model).size(), holders.size());
+}
+
+TEST_F(RetainedCheckpointTest, CachesInOneOfTwoRacksAreUnderReplicated) {
+  execute_orders();
+  for (const auto& [name, rack] :
+       {std::pair{"a", "first"}, {"b", "first"}, {"c", "second"}, {"d", "second"}}) {
+    heartbeats_.at(name).mutable_worker()->set_rack(rack);
+    start_workers({name});
+  }
+  EXPECT_FALSE(compute_replica_status(state_, get_job()).is_safe());
+  execute_orders();
+  EXPECT_TRUE(compute_replica_status(state_, get_job()).is_safe());
 }
 
 }  // namespace

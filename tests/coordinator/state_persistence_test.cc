@@ -46,8 +46,11 @@ class StatePersistenceTest : public LeaderTest {
       }
       commit_manifest(state_, get_job(), manifest);
       commit_changes();
-      store_ordered_manifest("a");
-      store_ordered_manifest("b");
+      for (const char* name : {"a", "b"}) {
+        edit_stored_job(name).clear_pieces();
+        *edit_stored_job(name).add_pieces() = manifest.pieces(0);
+        store_ordered_manifest(name);
+      }
       ASSERT_TRUE(is_manifest_saved(get_job()));
     }
   }

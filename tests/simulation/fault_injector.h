@@ -121,6 +121,8 @@ class FaultInjector {
   void register_new_cluster_test();
   bool roll_back_shared_disk(Node& worker);
   bool damage_every_cache(Node& worker);
+  bool lose_unsaved_commit(Node& worker);
+  std::optional<StoredPiece> find_unsaved_model();
 
   const Scenario& scenario_;
   Scheduler& scheduler_;

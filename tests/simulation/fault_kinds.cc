@@ -2,7 +2,9 @@
 #include <spdlog/spdlog.h>
 
 #include "checkpoint/piece_file.h"
+#include "checkpoint/piece_reader.h"
 #include "tests/simulation/fault_injector.h"
+#include "tests/simulation/outcome.h"
 #include "worker/metadata_holder.h"
 
 namespace halograph::simulation {
@@ -107,6 +109,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
        kFirstSharedDiskSeed},
       // Only for a scenario that names it.
       {"loss of every cache", &FaultInjector::damage_every_cache, 1, {}, UINT64_MAX},
+      {"loss of an unsaved commit", &FaultInjector::lose_unsaved_commit, 1, {}, UINT64_MAX},
   };
   return kinds;
 }
@@ -447,6 +450,73 @@ bool FaultInjector::damage_every_cache(Node& /*worker*/) {
     }
   }
   stop_temporarily(workers, /*loses_power=*/false);
+  return true;
+}
+
+// Of a checkpoint that the store has as committed, and whose manifest fewer than two machines have.
+std::optional<StoredPiece> FaultInjector::find_unsaved_model() {
+  std::vector<std::pair<std::string, StoredPiece>> files;  // with the machine
+  for (Node* worker : cluster_.get_workers()) {
+    MemoryFileSystem& disk = worker->disk.get_files();
+    const auto jobs_path = std::filesystem::path(kWorkerDirectory) / kJobsDirectoryName;
+    for (const std::string& job_id : disk.list_directory(jobs_path)) {
+      for (const proto::Piece& piece : list_piece_files(disk, jobs_path / job_id)) {
+        files.emplace_back(worker->machine, StoredPiece{job_id, piece});
+      }
+    }
+  }
+  for (const auto& [machine, model] : files) {
+    const std::pair version(model.piece.step(), model.piece.generation());
+    if (model.piece.name() != kModelPieceName ||
+        !cluster_.get_etcd().has_manifest(model.job_id, version.first, version.second)) {
+      continue;
+    }
+    std::set<std::string> manifest_machines;
+    for (const auto& [other_machine, stored] : files) {
+      if (stored.job_id == model.job_id && stored.piece.name() == kManifestPieceName &&
+          std::pair(stored.piece.step(), stored.piece.generation()) >= version) {
+        manifest_machines.insert(other_machine);
+      }
+    }
+    if (manifest_machines.size() < 2) {
+      return model;
+    }
+  }
+  return std::nullopt;
+}
+
+// Between the next commit and its save, all workers crash and lose one piece of that checkpoint. The
+// durability checker is not told, because the step is not saved yet, so no promise may rely on that piece.
+bool FaultInjector::lose_unsaved_commit(Node& worker) {
+  const Nodes workers = cluster_.get_workers();
+  const std::optional<StoredPiece> model =
+      std::ranges::any_of(workers, &Node::stop_count) ? std::nullopt : find_unsaved_model();
+  if (!model) {
+    ++pending_undo_count_;
+    scheduler_.schedule_action(random_.draw_duration(1ms, 50ms), nullptr, [this, &worker] {
+      --pending_undo_count_;
+      if (!workload_.have_all_jobs_succeeded()) {
+        lose_unsaved_commit(worker);
+      }
+    });
+    return true;
+  }
+  stop_temporarily(workers, /*loses_power=*/false);
+  const auto prefix =
+      random_.draw_element<std::string>({"model", "model", "cache-0", "results-0", "history"});
+  for (Node* holder : workers) {
+    for (const StoredPiece& stored : holder->disk.list_durable_pieces(prefix)) {
+      if (stored.job_id == model->job_id && stored.piece.step() == model->piece.step() &&
+          stored.piece.generation() == model->piece.generation()) {
+        spdlog::warn("removing {} of {}", get_piece_file_name(stored.piece), holder->name);
+        const std::filesystem::path path = SimulatedDisk::get_path(stored);
+        holder->disk.get_files().remove_path(path);
+        holder->disk.get_files().sync_directory(path.parent_path());
+        record_event("unsaved commit lost its " + prefix);
+      }
+    }
+  }
+  total_fault_time_ += 2 * scenario_.failure_timeout;  // A lost cache is rebuilt.
   return true;
 }
 

@@ -40,9 +40,13 @@ void RetentionChecker::handle_new_file(Node& worker, const StoredPiece& stored) 
   const auto [entry, is_new] = job.checkpoints.try_emplace({manifest.step(), manifest.generation()});
   entry->second.pieces.assign(manifest.pieces().begin(), manifest.pieces().end());
   entry->second.manifest_machines.insert(worker.machine);
-  // A slow disk may store a manifest after a rollback has undone its commit.
+  // A slow disk may store a manifest after a rollback or a revocation has undone its commit.
+  const bool is_revoked =
+      std::next(entry) == job.checkpoints.end() &&
+      !cluster_.get_etcd().has_manifest(stored.job_id, manifest.step(), manifest.generation());
   for (const proto::Piece& piece : manifest.pieces()) {
-    if (is_new && !has_rollback_ && job.deleted_file_names.contains(get_piece_file_name(piece))) {
+    if (is_new && !has_rollback_ && !is_revoked &&
+        job.deleted_file_names.contains(get_piece_file_name(piece))) {
       report_violation("retention", "{} was committed after its deletion", get_piece_file_name(piece));
     }
   }
@@ -53,6 +57,9 @@ void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) 
     return;
   }
   const std::string file_name = get_piece_file_name(stored.piece);
+  if (stored.piece.name() == kModelPieceName) {
+    check_later_weights(worker, stored);
+  }
   if (is_retained(stored)) {
     // No system can notice a fault between its verification of the kept replicas and the deletion.
     constexpr Duration kMaxDeletionDelay = 2s;
@@ -67,6 +74,26 @@ void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) 
     record_event("surplus replica deleted");
   }
   jobs_[stored.job_id].deleted_file_names.insert(file_name);
+}
+
+// The leader's opinion of the later checkpoint does not matter here, only its files do.
+void RetentionChecker::check_later_weights(Node& worker, const StoredPiece& model) {
+  const Version version(model.piece.step(), model.piece.generation());
+  const std::map<Version, Checkpoint>& checkpoints = jobs_[model.job_id].checkpoints;
+  if (!checkpoints.contains(version) || !checkpoints.at(version).is_reported) {
+    return;
+  }
+  for (Node* holder : cluster_.get_workers()) {
+    for (const StoredPiece& other : holder->disk.list_durable_pieces(kModelPieceName)) {
+      const Version other_version(other.piece.step(), other.piece.generation());
+      if (other.job_id == model.job_id &&
+          (holder == &worker ? other_version > version : other_version >= version)) {
+        return;
+      }
+    }
+  }
+  report_violation("retention", "{} deletes the last replica of the saved {}, and no disk has later weights",
+                   worker.name, get_piece_file_name(model.piece));
 }
 
 void RetentionChecker::record_saved_checkpoint(const std::string& job_id, const nlohmann::json& checkpoint,

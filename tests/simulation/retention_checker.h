@@ -1,5 +1,5 @@
 // No retained checkpoint is deleted, left on a drained machine or left with too few replicas, and no released
-// one is committed.
+// one is committed. No deletion removes the last weights from which a saved step can be restored.
 #pragma once
 
 #include "tests/simulation/durability_checker.h"
@@ -45,6 +45,7 @@ class RetentionChecker {
 
   void handle_new_file(Node& worker, const StoredPiece& stored);
   void handle_deletion(Node& worker, const StoredPiece& stored);
+  void check_later_weights(Node& worker, const StoredPiece& model);
   bool is_retained(const StoredPiece& stored) const;
 
   SimulatedCluster& cluster_;

@@ -1,6 +1,8 @@
 // A model of etcd and of the election on it, with every outcome that metadata_store.h permits.
 #pragma once
 
+#include <fmt/format.h>
+
 #include <functional>
 #include <memory>
 
@@ -29,6 +31,9 @@ class SimulatedEtcd {
   // Returns to an earlier state, or to none. No coordinator may be running.
   void roll_back(bool is_emptied, bool keeps_terms_rising);
   bool has_key(const std::string& key) const { return state_.values.contains(key); }
+  bool has_manifest(const std::string& job_id, int64_t step, uint64_t generation) const {
+    return has_key(fmt::format("manifests/{}/{:020}-{:020}", job_id, step, generation));
+  }
 
  private:
   class Client;

@@ -371,6 +371,23 @@ TEST(SimulationTest, LostCacheSegmentsAreRecreated) {
   EXPECT_EQ(expect_no_violation(scenarios)["cache segment re-created"], scenarios.size());
 }
 
+// HALOGRAPH_SIMULATION_SEEDS selects other seeds here too.
+TEST(SimulationTest, SavedStepSurvivesTheLossOfALaterCommit) {
+  const bool has_selection = std::getenv("HALOGRAPH_SIMULATION_SEEDS") != nullptr;
+  std::vector<Scenario> scenarios = has_selection ? draw_selected_scenarios() : draw_scenarios(1, 40);
+  for (Scenario& scenario : scenarios) {
+    scenario.fault_mix = FaultMix::kAny;
+    scenario.fault_kind = "loss of an unsaved commit";
+    scenario.fault_count = 1 + static_cast<int>(scenario.seed % 4);
+    // The leader has then noticed every crash, so it relies on no outdated inventory.
+    scenario.fault_duration = scenario.failure_timeout * static_cast<int64_t>(2 + scenario.seed % 3);
+  }
+  const std::vector<std::string> events = {"unsaved commit lost its model", "unsaved commit lost its cache-0",
+                                           "unsaved commit lost its history",
+                                           "unsaved commit lost its results-0"};
+  expect_events(scenarios, has_selection ? std::vector<std::string>() : events);
+}
+
 TEST(SimulationTest, SurvivorCheckpointsTolerateASecondFault) {
   const std::vector<std::string> kinds = {"SIGKILL of a worker",         "SIGKILL of a coordinator",
                                           "minority with the leader",    "SIGTERM of a worker",

@@ -104,11 +104,13 @@ bool UpdateChecker::has_survivor_step_on_other_map(const std::string& job_id, St
 }
 
 void UpdateChecker::check_segment_start(const std::string& job_id, Step step,
-                                        const PartitionMap& previous_map,
-                                        const GenerationStart& start) const {
+                                        const PartitionMap& previous_map, const GenerationStart& start,
+                                        bool follows_rebuild) const {
   const bool is_same_map = previous_map == start.partition_map;
-  if (is_same_map && start.has_survivor_state) {
-    report_violation("updates", "the survivors of step {} discarded the caches of an unchanged map", step);
+  // The saved step may then still be the one without usable caches. Otherwise they must have been lost.
+  if (is_same_map && start.has_survivor_state && follows_rebuild) {
+    record_event("survivors' step after a rebuild");
+    return;
   }
   const bool has_map_returned = is_same_map && start.was_saved_without_caches &&
                                 has_survivor_step_on_other_map(job_id, step, previous_map);
@@ -151,6 +153,7 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
                                       Generation result_generation, bool is_digest_comparable) const {
   std::vector<Segment> segments;
   Generation generation = 0;
+  bool follows_rebuild = false;  // The latest generation so far has rebuilt the caches of an earlier one.
   for (const proto::StepRecord& record : state.history()) {
     if (record.generation() < generation) {
       report_violation("updates", "step {} has generation={} after {}", record.step(), record.generation(),
@@ -161,20 +164,25 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
       if (segments.empty() || !start.has_restored_caches ||
           start.partition_map != segments.back().start.partition_map) {
         if (!segments.empty()) {
-          check_segment_start(job_id, record.step() - 1, segments.back().start.partition_map, start);
+          check_segment_start(job_id, record.step() - 1, segments.back().start.partition_map, start,
+                              follows_rebuild);
         }
         segments.push_back({start});
         segments.back().start.config.steps = step_count;
+        follows_rebuild = segments.size() > 1;
       } else {
+        follows_rebuild = false;
         record_event("history continues across a recovery");
       }
     }
     segments.back().last_step = record.step();
   }
   check_step_counts(state, step_count);
-  // A job that is resumed at its last step computes its results again, perhaps on other workers.
+  // A job that is resumed at its last step computes its results again, perhaps on other workers, or
+  // without its caches.
   if (const PartitionMap& map = start_maps_.at({job_id, result_generation}).back();
-      result_generation != generation && map != segments.back().start.partition_map) {
+      result_generation != generation &&
+      (map != segments.back().start.partition_map || state.partition_map_hash() == 0)) {
     segments.push_back({{segments.back().start.config, map}, step_count});
   }
   if (is_digest_comparable && segments.size() > 1) {

@@ -51,7 +51,7 @@ class UpdateChecker {
 
   // Records why the pass after `step` has another map or no caches.
   void check_segment_start(const std::string& job_id, Step step, const PartitionMap& previous_map,
-                           const GenerationStart& start) const;
+                           const GenerationStart& start, bool follows_rebuild) const;
 
   // Whether survivors may have saved `step` without its caches, for another map than `map`.
   bool has_survivor_step_on_other_map(const std::string& job_id, Step step, const PartitionMap& map) const;

@@ -179,6 +179,17 @@ TEST_F(SurvivorStateTest, AJobThatShrinksAtItsEndEqualsItsReplay) {
   expect_same_replay_after_each_crash();
 }
 
+TEST_F(SurvivorStateTest, DifferentOffersOfTheHighestStepAreNotUsed) {
+  const auto expect_agreement = [](const std::array<SurvivorState, kPartitionCount>& offers,
+                                   const std::optional<Bytes>& expected_state) {
+    run_partitions_in_memory(kPartitionCount, [&](Transport& transport) {
+      EXPECT_EQ(agree_on_survivor_state(transport, &offers.at(transport.get_partition())), expected_state);
+    });
+  };
+  expect_agreement({{{5, "intact"}, {5, "damaged"}, {5, "intact"}}}, std::nullopt);
+  expect_agreement({{{5, "intact"}, {4, "earlier"}, {5, "intact"}}}, "intact");
+}
+
 TEST_F(SurvivorStateTest, OnlyLaterStepsOfTheRestoredHistoryAreDescendants) {
   const SurvivorState survivor = train_state(4);
   const Bytes restored_state = train_state(2).model_state;

@@ -35,6 +35,18 @@ TEST_F(HangDetectorTest, BlockedThreadHangsFromThreeTimeoutsUntilItRuns) {
   EXPECT_EQ(sample_for(1s, {.cpu_time = 1us}), "");
 }
 
+TEST_F(HangDetectorTest, CheckpointHangsFromThreeTimeoutsAfterItsActivityDeadline) {
+  const Instant deadline = now_ + 100s;
+  for (; now_ < deadline + 29s; now_ += 1s) {
+    detector_.add_checkpoint_sample(now_, deadline);
+    ASSERT_EQ(detector_.get_hang_reason(), "");
+  }
+  detector_.add_checkpoint_sample(now_, deadline);
+  EXPECT_THAT(detector_.get_hang_reason(), HasSubstr("checkpoint has made no progress for 30 s"));
+  detector_.add_checkpoint_sample(now_, kNoDeadline);
+  EXPECT_EQ(detector_.get_hang_reason(), "");
+}
+
 TEST_F(HangDetectorTest, EndlessLoopHangsAfter30Minutes) {
   EXPECT_EQ(sample_for(30min, {.cpu_time = 1s}), "");
   EXPECT_THAT(sample_for(1s, {.cpu_time = 1s}), HasSubstr("without finishing a task"));

@@ -83,6 +83,18 @@ TEST_F(SurvivorCheckpointTest, ASecondFaultAfterTheCommitRestoresIt) {
   EXPECT_TRUE(get_heartbeat(kSpareIndex).run().rebuilt_caches());
 }
 
+TEST_F(SurvivorCheckpointTest, AJobWhoseSavedStepHasNoUsableCachesRepeatsNoStepOnItsMap) {
+  constexpr Step kSavedStep = 5;
+  proto::Manifest manifest = run_until_checkpoint(kSavedStep);
+  manifest.clear_partition_map();
+  pause_step_ = kLastStep;
+  start_generation(manifest);
+  wait_for_manifest(std::exchange(pause_step_, 0));
+  replace_member_with_spare(0);
+  start_generation(manifest);
+  wait_for_survivor_manifest();
+}
+
 TEST_F(SurvivorCheckpointTest, StepsWithOtherSettingsAreDiscarded) {
   run_until_checkpoint(kLastStep);
   remove_last_member();

@@ -17,6 +17,7 @@
 #include "common/host_resolver.h"
 #include "common/parallel.h"
 #include "common/worker_name.h"
+#include "coordinator/http/port_probe.h"
 #include "net/address.h"
 #include "net/tcp_network.h"
 #include "worker/directory_ownership.h"
@@ -36,21 +37,49 @@ struct WorkerArguments {
   double shutdown_timeout_seconds = convert_to_seconds(WorkerOptions{}.shutdown_timeout);
 };
 
-// The host under which the first coordinator with a route reaches this machine.
-std::string find_advertised_host(const ClusterConfig& cluster) {
+struct CoordinatorRoute {
+  CoordinatorConfig coordinator;
+  std::string local_host;  // under which that coordinator reaches this machine
+};
+
+// Throws kUnavailable if no coordinator has a route.
+std::vector<CoordinatorRoute> list_coordinator_routes(const ClusterConfig& cluster) {
+  std::vector<CoordinatorRoute> routes;
   std::vector<std::string> errors;
   for (const CoordinatorConfig& coordinator : list_coordinators(cluster)) {
     try {
-      const std::string routed_host = find_local_address(coordinator.host);
+      const std::vector<std::string> addresses = wait_for_host_addresses(coordinator.host);
+      if (addresses.empty()) {
+        throw_error(ErrorCode::kUnavailable, "no route to host '{}': the name does not resolve",
+                    coordinator.host);
+      }
+      const std::string routed_host = find_local_address(addresses.front());
       // Debian resolves a machine's own name to 127.0.1.1. Other machines then reach this one only by that
       // name.
-      return is_loopback_host(routed_host) && !is_loopback_host(coordinator.host) ? coordinator.host
-                                                                                  : routed_host;
+      const bool is_own_name = is_loopback_host(routed_host) && !is_loopback_host(coordinator.host);
+      routes.push_back({coordinator, is_own_name ? coordinator.host : routed_host});
     } catch (const Error& error) {
       errors.emplace_back(error.what());
     }
   }
-  throw_error(ErrorCode::kUnavailable, "{}", fmt::join(errors, "; "));
+  if (routes.empty()) {
+    throw_error(ErrorCode::kUnavailable, "{}", fmt::join(errors, "; "));
+  }
+  return routes;
+}
+
+// A route alone proves nothing: a default route takes over while the cluster's interface has no address.
+bool is_route_working(const CoordinatorRoute& route) {
+  return is_port_reachable(route.coordinator.host, route.coordinator.control_port, std::chrono::seconds(1));
+}
+
+// The host of the first route, or of the first working one if they differ.
+std::string find_advertised_host(const ClusterConfig& cluster) {
+  const std::vector<CoordinatorRoute> routes = list_coordinator_routes(cluster);
+  const bool has_one_host = std::ranges::all_of(
+      routes, [&](const CoordinatorRoute& route) { return route.local_host == routes.front().local_host; });
+  const auto route = has_one_host ? routes.end() : std::ranges::find_if(routes, is_route_working);
+  return (route != routes.end() ? *route : routes.front()).local_host;
 }
 
 bool has_explicit_host(const WorkerArguments& arguments) {
@@ -76,11 +105,12 @@ TcpNetworkOptions make_network_options(const WorkerArguments& arguments, const C
   return options;
 }
 
-// An address that is absent while its link is down may return, so only another one counts as a change.
+// An address that is absent while its link is down may return, so only another one that works is a change.
 bool has_address_changed(const std::string& advertised_host, const ClusterConfig& cluster) {
   try {
-    return is_numeric_host(advertised_host) && !is_local_address(advertised_host) &&
-           find_advertised_host(cluster) != advertised_host;
+    const std::vector<CoordinatorRoute> routes = list_coordinator_routes(cluster);
+    return std::ranges::count(routes, advertised_host, &CoordinatorRoute::local_host) == 0 &&
+           std::ranges::any_of(routes, is_route_working);
   } catch (const Error&) {
     return false;
   }
@@ -164,11 +194,17 @@ void run_worker(const WorkerArguments& arguments) {
   Worker worker(options, std::move(environment));
 
   constexpr timespec kAddressCheckInterval{.tv_sec = 1};
+  // While the address exists, only the routes can have changed, and their check may query the name server.
+  constexpr uint64_t kChecksPerRouteCheck = 10;
   int signal_number = 0;
-  while ((signal_number = ::sigtimedwait(&signals, nullptr, &kAddressCheckInterval)) < 0) {
+  for (uint64_t check_count = 1;
+       (signal_number = ::sigtimedwait(&signals, nullptr, &kAddressCheckInterval)) < 0; ++check_count) {
+    const std::string& host = network_options.advertised_host;
     // The sockets and every running job have the old address.
-    if (!has_explicit_host(arguments) && has_address_changed(network_options.advertised_host, cluster)) {
-      spdlog::warn("this machine no longer has the address {}; restarting", network_options.advertised_host);
+    if (!has_explicit_host(arguments) && is_numeric_host(host) &&
+        (check_count % kChecksPerRouteCheck == 0 || !is_local_address(host)) &&
+        has_address_changed(host, cluster)) {
+      spdlog::warn("this machine no longer has the address {} towards the coordinators; restarting", host);
       restart_process();
     }
   }

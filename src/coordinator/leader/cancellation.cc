@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/recovery_cost.h"
 
 namespace halograph {
 namespace {
@@ -17,21 +18,34 @@ bool has_unsaved_steps(const Job& job) {
 
 // Whether the running generation may still save steps, now or once its stall or outage has ended.
 bool can_save_steps(const ClusterState& state, const Job& job) {
-  if (!is_generation_training(job) && !has_unsaved_survivor_step(job)) {
+  const bool is_loading_survivors = is_survivor_step_expected(job) || has_unsaved_survivor_step(job);
+  if (!is_generation_training(job) && !is_loading_survivors) {
     return false;
   }
   const std::optional<Outage>& outage = job.generation.outage;
-  for (PartitionId partition = 0; outage && partition < job.generation.partitions.size(); ++partition) {
-    if (find_member_process(state, job, partition) == nullptr || outage->grace_period.has_expired(state)) {
+  if (outage) {
+    size_t process_count = 0;
+    for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
+      process_count += find_member_process(state, job, partition) != nullptr ? 1 : 0;
+    }
+    const bool needs_all_processes =
+        !is_loading_survivors && !would_survivors_save(job, /*changes_partition_map=*/false);
+    if (process_count < (needs_all_processes ? job.generation.partitions.size() : 1) ||
+        outage->grace_period.has_expired(state)) {
       return false;
     }
+  }
+  if (is_survivor_step_expected(job)) {
+    return true;
   }
   // A new leader without a report does not know whether the workers have passed the checkpoint.
   if (!compute_job_step(job)) {
     return true;
   }
-  return outage || !job.stall_reason.empty() ? has_unsaved_steps(job)
-                                             : get_saved_step(job) < job.record.cancellation().step();
+  // A generation that began after the request has not been asked for a checkpoint, unless it ran a step.
+  return outage || !job.stall_reason.empty() || job.record.requested_checkpoint_step() == 0
+             ? has_unsaved_steps(job)
+             : get_saved_step(job) < job.record.cancellation().step();
 }
 
 void finish_cancellation(ClusterState& state, Job& job, const std::string& user) {
@@ -53,7 +67,7 @@ void request_stop(ClusterState& state, Job& job, proto::Cancellation::Cause caus
 
 bool is_saving_before_stop(const ClusterState& state, const Job& job) {
   // A committed checkpoint needs no generation to become saved, and the commit of a final one has ended it.
-  const bool is_storing_manifest = job.manifest && !is_manifest_saved(job) && has_two_live_machines(state) &&
+  const bool is_storing_manifest = has_unsaved_commit(job) && has_two_live_machines(state) &&
                                    !has_lasted(state, job.repair.start_time, get_timeouts(state).failure);
   return can_save_steps(state, job) || is_storing_manifest;
 }
@@ -102,7 +116,7 @@ void advance_cancellation(ClusterState& state, Job& job) {
 }
 
 void renew_pause_checkpoint(ClusterState& state, Job& job) {
-  const Step saved_step = get_saved_step(job);
+  const Step saved_step = std::max<Step>(get_saved_step(job), 0);
   if (!is_job_pausing(job) || saved_step < job.record.requested_checkpoint_step() ||
       compute_leading_step(job) <= saved_step || !is_generation_training(job)) {
     return;

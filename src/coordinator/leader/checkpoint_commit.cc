@@ -7,6 +7,7 @@
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_repair.h"
+#include "coordinator/leader/unsaved_commit.h"
 #include "coordinator/policy/replica_policy.h"
 #include "training/model_state.h"
 
@@ -49,7 +50,11 @@ void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& chec
   *manifest.mutable_partition_map() = job.record.layout().partition_map();
   manifest.set_config_json(job.record.config_json());
   manifest.set_dataset_checksum(job.record.dataset_checksum());
+  if (!has_unsaved_commit(job)) {
+    *change_record(state, job).mutable_saved_summary() = job.record.committed_summary();
+  }
   commit_summary(state, job, checkpoint);
+  change_record(state, job).set_has_diverged_states(false);
   job.failures = {};
   if (std::ranges::any_of(checkpoint.pieces(), is_cache_piece)) {
     job.checkpoint_cost_seconds = 0;
@@ -63,7 +68,9 @@ void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& chec
   set_archive_error(state, job, find_archive_error(job, checkpoint.step()));
   if (manifest.is_final()) {
     job.generation.is_inherited = false;  // The final step is the highest.
+    const Instant deadline = job.generation.further_replica_deadline;
     end_generation(state, job);
+    job.generation.further_replica_deadline = deadline;
   }
   commit_manifest(state, job, std::move(manifest));
 }
@@ -82,7 +89,17 @@ void mark_manifest_saved(ClusterState& state, Job& job) {
   checkpoint.set_piece_count(std::ranges::count(job.manifest->pieces(), false, is_history_piece));
   saved.DeleteSubrange(0, std::max(0, saved.size() - static_cast<int>(job.config.keep_checkpoints)));
   job.previous_manifest.reset();
-  change_record(state, job).set_is_saved_step_unknown(false);
+  proto::JobRecord& record = change_record(state, job);
+  record.set_is_saved_step_unknown(false);
+  record.clear_saved_summary();
+  // The saved manifest supersedes theirs on any worker.
+  auto& revoked = *record.mutable_revoked_commits();
+  revoked.erase(std::remove_if(revoked.begin(), revoked.end(),
+                               [&](const auto& commit) { return commit.step() <= job.manifest->step(); }),
+                revoked.end());
+  if (!is_awaiting_success(job)) {
+    job.generation.further_replica_deadline = kNoDeadline;
+  }
   if (job.manifest->generation() > 0) {
     add_job_event(state, job, fmt::format("{}{}", kSavedStepEventPrefix, job.manifest->step()));
   }
@@ -90,49 +107,87 @@ void mark_manifest_saved(ClusterState& state, Job& job) {
   mark_job_changed(state, job);
 }
 
-// Returns whether the job may succeed. Copies that cannot be made delay that only for the grace period, but
-// no job succeeds while its weights are unreadable.
-bool advance_final_copies(ClusterState& state, Job& job) {
-  Instant& deadline = job.generation.final_copy_deadline;
-  if (state.replicas.get_piece_holders(job.record.job_id(), *find_piece(*job.manifest, kModelPieceName))
-          .empty()) {
-    deadline = kNoDeadline;
-    return false;
-  }
-  if (are_irreplaceable_files_placed(state, job)) {
+// Returns whether the checkpoint may advance. Copies that cannot be made delay it only once, for a timeout.
+bool wait_for_further_replicas(ClusterState& state, Job& job, const PieceList& pieces, bool are_placed) {
+  Instant& deadline = job.generation.further_replica_deadline;
+  if (are_placed) {
+    deadline = state.now < deadline ? kNoDeadline : deadline;
     return true;
   }
-  deadline = std::min(deadline, state.now + get_timeouts(state).grace_period);
-  if (state.now >= deadline) {
+  const auto model = std::ranges::find(pieces, kModelPieceName, &proto::Piece::name);
+  deadline = std::min(deadline, state.now + get_further_replica_timeout(state, model->byte_count()));
+  return state.now >= deadline;
+}
+
+// The save frees the previous checkpoint, so it relies on the present inventories, not on those of the
+// commit.
+void advance_save(ClusterState& state, Job& job) {
+  const PieceList& pieces = job.manifest->pieces();
+  if (is_index_confirmed(state, job.manifest_index) &&
+      spans_machines(state.replicas.get_manifest_holders(*job.manifest), kSavedMachineCount) &&
+      find_unreplicated_piece(state, job) == nullptr &&
+      wait_for_further_replicas(state, job, pieces,
+                                are_new_pieces_placed(state, job, pieces, job.previous_manifest))) {
+    mark_manifest_saved(state, job);
+  } else {
+    plan_manifest_copies(state, job);
+  }
+}
+
+// No job succeeds while its weights or results are unreadable.
+void advance_success(ClusterState& state, Job& job) {
+  if (has_missing_piece(job) ||
+      state.replicas.get_piece_holders(job.record.job_id(), *find_piece(*job.manifest, kModelPieceName))
+          .empty()) {
+    job.generation.further_replica_deadline = kNoDeadline;
+    return;
+  }
+  const bool are_placed = are_final_files_placed(state, job);
+  if (!wait_for_further_replicas(state, job, job.manifest->pieces(), are_placed)) {
+    return;
+  }
+  if (!are_placed) {
     add_job_event(state, job, "further replicas of the final weights are overdue; check the workers' links");
   }
-  return state.now >= deadline;
+  finish_job(state, job, proto::JobRecord::SUCCEEDED, "");
+}
+
+void advance_commit(ClusterState& state, Job& job, const proto::Receipt& checkpoint) {
+  const bool is_overdue =
+      has_lasted(state, job.generation.receipts_complete_time, get_timeouts(state).failure);
+  // It replaces an unsaved commit only if repair cannot complete that one.
+  if (has_unsaved_commit(job) && !has_missing_piece(job) &&
+      !(is_overdue && find_unreplicated_piece(state, job) != nullptr)) {
+    return;
+  }
+  // The only holder of a history piece may be live, but unable to reach any other worker.
+  if (!is_checkpoint_replicated(state.replicas, job.record.job_id(), checkpoint, job.manifest,
+                                /*awaits_history=*/!is_overdue)) {
+    return;
+  }
+  // After a power cut, a committed step may count as saved, so its weights have all their replicas first.
+  const bool was_waiting = job.generation.further_replica_deadline != kNoDeadline;
+  if (wait_for_further_replicas(state, job, checkpoint.pieces(),
+                                are_new_pieces_placed(state, job, checkpoint.pieces(), job.manifest))) {
+    commit_checkpoint(state, job, checkpoint);
+  } else if (was_waiting) {
+    return;
+  }
+  repair_job_replicas(state, job);
 }
 
 }  // namespace
 
 void advance_checkpoints(ClusterState& state, Job& job) {
-  if (job.manifest && !is_manifest_saved(job)) {
-    if (!is_index_confirmed(state, job.manifest_index) ||
-        !spans_machines(state.replicas.get_manifest_holders(*job.manifest), kSavedMachineCount)) {
-      plan_manifest_copies(state, job);
-      return;
-    }
-    mark_manifest_saved(state, job);
+  resolve_missing_pieces(state, job);
+  if (has_unsaved_commit(job)) {
+    advance_save(state, job);
   }
-  if (is_job_unfinished(job) && has_final_manifest(job) && !job.record.has_cancellation() &&
-      advance_final_copies(state, job)) {
-    finish_job(state, job, proto::JobRecord::SUCCEEDED, "");
+  if (is_awaiting_success(job) && is_manifest_saved(job)) {
+    advance_success(state, job);
   }
-  const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job);
-  // The only holder of a history piece may be live, but unable to reach any other worker.
-  const bool awaits_history =
-      !has_lasted(state, job.generation.receipts_complete_time, get_timeouts(state).failure);
-  if (checkpoint != nullptr && is_checkpoint_replicated(state.replicas, job.record.job_id(), *checkpoint,
-                                                        job.manifest, awaits_history)) {
-    commit_checkpoint(state, job, *checkpoint);
-    // The model's further replicas then travel together with the manifest.
-    repair_job_replicas(state, job);
+  if (const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job)) {
+    advance_commit(state, job, *checkpoint);
   }
 }
 
@@ -152,11 +207,16 @@ const proto::Receipt* get_uncommitted_checkpoint(const Job& job) {
 }
 
 void commit_manifest(ClusterState& state, Job& job, proto::Manifest manifest) {
-  check_invariant(!job.manifest || is_manifest_saved(job), "at most one manifest is committed and not saved");
   for (proto::Piece& piece : *manifest.mutable_pieces()) {
     set_replicas(piece, state.replicas.get_piece_holders(job.record.job_id(), piece));
   }
-  job.previous_manifest = std::exchange(job.manifest, std::move(manifest));
+  if (has_unsaved_commit(job)) {
+    record_revoked_commit(state, job);
+  } else {
+    job.previous_manifest = std::move(job.manifest);
+  }
+  job.manifest = std::move(manifest);
+  job.missing_piece_time = kNoDeadline;
   job.repair.start_time = state.now;
   job.manifest_index = request_job_confirmation(state, job);
   revise_manifest(state, job);

@@ -6,14 +6,14 @@
 namespace halograph {
 
 // Commits the job's complete checkpoint once every piece is on two machines. Marks the committed manifest as
-// saved once that commit is confirmed and two machines have stored it. A final one ends the job once
-// are_irreplaceable_files_placed.
+// saved once that commit is confirmed, and two machines have the manifest and still have each piece. A final
+// one then ends the job. All three wait, together for one timeout, until the irreplaceable files are placed.
 void advance_checkpoints(ClusterState& state, Job& job);
 
 // The checkpoint whose receipts are all in but which is neither committed nor released for deletion, or null.
 const proto::Receipt* get_uncommitted_checkpoint(const Job& job);
 
-// Makes `manifest` the job's committed one, with its present holders as replicas. The previous one is saved.
+// Makes `manifest` the job's committed one, with its present holders as replicas. It replaces an unsaved one.
 void commit_manifest(ClusterState& state, Job& job, proto::Manifest manifest);
 
 // The same for the upload from which a job starts, which no worker archives.

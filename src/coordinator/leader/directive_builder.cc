@@ -14,6 +14,7 @@
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/replica_status.h"
+#include "coordinator/leader/unsaved_commit.h"
 #include "training/continuation.h"
 
 namespace halograph {
@@ -33,6 +34,7 @@ proto::Assignment make_assignment(const ClusterState& state, const Job& job, Gen
   assignment.set_stop_step(get_replay_stop_step(job));
   assignment.set_config_json(job.record.config_json());
   assignment.set_recomputes_activations(job.record.layout().recomputes_activations());
+  assignment.set_has_diverged_states(job.record.has_diverged_states());
   assignment.set_archive_marker_id(job.record.archive_marker_id());
   assignment.set_dataset_location(job.record.dataset_location());
   assignment.mutable_dataset_roots()->Assign(state.config.dataset_roots.begin(),
@@ -185,9 +187,19 @@ void add_repairs(const ClusterState& state, const Job& job, const Worker& worker
   }
 }
 
+// Not before a revocation is confirmed, nor while obsolete files may be the only weights that remain.
+bool may_delete_obsolete_files(const ClusterState& state, const Job& job) {
+  const proto::Manifest* saved = get_saved_manifest(job);
+  return (job.record.revoked_commits().empty() || is_index_confirmed(state, job.manifest_index)) &&
+         (saved == nullptr ||
+          !state.replicas.get_piece_holders(job.record.job_id(), *find_piece(*saved, kModelPieceName))
+               .empty());
+}
+
 proto::Retention make_retention(const ClusterState& state, const Job& job) {
   proto::Retention retention;
   retention.set_job_id(job.record.job_id());
+  *retention.mutable_revoked_commits() = job.record.revoked_commits();
   const auto& saved = job.record.saved_checkpoints();
   retention.set_saved_step(saved.empty() ? -1 : saved.rbegin()->step());
   retention.set_generation(job.record.generation() + (job.record.is_generation_running() ? 0 : 1));
@@ -205,7 +217,8 @@ proto::Retention make_retention(const ClusterState& state, const Job& job) {
 
 // Adds the worker's obsolete history pieces to `retention`, and returns whether any of its files is obsolete.
 bool find_obsolete_files(const Job& job, const proto::StoredJob& stored_job, proto::Retention& retention) {
-  bool has_obsolete_file = false;
+  bool has_obsolete_file =
+      is_commit_revoked(job, stored_job.manifest_step(), stored_job.manifest_generation());
   for (const auto* pieces : {&stored_job.pieces(), &stored_job.unreadable_pieces()}) {
     for (const proto::Piece& piece : *pieces) {
       if (!is_checkpoint_obsolete(piece, retention) || is_saved_history_piece(piece, job.manifest)) {
@@ -225,7 +238,8 @@ bool find_obsolete_files(const Job& job, const proto::StoredJob& stored_job, pro
 bool has_abandoned_manifest(const ClusterState& state, const Job& job, const std::string& worker) {
   const proto::StoredJob& stored_job = state.replicas.get_inventory(worker).at(job.record.job_id());
   return std::pair(stored_job.manifest_step(), stored_job.manifest_generation()) >
-         std::pair(get_committed_step(job), job.manifest ? job.manifest->generation() : 0);
+             std::pair(get_committed_step(job), job.manifest ? job.manifest->generation() : 0) &&
+         !is_commit_revoked(job, stored_job.manifest_step(), stored_job.manifest_generation());
 }
 
 bool can_delete_abandoned_files(const ClusterState& state, const Job& job) {
@@ -255,6 +269,11 @@ void add_retentions(const ClusterState& state, const Worker& worker, proto::Dire
       proto::Retention& retention = *directive.add_retentions();
       retention.set_job_id(job_id);
       retention.set_is_deleted(true);
+    } else if (is_known && !is_abandoned && !may_delete_obsolete_files(state, job->second)) {
+      // It deletes nothing, but keeps the job among the worker's cleanup_job_ids.
+      proto::Retention& retention = *directive.add_retentions();
+      retention.set_job_id(job_id);
+      retention.set_saved_step(-1);
     } else if (is_known && !is_abandoned && job->second.record.state() != proto::JobRecord::UPLOADING) {
       proto::Retention retention = make_retention(state, job->second);
       const auto& surplus_pieces = state.replicas.get_released_pieces(worker.info.name(), job_id);
@@ -262,6 +281,11 @@ void add_retentions(const ClusterState& state, const Worker& worker, proto::Dire
       if (find_obsolete_files(job->second, stored_job, retention) || !surplus_pieces.empty() ||
           job_id == worker.job_id) {
         *directive.add_retentions() = std::move(retention);
+      }
+      // The revoked manifest has replaced the saved one on this worker, which must not end up with neither.
+      if (job->second.manifest &&
+          is_commit_revoked(job->second, stored_job.manifest_step(), stored_job.manifest_generation())) {
+        *directive.add_manifests() = *job->second.manifest;
       }
     }
   }

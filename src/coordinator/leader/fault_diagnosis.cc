@@ -8,8 +8,11 @@
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/link_diagnosis.h"
 #include "coordinator/leader/metadata_replication.h"
+#include "coordinator/leader/replica_repair.h"
+#include "coordinator/leader/unsaved_commit.h"
 #include "coordinator/leader/wait_limit.h"
 #include "coordinator/leader/worker_exclusion.h"
+#include "coordinator/policy/replica_policy.h"
 
 namespace halograph {
 namespace {
@@ -82,6 +85,11 @@ std::optional<Fault> find_excluded_member(const ClusterState& state, const Job& 
   return std::nullopt;
 }
 
+std::optional<Fault> find_divergence(const Job& job) {
+  const std::string& error = job.generation.divergence_error;
+  return error.empty() ? std::nullopt : std::optional(Fault{error});
+}
+
 // Such a checkpoint can never be committed, and workers take no other until it is.
 std::optional<Fault> find_lost_uncommitted_piece(const ClusterState& state, const Job& job) {
   const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job);
@@ -134,7 +142,7 @@ void exclude_overdue_members(ClusterState& state, const Job& job) {
   for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
     if (has_lasted(state, job.generation.partitions[partition].unexplained_error_time,
                    get_timeouts(state).grace_period) &&
-        has_recent_report(state, job, partition)) {
+        has_recent_report(state, job, partition) && !is_trying_further_machine(state, job, partition)) {
       exclude_member(partition, format_checkpoint_error(job, partition));
     }
   }
@@ -144,6 +152,7 @@ std::optional<Fault> diagnose_fault(const ClusterState& state, const Job& job) {
   std::optional<Fault> fault = find_failed_run(job, /*is_permanent=*/true);
   fault = fault ? fault : find_missing_member(state, job);
   fault = fault ? fault : find_failed_run(job, /*is_permanent=*/false);
+  fault = fault ? fault : find_divergence(job);
   fault = fault ? fault : find_lost_uncommitted_piece(state, job);
   fault = fault ? fault : find_excluded_member(state, job);
   fault = fault ? fault : find_deadlock(state, job);
@@ -165,13 +174,22 @@ std::string diagnose_storage(const ClusterState& state, const Job& job) {
       return format_checkpoint_error(job, partition);
     }
   }
-  if (job.manifest && !is_manifest_saved(job) &&
-      has_lasted(state, job.repair.start_time, get_timeouts(state).failure)) {
+  if (has_unsaved_commit(job) && has_lasted(state, job.repair.start_time, get_timeouts(state).failure)) {
     if (std::string error = describe_missing_holders(state); !error.empty()) {
       return error;
     }
-    return fmt::format("the manifest of step {} is not yet stored on two machines; check the workers' disks",
-                       job.manifest->step());
+    if (!is_index_confirmed(state, job.manifest_index) ||
+        !spans_machines(state.replicas.get_manifest_holders(*job.manifest), kSavedMachineCount)) {
+      return fmt::format(
+          "the manifest of step {} is not yet stored on two machines; check the workers' disks",
+          job.manifest->step());
+    }
+    if (const proto::Piece* piece = find_unreplicated_piece(state, job)) {
+      return fmt::format(
+          "piece {} of step {} has lost replicas before that step was saved; waiting for its "
+          "copies or its holders",
+          piece->name(), job.manifest->step());
+    }
   }
   return is_index_confirmed(state, job.generation_index) ? "" : describe_missing_holders(state);
 }

@@ -16,6 +16,8 @@ bool is_manifest_saved(const Job& job) {
          saved.rbegin()->generation() == job.manifest->generation();
 }
 
+bool has_unsaved_commit(const Job& job) { return job.manifest && !is_manifest_saved(job); }
+
 const proto::Manifest* get_saved_manifest(const Job& job) {
   const std::optional<proto::Manifest>& manifest =
       is_manifest_saved(job) ? job.manifest : job.previous_manifest;
@@ -30,6 +32,10 @@ Step get_saved_step(const Job& job) {
 bool has_final_manifest(const Job& job) {
   return job.manifest && job.manifest->is_final() &&
          job.manifest->generation() >= job.record.first_generation();
+}
+
+bool is_awaiting_success(const Job& job) {
+  return is_job_unfinished(job) && has_final_manifest(job) && !job.record.has_cancellation();
 }
 
 std::optional<Step> compute_job_step(const Job& job) {
@@ -72,6 +78,11 @@ bool has_unsaved_survivor_step(const Job& job) {
            return partition.report && partition.report->phase() == proto::RunReport::LOADING &&
                   partition.report->begun_checkpoint_step() > std::max<Step>(get_saved_step(job), 0);
          });
+}
+
+bool is_survivor_step_expected(const Job& job) {
+  return job.record.is_generation_running() && !job.generation.has_trained && !is_generation_training(job) &&
+         job.record.survivor_step() > std::max<Step>(get_saved_step(job), 0);
 }
 
 const std::string& get_member_name(const Job& job, PartitionId partition) {

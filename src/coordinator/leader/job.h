@@ -35,6 +35,9 @@ struct PartitionStatus {
   std::vector<std::string> stripe_targets;
   std::vector<std::string> failed_replica_targets;  // the latest failure last
   std::vector<std::string> slow_replica_targets;
+  // Both lists are cleared after a backoff from their latest addition. It doubles with each clearing.
+  Instant target_fault_time = Instant::min();
+  uint32_t target_retry_count = 0;
 };
 
 // A planned change of a job's workers or partition map.
@@ -116,8 +119,10 @@ struct GenerationStatus {
   // The ClusterState::membership_version for which the replica targets were chosen.
   uint64_t replica_plan_version = 0;
   Instant cancellation_deadline = kNoDeadline;
-  Instant final_copy_deadline = kNoDeadline;  // until which success waits for further replicas
-  std::string replay_maps_json;               // for the archive's manifests
+  // Until which the commit and the save of one checkpoint, and the job's success, wait for further replicas.
+  Instant further_replica_deadline = kNoDeadline;
+  std::string divergence_error;  // of receipts that disagree
+  std::string replay_maps_json;  // for the archive's manifests
   // For a replay's deferred segment: when the planner may be asked again, and why it could not read the
   // dataset.
   Instant next_segment_plan_time = Instant::min();
@@ -147,6 +152,7 @@ struct Job : DurableRecord<proto::JobRecord> {
   std::optional<proto::Manifest> manifest;
   std::optional<proto::Manifest> previous_manifest;
   bool is_manifest_changed = false;
+  Instant missing_piece_time = kNoDeadline;  // see unsaved_commit.h
   // The keys of the record and the manifests in the store, each with the keys of its segments.
   std::map<std::string, std::set<std::string>> stored_keys;
   // As in Replication: of the commit of `manifest`, and of the start of the generation. Workers receive
@@ -191,6 +197,7 @@ bool is_job_unfinished(const Job& job);
 Step get_committed_step(const Job& job);
 
 bool is_manifest_saved(const Job& job);
+bool has_unsaved_commit(const Job& job);
 
 // The latest saved manifest, or null. Uploaded initial weights do not count as a checkpoint.
 const proto::Manifest* get_saved_manifest(const Job& job);
@@ -200,6 +207,8 @@ Step get_saved_step(const Job& job);
 
 // Whether the committed manifest holds the results that the latest submission or resumption asked for.
 bool has_final_manifest(const Job& job);
+// Whether the job has such a manifest, and succeeds once its files have their replicas.
+bool is_awaiting_success(const Job& job);
 
 // The lowest step of any partition, which never falls within a generation. Returns nothing while a new leader
 // has no report of the job.
@@ -212,6 +221,8 @@ Step compute_leading_step(const Job& job);
 bool is_generation_training(const Job& job);
 // Whether the members are saving a survivor checkpoint, before which they do not train.
 bool has_unsaved_survivor_step(const Job& job);
+// Whether they are still loading, and will probably save one.
+bool is_survivor_step_expected(const Job& job);
 
 const std::string& get_member_name(const Job& job, PartitionId partition);
 

@@ -100,12 +100,19 @@ void drop_excluded_members(ClusterState& state, Job& job) {
   }
 }
 
-void raise_generation(ClusterState& state, Job& job) {
-  proto::JobRecord& record = change_record(state, job);
-  record.set_generation(job.record.generation() + 1);
-  record.set_minimum_step(get_committed_step(job));
-  *record.mutable_summary() = job.record.committed_summary();
-  job.history.erase(job.history.upper_bound(get_committed_step(job)), job.history.end());
+Step estimate_survivor_step(const ClusterState& state, const Job& job,
+                            const std::vector<std::string>& workers, const proto::Layout& layout) {
+  const bool changes_map =
+      !is_same_partition_map(layout.partition_map(), job.record.layout().partition_map());
+  const Step pending_step = is_survivor_step_expected(job) ? job.record.survivor_step() : 0;
+  for (PartitionId partition = 0;
+       job.record.is_generation_running() && partition < job.generation.partitions.size(); ++partition) {
+    const Worker* worker = find_member_process(state, job, partition);
+    if (worker != nullptr && std::ranges::count(workers, worker->info.name()) > 0) {
+      return std::max(pending_step, would_survivors_save(job, changes_map) ? compute_leading_step(job) : 0);
+    }
+  }
+  return 0;
 }
 
 void reset_generation_status(const ClusterState& state, Job& job, size_t partition_count) {
@@ -166,6 +173,7 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
     record_recovery(state, job);
   }
   drop_excluded_members(state, job);
+  change_record(state, job).set_survivor_step(estimate_survivor_step(state, job, workers, layout));
   end_generation(state, job);
   set_job_config(state, job, resolve_config_for_workers(state, job, workers));
   record_numerical_changes(state, job, workers, layout);
@@ -225,6 +233,14 @@ void end_generation(ClusterState& state, Job& job) {
   state.pending.is_schedule_outdated = true;
   mark_job_changed(state, job);
   mark_members_outdated(state, job);
+}
+
+void raise_generation(ClusterState& state, Job& job) {
+  proto::JobRecord& record = change_record(state, job);
+  record.set_generation(job.record.generation() + 1);
+  record.set_minimum_step(get_committed_step(job));
+  *record.mutable_summary() = job.record.committed_summary();
+  job.history.erase(job.history.upper_bound(get_committed_step(job)), job.history.end());
 }
 
 void abort_generation(ClusterState& state, Job& job) {

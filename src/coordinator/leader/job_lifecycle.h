@@ -36,6 +36,9 @@ void end_generation(ClusterState& state, Job& job);
 // reserved and keep their graphs in memory.
 void abort_generation(ClusterState& state, Job& job);
 
+// Discards the steps after the committed one, which a job may do only as its generation rises.
+void raise_generation(ClusterState& state, Job& job);
+
 // Ends the generation and puts the job at the head of the queue.
 void requeue_job(ClusterState& state, Job& job);
 

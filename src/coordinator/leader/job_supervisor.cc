@@ -17,6 +17,7 @@
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/scheduler.h"
+#include "coordinator/leader/unsaved_commit.h"
 #include "coordinator/leader/wait_limit.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
@@ -305,7 +306,7 @@ void update_shutdown_permission(ClusterState& state) {
   const auto is_saving = [&](const std::string& job_id) {
     const Job& job = state.jobs.at(job_id);
     const bool can_save = job.record.is_generation_running() && !job.generation.outage;
-    return (job.manifest && !is_manifest_saved(job)) ||
+    return (has_unsaved_commit(job) && !has_missing_piece(job)) ||
            (can_save && (may_others_follow || is_shutdown_checkpoint_pending(state, job)));
   };
   const bool is_pending =

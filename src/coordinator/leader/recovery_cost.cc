@@ -3,12 +3,21 @@
 #include <algorithm>
 #include <cmath>
 
+#include "checkpoint/piece_file.h"
 #include "coordinator/leader/job_statistics.h"
 
 namespace halograph {
 
+bool would_survivors_save(const Job& job, bool changes_partition_map) {
+  const bool lacks_saved_caches =
+      get_committed_step(job) > 0 &&
+      (!is_same_partition_map(job.manifest->partition_map(), job.record.layout().partition_map()) ||
+       std::ranges::none_of(job.manifest->pieces(), is_cache_piece));
+  return changes_partition_map || job.record.summary().is_fresh() || lacks_saved_caches;
+}
+
 Duration estimate_recovery_cost(const Job& job, bool changes_partition_map) {
-  const bool do_survivors_save = changes_partition_map || job.record.summary().is_fresh();
+  const bool do_survivors_save = would_survivors_save(job, changes_partition_map);
   const Step repeated_step_count =
       do_survivors_save ? 0 : compute_leading_step(job) - get_committed_step(job);
   return convert_to_duration(job.record.totals().startup_seconds() +

@@ -124,6 +124,14 @@ bool has_unconfirmed_worker(const ClusterState& state) {
       state.workers, [](const auto& item) { return item.second.status == WorkerStatus::kUnconfirmed; });
 }
 
+// A worker that a new leader has not heard from may be an intended holder.
+bool is_file_placed(const ClusterState& state, const ReplicaPlacement& placement,
+                    const HolderRequest& request, const Holders& holders) {
+  return holders.empty() ||
+         (list_missing_holders(placement.select_holders(request), holders).empty() &&
+          (spans_machines(holders, request.policy.machine_count) || !has_unconfirmed_worker(state)));
+}
+
 // A new leader does not know what a worker holds before its first heartbeat. Any worker may hold a piece that
 // has no replica list.
 bool has_unconfirmed_replica(const ClusterState& state, const proto::Piece& piece) {
@@ -195,16 +203,18 @@ bool can_improve_placement(const ClusterState& state, const Job& job, const Repl
   return !list_missing_holders(placement.select_holders(request), holders).empty();
 }
 
-// Re-creates the replicas without which `checkpoint` cannot be committed.
+// Orders the replicas for which the commit of `checkpoint` waits.
 void repair_uncommitted_pieces(ClusterState& state, Job& job, const ReplicaPlacement& placement,
                                const proto::Receipt& checkpoint) {
   // A holder's inventory may trail the receipt briefly. After that, the replica was lost.
-  if (state.now - job.generation.receipts_complete_time <= get_timeouts(state).keep_alive) {
-    return;
-  }
+  const bool are_inventories_current =
+      state.now - job.generation.receipts_complete_time > get_timeouts(state).keep_alive;
   for (const proto::Piece& piece : checkpoint.pieces()) {
+    const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
+    const bool needs_further_replicas =
+        get_replica_policy(piece).is_irreplaceable && spans_machines(holders, kSavedMachineCount);
     if (!is_saved_history_piece(piece, job.manifest) &&
-        !is_file_safe(state, state.replicas.get_piece_holders(job.record.job_id(), piece))) {
+        (needs_further_replicas || (are_inventories_current && !is_file_safe(state, holders)))) {
       repair_piece(state, job, placement, piece);
     }
   }
@@ -265,15 +275,33 @@ ptrdiff_t count_finished_repairs(const ClusterState& state) {
   });
 }
 
+// Whether a worker has recently exited after SIGTERM, and no drain waits for copies.
+bool is_restart_expected(const ClusterState& state) {
+  return state.record.draining_machines().empty() &&
+         std::ranges::any_of(state.workers, [&](const auto& item) {
+           const Worker& worker = item.second;
+           return worker.status == WorkerStatus::kLost && worker.has_shut_down &&
+                  !has_lasted(state, worker.status_time, get_timeouts(state).expiry);
+         });
+}
+
 void repair_job_replicas(ClusterState& state, Job& job, const ReplicaPlacement& placement) {
   mark_copy_targets_outdated(state, job);
   job.repair.piece_copies.clear();
   job.repair.pieces_to_verify.clear();
   bool is_complete = true;
+  const bool awaits_restart =
+      !is_job_unfinished(job) && !has_unsaved_commit(job) && is_restart_expected(state);
   for (proto::Piece& piece : list_needed_pieces(state, job).pieces) {
     // No event returns a job to the backlog when a disk has room again.
     is_complete = is_complete && !can_improve_placement(state, job, placement, piece);
-    repair_piece(state, job, placement, std::move(piece));
+    // The last replica of an irreplaceable piece would stay as a surplus once that worker is back.
+    const ReplicaPolicy policy = get_replica_policy(piece);
+    if (!awaits_restart || !policy.is_irreplaceable ||
+        !spans_machines(state.replicas.get_piece_holders(job.record.job_id(), piece),
+                        policy.machine_count - 1)) {
+      repair_piece(state, job, placement, std::move(piece));
+    }
   }
   is_complete = is_complete && compute_replica_status(state, job).is_safe();
   if (const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job)) {
@@ -301,6 +329,42 @@ void repair_job_replicas(ClusterState& state, Job& job, const ReplicaPlacement& 
   }
 }
 
+// It waits until no checkpoint is pending, whose transfer a new target would repeat. A source then keeps its
+// target unless a former one is safer or less loaded. That retry may cost a timeout, so its backoff doubles.
+void expire_target_faults(const ClusterState& state, Job& job) {
+  const Timeouts timeouts = get_timeouts(state);
+  for (PartitionStatus& status : job.generation.partitions) {
+    if (status.failed_replica_targets.empty() && status.slow_replica_targets.empty()) {
+      if (has_lasted(state, std::max(status.target_fault_time, job.generation.start_time),
+                     2 * timeouts.expiry)) {
+        status.target_retry_count = 0;
+      }
+    } else if (status.report &&
+               status.report->begun_checkpoint_step() <= std::max<Step>(get_saved_step(job), 0) &&
+               status.report->checkpoint_error().empty() &&
+               has_lasted(state, status.target_fault_time,
+                          compute_backoff(timeouts.failure, timeouts.expiry, status.target_retry_count))) {
+      status.failed_replica_targets.clear();
+      status.slow_replica_targets.clear();
+      ++status.target_retry_count;
+      job.generation.replica_plan_version = 0;
+    }
+  }
+}
+
+// By worker: how many partitions of other jobs send it their replicas.
+std::map<std::string_view, size_t> count_other_sources(const ClusterState& state, const Job& job) {
+  std::map<std::string_view, size_t> source_counts;
+  for (const std::string& job_id : state.unfinished_job_ids) {
+    if (const Job& other = state.jobs.at(job_id); &other != &job && other.record.is_generation_running()) {
+      for (const PartitionStatus& status : other.generation.partitions) {
+        ++source_counts[status.replica_target];
+      }
+    }
+  }
+  return source_counts;
+}
+
 // Another machine or rack changes the intended holders of files that did not change themselves.
 void refill_repair_backlog(ClusterState& state) {
   if (std::exchange(state.repair_membership_version, state.membership_version) == state.membership_version) {
@@ -325,7 +389,27 @@ std::vector<StorageCandidate> list_storage_candidates(const ClusterState& state,
   return candidates;
 }
 
+bool is_trying_further_machine(const ClusterState& state, const Job& job, PartitionId partition) {
+  // Each attempt can take a failure timeout, so a sender that reaches nobody cannot try a large cluster.
+  constexpr size_t kMaxFailedMachineCount = 8;
+  const PartitionStatus& status = job.generation.partitions[partition];
+  std::set<std::string_view> failed_machines;
+  for (const std::string& name : status.failed_replica_targets) {
+    if (const Worker* worker = find_worker(state, name)) {
+      // The sender exchanges rows with a member, so their link is not the cause.
+      if (worker->job_id == job.record.job_id() && worker->partition) {
+        return false;
+      }
+      failed_machines.insert(worker->info.machine());
+    }
+  }
+  const Worker* target = find_worker(state, status.replica_target);
+  return !status.report->failed_replica_target().empty() && target != nullptr &&
+         !failed_machines.contains(target->info.machine()) && failed_machines.size() < kMaxFailedMachineCount;
+}
+
 void update_replica_targets(ClusterState& state, Job& job) {
+  expire_target_faults(state, job);
   replace_slow_replica_targets(state, job);
   if (std::exchange(job.generation.replica_plan_version, state.membership_version) ==
       state.membership_version) {
@@ -344,6 +428,10 @@ void update_replica_targets(ClusterState& state, Job& job) {
   // Members come first, which decides ties: their disks already hold the model piece.
   std::vector<StorageCandidate> candidates = list_storage_candidates(state, job);
   std::ranges::stable_partition(candidates, &StorageCandidate::is_member);
+  std::map<std::string_view, size_t> other_source_counts = count_other_sources(state, job);
+  for (StorageCandidate& candidate : candidates) {
+    candidate.other_source_count = other_source_counts[candidate.worker];
+  }
   const std::vector<std::string> targets = plan_replica_targets(sources, candidates);
   std::vector<std::vector<std::string>> stripe_targets = plan_stripe_targets(sources, candidates, targets);
   for (size_t index = 0; index < partitions.size(); ++index) {
@@ -360,20 +448,31 @@ void plan_manifest_copies(ClusterState& state, Job& job) {
   plan_manifest_copies(state, job, ReplicaPlacement(list_candidates_by_health(state)));
 }
 
-bool are_irreplaceable_files_placed(const ClusterState& state, const Job& job) {
+bool are_new_pieces_placed(const ClusterState& state, const Job& job, const PieceList& pieces,
+                           const std::optional<proto::Manifest>& earlier_manifest) {
   const ReplicaPlacement placement(list_candidates_by_health(state));
-  const auto is_placed = [&](const HolderRequest& request, const Holders& holders) {
-    return holders.empty() || list_missing_holders(placement.select_holders(request), holders).empty();
-  };
+  return std::ranges::all_of(pieces, [&](const proto::Piece& piece) {
+    return !get_replica_policy(piece).is_irreplaceable || is_saved_history_piece(piece, earlier_manifest) ||
+           is_file_placed(state, placement, make_piece_request(state, job, piece),
+                          state.replicas.get_piece_holders(job.record.job_id(), piece));
+  });
+}
+
+bool are_final_files_placed(const ClusterState& state, const Job& job) {
   const Holders& manifest_holders = state.replicas.get_manifest_holders(*job.manifest);
   return !has_unconfirmed_worker(state) &&
-         is_placed(make_holder_request(state, job, kIrreplaceablePolicy, manifest_holders),
-                   manifest_holders) &&
+         is_file_placed(state, ReplicaPlacement(list_candidates_by_health(state)),
+                        make_holder_request(state, job, kIrreplaceablePolicy, manifest_holders),
+                        manifest_holders) &&
+         are_new_pieces_placed(state, job, job.manifest->pieces(), std::nullopt) &&
          std::ranges::all_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
-           return !get_replica_policy(piece).is_irreplaceable ||
-                  is_placed(make_piece_request(state, job, piece),
-                            state.replicas.get_piece_holders(job.record.job_id(), piece));
+           const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
+           return holders.empty() || spans_machines(holders, kSavedMachineCount);
          });
+}
+
+Duration get_further_replica_timeout(const ClusterState& state, uint64_t model_byte_count) {
+  return 3 * get_copy_timeout(state, model_byte_count);
 }
 
 void repair_job_replicas(ClusterState& state, Job& job) {
@@ -392,6 +491,10 @@ void repair_replicas(ClusterState& state) {
   for (const std::string& job_id : std::set(state.repair_job_ids)) {
     Job& job = state.jobs.at(job_id);
     repair_job_replicas(state, job, placement);
+    // Its save has timeouts, and no other check examines a job that is not active.
+    if (has_unsaved_commit(job)) {
+      state.pending.outdated_job_ids.insert(job_id);
+    }
     if (is_backlog_blocked && state.repair_job_ids.contains(job_id)) {
       defer_overdue_repair(state, job);
     }

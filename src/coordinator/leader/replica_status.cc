@@ -59,19 +59,39 @@ Holders select_listed_holders(const ClusterState& state, const Job& job, const p
   return listed_holders;
 }
 
+bool can_receive_copies(const ClusterState& state, const Worker& worker, const ReplicaPolicy& policy) {
+  return is_worker_usable(state, worker) &&
+         has_free_bytes(worker.disk_space,
+                        compute_reserved_bytes(policy, worker.disk_space.capacity_bytes()));
+}
+
 size_t count_usable_machines(const ClusterState& state, const ReplicaPolicy& policy) {
   std::set<std::string_view> machines;
   for (const auto& [name, worker] : state.workers) {
     if (machines.size() == policy.machine_count) {
       break;
     }
-    if (is_worker_usable(state, worker) &&
-        has_free_bytes(worker.disk_space,
-                       compute_reserved_bytes(policy, worker.disk_space.capacity_bytes()))) {
+    if (can_receive_copies(state, worker, policy)) {
       machines.insert(worker.info.machine());
     }
   }
   return machines.size();
+}
+
+bool has_two_usable_racks(const ClusterState& state) {
+  std::set<std::string_view> racks;
+  return std::ranges::any_of(state.workers, [&](const auto& item) {
+    const Worker& worker = item.second;
+    return !worker.info.rack().empty() && can_receive_copies(state, worker, kRecomputablePolicy) &&
+           racks.insert(worker.info.rack()).second && racks.size() > 1;
+  });
+}
+
+bool is_in_one_rack(const ClusterState& state, const Holders& holders) {
+  const std::string& rack = state.workers.at(holders.begin()->first).info.rack();
+  return !rack.empty() && std::ranges::all_of(holders, [&](const auto& holder) {
+    return state.workers.at(holder.first).info.rack() == rack;
+  });
 }
 
 // A member stores its own cache and one replica.
@@ -147,16 +167,16 @@ bool is_file_fully_replicated(const ClusterState& state, const ReplicaPolicy& po
 
 uint64_t compute_copy_reserve(const ClusterState& state, const Job& job, const proto::Piece& piece,
                               const Worker& worker) {
-  const bool is_committed = job.manifest && std::pair(piece.generation(), piece.step()) <=
-                                                std::pair(job.manifest->generation(), job.manifest->step());
+  const std::optional<proto::Manifest>& saved = is_manifest_saved(job) ? job.manifest : job.previous_manifest;
+  const bool is_saved =
+      saved && std::pair(piece.generation(), piece.step()) <= std::pair(saved->generation(), saved->step());
+  const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
   // Partition 0 omits a history piece that it lacks from the archive.
   const bool is_awaited_history = is_history_piece(piece) && job.record.is_generation_running() &&
                                   worker.info.name() == get_member_name(job, 0);
   const ReplicaPolicy policy = get_replica_policy(piece);
-  const bool lacks_second_replica =
-      policy.is_irreplaceable &&
-      !spans_machines(state.replicas.get_piece_holders(job.record.job_id(), piece), kSavedMachineCount);
-  if (!is_committed || is_awaited_history || lacks_second_replica) {
+  const bool lacks_second_replica = policy.is_irreplaceable && !spans_machines(holders, kSavedMachineCount);
+  if ((!is_saved && !is_file_safe(state, holders)) || is_awaited_history || lacks_second_replica) {
     return 0;
   }
   return compute_reserved_bytes(policy, worker.disk_space.capacity_bytes()) +
@@ -227,6 +247,7 @@ NeededPieces list_needed_pieces(const ClusterState& state, const Job& job) {
 ReplicaStatus compute_replica_status(const ClusterState& state, const Job& job) {
   const NeededPieces needed = list_needed_pieces(state, job);
   ReplicaStatus status{.has_unreported_piece = needed.has_unreported_piece};
+  const bool needs_two_racks = !job.record.is_generation_running() && has_two_usable_racks(state);
   for (const proto::Piece& piece : needed.pieces) {
     const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
     if (!is_file_safe(state, holders)) {
@@ -236,6 +257,8 @@ ReplicaStatus compute_replica_status(const ClusterState& state, const Job& job) 
     status.is_manifest_unsafe |=
         !piece.replicas().empty() && !is_file_safe(state, select_listed_holders(state, job, piece));
     status.lacks_further_replicas |= !is_file_fully_replicated(state, get_replica_policy(piece), holders);
+    status.lacks_second_rack |=
+        needs_two_racks && is_in_one_rack(state, select_staying_holders(state, holders));
   }
   if (!job.manifest) {
     return status;
@@ -307,6 +330,9 @@ std::string describe_replica_dependency(const ClusterState& state, const std::st
     if (status.lacks_further_replicas) {
       return fmt::format("job {} does not have its weights, history and manifest on {} other machines yet",
                          job_id, count_usable_machines(state, kIrreplaceablePolicy));
+    }
+    if (status.lacks_second_rack) {
+      return fmt::format("job {} does not have its checkpoint in two racks yet", job_id);
     }
     if (!are_files_known) {
       return fmt::format(

@@ -17,8 +17,8 @@ bool is_file_safe(const ClusterState& state, const Holders& holders);
 // Whether the file is safe, and on as many machines as `policy` asks for and the cluster can use.
 bool is_file_fully_replicated(const ClusterState& state, const ReplicaPolicy& policy, const Holders& holders);
 
-// The space that a copy of `piece` must leave free on the worker's disk. It is 0 if a commit or an archive
-// waits for the copy, or if the piece is irreplaceable and on one machine only.
+// The space that a copy of `piece` must leave free on the worker's disk. It is 0 if a save or an archive
+// needs the copy, or if the piece is irreplaceable and on one machine only.
 uint64_t compute_copy_reserve(const ClusterState& state, const Job& job, const proto::Piece& piece,
                               const Worker& worker);
 
@@ -50,9 +50,11 @@ struct ReplicaStatus {
   // A safe file is not fully replicated. It is false while a generation runs, which keeps adding files that
   // repair has yet to copy.
   bool lacks_further_replicas = false;
+  bool lacks_second_rack = false;  // likewise, for a piece in one of several usable racks
 
   bool is_safe() const {
-    return unsafe_pieces.empty() && !has_unreported_piece && !is_manifest_unsafe && !lacks_further_replicas;
+    return unsafe_pieces.empty() && !has_unreported_piece && !is_manifest_unsafe && !lacks_further_replicas &&
+           !lacks_second_rack;
   }
 };
 

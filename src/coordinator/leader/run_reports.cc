@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/worker_exclusion.h"
 
 namespace halograph {
 namespace {
@@ -51,6 +52,7 @@ void record_storage_errors(ClusterState& state, Job& job, PartitionStatus& statu
       (failed_targets.empty() || failed_targets.back() != status.replica_target)) {
     std::erase(failed_targets, status.replica_target);
     failed_targets.push_back(status.replica_target);
+    status.target_fault_time = state.now;
     job.generation.replica_plan_version = 0;
   }
   // A leaving or faulty target is only a last resort, so the next checkpoint tries the others again.
@@ -59,6 +61,24 @@ void record_storage_errors(ClusterState& state, Job& job, PartitionStatus& statu
     failed_targets.clear();
     job.generation.replica_plan_version = 0;
   }
+}
+
+// No step compares the whole model state, so a memory error may show only in the receipts.
+void record_divergence(ClusterState& state, Job& job, Step step) {
+  const std::vector<PartitionId>& partitions = job.generation.commit_tracker.get_diverged_partitions();
+  if (partitions.empty() || !job.generation.divergence_error.empty()) {
+    return;
+  }
+  for (const PartitionId partition : partitions) {
+    const std::string& name = get_member_name(job, partition);
+    job.generation.divergence_error = fmt::format(
+        "worker {} has another model state at step {} than other members; check its memory", name, step);
+    if (Worker* worker = find_worker(state, name)) {
+      record_worker_fault(state, *worker, job.generation.divergence_error);
+    }
+  }
+  change_record(state, job).set_has_diverged_states(true);
+  mark_job_changed(state, job);
 }
 
 // Only partition 0 knows whether the archived checkpoint lacks a history piece.
@@ -104,6 +124,7 @@ void apply_run_report(ClusterState& state, const Worker& worker, proto::RunRepor
     finish_job(state, job, proto::JobRecord::FAILED, error.what());
     return;
   }
+  record_divergence(state, job, report.receipt().step());
   release_abandoned_checkpoints(state, job, report);
   record_storage_errors(state, job, status, report);
   report.clear_receipt();

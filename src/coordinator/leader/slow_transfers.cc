@@ -60,6 +60,7 @@ void replace_slow_replica_targets(const ClusterState& state, Job& job) {
       spdlog::info("job {}: replica target {} receives {:.3g} bytes per second, and the median one {:.3g}",
                    job.record.job_id(), status.replica_target, rate, median_rates[step]);
       slow_targets.push_back(status.replica_target);
+      status.target_fault_time = state.now;
       job.generation.replica_plan_version = 0;
     }
   }

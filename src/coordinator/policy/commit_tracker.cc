@@ -22,9 +22,29 @@ bool CommitTracker::add_receipt(PartitionId partition, const proto::Receipt& rec
   }
   latest = receipt;
   if (++receipt_counts_[id] == receipts_.size()) {
-    complete_checkpoint_ = merge_receipts();
+    diverged_partitions_ = find_diverged_partitions();
+    complete_checkpoint_ = diverged_partitions_.empty() ? std::optional(merge_receipts()) : std::nullopt;
   }
   return true;
+}
+
+std::vector<PartitionId> CommitTracker::find_diverged_partitions() const {
+  std::map<std::string_view, std::vector<PartitionId>> partitions_by_checksum;
+  for (PartitionId partition = 0; partition < receipts_.size(); ++partition) {
+    const auto& pieces = receipts_[partition]->pieces();
+    if (const auto model = std::ranges::find(pieces, kModelPieceName, &proto::Piece::name);
+        model != pieces.end()) {
+      partitions_by_checksum[model->checksum()].push_back(partition);
+    }
+  }
+  std::vector<PartitionId> diverged_partitions;
+  for (const auto& [checksum, partitions] : partitions_by_checksum) {
+    if (partitions_by_checksum.size() > 1 && 2 * partitions.size() <= receipts_.size()) {
+      diverged_partitions.insert(diverged_partitions.end(), partitions.begin(), partitions.end());
+    }
+  }
+  std::ranges::sort(diverged_partitions);
+  return diverged_partitions;
 }
 
 proto::Receipt CommitTracker::merge_receipts() const {

@@ -11,8 +11,12 @@ namespace halograph {
 std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sources,
                                               std::span<const StorageCandidate> candidates) {
   std::map<std::string_view, size_t> source_counts;
+  // A source is about to leave a target that has failed.
+  const auto get_load = [](const ReplicaSource& source) -> size_t {
+    return std::ranges::count(source.failed_targets, source.target) == 0 ? 1 : 0;
+  };
   for (const ReplicaSource& source : sources) {
-    ++source_counts[source.target];
+    source_counts[source.target] += get_load(source);
   }
   std::vector<size_t*> loads;
   loads.reserve(candidates.size());
@@ -21,15 +25,21 @@ std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sou
   }
   std::vector<std::string> targets;
   for (const ReplicaSource& source : sources) {
-    --source_counts[source.target];
+    source_counts[source.target] -= get_load(source);
     std::set<std::string_view> failed_machines;
+    std::set<std::string_view> failed_racks;
     for (const std::string& name : source.failed_targets) {
       if (const auto failed = std::ranges::find(candidates, name, &StorageCandidate::worker);
           failed != candidates.end()) {
         failed_machines.insert(failed->machine);
+        failed_racks.insert(failed->rack);
       }
     }
-    std::optional<std::tuple<ptrdiff_t, int, bool, int, bool, bool, bool, bool, size_t, size_t>> best;
+    // Safety, then the signs of a working link, then the load, then preferences. The last element is the
+    // index.
+    using Cost =
+        std::tuple<ptrdiff_t, int, bool, bool, bool, bool, bool, bool, size_t, int, bool, size_t, size_t>;
+    std::optional<Cost> best;
     for (size_t index = 0; index < candidates.size(); ++index) {
       const StorageCandidate& candidate = candidates[index];
       if (candidate.machine != source.machine && candidate.rank < kAbsent) {
@@ -39,17 +49,21 @@ std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sou
         const bool is_in_avoided_rack =
             !source.rack.empty() && candidate.rack == source.rack && failed_machines.size() < 2;
         const bool is_slow = std::ranges::count(source.slow_targets, candidate.worker) > 0;
-        const std::tuple cost(failure_number, std::max(candidate.rank, kMaxHealthyRank), is_in_avoided_rack,
-                              candidate.rank, is_slow, candidate.worker != source.target,
-                              failed_machines.contains(candidate.machine),
-                              !failed_machines.empty() && !candidate.is_member, *loads[index], index);
+        const bool is_in_failed_rack = !candidate.rack.empty() && failed_racks.contains(candidate.rack);
+        const bool is_new_target = candidate.worker != source.target;
+        const Cost cost(failure_number, std::max(candidate.rank, kMaxHealthyRank), is_in_avoided_rack,
+                        candidate.rank == kSlowNetwork, is_slow,
+                        is_new_target && failed_machines.contains(candidate.machine),
+                        is_new_target && !failed_machines.empty() && !candidate.is_member,
+                        is_new_target && is_in_failed_rack, *loads[index], candidate.rank, is_new_target,
+                        candidate.other_source_count, index);
         best = std::min(best.value_or(cost), cost);
       }
     }
     if (best) {
-      ++*loads[std::get<9>(*best)];
+      ++*loads[std::get<12>(*best)];
     }
-    targets.push_back(best ? candidates[std::get<9>(*best)].worker : "");
+    targets.push_back(best ? candidates[std::get<12>(*best)].worker : "");
   }
   return targets;
 }

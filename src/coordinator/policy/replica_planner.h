@@ -25,11 +25,12 @@ constexpr int kMaxHealthyRank = kSlowNetwork;
 struct StorageCandidate {
   std::string worker;
   std::string machine;
-  // A StorageRank. Lower is preferred, whatever the load.
+  // A StorageRank. Lower is preferred. Between kOwnOrIdle and kOtherJob, the load decides first.
   int rank = 0;
   // Of the job whose files it would store.
   bool is_member = false;
   std::string rack;
+  size_t other_source_count = 0;  // the partitions of other jobs whose target it is
 };
 
 struct ReplicaSource {
@@ -46,9 +47,8 @@ struct ReplicaSource {
 
 // Returns for each source a worker on another machine, or an empty name if there is none. It is in another
 // rack if a healthy one is, unless targets on two machines have failed, as they do if the rack is cut off.
-// A source keeps its target unless it failed or a better one is available; the others get the least loaded
-// candidates. After a failure it prefers machines without a failed target, and then members, whose links
-// work.
+// A source keeps its target unless it failed, or a safer or less loaded one is available. After a failure it
+// prefers machines without a failed target, then members, whose links work, and then racks without one.
 std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sources,
                                               std::span<const StorageCandidate> candidates);
 

@@ -1,8 +1,6 @@
 """Faults of whole racks and of the power supply. They need the layout `racks`."""
 
-import shutil
 import subprocess
-from pathlib import Path
 
 from e2e_support import wait_until
 
@@ -44,14 +42,6 @@ def sync_disks(nodes: list[Node]) -> None:
         subprocess.run(["sync", "--file-system", node.directory.parent], check=True)
 
 
-def list_model_files(nodes: list[Node]) -> set[Path]:
-    return {
-        path.relative_to(node.directory)
-        for node in nodes
-        for path in node.directory.glob("jobs/*/model.*.piece")
-    }
-
-
 def cut_power_and_keep_rack_off(targets: Targets) -> Injection:
     """One rack and one coordinator stay off, and another machine returns with an old disk."""
     cluster = targets.cluster
@@ -65,15 +55,7 @@ def cut_power_and_keep_rack_off(targets: Targets) -> Injection:
     copy_directories(targets, old_nodes)
     sync_disks(old_nodes)
     for _ in cut_power(targets):
-        # Just after a save, the rack and this machine may hold every replica, which no guarantee covers.
-        other_nodes = [node for node in returning_nodes if node not in old_nodes]
-        has_last_replica = (list_model_files(absent_nodes) & list_model_files(old_nodes)) - list_model_files(
-            other_nodes
-        )
         for node in old_nodes:
-            if has_last_replica:
-                shutil.rmtree(f"{node.directory}.old")
-            else:
-                replace_directory(node, with_old_copy=True)
+            replace_directory(node, with_old_copy=True)
         cluster.start_nodes(returning_nodes)
-        yield absent_nodes if has_last_replica else absent_nodes + old_nodes
+        yield absent_nodes + old_nodes

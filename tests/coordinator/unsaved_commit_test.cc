@@ -1,0 +1,264 @@
+// Faults between the receipts of a checkpoint, its commit and its save.
+#include <gmock/gmock.h>
+
+#include "checkpoint/manifest.h"
+#include "checkpoint/retention.h"
+#include "coordinator/leader/checkpoint_commit.h"
+#include "tests/coordinator/leader_fixture.h"
+#include "tests/support/error_matchers.h"
+
+namespace halograph {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Step 10 is saved, with its weights on all five machines. The job runs on "a" and "b".
+class UnsavedCommitTest : public RunningJobTest {
+ protected:
+  UnsavedCommitTest() {
+    start_workers({"c", "d", "e"});
+    save_checkpoint(10);
+    saved_model_ = *find_piece(*get_job().manifest, kModelPieceName);
+  }
+
+  void send_receipts(Step step) {
+    store_piece("b", take_checkpoint("a", step));
+    store_piece("a", take_checkpoint("b", step));
+  }
+
+  void store_ordered_manifests() {
+    for (const auto& [name, worker] : state_.workers) {
+      if (worker.status == WorkerStatus::kLive && !get_directive(name).manifests().empty()) {
+        store_ordered_manifest(name);
+      }
+    }
+  }
+
+  void remove_pieces(const std::string& name, Step step, std::string_view piece_name) {
+    auto& pieces = *edit_stored_job(name).mutable_pieces();
+    pieces.erase(std::remove_if(pieces.begin(), pieces.end(),
+                                [&](const proto::Piece& piece) {
+                                  return piece.step() == step && piece.name() == piece_name;
+                                }),
+                 pieces.end());
+  }
+
+  // The idle machines are away during the commit of step 20, and then the members are.
+  void commit_and_lose_members() {
+    for (const char* name : {"c", "d", "e"}) {
+      lose_worker(name);
+    }
+    send_receipts(20);
+    ASSERT_EQ(get_committed_step(get_job()), 20);
+    lose_worker("a");
+    lose_worker("b");
+  }
+
+  bool may_delete_saved_model(const std::string& name) {
+    state_.workers.at(name).cleanup_job_ids.insert(kJobId);
+    return std::ranges::any_of(get_directive(name).retentions(), [&](const proto::Retention& retention) {
+      return retention.is_deleted() || is_deletable(saved_model_, retention);
+    });
+  }
+
+  proto::Piece saved_model_;
+};
+
+TEST_F(UnsavedCommitTest, CommitWaitsForFiveReplicasOfTheWeights) {
+  copies_pending_models_ = false;
+  send_receipts(20);
+  for (const char* name : {"c", "d", "e"}) {
+    EXPECT_EQ(get_committed_step(get_job()), 10);
+    store_piece(name, get_directive(name).copy_orders().at(0).piece());
+  }
+  EXPECT_EQ(get_committed_step(get_job()), 20);
+}
+
+TEST_F(UnsavedCommitTest, CopiesThatNeverEndDelayEachSaveByOneGracePeriod) {
+  copies_pending_models_ = false;
+  for (const Step step : {20, 30}) {
+    send_receipts(step);
+    advance_seconds(29);
+    EXPECT_EQ(get_committed_step(get_job()), step - 10);
+    EXPECT_EQ(get_progress()["state"], "running");
+    advance_seconds(1);
+    store_ordered_manifests();
+    EXPECT_EQ(get_saved_step(get_job()), step);
+  }
+}
+
+TEST_F(UnsavedCommitTest, SaveWaitsForTheMachinesThatReturnAfterTheCommit) {
+  for (const char* name : {"c", "d", "e"}) {
+    lose_worker(name);
+  }
+  send_receipts(20);
+  start_workers({"c", "d", "e"});
+  advance_seconds(1);
+  store_ordered_manifests();
+  for (const char* name : {"c", "d", "e"}) {
+    EXPECT_FALSE(may_delete_saved_model(name));
+    store_piece(name, get_directive(name).copy_orders().at(0).piece());
+  }
+  EXPECT_EQ(get_saved_step(get_job()), 20);
+  EXPECT_TRUE(may_delete_saved_model("c"));
+}
+
+TEST_F(UnsavedCommitTest, JobReturnsToTheSavedStepIfTheCommittedWeightsAreGone) {
+  commit_and_lose_members();
+  start_workers({"c", "d", "e"});
+  for (int second = 0; second < 120; ++second) {
+    store_ordered_manifests();
+    advance_seconds(1);
+    ASSERT_EQ(get_saved_step(get_job()), 10);
+    ASSERT_FALSE(may_delete_saved_model("c"));
+  }
+  start_term();
+  for (const char* name : {"c", "d", "e"}) {
+    send_heartbeat(name);
+  }
+  advance_seconds(1);
+  ASSERT_TRUE(get_job().record.is_generation_running());
+  const proto::Directive directive = get_directive(get_member_name(get_job(), 0));
+  EXPECT_EQ(directive.assignment().restore_manifest().step(), 10);
+  EXPECT_THAT(directive.retentions().at(0).revoked_commits(),
+              ElementsAre(testing::Property(&proto::CheckpointId::step, 20)));
+}
+
+TEST_F(UnsavedCommitTest, CommitIsSavedIfItsHoldersReturnInTime) {
+  commit_and_lose_members();
+  start_workers({"c", "d", "e"});
+  advance_seconds(20);
+  start_workers({"a", "b"});
+  store_ordered_manifests();
+  advance_seconds(31);
+  EXPECT_EQ(get_saved_step(get_job()), 20);
+}
+
+TEST_F(UnsavedCommitTest, StepThatMayHaveBeenReportedIsRevokedOnlyOnceItsHoldersLackIt) {
+  commit_and_lose_members();
+  start_term(/*is_store_continuous=*/false);
+  start_workers({"a", "b", "c", "d", "e"});
+  ASSERT_TRUE(get_job().record.is_saved_step_unknown());
+  lose_worker("a");
+  lose_worker("b");
+  advance_seconds(120);
+  EXPECT_EQ(get_committed_step(get_job()), 20);
+  EXPECT_THAT([&] { get_progress(); }, throws_error(ErrorCode::kUnavailable, ""));
+  heartbeats_.at("a").clear_stored_jobs();
+  heartbeats_.at("b").clear_stored_jobs();
+  start_workers({"a", "b"});
+  advance_seconds(1);
+  EXPECT_EQ(get_committed_step(get_job()), 10);
+  EXPECT_EQ(get_progress()["saved_step"], 10);
+}
+
+TEST_F(UnsavedCommitTest, StepWhoseCacheIsLostIsSavedWithoutCaches) {
+  send_receipts(20);
+  for (const char* name : {"a", "b"}) {
+    remove_pieces(name, 20, "cache-1");
+  }
+  start_workers({"a", "b"});
+  store_ordered_manifests();
+  EXPECT_EQ(get_saved_step(get_job()), 10);
+  advance_seconds(4);
+  EXPECT_EQ(get_saved_step(get_job()), 20);
+  EXPECT_THAT(get_job().manifest->pieces(), ElementsAre(testing::Property(&proto::Piece::name, "model")));
+}
+
+TEST_F(UnsavedCommitTest, LaterCheckpointReplacesACommitThatRepairCannotComplete) {
+  send_receipts(20);
+  remove_pieces("a", 20, "cache-1");
+  send_heartbeat("a");
+  store_ordered_manifests();
+  send_receipts(21);
+  for (int second = 0; second < 12; ++second) {
+    EXPECT_EQ(get_saved_step(get_job()), 10);
+    advance_seconds(1);
+    copy_pending_models();
+  }
+  EXPECT_EQ(get_committed_step(get_job()), 21);
+  EXPECT_FALSE(may_delete_saved_model("c"));
+  store_ordered_manifests();
+  EXPECT_EQ(get_saved_step(get_job()), 21);
+}
+
+TEST_F(UnsavedCommitTest, EarlierWeightsStayWhileTheSavedOnesHaveNoHolder) {
+  lose_worker("e");
+  save_checkpoint(20);
+  for (const char* name : {"a", "b", "c", "d"}) {
+    lose_worker(name);
+  }
+  start_workers({"e"});
+  EXPECT_FALSE(may_delete_saved_model("e"));
+  start_workers({"a"});
+  EXPECT_TRUE(may_delete_saved_model("e"));
+}
+
+TEST_F(UnsavedCommitTest, ResultsThatAreLostBeforeTheSuccessAreComputedAgain) {
+  const auto send_final_receipts = [&] {
+    for (const std::string& name : {get_member_name(get_job(), 0), get_member_name(get_job(), 1)}) {
+      proto::RunReport& run = edit_run(name);
+      run.set_step(20);
+      run.mutable_receipt()->Clear();
+      run.mutable_receipt()->set_step(20);
+      run.mutable_receipt()->set_is_final(true);
+      for (const char* piece_name : {"model", "results-0"}) {
+        *edit_stored_job(name).add_pieces() = *run.mutable_receipt()->add_pieces() =
+            encode_piece(piece_name, 20, run.generation(), "payload").piece;
+      }
+      send_heartbeat(name);
+      copy_pending_models();
+    }
+  };
+  send_final_receipts();
+  for (const char* name : {"a", "b"}) {
+    remove_pieces(name, 20, "results-0");
+  }
+  start_workers({"a", "b"});
+  store_ordered_manifests();
+  advance_seconds(5);
+  ASSERT_EQ(get_directive(get_member_name(get_job(), 0)).assignment().restore_manifest().step(), 20);
+  send_final_receipts();
+  store_ordered_manifests();
+  EXPECT_EQ(get_progress()["state"], "succeeded");
+  EXPECT_EQ(get_progress()["data_state"], "available");
+}
+
+// It may start again from step 0 only if it has not started from an upload.
+TEST_F(RunningJobTest, LostFirstCommitIsRevokedUnlessItIsAnUpload) {
+  store_piece("b", take_checkpoint("a", 10));
+  store_piece("a", take_checkpoint("b", 10));
+  const proto::Manifest upload = *get_job().manifest;
+  const auto erase_disks = [&] {
+    heartbeats_.at("a").clear_stored_jobs();
+    heartbeats_.at("b").clear_stored_jobs();
+    start_workers({"a", "b"});
+    advance_seconds(60);
+  };
+  erase_disks();
+  EXPECT_FALSE(get_job().manifest);
+  EXPECT_TRUE(get_job().record.is_generation_running());
+  EXPECT_THAT(get_directive("a").manifests(), testing::IsEmpty());
+
+  commit_uploaded_manifest(state_, get_job(), upload);
+  erase_disks();
+  EXPECT_EQ(get_committed_step(get_job()), 10);
+  EXPECT_EQ(get_saved_step(get_job()), -1);
+}
+
+TEST_F(UnsavedCommitTest, DifferentModelStatesReturnTheJobToItsSavedStep) {
+  take_checkpoint("a", 20);
+  proto::Receipt& receipt = *edit_run("b").mutable_receipt() = edit_run("a").receipt();
+  *receipt.mutable_pieces(0) = encode_piece(kModelPieceName, 20, 1, "damaged").piece;
+  send_heartbeat("b");
+  EXPECT_THAT(get_reason(), HasSubstr("another model state at step 20"));
+  const proto::Assignment assignment = get_directive("a").assignment();
+  EXPECT_EQ(assignment.restore_manifest().step(), 10);
+  EXPECT_TRUE(assignment.has_diverged_states());
+  save_checkpoint(20);
+  EXPECT_FALSE(get_job().record.has_diverged_states());
+}
+
+}  // namespace
+}  // namespace halograph
