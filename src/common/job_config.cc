@@ -139,7 +139,8 @@ std::span<const JobConfigField> get_job_config_fields() {
        "Standardize badly scaled features and targets: on, off, or the JSON of a model's standardization; "
        "auto is on, or that of --initial-weights"},
       {"model_outputs", &Config::model_outputs,
-       "With 0 steps: ignore the dataset's labels and compute these outputs, such as multiclass:7"},
+       "Compute these outputs, such as multiclass:7. Labels other than their class indices are ignored, with "
+       "0 steps"},
       {"program", &Config::program, "The text of a captured model's program.json; --model DIR sets it"},
       // whitened needs about 4 times fewer steps. It is not the default, because 9 of 285 runs ended over
       // half a point behind Adam. Select it when time matters more (journal/whitened-optimizer.md).

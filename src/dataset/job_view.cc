@@ -16,20 +16,26 @@ namespace {
 void replace_outputs(const JobConfig& config, DatasetInfo& dataset) {
   const std::string_view setting = config.model_outputs;
   const size_t separator = setting.find(':');
-  dataset.output_count = 0;
-  if (separator == std::string_view::npos ||
-      std::from_chars(setting.begin() + separator + 1, setting.end(), dataset.output_count).ptr !=
-          setting.end() ||
-      dataset.output_count < 1 || dataset.output_count > kMaxOutputCount || config.steps > 0) {
+  uint32_t output_count = 0;
+  const bool is_valid =
+      separator != std::string_view::npos &&
+      std::from_chars(setting.begin() + separator + 1, setting.end(), output_count).ptr == setting.end() &&
+      output_count >= 1 && output_count <= kMaxOutputCount;
+  const Task task = is_valid ? parse_task(setting.substr(0, separator)) : dataset.task;
+  const bool keeps_labels = has_classes_of_model(dataset, task, output_count);
+  if (!is_valid || (config.steps > 0 && !keeps_labels)) {
     throw_error(ErrorCode::kInvalidArgument,
                 "model_outputs is {:?} with steps={}, expected a form such as multiclass:7 with steps=0",
                 setting, config.steps);
   }
-  dataset.task = parse_task(setting.substr(0, separator));
-  dataset.label_names.clear();
-  dataset.has_sample_weights = false;
-  dataset.standardization.targets.clear();
-  dataset.train_count = dataset.validation_count = dataset.test_count = 0;
+  dataset.task = task;
+  dataset.output_count = output_count;
+  if (!keeps_labels) {
+    dataset.label_names.clear();
+    dataset.has_sample_weights = false;
+    dataset.standardization.targets.clear();
+    dataset.train_count = dataset.validation_count = dataset.test_count = 0;
+  }
 }
 
 NodeTargets make_unlabeled_targets(const DatasetInfo& dataset, size_t row_count) {
@@ -51,6 +57,15 @@ void standardize_matrix(std::span<const ColumnScaling> scalings, size_t column_c
 }
 
 }  // namespace
+
+bool has_classes_of_model(const DatasetInfo& dataset, Task task, uint32_t output_count) {
+  return task == Task::kMulticlass && dataset.task == task && dataset.output_count <= output_count &&
+         dataset.label_names.empty() && !dataset.is_link_prediction;
+}
+
+std::string format_model_outputs(const DatasetInfo& training) {
+  return fmt::format("{}:{}", get_task_name(training.task), training.output_count);
+}
 
 DatasetInfo view_dataset_info(const JobConfig& config, DatasetInfo dataset) {
   if (!config.model_outputs.empty()) {
@@ -74,7 +89,7 @@ DatasetInfo view_dataset_info(const JobConfig& config, DatasetInfo dataset) {
 void adapt_shards(const JobConfig& config, const DatasetInfo& dataset, ShardData& shards, ThreadPool& pool) {
   const DatasetInfo view = view_dataset_info(config, dataset);
   NodeTargets& targets = view.pair_count > 0 ? shards.pairs.targets : shards.targets;
-  if (!config.model_outputs.empty()) {
+  if (!config.model_outputs.empty() && !has_classes_of_model(dataset, view.task, view.output_count)) {
     targets = make_unlabeled_targets(view, targets.splits.size());
   }
   standardize_matrix(view.standardization.features, view.feature_count, shards.features, pool);
@@ -87,8 +102,7 @@ void adapt_shards(const JobConfig& config, const DatasetInfo& dataset, ShardData
 void adapt_job_settings(const DatasetInfo& training, const DatasetInfo& dataset, JobConfig& config) {
   const bool has_same_outputs =
       dataset.task == training.task && dataset.output_count == training.output_count;
-  config.model_outputs =
-      has_same_outputs ? "" : fmt::format("{}:{}", get_task_name(training.task), training.output_count);
+  config.model_outputs = has_same_outputs ? "" : format_model_outputs(training);
   Standardization standardization = training.standardization;
   // Only a model that ignores edge features accepts another number of them.
   if (dataset.edge_feature_count != training.edge_feature_count) {

@@ -7,6 +7,13 @@
 
 namespace halograph {
 
+// Whether the labels are class indices of a model with these outputs. A dataset counts its classes up to the
+// highest label, so it may have fewer. With any other labels, config.model_outputs ignores them.
+bool has_classes_of_model(const DatasetInfo& dataset, Task task, uint32_t output_count);
+
+// The value of JobConfig::model_outputs for a model of `training`.
+std::string format_model_outputs(const DatasetInfo& training);
+
 // `dataset` with the standardization of config.standardize and the task of config.model_outputs. Throws
 // kInvalidArgument for an invalid value of either.
 DatasetInfo view_dataset_info(const JobConfig& config, DatasetInfo dataset);

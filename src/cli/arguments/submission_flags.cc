@@ -238,8 +238,19 @@ JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, D
       submission.replay ? submission.replay->settings : nlohmann::json::object(), job_flags_.read_settings());
   nlohmann::json architecture =
       read_architecture(initial_weights_path_, settings.value("model", nlohmann::json()) == kProgramModel);
+  if (!has_new_output_layer_ && !settings.contains("model_outputs") && training.feature_count > 0 &&
+      dataset.output_count < training.output_count &&
+      has_classes_of_model(dataset, training.task, training.output_count)) {
+    settings["model_outputs"] = format_model_outputs(training);
+    print_notice(
+        "warning: the labels have only the first {} of the model's {} classes; if they are other classes, "
+        "pass "
+        "--new-output-layer",
+        dataset.output_count, training.output_count);
+  }
   // The new layers get the dataset's units, unless the flags give them others.
   JobConfig view_config = submission.config;
+  view_config.model_outputs = settings.value("model_outputs", "");
   view_config.standardize =
       parse_job_config({{"standardize", settings.value("standardize", nlohmann::json("auto"))}}).standardize;
   const DatasetInfo graph = view_dataset_info(view_config, dataset);

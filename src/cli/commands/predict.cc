@@ -198,6 +198,12 @@ nlohmann::json select_metrics(const SavedJob& job, const DatasetInfo& training, 
   if ((!graph.label_names.empty() && graph.label_names.size() != training.label_names.size()) ||
       find_renamed_output(training, graph) || has_ambiguous_class_numbers(training, graph)) {
     print_notice("warning: no metrics are reported, because the graph's label names are not the model's");
+  } else if (graph.train_count + graph.validation_count + graph.test_count > 0 &&
+             !job.spec.config.model_outputs.empty() &&
+             !has_classes_of_model(graph, training.task, training.output_count)) {
+    print_notice(
+        "warning: no metrics are reported, because the graph's labels are {}, but the model's are {}",
+        format_model_outputs(graph), format_model_outputs(training));
   } else if (graph.split_seed && graph.split_seed != training.split_seed) {
     print_notice(
         "warning: no metrics are reported, because the dataset's random split is not the model's, so its "

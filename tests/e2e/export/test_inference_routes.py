@@ -1,5 +1,7 @@
 """The same weights and input give the same results by every route."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from e2e_support import RunDirectory, prepare_graph, run_halograph, train_graph
@@ -91,3 +93,29 @@ def test_labels_of_a_single_class_are_scored_as_that_class_or_not_at_all(classes
     else:
         assert "test_accuracy" not in predicted.read_summary()
         assert f'every label is "{name}"' in result.stderr
+
+
+def test_a_graph_without_the_last_class_has_the_classes_of_the_model(small_graph, tmp_path):
+    run = train_graph(small_graph.write_files(tmp_path / "graph"), tmp_path / "run", 1, "--steps=10")
+    labels = np.minimum(small_graph.labels, 2)
+    dataset = prepare_graph(dataclasses.replace(small_graph, labels=labels), tmp_path)
+    expected = np.mean((run.read_array() == labels)[small_graph.test_index])
+
+    for graph in (dataset, tmp_path / "input"):
+        run_halograph("predict", run.path, graph, "--output=predicted", "--overwrite")
+        assert RunDirectory(tmp_path / "predicted").read_summary()["test_accuracy"] == pytest.approx(expected)
+
+    flags = ("--initial-weights", run.path / "model.safetensors", "--checkpoint", "--scores")
+    tuned = train_graph(tmp_path / "input", tmp_path / "tuned", 2, *flags, "--steps=30")
+    assert tuned.read_array("scores").shape[1] == 4
+    assert tuned.read_summary()["test_accuracy"] > expected
+    train_graph(tmp_path / "input", tmp_path / "extended", 2, "--resume-from", tuned.path, "--steps=31")
+    run_halograph("predict", tuned.path, tmp_path / "graph", "--output=predicted", "--overwrite")
+    assert "test_accuracy" in RunDirectory(tmp_path / "predicted").read_summary()
+
+
+def test_predict_says_why_other_labels_give_no_metrics(small_graph, small_dataset, tmp_path):
+    graph = dataclasses.replace(small_graph, labels=small_graph.labels % 2).write_files(tmp_path / "graph")
+    run = train_graph(graph, tmp_path / "run", 1, "--steps=1")
+    result = run_halograph("predict", run.path, small_dataset, "--output=predicted")
+    assert "labels are multiclass:4, but the model's are multiclass:2" in result.stderr
