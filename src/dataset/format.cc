@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/checksum.h"
+#include "common/json_parser.h"
 #include "dataset/preparation_migration.h"
 
 namespace halograph {
@@ -33,7 +34,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInfo, node_count, edge_count, feature_
 namespace {
 
 constexpr int kLatestFormatVersion = 3;
-constexpr int kMaxManifestDepth = 8;
 constexpr const char* kFeatureNameHashesKey = "feature_name_hashes";
 constexpr const char* kEdgeFeatureNameHashesKey = "edge_feature_name_hashes";
 constexpr const char* kEdgeFeatureCountKey = "edge_feature_count";
@@ -238,14 +238,14 @@ Bytes format_dataset_manifest(const DatasetManifest& manifest) {
 }
 
 DatasetManifest parse_dataset_manifest(ByteView text, const std::string& location) {
-  const auto check_depth = [&](int depth, auto /*event*/, const auto& /*value*/) {
-    if (depth > kMaxManifestDepth) {
-      throw_invalid_manifest(location, "it is nested too deeply");
-    }
-    return true;
-  };
+  nlohmann::json object;
   try {
-    return convert_manifest(nlohmann::json::parse(text, check_depth), location);
+    object = parse_json(text, "it");
+  } catch (const Error& error) {
+    throw_invalid_manifest(location, error.what());
+  }
+  try {
+    return convert_manifest(object, location);
   } catch (const nlohmann::json::exception& error) {
     throw_invalid_manifest(location, error.what());
   }

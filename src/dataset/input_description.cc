@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
+#include "common/json_parser.h"
 #include "dataset/format.h"
 
 namespace halograph {
@@ -19,7 +20,7 @@ std::string format_input_description(const DatasetInfo& training) {
 }
 
 DatasetInfo parse_input_description(const std::string& text) {
-  const auto object = nlohmann::json::parse(text);
+  const auto object = parse_json(text, "the description of the input");
   DatasetInfo training;
   object.at("feature_count").get_to(training.feature_count);
   training.task = parse_task(object.at("task").get<std::string>());

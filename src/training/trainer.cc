@@ -74,7 +74,13 @@ class PartitionTrainer final : public Trainer {
     transport_ = &transport;
     generation_ = generation;
     max_staleness_ = 0;
-    load_model_state(model_state);
+    try {
+      load_model_state(model_state);
+    } catch (const Error& error) {
+      // The state has passed its checksum, so neither a retry nor another replica can help.
+      const ErrorCode code = error.get_code();
+      throw Error(code == ErrorCode::kCorruption ? ErrorCode::kInvalidArgument : code, error.what());
+    }
     arithmetic_hash_ = compute_arithmetic_hash(transport);
     if (write_trace_line_) {
       trace_.emplace(write_trace_line_, generation, transport.get_partition(), layout_.neighbors);
