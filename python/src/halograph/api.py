@@ -85,8 +85,10 @@ class ApiClient:
             reply = json.loads(body)
         except ValueError:
             raise ConnectionError(f"the reply has HTTP status {status} and is not JSON") from None
-        if status == http.HTTPStatus.SERVICE_UNAVAILABLE:
-            raise ConnectionError(reply.get("error"))
-        if status != http.HTTPStatus.OK:
-            raise ApiError(reply.get("error", f"HTTP status {status}"), status)
-        return reply
+        if status == http.HTTPStatus.OK:
+            return reply
+        message = (reply.get("error") if isinstance(reply, dict) else None) or f"HTTP status {status}"
+        # A proxy answers 502 or 504 for a coordinator that is down.
+        if http.HTTPStatus.BAD_GATEWAY <= status <= http.HTTPStatus.GATEWAY_TIMEOUT:
+            raise ConnectionError(message)
+        raise ApiError(message, status)

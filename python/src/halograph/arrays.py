@@ -121,7 +121,9 @@ def write_layout(
     """Yields a directory with a file for each value that is not None. Errors name the key of such a file."""
     label_key = "labels" if arrays.get("edge_labels") is None else "edge_labels"
     labels = arrays[label_key]
-    if labels is not None and not is_tensor(labels) and np.asarray(labels).dtype.kind in "OSUT":
+    if label_key == "edge_labels" and (is_text_array(labels) or is_text_array(arrays["labels"])):
+        arrays = {**arrays, "labels": None}  # They are unused, and must not claim the names of the classes.
+    if is_text_array(labels):
         check_no_masked_values(label_key, labels)
         classes, class_names = encode_text_labels(np.asarray(labels, dtype=object), names["label_names"])
         arrays, names = {**arrays, label_key: classes}, {**names, "label_names": class_names}
@@ -139,6 +141,10 @@ def write_layout(
 
 def is_tensor(values: object) -> bool:
     return hasattr(values, "detach")
+
+
+def is_text_array(values: object) -> bool:
+    return values is not None and not is_tensor(values) and np.asarray(values).dtype.kind in "OSUT"
 
 
 def split_tensor(tensor: Any) -> Iterator[NDArray[Any]]:

@@ -6,7 +6,7 @@ import numbers
 import re
 import sys
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +18,7 @@ from .column_types import contains_numbers, get_element_type, is_list_type, is_n
 from .dataset import convert_command_errors, translate_input_errors
 from .errors import InputError, UsageError
 from .hive_partitions import MISSING_SPELLINGS
-from .parquet_table import ParquetTable, is_unnamed_index
+from .parquet_table import ParquetTable, Role, is_unnamed_index
 from .table_parts import (
     SAMPLE_ROW_COUNT,
     TablePart,
@@ -53,6 +53,24 @@ class NodeColumns:
     possible_split_names: list[str]
     # The columns without numbers and without a role that ignore_columns does not select.
     unused_text_names: list[str]
+
+    def drop_default_targets(
+        self, table_name: str, selections: Mapping[str, object], quiet: bool
+    ) -> "NodeColumns":
+        """For an edge task. Those columns are no features either."""
+        label_names = self.label_names if selections["label_columns"] else []
+        split_headers = self.split_headers if selections["split_column"] else {}
+        names = [
+            name
+            for name in [*self.label_names, *self.split_headers]
+            if name not in [*label_names, *split_headers]
+        ]
+        if names and not quiet:
+            print(
+                f"{table_name}: an edge task does not use the nodes' labels and splits; unused: {names}",
+                file=sys.stderr,
+            )
+        return replace(self, label_names=label_names, split_headers=split_headers)
 
     def check_defaults(self, parts: Sequence[TablePart], options: Mapping[str, object]) -> None:
         """Refuses a default that may replace or misread a column. `options` are those of prepare_parquet."""
@@ -104,41 +122,24 @@ class NodeColumns:
         return flags
 
     def open_table(self, parts: Sequence[TablePart]) -> ParquetTable:
-        return ParquetTable(
-            parts,
-            [
-                self.id_name,
-                *self.label_names,
-                *self.sample_weight_names,
-                *self.split_headers,
-                *self.feature_names,
-            ],
-        )
+        columns = [(self.id_name, Role.ID), *((name, Role.LABEL) for name in self.label_names)]
+        columns += [(name, Role.NUMBER) for name in self.sample_weight_names]
+        columns += [(name, Role.SPLIT) for name in self.split_headers]
+        columns += [
+            (name, Role.CATEGORY if name in self.categorical_names else Role.FEATURE)
+            for name in self.feature_names
+        ]
+        return ParquetTable(parts, columns)
 
     def write_table(self, table: ParquetTable, path: Path) -> dict[str, object]:
         """Writes the result of `open_table`, and returns the flags with which `prepare` reads it."""
         labels = [flat for name in self.label_names for flat in table.get_flat_names(name)]
-        table.check_single_values([self.id_name, *self.sample_weight_names])
-        if len(labels) == 1 and labels == self.label_names:
-            table.check_single_values(labels)
-        else:
-            table.check_number_columns(self.label_names)
-        for name in self.split_headers:
-            if (width := len(table.get_flat_names(name))) != 1:
-                raise InputError(
-                    f"{table.parts[0].name}: column {name!r} holds {width} splits per node, expected one"
-                )
-        table.check_single_values(self.categorical_names)
-        table.check_number_columns(
-            [name for name in self.feature_names if name not in self.categorical_names], FEATURE_REMEDY
-        )
+        table.check_column_types(FEATURE_REMEDY)
         key_header = ["id", *labels, *self.sample_weight_names, *self.split_headers.values()]
         header = key_header + [
             join_lines(flat) for name in self.feature_names for flat in table.get_flat_names(name)
         ]
-        column_count = len(table.column_names)
-        feature_indices = range(column_count - len(self.feature_names), column_count)
-        table.write_table(path, header, [self.id_name], feature_indices, self.categorical_names)
+        table.write_table(path, header)
         # Masks are recognized by their names.
         split_columns = {(): "none", ("split",): len(key_header)}
         return {
@@ -148,7 +149,6 @@ class NodeColumns:
             **({"sample_weight_column": 2 + len(labels)} if self.sample_weight_names else {}),
             "split_column": split_columns.get(tuple(self.split_headers.values())),
             "feature_columns": f"{len(key_header) + 1}-{len(header)}" if self.feature_names else "none",
-            "text_labels": any(map(table.has_text, self.label_names)),
         }
 
 

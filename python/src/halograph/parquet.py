@@ -1,5 +1,6 @@
 """Makes datasets from Parquet files and DataFrames. Needs the extra `parquet`."""
 
+import dataclasses
 import functools
 import json
 import sys
@@ -55,18 +56,24 @@ def prepare_parquet(
     and a feature or label column may hold lists of one length. `split_column` names a column of "train",
     "valid", "test" or null, or maps these names to bool columns. `categorical_columns` of either table become
     one-hot features; the prefix "nodes:" or "edges:" selects one table. `edge_label_columns` and
-    `edge_split_column` are columns of `pairs` or, without that table, of `edges`.
+    `edge_split_column` are columns of `pairs` or, without that table, of `edges`. In `ignore_columns`, the
+    prefix "edges:" keeps a column of `edges` from being taken for such a target.
     """
     from .node_columns import select_columns
-    from .pair_tables import PairTargets, write_pair_table
-    from .parquet_table import ParquetTable, translate_locations
+    from .pair_tables import PairTargets, format_header, write_pair_table
+    from .parquet_table import ParquetTable, Role, translate_locations
     from .table_parts import check_no_ambiguous_null, find_column_types, open_parts
 
-    selections = {
+    ignored = [
+        str(item)
+        for item in ([ignore_columns] if isinstance(ignore_columns, int) else list_columns(ignore_columns))
+    ]
+    ignored_edge_names = [item.removeprefix("edges:") for item in ignored if item.startswith("edges:")]
+    selections: dict[str, Any] = {
         "id_column": id_column,
         "feature_columns": feature_columns,
         "label_columns": label_columns,
-        "ignore_columns": ignore_columns,
+        "ignore_columns": [item for item in ignored if not item.startswith("edges:")] or None,
         "split_column": split_column,
     }
     if nodes is None and (feature_columns or label_columns or split_column):
@@ -79,47 +86,63 @@ def prepare_parquet(
     checks_parts = not options.get("skip_part_checks")
     edge_selectors = {selector: selector.removeprefix("edges:") for selector in selectors}
     targets = PairTargets(list_columns(edge_label_columns), edge_split_column, sample_weight_column)
-    has_edge_targets = pairs is None and bool(
-        edge_label_columns or edge_split_column or options.get("task") == "link-prediction"
+    is_link_prediction = options.get("task") == "link-prediction"
+    has_pair_targets = (
+        pairs is not None
+        or is_link_prediction
+        or bool(targets.label_names not in ([], ["none"]) or edge_split_column not in (None, "none"))
     )
-    if pairs is None and not has_edge_targets:
+    if not has_pair_targets:
         if nodes is None and sample_weight_column:
             raise UsageError("sample_weight_column needs a table of nodes, or edge_label_columns")
         selections["sample_weight_column"] = sample_weight_column
+    # Beside pairs, the rows of a labeled edge list are still not all edges.
+    reads_edge_targets = is_link_prediction or (has_pair_targets and pairs is None)
     used_names = [*edge_columns, *edge_features, *edge_selectors.values()]
-    edge_parts = open_parts(edges, "edges", checks_parts, None if has_edge_targets else used_names)
-    edge_categories = [name for name in find_column_types(edge_parts) if name in edge_selectors.values()]
+    edge_parts = open_parts(edges, "edges", checks_parts, None if reads_edge_targets else used_names)
+    edge_types = find_column_types(edge_parts)
+    edge_categories = [name for name in edge_types if name in edge_selectors.values()]
     for selector, name in edge_selectors.items():
         if name in edge_columns[:2] or (name not in edge_categories and (nodes is None or name != selector)):
             raise InputError(
                 f"categorical_columns: {name!r} is an endpoint or no column of {edge_parts[0].name}"
             )
+    for name in set(ignored_edge_names) - edge_types.keys():
+        raise InputError(f"ignore_columns: {name!r} is no column of {edge_parts[0].name}")
     edge_features += [name for name in edge_categories if name not in edge_features]
-    target_names = targets.list_names(edge_parts, edge_columns + edge_features) if has_edge_targets else []
-    edge_table = ParquetTable(edge_parts, [*edge_columns, *edge_features, *target_names])
-    edge_table.check_single_values([*edge_columns, *edge_categories])
+    edge_features = [name for name in edge_features if name not in ignored_edge_names]
+    edge_categories = [name for name in edge_categories if name in edge_features]
+    roles = list(zip(edge_columns, [Role.ID, Role.ID, Role.NUMBER], strict=False))
+    roles += [(name, Role.CATEGORY if name in edge_categories else Role.FEATURE) for name in edge_features]
+    edge_targets, new_names = dataclasses.replace(targets, ignored_names=ignored_edge_names), {}
+    if pairs is not None:
+        shared_names = [
+            name
+            for name in targets.label_names
+            if name in edge_types and name not in [*used_names, *ignored_edge_names]
+        ]
+        # The flag has a position in the pairs, so `prepare` finds the edges' labels by the default name.
+        new_names = dict.fromkeys(shared_names, "label")
+        edge_targets = PairTargets(shared_names, "none", None, [Role.LABEL], ignored_edge_names)
+    target_roles = edge_targets.list_columns(edge_parts, roles) if reads_edge_targets else []
+    edge_table = ParquetTable(edge_parts, roles + target_roles)
+    edge_table.check_column_types()
     if not options.get("text_ids"):
         check_no_ambiguous_null(
             edge_table.parts, edge_columns, "remove it, or pass text_ids=True for the text"
         )
-    edge_table.check_number_columns(
-        [*edge_columns[2:], *(name for name in edge_features if name not in edge_categories)]
-    )
     if not quiet and (unused_names := edge_table.list_unused_names()):
         print(
             f"{edge_table.parts[0].name}: unused columns: {', '.join(map(repr, unused_names))}",
             file=sys.stderr,
         )
-    header = ["source", "target", "weight"][: len(edge_columns)]
-    header += [flat_name for name in edge_features for flat_name in edge_table.get_flat_names(name)]
-    target_header = [flat_name for name in target_names for flat_name in edge_table.get_flat_names(name)]
-    header += target_header
+    flat_feature_count = sum(len(edge_table.get_flat_names(name)) for name in edge_features)
     flags: dict[str, Any] = {
         "text_ids": edge_table.has_text(source_column) or edge_table.has_text(destination_column),
         "source_column": 1,
         "destination_column": 2,
         "weight_column": 3 if weight_column else "none",
-        "edge_feature_columns": f"{len(edge_columns) + 1}-{len(header) - len(target_header)}"
+        "edge_feature_columns": f"{len(edge_columns) + 1}-{len(edge_columns) + flat_feature_count}"
         if edge_features
         else None,
         "categorical_columns": [
@@ -130,27 +153,36 @@ def prepare_parquet(
     with make_conversion_directory(output_directory, options) as directory:
         flags["edges"] = directory / "edges.columns"
         tables = {flags["edges"]: edge_table}
+        label_table = edge_table
         if pairs is not None:
             parts = open_parts(pairs, "pairs", checks_parts)
             if not pair_columns and {source_column, destination_column} <= find_column_types(parts).keys():
                 pair_columns = [source_column, destination_column]
-            path = directory / "pairs.columns"
-            tables[path], pair_flags = write_pair_table(
-                parts, path, pair_columns, list_columns(pair_feature_columns), targets
+            label_table, pair_flags = write_pair_table(
+                parts,
+                directory / "pairs.columns",
+                pair_columns,
+                list_columns(pair_feature_columns),
+                targets,
+                edge_categories,
             )
+            tables[pair_flags["pairs"]] = label_table
             flags |= pair_flags
-        elif has_edge_targets:
+        elif has_pair_targets:
             flags |= targets.make_flags(edge_table)
         if nodes is not None:
             parts = open_parts(nodes, "nodes", checks_parts)
             selections["categorical_columns"] = [
                 selector.removeprefix("nodes:")
                 for selector, name in edge_selectors.items()
-                if name not in edge_categories or selector in find_column_types(parts)
+                if name not in edge_types or selector in find_column_types(parts)
             ]
             columns = select_columns(parts, selections, directory, quiet)
+            if has_pair_targets:
+                columns = columns.drop_default_targets(parts[0].name, selections, quiet)
             columns.check_defaults(parts, {**options, **selections})
             node_table = tables[directory / "nodes.columns"] = columns.open_table(parts)
+            label_table = label_table if has_pair_targets else node_table
             file_flags = columns.make_file_flags(options)
             flags |= columns.write_table(node_table, directory / "nodes.columns") | file_flags
             flags["categorical_columns"] += [
@@ -158,8 +190,8 @@ def prepare_parquet(
             ]
             flags["refuse_label_copies"] = options.get("refuse_label_copies", feature_columns is None)
             flags["text_ids"] |= node_table.has_text(columns.id_name)
-        feature_indices = range(len(edge_columns), len(edge_columns) + len(edge_features))
-        edge_table.write_table(flags["edges"], header, edge_columns[:2], feature_indices, edge_categories)
+        flags["text_labels"] = label_table.has_text_labels() and not is_link_prediction
+        edge_table.write_table(flags["edges"], format_header(edge_table, new_names))
         with translate_input_errors(lambda message: translate_locations(message, tables)):
             return prepare_files(directory, output_directory, quiet=quiet, **merge_options(flags, options))
 

@@ -1,11 +1,12 @@
 """Reads Parquet files and DataFrames in batches, and writes them in formats that `prepare` imports."""
 
+import enum
 import itertools
 import re
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -23,6 +24,22 @@ WIDTH_SEARCH_ROW_COUNT = 256
 WRITE_BUFFER_BYTES = 1 << 18
 
 
+class Role(enum.Enum):
+    """Selects the types that a column may have and its conversion, equally for nodes, edges and pairs."""
+
+    ID = enum.auto()
+    FEATURE = enum.auto()  # becomes float32
+    NUMBER = enum.auto()  # stays exact
+    CATEGORY = enum.auto()
+    LABEL = enum.auto()
+    SPLIT = enum.auto()
+    # `prepare` may recognize it by its values. Nothing in it is an error, and an unreadable part is null.
+    UNSELECTED = enum.auto()
+
+
+Column: TypeAlias = tuple[str, Role]
+
+
 def is_unnamed_index(name: str) -> bool:
     return re.fullmatch(r"__index_level_\d+__", name) is not None
 
@@ -30,17 +47,22 @@ def is_unnamed_index(name: str) -> bool:
 class ParquetTable:
     """Some columns of one or more parts. A list column of width K is flattened to K columns."""
 
-    def __init__(self, parts: Sequence[TablePart], column_names: Sequence[str] | None = None) -> None:
-        """By default the table has every column but the index that pandas stores."""
+    def __init__(self, parts: Sequence[TablePart], columns: Sequence[Column] | None = None) -> None:
+        """By default the table has every column but the index that pandas stores, as a feature."""
         first_part = find_first_part(parts)
         self.parts = [part for part in parts if part.row_count > 0]
         self.row_counts = [part.row_count for part in self.parts]
         self._column_types = find_column_types(parts)
-        self.column_names = column_names or [
-            name for name in first_part.schema.names if name not in first_part.index_names
+        self._columns = columns or [
+            (name, Role.FEATURE) for name in first_part.schema.names if name not in first_part.index_names
         ]
+        self.column_names = [name for name, _ in self._columns]
+        self._selected_names = [name for name, role in self._columns if role is not Role.UNSELECTED]
         for part in self.parts:
             self._check_schema(part)
+        self._time_types = {
+            name: time_type for name in self._selected_names if (time_type := self._find_time_type(name))
+        }
         self._list_widths = {
             name: self._find_list_width(name)
             for name in self.column_names
@@ -50,7 +72,32 @@ class ParquetTable:
     def has_text(self, name: str) -> bool:
         return is_text_type(self._column_types[name])
 
-    def check_number_columns(self, names: Sequence[str], remedy: str = "convert it") -> None:
+    def has_text_labels(self) -> bool:
+        return any(map(self.has_text, self.list_names(Role.LABEL)))
+
+    def list_names(self, *roles: Role) -> list[str]:
+        return [name for name, role in self._columns if role in roles]
+
+    def check_column_types(self, feature_remedy: str = "convert it") -> None:
+        labels = self.list_names(Role.LABEL)
+        is_class_label = len(labels) == 1 and labels[0] not in self._list_widths
+        self._check_single_values(
+            self.list_names(Role.ID, Role.CATEGORY) + (labels if is_class_label else [])
+        )
+        for name in self.list_names(Role.SPLIT):
+            if (width := len(self.get_flat_names(name))) != 1:
+                raise InputError(
+                    f"{self.parts[0].name}: column {name!r} holds {width} splits per row, expected one"
+                )
+        # A single label may also be the name of a class, but a duration has no unit as a number.
+        if not is_class_label or any(
+            pa.types.is_duration(part.schema.field(labels[0]).type) for part in self.parts
+        ):
+            self._check_number_columns(labels)
+        self._check_number_columns(self.list_names(Role.NUMBER))
+        self._check_number_columns(self.list_names(Role.FEATURE), feature_remedy)
+
+    def _check_number_columns(self, names: Sequence[str], remedy: str = "convert it") -> None:
         """Refuses other types, of which Arrow or `prepare` would parse strings."""
         for part, name in itertools.product(self.parts, names):
             column_type = part.schema.field(name).type
@@ -64,9 +111,11 @@ class ParquetTable:
                 message += "; strings are never read as numbers, but categorical_columns encodes them"
             elif pa.types.is_struct(element_type):
                 message += "; vector_to_array converts a vector of Spark"
+            elif pa.types.is_duration(element_type):
+                message += "; dt.total_seconds() converts a duration in pandas"
             raise InputError(message)
 
-    def check_single_values(self, names: Sequence[str]) -> None:
+    def _check_single_values(self, names: Sequence[str]) -> None:
         for name in names:
             column_type = self._column_types[name]
             element_type = get_element_type(column_type)
@@ -100,28 +149,21 @@ class ParquetTable:
         index = int(np.searchsorted(np.cumsum(self.row_counts), row, side="right"))
         return f"{self.parts[index].name}, row {row - sum(self.row_counts[:index])}"
 
-    def write_table(
-        self,
-        path: Path,
-        header: Sequence[str],
-        id_names: Sequence[str],
-        feature_indices: Collection[int] = (),
-        categorical_names: Collection[str] = (),
-    ) -> None:
-        """Writes a column file. The columns `id_names` must have a value in every row.
-
-        `feature_indices` are indices in `column_names`. Of those columns, all but `categorical_names`
-        become float32.
-        """
+    def write_table(self, path: Path, header: Sequence[str]) -> None:
+        """Writes a column file. `header` names the flat columns."""
+        self.check_column_types()
 
         def convert_column(index: int, column: Any, first_row: int) -> Any:
-            name = self.column_names[index]
+            name, role = self._columns[index]
             values = self._flatten_column(name, column)
-            if index in feature_indices and name not in categorical_names:
+            if role is Role.FEATURE:
                 return convert_to_float32(values)
-            if index in feature_indices and is_text_type(values.type):
-                values = pc.utf8_trim(values.cast(pa.string()), " \t")  # As in a text table.
-            return self._convert_keys(name, values, first_row, name in id_names)
+            if role in (Role.CATEGORY, Role.UNSELECTED) and is_text_type(values.type):
+                # As in a text table. An unused column need not be valid UTF-8.
+                values = pc.ascii_trim(values.cast(pa.large_string(), safe=role is Role.CATEGORY), " \t")
+                if role is Role.UNSELECTED:
+                    return values
+            return self._convert_keys(name, values, first_row, role is Role.ID)
 
         # Both Arrow's decoding and the writes release the interpreter's lock, so they overlap.
         with (
@@ -130,7 +172,7 @@ class ParquetTable:
             ThreadPoolExecutor(1) as executor,
         ):
             pending_write = executor.submit(file.writelines, [encode_header(header)])
-            for first_row, columns in self._read_batches(id_names):
+            for first_row, columns in self._read_batches(self.list_names(Role.ID)):
                 chunks = [convert_column(index, column, first_row) for index, column in enumerate(columns)]
                 buffers = encode_block(len(columns[0]), chunks)
                 pending_write.result()
@@ -140,7 +182,7 @@ class ParquetTable:
 
     def write_npy(self, path: Path, dtype: type[np.generic]) -> None:
         """Writes a matrix. A null becomes NaN, and is an error for an integer `dtype`."""
-        self.check_number_columns(self.column_names)
+        self.check_column_types()
         is_integer = np.issubdtype(dtype, np.integer)
         flat_names = [flat_name for name in self.column_names for flat_name in self.get_flat_names(name)]
 
@@ -175,7 +217,7 @@ class ParquetTable:
 
     def _check_schema(self, part: TablePart) -> None:
         schema = part.schema
-        for name in self.column_names:
+        for name in self._selected_names:
             if schema.names.count(name) != 1:
                 raise InputError(f"{part.name} must have one column {name!r}; its columns are {schema.names}")
             if failure := part.conversion_failures.get(name):
@@ -183,13 +225,25 @@ class ParquetTable:
                     f"cannot read column {name!r} of {part.name}: {failure.cause}; give its values one type, "
                     "or leave it out, as with ignore_columns"
                 )
-        for name in self.column_names:
+        for name in self._selected_names:
             actual, expected = schema.field(name).type, self._column_types[name]
             is_same_kind = all(test(actual) == test(expected) for test in (is_list_type, is_text_type))
             if not is_same_kind and not pa.types.is_null(actual):
                 raise InputError(
                     f"{part.name}: column {name!r} has type {actual}, but another file has {expected}"
                 )
+
+    def _find_time_type(self, name: str) -> Any:
+        """The text of a time depends on its unit, so parts that differ in it get the finest."""
+        fields = {part.schema.field(name).with_nullable(True) for part in self.parts}
+        if len({field.type for field in fields}) == 1 or not any(
+            pa.types.is_temporal(field.type) for field in fields
+        ):
+            return None
+        with translate_read_errors(f"column {name!r} of {self.parts[0].name} and the other parts"):
+            return pa.unify_schemas([pa.schema([field]) for field in fields], promote_options="permissive")[
+                0
+            ].type
 
     def _find_list_width(self, name: str) -> int:
         for part in self.parts:
@@ -204,8 +258,17 @@ class ParquetTable:
         batch_size = min(CHUNK_VALUE_COUNT // width + 1, MAX_BATCH_ROW_COUNT)
         first_row = 0
         for part in self.parts:
-            for batch in part.read_batches(batch_size, list(set(self.column_names))):
-                columns = dict(zip(batch.schema.names, batch.columns, strict=True))
+            names = {
+                name
+                for name in self.column_names
+                if name in self._selected_names or has_plain_column(part, name)
+            }
+            for batch in part.read_batches(batch_size, list(names)):
+                columns = {name: pa.nulls(len(batch)) for name in self.column_names if name not in names}
+                columns |= zip(batch.schema.names, batch.columns, strict=True)
+                columns |= {
+                    name: columns[name].cast(time_type) for name, time_type in self._time_types.items()
+                }
                 for name, length in self._list_widths.items():
                     if pa.types.is_null(columns[name].type):
                         columns[name] = pa.nulls(len(batch), self._column_types[name])
@@ -265,6 +328,11 @@ class ParquetTable:
         return column
 
 
+def has_plain_column(part: TablePart, name: str) -> bool:
+    column_types = [part.schema.field(index).type for index in part.schema.get_all_field_indices(name)]
+    return len(column_types) == 1 and (is_number_type(column_types[0]) or is_text_type(column_types[0]))
+
+
 def convert_to_float32(values: Any) -> Any:
     if values.type == pa.float32():
         return values
@@ -278,6 +346,13 @@ def translate_locations(message: str, tables: Mapping[Path, ParquetTable]) -> st
     for path, table in tables.items():
         for match in list(re.finditer(rf"{re.escape(str(path))}[,:] line (\d+)\b", message)):
             message = message.replace(match[0], table.describe_row(max(int(match[1]) - 1, 0)), 1)
+        if path.stem == "edges":
+            flat_names = [name for name in table.column_names for _ in table.get_flat_names(name)]
+            for position in re.findall(r"--ignore-columns edges:(\d+)", message):
+                selector = f"edges:{flat_names[int(position) - 1]}"
+                message = message.replace(
+                    f"--ignore-columns edges:{position}", f"ignore_columns={selector!r}"
+                )
         name = table.parts[0].name if len(table.parts) == 1 else f"the {path.stem} files"
         message = message.replace(str(path), name)
     return message

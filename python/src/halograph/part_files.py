@@ -1,5 +1,6 @@
 """Lists the Parquet files of a table, and checks that they hold each of its current rows once."""
 
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -79,8 +80,14 @@ def check_listed_directories(files: Sequence[Path]) -> None:
     )
 
 
+def make_order_key(path: Path) -> tuple[list[tuple[str, int]], str]:
+    """As for text tables, part.2 precedes part.10."""
+    pieces = re.findall(r"([0-9]+)|([^0-9])", path.name)
+    return [("0", int(digits)) if digits else (character, 0) for digits, character in pieces], path.name
+
+
 def list_parquet_files(path: Path, checks_parts: bool) -> list[Path]:
-    """A directory stands for all files below it, in name order, without markers such as _SUCCESS.
+    """A directory stands for all files below it, without markers such as _SUCCESS.
 
     Unlike Path.rglob and pyarrow.dataset, this skips no dangling link and reads no directory twice.
     """
@@ -96,7 +103,7 @@ def list_parquet_files(path: Path, checks_parts: bool) -> list[Path]:
             raise InputError(
                 f"{first_path} and {entry} are the same directory; remove the link, or pass a list of files"
             )
-        for child in sorted(entry.iterdir()):
+        for child in sorted(entry.iterdir(), key=make_order_key):
             if child.name[0] not in "._" or (child.match("_*=*") and child.is_dir()):
                 yield from list_files(child)
 

@@ -2,7 +2,7 @@
 
 import re
 import sys
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -10,6 +10,7 @@ import numpy as np
 from .arrays import Names, prepare_arrays
 from .dataset import Dataset
 from .errors import InputError
+from .link_splits import join_link_splits
 from .options import StrPath
 
 # The attribute of Data for each parameter of prepare_arrays.
@@ -60,18 +61,31 @@ def prepare_pyg_data(
         parameter: getattr(data, name, None) for parameter, name in GRAPH_ATTRIBUTES.items()
     }
     if link_splits:
-        arguments |= join_link_splits(link_splits)
+        arguments |= join_link_splits(dict(zip(SPLIT_PREFIXES, link_splits, strict=True)))
     else:
-        arguments |= select_targets(data, split_index, options.get("split_column") != "none", quiet)
+        arguments |= select_targets(data, split_index, options, quiet)
     return prepare_arrays(
         output_directory, node_ids=node_ids, label_names=label_names, quiet=quiet, **arguments | options
     )
 
 
-def select_targets(data: Any, split_index: int | None, checks_split: bool, quiet: bool) -> dict[str, Any]:
-    has_pairs = any(getattr(data, name, None) is not None for name in ("edge_label_index", "edge_label"))
+def select_targets(
+    data: Any, split_index: int | None, options: Mapping[str, object], quiet: bool
+) -> dict[str, Any]:
+    has_given_pairs = any(
+        getattr(data, name, None) is not None for name in ("edge_label_index", "edge_label")
+    )
+    is_edge_list = not has_given_pairs and options.get("task") == "link-prediction"
+    has_pairs = has_given_pairs or is_edge_list
     has_node_labels = getattr(data, "y", None) is not None
+    checks_split = options.get("split_column") != "none"
     attributes = PAIR_TARGET_ATTRIBUTES if has_pairs else NODE_TARGET_ATTRIBUTES
+    if (
+        is_edge_list
+        and has_node_labels
+        and np.shape(getattr(data, "sample_weight", ()))[:1] == (len(data.x),)
+    ):
+        attributes = {}
     split_names = {
         parameter: name
         for parameter, prefixes in SPLIT_PREFIXES.items()
@@ -102,34 +116,6 @@ def select_targets(data: Any, split_index: int | None, checks_split: bool, quiet
         parameter: select_mask(data, name, split_index) if name.endswith("_mask") else getattr(data, name)
         for parameter, name in split_names.items()
     }
-
-
-def join_link_splits(splits: Sequence[Any]) -> dict[str, Any]:
-    """Concatenates the pairs of the training, validation and test objects."""
-    import torch
-
-    def join_attribute(objects: Sequence[Any], name: str) -> Any:
-        # RandomLinkSplit(split_labels=True) uses the prefixes.
-        tensors = [
-            data[key] for data in objects for key in (name, f"pos_{name}", f"neg_{name}") if key in data
-        ]
-        return torch.cat(tensors, dim=int(name.endswith("index"))) if tensors else None
-
-    arguments = {
-        parameter: join_attribute(splits, name) for parameter, name in PAIR_TARGET_ATTRIBUTES.items()
-    }
-    first_pair = 0
-    for position, (parameter, data) in enumerate(zip(SPLIT_PREFIXES, splits, strict=True)):
-        if (pairs := join_attribute([data], "edge_label_index")) is None:
-            raise InputError(
-                f"data[{position}].edge_label_index is missing; expected the result of RandomLinkSplit"
-            )
-        arguments[parameter] = np.arange(first_pair, first_pair + pairs.shape[1])
-        first_pair += pairs.shape[1]
-    labels = arguments["edge_labels"]
-    if labels is None or (labels.ndim == 1 and ((labels == 0) | (labels == 1)).all()):
-        arguments["task"] = "link-prediction"
-    return arguments
 
 
 def find_split_name(data: Any, prefixes: Sequence[str]) -> str | None:

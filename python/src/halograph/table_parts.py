@@ -143,7 +143,7 @@ def convert_data_frame(frame: Any, name: str, used_names: Collection[str] | None
     with translate_read_errors(name, pa.ArrowException, TypeError, ValueError):
         if hasattr(frame, "iloc") and frame.ndim == 2:
             return convert_pandas_frame(frame, name, used_names)
-        return open_arrow_table(pa.table(frame), name)
+        return open_arrow_table(frame if isinstance(frame, pa.Table) else pa.table(frame), name)
 
 
 def add_column(part: TablePart, name: str, make_values: Callable[[int, int], Any]) -> TablePart:

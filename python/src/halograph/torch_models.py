@@ -13,8 +13,10 @@ import functools
 import hashlib
 import inspect
 import json
+import math
 import os
-from collections.abc import Mapping, Sequence
+import struct
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypeAlias
 
@@ -304,25 +306,63 @@ def build_encoder(description: Mapping[str, Any]) -> torch.nn.Module:
     return model
 
 
-def standardize_arguments(
-    standardization: Standardization,
+def transform_arguments(
+    transforms: Mapping[str, Callable[[Tensor], Tensor]],
     model: torch.nn.Module,
     arguments: tuple[Any, ...],
     options: dict[str, Any],
 ) -> tuple[tuple[Any, ...], dict[str, Any]]:
-    """A forward pre-hook of a captured module, whose parameters select its inputs by name."""
+    """A forward pre-hook. It maps the named arguments, or of those attributes of `data`."""
     bound = inspect.signature(model.forward).bind(*arguments, **options)
     holders = [bound.arguments]
     if bound.arguments.get("data") is not None:
         bound.arguments["data"] = copy.copy(bound.arguments["data"])
         holders.append(bound.arguments["data"])
     for holder in holders:
-        for name, key in [("x", "features"), ("edge_attr", "edge_features")]:
-            if standardization.get(key) and name in holder and (values := holder[name]) is not None:
-                columns = values.reshape(len(values), values.shape[1:].numel())
-                columns = columns if columns.is_floating_point() else columns.float()
-                holder[name] = standardize_columns(columns, standardization[key]).reshape(values.shape)
+        for name, transform in transforms.items():
+            if name in holder and isinstance(values := holder[name], Tensor):
+                holder[name] = transform(values)
     return bound.args, bound.kwargs
+
+
+def register_input_transforms(
+    model: torch.nn.Module, transforms: Mapping[str, Callable[[Tensor], Tensor]]
+) -> None:
+    """They precede those that `model` already has."""
+    if transforms:
+        model.register_forward_pre_hook(
+            functools.partial(transform_arguments, transforms), prepend=True, with_kwargs=True
+        )
+
+
+def standardize_input(scalings: Scalings, values: Tensor) -> Tensor:
+    columns = values.reshape(len(values), values.shape[1:].numel())
+    return standardize_columns(columns if columns.is_floating_point() else columns.float(), scalings).reshape(
+        values.shape
+    )
+
+
+def replace_missing_values(replacements: Sequence[float], values: Tensor) -> Tensor:
+    """`replacements` are those of the first columns."""
+    if values.layout != torch.strided or not values.isnan().any():
+        return values
+    row = values.new_full([values.shape[1:].numel()], math.nan)
+    row[: len(replacements)] = values.new_tensor(replacements[: len(row)])
+    return values.where(~values.isnan(), row.reshape(values.shape[1:]))
+
+
+def register_replacements(model: Any) -> None:
+    """A missing feature gets the value that `prepare` gave it in training, as in `predict`."""
+    description = json.loads(model.halograph_metadata.get("halograph_input", "{}"))
+    preparation = description.get("feature_name_hashes", {}).get("preparation", {})
+    transforms = {}
+    for name, key in [("x", "feature_replacements"), ("edge_attr", "edge_feature_replacements")]:
+        if digits := preparation.get(key, {}).get("values"):
+            replacements = struct.unpack(f">{len(digits) // 8}f", bytes.fromhex(digits))
+            transforms[name] = functools.partial(replace_missing_values, replacements)
+    register_input_transforms(model, transforms)
+    if "edge_attr" in transforms and hasattr(model, "pair_decoder"):
+        register_input_transforms(model.pair_decoder, {"pair_attr": transforms["edge_attr"]})
 
 
 def restore_output_units(
@@ -335,9 +375,15 @@ def restore_output_units(
 def copy_encoder(description: Mapping[str, Any], encoder: torch.nn.Module) -> torch.nn.Module:
     model = copy_module(encoder)
     standardization = description.get("standardization", NO_STANDARDIZATION)
-    if standardization["features"] or standardization.get("edge_features"):
-        hook = functools.partial(standardize_arguments, standardization)
-        model.register_forward_pre_hook(hook, prepend=True, with_kwargs=True)
+    inputs = {"x": standardization["features"], "edge_attr": standardization.get("edge_features")}
+    register_input_transforms(
+        model,
+        {
+            name: functools.partial(standardize_input, scalings)
+            for name, scalings in inputs.items()
+            if scalings
+        },
+    )
     if standardization["targets"]:
         model.register_forward_hook(functools.partial(restore_output_units, standardization["targets"]))
     return model
@@ -420,6 +466,7 @@ def load_model(
         check_description(path, json.loads(recorded), description)
     else:
         check_unrecorded_weights(path)
+    register_replacements(model)
     result: torch.nn.Module = model.eval()
     return result
 

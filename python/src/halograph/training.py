@@ -152,6 +152,7 @@ def predict_pairs(
             list_columns(edge_label_columns),
             options.pop("edge_split_column", None),
             options.pop("sample_weight_column", None),
+            default_roles=(),
         )
         table, flags = write_pair_table(
             parts, path, pair_columns, list_columns(pair_feature_columns), targets

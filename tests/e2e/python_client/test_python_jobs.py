@@ -1,11 +1,13 @@
 """The Python package trains, submits, watches and exports, and leaves no process."""
 
+import http.server
 import json
 import os
 import signal
 import socket
 import subprocess
 import sys
+import threading
 
 import halograph
 import numpy as np
@@ -231,3 +233,48 @@ def test_the_error_names_the_timeout_that_passed(timeout, retry_timeout, expecte
         coordinator.outage_reason = "no leader"
         with pytest.raises(expected_error, match="no leader"):
             job.wait_for_success(timeout)
+
+
+@pytest.mark.parametrize("status", [502, 504])
+def test_query_is_retried_after_the_json_error_of_a_proxy(status, tmp_path):
+    replies = [(status, b'{"message": "no upstream"}'), (200, b'{"workers": []}')]
+
+    class ProxyHandler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            reply_status, body = replies.pop(0)
+            self.send_response(reply_status)
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), ProxyHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        (tmp_path / "token").write_text("token")
+        config = {"coordinator_urls": [f"http://127.0.0.1:{server.server_port}"], "token_file": "token"}
+        (tmp_path / "cluster.json").write_text(json.dumps(config))
+        try:
+            assert halograph.Cluster(tmp_path / "cluster.json").list_workers() == []
+        finally:
+            server.shutdown()
+
+
+def test_loaded_model_replaces_missing_features_as_training_did(tmp_path):
+    torch = pytest.importorskip("torch")
+    pytest.importorskip("torch_geometric")
+    torch.manual_seed(0)
+    x, edge_attr, edge_index = 50 + torch.randn(100, 3), 7 + torch.randn(300, 2), torch.randperm(10_000)[:300]
+    edge_index = torch.stack([edge_index // 100, edge_index % 100])
+    x[::7, 1] = edge_attr[::5, 0] = torch.nan
+    dataset = halograph.prepare_arrays(
+        tmp_path / "dataset",
+        edge_index=edge_index,
+        features=x,
+        edge_features=edge_attr,
+        edge_labels=torch.arange(300) % 3,
+        missing_features="mean",
+    )
+    run = halograph.train_model(
+        dataset, tmp_path / "run", workers=1, model="gine", hidden=8, steps=2, precision="fp32", scores=True
+    )
+    model = run.load_model()
+    scores = model.pair_decoder(model(x, edge_index, edge_attr=edge_attr), edge_index, edge_attr)
+    torch.testing.assert_close(scores, torch.tensor(run.read_scores()), rtol=0, atol=1e-4)

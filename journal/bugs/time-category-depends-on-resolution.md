@@ -1,0 +1,9 @@
+# One time became two categories in parts of two resolutions
+
+Found by an independent test of the importers. Two dates in parts of milliseconds and microseconds gave four categories.
+
+**Cause.** Each part was cast to text with the digits of its own unit.
+
+**Fix.** Parts that differ are cast to the finest unit, and different time zones are refused. One spelling for all units was rejected, because stored models name their categories by the old text. A model's later input must therefore still have the resolution of its training input.
+
+**Test.** `test_time_is_one_category_in_parts_of_any_resolution`.
