@@ -11,10 +11,9 @@ struct AccuracyParameters {
   double loss_decay = 0.75;
   // The baseline follows a falling smoothed loss at once, and a higher one with this decay per step.
   double baseline_decay = 1 - 1.0 / 32;
-  // The floor of the loss scale of a multiclass task, per bit of its class count.
+  // The floor of the loss scale of the built-in cross-entropy, per bit of its class count.
   double min_loss_scale_per_bit = 0.23;
-  // A rise of the loss above its baseline beyond this limit is damped, and ends a stale period. A job stays
-  // synchronous if one update of its synchronous start raises the loss by as much.
+  // A rise of the loss above its baseline beyond this limit is damped, and ends a stale period.
   double max_loss_rise = 0.03;
   // A rise within this multiple of the average increase per step is not damped. That covers a sustained
   // oscillation, and Gaussian noise up to 3.4 standard deviations.
@@ -88,9 +87,9 @@ struct AccuracyParameters {
   // A model is on a plateau if its loss falls by less than this share of itself per time scale. Parity tasks
   // have about 0.01, and road-sensor over 0.1 (journal/late-plateau.md).
   double max_plateau_decrease = 0.03;
-  // The same limit while the validation loss rises. Overfitting on a plateau lowers the training loss by 0.04
-  // to 0.11 (journal/result-model.md, journal/reduced-defaults.md).
-  double max_overfitting_decrease = 0.2;
+  // At the end of the start, the validation loss must differ from the training loss by at most this share of
+  // the latter (journal/stale-evidence.md).
+  double max_generalization_gap = 0.05;
 
   // After this many time scales, and after each further one, the start ends if the job is far from a plateau,
   // from instability and from overfitting (journal/early-end-of-start.md). After the first, the loss of a
@@ -99,8 +98,6 @@ struct AccuracyParameters {
   // The loss must fall by this share of itself per time scale, and no update after the initial ones may have
   // raised it.
   double min_steady_decrease = 0.06;
-  // The validation loss must differ from the training loss by at most this share of the latter.
-  double max_generalization_gap = 0.05;
 };
 
 }  // namespace halograph

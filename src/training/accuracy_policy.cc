@@ -130,8 +130,10 @@ Step AccuracyPolicy::get_reduced_limit_end_step() const {
 }
 
 ExchangeMode AccuracyPolicy::get_mode() const {
-  return has_stale_rows_ && step_ >= state_.stale_rows().end_step() ? ExchangeMode::kStale
-                                                                    : ExchangeMode::kFresh;
+  // The noise belongs to the partition map, which can change at any step.
+  const bool is_noisy = may_stay_synchronous_ && has_excess_noise_;
+  return has_stale_rows_ && !is_noisy && step_ >= state_.stale_rows().end_step() ? ExchangeMode::kStale
+                                                                                 : ExchangeMode::kFresh;
 }
 
 // The steps end the time scales of the synchronous start. They are independent of the job's own evaluations,
@@ -165,13 +167,11 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
   if (losses && may_end_start_early_ && can_end_start_early(*losses)) {
     state_.mutable_stale_rows()->set_end_step(round_up_to_window(step_, phase_count_));
   }
-  const std::string excess =
-      mode == ExchangeMode::kFresh ? describe_permanent_excess(is_synchronous, losses) : "";
-  if (losses) {
-    state_.set_validation_loss(losses->validation_loss);
-  }
-  if (!excess.empty()) {
+  if (const std::string excess = describe_permanent_excess(is_synchronous, losses); !excess.empty()) {
+    // A job that was damped and averaged remains so, unless those have lost their loss scale.
+    const bool is_guarded = !is_synchronous && signals_.has_loss_scale();
     state_.mutable_stale_rows()->set_end_step(kPermanentEndStep);
+    state_.mutable_stale_rows()->set_backoff(is_guarded ? parameters_.max_backoff : 0);
     decision.description = "stays fresh: " + excess;
   } else if (has_stale_rows_) {
     decision.description = update_mode(mode);
@@ -192,16 +192,15 @@ bool AccuracyPolicy::is_on_plateau() const {
          signals_.is_decrease_below(parameters_.max_plateau_decrease / get_time_scale());
 }
 
-bool AccuracyPolicy::overfits_on_plateau(const EvaluatedLosses& losses) const {
-  return state_.has_validation_loss() && losses.validation_loss > state_.validation_loss() &&
-         signals_.is_decrease_below(parameters_.max_overfitting_decrease / get_time_scale());
-}
-
 // Without a generalization gap, all minima of equal training loss have about the same accuracy, so it matters
 // little which one the job reaches.
-bool AccuracyPolicy::can_end_start_early(const EvaluatedLosses& losses) const {
+bool AccuracyPolicy::is_generalizing(const EvaluatedLosses& losses) const {
   return std::abs(losses.validation_loss - losses.train_loss) <=
-             parameters_.max_generalization_gap * losses.train_loss &&
+         parameters_.max_generalization_gap * losses.train_loss;
+}
+
+bool AccuracyPolicy::can_end_start_early(const EvaluatedLosses& losses) const {
+  return is_generalizing(losses) &&
          signals_.is_decrease_steady(parameters_.min_steady_decrease / get_time_scale());
 }
 
@@ -210,7 +209,8 @@ bool AccuracyPolicy::can_end_start_early(const EvaluatedLosses& losses) const {
 std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
                                                       std::optional<EvaluatedLosses> losses) const {
   const Step end_step = state_.stale_rows().end_step();
-  if (!may_stay_synchronous_ || end_step == kPermanentEndStep) {
+  if (!may_stay_synchronous_ ||
+      (end_step == kPermanentEndStep && (is_synchronous || signals_.has_loss_scale()))) {
     return {};
   }
   // Stale gradients move the weights in directions that the normalization hides from the training loss. The
@@ -218,10 +218,11 @@ std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
   if (updates_buffers_) {
     return "the model keeps running statistics, whose error its training loss does not show";
   }
-  if (is_synchronous && signals_.get_step_increase() > parameters_.max_loss_rise) {
-    return fmt::format(
-        "a synchronous update raised the training loss by {:.1f}% of the loss scale (limit {:.1f}%)",
-        100 * signals_.get_step_increase(), 100 * parameters_.max_loss_rise);
+  if (!signals_.has_loss_scale()) {
+    return "the training loss is negative, so no relative change of it can show an error";
+  }
+  if (is_synchronous && signals_.has_loss_risen()) {
+    return "a synchronous update raised the training loss";
   }
   if (is_synchronous && is_on_plateau()) {
     return fmt::format(
@@ -229,17 +230,16 @@ std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
         "synchronous start",
         100 * parameters_.max_plateau_decrease);
   }
-  // If the masks raise even the synchronous loss, the job amplifies any deviation, also of denoised rows.
-  const bool is_noisy = has_excess_noise_ || (denoises_rows_ && is_synchronous && signals_.has_loss_risen());
-  if (step_ == end_step && is_noisy) {
+  if (step_ >= end_step && has_excess_noise_) {
     return fmt::format("the dropout noise of the cut edges is {:.1f}% (limit {:.1f}%)", 100 * dropout_noise_,
                        100 * parameters_.max_dropout_noise);
   }
-  if (step_ == end_step && losses && overfits_on_plateau(*losses)) {
-    return fmt::format(
-        "the model overfits on a plateau, where the validation loss rises and the training loss falls by "
-        "less than {:.1f}% per quarter of the synchronous start",
-        100 * parameters_.max_overfitting_decrease);
+  if (is_synchronous && step_ == end_step && !losses) {
+    return "no validation loss shows that the model generalizes";
+  }
+  if (is_synchronous && step_ == end_step && losses && !is_generalizing(*losses)) {
+    return fmt::format("the validation loss is {:.4g}, and the training loss {:.4g} (limit {:.1f}% apart)",
+                       losses->validation_loss, losses->train_loss, 100 * parameters_.max_generalization_gap);
   }
   return {};
 }

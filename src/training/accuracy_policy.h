@@ -1,10 +1,10 @@
 // Decides how much approximation each step of a job may use. Users know it as the guard.
 //
-// A job starts as synchronous training: with fresh rows, and without damping or averaging. If that training
-// is unstable or on a plateau, any deviation would lead to another model, so the job stays synchronous.
-// Otherwise, after this warm-up, which a job that learns steadily ends early, it uses stale rows. When
-// StepSignals reports an excess, the policy suspends them with a backoff. A job that returns from fresh rows
-// first has reduced limits. The policy also damps loss spikes and controls the weight average.
+// A job starts as synchronous training: with fresh rows, and without damping or averaging. It stays so unless
+// that training shows that a deviation leads to an equally good model: its loss falls in every step, and its
+// validation loss follows. After this warm-up, which a job that learns steadily ends early, it uses stale
+// rows. When StepSignals reports an excess, the policy suspends them with a backoff. A job that returns from
+// fresh rows first has reduced limits. The policy also damps loss spikes and controls the weight average.
 //
 // It reads all-reduced values only, so every partition makes the same decisions. None of them
 // depends on config.steps, so an extended job equals one that was longer from the start.
@@ -73,13 +73,13 @@ class AccuracyPolicy {
   Step get_reduced_limit_end_step() const;
   double get_time_scale() const;
   bool is_on_plateau() const;
-  bool overfits_on_plateau(const EvaluatedLosses& losses) const;
+  bool is_generalizing(const EvaluatedLosses& losses) const;
   bool can_end_start_early(const EvaluatedLosses& losses) const;
   double update_compensation_gain(ExchangeMode mode);
   double update_learning_rate_factor();
   double compute_trend_share() const;
   // These follow a pass, when step_ is already that of the next one.
-  // Why the job must not use stale rows again, or empty. The pass was fresh.
+  // Why the job must not use stale rows again, or empty.
   std::string describe_permanent_excess(bool is_synchronous, std::optional<EvaluatedLosses> losses) const;
   // The pass was at `mode`.
   std::string update_mode(ExchangeMode mode);

@@ -47,8 +47,8 @@ StopReason find_stop_reason(const JobConfig& config, const ContinuationFacts& fa
 // The best validated model of a job that merely overfits has a higher training loss than the last one.
 bool ends_in_undamped_spike(const JobConfig& config, const ContinuationFacts& facts) {
   constexpr double kMinSpikeLossRatio = 1.25;
-  return facts.stays_synchronous && facts.step >= config.steps && facts.train_loss && facts.best_train_loss &&
-         *facts.train_loss > kMinSpikeLossRatio * *facts.best_train_loss;
+  return facts.stays_synchronous && facts.step >= config.steps && facts.train_loss &&
+         facts.best_train_loss > 0 && *facts.train_loss > kMinSpikeLossRatio * *facts.best_train_loss;
 }
 
 // An average that lags is worse on both splits. A difference in the selection metric alone may be noise of

@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "exchange/schedule.h"
+#include "program/compiler.h"
 
 namespace halograph {
 namespace {
@@ -19,7 +20,9 @@ double update_average(double average, double value, double decay) {
 
 // Integer arithmetic replaces log(class_count), so that the result is the same with every C library.
 double get_min_loss_scale(const ModelSpec& spec, const AccuracyParameters& parameters) {
-  return spec.task == Task::kMulticlass && spec.output_count > 1
+  const bool is_cross_entropy = spec.task == Task::kMulticlass && spec.config.loss != "focal" &&
+                                (!spec.program || spec.program->training.losses == program::kNoValue);
+  return is_cross_entropy && spec.output_count > 1
              ? parameters.min_loss_scale_per_bit * std::bit_width(spec.output_count - 1)
              : kMinLossScale;
 }
@@ -70,14 +73,13 @@ void StepSignals::add_step(Step step, const StepObservation& observation) {
     const double change = (loss - state_.average_loss()) / std::max(state_.average_loss(), kMinLossScale);
     initial_loss_change_ = step == 1 && !has_fast_start_ ? change : std::max(change, 0.0);
   }
-  loss_rise_ = step_increase_ = 0;
+  loss_rise_ = 0;
   if (!is_initial) {
     const double noise = parameters_.noise_margin * state_.average_step_increase();
     // One step's dropout masks can raise its loss by any amount, so the previous step must confirm a rise.
     const double confirmed_loss = dropout_ > 0 ? std::min(loss, state_.previous_loss()) : loss;
     loss_rise_ = (confirmed_loss - state_.baseline_loss() - noise) / get_loss_scale();
     const double increase = std::max(loss - state_.previous_loss(), 0.0);
-    step_increase_ = increase / get_loss_scale();
     state_.set_average_step_increase(
         update_average(state_.average_step_increase(), increase, parameters_.baseline_decay));
   }

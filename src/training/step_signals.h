@@ -50,8 +50,8 @@ class StepSignals {
   // How far the loss is above its baseline, beyond its recent fluctuation.
   double get_loss_rise() const { return loss_rise_; }
 
-  // By how much the last update raised the loss. Zero for the initial updates.
-  double get_step_increase() const { return step_increase_; }
+  // Every limit is a share of the loss, which presumes that its minimum is 0. A captured loss may be lower.
+  bool has_loss_scale() const { return !(state_.previous_loss() < 0); }
 
   // The largest curvature of any exchange point, less the part that the decrease of the loss explains.
   double get_overshoot() const;
@@ -92,7 +92,6 @@ class StepSignals {
   proto::StepSignalsState state_;
 
   double loss_rise_ = 0;
-  double step_increase_ = 0;
   // Zero unless the latest step followed an initial update and had stale rows.
   double initial_loss_change_ = 0;
   bool is_repeated_pass_ = false;

@@ -63,10 +63,10 @@ def test_job_that_staleness_does_not_harm_stays_stale(runner):
     assert result.get_fresh_share() < 0.01
 
 
-@pytest.mark.parametrize("variant", [{}, {"dropout": 0.1, "synchronous_steps": 128}])
+@pytest.mark.parametrize("variant", [{}, {"dropout": 0.1}])
 def test_short_job_with_a_low_cut_is_within_the_limit(runner, variant):
     """The last steps include those around the end of the synchronous start."""
-    settings = {"hidden": 32, "steps": 170, "evaluation_interval": 10, **variant}
+    settings = {"hidden": 32, "steps": 170, "evaluation_interval": 10, "synchronous_steps": 128, **variant}
     result = run_cell(
         runner, Cell("last-steps", "critical-bridges", settings, 16, first_compared_step=10, seed_count=1)
     )
@@ -86,7 +86,8 @@ def test_job_whose_stale_rows_slowly_destabilize_it_is_within_the_limit_at_any_l
 
 
 @pytest.mark.parametrize(
-    ("graph", "variant"), [("payments", {}), ("river-network", {"synchronous_steps": 128})]
+    ("graph", "variant"),
+    [("payments", {"synchronous_steps": 128}), ("river-network", {"synchronous_steps": 128})],
 )
 def test_job_reads_stale_rows_after_its_start_on_a_graph_that_plain_staleness_fails(runner, graph, variant):
     result = run_cell(
@@ -117,13 +118,21 @@ def test_job_with_many_labels_ends_its_start_early_unless_its_loss_rises(runner,
     for seed in range(seed_count):
         outcome = runner.run_job(Job("road-sensor-200k", 8, {**settings, "seed": seed}))
         has_loss_risen = np.diff(outcome["losses"][8:64]).max() > 0
-        assert outcome["guard_decisions"][0][0] == (128 if has_loss_risen else 64)
+        first_rise_step = 10 + np.argmax(np.diff(outcome["losses"][8:64]) > 0)
+        assert outcome["guard_decisions"][0][0] == (first_rise_step if has_loss_risen else 64)
         fresh_share = outcome["fresh_step_count"] / settings["steps"]
         assert fresh_share == 1 if has_loss_risen else fresh_share < 0.7
 
 
 def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
-    settings = {"hidden": 128, "layers": 2, "dropout": 0.1, "learning_rate": 0.03, "steps": 150}
+    settings = {
+        "hidden": 128,
+        "layers": 2,
+        "dropout": 0.1,
+        "learning_rate": 0.03,
+        "steps": 150,
+        "synchronous_steps": 128,
+    }
     result = run_cell(runner, Cell("last-steps", "keyword-links", settings, 4, seed_count=1))
 
     assert result.get_worst_gap() > -1
@@ -144,13 +153,26 @@ def test_job_with_rare_classes_and_a_plateau_is_within_the_limit(runner):
     assert measure_gap(runner, "rare-fraud", 4, settings) > -1
 
 
-@pytest.mark.xfail(
-    reason="training becomes unstable after the synchronous start; the gap depends on the instruction set",
-    strict=False,
-    raises=AssertionError,
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_job_that_becomes_unstable_after_its_synchronous_start_is_within_the_limit(runner, seed):
+    assert measure_gap(runner, "rare-labels", 8, {"seed": seed, "steps": 175}) > -1
+
+
+@pytest.mark.parametrize(
+    ("graph", "worker_count", "settings"),
+    [
+        ("payments", 8, SHORT_JOB),
+        ("critical-bridges", 16, SHORT_JOB),
+        ("keyword-links", 4, {**SHORT_JOB, "layer_norm": True, "weight_decay": 5e-4}),
+    ],
 )
-def test_job_that_becomes_unstable_after_its_synchronous_start_is_within_the_limit(runner):
-    assert measure_gap(runner, "rare-labels", 8, {"seed": 2, "steps": 175}) > -1
+def test_default_job_without_evidence_of_stability_has_the_bits_of_its_reference(
+    runner, graph, worker_count, settings
+):
+    assert runner.prepare_graph(graph)
+    job = Job(graph, worker_count, settings)
+
+    assert runner.run_job(job)["evaluations"] == runner.run_job(make_reference(job))["evaluations"]
 
 
 @pytest.mark.xfail(
@@ -183,7 +205,7 @@ def test_job_whose_reference_is_skipped_has_its_bits(runner):
     assert runner.prepare_graph("supply-tiers")
     job = Job("supply-tiers", 12, SHORT_JOB)
     outcome = runner.run_job(job)
-    stale_job = replace(job, graph="payments")
+    stale_job = replace(job, graph="payments", settings={**SHORT_JOB, "synchronous_steps": 128})
 
     assert equals_reference(job, outcome)
     assert outcome["evaluations"] == runner.run_job(make_reference(job))["evaluations"]

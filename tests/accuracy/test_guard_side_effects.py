@@ -50,6 +50,28 @@ def test_deep_model_with_dropout_and_a_high_cut_stays_synchronous(tmp_path):
     assert_stays_synchronous(*runs)
 
 
+def test_job_that_continues_on_a_high_cut_obeys_the_limit_on_dropout_noise(tmp_path):
+    node_count = 200_000
+    run_halograph("generate", "road-sensor", "--nodes", node_count, "--output", tmp_path / "graph")
+    np.save(tmp_path / "assignment.npy", np.random.default_rng(0).integers(0, 4, node_count))
+    dataset = tmp_path / "dataset"
+    run_halograph(
+        "prepare", tmp_path / "graph", "--assignment", tmp_path / "assignment.npy", "--output", dataset
+    )
+    flags = ("--hidden", 32, "--dropout", 0.1, "--steps", 72, "--checkpoint")
+    start = train_graph(dataset, tmp_path / "start", 1, *flags)
+
+    run = train_graph(dataset, tmp_path / "run", 4, "--resume-from", start.path, "--steps", 76)
+
+    ((step, decision),) = (
+        (record["step"], record["guard_decision"])
+        for record in run.read_history()
+        if "guard_decision" in record
+    )
+    assert (step, decision.partition(" of the")[0]) == (73, "stays fresh: the dropout noise")
+    assert run.read_summary()["max_staleness"] == 0
+
+
 def test_overfitting_model_with_loss_spikes_stays_synchronous(tmp_path):
     run_halograph("generate", "road-sensor", "--nodes", 30_000, "--seed", 77, "--output", tmp_path / "graph")
     run_halograph("prepare", tmp_path / "graph", "--output", tmp_path / "dataset")

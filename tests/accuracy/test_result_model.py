@@ -10,7 +10,7 @@ from e2e_support import run_halograph, train_graph
 NODE_COUNT = 6000
 NODES = np.arange(NODE_COUNT)
 IS_HELD_OUT = NODES >= 0.7 * NODE_COUNT
-JOB = ("--model", "gcn", "--hidden", 16, "--rebalance", "off")
+JOB = ("--model", "gcn", "--hidden", 16, "--rebalance", "off", "--synchronous-steps", 128)
 EVERY_STEP = ("--steps", 300, "--evaluation-interval", 1)
 
 

@@ -34,7 +34,8 @@ struct PolicyRun {
   std::vector<double> gains;
 };
 
-// The loss scale is at least 0.92. The policy is rebuilt from its stored state at every step.
+// The loss scale is at least 0.92. The policy is rebuilt from its stored state at every step. Unless the
+// scenario has evaluated losses, the last step of the synchronous start observes no generalization gap.
 PolicyRun run_configured_policy(Step step_count, const Scenario& observe_step, const JobConfig& config,
                                 const OptimizerTraits& traits = {}, bool has_stale_rows = true) {
   PolicyRun run;
@@ -50,6 +51,9 @@ PolicyRun run_configured_policy(Step step_count, const Scenario& observe_step, c
     }
     if (policy.needs_evaluated_losses()) {
       run.validated_steps.push_back(step);
+      if (!observation.evaluated_losses && step + 1 == state.accuracy_policy().stale_rows().end_step()) {
+        observation.evaluated_losses = {observation.loss, observation.loss};
+      }
     } else {
       observation.evaluated_losses.reset();
     }
@@ -174,7 +178,7 @@ TEST(SynchronousStartTest, DampingAndAveragingBeginAfterItAndContinueInLaterFres
 }
 
 TEST(SynchronousStartTest, AnUpdateThatRaisesTheLossKeepsTheJobSynchronous) {
-  const Scenario scenario = observe_falling_losses([](Step step) { return step % 128 == 127 ? 1.5 : 1; });
+  const Scenario scenario = observe_falling_losses([](Step step) { return step % 128 == 127 ? 1.003 : 1; });
   for (const bool has_stale_rows : {true, false}) {
     const PolicyRun run = run_configured_policy(7'000, scenario, {}, {}, has_stale_rows);
     EXPECT_THAT(run.decisions, ElementsAre(Pair(127, StartsWith("stays fresh: a synchronous update"))));
@@ -184,8 +188,8 @@ TEST(SynchronousStartTest, AnUpdateThatRaisesTheLossKeepsTheJobSynchronous) {
   }
 }
 
-TEST(SynchronousStartTest, InitialSmallAndLaterIncreasesDoNotKeepTheJobSynchronous) {
-  const std::map<Step, double> losses = {{8, 1.1}, {50, 1.025}, {200, 1.5}, {210, 1.5}};
+TEST(SynchronousStartTest, InitialAndLaterIncreasesDoNotKeepTheJobSynchronous) {
+  const std::map<Step, double> losses = {{8, 1.1}, {200, 1.5}, {210, 1.5}};
   const Scenario scenario =
       observe_falling_losses([&](Step step) { return losses.contains(step) ? losses.at(step) : 1; });
   EXPECT_THAT(
@@ -234,14 +238,25 @@ Scenario observe_both_losses(double train_ratio, double validation_ratio) {
   };
 }
 
-TEST(SynchronousStartTest, ASlowlyFallingLossIsAPlateauIfTheValidationLossRises) {
-  const PolicyRun run = run_configured_policy(300, observe_both_losses(0.995, 1.002), {});
-  EXPECT_THAT(run.decisions, ElementsAre(Pair(127, StartsWith("stays fresh: the model overfits"))));
-  EXPECT_THAT(run.modes, Each(ExchangeMode::kFresh));
-  EXPECT_THAT(run.averaging_rates, Each(1));
-  for (const Scenario& scenario : {observe_both_losses(0.998, 0.999), observe_both_losses(0.99, 1.002)}) {
-    EXPECT_THAT(run_configured_policy(300, scenario, {}).decisions, ElementsAre(Pair(127, kReturnsToStale)));
+TEST(SynchronousStartTest, AGeneralizationGapKeepsTheJobSynchronous) {
+  for (const Scenario& scenario : {observe_both_losses(0.995, 1.002), observe_both_losses(0.998, 0.999),
+                                   observe_both_losses(0.99, 1.002), observe_both_losses(0.998, 0.98)}) {
+    const PolicyRun run = run_configured_policy(300, scenario, {});
+    EXPECT_THAT(run.decisions, ElementsAre(Pair(127, StartsWith("stays fresh: the validation loss is"))));
+    EXPECT_THAT(run.modes, Each(ExchangeMode::kFresh));
+    EXPECT_THAT(run.averaging_rates, Each(1));
   }
+}
+
+TEST(SynchronousStartTest, AJobWithoutValidationNodesStaysSynchronous) {
+  AccuracyPolicy policy({}, {}, /*has_stale_rows=*/true);
+  policy.restore_state({});
+  std::string decisions;
+  for (Step step = 0; step < 128; ++step) {
+    decisions += policy.observe_step({std::pow(0.99, step), {0, 0}, false}).description;
+  }
+  EXPECT_THAT(decisions, StartsWith("stays fresh: no validation loss"));
+  EXPECT_EQ(policy.get_mode(), ExchangeMode::kFresh);
 }
 
 TEST(SynchronousStartTest, OnlyAnUndecidedAutomaticStartNeedsValidationLosses) {
@@ -280,11 +295,54 @@ TEST(SynchronousStartTest, SteadyLearningWithoutOverfittingEndsItAfterHalfOfItsL
 TEST(SynchronousStartTest, AnEarlyEndNeedsEveryKindOfEvidence) {
   const auto get_slow_loss = [](Step step) { return std::pow(0.9985, step); };
   const auto get_fluctuating_loss = [](Step step) { return get_steady_loss(step) + (step == 9 ? 0.004 : 0); };
+  for (const Scenario& scenario : {observe_losses(get_steady_loss), observe_generalization(get_slow_loss)}) {
+    EXPECT_THAT(run_configured_policy(130, scenario, {}).decisions, ElementsAre(Pair(127, kReturnsToStale)));
+  }
   for (const Scenario& scenario :
        {observe_generalization(get_steady_loss, 1.06), observe_generalization(get_steady_loss, 0.94),
-        observe_losses(get_steady_loss), observe_generalization(get_slow_loss),
         observe_generalization(get_fluctuating_loss)}) {
-    EXPECT_THAT(run_configured_policy(130, scenario, {}).decisions, ElementsAre(Pair(127, kReturnsToStale)));
+    EXPECT_THAT(run_configured_policy(130, scenario, {}).modes, Each(ExchangeMode::kFresh));
+  }
+}
+
+TEST(ExchangeModeTest, ALossThatBecomesNegativeEndsStaleRowsDampingAndAveraging) {
+  const PolicyRun run =
+      run_configured_policy(400, observe_generalization([](Step step) {
+                              return 1 - static_cast<double>(step) / 200 + (step == 300 ? 0.1 : 0);
+                            }),
+                            {});
+  EXPECT_THAT(run.decisions, ElementsAre(Pair(63, kReturnsToStale), Pair(201, HasSubstr("is negative"))));
+  EXPECT_THAT(std::span(run.modes).subspan(202), Each(ExchangeMode::kFresh));
+  EXPECT_THAT(run.factors, Each(1));
+  EXPECT_THAT(std::span(run.averaging_rates).subspan(202), Each(1));
+}
+
+TEST(ExchangeModeTest, TheScaleOfALossOtherThanTheCrossEntropyChangesNoDecision) {
+  const auto run_scaled_job = [](int exponent) {
+    const Scenario scenario = [=](Step step) {
+      const double loss = std::ldexp(get_steady_loss(step) * (step == 300 ? 1.2 : 1), exponent);
+      return StepObservation{loss, {0, step == 200 ? loss : 0}};
+    };
+    const PolicyRun run = run_configured_policy(400, scenario, {.dropout = 0.1, .loss = "focal"});
+    return std::tuple(run.decisions, run.factors, run.averaging_rates, run.gains);
+  };
+  EXPECT_THAT(std::get<0>(run_scaled_job(0)), testing::Contains(Pair(200, kSwitchesToFresh)));
+  for (const int exponent : {-40, -12, -1, 20}) {
+    EXPECT_EQ(run_scaled_job(exponent), run_scaled_job(0)) << "exponent=" << exponent;
+  }
+}
+
+TEST(ExchangeModeTest, NoStepOnANewMapIsStaleAboveTheLimitOnDropoutNoise) {
+  const ModelSpec spec = {.config = {.layers = 4, .dropout = 0.5}};
+  proto::ModelState state;
+  state.set_step(200);
+  state.mutable_accuracy_policy()->mutable_stale_rows()->set_end_step(128);
+  for (const double cut_edge_share : {0.04, 0.05}) {
+    AccuracyPolicy policy(spec, {}, /*has_stale_rows=*/true, cut_edge_share);
+    policy.restore_state(state);
+    EXPECT_EQ(policy.get_mode(), cut_edge_share < 0.045 ? ExchangeMode::kStale : ExchangeMode::kFresh);
+    EXPECT_EQ(policy.observe_step({1, {0, 0, 0}, false}).description.starts_with("stays fresh: the dropout"),
+              cut_edge_share > 0.045);
   }
 }
 

@@ -136,6 +136,9 @@ TEST(ContinuationTest, SelectsTheBestModelOfAWhitenedJobWithEarlyStoppingOrOfAnU
   EXPECT_EQ(select_model(adam), proto::BEST_MODEL);
   facts.train_loss = 1.2;
   EXPECT_EQ(select_model(adam), proto::LAST_MODEL);
+  facts.train_loss = -45.5;
+  facts.best_train_loss = -45.2;
+  EXPECT_EQ(select_model(adam), proto::LAST_MODEL);
   facts.has_best_model = false;
   EXPECT_EQ(select_model(whitened), proto::LAST_MODEL);
 }

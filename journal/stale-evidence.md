@@ -1,0 +1,21 @@
+# Stale rows only on evidence
+
+## Problem
+
+A job became stale unless one of four rules objected, and each release found another kind of job that missed: [late instability](bugs/late-instability-missed-accuracy.md), and [weight decay](bugs/weight-decay-lost-accuracy.md) after it. A rule for each kind does not converge.
+
+## Decision
+
+The evidence that [ended the start early](early-end-of-start.md) is now the only way out of it: no update after the first 8 raised the loss, and the validation loss is within 5% of the training loss. An independent study of 190 default jobs of 0.4.0 proposed this. Of its 98 jobs with stale rows, 16 missed at some last step. With this test, 30 would have stayed stale, and one of those missed, by 1.04.
+
+That replaces three rules: the limit of 3% on one update's rise, the plateau that overfitting hides, and the special case of a rising loss with denoised rows. The rules on plateaus, dropout noise and running statistics remain, because such jobs can have both kinds of evidence.
+
+A graph without validation nodes gives no evidence, so its jobs stay synchronous.
+
+## Cost
+
+Most jobs on small graphs now stay synchronous. Tests of stale rows, damping and averaging on such graphs set `--synchronous-steps`.
+
+## What it does not fix
+
+The narrow captured GAT on `relay-ring` has both kinds of evidence, and still ends 1.03 and 1.13 points behind on the validation and test splits with seed 3.
