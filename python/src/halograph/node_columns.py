@@ -283,7 +283,8 @@ def select_columns(
             items = [selection] if isinstance(selection, str | int) else list(selection)
             prefix = "nodes:" if flag == "categorical_columns" else ""
             flags[flag] = [
-                f"{prefix}{names.index(item) + 1 if item in names else item}" for item in map(str, items)
+                prefix + (f"position:{names.index(item) + 1}" if item in names else item)
+                for item in map(str, items)
             ] or "none"
     path = directory / "sample"
     write_sample(parts, headers, path)

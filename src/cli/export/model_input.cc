@@ -62,6 +62,7 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
     options.known_vocabularies = training.preparation.vocabularies;
   }
   options.model_matrix_first_id = training.preparation.matrix_first_id;
+  options.keeps_unit_weights = training.has_edge_weights;
   options.rules = training.preparation.rules;
   // Any other split would call some of the model's training nodes test nodes.
   options.seed = training.split_seed.value_or(options.seed);

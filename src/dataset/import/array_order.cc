@@ -1,6 +1,7 @@
 #include "dataset/import/array_order.h"
 
 #include "common/error.h"
+#include "dataset/import/columns.h"
 #include "dataset/import/matrix_writer.h"
 #include "dataset/import/node_matrix_writer.h"
 #include "dataset/input/edge_input.h"
@@ -130,6 +131,36 @@ void align_assignment(const NodeTables& tables, const NodeSet& nodes, const Tabl
   write_npy_file(context.findings.reordered_assignment_file, parts);
 }
 
+// A table whose IDs are only the row index of pandas or R is as ambiguous as an array.
+void check_row_indices_are_ids(const NodeTables& tables, const NodeSet& nodes, const TableOptions& options,
+                               ImportContext& context) {
+  const auto has_row_index = [](const NodeTable& table) {
+    return table.id_column && is_index_column(table.table, *table.id_column) &&
+           describe_values(table.table, *table.id_column).is_row_number;
+  };
+  const NodeTable* indexed_table = tables.find_table([&](const NodeTable& table) {
+    const bool has_features = table.table.get_role() == "features";
+    return (has_features ? options.feature_id_column : options.id_column).empty() && has_row_index(table) &&
+           !table.feature_index_column;
+  });
+  const NodeTable* ordered_table = tables.find_table([&](const NodeTable& table) {
+    return table.id_column && !has_row_index(table) &&
+           (table.table.get_role() == "nodes" || &table == tables.find_node_list());
+  });
+  if (indexed_table == nullptr || ordered_table == nullptr || options.array_rows == "id") {
+    return;
+  }
+  if (const std::vector<InputNodeId> row_nodes = read_row_nodes(*ordered_table, nodes, context);
+      !std::ranges::is_sorted(row_nodes) &&
+      read_row_nodes(*indexed_table, nodes, context).size() == row_nodes.size()) {
+    indexed_table->table.refuse_table(
+        ": column {} counts the rows, which may follow the node IDs or the rows of {}; pass --array-rows id "
+        "if it has the IDs, and otherwise add a column of them",
+        indexed_table->table.describe_column(*indexed_table->id_column),
+        ordered_table->table.get_path().native());
+  }
+}
+
 // Calls visit_value(value, node) for each value of a list, with the node that has this ID, if any.
 template <typename VisitValue>
 void scan_list(const NpyReader& list, const NodeDictionary& dictionary, const VisitValue& visit_value) {
@@ -186,6 +217,7 @@ void align_array_rows(const NodeTables& tables, const NodeSet& nodes, const Tabl
                 "{} table needs a table that lists every node; pass it as --nodes",
                 is_requested ? "--array-rows" : "--assignment-rows");
   }
+  check_row_indices_are_ids(tables, nodes, options, context);
   align_assignment(tables, nodes, options, context);
   std::vector<InputNodeId> row_nodes;
   if (node_list != nullptr && !array_name.empty() && options.array_rows != "id") {

@@ -64,10 +64,26 @@ std::vector<size_t> match_positions(std::string_view selector, int64_t column_co
   return is_valid ? list_columns(first - 1, last) : std::vector<size_t>();
 }
 
+std::vector<size_t> match_name(const Table& table, std::string_view selector) {
+  return filter_columns_by_name(table, [&](const std::string& name) { return name == selector; });
+}
+
 std::vector<size_t> match_selector(const Table& table, const std::string& selector) {
-  std::vector<size_t> columns = match_positions(selector, static_cast<int64_t>(table.get_column_count()));
-  if (columns.empty()) {
-    columns = filter_columns_by_name(table, [&](const std::string& name) { return name == selector; });
+  const auto column_count = static_cast<int64_t>(table.get_column_count());
+  std::vector<size_t> columns = match_name(table, selector);
+  if (columns.empty() && selector.starts_with(kNamePrefix)) {
+    return match_name(table, selector.substr(kNamePrefix.size()));
+  }
+  if (columns.empty() && selector.starts_with(kPositionPrefix)) {
+    return match_positions(selector.substr(kPositionPrefix.size()), column_count);
+  }
+  if (std::vector<size_t> positions = match_positions(selector, column_count); !positions.empty()) {
+    // The Python package selects the columns of its files by position.
+    if (!columns.empty() && columns != positions && !table.is_column_file()) {
+      table.refuse_table(": {0} is the name of column {1}, and also a position; pass {2}{0} or {3}{0}",
+                         selector, columns[0] + 1, kNamePrefix, kPositionPrefix);
+    }
+    return positions;
   }
   if (columns.empty()) {
     columns = filter_columns_by_name(table, [&](const std::string& name) {
@@ -75,6 +91,25 @@ std::vector<size_t> match_selector(const Table& table, const std::string& select
     });
   }
   return columns;
+}
+
+// The columns of each selector. A list of numbers that are all names, and not all positions, is one of names.
+std::vector<std::vector<size_t>> match_each_selector(const Table& table,
+                                                     std::span<const std::string> selectors) {
+  const auto is_numeric_name = [&](const std::string& selector) {
+    return is_position(selector) && !match_name(table, selector).empty();
+  };
+  const bool are_names =
+      std::ranges::all_of(selectors, is_numeric_name) && std::ranges::any_of(selectors, [&](auto& selector) {
+        return match_positions(selector, static_cast<int64_t>(table.get_column_count())).empty();
+      });
+  std::vector<std::vector<size_t>> matches;
+  for (const std::string& selector : selectors) {
+    matches.push_back(selector == kNoColumn ? std::vector<size_t>()
+                      : are_names           ? match_name(table, selector)
+                                            : match_selector(table, selector));
+  }
+  return matches;
 }
 
 }  // namespace
@@ -90,16 +125,22 @@ bool matches_name(std::string_view name, std::string_view pattern) {
 }
 
 bool ColumnRole::is_named_in(std::span<const std::string> fields) const {
+  const std::string name = selector.starts_with(kNamePrefix) ? selector.substr(kNamePrefix.size()) : selector;
   return std::ranges::any_of(fields, [&](const std::string& field) {
     return matches_name(field, default_names) ||
-           (!selector.empty() && !parse_number(selector) &&
-            convert_to_lower_case(field) == convert_to_lower_case(selector));
+           (!name.empty() && !parse_number(name) &&
+            convert_to_lower_case(field) == convert_to_lower_case(name));
   });
 }
 
 bool is_position(std::string_view selector) {
-  return !selector.empty() && selector.find_first_not_of("-0123456789") == std::string_view::npos;
+  return selector.starts_with(kPositionPrefix) ||
+         (!selector.empty() && selector.find_first_not_of("-0123456789") == std::string_view::npos);
 }
+
+std::string make_name_selector(std::string_view name) { return fmt::format("{}{}", kNamePrefix, name); }
+
+std::string make_position_selector(size_t column) { return fmt::format("{}{}", kPositionPrefix, column + 1); }
 
 bool has_column_name(const Table& table, size_t column, std::string_view pattern) {
   return table.has_header() && matches_name(table.get_layout().column_names[column], pattern);
@@ -124,19 +165,18 @@ void check_one_column(const Table& table, std::span<const size_t> columns, std::
 
 std::vector<size_t> match_columns(const Table& table, std::span<const std::string> selectors) {
   std::vector<size_t> columns;
-  for (const std::string& selector : selectors) {
-    if (selector != kNoColumn) {
-      std::ranges::copy(match_selector(table, selector), std::back_inserter(columns));
-    }
+  for (const std::vector<size_t>& match : match_each_selector(table, selectors)) {
+    columns.insert(columns.end(), match.begin(), match.end());
   }
   return columns;
 }
 
 std::vector<size_t> select_columns(const Table& table, std::string_view flag,
                                    std::span<const std::string> selectors) {
-  for (const std::string& selector : selectors) {
-    if (selector != kNoColumn && match_selector(table, selector).empty()) {
-      throw_missing_column(table, "matches " + quote_text(selector), flag);
+  const std::vector<std::vector<size_t>> matches = match_each_selector(table, selectors);
+  for (size_t index = 0; index < selectors.size(); ++index) {
+    if (selectors[index] != kNoColumn && matches[index].empty()) {
+      throw_missing_column(table, "matches " + quote_text(selectors[index]), flag);
     }
   }
   return match_columns(table, selectors);

@@ -15,6 +15,10 @@ namespace halograph {
 // The selector of no column.
 constexpr std::string_view kNoColumn = "none";
 
+// Each prefix selects one reading of a selector such as 3, which may be a name as well as a position.
+constexpr std::string_view kNamePrefix = "name:";
+constexpr std::string_view kPositionPrefix = "position:";
+
 // With fewer rows, a regularity of the values may be chance.
 constexpr size_t kMinEvidenceRowCount = 8;
 
@@ -40,6 +44,10 @@ bool has_column_name(const Table& table, size_t column, std::string_view pattern
 // Whether `selector` is a position or a range, as opposed to a name or a pattern.
 bool is_position(std::string_view selector);
 
+// The selectors of exactly this name, and of this column.
+std::string make_name_selector(std::string_view name);
+std::string make_position_selector(size_t column);
+
 // The column that `role` selects. Throws kInvalidArgument if a selector matches nothing or if several
 // columns match.
 std::optional<size_t> find_column(const Table& table, const ColumnRole& role);
@@ -47,7 +55,8 @@ std::optional<size_t> find_column(const Table& table, const ColumnRole& role);
 // Throws kInvalidArgument, asking for `flag`, if there are several `columns`.
 void check_one_column(const Table& table, std::span<const size_t> columns, std::string_view flag);
 
-// The columns that the names, patterns, positions and ranges in `selectors` match, in that order.
+// The columns that the names, patterns, positions and ranges in `selectors` match, in that order. Throws
+// kInvalidArgument for a selector that is one column's name and another's position.
 std::vector<size_t> match_columns(const Table& table, std::span<const std::string> selectors);
 
 // As match_columns, but throws kInvalidArgument if a selector matches nothing.

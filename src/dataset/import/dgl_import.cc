@@ -50,7 +50,7 @@ class DglImporter {
                  {"train_mask.npy", {"train_mask"}},
                  {"valid_mask.npy", {"val_mask", "valid_mask"}},
                  {"test_mask.npy", {"test_mask"}}});
-    write_default_features(node_count, /*is_requested=*/false, context_);
+    write_default_features(node_count, context_);
   }
 
  private:

@@ -269,6 +269,12 @@ void assign_columns(EdgeTable& edges, const EdgeRoles& roles, const TableOptions
         ": {} includes the edge's source or destination",
         has_pairs ? "--pair-feature-columns" : "--categorical-columns or --edge-feature-columns");
   }
+  for (const auto& [flag, column] : {std::pair("--weight-column", edges.weight_column),
+                                     std::pair("--sample-weight-column", edges.targets.sample_weight)}) {
+    if (std::ranges::count(edges.endpoint_columns, column) > 0) {
+      table.refuse_table(": {} selects the edge's source or destination", flag);
+    }
+  }
   check_labels_have_no_other_role(edges);
 
   const std::vector<size_t> unused_columns = list_unused_columns(edges);
@@ -325,7 +331,7 @@ std::array<std::string, 2> match_edge_endpoints(const Table& pairs,
     name = name != names.end() ? name
                                : std::ranges::find(names, normalize_name(edge_names[index]), normalize_name);
     if (name != names.end() && !normalize_name(*name).empty()) {
-      selectors[index] = std::to_string(name - names.begin() + 1);
+      selectors[index] = make_position_selector(name - names.begin());
     }
   }
   const std::array has_default_names = {ColumnRole{"", "", kSourceNames}.is_named_in(names),
@@ -333,7 +339,7 @@ std::array<std::string, 2> match_edge_endpoints(const Table& pairs,
   if (selectors[0].empty() != selectors[1].empty() && !has_default_names[selectors[0].empty() ? 0 : 1]) {
     // The positions decide, unless the one name contradicts them.
     const size_t first_column = list_other_columns(pairs, {}).at(0);
-    if ((selectors[0] + selectors[1] == std::to_string(first_column + 1)) == selectors[0].empty()) {
+    if ((selectors[0] + selectors[1] == make_position_selector(first_column)) == selectors[0].empty()) {
       throw_missing_column(pairs, selectors[0].empty() ? "is the edge's source" : "is the edge's destination",
                            "--pair-columns");
     }
@@ -352,7 +358,8 @@ std::array<std::string, 2> match_edge_endpoints(const Table& pairs,
         "--pair-columns",
         edges->table.get_path().native());
   }
-  return {std::to_string(edges->endpoint_columns[0] + 1), std::to_string(edges->endpoint_columns[1] + 1)};
+  return {make_position_selector(edges->endpoint_columns[0]),
+          make_position_selector(edges->endpoint_columns[1])};
 }
 
 }  // namespace
@@ -416,8 +423,11 @@ EdgeTable open_pair_table(const TableOptions& options, const EdgeConventions& co
   pairs.feature_columns = select_columns(table, "--pair-feature-columns", options.pair_feature_columns);
   for (const Vocabulary& vocabulary :
        pairs.feature_columns.empty() ? conventions.vocabularies.first(0) : conventions.vocabularies) {
-    pairs.vocabularies[find_column(table, {"the name of the edges' categorical column", vocabulary.column})
-                           .value()] = vocabulary;
+    // The edges record a position if they have no header.
+    const bool is_name = std::ranges::count(table.get_layout().column_names, vocabulary.column) > 0;
+    const ColumnRole role{"the name of the edges' categorical column",
+                          is_name ? make_name_selector(vocabulary.column) : vocabulary.column};
+    pairs.vocabularies[find_column(table, role).value()] = vocabulary;
   }
   assign_columns(pairs, make_roles(), options, context);
   // The edge table has recorded these vocabularies.

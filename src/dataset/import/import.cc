@@ -1,6 +1,7 @@
 #include "dataset/import/import.h"
 
 #include "common/error.h"
+#include "dataset/import/columns.h"
 #include "dataset/import/fields.h"
 #include "dataset/import/formats.h"
 #include "dataset/import/npz_file.h"
@@ -81,8 +82,10 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
   const InputFormat format = !options.tables.edges_file.empty() ? InputFormat::kTables
                              : is_directory                     ? detect_directory_format(input)
                                                                 : detect_file_format(input);
-  if (const TableOptions tables = clear_pair_options(options.tables);
-      format != InputFormat::kTables && tables != TableOptions() &&
+  TableOptions tables = clear_pair_options(options.tables);
+  // The value none confirms that unused arrays hold no split or no features.
+  std::erase(tables.feature_columns, kNoColumn);
+  if (format != InputFormat::kTables && tables != TableOptions() &&
       tables != TableOptions{.split_column = "none"}) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} is in a NumPy, OGB or DGL format, to which the flags of text tables do not apply",
@@ -93,6 +96,7 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
                 input.native());
   }
   validate_pair_flags(options.tables, context);
+  context.selects_features = !options.tables.feature_columns.empty();
   context.refuses_missing_features = options.missing_features == "refuse";
   context.replaces_missing_features = !options.missing_features.empty() && !context.refuses_missing_features;
   switch (format) {
@@ -115,6 +119,12 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
     case InputFormat::kTables:
       import_tables(input, options.tables, context);
       break;
+  }
+  if (format != InputFormat::kTables && context.selects_features &&
+      !context.findings.has_generated_features) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} is in a NumPy, OGB or DGL format, whose features --feature-columns none cannot remove",
+                input.native());
   }
   const bool replaces_targets = format != InputFormat::kTables && !options.tables.pairs_file.empty();
   if (replaces_targets) {

@@ -116,6 +116,8 @@ struct ImportFindings {
   std::filesystem::path edge_label_directory;
   // As in Preparation.
   std::optional<bool> has_unlinked_rows;
+  // Whether node_ids.txt is known to have no duplicates.
+  bool has_distinct_node_ids = false;
   // Whether the features are a table's remaining columns, as opposed to an array or the user's selection.
   bool has_default_feature_columns = false;
   // Whether features.npy holds degrees, because the input has no features.
@@ -149,6 +151,7 @@ struct ImportContext {
   bool requires_known_first_id = false;
   // As in PrepareOptions.
   bool is_fine_tuning = false;
+  bool keeps_unit_weights = false;
   std::filesystem::path assignment_file;
   ValueRules rules;
   // Whether PrepareOptions::is_undirected has a value.
@@ -159,6 +162,8 @@ struct ImportContext {
   bool ignores_labels = false;
   bool allows_similar_categories = false;
   bool is_link_prediction = false;
+  // Whether --feature-columns is given.
+  bool selects_features = false;
   bool refuses_missing_features = false;
   bool replaces_missing_features = false;
   // As in PrepareOptions. A table's features of at least this size keep the order of its rows.

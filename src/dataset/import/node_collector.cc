@@ -77,6 +77,9 @@ uint64_t NodeCollector::add_ids(const Table& table, std::span<const size_t> colu
     }
   };
   table.read_rows<NewIds>(context_, parse_row, add_batch, std::vector(columns.begin(), columns.end()));
+  if (columns.empty()) {
+    table.require_no_inner_empty_row();
+  }
   return row_count;
 }
 

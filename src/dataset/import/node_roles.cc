@@ -280,10 +280,16 @@ void select_feature_columns(NodeTable& nodes, const TableOptions& options, const
     throw_missing_column(table, "has numeric features", "--feature-columns");
   }
   // Another table may hold a copy of the labels under their name.
+  Selectors label_selectors = label_table != nullptr
+                                  ? list_column_names(label_table->table, label_table->label_columns)
+                                  : Selectors();
+  std::ranges::transform(label_selectors, label_selectors.begin(), [](const std::string& name) {
+    return is_position(name) ? make_name_selector(name) : name;
+  });
   const std::vector<size_t> labels =
       label_table == &nodes ? nodes.label_columns
       : label_table != nullptr && options.feature_columns.empty() && !nodes.feature_index_column
-          ? match_columns(table, list_column_names(label_table->table, label_table->label_columns))
+          ? match_columns(table, label_selectors)
           : std::vector<size_t>();
   if (const auto column = std::ranges::find_first_of(labels, nodes.feature_columns); column != labels.end()) {
     table.refuse_table(": column {} is a label and a feature; select the features with --feature-columns",

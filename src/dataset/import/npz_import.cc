@@ -89,7 +89,7 @@ void import_npz_file(const std::filesystem::path& path, ImportContext& context) 
     }
   }
   if (node_count > 0) {
-    write_default_features(node_count, /*is_requested=*/false, context);
+    write_default_features(node_count, context);
     check_row_count(path / "features", NpyReader(context.output_directory / "features.npy").get_row_count(),
                     node_count, adjacency_prefix + "shape");
   }

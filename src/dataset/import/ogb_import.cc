@@ -69,7 +69,7 @@ NodeSet import_text_arrays(const std::filesystem::path& raw_directory, ImportCon
       std::filesystem::exists(path)) {
     import_matrix(path, "features.npy");
   }
-  write_default_features(node_count, /*is_requested=*/false, context);
+  write_default_features(node_count, context);
   if (const std::filesystem::path path = get_table_path(raw_directory, "edge-feat");
       std::filesystem::exists(path)) {
     MatrixWriter writer("edge_features.npy", context);

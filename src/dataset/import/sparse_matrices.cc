@@ -19,10 +19,11 @@ constexpr size_t kEntriesPerChunk = 1 << 16;
 
 class AdjacencyWriter {
  public:
-  explicit AdjacencyWriter(const std::filesystem::path& directory)
-      : weights_path_(directory / "edge_weight.npy"),
-        endpoint_file_(directory / "edge_index.npy"),
-        weight_file_(weights_path_) {}
+  explicit AdjacencyWriter(const ImportContext& context)
+      : weights_path_(context.output_directory / "edge_weight.npy"),
+        endpoint_file_(context.output_directory / "edge_index.npy"),
+        weight_file_(weights_path_),
+        has_weights_(context.keeps_unit_weights) {}
 
   void append_entries(std::span<const MatrixEntry> entries) {
     std::vector<uint32_t> endpoints;
@@ -51,7 +52,7 @@ class AdjacencyWriter {
   std::filesystem::path weights_path_;
   NpyWriter<uint32_t> endpoint_file_;
   NpyWriter<float> weight_file_;
-  bool has_weights_ = false;
+  bool has_weights_;
 };
 
 // The elements of one member of an archive, in order.
@@ -193,7 +194,7 @@ uint32_t parse_matrix_index(const Row& row, size_t column, uint64_t node_count) 
 uint64_t import_sparse_adjacency(const NpzFile& archive, const std::string& prefix, ImportContext& context) {
   const ScipyMatrix matrix(archive, prefix, kMaxNodeCount, context);
   check_is_square(archive.get_path(), matrix.get_row_count(), matrix.get_column_count());
-  AdjacencyWriter writer(context.output_directory);
+  AdjacencyWriter writer(context);
   matrix.scan_entries([&](std::span<const MatrixEntry> entries) {
     writer.append_entries(entries);
     context.report_file_progress(archive.get_path(),
@@ -250,7 +251,7 @@ uint64_t import_matrix_market(const std::filesystem::path& path, ImportContext& 
   }
   check_is_square(path, node_count, column_count);
   const bool is_symmetric = symmetry == "symmetric";
-  AdjacencyWriter writer(context.output_directory);
+  AdjacencyWriter writer(context);
   uint64_t row_count = 0;
   table.read_rows<std::vector<MatrixEntry>>(
       context,

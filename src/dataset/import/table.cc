@@ -77,7 +77,7 @@ float Row::parse_optional_value(size_t column) const {
 }
 
 Table::Table(std::filesystem::path path, TableFormat format)
-    : path_(std::move(path)), format_(std::move(format)), is_column_file_(is_column_file(path_)) {
+    : path_(std::move(path)), format_(std::move(format)), is_column_file_(halograph::is_column_file(path_)) {
   if (is_column_file_) {
     read_column_file_layout();
     return;
@@ -200,6 +200,26 @@ void Table::require_unambiguous_header() const {
   }
 }
 
+void Table::EmptyRows::append_rows(const EmptyRows& next) {
+  if (next.has_data_rows && first_line_above_data == 0) {
+    first_line_above_data = first_line_below_data != 0 ? first_line_below_data : next.first_line_above_data;
+  }
+  if (next.has_data_rows || first_line_below_data == 0) {
+    first_line_below_data = next.first_line_below_data;
+  }
+  has_data_rows |= next.has_data_rows;
+}
+
+void Table::require_no_inner_empty_row() const {
+  if (empty_rows_.first_line_above_data != 0) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "{}: the row has no values, so it may be a blank line or a node, which changes the IDs of the "
+        "later rows; remove it, write NA in one of its fields, or add a column of IDs",
+        describe_line(empty_rows_.first_line_above_data));
+  }
+}
+
 bool Table::fits_columns(std::string_view line, bool is_preamble) const {
   const size_t prefix_end = line.find_first_not_of("#%");
   FieldSplitter splitter(layout_.delimiter);
@@ -301,7 +321,7 @@ bool Table::is_comment(std::string_view line, uint64_t line_number, bool is_prea
 }
 
 void Table::parse_block(const std::string& block, uint64_t line_offset, size_t slot,
-                        const RowCallback& parse_row, std::vector<Comment>& comments) const {
+                        const RowCallback& parse_row, SkippedLines& skipped_lines) const {
   FieldSplitter splitter(layout_.delimiter);
   const uint64_t part = line_offset >> kPartShift;
   const uint64_t first_data_line = (part << kPartShift) + parts_[part].first_data_line;
@@ -316,7 +336,7 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
             return;
           }
         } else if (is_comment(line, line_number, is_preamble)) {
-          comments.push_back({line_number, trim_spaces(line)});
+          skipped_lines.comments.push_back({line_number, trim_spaces(line)});
           return;
         }
         if (!splitter.split_line(line) && (!is_preamble || line_count > 1)) {
@@ -324,6 +344,10 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
         }
         const std::vector<std::string_view>& fields = splitter.get_fields();
         const size_t used_count = count_used_fields(fields);
+        if (used_count == 0 && fields.size() >= layout_.column_count &&
+            (fields.size() > 1 || !trim_spaces(line).empty()) && (!is_preamble || !has_header())) {
+          skipped_lines.empty_rows.append_rows({.first_line_below_data = line_number});
+        }
         // Concatenated files repeat their header.
         if (is_preamble || used_count == 0 || (has_header() && line == layout_.header_line)) {
           return;
@@ -339,6 +363,7 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
                            fmt::format("{} {}", quote_text(line),
                                        describe_later_header(format_.role, !layout_.header_line.empty())));
         }
+        skipped_lines.empty_rows.append_rows({.has_data_rows = true});
         parse_row({*this, line_number, RowFields(fields)}, slot);
       });
 }
@@ -371,13 +396,14 @@ void Table::read_slots(const SlotCallbacks& callbacks, const std::optional<std::
   for (size_t part = 0; part < parts_.size(); ++part) {
     read_blocks(part, context, state, callbacks);
   }
+  empty_rows_ = state.empty_rows;
 }
 
 void Table::read_blocks(size_t part, ImportContext& context, TextReadState& state,
                         const SlotCallbacks& callbacks) const {
   const size_t block_count = count_blocks_per_round(context);
   TextFile file(parts_[part].path, layout_.delimiter == kWhitespaceDelimiter);
-  auto& [name_orders, blocks, next_blocks] = state;
+  auto& [name_orders, empty_rows, blocks, next_blocks] = state;
   blocks.resize(block_count);
   next_blocks.resize(block_count);
   const auto read_next_blocks = [&] {
@@ -405,11 +431,14 @@ void Table::read_blocks(size_t part, ImportContext& context, TextReadState& stat
 
     // Task 0 reads and decompresses the next round while the others parse this one.
     std::vector<std::exception_ptr> errors(block_count + 1);
-    std::vector<std::vector<Comment>> comments(block_count);
+    std::vector<SkippedLines> skipped_lines(block_count);
     context.pool.run_tasks(block_count + 1, [&](size_t task, int /*thread_index*/) {
       if (const size_t slot = task - 1; task > 0) {
         errors[task] = callbacks.fill_slot(slot, [&] {
-          parse_block(blocks[slot], line_offsets[slot], slot, callbacks.parse_row, comments[slot]);
+          // A local object keeps the threads from writing to the same cache line.
+          SkippedLines lines;
+          parse_block(blocks[slot], line_offsets[slot], slot, callbacks.parse_row, lines);
+          skipped_lines[slot] = std::move(lines);
         });
         return;
       }
@@ -424,7 +453,8 @@ void Table::read_blocks(size_t part, ImportContext& context, TextReadState& stat
         std::rethrow_exception(errors[task]);
       }
       if (task > 0) {
-        for (const Comment& comment : comments[task - 1]) {
+        empty_rows.append_rows(skipped_lines[task - 1].empty_rows);
+        for (const Comment& comment : skipped_lines[task - 1].comments) {
           check_name_order(comment, name_orders);
         }
         callbacks.consume_slot(task - 1);

@@ -76,6 +76,7 @@ class Table {
   const TableLayout& get_layout() const { return layout_; }
   const std::string& get_role() const { return format_.role; }
   size_t get_column_count() const { return layout_.column_count; }
+  bool is_column_file() const { return is_column_file_; }
   bool has_header() const { return !layout_.column_names.empty(); }
   // Whether the first row is data only because nothing marks it as a header.
   bool is_header_undecided() const { return !has_header() && !format_.has_header; }
@@ -115,6 +116,10 @@ class Table {
 
   // Throws kInvalidArgument if the first row may be a header as well as data.
   void require_unambiguous_header() const;
+
+  // Follows a read of all rows. Throws kInvalidArgument if it skipped a row of empty fields above another
+  // row.
+  void require_no_inner_empty_row() const;
 
   // read_rows throws for a comment whose names fail `check`.
   void set_name_conflict_check(NameConflictCheck check) { has_name_conflict_ = std::move(check); }
@@ -180,6 +185,21 @@ class Table {
     std::string_view text;
   };
 
+  // The rows of only delimiters in consecutive lines. A line number of 0 means none.
+  struct EmptyRows {
+    void append_rows(const EmptyRows& next);
+
+    bool has_data_rows = false;
+    uint64_t first_line_above_data = 0;
+    uint64_t first_line_below_data = 0;
+  };
+
+  // The lines of a block that are no data.
+  struct SkippedLines {
+    std::vector<Comment> comments;
+    EmptyRows empty_rows;
+  };
+
   // By a comment's sorted names, their order and line number in the first comment that has them.
   using NameOrders = std::map<std::vector<std::string>, std::pair<std::vector<std::string>, uint64_t>>;
   using RowCallback = std::function<void(const Row&, size_t slot)>;
@@ -187,6 +207,7 @@ class Table {
   // What the parts of one read share.
   struct TextReadState {
     NameOrders name_orders;
+    EmptyRows empty_rows;
     std::vector<std::string> blocks;
     std::vector<std::string> next_blocks;
   };
@@ -215,7 +236,7 @@ class Table {
   void read_blocks(size_t part, ImportContext& context, TextReadState& state,
                    const SlotCallbacks& callbacks) const;
   void parse_block(const std::string& block, uint64_t line_offset, size_t slot, const RowCallback& parse_row,
-                   std::vector<Comment>& comments) const;
+                   SkippedLines& skipped_lines) const;
   // Throws if an earlier comment has the names of `comment` in another order.
   void check_name_order(const Comment& comment, NameOrders& name_orders) const;
   [[noreturn]] void throw_header_conflict(const Comment& comment, std::string_view subject) const;
@@ -235,6 +256,8 @@ class Table {
   std::vector<std::vector<std::string>> headerless_first_rows_;
   // The part that decided layout_. Earlier ones have no rows.
   size_t layout_part_index_ = 0;
+  // Of the last read of the text.
+  mutable EmptyRows empty_rows_;
   // Its row i counts as line i + 1.
   bool is_column_file_;
   // The file of copy_columns has the sorted copied_columns_, and then the line numbers.

@@ -305,8 +305,12 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
                     nodes.source);
   }
   const bool has_pair_array = options.pairs_file.extension() == ".npy";
-  report_unused_flags(options, tables, array_rows || has_pair_array, context);
+  const bool has_row_index = tables.find_table([](const NodeTable& table) {
+    return table.id_column && is_index_column(table.table, *table.id_column);
+  }) != nullptr;
+  report_unused_flags(options, tables, array_rows || has_pair_array || has_row_index, context);
   nodes.dictionary.write_ids(context.output_directory / "node_ids.txt");
+  context.findings.has_distinct_node_ids = true;
 
   // The node tables come first, because their errors are found sooner than those of the longer edge list.
   import_node_values(tables, nodes, options, context);
@@ -339,7 +343,7 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
     align_pair_array(tables, nodes, options, context);
   }
   check_node_split_is_not_replaced(node_split_flag, options, context);
-  write_default_features(nodes.dictionary.get_node_count(), !options.feature_columns.empty(), context);
+  write_default_features(nodes.dictionary.get_node_count(), context);
 }
 
 }  // namespace halograph

@@ -56,7 +56,7 @@ void write_degree_features(std::span<const uint32_t> degrees, const std::filesys
   writer.finish_file({degrees.size(), 2});
 }
 
-void write_default_features(uint64_t node_count, bool is_requested, ImportContext& context) {
+void write_default_features(uint64_t node_count, ImportContext& context) {
   if (context.has_output("features.npy")) {
     return;
   }
@@ -69,7 +69,7 @@ void write_default_features(uint64_t node_count, bool is_requested, ImportContex
   }
   const std::string* name = find_name(context.findings.other_names,
                                       R"(^x\b|^(?!edge).{0,99}(feat|attr|embed|nodes?(\.|$)|content))");
-  if (name != nullptr && !is_requested) {
+  if (name != nullptr && !context.selects_features) {
     throw_error(
         ErrorCode::kInvalidArgument,
         "the input has no recognized node features, but {:?} may hold them; name an array features, "
@@ -91,7 +91,7 @@ void write_default_features(uint64_t node_count, bool is_requested, ImportContex
   context.findings.has_generated_features = true;
   context.findings.notes.push_back(
       fmt::format("{} input has no node features, so each node gets two: 1 and log(1 + degree).",
-                  is_requested || context.findings.other_names.empty() ? "The" : "warning: the"));
+                  context.selects_features || context.findings.other_names.empty() ? "The" : "warning: the"));
 }
 
 }  // namespace halograph

@@ -18,7 +18,8 @@ void report_unused_names(const std::filesystem::path& input, ImportFindings& fin
 void write_degree_features(std::span<const uint32_t> degrees, const std::filesystem::path& directory);
 
 // Unless features.npy exists, writes it from edge_index.npy, with the sums of in-degree and
-// out-degree. Unless `is_requested`, throws kInvalidArgument if an unused name suggests real features.
-void write_default_features(uint64_t node_count, bool is_requested, ImportContext& context);
+// out-degree. Unless context.selects_features, throws kInvalidArgument if an unused name suggests real
+// features.
+void write_default_features(uint64_t node_count, ImportContext& context);
 
 }  // namespace halograph

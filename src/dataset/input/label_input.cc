@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <set>
 
 #include "dataset/format.h"
 #include "dataset/input/column_scaling.h"
@@ -114,6 +115,10 @@ LabelInput::LabelInput(const std::filesystem::path& directory, uint64_t row_coun
     });
   }
   task_ = task ? *task : infer_task();
+  if (task_ == Task::kMulticlass &&
+      std::set(label_names_.begin(), label_names_.end()).size() < label_names_.size()) {
+    throw_error(ErrorCode::kInvalidArgument, "{} gives two classes the same name", names_path.native());
+  }
   count_outputs(output_count_);
   if (output_count > 0 && output_count != output_count_) {
     throw_error(ErrorCode::kInvalidArgument, "{} has {} outputs, expected {}", labels_->get_path().native(),

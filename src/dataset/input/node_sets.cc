@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <map>
 #include <regex>
 
 #include "common/checksum.h"
@@ -146,6 +147,29 @@ void scan_node_id_hashes(const fs::path& directory, uint32_t node_count,
       visit_hash(line_number - 1, compute_hash(id));
     }
   });
+}
+
+void check_node_ids_are_distinct(const fs::path& directory, uint32_t node_count) {
+  LargeVector<uint64_t> hashes;
+  hashes.reserve(node_count);
+  scan_node_id_hashes(directory, node_count,
+                      [&](uint32_t /*node*/, uint64_t hash) { hashes.push_back(hash); });
+  std::ranges::sort(hashes);
+  // Distinct IDs rarely share a hash, so nearly always the first pass finds a duplicate.
+  const fs::path path = directory / kNodeIdsFileName;
+  for (auto hash = std::ranges::adjacent_find(hashes); hash != hashes.end();
+       hash = std::adjacent_find(hash + 1, hashes.end())) {
+    std::map<std::string, uint64_t> first_lines;
+    scan_text_lines(path, [&](uint64_t line_number, std::string_view id) {
+      if (compute_hash(id) != *hash) {
+        return;
+      }
+      if (const auto [entry, is_new] = first_lines.emplace(id, line_number); !is_new) {
+        throw_error(ErrorCode::kInvalidArgument, "{}: lines {} and {} have the same node ID, {:?}",
+                    path.native(), entry->second, line_number, id.substr(0, 100));
+      }
+    });
+  }
 }
 
 Split draw_split(uint64_t id_hash, std::optional<uint64_t> seed, const SplitPercentages& percentages) {

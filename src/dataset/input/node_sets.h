@@ -35,6 +35,9 @@ constexpr SplitPercentages kDefaultSplitPercentages = {60, 20, 20};
 void scan_node_id_hashes(const std::filesystem::path& directory, uint32_t node_count,
                          const std::function<void(uint32_t, uint64_t)>& visit_hash);
 
+// Throws kInvalidArgument if two lines of node_ids.txt in `directory` are equal.
+void check_node_ids_are_distinct(const std::filesystem::path& directory, uint32_t node_count);
+
 // A function of its arguments. Without a seed, the result is Split::kTrain.
 Split draw_split(uint64_t id_hash, std::optional<uint64_t> seed, const SplitPercentages& percentages);
 

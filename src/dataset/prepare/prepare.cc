@@ -301,6 +301,9 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   const std::optional<FeatureInput> edge_features =
       open_edge_features(input_directory, edges, options, findings, manifest.info);
   copy_node_ids(input_directory, staging.get_path(), manifest);
+  if (manifest.info.has_node_ids && !findings.has_distinct_node_ids) {
+    check_node_ids_are_distinct(input_directory, node_count);
+  }
   std::optional<PairInput> pairs;
   if (has_pair_files(input_directory)) {
     pairs.emplace(input_directory, node_count, options, findings, workspace);

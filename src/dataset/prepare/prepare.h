@@ -67,6 +67,8 @@ struct PrepareOptions {
   bool requires_known_first_id = false;
   // The model gives only initial weights, so its first ID does not resolve ambiguous IDs.
   bool is_fine_tuning = false;
+  // An adjacency matrix gives edge weights even if all its entries are 1, as a model with weights needs.
+  bool keeps_unit_weights = false;
   // Refuses a missing value that needs a mean from column kMaxRecordedReplacementCount on.
   bool requires_recorded_means = false;
   // Selects from masks that hold several splits.

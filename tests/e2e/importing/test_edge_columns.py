@@ -212,3 +212,9 @@ def test_file_that_may_split_the_links_needs_a_flag(tmp_path):
     write_columns(graph / "train_pairs.csv", ENDPOINT_COLUMNS)
     assert '"train_pairs.csv" may be one' in read_refusal(graph, LINKS)
     run_prepare(graph, LINKS, "--split-column=none")
+
+
+@pytest.mark.parametrize("flag", ["--weight-column", "--sample-weight-column"])
+def test_endpoint_is_no_weight(tmp_path, flag):
+    graph = write_edges(tmp_path, ENDPOINT_COLUMNS)
+    assert f"{flag} selects the edge's source or destination" in read_refusal(graph, LINKS, flag, 2)

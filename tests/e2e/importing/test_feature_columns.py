@@ -198,3 +198,25 @@ def test_supplied_input_that_cannot_be_read_is_not_replaced(graph):
     assert '"splits.json" may be one' in read_refusal(graph, "--feature-columns", "none")
     import_graph(graph, "--feature-columns", "none", "--split-column", "none")
     assert 'no column matches "kind"' in read_refusal(graph / "edges.csv", "--label-columns", "kind")
+
+
+def test_number_that_is_a_name_and_another_position_needs_a_prefix(graph):
+    write_rows(graph / "nodes.csv", "id,0,1,2", zip(NODE_IDS, *FEATURES.T, LABELS, strict=True))
+    assert "pass name:2 or position:2" in read_refusal(graph, "--label-columns=2")
+    for features in ("0,1", "name:0,name:1", "position:2,3", "2-3"):
+        assert_graph(import_graph(graph, "--label-columns=name:2", "--feature-columns", features))
+
+
+def test_flag_confirms_that_an_archive_has_no_features(graph):
+    edges = EDGES[np.argsort(EDGES[:, 0])]
+    matrix = {
+        "adj_indptr": np.searchsorted(edges[:, 0], np.arange(NODE_COUNT + 1)),
+        "adj_indices": edges[:, 1],
+        "adj_data": np.ones(len(edges)),
+        "adj_shape": [NODE_COUNT] * 2,
+    }
+    np.savez(path := graph / "graph.npz", **matrix, embedding=FEATURES)
+    assert "--feature-columns none" in read_refusal(path)
+    assert (import_graph(path, "--feature-columns=none").features[:, 0] == 1).all()
+    np.savez(path, **matrix, features=FEATURES)
+    assert "cannot remove" in read_refusal(path, "--feature-columns=none")

@@ -191,3 +191,11 @@ def test_pairs_decide_the_first_id_as_labels_do(graph):
     for pair, rows in [((0, 6), [0, 6]), ((NODE_COUNT, 6), [NODE_COUNT - 1, 5])]:
         stored = import_pairs(graph, "--pairs", write_rows(path, "source,target", [pair]))
         assert stored.index[:, 0].tolist() == rows
+
+
+def test_matrix_of_ones_has_weights_for_a_model_with_weights(graph, tmp_path):
+    path = write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
+    path.write_text(path.read_text().removesuffix("1\n") + "2\n")
+    run = train_graph(graph, tmp_path / "run", 1, "--steps=1")
+    write_matrix(path, NODE_COUNT, EDGES)
+    assert predict_ids(run, graph) == list(range(NODE_COUNT))

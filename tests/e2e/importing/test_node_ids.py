@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from e2e_support.importing import SHUFFLED_ROWS, assert_edges, assert_graph, import_graph, read_refusal
-from e2e_support.tables import EDGES, write_rows
+from e2e_support.tables import EDGES, FEATURES, LABELS, NODE_COUNT, write_rows
 
 
 def add_row_index(rows, first_index=0):
@@ -142,3 +142,42 @@ def test_row_of_column_types_in_every_table_is_refused(tmp_path, types):
 def test_node_ids_may_be_type_names(tmp_path, second_edge, flags):
     edges = write_rows(tmp_path / "edges.csv", "source,target", [("string", "text"), second_edge])
     assert import_graph(edges, "--text-ids", *flags).manifest["edge_count"] == 2
+
+
+@pytest.mark.parametrize("empty_row", [0, 5])
+def test_row_without_values_does_not_shift_the_row_numbers_of_nodes(graph, empty_row):
+    write_rows(graph / "edges.csv", "source,target", EDGES[(EDGES < NODE_COUNT - 1).all(axis=1)])
+
+    def write_nodes(empty_fields):
+        rows = [*zip(*FEATURES.T, LABELS, strict=True), ("", "", "")]
+        rows[empty_row] = empty_fields
+        write_rows(graph / "nodes.csv", "speed,flow,label", rows)
+
+    write_nodes(("", "", ""))
+    assert f"line {empty_row + 2}: the row has no values" in read_refusal(graph, "--id-column=none")
+    write_nodes(("NA", "", ""))
+    np.testing.assert_array_equal(import_graph(graph, "--id-column=none").labels[6:], LABELS[6:])
+
+
+def test_row_index_beside_ids_in_another_order_needs_a_flag(graph):
+    write_rows(graph / "features.csv", ",speed,flow", add_row_index(FEATURES))
+    write_rows(graph / "nodes.csv", "id,label", enumerate(LABELS))
+    assert_graph(import_graph(graph))
+    write_rows(graph / "nodes.csv", "id,label", reversed(list(enumerate(LABELS))))
+    assert "may follow the node IDs or the rows of" in read_refusal(graph)
+    for flag in ("--array-rows=id", "--feature-id-column=1"):
+        assert_graph(import_graph(graph, flag))
+
+
+@pytest.mark.parametrize(
+    ("name", "lines", "cause"),
+    [
+        ("node_ids.txt", [*range(1, NODE_COUNT), 7], f'lines 7 and {NODE_COUNT} have the same node ID, "7"'),
+        ("label_names.txt", "aba", "gives two classes the same name"),
+    ],
+)
+def test_repeated_line_in_the_numpy_layout_is_refused(graph, name, lines, cause):
+    for array_name, array in {"edge_index": EDGES, "features": FEATURES, "labels": LABELS % 3}.items():
+        np.save(graph / f"{array_name}.npy", array)
+    (graph / name).write_text("".join(f"{line}\n" for line in lines))
+    assert cause in read_refusal(graph)
