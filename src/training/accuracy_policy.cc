@@ -218,6 +218,10 @@ std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
   if (updates_buffers_) {
     return "the model keeps running statistics, whose error its training loss does not show";
   }
+  if (has_excess_noise_) {
+    return fmt::format("the dropout noise of the cut edges is {:.1f}% (limit {:.1f}%)", 100 * dropout_noise_,
+                       100 * parameters_.max_dropout_noise);
+  }
   if (!signals_.has_loss_scale()) {
     return "the training loss is negative, so no relative change of it can show an error";
   }
@@ -229,10 +233,6 @@ std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
         "the training loss is on a plateau, where it falls by less than {:.1f}% per quarter of the "
         "synchronous start",
         100 * parameters_.max_plateau_decrease);
-  }
-  if (step_ >= end_step && has_excess_noise_) {
-    return fmt::format("the dropout noise of the cut edges is {:.1f}% (limit {:.1f}%)", 100 * dropout_noise_,
-                       100 * parameters_.max_dropout_noise);
   }
   if (is_synchronous && step_ == end_step && !losses) {
     return "no validation loss shows that the model generalizes";

@@ -7,7 +7,7 @@
 namespace halograph {
 namespace {
 
-// With this many nodes, dropout alone does not raise the loss enough to keep a job synchronous.
+// With this many nodes, dropout alone raises no alarm.
 constexpr uint32_t kLowNoiseNodeCount = 10'000;
 
 int64_t count_fresh_steps(const JobOutcome& outcome) {
@@ -81,9 +81,13 @@ TEST(FirstStepsTest, AJobThatStaysFreshHasTheBitsOfSynchronousTraining) {
 
 TEST(FirstStepsTest, EachOptimizerReadsStaleRowsAfterTheSynchronousStart) {
   for (const char* optimizer : {"adam", "whitened"}) {
-    const JobOutcome outcome =
-        run_job(make_path_graph(),
-                {.hidden = 16, .optimizer = optimizer, .steps = 140, .learning_rate = kAutomatic}, 4);
+    const JobOutcome outcome = run_job(make_path_graph(),
+                                       {.hidden = 16,
+                                        .optimizer = optimizer,
+                                        .steps = 140,
+                                        .learning_rate = kAutomatic,
+                                        .synchronous_steps = 128},
+                                       4);
     EXPECT_EQ(count_fresh_steps(outcome), 129) << optimizer;
     EXPECT_EQ(outcome.state.history().rbegin()->max_staleness(), 8) << optimizer;
   }
@@ -93,11 +97,9 @@ TEST(FirstStepsTest, DropoutKeepsAJobFreshOnlyWithAHighCutAndAnAutomaticStart) {
   JobConfig config = {.hidden = 16, .dropout = 0.1, .steps = 132};
   const JobOutcome outcome = run_job(make_memory_graph(kLowNoiseNodeCount), config, 3);
   EXPECT_EQ(count_fresh_steps(outcome), config.steps);
-  EXPECT_THAT(outcome.state.history(127).guard_decision(),
+  EXPECT_THAT(outcome.state.history(0).guard_decision(),
               testing::StartsWith("stays fresh: the dropout noise"));
-  JobConfig wide_config = config;
-  wide_config.hidden = 64;  // The loss of a narrow model on a path reaches a plateau.
-  EXPECT_EQ(count_fresh_steps(run_job(make_path_graph(kLowNoiseNodeCount), wide_config, 3)), 129);
+  EXPECT_EQ(run_job(make_path_graph(kLowNoiseNodeCount), config, 3).state.history(0).guard_decision(), "");
   config.synchronous_steps = 128;
   EXPECT_EQ(count_fresh_steps(run_job(make_memory_graph(kLowNoiseNodeCount), config, 3)), 129);
 }
@@ -108,10 +110,11 @@ TEST(FirstStepsTest, StaleRowsWithMuchDropoutNeedDenoisingALowCutAndAFallingLoss
     policy.restore_state({});
     std::string description;
     for (Step step = 0; step < 128; ++step) {
-      description = policy
-                        .observe_step({std::pow(0.99, step) + (step == 20 ? loss_rise : 0),
-                                       std::vector<double>(config.layers - 1), false})
-                        .description;
+      const double loss = std::pow(0.99, step) + (step == 20 ? loss_rise : 0);
+      const std::optional<EvaluatedLosses> losses =
+          step == 127 ? std::optional(EvaluatedLosses{loss, loss}) : std::nullopt;
+      description +=
+          policy.observe_step({loss, std::vector<double>(config.layers - 1), false, losses}).description;
     }
     return std::pair(description.substr(0, description.find(':')), policy.should_denoise_rows());
   };
@@ -133,7 +136,7 @@ TEST(FirstStepsTest, AHighCutAtTheTrainingNodesAloneKeepsAJobWithDropoutFresh) {
     graph.splits[node] = node % MemoryGraph::kShardNodes < 2 ? Split::kTrain : Split::kValidation;
   }
   const JobOutcome outcome = run_job(graph, {.hidden = 16, .dropout = 0.1, .steps = 128}, 3);
-  EXPECT_THAT(outcome.state.history(127).guard_decision(),
+  EXPECT_THAT(outcome.state.history(0).guard_decision(),
               testing::StartsWith("stays fresh: the dropout noise"));
 }
 
