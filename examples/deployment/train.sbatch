@@ -528,7 +528,7 @@ fi
 stop_cluster
 if ! $may_delete_replicas; then
   echo "The archive may lack the saved step, so the nodes keep its replicas in $state_prefix-*/worker/jobs/$job_id." \
-    "To continue from it, copy one of those directories, and pass the copy as --resume-from." >&2
+    "To continue from it, copy the files of all those directories into one, and pass it as --resume-from." >&2
 elif ! delete_replicas; then
   echo "The nodes may still have the directories $state_prefix-*." >&2
 fi

@@ -1,14 +1,19 @@
 #include "training/job_settings.h"
 
 #include <algorithm>
-#include <array>
 #include <nlohmann/json.hpp>
 
 namespace halograph {
 namespace {
 
-constexpr auto kResettableSettings =
-    std::to_array<std::string_view>({"steps", "checkpoint_interval", "recompute_activations"});
+bool is_resettable(std::string_view name, const nlohmann::json& inherited, const nlohmann::json& given) {
+  // This optimizer's default depends on whether steps is automatic, which an inherited number no longer
+  // shows.
+  if (name == "early_stopping_evaluations") {
+    return given.contains("steps") || inherited.value("optimizer", "") != "whitened";
+  }
+  return name == "steps" || name == "checkpoint_interval" || name == "recompute_activations";
+}
 
 }  // namespace
 
@@ -26,7 +31,7 @@ nlohmann::json merge_job_settings(nlohmann::json inherited, const nlohmann::json
   for (const auto& [name, value] : given.items()) {
     const auto field = std::ranges::find(fields, name, &JobConfigField::name);
     if (field == fields.end() || !is_automatic_value(*field, value) || !inherited.contains(name) ||
-        (is_continuation && std::ranges::count(kResettableSettings, name) > 0)) {
+        (is_continuation && is_resettable(name, inherited, given))) {
       inherited[name] = value;
     }
   }

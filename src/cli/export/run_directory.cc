@@ -76,15 +76,23 @@ std::optional<EncodedPiece> complete_model_piece(ApiClient& client, const SavedJ
 }
 
 // After a rollback of the cluster, an earlier export may have the only copy of a later step.
-void check_no_later_checkpoint(const SavedJob& job, const std::filesystem::path& output_directory) {
-  const std::filesystem::path directory = output_directory / kExportedCheckpointName;
-  for (const proto::Piece& piece : list_piece_files(get_system_file_system(), directory)) {
-    if (piece.name() == kModelPieceName && piece.step() > job.manifest.step()) {
-      throw_error(
-          ErrorCode::kConflict,
-          "{} has step {}, but the job's saved step is {}; choose another --output, or pass --overwrite",
-          directory.native(), piece.step(), job.manifest.step());
+void check_no_later_step(const SavedJob& job, const ExportOptions& options) {
+  const std::filesystem::path& directory = options.output_directory;
+  if (options.overwrites || !find_result_files(directory).belongs_to_job(job.job_id)) {
+    return;
+  }
+  Step step = read_json_file(directory / kSummaryFileName).value("steps", Step{0});
+  if (options.has_checkpoint && is_result_file(directory / kExportedCheckpointName)) {
+    for (const proto::Piece& piece :
+         list_piece_files(get_system_file_system(), directory / kExportedCheckpointName)) {
+      step = std::max(step, piece.step());
     }
+  }
+  if (step > job.manifest.step()) {
+    throw_error(
+        ErrorCode::kConflict,
+        "{} has step {}, but the job's saved step is {}; choose another --output, or pass --overwrite",
+        directory.native(), step, job.manifest.step());
   }
 }
 
@@ -311,10 +319,8 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
   const StagedResults staging(options.output_directory, job.job_id, options.overwrites);
   const std::filesystem::path& directory = staging.get_path();
   check_archive_is_kept(options.output_directory, job.spec.config.archive_directory, options.has_checkpoint);
+  check_no_later_step(job, options);
   if (options.has_checkpoint) {
-    if (!options.overwrites && is_result_file(options.output_directory / kExportedCheckpointName)) {
-      check_no_later_checkpoint(job, options.output_directory);
-    }
     download_checkpoint(client, job, directory / kExportedCheckpointName,
                         options.output_directory / kExportedCheckpointName);
   }

@@ -61,7 +61,6 @@ def test_a_repeated_command_and_a_restored_backup_give_the_uninterrupted_digest(
 
 def test_an_automatic_value_inherits_that_of_the_checkpoint(small_dataset, tmp_path):
     settings = {"learning_rate": 0.002, "weight_decay": 0.1, "loss": "focal", "linear_head": "on"}
-    settings["early_stopping_evaluations"] = 9
     flags = {name: f"--{name.replace('_', '-')}" for name in settings}
     first_flags = [f"{flags[name]}={value}" for name, value in settings.items()]
     train_graph(small_dataset, tmp_path / "first", 1, "--steps=2", "--checkpoint", *first_flags)
@@ -72,6 +71,21 @@ def test_an_automatic_value_inherits_that_of_the_checkpoint(small_dataset, tmp_p
     )
 
     assert {name: run.read_summary()["config"][name] for name in settings} == settings
+
+
+@pytest.mark.parametrize(
+    ("optimizer", "flags", "expected"),
+    [("adam", [], 0), ("whitened", [], 1), ("whitened", ["--steps=101"], 0)],
+)
+def test_automatic_early_stopping_is_that_of_a_first_command(
+    optimizer, flags, expected, small_dataset, tmp_path
+):
+    first_flags = ("--steps=100", "--checkpoint", "--optimizer", optimizer, "--evaluation-interval=1")
+    first = train_graph(small_dataset, tmp_path / "first", 1, *first_flags, "--early-stopping-evaluations=1")
+    assert first.read_summary()["stopped_early"]
+    flags = ("--resume-from=first", "--early-stopping-evaluations=auto", *flags)
+    run = train_graph(small_dataset, tmp_path / "next", 1, *flags)
+    assert run.read_summary()["config"]["early_stopping_evaluations"] == expected
 
 
 def test_an_omitted_setting_is_still_a_change(small_dataset, tmp_path):

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -261,7 +262,9 @@ def test_a_lost_cluster_is_requeued_and_its_replicas_can_be_restored(
         assert script.wait(timeout=120) == 0
     assert (tmp_path / "requeued").exists()
 
-    (replicas,) = tmp_path.glob(f"tmp/*{HOSTS[0]}/worker/jobs/job-*")
+    replicas = tmp_path / "replicas"
+    for directory in tmp_path.glob("tmp/*/worker/jobs/job-*"):
+        shutil.copytree(directory, replicas, dirs_exist_ok=True)
     step_count = max(
         int(path.name.split(".")[1].removeprefix("step-")) for path in replicas.glob("model.*.piece")
     )

@@ -179,3 +179,8 @@ def test_an_export_keeps_a_later_step_than_the_cluster_has(shared_cluster, finis
     assert "has step 30" in shared_cluster.run_command(*export, exit_status=1).stderr
     assert model.exists()
     shared_cluster.run_command(*export, "--overwrite")
+
+    summary = RunDirectory(tmp_path).read_summary()
+    (tmp_path / "summary.json").write_text(json.dumps(summary | {"steps": 40}))
+    result = shared_cluster.run_command("export", finished_job, "--output", tmp_path, exit_status=1)
+    assert "has step 40" in result.stderr

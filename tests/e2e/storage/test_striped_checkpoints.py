@@ -63,8 +63,12 @@ def test_exports_and_archives_with_segments_continue_the_job(start_cluster, tmp_
     assert continue_backup(archive / job_id, "from-archive") == expected
 
     next(backup.glob(f"checkpoint/{segments[1]['name']}.*")).unlink()
-    result = cluster.run_command("submit", dataset, "--resume-from", backup, "--steps", 3, exit_status=1)
+    result = cluster.run_command(
+        "submit", dataset, "--resume-from", backup, "--steps", 3, "--archive-directory", ""
+    )
     assert segments[1]["name"] in result.stderr
+    summary = cluster.finish_job(result.stdout.strip(), tmp_path / "incomplete").read_summary()
+    assert (summary["steps"], summary["digest_comparable"]) == (3, False)
     result = cluster.run_command("export", job_id, "--output", backup, "--checkpoint")
     assert "the checkpoint has no caches" in result.stderr
     assert not continue_backup(backup, "without-caches")[1]
