@@ -6,4 +6,4 @@ Found by an independent test of the importers, as a segmentation fault in `prepa
 
 **Fix.** A table is used as it is, which costs nothing.
 
-**Test.** `test_arrow_table_with_string_views_is_read`.
+**Test.** `test_arrow_table_with_string_views_is_read`. pyarrow 25 does not crash, and the fix was not run with 24, so the test also forbids that call.

@@ -4,10 +4,12 @@ import argparse
 import collections
 import contextlib
 import copy
+import dataclasses
+import dis
 import functools
 import sys
 import types
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -28,19 +30,26 @@ def has_user_attributes(value: Any) -> bool:
     )
 
 
-def list_names(code: types.CodeType) -> list[str]:
+@functools.lru_cache(maxsize=4096)
+def list_names(code: types.CodeType) -> tuple[tuple[str, ...], tuple[str, ...]]:
     """Returns the global names and the attribute names that `code` and its nested functions use."""
-    nested = [
-        name for item in code.co_consts if isinstance(item, types.CodeType) for name in list_names(item)
-    ]
-    return list(dict.fromkeys([*code.co_names, *nested]))
+    global_names = [item.argval for item in dis.get_instructions(code) if item.opname.endswith("_GLOBAL")]
+    attribute_names = list(code.co_names)
+    for item in code.co_consts:
+        if isinstance(item, types.CodeType):
+            global_names += list_names(item)[0]
+            attribute_names += list_names(item)[1]
+    return tuple(global_names), tuple(attribute_names)
 
 
+@dataclasses.dataclass
 class Namespace:
     """The variables `names` of a Python module, which may not exist yet."""
 
-    def __init__(self, variables: dict[str, Any], names: list[str]) -> None:
-        self.variables, self.names = variables, names
+    variables: dict[str, Any]
+    names: Sequence[str]
+    # Those that may be read from an imported module among them.
+    attribute_names: Sequence[str] = ()
 
 
 def list_members(value: Any) -> dict[Any, Any]:
@@ -75,7 +84,7 @@ def list_references(value: Any) -> dict[Any, Any]:
         }
         # Importing a module is no reference to all of its variables.
         return {
-            name: Namespace(vars(module), [other for other in value.names if other not in modules])
+            name: Namespace(vars(module), value.attribute_names)
             for name, module in modules.items()
             if module.__name__.partition(".")[0] not in LIBRARY_NAMES
         }
@@ -85,7 +94,7 @@ def list_references(value: Any) -> dict[Any, Any]:
         )
         references |= {"__defaults__": value.__defaults__, "__kwdefaults__": value.__kwdefaults__}
         if is_user_defined(value):
-            references["__globals__"] = Namespace(value.__globals__, list_names(value.__code__))
+            references["__globals__"] = Namespace(value.__globals__, *list_names(value.__code__))
         return references
     if isinstance(value, types.GeneratorType):
         return dict(value.gi_frame.f_locals) if value.gi_frame else {}

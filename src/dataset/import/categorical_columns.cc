@@ -49,6 +49,37 @@ std::string_view normalize_category(std::string_view field, std::string& buffer)
   return has_zero_fraction ? field.substr(0, point) : field;
 }
 
+std::optional<size_t> find_exact_category(const Vocabulary& vocabulary, std::string_view category) {
+  const auto entry = std::ranges::lower_bound(vocabulary.categories, category, std::less());
+  return entry != vocabulary.categories.end() && *entry == category
+             ? std::optional<size_t>(entry - vocabulary.categories.begin())
+             : std::nullopt;
+}
+
+// The seconds of a time have 0, 3, 6 or 9 decimals, depending on the unit of its Parquet column.
+std::optional<size_t> find_equal_time(const Vocabulary& vocabulary, std::string_view category) {
+  const size_t colon = category.find(':');
+  const size_t seconds_end = colon + std::string_view(":00:00").size();
+  if (colon == std::string_view::npos || seconds_end > category.size() || category[colon + 3] != ':') {
+    return std::nullopt;
+  }
+  std::string_view zone = category.substr(seconds_end);
+  std::string decimals;
+  if (zone.starts_with('.')) {
+    decimals = zone.substr(1, zone.find_first_not_of("0123456789", 1) - 1);
+    zone.remove_prefix(1 + decimals.size());
+    decimals.resize(decimals.find_last_not_of('0') + 1);
+  }
+  for (const int count : {0, 3, 6, 9}) {
+    if (const std::optional<size_t> index = find_exact_category(
+            vocabulary, fmt::format("{}{}{:0<{}}{}", category.substr(0, seconds_end),
+                                    count > 0 || !decimals.empty() ? "." : "", decimals, count, zone))) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<size_t> match_selector(const Table& table, const std::string& selector) {
   for (const std::string_view prefix : {"edges:", "nodes:"}) {
     if (selector.starts_with(prefix)) {
@@ -298,10 +329,8 @@ void read_vocabularies(const Table& table, std::span<const size_t> feature_colum
 std::optional<size_t> find_category(const Vocabulary& vocabulary, std::string_view field) {
   std::string buffer;
   const std::string_view category = normalize_category(field, buffer);
-  const auto entry = std::ranges::lower_bound(vocabulary.categories, category, std::less());
-  return entry != vocabulary.categories.end() && *entry == category
-             ? std::optional<size_t>(entry - vocabulary.categories.begin())
-             : std::nullopt;
+  const std::optional<size_t> index = find_exact_category(vocabulary, category);
+  return index ? index : find_equal_time(vocabulary, category);
 }
 
 }  // namespace halograph

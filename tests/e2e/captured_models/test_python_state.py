@@ -255,12 +255,37 @@ class SkipNetwork(Network):
         return super().forward(x, edge_index) + self.skip(x)
 
 
+class SequentialNetwork(torch.nn.Module):
+    def __init__(self, model):
+        super().__init__()
+        self.model = model
+
+    def forward(self, x, edge_index):
+        return self.model(x + torch.zeros(np.int64(len(x)), 1), edge_index)
+
+
 def test_embeddings_are_hidden_rows(tmp_path):
     skip_network = SkipNetwork()
     skip_network.skip = torch.nn.Linear(DATA.num_features, CLASS_COUNT)
     for module in (skip_network, geometric.nn.GAT(DATA.num_features, 8, 2, CLASS_COUNT, edge_dim=3)):
         program = export_program(module, tmp_path)
         assert program["values"][program["evaluation"]["embeddings"]][:3] == ["leaky_relu", "node", 8]
+
+
+def test_embeddings_may_be_mapped_only_in_messages(tmp_path):
+    layers = [geometric.nn.FeaStConv(DATA.num_features, 8), geometric.nn.FeaStConv(8, CLASS_COUNT)]
+    steps = [(layers[0], "x, edge_index -> x"), torch.nn.Tanh(), (layers[1], "x, edge_index -> x")]
+    program = export_program(SequentialNetwork(geometric.nn.Sequential("x, edge_index", steps)), tmp_path)
+    assert program["values"][program["evaluation"]["embeddings"]][:3] == ["tanh", "node", 8]
+
+
+def test_copy_is_refused_only_if_it_reads_the_original_as_a_global(monkeypatch):
+    module = SequentialNetwork(geometric.nn.SAGEConv(DATA.num_features, 2))
+    monkeypatch.setitem(globals(), "model", module)
+    assert torch_models.build_model({}, module).model is not module.model
+    module.read_weight = lambda: model.model.lin_l.weight  # noqa: F821
+    with pytest.raises(ValueError, match="refers to the original module"):
+        torch_models.build_model({}, module)
 
 
 def test_loaded_model_has_its_own_closures(dataset, run_job, tmp_path):

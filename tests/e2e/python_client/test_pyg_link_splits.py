@@ -83,7 +83,7 @@ def test_labels_of_only_some_objects_are_refused():
 
 def test_sample_weights_must_belong_to_the_pairs():
     splits = split_links(make_data(sample_weight=1.0 + ROWS))
-    with pytest.raises(halograph.InputError, match="one weight per pair"):
+    with pytest.raises(halograph.InputError, match="RandomLinkSplit keeps those of the edges"):
         prepare_pairs(splits)
     for data in splits:
         data.sample_weight = 1 + data.edge_label

@@ -129,6 +129,21 @@ def test_time_is_one_category_in_parts_of_any_resolution():
     assert dataset.feature_count == 3
 
 
+@pytest.mark.parametrize(("zone", "later_unit"), [(None, "ms"), ("UTC", "ns")])
+def test_later_input_may_have_times_of_another_resolution(zone, later_unit):
+    times = pandas.to_datetime(
+        ["2020-01-01 00:00:00.000", "2021-01-01 10:00:20.500"] * (NODE_COUNT // 2)
+    ).tz_localize(zone)
+    options = {"edges": ENDPOINTS, "categorical_columns": "opened"}
+    nodes = NODES.assign(label=NODES.index % 3 // 2)
+    dataset = halograph.prepare_parquet("dataset", nodes=nodes.assign(opened=times.as_unit("us")), **options)
+    run = halograph.train_model(dataset, "run", workers=1, hidden=8, steps=1)
+    later = halograph.prepare_parquet(
+        "later", nodes=nodes.assign(opened=times.as_unit(later_unit)), categories_from=run, **options
+    )
+    assert_array_equal(read_dataset(later.directory).features, read_dataset(dataset.directory).features)
+
+
 @pytest.mark.parametrize(("name", "options"), [("label", {}), ("cited", {"edge_label_columns": "cited"})])
 def test_edges_with_label_0_beside_pairs_are_no_edges(name, options):
     edges = ENDPOINTS.assign(**{name: ENDPOINTS.index % 2})
@@ -184,11 +199,14 @@ def test_parts_are_read_in_the_order_of_their_numbers(tmp_path):
 
 
 @pytest.mark.skipif(not hasattr(pyarrow, "string_view"), reason="pyarrow has no string_view")
-def test_arrow_table_with_string_views_is_read():
+def test_arrow_table_with_string_views_is_read(monkeypatch):
     names = pyarrow.array([f"n{index}" for index in range(50)]).cast(pyarrow.string_view())
     edges, nodes = (
         pyarrow.table({"source": names[:49], "destination": names[1:]}),
         pyarrow.table({"id": names, "x": range(50)}),
+    )
+    monkeypatch.setattr(
+        pyarrow, "table", lambda *_: pytest.fail("pyarrow 24 crashes when it copies this table")
     )
     assert halograph.prepare_parquet("dataset", edges=edges, nodes=nodes).edge_count == 49
 

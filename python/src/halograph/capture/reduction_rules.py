@@ -234,12 +234,13 @@ def multiply_matrices(call: Call, left: Symbol, right: Symbol) -> Symbol:
         return sum_products(call, left, right)
     context, width = call.context, right.references.shape[1]
     weight = context.build_value(right.references.t())
+    inputs = [context.build_value(references) for references in left.references]
+    values = [context.builder.values[rows] for rows in inputs]
+    gathered_inputs = [value.inputs[0] for value in values if value.operator == "gather"]
     products = []
-    for references in left.references:
-        rows = context.build_value(references)
-        product = Value("linear", context.builder.values[rows].domain, width, (rows, weight))
-        index = context.builder.add_value(product)
-        if left.domains == (product.domain,) == ("node",):
+    for rows, value in zip(inputs, values, strict=True):
+        index = context.builder.add_value(Value("linear", value.domain, width, (rows, weight)))
+        if value.domain == "node" and (left.domains == ("node",) or rows in gathered_inputs):
             context.node_maps.add(index)
         products.append(make_references(index, [width]))
     return left.replace_references(torch.stack(products))

@@ -96,7 +96,7 @@ class SymbolicContext:
         self.row_counts = row_counts
         # The mask of each dropout, with its domain and one row per node or edge.
         self.dropout_masks: list[tuple[str, Tensor]] = []
-        # The linear maps of the nodes themselves. Appended self-loops are rows of the node domain too.
+        # The linear maps of the nodes' own rows. Other messages of appended self-loops have that domain too.
         self.node_maps: set[int] = set()
         self._domains_by_size: dict[float, tuple[str, ...]] = {}
         for domains in [*((domain,) for domain in row_counts), ("edge", "node"), ("non_loop", "node")]:

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import torch
 import torch_geometric
 from torch import Tensor
@@ -208,13 +209,14 @@ class FunctionMode(TorchFunctionMode):
             return type(value)(map(self._restore_sizes, value))
         if isinstance(value, slice):
             return slice(*self._restore_sizes((value.start, value.stop, value.step)))
+        number = value.item() if isinstance(value, np.number) else value
         # Every float beyond 2 ** 53 is a multiple of many numbers.
         if (
-            type(value) in (int, float)
-            and 0 < abs(value) < 2**53
-            and self._tracer.context.is_row_count_multiple(value / self._factor)
+            isinstance(number, int | float)
+            and 0 < abs(number) < 2**53
+            and self._tracer.context.is_row_count_multiple(number / self._factor)
         ):
-            return value // self._factor
+            return number // self._factor
         return value
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
