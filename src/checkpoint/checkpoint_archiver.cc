@@ -184,6 +184,8 @@ Instant CheckpointArchiver::archive_checkpoint() {
     if (error.get_code() == ErrorCode::kResourceExhausted) {
       reclaim_space(*checkpoint);
     }
+  } catch (const std::bad_alloc&) {
+    failure = fmt::format("archive step {}: out of memory", checkpoint->step);
   }
 
   lock.lock();

@@ -304,13 +304,17 @@ Instant CheckpointWriter::write_checkpoint() {
   }
   // The checksums show no activity, and take longer for larger pieces.
   record_activity(get_max_transfer_time(byte_count));
-  checkpoint->encode_pieces(pieces);
-  lock.lock();
-  if (checkpoint == checkpoint_) {
-    archiver_.set_pieces(PendingCheckpoint::list_archived_pieces(pieces), is_complete);
+  std::optional<StoreFailure> failure;
+  try {
+    checkpoint->encode_pieces(pieces);
+    if (const std::lock_guard archiver_lock(mutex_); checkpoint == checkpoint_) {
+      archiver_.set_pieces(PendingCheckpoint::list_archived_pieces(pieces), is_complete);
+    }
+    failure = store_pieces(*checkpoint, pieces, targets);
+  } catch (const std::exception& error) {
+    // The process lacks memory or threads. Only a reported error lets the leader replace this worker.
+    failure = {ErrorCode::kResourceExhausted, fmt::format("save step {}: {}", checkpoint->step, error.what())};
   }
-  lock.unlock();
-  const std::optional<StoreFailure> failure = store_pieces(*checkpoint, pieces, targets);
   if (failure && failure->code == ErrorCode::kAborted) {
     return runtime_.get_time();
   }

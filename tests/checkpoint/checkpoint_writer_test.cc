@@ -7,6 +7,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/piece_reader.h"
 #include "replica.pb.h"
+#include "tests/checkpoint/faulty_file_system.h"
 #include "tests/checkpoint/storage_fixture.h"
 
 namespace halograph {
@@ -58,6 +59,24 @@ TEST_F(CheckpointWriterTest, GivesNoReceiptWithoutASecondMachine) {
   expect_error_without_receipt("no worker on a machine other than machine-local", "remote");
   writer_.set_replica_target(remote_.member);
   expect_receipt(remote_);
+}
+
+TEST_F(CheckpointWriterTest, ReportsAFailedAllocationAndRetries) {
+  std::atomic<bool> has_memory = false;
+  FaultyFileSystem file_system;
+  file_system.before_creation = [&](const std::filesystem::path& /*path*/) {
+    if (!has_memory) {
+      throw std::bad_alloc();
+    }
+  };
+  ReplicaStore store(file_system, "worker", [] {});
+  CheckpointWriter writer(*local_.network, runtime_, store, kResponseTimeout, [] {});
+  writer.start_generation({kJobId, 1, local_.member});
+  writer.begin_checkpoint(10, CheckpointKind::kModelOnly);
+  writer.add_pieces({{"model", "weights", /*is_sent_to_others=*/false}}, /*is_last=*/true);
+  ASSERT_TRUE(wait_until([&] { return writer.get_status(kJobId, 1).error == "save step 10: std::bad_alloc"; }));
+  has_memory = true;
+  EXPECT_TRUE(wait_until([&] { return writer.get_status(kJobId, 1).receipt.has_value(); }));
 }
 
 TEST_F(CheckpointWriterTest, BlockedThreadMissesItsActivityDeadline) {
