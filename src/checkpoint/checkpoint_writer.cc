@@ -275,6 +275,11 @@ void CheckpointWriter::record_activity(Duration duration) {
   activity_deadline_ = std::max(activity_deadline_, runtime_.get_time() + response_timeout_ / 2 + duration);
 }
 
+void CheckpointWriter::reset_activity_deadline() {
+  const std::lock_guard lock(mutex_);
+  activity_deadline_ = runtime_.get_time() + response_timeout_ / 2;
+}
+
 Instant CheckpointWriter::run_iteration() {
   std::unique_lock lock(mutex_);
   has_new_pieces_ = false;
@@ -307,13 +312,15 @@ Instant CheckpointWriter::write_checkpoint() {
   std::optional<StoreFailure> failure;
   try {
     checkpoint->encode_pieces(pieces);
+    reset_activity_deadline();
     if (const std::lock_guard archiver_lock(mutex_); checkpoint == checkpoint_) {
       archiver_.set_pieces(PendingCheckpoint::list_archived_pieces(pieces), is_complete);
     }
     failure = store_pieces(*checkpoint, pieces, targets);
   } catch (const std::exception& error) {
     // The process lacks memory or threads. Only a reported error lets the leader replace this worker.
-    failure = {ErrorCode::kResourceExhausted, fmt::format("save step {}: {}", checkpoint->step, error.what())};
+    failure = {ErrorCode::kResourceExhausted,
+               fmt::format("save step {}: {}", checkpoint->step, error.what())};
   }
   if (failure && failure->code == ErrorCode::kAborted) {
     return runtime_.get_time();
@@ -356,6 +363,7 @@ std::optional<CheckpointWriter::StoreFailure> CheckpointWriter::store_pieces(
     try {
       if (is_local) {
         write_local_pieces(checkpoint, pieces);
+        reset_activity_deadline();
       } else {
         replicate_pieces(checkpoint, pieces, targets, /*is_cancelled=*/has_local_failure);
       }

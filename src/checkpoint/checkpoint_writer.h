@@ -106,6 +106,8 @@ class CheckpointWriter {
   Instant write_checkpoint();
   // Postpones the activity deadline, for an operation that may take `duration` besides the response timeout.
   void record_activity(Duration duration = {});
+  // Withdraws the time that such an operation has not needed.
+  void reset_activity_deadline();
   void release_saved_checkpoint();
   // Makes every piece durable locally and on one of `targets`, skipping copies that are confirmed to exist.
   std::optional<StoreFailure> store_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,

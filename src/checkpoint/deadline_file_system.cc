@@ -60,15 +60,19 @@ class DeadlineFileSystem::File final : public WritableFile {
     const Duration timeout = owner_.timeout_ + transfer_time;
     const Instant start_time = owner_.runtime_.get_time();
     std::shared_ptr<Shared> shared = std::exchange(shared_, nullptr);
-    owner_.run_reported(syncs_file ? "sync" : "write", path_, timeout, byte_count_, [shared, syncs_file] {
+    const auto write = [shared, syncs_file, check_write = owner_.check_write_, path = path_] {
       if (!shared->block.empty()) {
+        if (check_write) {
+          check_write(path, shared->block.size());
+        }
         shared->base->append_bytes(shared->block);
         shared->block.clear();
       }
       if (syncs_file) {
         shared->base->sync_to_disk();
       }
-    });
+    };
+    owner_.run_reported(syncs_file ? "sync" : "write", path_, timeout, byte_count_, write);
     shared_ = std::move(shared);
     if (is_buffered_) {
       // The limit keeps one pause of this process from using up the file's time.

@@ -32,6 +32,10 @@ class DeadlineFileSystem final : public FileSystem {
     read_executor_.set_timeouts_enabled(is_enabled);
   }
 
+  // `check_write` runs before each write of a block, and may refuse it by throwing. Set it before any use.
+  using WriteCheck = std::function<void(const std::filesystem::path& path, uint64_t byte_count)>;
+  void set_write_check(WriteCheck check_write) { check_write_ = std::move(check_write); }
+
   bool has_overdue_operation() const;
 
   std::unique_ptr<WritableFile> create_file(const std::filesystem::path& path) override;
@@ -64,6 +68,7 @@ class DeadlineFileSystem final : public FileSystem {
   const Duration timeout_;
   const FailureHandler handle_failure_;
   const std::function<void()> handle_read_error_;
+  WriteCheck check_write_;
   std::mutex mutex_;
   std::set<std::filesystem::path> deferred_removals_;
   DeadlineExecutor read_executor_;

@@ -18,6 +18,23 @@ std::string find_job_id(const std::filesystem::path& relative_path) {
   return parts.size() > 1 && parts[0] == kJobsDirectoryName ? parts[1] : "";
 }
 
+// A coordinator may share the disk. If its store cannot write, no leader can order the deletions that would
+// free space. A tiny file system is not worth sharing, and would lose much of its space.
+void require_coordinator_reserve(FileSystem& file_system, const std::filesystem::path& directory,
+                                 const std::filesystem::path& path, uint64_t byte_count) {
+  constexpr uint64_t kReservedBytes = uint64_t{20} << 20;
+  constexpr uint64_t kMinSharedCapacityBytes = uint64_t{128} << 20;
+  if (find_job_id(path.lexically_relative(directory)).empty() && path.filename() != kProbeFileName) {
+    return;
+  }
+  if (const std::filesystem::space_info space = file_system.get_space(directory);
+      space.capacity >= kMinSharedCapacityBytes && space.available < kReservedBytes + byte_count) {
+    throw_error(ErrorCode::kResourceExhausted,
+                "write {}: No space left on device, besides the {} MiB that are reserved for the metadata",
+                path.native(), kReservedBytes >> 20);
+  }
+}
+
 }  // namespace
 
 StorageMonitor::StorageMonitor(FileSystem& base, Runtime& runtime, std::filesystem::path directory,
@@ -30,6 +47,7 @@ StorageMonitor::StorageMonitor(FileSystem& base, Runtime& runtime, std::filesyst
                    [this] { request_probe(); }),
       loop_(runtime, "storage-probe") {
   file_system_.set_timeouts_enabled(false);
+  file_system_.set_write_check(std::bind_front(require_coordinator_reserve, std::ref(base), directory_));
   loop_.start_loop([this] { return probe_storage(); });
 }
 

@@ -74,7 +74,8 @@ TEST_F(CheckpointWriterTest, ReportsAFailedAllocationAndRetries) {
   writer.start_generation({kJobId, 1, local_.member});
   writer.begin_checkpoint(10, CheckpointKind::kModelOnly);
   writer.add_pieces({{"model", "weights", /*is_sent_to_others=*/false}}, /*is_last=*/true);
-  ASSERT_TRUE(wait_until([&] { return writer.get_status(kJobId, 1).error == "save step 10: std::bad_alloc"; }));
+  ASSERT_TRUE(
+      wait_until([&] { return writer.get_status(kJobId, 1).error == "save step 10: std::bad_alloc"; }));
   has_memory = true;
   EXPECT_TRUE(wait_until([&] { return writer.get_status(kJobId, 1).receipt.has_value(); }));
 }

@@ -1,5 +1,6 @@
 // The targets of copies, and of repeated attempts.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "checkpoint/manifest.h"
 #include "coordinator/leader/replica_status.h"
@@ -230,6 +231,22 @@ TEST_F(RetainedCheckpointTest, RollingRestartAddsNoReplicaOfTheWeights) {
   advance_seconds(600);
   execute_orders();
   EXPECT_GE(state_.replicas.get_piece_holders(kJobId, model).size(), holders.size());
+}
+
+// An expected failure: see docs/known-issues.md.
+TEST_F(RetainedCheckpointTest, CrashesAddNoReplicaOfTheWeights) {
+  start_workers({"e", "f", "g", "h"});
+  execute_orders();
+  const proto::Piece model = *find_piece(*get_job().manifest, kModelPieceName);
+  const Holders holders = state_.replicas.get_piece_holders(kJobId, model);
+  for (const auto& [name, machine] : holders) {
+    lose_worker(name);
+    execute_orders();
+    start_workers({name});
+  }
+  execute_orders();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.replicas.get_piece_holders(kJobId, model).size(), holders.size()),
+                          "holders.size()");
 }
 
 TEST_F(RetainedCheckpointTest, CachesInOneOfTwoRacksAreUnderReplicated) {

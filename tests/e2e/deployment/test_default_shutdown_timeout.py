@@ -1,6 +1,7 @@
 """SIGTERM with the default --shutdown-timeout."""
 
 import os
+import re
 import signal
 import time
 
@@ -46,6 +47,7 @@ def test_sigterm_ends_a_worker_whose_leader_is_silent(start_cluster, small_datas
     wait_until(lambda: not is_process_running(pid), f"{worker} to end", 120)
     cluster.resume_process(coordinator)
     assert "exiting" in cluster.get_log_path(worker).read_text()
+    assert re.search(r"warning .* steps 1 to \d+ are not saved", cluster.get_log_path(worker).read_text())
 
 
 def test_sigterm_ends_a_worker_whose_leader_waits_for_other_machines(start_cluster, small_dataset):

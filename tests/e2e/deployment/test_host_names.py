@@ -128,3 +128,33 @@ def test_job_continues_after_a_workers_address_changes(small_dataset, tmp_path):
         )
         progress = cluster.wait_for_progress(job_id, lambda progress: progress["generation"] > 1)
         assert cluster.wait_for_saved_step(job_id, progress["saved_step"] + 100)["workers"] == 2
+
+
+def test_worker_ignores_a_default_route_that_reaches_no_coordinator(small_dataset, tmp_path):
+    with (
+        create_topology(1, threading.get_native_id()) as topology,
+        deploy_cluster(tmp_path / "lab", [topology.switch.address], small_dataset) as cluster,
+    ):
+        (machine,) = topology.machines
+        for command in (
+            "link add uplink type veth peer name gateway",
+            "link set gateway up",
+            "link set uplink up",
+            "address add 10.78.0.2/24 dev uplink",
+            "route add default via 10.78.0.1",
+            f"address flush dev {INTERFACE}",
+        ):
+            machine.run_command(f"ip {command}")
+        cluster.start_node("worker-0", wrapper=machine.wrap_command([]))
+        log_path = cluster.get_log_path("worker-0")
+        wait_until(lambda: "listens at 10.78.0.2" in log_path.read_text(), "the start on the uplink")
+
+        machine.run_command(f"ip address add {machine.address}/16 dev {INTERFACE}")
+
+        wait_until(
+            lambda: any(
+                worker["address"].startswith(f"{machine.address}:") for worker in cluster.list_live_workers()
+            ),
+            "the address of the cluster's interface",
+            60,
+        )

@@ -52,7 +52,8 @@ def test_job_saves_on_small_disks_after_a_worker_restarts(start_cluster, dataset
     cluster.wait_for_progress(job.job_id, lambda progress: progress["saved_step"] >= step, 25)
 
 
-def test_repair_leaves_space_for_coordinators_on_shared_disks(start_cluster, dataset, tmp_path, request):
+def start_cluster_on_shared_disks(start_cluster, tmp_path, request):
+    """Returns three machines that each have a coordinator and a worker on one disk, and those disks."""
     cluster = start_cluster("--failure-timeout", 3, machines=3, coordinators=3)
     disks = [tmp_path / f"machine-{index}" for index in range(3)]
     kill_processes(cluster, cluster.processes)
@@ -65,6 +66,34 @@ def test_repair_leaves_space_for_coordinators_on_shared_disks(start_cluster, dat
     stop_cluster_before_unmounting(request, cluster)
     restart_processes(cluster, cluster.processes)
     wait_for_workers(cluster, 3)
+    return cluster, disks
+
+
+def test_new_checkpoints_leave_space_for_coordinators_on_shared_disks(
+    start_cluster, dataset, tmp_path, request
+):
+    cluster, disks = start_cluster_on_shared_disks(start_cluster, tmp_path, request)
+    # The results need 27 MB on each disk.
+    for disk in disks:
+        (disk / "other-files").write_bytes(bytes(128 << 20))
+        resize_tmpfs(disk, shutil.disk_usage(disk).used + (28 << 20))
+    job_id = cluster.submit_job(dataset, 3, "--steps", 1, "--threads", 1, "--hidden", 512, "--embeddings")
+    free_byte_counts = []
+
+    def is_stalled(progress):
+        free_byte_counts.extend(shutil.disk_usage(disk).free for disk in disks)
+        return progress["state"] == "stalled"
+
+    progress = cluster.wait_for_progress(job_id, is_stalled)
+    assert "reserved for the metadata" in progress["reason"]
+    assert min(free_byte_counts) >= 16 << 20
+    cluster.run_command("cancel", job_id, "--no-save")
+    cluster.run_command("delete", job_id)
+    cluster.run_command("wait", cluster.submit_job(dataset, 2, "--steps", 1, "--threads", 1, "--hidden", 8))
+
+
+def test_repair_leaves_space_for_coordinators_on_shared_disks(start_cluster, dataset, tmp_path, request):
+    cluster, disks = start_cluster_on_shared_disks(start_cluster, tmp_path, request)
     flags = ("--steps", 1, "--threads", 1)
     for _ in range(12):
         cluster.run_command("wait", cluster.submit_job(dataset, 3, *flags, "--hidden", 128, "--embeddings"))

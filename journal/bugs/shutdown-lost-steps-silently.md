@@ -1,0 +1,11 @@
+# A shutdown gave up unsaved steps without a warning
+
+The promise checker found it at 2 Mbit/s: one of 14 shutdowns reached `--shutdown-timeout 100` and lost 54 steps. The worker's log said only `exiting`.
+
+**Cause.** No path to the exit compared the run's step with the saved one.
+
+**Fix.** Every exit with unsaved steps logs them, and whether the timeout or the cluster was the cause. The timeout is not extended while the checkpoint advances: it is the administrator's limit, after which a service manager sends SIGKILL anyway.
+
+**Cost.** None.
+
+**Test.** `test_sigterm_ends_a_worker_whose_leader_is_silent`.
