@@ -10,6 +10,6 @@
 
 Keeping the input's direction in the results while training on the drawn one was rejected, because `pair_decoder` would then not reproduce a row's score. Pairs that `predict` only scores keep their direction.
 
-**Cost.** Undirected link datasets get other checksums. A bare edge list had no leak, so `train` repeats its earlier directions if that gives the checksum of a run that it continues (`depends_on_edge_order`).
+**Cost.** Undirected link datasets get other checksums. A bare edge list had no leak, and neither had given links whose directions show no pattern in the IDs. For these, `train` repeats the earlier directions if that gives the checksum of a run that it continues (`depends_on_edge_order`). Other runs are refused, with the reason.
 
 **Test.** `test_random_links_cannot_be_predicted` in tests/e2e/importing/test_link_leakage.py, `test_direction_of_undirected_links_depends_only_on_their_nodes` in tests/e2e/importing/test_link_splits.py, and tests/dataset/edge_order_test.cc.

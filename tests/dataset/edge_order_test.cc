@@ -23,6 +23,16 @@ class EdgeOrderTest : public testing::Test {
     }
   }
 
+  void write_split_links(int reversed_period) const {
+    constexpr std::array kSplits = {"train", "valid", "test"};
+    std::ofstream edges(options_.input_path);
+    edges << "source,target,split\n";
+    for (int row = 0; row < 900; ++row) {
+      const int shift = row % reversed_period == 0 ? 5 : 0;
+      edges << fmt::format("{},{},{}\n", row + shift, row + 5 - shift, kSplits[row % 3]);
+    }
+  }
+
   void expect_checksum_only_with_earlier_rule(const std::string& checksum) {
     EXPECT_NE(prepare_dataset(options_).info.checksum, checksum);
     options_.depends_on_edge_order = true;
@@ -44,6 +54,18 @@ TEST_F(EdgeOrderTest, EarlierDirectionsOfUndirectedLinksCanBeRepeated) {
   options_.import_options.is_link_prediction = true;
   options_.is_undirected = true;
   expect_checksum_only_with_earlier_rule("dc12bf7c6887bc1a44160898c609eccf");
+}
+
+TEST_F(EdgeOrderTest, GivenDirectionsAreRepeatedOnlyWithoutAPattern) {
+  options_.import_options.is_link_prediction = true;
+  options_.is_undirected = true;
+  write_split_links(/*reversed_period=*/2);
+  expect_checksum_only_with_earlier_rule("9790e44943421994086cf98fbadeea8d");
+
+  write_split_links(/*reversed_period=*/10);
+  const std::string checksum = prepare_dataset(options_).info.checksum;
+  options_.depends_on_edge_order = false;
+  EXPECT_EQ(prepare_dataset(options_).info.checksum, checksum);
 }
 
 TEST_F(EdgeOrderTest, EarlierMeansOfEdgeFeaturesCanBeRepeated) {

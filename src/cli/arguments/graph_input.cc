@@ -6,6 +6,7 @@
 #include "cli/cluster/cluster_directory.h"
 #include "cli/exit_status.h"
 #include "cli/export/result_files.h"
+#include "cli/notice.h"
 #include "common/error.h"
 #include "dataset/byte_source.h"
 
@@ -70,17 +71,23 @@ std::string GraphInput::make_dataset(const std::filesystem::path& scratch_direct
                                      const PrepareOptions& options,
                                      std::string_view expected_checksum) const {
   std::string location = make_dataset(scratch_directory, options);
-  if (const DatasetInfo info = open_dataset(location)->get_info();
-      expected_checksum.empty() || info.checksum == expected_checksum ||
+  const DatasetInfo info = open_dataset(location)->get_info();
+  if (expected_checksum.empty() || info.checksum == expected_checksum ||
       (!info.is_link_prediction && info.edge_feature_count == 0)) {
     return location;
   }
   PrepareOptions earlier_options = options;
   earlier_options.depends_on_edge_order = true;
   location = make_dataset(scratch_directory, earlier_options);
-  return open_dataset(location)->get_info().checksum == expected_checksum
-             ? location
-             : make_dataset(scratch_directory, options);
+  if (open_dataset(location)->get_info().checksum == expected_checksum) {
+    return location;
+  }
+  if (info.is_link_prediction) {
+    print_notice(
+        "The input does not give the earlier job's dataset. If it is unchanged, release 0.4.0 prepared its "
+        "links in a way that can distort the metrics, and the job should be repeated.");
+  }
+  return make_dataset(scratch_directory, options);
 }
 
 }  // namespace halograph

@@ -111,6 +111,10 @@ std::optional<double> parse_number_or_boolean(std::string_view text) {
 
 bool parse_vector(std::string_view text, std::vector<float>& elements) {
   constexpr std::string_view kSeparators = ",;| \t\r\n";
+  // Accountants write a negative number as (1.5), while a tuple of one element has a comma.
+  if (text.starts_with('(') && text.find_first_of(kSeparators) == std::string_view::npos) {
+    return false;
+  }
   if (text.size() > 2 && text.find_first_of("[({") == 0 && text.find_last_of("])}") == text.size() - 1) {
     text = text.substr(1, text.size() - 2);
   }

@@ -1,5 +1,7 @@
 #include "dataset/prepare/link_pairs.h"
 
+#include <cmath>
+
 #include "common/random.h"
 
 namespace halograph {
@@ -151,15 +153,34 @@ SplitArray<float> LinkPairs::compute_mean_link_weights() const {
   return means;
 }
 
+// Whether the links to reorient have the lower node first about as often as chance would have it.
+bool LinkPairs::has_balanced_directions() const {
+  constexpr double kMaxDeviationCount = 4;
+  std::array<std::atomic<uint64_t>, 2> counts{};
+  input_.endpoints.scan_numbered_edges(workspace_, [&](std::span<InputEdge> pairs, int, uint64_t row) {
+    for (const InputEdge& pair : pairs) {
+      if (reoriented_rows_.contains_row(row) && link_rows_.contains_row(row) &&
+          pair.source != pair.destination) {
+        ++counts[pair.source < pair.destination ? 1 : 0];
+      }
+      ++row;
+    }
+  });
+  return std::abs(static_cast<double>(counts[0]) - static_cast<double>(counts[1])) <=
+         kMaxDeviationCount * std::sqrt(counts[0] + counts[1]);
+}
+
 uint64_t LinkPairs::write_rows(const LinkWriter& writer, std::vector<std::string>& notes) {
   omitted_rows_.finish_selection();
   const TargetInput& targets = input_.targets;
   const LargeVector<uint64_t> id_hashes =
       is_undirected_ ? hash_node_ids(link_input_.directory, input_.endpoints.get_node_count())
                      : LargeVector<uint64_t>();
+  const bool has_earlier_directions =
+      options_.depends_on_edge_order && (link_input_.is_bare_edge_list || has_balanced_directions());
   const auto is_reversed = [&](const InputEdge& pair, uint64_t row) {
-    if (options_.depends_on_edge_order && link_input_.is_bare_edge_list) {
-      return hash_keys(options_.seed, kOrientationStream, row) % 2 == 1;
+    if (has_earlier_directions) {
+      return link_input_.is_bare_edge_list && hash_keys(options_.seed, kOrientationStream, row) % 2 == 1;
     }
     const uint64_t source = id_hashes[pair.source];
     const uint64_t destination = id_hashes[pair.destination];

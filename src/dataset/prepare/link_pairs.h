@@ -51,6 +51,7 @@ class LinkPairs {
   Split& get_split(const LinkRecord& pair) { return input_.targets.splits[pair.row]; }
   void omit_repetitions(std::span<const LinkRecord> pairs);
   void check_labels_and_splits(std::span<const LinkRecord> pairs);
+  bool has_balanced_directions() const;
   void exclude_from_split(const LinkRecord& pair, std::atomic<uint64_t>& count);
 
   const PrepareOptions& options_;

@@ -54,7 +54,8 @@ struct PrepareOptions {
   // As in a model's Preparation.
   ValueRules rules;
   // Repeats what releases up to 0.4.0 computed from the order of the edges, so that their runs can continue:
-  // the directions of an undirected edge list's links, and the rounding in the statistics of edge features.
+  // the directions of undirected links, unless those reveal the labels, and the rounding in the statistics of
+  // edge features.
   bool depends_on_edge_order = false;
   // As in a model's Preparation. In its columns, it overrides --missing-features and `rules`.
   std::map<uint32_t, std::string> derived_missing_features;

@@ -220,3 +220,9 @@ def test_flag_confirms_that_an_archive_has_no_features(graph):
     assert (import_graph(path, "--feature-columns=none").features[:, 0] == 1).all()
     np.savez(path, **matrix, features=FEATURES)
     assert "cannot remove" in read_refusal(path, "--feature-columns=none")
+
+
+@pytest.mark.parametrize("negative_count", [1, NODE_COUNT * 3 // 4, NODE_COUNT])
+def test_negative_number_in_parentheses_is_no_vector(graph, negative_count):
+    balances = [f"({node + 1})" if node < negative_count else node % 7 for node in NODE_IDS]
+    assert '"(1)"' in read_refusal(write_tables(graph, balance=balances))

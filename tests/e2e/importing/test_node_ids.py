@@ -181,3 +181,9 @@ def test_repeated_line_in_the_numpy_layout_is_refused(graph, name, lines, cause)
         np.save(graph / f"{array_name}.npy", array)
     (graph / name).write_text("".join(f"{line}\n" for line in lines))
     assert cause in read_refusal(graph)
+
+
+@pytest.mark.xfail(strict=True, reason="a header of unusual names looks like an edge between two words")
+def test_header_of_unusual_names_among_words_is_refused(tmp_path):
+    directory = write_parts(tmp_path / "edges", ["source,target\ncat,dog\ngene,drug\ndog,fox\n"])
+    assert "may be another header" in read_refusal(directory, "--text-ids")
