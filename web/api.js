@@ -6,6 +6,7 @@ const OWN_URL = new URL(".", location).href.slice(0, -1);
 
 let urls = [OWN_URL];
 let urlIndex = 0;
+let isProbePending = false;
 
 export class ApiError extends Error {
   // `status` is 0 if no reply arrived.
@@ -40,17 +41,26 @@ async function fetchJson(url, method, path, { body, timeoutSeconds }, headers) {
   }
 }
 
+// No other request waits for this one, because a paused coordinator answers only with a timeout.
+async function probeOwnCoordinator() {
+  isProbePending = true;
+  const { status } = await fetchJson(OWN_URL, "GET", "/v1/user", { timeoutSeconds: 5 }, {});
+  if (status === 200) urlIndex = 0;
+  isProbePending = false;
+}
+
 // Returns the parsed reply, or throws ApiError. `options` has timeoutSeconds and optionally a body.
 // Tries each coordinator once, starting with the last that answered. A change takes effect once.
 export async function sendRequest(method, path, options) {
   const firstIndex = urlIndex;
+  if (firstIndex !== 0 && !isProbePending) probeOwnCoordinator();
   const requestId = crypto.getRandomValues(new Uint32Array(4)).join("-");
   let failure = null;
   for (let attempt = 0; attempt < urls.length; attempt += 1) {
     const index = (firstIndex + attempt) % urls.length;
     const headers = method === "GET" ? {} : { "Halograph-Attempt": `${requestId}/${attempt}` };
     const { status, body } = await fetchJson(urls[index], method, path, options, headers);
-    if (status !== 0) urlIndex = index;
+    if (status !== 0 && attempt > 0) urlIndex = index;
     if (status === 200) return body;
     // A coordinator's own explanation says more than a connection error.
     if (failure === null || status !== 0) failure = new ApiError(status, body.error);

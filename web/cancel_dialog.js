@@ -42,10 +42,12 @@ function describeConsequences(job, canSave) {
 export function renderCancelDialog(job) {
   const canSave = getDisplayedState(job) === "running";
   updateChildren(getElement("cancel-question"), `Cancel ${job.name || job.job_id}, owned by ${job.owner}?`);
-  updateChildren(getElement("cancel-consequences"), describeConsequences(job, canSave));
+  const isCancelling = job.pending_stop === "cancellation";
+  const notice = isCancelling ? "A cancellation is under way. " : "";
+  updateChildren(getElement("cancel-consequences"), notice + describeConsequences(job, canSave));
   updateChildren(saveButton, canSave ? "Save and cancel" : "Cancel job");
-  updateChildren(getElement("close-dialog"), hasJobEnded(job) ? "Close" : "Keep the job");
-  saveButton.hidden = hasJobEnded(job);
+  updateChildren(getElement("close-dialog"), hasJobEnded(job) || isCancelling ? "Close" : "Keep the job");
+  saveButton.hidden = hasJobEnded(job) || isCancelling;
   discardButton.hidden = hasJobEnded(job) || (!canSave && countUnsavedSteps(job) === 0);
   saveButton.onclick = () => cancelJob(job.job_id, true);
   discardButton.onclick = () => cancelJob(job.job_id, false);

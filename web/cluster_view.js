@@ -8,6 +8,7 @@ import { MACHINE_COLUMN, Table, compareValues, createColumn } from "./table.js";
 
 const JOBS_PER_PAGE = 200;
 const MAX_SETTING_COUNT = 3;
+const FILTERED_KEYS = ["name", "job_id", "sweep_id", "owner", "priority", "machine", "rack"];
 
 const WORKER_COLUMNS = {
   Worker: createColumn("name"),
@@ -48,7 +49,7 @@ function createCheckbox(job) {
 }
 
 // Of the settings `names`, it shows those in which the filtered `jobs` still differ.
-function renderJobTable(table, jobs, names = []) {
+function renderJobTable(table, jobs, names = [], hasOlderJobs = false) {
   const hasSeveralValues = (name) => new Set(jobs.flatMap((job) => job.settings[name] ?? [])).size > 1;
   const { Job, State, Step, ...otherColumns } = JOB_COLUMNS;
   const shownNames = names
@@ -56,7 +57,7 @@ function renderJobTable(table, jobs, names = []) {
     .slice(0, MAX_SETTING_COUNT);
   const Settings = {
     getValue: (job) => shownNames.map((name) => job.settings[name]),
-    createCell: (job) => shownNames.map((name) => createNote(`${name} ${formatSetting(job.settings[name])}`)),
+    createCell: (job) => shownNames.map((name) => createNote(`${name} ${formatSetting(job, name)}`)),
   };
   const columns = {
     Job: { ...Job, createCell: (job) => [createCheckbox(job), Job.createCell(job)] },
@@ -66,13 +67,13 @@ function renderJobTable(table, jobs, names = []) {
     ...(shownNames.length > 0 && { Settings }),
     ...otherColumns,
   };
-  table.renderItems(columns, jobs);
+  table.renderItems(columns, jobs, hasOlderJobs ? "None among the latest jobs." : undefined);
 }
 
 function applyFilter(items) {
   const filter = getElement("filter").value.trim().toLowerCase();
   return items?.filter((item) =>
-    [item.name, item.job_id, item.owner, item.machine, item.rack, getDisplayedState(item)].some((text) =>
+    [...FILTERED_KEYS.map((key) => item[key]), getDisplayedState(item)].some((text) =>
       text?.toLowerCase().includes(filter),
     ),
   );
@@ -108,6 +109,7 @@ function renderFacts(jobs, workers) {
     "Busy workers": workers && countInState(workers, "busy"),
     "Idle workers": workers && countInState(workers, "idle"),
     "Lost or excluded": workers && countInState(workers, "lost", "excluded"),
+    "Other workers": workers && workers.length - countInState(workers, "busy", "idle", "lost", "excluded"),
   };
   for (const label of Object.keys(facts)) facts[label] = formatCount(facts[label]);
   updateChildren(getElement("cluster-facts"), createFacts(facts));
@@ -129,8 +131,9 @@ function renderData(data) {
     WORKER_COLUMNS,
     sortByKey(applyFilter(workers), (worker) => [isWorkerHealthy(worker), worker.name]),
   );
-  renderJobTable(endedTable, applyFilter(listEndedJobs(data)), latest?.differing_settings);
-  getElement("load-older").hidden = !latest?.next_before;
+  const hasOlderJobs = Boolean(latest?.next_before);
+  renderJobTable(endedTable, applyFilter(listEndedJobs(data)), latest?.differing_settings, hasOlderJobs);
+  getElement("load-older").hidden = !hasOlderJobs;
   renderSelection();
 }
 

@@ -12,8 +12,13 @@ export const MAX_COMPARED_COUNT = 8;
 const table = new Table("compared-jobs");
 
 function formatLabel(job, settingNames) {
-  const settings = settingNames.slice(0, 2).map((name) => `${name} ${formatSetting(job.settings[name])}`);
+  const settings = settingNames.slice(0, 2).map((name) => `${name} ${formatSetting(job, name)}`);
   return settings.length > 0 ? `${getJobName(job)} (${settings.join(", ")})` : getJobName(job);
+}
+
+function createSettingCell(job, name) {
+  const text = formatSetting(job, name);
+  return typeof job.settings[name] === "number" ? createElement("span", { class: "number" }, text) : text;
 }
 
 function renderData(data) {
@@ -21,7 +26,7 @@ function renderData(data) {
   const { Job, ...otherColumns } = JOB_COLUMNS;
   const settingColumns = names.map((name) => [
     name,
-    { getValue: (job) => job.settings[name], createCell: (job) => formatSetting(job.settings[name]) },
+    { getValue: (job) => job.settings[name], createCell: (job) => createSettingCell(job, name) },
   ]);
   table.renderItems({ Job, ...Object.fromEntries(settingColumns), ...otherColumns }, data.list?.jobs);
 

@@ -9,7 +9,9 @@ export const getJobName = (job) => job.name || job.job_id;
 
 export const createJobLink = (jobId, text) => createElement("a", { href: `#/jobs/${jobId}` }, text);
 
-export function formatSetting(value) {
+export function formatSetting(job, name) {
+  const value = job.settings[name];
+  if (name === "checkpoint_interval" && value === 0) return "auto";
   if (typeof value === "boolean") return value ? "on" : "off";
   return value === "" ? "–" : String(value ?? "auto");
 }

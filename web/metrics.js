@@ -10,7 +10,7 @@ export function getJobMetric(job) {
   return {
     key,
     trainingKey: `train_${name}`,
-    label: LABELS[name] ?? name,
+    label: LABELS[name] ?? name.replace("_at_", "@"),
     formatValue: name === "accuracy" ? formatPercent : formatNumber,
   };
 }

@@ -40,11 +40,11 @@ export class Table {
 
   // `columns` maps a heading to {getValue, createCell}: an item's sort key and, if that is not shown
   // as it is, its cell contents. `items` are in the default order, or undefined while they load.
-  renderItems(columns, items) {
+  renderItems(columns, items, emptyText = "None.") {
     this.#columns = columns;
     this.#items = items;
     if (!items?.length) {
-      updateChildren(this.#element, createNote(items ? "None." : "Loading…"));
+      updateChildren(this.#element, createNote(items ? emptyText : "Loading…"));
       return;
     }
     const headings = Object.keys(columns).map((heading) => this.#createHeading(heading));

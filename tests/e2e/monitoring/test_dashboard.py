@@ -462,3 +462,86 @@ def test_signing_out_clears_the_filter_and_the_selection(browser, mock_coordinat
     browser.wait_for_text("#unfinished-jobs a")
     assert browser.map_elements("#filter", "element.value") == [""]
     assert browser.get_texts("#compare") == []
+
+
+def test_notice_of_another_coordinator_ends_when_the_own_one_returns(browser, start_cluster):
+    cluster = start_cluster(coordinators=3)
+    sign_in(browser, get_url(cluster), cluster.token)
+    browser.wait_for_text("#workers td", "worker-1")
+    cluster.kill_process("coordinator-0")
+    browser.wait_for_text("#fallback-address a")
+
+    cluster.restart_process("coordinator-0")
+
+    wait_until(lambda: not browser.get_texts("#fallback-address a"), "the end of the notice")
+
+
+def test_dialog_of_a_pending_cancellation_does_not_offer_to_keep_the_job(browser, mock_coordinator):
+    mock_coordinator.progress.update(state="stalled", pending_stop="cancellation")
+    browser.set_viewport(360, 700)
+    sign_in(browser, mock_coordinator.url, "token", JOB_ID)
+    browser.wait_for_text("#job-state", "cancelling")
+
+    browser.click_element("#cancel")
+
+    browser.wait_for_text("#cancel-consequences", "A cancellation is under way")
+    assert browser.get_texts("#close-dialog") == ["Close"]
+
+
+def test_buttons_of_the_dialog_do_not_touch_on_a_phone(browser, mock_coordinator):
+    browser.set_viewport(360, 700)
+    sign_in(browser, mock_coordinator.url, "token", JOB_ID)
+    browser.wait_for_text("#job-state", "running")
+
+    browser.click_element("#cancel")
+
+    first, _, last = browser.map_elements("dialog button", "element.getBoundingClientRect().toJSON()")
+    assert last["top"] > first["bottom"] + 4
+
+
+@pytest.mark.parametrize("text", ["sweep-7", "high"])
+def test_filter_matches_the_sweep_and_the_priority(browser, mock_coordinator, text):
+    mock_coordinator.progress.update(sweep_id="sweep-7", priority="high")
+    mock_coordinator.replies["/v1/jobs"]["next_before"] = 5
+    sign_in(browser, mock_coordinator.url, "token")
+    browser.wait_for_text("#workers td")
+
+    browser.click_element("#filter")
+    browser.press_keys(text)
+
+    browser.wait_for_text("#workers", "None.")
+    assert get_column(browser, "#unfinished-jobs", "Job") == ["mock job"]
+    assert browser.get_texts("#ended-jobs") == ["None among the latest jobs."]
+
+
+def test_worker_counts_add_up(browser, mock_coordinator):
+    workers = mock_coordinator.replies["/v1/workers"]["workers"]
+    workers[0]["is_unresponsive"] = True
+    workers[1]["state"] = "draining"
+    sign_in(browser, mock_coordinator.url, "token")
+    browser.wait_for_text("#workers td")
+
+    assert [get_fact(browser, label) for label in ("Busy workers", "Other workers")] == ["998", "2"]
+
+
+def test_a_comparison_keeps_numbers_on_one_line_and_names_automatic_values(browser, mock_coordinator):
+    names = ["steps", "checkpoint_interval", "early_stopping_evaluations", "learning_rate_schedule"]
+    settings = dict(zip(names, [100_000, 0, 10, "constant"], strict=True))
+    mock_coordinator.progress.update(
+        settings=settings, selection_metric="validation_hits_at_10", name="x" * 80
+    )
+    mock_coordinator.replies["/v1/jobs"]["differing_settings"] = names
+    sign_in(browser, f"{mock_coordinator.url}/#/compare/{JOB_ID}", "token")
+    browser.wait_for_text("#compared-jobs td", "100000")
+
+    line_count = browser.evaluate_expression(
+        """(() => {
+          const range = document.createRange();
+          range.selectNodeContents(document.querySelector("td[data-label=steps]"));
+          return new Set([...range.getClientRects()].map(({ top }) => top)).size;
+        })()"""
+    )
+
+    assert line_count == 1
+    assert get_column(browser, "#compared-jobs", "checkpoint_interval") == ["auto"]
+    browser.wait_for_text("#compared-metrics", "hits@10")
