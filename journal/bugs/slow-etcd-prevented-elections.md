@@ -8,4 +8,6 @@
 
 **Fix.** After a failed comparison, the candidate reads whether the leader's key has its lease. That alone failed with 0.35 s per sync, because the two writes of a campaign had used up the lease. The winner now renews it first.
 
+An independent test of this fix still found no leader for 31 to over 50 s at 0.45 s per sync, where the abandoned attempts use up a request's 2 s. That remains open. Untried: a first attempt of full length for the campaign's writes.
+
 **Test.** `test_candidate_whose_campaign_timed_out_recognizes_its_victory`.

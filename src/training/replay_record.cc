@@ -27,6 +27,10 @@ bool ReplayVerifier::verify_step(proto::ModelState& state) const {
   if (state.replay_record().empty()) {
     return false;
   }
+  if (state.step() > std::ssize(digest_prefixes_)) {
+    throw_error(ErrorCode::kInvalidArgument, "replay_record has {} steps, expected at least {}",
+                digest_prefixes_.size(), state.step());
+  }
   const Bytes& weights_digest = state.history().rbegin()->weights_digest();
   if (const Bytes& expected = digest_prefixes_.at(state.step() - 1); !weights_digest.starts_with(expected)) {
     throw_error(

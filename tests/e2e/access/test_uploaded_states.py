@@ -74,8 +74,9 @@ def wait_for_end(cluster, job_id):
         (encode_field(72, encode_field(1, encode_field(6, b"") * 100_000)), "expected at most"),
         (encode_field(3, b"1234"), "4 bytes of first_moments"),
         (encode_field(36, b"1234"), "1 values of training_weights"),
+        (encode_field(44, bytes(2)), "replay_record has 1 steps"),
     ],
-    ids=["late-record", "empty-records", "long-text", "nested-records", "short-moments", "short-weights"],
+    ids=["late-record", "empty-records", "long-text", "nested-records", "short-moments", "short-weights", "short-replay"],
 )
 def test_an_invalid_state_fails_its_job_at_once(
     shared_cluster, small_dataset, saved_run, added_fields, message
