@@ -8,6 +8,8 @@
 
 **Fix.** After a failed comparison, the candidate reads whether the leader's key has its lease. That alone failed with 0.35 s per sync, because the two writes of a campaign had used up the lease. The winner now renews it first.
 
-An independent test of this fix still found no leader for 31 to over 50 s at 0.45 s per sync, where the abandoned attempts use up a request's 2 s. That remains open. Untried: a first attempt of full length for the campaign's writes.
+An independent test of this fix still found no leader for 31 to over 50 s at 0.45 s per sync, where the abandoned attempts use up a request's 2 s. On a loaded host, so did 0.35 s. The election's writes therefore make one long attempt, at the member that has just answered a read.
 
-**Test.** `test_candidate_whose_campaign_timed_out_recognizes_its_victory`.
+**Cost.** If that member fails between the read and the write, the election takes up to 4 s longer.
+
+**Test.** `test_leader_is_elected_on_slow_disks`.

@@ -166,6 +166,10 @@ json EtcdClient::call_method(const std::string& method, const json& request, Dur
   }
 }
 
+EtcdClient EtcdClient::make_member_client(Duration timeout) {
+  return {http_client_, std::vector{list_urls_()[url_index_]}, timeout};
+}
+
 void EtcdClient::call_method_ignoring(ErrorCode code, const std::string& method, const json& request) {
   try {
     call_method(method, request);

@@ -106,6 +106,9 @@ class EtcdClient {
   void promote_learner(uint64_t member_id);
   void remove_member(uint64_t member_id);
 
+  // A client of only the member that answered last. Its calls wait the whole `timeout` for one attempt.
+  EtcdClient make_member_client(Duration timeout);
+
   EtcdMemberStatus get_member_status();
   // Shrinks the member's database file and clears space alarms.
   void reclaim_space(const EtcdMemberStatus& status);

@@ -11,6 +11,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kElectionRequestTimeout = 2s;
+// Of the election's writes. Each goes to the member that has just answered a read, because on slow disks the
+// short attempts that skip a dead member would all time out, and queue further writes.
+constexpr Duration kElectionWriteTimeout = 4s;
 constexpr Duration kDataRequestTimeout = 6s;
 constexpr Duration kResignationTimeout = 200ms;
 // Covers the difference between the rates of this machine's clock and of etcd's.
@@ -231,9 +234,10 @@ void LeaderElection::observe_leader() {
     } else if (record) {
       suspend_campaigns(options_.reelection_delay);
     }
-    election_client_.revoke_lease(value->lease_id);
+    EtcdClient writer = election_client_.make_member_client(kElectionWriteTimeout);
+    writer.revoke_lease(value->lease_id);
     // A key with a damaged lease ID outlasts the revocation.
-    election_client_.run_transaction({{leader_key, value->bytes}}, {{{leader_key, std::nullopt}}});
+    writer.run_transaction({{leader_key, value->bytes}}, {{{leader_key, std::nullopt}}});
   }
   set_leader(std::nullopt);
   if (std::unique_lock lock(mutex_); get_time() >= next_campaign_time_ && options_.may_campaign()) {
@@ -268,11 +272,12 @@ void LeaderElection::start_campaign() {
   // Each member evaluates the comparison itself. One with damaged bytes would elect a leader on only that
   // member.
   const StorePosition position = verify_position(previous_term);
+  EtcdClient writer = election_client_.make_member_client(kElectionWriteTimeout);
   const LeaderRecord record{.name = options_.candidate_name,
                             .term = select_next_term(position.commit.term),
-                            .lease_id = election_client_.grant_lease(options_.lease_duration),
+                            .lease_id = writer.grant_lease(options_.lease_duration),
                             .previous_commit = position.commit};
-  const bool has_won = election_client_.run_transaction(
+  const bool has_won = writer.run_transaction(
       {{options_.keys.leader_key, std::nullopt},
        {term_key, previous_term ? std::optional(previous_term->bytes) : std::nullopt}},
       {{{options_.keys.leader_key, record.format_value()}, record.lease_id},

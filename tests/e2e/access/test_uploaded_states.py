@@ -76,7 +76,15 @@ def wait_for_end(cluster, job_id):
         (encode_field(36, b"1234"), "1 values of training_weights"),
         (encode_field(44, bytes(2)), "replay_record has 1 steps"),
     ],
-    ids=["late-record", "empty-records", "long-text", "nested-records", "short-moments", "short-weights", "short-replay"],
+    ids=[
+        "late-record",
+        "empty-records",
+        "long-text",
+        "nested-records",
+        "short-moments",
+        "short-weights",
+        "short-replay",
+    ],
 )
 def test_an_invalid_state_fails_its_job_at_once(
     shared_cluster, small_dataset, saved_run, added_fields, message

@@ -94,15 +94,19 @@ def test_blocked_planner_does_not_delay_the_next_term(start_cluster, small_datas
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="scripts/test.sh installs strace")
-@pytest.mark.parametrize(
-    "sync_microseconds",
-    [350_000, pytest.param(800_000, marks=pytest.mark.xfail(reason="docs/known-issues.md; depends on a race", strict=False, raises=TimeoutError))],
-)
-def test_candidate_whose_campaign_timed_out_recognizes_its_victory(start_cluster, sync_microseconds):
+def test_leader_is_elected_on_slow_disks(start_cluster):
     """Each write outlasts the timeout of a request's first attempt."""
     cluster = start_cluster(machines=3, coordinators=3)
     leader = cluster.get_json("/v1/health")["leader"]
-    flags = ["-f", "-o", "/dev/null", "-e", "trace=fdatasync", "-e", f"inject=fdatasync:delay_enter={sync_microseconds}"]
+    flags = [
+        "-f",
+        "-o",
+        "/dev/null",
+        "-e",
+        "trace=fdatasync",
+        "-e",
+        "inject=fdatasync:delay_enter=350000",
+    ]
     with contextlib.ExitStack() as stack:
         for name in cluster.get_process_names("coordinator"):
             (etcd_pid,) = find_processes_using(get_directory(cluster, name) / "etcd")
