@@ -30,6 +30,7 @@ def test_export_has_no_metrics_of_the_earlier_result(start_cluster, small_datase
     cluster.run_command("resume", job_id, "--steps", 40, "--workers", 3)
     backup = cluster.export_job(job_id, tmp_path / "backup", "--checkpoint")
     job_id = cluster.submit_job(small_dataset, 3, "--resume-from", backup.path)
+    cluster.wait_for_saved_step(job_id, 20)  # The uploaded step is saved once workers store its manifest.
 
     summary = cluster.export_job(job_id, tmp_path / "run").read_summary()
 
