@@ -65,10 +65,10 @@ TEST_F(ReplicaTargetTest, SoleMemberInARackDoesNotReceiveAllReplicas) {
 }
 
 TEST_F(ReplicaTargetTest, SenderIsBlamedOnlyOnceEveryOtherMachineHasFailed) {
-  start_workers({"a", "b", "c", "d", "e", "f"});
+  start_workers({"a", "b", "c", "d", "e", "f", "g", "h"});
   submit_job(1);
   std::set<std::string> targets;
-  while (targets.size() < 5) {
+  while (targets.size() < 7) {
     ASSERT_FALSE(state_.workers.at("a").faults.is_excluded) << targets.size();
     ASSERT_TRUE(targets.insert(get_target()).second);
     advance_seconds(9);
