@@ -35,6 +35,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [sustained-damping](sustained-damping.md) | Only a rise beyond the loss's own fluctuation damps, to a quarter at the lowest. | Current |
 | [synchronous-start](synchronous-start.md) | Every guarded job begins with exact, undamped steps. | Current |
 | [early-end-of-start](early-end-of-start.md) | The synchronous start ends after half or three quarters of its steps if the loss falls steadily. | Current |
+| [stale-evidence](stale-evidence.md) | A job uses stale rows only if its loss never rose and its validation loss follows. | Current |
 | [damping-costs-generalization](damping-costs-generalization.md) | A job that is unstable during its start stays synchronous. | Current |
 | [late-plateau](late-plateau.md) | A job that is on a plateau during its start stays synchronous. | Current |
 | [stale-dropout-noise](stale-dropout-noise.md) | A job with too much dropout noise on its cut edges stays synchronous. | Current |
@@ -179,7 +180,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 
 ## Bug notes
 
-An ordinary fix needs only a test and a commit message. A bug that is worth a note gets a section in one of these files. Bugs that are open today are in the [known issues](../docs/known-issues.md).
+These files collect the bugs up to 0.4.0, and each later bug has [its own](#single-bugs). Bugs that are open today are in the [known issues](../docs/known-issues.md).
 
 | File | Bugs in |
 |---|---|
@@ -201,3 +202,126 @@ An ordinary fix needs only a test and a commit message. A bug that is worth a no
 | [operations](bugs/operations.md) | Creating clusters, drains, upgrades and the Slurm script |
 | [api](bugs/api.md) | Routes, authorization, request limits and the dashboard |
 | [tests](bugs/tests.md) | Tests, the simulation, the promise checker and the build |
+
+## Single bugs
+
+| File | Bug |
+|---|---|
+| [absent-last-class-dropped-metrics](bugs/absent-last-class-dropped-metrics.md) | A graph without the model's last class got no metrics, and could not be fine-tuned on |
+| [announced-uploads-blocked-other-users](bugs/announced-uploads-blocked-other-users.md) | Two request headers blocked every user's uploads |
+| [automatic-settings-refused-backups](bugs/automatic-settings-refused-backups.md) | A job's own flags could not restore its backup |
+| [backup-needed-every-file](bugs/backup-needed-every-file.md) | One missing cache or results file made a whole backup unusable |
+| [balanced-weights-formula](bugs/balanced-weights-formula.md) | The guide gave another formula for `--class-weights balanced` |
+| [branch-on-graph-size](bugs/branch-on-graph-size.md) | A branch on the node count was captured as the small graph's branch |
+| [cancel-discarded-survivors-steps](bugs/cancel-discarded-survivors-steps.md) | `cancel` discarded the steps that survivors were about to save |
+| [captured-train-could-not-resume](bugs/captured-train-could-not-resume.md) | An interrupted `train` of a captured model could not be resumed |
+| [categorical-edge-column-as-split](bugs/categorical-edge-column-as-split.md) | A categorical edge column was also taken as the split |
+| [categories-exceed-job-record](bugs/categories-exceed-job-record.md) | `prepare` accepted more categorical columns than a job can record |
+| [category-named-nan](bugs/category-named-nan.md) | The category `Nan` was merged with the missing values |
+| [checkpoints-filled-coordinators-disks](bugs/checkpoints-filled-coordinators-disks.md) | New checkpoints could fill the disks that workers share with coordinators |
+| [closure-keeps-mode-of-original](bugs/closure-keeps-mode-of-original.md) | Dropout behind a lambda ignored the training mode |
+| [cluster-down-signaled-foreign-pids](bugs/cluster-down-signaled-foreign-pids.md) | `cluster down` from another container ended unrelated processes |
+| [dashboard-cancel-dialog](bugs/dashboard-cancel-dialog.md) | The cancel dialog offered to keep a job that was being cancelled |
+| [dashboard-comparison-values](bugs/dashboard-comparison-values.md) | A comparison of jobs showed misleading values |
+| [dashboard-fallback-notice](bugs/dashboard-fallback-notice.md) | The dashboard's notice of another coordinator never ended |
+| [dashboard-filter](bugs/dashboard-filter.md) | The dashboard's filter answered "None." although jobs matched |
+| [dashboard-worker-counts](bugs/dashboard-worker-counts.md) | The dashboard's counts of workers did not add up |
+| [defragmentation-crashed-etcd](bugs/defragmentation-crashed-etcd.md) | A defragmentation without enough space crashed etcd after every start |
+| [derivation-ignores-column-flags](bugs/derivation-ignores-column-flags.md) | `prepare DATASET --redraw-split` ignored `--sample-weight-column` |
+| [directed-model-accepts-added-reverses](bugs/directed-model-accepts-added-reverses.md) | A model of a directed graph accepted a dataset with added reverse edges |
+| [directory-locks-without-flock](bugs/directory-locks-without-flock.md) | Directory locks excluded nothing on a file system without `flock` |
+| [drawn-negatives-ignore-weight-scale](bugs/drawn-negatives-ignore-weight-scale.md) | A link job's validation loss depended on the unit of the sample weights |
+| [duplicate-node-ids-in-layout](bugs/duplicate-node-ids-in-layout.md) | `prepare` accepted a repeated line in `node_ids.txt` |
+| [edge-feature-mean-depends-on-order](bugs/edge-feature-mean-depends-on-order.md) | A dataset's checksum depended on the order of its edges |
+| [edge-masks-ignored-in-link-prediction](bugs/edge-masks-ignored-in-link-prediction.md) | Link prediction replaced the masks of an edge list with a drawn split |
+| [embeddings-are-edge-features](bugs/embeddings-are-edge-features.md) | The embeddings of a captured GAT were means of its edge features |
+| [empty-label-column-removes-edges](bugs/empty-label-column-removes-edges.md) | An empty `Label` column left link prediction without edges |
+| [empty-row-shifts-nodes](bugs/empty-row-shifts-nodes.md) | A row of missing values shifted the nodes of a table without IDs |
+| [equal-numbers-as-categories](bugs/equal-numbers-as-categories.md) | `0.5` and `0.50` became two categories |
+| [export-deleted-last-history-copy](bugs/export-deleted-last-history-copy.md) | A repeated export deleted the last copy of a job's history |
+| [export-omitted-requested-scores](bugs/export-omitted-requested-scores.md) | `export --embeddings` omitted the scores that the job had requested |
+| [feature-columns-none-refused](bugs/feature-columns-none-refused.md) | The advice `--feature-columns none` was refused for DGL, OGB and `.npz` input |
+| [first-row-becomes-header](bugs/first-row-becomes-header.md) | A first row of text IDs was dropped as a header |
+| [global-factor-fused-into-edge-sum](bugs/global-factor-fused-into-edge-sum.md) | A parameter vector in an edge score ended each worker or stalled the job |
+| [history-request-crashed-coordinators](bugs/history-request-crashed-coordinators.md) | A request for an uploaded checkpoint's history crashed the leader |
+| [hung-checkpoint-thread](bugs/hung-checkpoint-thread.md) | A hung checkpoint thread stopped all saves |
+| [index-of-pairs-read-last](bugs/index-of-pairs-read-last.md) | Pairs with the source in their index were reversed |
+| [inference-dropped-job-settings](bugs/inference-dropped-job-settings.md) | `export --scores` reported other metrics than `export` |
+| [job-succeeded-without-results](bugs/job-succeeded-without-results.md) | A job succeeded although the leader knew that its results were lost |
+| [late-instability-missed-accuracy](bugs/late-instability-missed-accuracy.md) | Training that became unstable after the start missed by several points |
+| [later-header-among-text-ids](bugs/later-header-among-text-ids.md) | With `--text-ids`, a later header with other names became an edge |
+| [link-direction-reveals-label](bugs/link-direction-reveals-label.md) | The order of an undirected link's endpoints revealed its label |
+| [link-outage-left-wrong-address](bugs/link-outage-left-wrong-address.md) | After a network outage, workers kept the address of another interface |
+| [link-splits-joined-unchecked](bugs/link-splits-joined-unchecked.md) | The results of `RandomLinkSplit` were joined with wrong labels and weights |
+| [load-model-ignores-standardization](bugs/load-model-ignores-standardization.md) | `load_model(encoder=)` ignored the job's standardization |
+| [load-model-returns-nan-for-missing-features](bugs/load-model-returns-nan-for-missing-features.md) | `load_model` returned NaN for features that training had replaced |
+| [long-settings-broke-list](bugs/long-settings-broke-list.md) | One job's long setting made `list` unreadable for every user |
+| [lost-commit-deleted-saved-step](bugs/lost-commit-deleted-saved-step.md) | A step without any replica was reported as saved, and the saved weights were deleted |
+| [malformed-state-was-retried](bugs/malformed-state-was-retried.md) | A job with a malformed initial state stalled instead of failing |
+| [matrix-market-pairs-off-by-one](bugs/matrix-market-pairs-off-by-one.md) | Pairs beside a Matrix Market file were off by one |
+| [mean-over-no-edges-fails-job](bugs/mean-over-no-edges-fails-job.md) | A mean over an empty set of edges failed the job |
+| [memory-error-failed-job](bugs/memory-error-failed-job.md) | One flipped bit in a worker's best weights failed the job |
+| [negative-loss-exported-early-model](bugs/negative-loss-exported-early-model.md) | A negative loss made a job export an earlier, worse model |
+| [negative-nan-broke-metrics](bugs/negative-nan-broke-metrics.md) | One job made `/metrics` unparsable |
+| [nested-json-crashed-workers](bugs/nested-json-crashed-workers.md) | Nested JSON in an upload crashed workers |
+| [new-decoder-lacked-edge-features](bugs/new-decoder-lacked-edge-features.md) | `--new-output-layer` gave the new decoder no edge features |
+| [new-map-skipped-dropout-noise-limit](bugs/new-map-skipped-dropout-noise-limit.md) | A job on a new partition map used stale rows above the limit on dropout noise |
+| [no-constant-warning-with-ranking-metrics](bugs/no-constant-warning-with-ranking-metrics.md) | A useless link model got no warning with `--metric mrr` |
+| [node-label-names-on-edges](bugs/node-label-names-on-edges.md) | The nodes' `label_names.txt` named the classes of edges |
+| [node-text-column-changes-edge-task](bugs/node-text-column-changes-edge-task.md) | A text column of the nodes turned an edge regression into a classification |
+| [numeric-column-name-as-position](bugs/numeric-column-name-as-position.md) | A column flag took a numeric name as a position |
+| [one-worker-received-all-replicas](bugs/one-worker-received-all-replicas.md) | One worker received the second replicas of a whole rack |
+| [only-categorical-features](bugs/only-categorical-features.md) | Categorical columns could not be the only features |
+| [open-uploads-stopped-checkpoints](bugs/open-uploads-stopped-checkpoints.md) | One user's unfinished uploads stopped other jobs' checkpoints |
+| [outdated-dataset-on-all-participants](bugs/outdated-dataset-on-all-participants.md) | A job can succeed on an outdated copy of its dataset |
+| [pair-array-rows-follow-sorted-ids](bugs/pair-array-rows-follow-sorted-ids.md) | An array of pairs indexed the sorted IDs instead of the node table |
+| [pair-features-exceed-memory-limit](bugs/pair-features-exceed-memory-limit.md) | `prepare` exceeded `--memory-limit` when many pairs copied the features of few edges |
+| [pair-features-get-other-mean](bugs/pair-features-get-other-mean.md) | `predict --pairs` filled a missing pair feature with the dataset's mean |
+| [pairs-reversed-against-edges](bugs/pairs-reversed-against-edges.md) | Pair tables were read with their endpoints swapped |
+| [parenthesized-negative-loses-sign](bugs/parenthesized-negative-loses-sign.md) | A feature `(1.5)` was read as 1.5 |
+| [parquet-edge-columns-selected-by-name](bugs/parquet-edge-columns-selected-by-name.md) | `prepare_parquet` hid edge columns from the importer's rules |
+| [parquet-parts-in-byte-order](bugs/parquet-parts-in-byte-order.md) | Parquet parts were read in byte order |
+| [parquet-strings-and-durations-as-numbers](bugs/parquet-strings-and-durations-as-numbers.md) | Strings and durations became numbers in edge labels, pair features and sample weights |
+| [predict-drops-edges-of-link-input](bugs/predict-drops-edges-of-link-input.md) | `predict` with a link model removed 15% of the edges of input files |
+| [predict-edges-of-unlabeled-dataset](bugs/predict-edges-of-unlabeled-dataset.md) | `predict` did not score the edges of a dataset without pairs |
+| [predict-evaluates-links-that-are-edges](bugs/predict-evaluates-links-that-are-edges.md) | `predict` evaluated links that carried messages |
+| [product-of-parameters-uses-stale-operand](bugs/product-of-parameters-uses-stale-operand.md) | A product of two parameters used the previous pass's operand |
+| [python-client-gives-up-on-gateway-error](bugs/python-client-gives-up-on-gateway-error.md) | The Python client did not retry a proxy's 502 or 504 |
+| [python-state-dropped-by-capture](bugs/python-state-dropped-by-capture.md) | Auxiliary losses, counters, generators and gradient hooks were dropped |
+| [replica-target-stayed-in-own-rack](bugs/replica-target-stayed-in-own-rack.md) | After 3 s without another rack, both replicas stayed in the job's own rack |
+| [restarts-multiplied-model-replicas](bugs/restarts-multiplied-model-replicas.md) | A rolling restart doubled the replicas of finished jobs' weights |
+| [reverse-of-test-link-is-trained](bugs/reverse-of-test-link-is-trained.md) | The reverse of a test link stayed a training link |
+| [row-index-beside-unsorted-nodes](bugs/row-index-beside-unsorted-nodes.md) | A table with only a row index was matched to other nodes |
+| [saved-weights-had-two-replicas](bugs/saved-weights-had-two-replicas.md) | The weights of a step that was just saved had only two replicas |
+| [score-column-of-other-rows](bugs/score-column-of-other-rows.md) | `predictions.csv` had other pairs' scores |
+| [scrub-read-page-cache](bugs/scrub-read-page-cache.md) | The scrub read small files from the page cache |
+| [sender-blamed-for-unreachable-targets](bugs/sender-blamed-for-unreachable-targets.md) | A healthy member was excluded after three unreachable replica targets |
+| [shutdown-lost-steps-silently](bugs/shutdown-lost-steps-silently.md) | A shutdown gave up unsaved steps without a warning |
+| [single-class-scored-as-class-zero](bugs/single-class-scored-as-class-zero.md) | `predict` scored labels of a single text class as the model's class 0 |
+| [slow-etcd-prevented-elections](bugs/slow-etcd-prevented-elections.md) | No leader was elected while etcd's disks were slow |
+| [slurm-coordinator-crash](bugs/slurm-coordinator-crash.md) | `train.sbatch` gave up after its coordinator crashed |
+| [slurm-deleted-unarchived-steps](bugs/slurm-deleted-unarchived-steps.md) | `train.sbatch` deleted the only replicas of saved steps |
+| [slurm-inherited-variables](bugs/slurm-inherited-variables.md) | Variables of the submitting shell misled `train.sbatch` |
+| [slurm-node-and-switch-names](bugs/slurm-node-and-switch-names.md) | `train.sbatch` failed on node aliases and on fat trees |
+| [slurm-pruned-last-history-copy](bugs/slurm-pruned-last-history-copy.md) | `train.sbatch` deleted the archive with the last copy of a history piece |
+| [slurm-pruned-later-archive](bugs/slurm-pruned-later-archive.md) | `train.sbatch` deleted the archive of its latest allocation |
+| [small-loss-disabled-guard](bugs/small-loss-disabled-guard.md) | A captured loss of small magnitude disabled the guard |
+| [step-records-exhausted-leader-memory](bugs/step-records-exhausted-leader-memory.md) | Reading step records took gigabytes in the leader, and failed for large models |
+| [string-view-ends-interpreter](bugs/string-view-ends-interpreter.md) | An Arrow table with a `string_view` column ended the interpreter |
+| [survivors-adopted-diverged-weights](bugs/survivors-adopted-diverged-weights.md) | Survivors adopted one worker's corrupted weights |
+| [survivors-discarded-steps-after-move](bugs/survivors-discarded-steps-after-move.md) | Survivors discarded their steps after a move |
+| [sweep-ignored-malformed-config](bugs/sweep-ignored-malformed-config.md) | A sweep whose `config` was no object trained the default settings |
+| [sweep-refused-booleans](bugs/sweep-refused-booleans.md) | A sweep refused booleans for `standardize` and `linear_head` |
+| [sweep-wait-ignored-timeout](bugs/sweep-wait-ignored-timeout.md) | `wait SWEEP --timeout` continued while jobs kept ending |
+| [thread-limit-stopped-saves](bugs/thread-limit-stopped-saves.md) | A member that could not start a thread stopped all saves |
+| [time-category-depends-on-resolution](bugs/time-category-depends-on-resolution.md) | One time became two categories in parts of two resolutions |
+| [time-column-becomes-weight](bugs/time-column-becomes-weight.md) | Unix times became edge weights beside a label column |
+| [train-deleted-its-own-input](bugs/train-deleted-its-own-input.md) | `train --overwrite` deleted the checkpoint or weights from which it started |
+| [train-kept-run-of-other-names](bugs/train-kept-run-of-other-names.md) | `train` kept a finished run after its categories were renamed |
+| [unit-matrix-refused](bugs/unit-matrix-refused.md) | `predict` refused an adjacency matrix whose entries were all 1 |
+| [unlabeled-negatives-become-links](bugs/unlabeled-negatives-become-links.md) | Rows `u v 0` without a header became links |
+| [unreadable-job-directory-stopped-worker](bugs/unreadable-job-directory-stopped-worker.md) | One damaged job directory kept a worker from starting |
+| [unusable-split-makes-negatives-edges](bugs/unusable-split-makes-negatives-edges.md) | If `predict` could not use a split, the negatives of an edge list became edges |
+| [unused-node-labels-are-validated](bugs/unused-node-labels-are-validated.md) | Edge tasks refused a node table because of its unused labels |
+| [weight-decay-lost-accuracy](bugs/weight-decay-lost-accuracy.md) | With layer normalization and weight decay, a default job was 3 points behind |
+| [whole-graph-sum-loses-digits](bugs/whole-graph-sum-loses-digits.md) | A mean over millions of nodes lost its digits |
