@@ -2,6 +2,7 @@
 // `condition`.
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -20,13 +21,17 @@ constexpr std::string_view kPieceLostCondition = "piece_lost";
 
 class ApiConditionError : public Error {
  public:
-  ApiConditionError(ErrorCode code, std::string_view condition, const std::string& message)
-      : Error(code, message), condition_(condition) {}
+  ApiConditionError(ErrorCode code, std::string_view condition, const std::string& message,
+                    std::set<std::string> upload_ids = {})
+      : Error(code, message), condition_(condition), upload_ids_(std::move(upload_ids)) {}
 
   const std::string& get_condition() const { return condition_; }
+  // The lost uploads of a submission.
+  const std::set<std::string>& get_upload_ids() const { return upload_ids_; }
 
  private:
   std::string condition_;
+  std::set<std::string> upload_ids_;
 };
 
 }  // namespace halograph

@@ -63,7 +63,10 @@ Instant HolderListMirror::update_copy() {
   } catch (const Error& error) {
     spdlog::debug("cannot read the list of holders: {}", error.what());
   }
-  if (get_version_key(list.header().version()) > get_version_key(get_list().header().version()) ||
+  const auto get_order = [](const proto::MetadataHeader& header) {
+    return std::pair(get_version_key(header.version()), header.has_confirmed_version());
+  };
+  if (get_order(list.header()) > get_order(get_list().header()) ||
       (list.header().version().term() > 0 &&
        list.header().history_id() != get_list().header().history_id())) {
     write_file_atomically(path_, encode_list(list));

@@ -177,7 +177,7 @@ void LeaderLink::send_heartbeat(proto::Heartbeat heartbeat,
   const Instant now = runtime_.get_time();
   // No later heartbeat repeats these.
   const bool has_changes = !heartbeat.stored_jobs().empty() || !heartbeat.removed_job_ids().empty() ||
-                           heartbeat.has_metadata_status() || heartbeat.has_metadata_copy() ||
+                           heartbeat.has_metadata_status() || heartbeat.has_metadata_part() ||
                            !heartbeat.run().history().empty();
   for (Coordinator& coordinator : coordinators_) {
     if (!coordinator.connection) {

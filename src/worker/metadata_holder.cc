@@ -60,8 +60,10 @@ void MetadataHolder::apply_directive(proto::Directive& directive) {
   if (directive.has_metadata_update()) {
     pending_update_ = std::move(*directive.mutable_metadata_update());
   }
-  is_copy_requested_ |= directive.request_metadata_copy();
-  if (is_new_list || directive.has_metadata_update() || directive.request_metadata_copy()) {
+  if (directive.has_metadata_part_request()) {
+    requested_part_index_ = directive.metadata_part_request().index();
+  }
+  if (is_new_list || directive.has_metadata_update() || directive.has_metadata_part_request()) {
     loop_.wake_loop();
   }
 }
@@ -76,8 +78,8 @@ void MetadataHolder::take_changes(proto::Heartbeat& heartbeat) {
   if (std::exchange(is_status_changed_, false)) {
     *heartbeat.mutable_metadata_status() = published_status_;
   }
-  if (auto copy = std::exchange(requested_copy_, std::nullopt)) {
-    *heartbeat.mutable_metadata_copy() = std::move(*copy);
+  if (auto part = std::exchange(unsent_part_, std::nullopt)) {
+    *heartbeat.mutable_metadata_part() = std::move(*part);
   }
 }
 
@@ -86,12 +88,15 @@ void MetadataHolder::take_changes(proto::Heartbeat& heartbeat) {
 Instant MetadataHolder::run_iteration() {
   std::unique_lock lock(mutex_);
   const std::optional<proto::HolderList> list = pending_list_;
-  const bool needs_read = is_copy_requested_ || status_.has_unreadable_file();
+  const std::optional<uint64_t> part_index = std::exchange(requested_part_index_, std::nullopt);
   lock.unlock();
-  if (needs_read) {
+  if (status_.has_unreadable_file()) {
     read_files();
   }
   publish_status();
+  if (part_index) {
+    answer_part_request(*part_index);
+  }
   if (list) {
     write_list(*list);
   }
@@ -110,7 +115,7 @@ Instant MetadataHolder::run_iteration() {
   return kNoDeadline;
 }
 
-void MetadataHolder::read_files() {
+std::optional<StoredMetadataVersion> MetadataHolder::read_files() {
   const proto::MetadataHeader previous_header = status_.copy_header();
   status_.clear_has_damaged_file();
   status_.clear_has_unreadable_file();
@@ -128,21 +133,50 @@ void MetadataHolder::read_files() {
   if (auto list = try_read([&] { return read_holder_list(file_system_, directory_); })) {
     *status_.mutable_holder_list() = std::move(*list);
   }
-  std::optional<proto::MetadataUpdate> copy = try_read([&] { return file_.read_contents(); });
-  if (copy) {
-    *status_.mutable_copy_header() = copy->header();
+  std::optional<StoredMetadataVersion> version = try_read([&] { return file_.read_version(); });
+  if (version) {
+    *status_.mutable_copy_header() = version->header;
   }
   if (!is_same_message(status_.copy_header(), previous_header)) {
     status_.set_is_continuous(false);
     // An open file that has lost records must not be continued.
     *status_.mutable_position() =
-        copy && !has_written_copy_ ? copy->end_position() : proto::MetadataPosition();
+        version && !has_written_copy_ ? version->position : proto::MetadataPosition();
   }
-  const std::lock_guard lock(mutex_);
-  if (std::exchange(is_copy_requested_, false)) {
-    requested_copy_ = std::move(copy);
-    status_.set_failure_count(status_.failure_count() + (requested_copy_ ? 0 : 1));
+  return version;
+}
+
+// Answers with part 0 unless `part_index` is that of the latest part or of the next one.
+void MetadataHolder::answer_part_request(uint64_t part_index) {
+  const bool is_repeated = latest_part_ && latest_part_->index() == part_index && part_index > 0;
+  try {
+    if (!is_repeated) {
+      if (!copy_reader_ || !latest_part_ || latest_part_->index() + 1 != part_index) {
+        part_index = 0;
+        std::optional<StoredMetadataVersion> version = read_files();
+        if (!version) {
+          throw_error(ErrorCode::kNotFound, "{} has no copy of the metadata", directory_.native());
+        }
+        copy_reader_ = file_.open_copy(std::move(*version));
+        publish_status();
+      }
+      proto::MetadataPart& part = latest_part_.emplace();
+      part.set_index(part_index);
+      *part.mutable_position() = copy_reader_->get_version().position;
+      *part.mutable_update() = copy_reader_->read_next_part();
+      if (part.update().has_header()) {
+        copy_reader_.reset();
+      }
+    }
+    const std::lock_guard lock(mutex_);
+    unsent_part_ = latest_part_;
+  } catch (const std::exception&) {
+    copy_reader_.reset();
+    latest_part_.reset();
+    status_.set_failure_count(status_.failure_count() + 1);
+    throw;
   }
+  notify_change_();
 }
 
 void MetadataHolder::write_list(proto::HolderList list) {
@@ -173,9 +207,11 @@ void MetadataHolder::write_update(const proto::MetadataUpdate& update) {
     return;
   }
   has_written_copy_ = true;
+  copy_reader_.reset();
+  latest_part_.reset();
   try {
     file_.write_update(update);
-  } catch (const Error&) {
+  } catch (const std::exception&) {
     status_.clear_position();
     status_.set_is_continuous(false);
     status_.set_failure_count(status_.failure_count() + 1);

@@ -27,17 +27,18 @@ class MetadataHolder {
   MetadataHolder(Runtime& runtime, FileSystem& file_system, std::filesystem::path directory,
                  std::function<void()> notify_change);
 
-  // Takes holder_list, metadata_update and request_metadata_copy.
+  // Takes holder_list, metadata_update and metadata_part_request.
   void apply_directive(proto::Directive& directive);
 
   proto::MetadataStatus get_status() const;
 
-  // Adds the status if it has changed since the previous call, and a requested copy once it has been read.
+  // Adds the status if it has changed since the previous call, and a requested part once it has been read.
   void take_changes(proto::Heartbeat& heartbeat);
 
  private:
   Instant run_iteration();
-  void read_files();
+  std::optional<StoredMetadataVersion> read_files();
+  void answer_part_request(uint64_t part_index);
   void write_list(proto::HolderList list);
   void write_update(const proto::MetadataUpdate& update);
   void publish_status();
@@ -50,14 +51,17 @@ class MetadataHolder {
   MetadataFile file_;
   proto::MetadataStatus status_;
   bool has_written_copy_ = false;
+  // Of the copy that a leader is fetching. The latest part is sent again after a reconnection.
+  std::unique_ptr<MetadataCopyReader> copy_reader_;
+  std::optional<proto::MetadataPart> latest_part_;
 
   mutable std::mutex mutex_;
   proto::MetadataStatus published_status_;
   bool is_status_changed_ = false;
   std::optional<proto::HolderList> pending_list_;
   std::optional<proto::MetadataUpdate> pending_update_;
-  bool is_copy_requested_ = false;
-  std::optional<proto::MetadataUpdate> requested_copy_;
+  std::optional<uint64_t> requested_part_index_;
+  std::optional<proto::MetadataPart> unsent_part_;
 
   BackgroundLoop loop_;
 };

@@ -54,6 +54,17 @@ TEST_F(HolderTest, HolderThatMissedManyDeletionsReceivesAWholeCopyInParts) {
   expect_current_copy("c");
 }
 
+TEST_F(HolderTest, ChangesOfALeaderThatWritesNoHeaderReachTheHolders) {
+  start_machines(2);
+  proto::ClusterRecord record = state_.record;
+  record.set_leader_term(record.leader_term() + 1);
+  store_["cluster"] = record.SerializeAsString();
+  store_["tombstones/job"] = "";
+  start_term();
+  reconnect_workers({"a", "b"});
+  expect_current_copy("a");
+}
+
 TEST_F(HolderTest, GenerationStartsOnlyOnceItIsConfirmed) {
   start_machines(2);
   blocked_holders_ = {"b"};
@@ -205,6 +216,61 @@ TEST_F(HolderShutdownTest, BlockedReplacementDelaysAnExitOnlyForATimeout) {
   EXPECT_EQ(stop_released_workers(), "ab");
 }
 
+TEST_F(HolderShutdownTest, ClusterThatIsStoppedMachineByMachineKeepsTheLastThree) {
+  for (std::string names : {"abcde", "edcba", "cadeb", "abcdefgh"}) {
+    store_.clear();
+    heartbeats_.clear();
+    start_term();
+    start_machines(static_cast<int>(names.size()));
+    for (const char name : names) {
+      begin_shutdown({&name, 1});
+      for (int second = 0; second < 2; ++second) {
+        advance_seconds(1);
+        stop_released_workers();
+      }
+    }
+    names.erase(0, names.size() - get_holder_names().size());
+    std::ranges::sort(names);
+    EXPECT_EQ(get_holder_names(), names);
+  }
+}
+
+TEST_F(HolderTest, NewMachinesThatStoreNothingAreDroppedUntilTheyDo) {
+  start_machines(3);
+  blocked_holders_ = {"x", "y", "z"};
+  start_workers({"x", "y", "z"});
+  ASSERT_FALSE(add_user("ada"));
+  advance_seconds(25);
+  EXPECT_EQ(get_holder_names(), "abc");
+  EXPECT_TRUE(add_user("bob"));
+  blocked_holders_.clear();
+  while (store_metadata(state_.workers.at("x"), /*is_holder=*/true)) {
+  }
+  advance_seconds(2);
+  EXPECT_EQ(get_holder_names(), "abcx");
+}
+
+TEST_F(HolderTest, HoldersThatStopStoringAreReplaced) {
+  start_machines(8);
+  for (const char* name : {"a", "b", "c", "d", "e"}) {
+    blocked_holders_.insert(name);
+    EXPECT_TRUE(add_user(name));
+    advance_seconds(12);
+  }
+  EXPECT_EQ(get_holder_names(), "fgh");
+}
+
+TEST_F(HolderTest, ErrorNamesAHolderThatStoresNothing) {
+  start_machines(3);
+  blocked_holders_ = {"b", "c"};
+  ASSERT_FALSE(add_user("ada"));
+  advance_seconds(12);
+  EXPECT_THAT(describe_missing_holders(state_), HasSubstr("waits for machines [b, c], 1 of which"));
+  blocked_holders_.clear();
+  EXPECT_TRUE(add_user("bob"));
+  EXPECT_EQ(describe_missing_quorum(state_), "");
+}
+
 TEST_F(HolderTest, WorkerOfAnEarlierReleaseCountsForNoWriteQuorum) {
   start_machines(1);
   proto::WorkerInfo& info = *heartbeats_["b"].mutable_worker() = heartbeats_.at("a").worker();
@@ -252,6 +318,13 @@ TEST_F(HolderTest, DrainWaitsUntilTheRecordOfAQueuedJobIsOnTwoOtherMachines) {
   start_workers({"c"});
   EXPECT_EQ(describe_holder_dependency(state_, "b"), "");
   expect_current_copy("c");
+}
+
+TEST_F(HolderTest, DrainOfOneOfTwoHoldersWaitsAlsoWithoutJobs) {
+  start_machines(2);
+  change_record(state_).add_draining_machines("b");
+  advance_seconds(1);
+  EXPECT_THAT(describe_holder_dependency(state_, "b"), HasSubstr("two other machines"));
 }
 
 TEST_F(HolderTest, MachineKeepsItsVoteWhenOneOfItsWorkersIsLost) {

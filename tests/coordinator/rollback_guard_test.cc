@@ -10,31 +10,31 @@ using testing::Key;
 
 class RollbackGuardTest : public HolderTest {
  protected:
-  // As with a wall clock, the term exceeds every lost one.
-  void restart_on_store(std::map<std::string, Bytes> store) {
-    const uint64_t term = state_.record.leader_term() + 10;
-    store_ = std::move(store);
-    start_term(/*is_store_continuous=*/false);
-    change_record(state_).set_leader_term(term);
-    state_.rollback_guard.start_time -= get_timeouts(state_).failure;
-  }
-
-  std::vector<std::vector<MetadataWrite>> make_later_copy_writes() {
-    const Worker* holder = find_later_copy_holder(state_);
-    check_invariant(holder != nullptr && state_.rollback_guard.is_active, "the guard has found a later copy");
-    proto::MetadataUpdate copy;
-    *copy.mutable_header() = holder->metadata->copy_header();
-    for (const auto& [key, value] : metadata_copies_.at(holder->info.name())) {
-      proto::MetadataEntry& entry = *copy.add_entries();
-      entry.set_key(key);
-      entry.set_value(value);
+  // Returns the store and the disk of "a" from before "c" replaced "b", and stored the user "ada".
+  std::pair<std::map<std::string, Bytes>, proto::Heartbeat> replace_b_with_c(bool is_removal_in_snapshot) {
+    start_machines(2);
+    lose_worker("b");
+    if (is_removal_in_snapshot) {
+      remove_machine("b");
     }
-    return make_adoption_writes(state_, copy);
+    std::pair snapshot(store_, heartbeats_.at("a"));
+    if (!is_removal_in_snapshot) {
+      remove_machine("b");
+    }
+    start_workers({"c"});
+    advance_seconds(1);
+    EXPECT_TRUE(add_user("ada"));
+    EXPECT_TRUE(add_user("bob"));
+    return snapshot;
   }
 
-  void adopt_later_copy() {
-    commit_transactions(make_later_copy_writes());
-    restart_on_store(store_);
+  void expect_wait_for_history_of_c() {
+    ASSERT_FALSE(state_.rollback_guard.is_active);
+    start_workers({"c"});
+    advance_seconds(1000);
+    ASSERT_TRUE(state_.rollback_guard.is_active);
+    EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("machines [c] (workers [c]) hold confirmed"));
+    EXPECT_TRUE(metadata_copies_.at("c").contains("users/ada"));
   }
 
   // Only "a" and "c" store the user "ada". The store and "a" then return to their earlier state, and "b"
@@ -147,19 +147,124 @@ TEST_F(RollbackGuardTest, StoreWithoutHoldersRestartsWithoutOneOfFiveMachines) {
   EXPECT_TRUE(add_user("ada"));
 }
 
-TEST_F(RollbackGuardTest, HistoryWithoutJobsGivesWayToAnEarlierOneAndKeepsItsUsers) {
+TEST_F(RollbackGuardTest, HistoryWithoutJobsOrUsersGivesWayToAnEarlierOne) {
   start_machines(2);
   add_user("ada");
   submit_job(5);
   restart_on_store({});
   start_workers({"x", "y"});
-  ASSERT_TRUE(add_user("bob"));
+  ASSERT_EQ(get_holder_names(), "xy");
   start_workers({"a"});
   adopt_later_copy();
   reconnect_workers({"x", "y", "a", "b"});
   EXPECT_FALSE(state_.rollback_guard.is_active);
-  EXPECT_THAT(state_.users, ElementsAre(Key("ada"), Key("bob")));
+  EXPECT_THAT(state_.users, ElementsAre(Key("ada")));
   EXPECT_TRUE(state_.jobs.contains(kJobId));
+}
+
+TEST_F(RollbackGuardTest, HistoryWithOnlyUsersIsNeitherOverwrittenNorMerged) {
+  start_machines(2);
+  add_user("ada");
+  restart_on_store({});
+  start_workers({"x", "y"});
+  ASSERT_TRUE(add_user("bob"));
+  start_workers({"a", "b"});
+  advance_seconds(1000);
+  ASSERT_TRUE(state_.rollback_guard.is_active);
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("machines [a, b] (workers [a, b]) hold confirmed"));
+  EXPECT_TRUE(metadata_copies_.at("a").contains("users/ada"));
+  EXPECT_THAT(state_.users, ElementsAre(Key("bob")));
+}
+
+TEST_F(RollbackGuardTest, RemovalGivesUpNoHistoryOfAnotherMachine) {
+  auto [store, disk] = replace_b_with_c(/*is_removal_in_snapshot=*/false);
+  heartbeats_.at("a") = disk;
+  restart_on_store(store);
+  start_workers({"a"});
+  remove_machine("b");
+  expect_wait_for_history_of_c();
+}
+
+TEST_F(RollbackGuardTest, RemovalInASnapshotGivesUpNoHistoryOfAnotherMachine) {
+  auto [store, disk] = replace_b_with_c(/*is_removal_in_snapshot=*/true);
+  heartbeats_.at("a") = disk;
+  restart_on_store(store);
+  start_workers({"a"});
+  expect_wait_for_history_of_c();
+}
+
+TEST_F(RollbackGuardTest, ListOfAWorkerWithoutACopyRevealsAHiddenHistory) {
+  change_record(state_).add_draining_machines("d");
+  auto [store, disk] = replace_b_with_c(/*is_removal_in_snapshot=*/true);
+  start_workers({"d"});
+  ASSERT_EQ(get_holder_names(), "ac");
+  heartbeats_.at("a") = disk;
+  restart_on_store(store);
+  start_workers({"a"});
+  start_workers({"d"});
+  ASSERT_TRUE(state_.rollback_guard.is_active);
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("lacks confirmed changes that machines [a, c]"));
+  remove_machine("c");
+  EXPECT_FALSE(state_.rollback_guard.is_active);
+}
+
+TEST_F(RollbackGuardTest, StoreIsNotServedEmptyWhileAListNamesALostVersion) {
+  change_record(state_).add_draining_machines("c");
+  start_machines(3);
+  ASSERT_TRUE(add_user("ada"));
+  restart_on_store({});
+  heartbeats_.erase("a");
+  heartbeats_.erase("b");
+  start_workers({"c", "a", "b"});
+  advance_seconds(1000);
+  ASSERT_TRUE(state_.rollback_guard.is_active);
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("lacks confirmed changes that machines [a, b]"));
+  ASSERT_TRUE(does_guard_await_machine(state_, "a"));
+  remove_machine("a");
+  EXPECT_TRUE(!state_.rollback_guard.is_active && state_.users.empty());
+}
+
+TEST_F(RollbackGuardTest, ListOfAVersionThatWasNeverConfirmedHaltsNothing) {
+  start_machines(2);
+  restart_on_store({});
+  for (const char* name : {"a", "b"}) {
+    proto::MetadataStatus& status = *heartbeats_.at(name).mutable_metadata_status();
+    status.clear_copy_header();
+    status.clear_position();
+    status.mutable_holder_list()->mutable_header()->clear_confirmed_version();
+  }
+  start_workers({"a", "b"});
+  EXPECT_TRUE(add_user("ada"));
+}
+
+TEST_F(RollbackGuardTest, RemovalOfADivergedMachineOutlastsAFailover) {
+  start_machines(2);
+  submit_job(5);
+  restart_on_store({});
+  start_workers({"x", "y"});
+  submit_job(5, {}, "later-job");
+  start_workers({"a", "b"});
+  remove_machine("a");
+  start_term();
+  reconnect_workers({"x", "y", "b", "a"});
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("machines [b] (workers [b]) hold confirmed"));
+}
+
+TEST_F(RollbackGuardTest, PartsOfDifferentCopiesAreNeverMixed) {
+  start_machines(3);
+  add_user("ada");
+  restart_on_store({});
+  reconnect_workers({"b"});
+  send_copy_part("b", 0);
+  reconnect_workers({"a"});
+  EXPECT_EQ(find_later_copy_holder(state_)->info.name(), "b");
+  lose_worker("b");
+  for (size_t index = 1; index < metadata_copies_.at("a").size(); ++index) {
+    send_copy_part("a", index);
+  }
+  EXPECT_FALSE(state_.rollback_guard.later_copy.header);
+  adopt_later_copy();
+  EXPECT_THAT(state_.users, ElementsAre(Key("ada")));
 }
 
 TEST_F(RollbackGuardTest, SecondHistoryIsNotOverwrittenBeforeItIsGivenUp) {
@@ -188,12 +293,33 @@ TEST_F(RollbackGuardTest, OnlyAValidSignatureRestoresUsers) {
   forged_user.set_is_administrator(true);
   metadata_copies_.at("b").at("users/ada") = forged_user.SerializeAsString();
   for (const auto& [holder, key] : {std::pair("a", ""), {"a", "another key"}, {"b", ""}}) {
+    const bool is_signed = std::string(holder) + key == "a";
     restart_on_store({});
     state_.user_signing_key = key;
     send_heartbeat(holder);
+    if (!is_signed) {
+      EXPECT_FALSE(send_later_copy());
+      EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("Unsigned users"));
+      remove_machine(holder);
+    }
     adopt_later_copy();
-    EXPECT_EQ(state_.users.contains("ada"), std::string(holder) + key == "a");
+    EXPECT_EQ(state_.users.contains("ada"), is_signed);
     EXPECT_TRUE(state_.jobs.contains(kJobId));
+  }
+}
+
+TEST_F(RollbackGuardTest, ReplacedTokenVerifiesACopyUntilTheStoreKnowsItsSuccessor) {
+  start_machines(2);
+  auto old_store = store_;
+  add_user("ada");
+  for (const bool knows_new_token : {false, true}) {
+    restart_on_store(old_store);
+    state_.previous_signing_keys = {"first key", std::exchange(state_.user_signing_key, "new key")};
+    if (knows_new_token) {
+      retire_previous_signing_keys(state_);
+    }
+    send_heartbeat("a");
+    EXPECT_EQ(send_later_copy(), !knows_new_token);
   }
 }
 
@@ -338,16 +464,25 @@ TEST_F(RunningJobTest, FilesOfADeletedJobAreDeletedAfterTheEvictionOfItsTombston
 class UpgradedStoreTest : public RunningJobTest {
  protected:
   // Removes what release 0.3.0 did not write.
-  void upgrade_on_store(std::map<std::string, Bytes> store) {
+  void load_earlier_store(std::map<std::string, Bytes> store) {
     store_ = std::move(store);
     store_.erase("header");
     store_.erase("header-checksum");
     store_.erase("versions");
     store_["machines"] = "";
+    start_term(/*is_store_continuous=*/false);
+  }
+
+  void restore_earlier_worker_files() {
     for (auto& [name, heartbeat] : heartbeats_) {
       heartbeat.clear_metadata_status();
+      heartbeat.mutable_metadata_status()->mutable_holder_list()->set_cluster_id("test");
     }
-    start_term(/*is_store_continuous=*/false);
+  }
+
+  void upgrade_on_store(std::map<std::string, Bytes> store) {
+    restore_earlier_worker_files();
+    load_earlier_store(std::move(store));
     start_workers({"a", "b"});
     advance_seconds(11);
   }
@@ -367,6 +502,42 @@ TEST_F(UpgradedStoreTest, StoreThatLacksASavedStepOrItsJobIsNotServed) {
   }
   upgrade_on_store(latest_store);
   EXPECT_FALSE(state_.rollback_guard.is_active);
+}
+
+TEST_F(UpgradedStoreTest, StoreThatLacksAGenerationIsNotServed) {
+  edit_stored_job("a").set_highest_generation(get_job().record.generation() + 1);
+  upgrade_on_store(store_);
+  ASSERT_TRUE(state_.rollback_guard.is_active);
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("manifests of jobs [job]"));
+}
+
+TEST_F(UpgradedStoreTest, LateWorkerWithALaterManifestKeepsItsFiles) {
+  save_checkpoint(10);
+  heartbeats_["c"];
+  upgrade_on_store(store_);
+  ASSERT_FALSE(state_.rollback_guard.is_active);
+  edit_stored_job("c").set_manifest_step(20);
+  start_workers({"c"});
+  EXPECT_EQ(get_directive("c").retentions_size(), 0);
+  ASSERT_TRUE(state_.rollback_guard.is_active);
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("manifests of jobs [job]"));
+}
+
+TEST_F(UpgradedStoreTest, HistoryThatBeganEmptyReplacesNeitherTheStoreNorAList) {
+  const auto earlier_store = std::exchange(store_, {});
+  restore_earlier_worker_files();
+  start_term(/*is_store_continuous=*/false);
+  start_workers({"x", "y"});
+  ASSERT_FALSE(state_.rollback_guard.is_active);
+  start_workers({"a"});
+  ASSERT_TRUE(state_.rollback_guard.is_active);
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("machines [a] (workers [a]) hold confirmed"));
+
+  load_earlier_store(earlier_store);
+  start_workers({"x", "y", "a", "b"});
+  advance_seconds(11);
+  EXPECT_FALSE(state_.rollback_guard.is_active);
+  EXPECT_TRUE(state_.jobs.contains(kJobId));
 }
 
 TEST_F(UpgradedStoreTest, StoreWithEvictedTombstonesDeletesNoJobThatItLacks) {

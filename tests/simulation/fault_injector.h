@@ -118,7 +118,8 @@ class FaultInjector {
   bool make_files_unreadable(Node& worker);
   bool drain_stopped_machine(Node& worker);
   bool would_resemble_new_cluster(const Nodes& restored_workers, const std::string& stopped_machine);
-  void register_new_cluster_test();
+  void register_new_cluster_test(const std::set<const Node*>& empty_workers);
+  void destroy_last_metadata_copy(const Nodes& holders);
   bool roll_back_shared_disk(Node& worker);
   bool damage_every_cache(Node& worker);
   bool lose_unsaved_commit(Node& worker);

@@ -33,6 +33,17 @@ bool lacks_holder_list(MemoryFileSystem& files) {
       [](const std::string& name) { return parse_piece_file_name(name).has_value(); });
 }
 
+// Only such a list shows that confirmed changes existed.
+bool has_confirmed_holder_list(MemoryFileSystem& files) {
+  try {
+    const auto list =
+        read_holder_list(files, std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName);
+    return list && list->header().has_confirmed_version();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 bool has_metadata_copy(Node* worker) {
   const auto path = std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName / kMetadataFileName;
   return worker->disk.get_files().get_file_size(path).has_value();
@@ -673,8 +684,7 @@ bool FaultInjector::would_resemble_new_cluster(const Nodes& restored_workers,
 }
 
 // Later faults may still take away every worker that knows the cluster.
-void FaultInjector::register_new_cluster_test() {
-  const std::set<const Node*> empty_workers = list_workers_without_holder_list();
+void FaultInjector::register_new_cluster_test(const std::set<const Node*>& empty_workers) {
   std::set<std::string> empty_machines;
   for (const Node* worker : empty_workers) {
     empty_machines.insert(worker->machine);
@@ -713,7 +723,7 @@ bool FaultInjector::roll_back_shared_disk(Node& worker) {
   const bool has_last_copy =
       std::ranges::any_of(workers, has_metadata_copy) &&
       std::ranges::none_of(select_workers(get_other_nodes(workers)), has_metadata_copy);
-  if (has_last_copy || would_resemble_new_cluster(workers, worker.machine) ||
+  if (would_resemble_new_cluster(workers, worker.machine) ||
       std::ranges::any_of(workers, &Node::power_loss_count) ||
       !durability_checker_.are_manifests_replicated() || !permit_loss_of_directories(workers) ||
       !roll_back_store(worker)) {
@@ -724,8 +734,30 @@ bool FaultInjector::roll_back_shared_disk(Node& worker) {
     target_node->disk.get_files().copy_from(backups_[target_node->name]);
   }
   stop_temporarily(select_workers(get_machine_nodes(worker.machine)), /*loses_power=*/false);
-  register_new_cluster_test();
+  if (has_last_copy) {
+    destroy_last_metadata_copy(workers);
+  } else {
+    register_new_cluster_test(list_workers_without_holder_list());
+  }
   return true;
+}
+
+// The leader must then refuse to serve while a running worker lists the lost version. An old store beside old
+// copies would look like a power cut, so both are emptied, and no further fault takes the lists away.
+void FaultInjector::destroy_last_metadata_copy(const Nodes& holders) {
+  cluster_.get_etcd().roll_back(/*is_emptied=*/true, /*keeps_terms_rising=*/true);
+  for (Node* holder : holders) {
+    replace_files(*holder, {});
+  }
+  remaining_fault_count_ = 1;
+  workload_.handle_loss_of_metadata();
+  std::set<const Node*> uninformed_workers;
+  for (Node* worker : cluster_.get_workers()) {
+    if (!has_confirmed_holder_list(worker->disk.get_files())) {
+      uninformed_workers.insert(worker);
+    }
+  }
+  register_new_cluster_test(uninformed_workers);
 }
 
 }  // namespace halograph::simulation

@@ -248,6 +248,10 @@ void Workload::remove_awaited_machine(Coordinator& coordinator) {
 
 void Workload::record_refusal(const json& body) {
   if (std::string text = body.dump(); text.find("not the leader") == std::string::npos) {
+    if (is_metadata_lost_ && text.find("no running worker has a copy") != std::string::npos) {
+      record_event("loss of every copy reported");
+      exit_with_outcome();
+    }
     last_refusal_ = std::move(text);
     has_new_refusal_ = true;
   }

@@ -42,6 +42,8 @@ class Workload {
   void set_new_cluster_test(std::function<bool()> resembles_new_cluster) {
     resembles_new_cluster_ = std::move(resembles_new_cluster);
   }
+  // No copy of the metadata is left, so a leader that refuses for that reason ends the seed.
+  void handle_loss_of_metadata() { is_metadata_lost_ = true; }
   // Whether a leader has reported every job since the latest rollback.
   bool has_recovered_from_rollback() const;
 
@@ -116,6 +118,7 @@ class Workload {
   bool watches_exclusions_ = false;
   std::set<std::string> excluded_machines_;
   bool is_deleting_ = false;
+  bool is_metadata_lost_ = false;
   Instant last_progress_time_;
   Instant last_reply_time_ = Instant::min();
   std::string last_refusal_;

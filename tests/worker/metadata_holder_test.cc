@@ -4,6 +4,7 @@
 
 #include <climits>
 
+#include "common/checksum.h"
 #include "tests/checkpoint/faulty_file_system.h"
 #include "tests/support/wait_until.h"
 
@@ -11,6 +12,7 @@ namespace halograph {
 namespace {
 
 const std::filesystem::path kLogPath = "cluster/metadata.log";
+constexpr size_t kMaxPartBytes = kMetadataPartBytes + 20'000;
 
 // It sets "key" to `value`. Index 1 begins a copy, and any other continues the previous index.
 proto::MetadataUpdate make_update(uint64_t index, const Bytes& value, uint64_t term = 5) {
@@ -31,7 +33,57 @@ proto::MetadataUpdate make_update(uint64_t index, const Bytes& value, uint64_t t
 class MetadataHolderTest : public testing::Test {
  protected:
   Bytes read_value() {
-    return MetadataFile(file_system_, "cluster").read_contents().value().entries(0).value();
+    const MetadataFile file(file_system_, "cluster");
+    return file.open_copy(file.read_version().value())->read_next_part().entries(0).value();
+  }
+
+  // Writes 2 MB in one record, as release 0.4.0 did, and then changes and deletes keys. Returns the contents.
+  std::map<std::string, Bytes> write_large_copy() {
+    std::map<std::string, Bytes> contents;
+    for (uint64_t version = 1; version <= 3; ++version) {
+      proto::MetadataUpdate update = make_update(version, "");
+      update.clear_entries();
+      for (uint64_t index = 0; index < 200; index += version) {
+        proto::MetadataEntry& entry = *update.add_entries();
+        entry.set_key(std::to_string(index));
+        entry.set_is_deleted(version == 3);
+        if (entry.is_deleted()) {
+          contents.erase(entry.key());
+        } else {
+          entry.set_value(contents[entry.key()] = fmt::format("{:10000}", index * version));
+        }
+      }
+      file_.write_update(update);
+    }
+    return contents;
+  }
+
+  proto::MetadataPart fetch_part(uint64_t index) {
+    proto::Directive directive;
+    directive.mutable_metadata_part_request()->set_index(index);
+    holder_->apply_directive(directive);
+    proto::Heartbeat heartbeat;
+    EXPECT_TRUE(wait_until([&] {
+      holder_->take_changes(heartbeat);
+      return heartbeat.has_metadata_part();
+    }));
+    return heartbeat.metadata_part();
+  }
+
+  std::map<std::string, Bytes> fetch_copy() {
+    std::map<std::string, Bytes> contents;
+    for (uint64_t index = 0; !HasFailure(); ++index) {
+      const proto::MetadataPart part = fetch_part(index);
+      EXPECT_EQ(part.index(), index);
+      EXPECT_LT(part.ByteSizeLong(), kMaxPartBytes);
+      for (const proto::MetadataEntry& entry : part.update().entries()) {
+        EXPECT_TRUE(contents.emplace(entry.key(), entry.value()).second);
+      }
+      if (part.update().has_header()) {
+        break;
+      }
+    }
+    return contents;
   }
 
   void start_holder() {
@@ -91,6 +143,57 @@ TEST_F(MetadataHolderTest, FileDoesNotGrowWithTheNumberOfChanges) {
     ASSERT_LT(file_system_.get_file_size(kLogPath).value(), 400'000);
   }
   EXPECT_EQ(std::stoi(read_value()), 1000);
+}
+
+TEST_F(MetadataHolderTest, CopyIsSentInBoundedParts) {
+  const std::map<std::string, Bytes> contents = write_large_copy();
+  start_holder();
+  EXPECT_TRUE(fetch_copy() == contents);
+}
+
+TEST_F(MetadataHolderTest, TransferContinuesAtTheLatestPartOrElseBeginsAgain) {
+  write_large_copy();
+  start_holder();
+  EXPECT_EQ(fetch_part(3).index(), 0);
+  const Bytes part = fetch_part(1).SerializeAsString();
+  EXPECT_TRUE(fetch_part(1).SerializeAsString() == part);
+  EXPECT_EQ(fetch_part(2).index(), 2);
+  EXPECT_EQ(fetch_part(1).index(), 0);
+}
+
+TEST_F(MetadataHolderTest, CopyIsCompactedInBoundedRecords) {
+  std::map<std::string, Bytes> contents = write_large_copy();
+  MetadataFile(file_system_, "cluster").write_update(make_update(4, contents["key"] = "value"));
+  const uint64_t byte_count = file_system_.get_file_size(kLogPath).value();
+  MetadataRecordReader records(file_system_, kLogPath, byte_count);
+  while (const std::optional<proto::MetadataUpdate> record = records.read_record()) {
+    EXPECT_LT(record->ByteSizeLong(), kMaxPartBytes);
+  }
+  EXPECT_EQ(records.get_offset(), byte_count);
+  start_holder();
+  EXPECT_TRUE(fetch_copy() == contents);
+}
+
+TEST_F(MetadataHolderTest, CopyThatBeginsWithAnEmptyRecordIsDamaged) {
+  file_.write_update(make_update(1, "first"));
+  Bytes data;
+  ByteWriter writer(data);
+  writer.write_value<uint64_t>(0);
+  writer.write_value(compute_hash(""));
+  file_system_.overwrite_file(kLogPath, data + file_system_.read_durable_file(kLogPath).value());
+  start_holder();
+  EXPECT_TRUE(holder_->get_status().has_damaged_file());
+}
+
+TEST_F(MetadataHolderTest, FailedAllocationIsReported) {
+  file_system_.before_creation = [](const std::filesystem::path& path) {
+    if (path.extension() == ".new") {
+      throw std::bad_alloc();
+    }
+  };
+  start_holder();
+  send_update(make_update(1, "first"));
+  EXPECT_TRUE(wait_until([&] { return holder_->get_status().failure_count() == 1; }));
 }
 
 TEST_F(MetadataHolderTest, CopyIsContinuousOnlyOnceThisProcessHasUpdatedIt) {

@@ -98,6 +98,12 @@ std::string get_condition(const HttpResponse& response) {
                                                                      : "";
 }
 
+std::set<std::string> get_upload_ids(const HttpResponse& response) {
+  const auto body = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+  return body.contains("upload_ids") ? body["upload_ids"].get<std::set<std::string>>()
+                                     : std::set<std::string>();
+}
+
 }  // namespace
 
 // The outcome of one attempt at each coordinator.
@@ -245,7 +251,7 @@ Bytes ApiClient::send_request(HttpRequest request, Instant deadline, bool accept
     if (round.response) {
       if (const std::string condition = get_condition(*round.response); condition != kInProgressCondition) {
         throw ApiConditionError(get_error_code(round.response->status), condition,
-                                get_error_message(*round.response));
+                                get_error_message(*round.response), get_upload_ids(*round.response));
       }
       start_time = runtime.get_time();
     }

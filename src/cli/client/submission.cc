@@ -196,14 +196,22 @@ nlohmann::json extract_shared_members(const std::vector<nlohmann::json*>& object
   return shared;
 }
 
-// Calls `make_body` again if one of its uploads is lost.
-nlohmann::json post_submission(ApiClient& client, const std::string& path,
-                               const std::function<nlohmann::json()>& make_body) {
+// Passes the body of each submission to `make_request_body`. Repeats only the uploads that are lost, because
+// a failover may have left some jobs of a sweep, which the idempotency key then finds.
+nlohmann::json post_submission(
+    ApiClient& client, const std::string& path, std::span<const Submission> submissions,
+    const std::function<nlohmann::json(std::vector<nlohmann::json>)>& make_request_body) {
   constexpr int kMaxUploadCount = 5;
+  const HttpHeaders headers = {{"Idempotency-Key", encode_hex(generate_random_bytes(16))}};
+  std::vector<nlohmann::json> bodies(submissions.size());
   for (int upload_count = 1;; ++upload_count) {
     try {
-      const HttpHeaders headers = {{"Idempotency-Key", encode_hex(generate_random_bytes(16))}};
-      nlohmann::json reply = client.send_json("POST", path, make_body(), headers);
+      for (size_t index = 0; index < bodies.size(); ++index) {
+        if (bodies[index].is_null()) {
+          bodies[index] = make_submission_body(client, submissions[index]);
+        }
+      }
+      nlohmann::json reply = client.send_json("POST", path, make_request_body(bodies), headers);
       for (const std::string& note : reply.value("notes", std::vector<std::string>())) {
         print_notice("{}", note);
       }
@@ -214,6 +222,12 @@ nlohmann::json post_submission(ApiClient& client, const std::string& path,
       }
       if (upload_count == kMaxUploadCount) {
         throw CommandExit(kExitUnavailable, error.what());
+      }
+      for (nlohmann::json& body : bodies) {
+        if (body.contains("initial_state_upload") &&
+            error.get_upload_ids().contains(body.at("initial_state_upload").get<std::string>())) {
+          body = nullptr;
+        }
       }
       print_notice("a worker failed during the upload, which starts again");
     }
@@ -233,23 +247,19 @@ void run_with_delay_warning(const std::string& dataset_location, const std::func
 }
 
 std::string submit_job(ApiClient& client, const Submission& submission) {
-  return post_submission(client, "/v1/jobs", [&] { return make_submission_body(client, submission); })
+  return post_submission(client, "/v1/jobs", {&submission, 1}, [](auto bodies) { return bodies.front(); })
       .at("job_id");
 }
 
 std::string submit_sweep(ApiClient& client, const std::vector<Submission>& submissions) {
-  const auto make_body = [&] {
-    std::vector<nlohmann::json> jobs(submissions.size());
+  const auto make_body = [](std::vector<nlohmann::json> jobs) {
     std::vector<nlohmann::json*> pointers;
-    for (size_t index = 0; index < jobs.size(); ++index) {
-      jobs[index] = make_submission_body(client, submissions[index]);
-      pointers.push_back(&jobs[index]);
-    }
+    std::ranges::transform(jobs, std::back_inserter(pointers), [](nlohmann::json& job) { return &job; });
     nlohmann::json body = extract_shared_members(pointers);
     body["jobs"] = jobs;
     return body;
   };
-  return post_submission(client, "/v1/sweeps", make_body).at("sweep_id");
+  return post_submission(client, "/v1/sweeps", submissions, make_body).at("sweep_id");
 }
 
 void check_job_dataset(ApiClient& client, const std::string& job_id, const std::string& expected_checksum) {

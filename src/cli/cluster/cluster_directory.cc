@@ -1,5 +1,8 @@
 #include "cli/cluster/cluster_directory.h"
 
+#include <iterator>
+#include <sstream>
+
 #include "cli/json_files.h"
 #include "common/checksum.h"
 #include "common/files.h"
@@ -13,6 +16,7 @@ namespace {
 
 constexpr const char* kCredentialsDirectoryName = "credentials";
 constexpr const char* kTokenHashFileName = "admin-token.sha256";
+constexpr const char* kPreviousHashesFileName = "previous-admin-tokens.sha256";
 // Shows that the credentials are those of a cluster that has never run, so they may be replaced.
 constexpr const char* kIncompleteMarkerName = ".incomplete-cluster";
 // Release 0.1.0 kept the token itself in the credentials.
@@ -37,6 +41,17 @@ CredentialOptions make_credential_options(const std::filesystem::path& directory
 std::string read_line(const std::filesystem::path& path) {
   const std::string text = read_file(path);
   return text.substr(0, text.find_last_not_of(" \r\n") + 1);
+}
+
+// The holders' copies of the metadata stay signed with the replaced hash until a leader updates them.
+void record_replaced_token(const std::filesystem::path& credentials_directory) {
+  if (std::filesystem::exists(credentials_directory / kTokenHashFileName) ||
+      std::filesystem::exists(credentials_directory / kPlainTokenFileName)) {
+    std::vector<std::string> hashes = read_previous_token_hashes(credentials_directory);
+    hashes.push_back(read_administrator_token_hash(credentials_directory));
+    write_file_atomically(credentials_directory / kPreviousHashesFileName,
+                          fmt::format("{}\n", fmt::join(hashes, "\n")));
+  }
 }
 
 }  // namespace
@@ -81,6 +96,7 @@ void rotate_credentials(const std::filesystem::path& directory, const ClusterCon
                           read_file(get_credential_paths(credentials_directory).secret), kSecretFileMode);
   }
   if (parts.has_token) {
+    record_replaced_token(credentials_directory);
     const std::string token = encode_hex(generate_random_bytes(32));
     write_file_atomically(directory / kTokenFileName, token, kSecretFileMode);
     write_file_atomically(credentials_directory / kTokenHashFileName, encode_hex(compute_sha256(token)));
@@ -94,6 +110,12 @@ std::string read_administrator_token_hash(const std::filesystem::path& credentia
   return !std::filesystem::exists(hash_path) && std::filesystem::exists(token_path)
              ? encode_hex(compute_sha256(read_line(token_path)))
              : read_line(hash_path);
+}
+
+std::vector<std::string> read_previous_token_hashes(const std::filesystem::path& credentials_directory) {
+  const std::filesystem::path path = credentials_directory / kPreviousHashesFileName;
+  std::istringstream lines(std::filesystem::exists(path) ? read_file(path) : "");
+  return {std::istream_iterator<std::string>(lines), {}};
 }
 
 void update_coordinator_urls(ClusterConfig& config) {

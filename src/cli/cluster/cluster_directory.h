@@ -36,6 +36,9 @@ void rotate_credentials(const std::filesystem::path& directory, const ClusterCon
 // The SHA-256 of the administrator's token, in hexadecimal.
 std::string read_administrator_token_hash(const std::filesystem::path& credentials_directory);
 
+// The hashes of the tokens that rotate_credentials has replaced.
+std::vector<std::string> read_previous_token_hashes(const std::filesystem::path& credentials_directory);
+
 // Sets coordinator_urls, and ca_file if they need it, from config.coordinators.
 void update_coordinator_urls(ClusterConfig& config);
 

@@ -46,6 +46,7 @@ CoordinatorOptions read_coordinator_options(const std::filesystem::path& cluster
   CoordinatorOptions options{read_cluster_config(cluster_file)};
   const std::filesystem::path& credentials = options.cluster.credentials_directory;
   options.administrator_token_hash = read_administrator_token_hash(credentials);
+  options.previous_token_hashes = read_previous_token_hashes(credentials);
   options.token_signing_key = read_file(get_credential_paths(credentials).secret);
   const std::filesystem::path certificate = get_credential_paths(credentials).node_certificate;
   check_certificate_validity(certificate);

@@ -60,6 +60,13 @@ void ApiCall::access_unverified_state(const Leader::StateFunction& function) {
 
 // The change may have revoked the caller's own token, so this does not authorize the caller again.
 void ApiCall::wait_for_confirmation() {
+  // A copy learns of a confirmation with the next commit. Only such a copy reveals the change after a
+  // rollback that two outdated disks have hidden.
+  wait_for_holders(/*records_confirmation=*/true);
+  wait_for_holders(/*records_confirmation=*/false);
+}
+
+void ApiCall::wait_for_holders(bool records_confirmation) {
   constexpr Duration kReplicationTimeout = std::chrono::seconds(20);
   uint64_t index = 0;
   leader_.call_with_state([&](ClusterState& state) { index = state.replication.log.get_last_index(); });
@@ -73,10 +80,9 @@ void ApiCall::wait_for_confirmation() {
               "the change is in effect, but a rollback of the metadata store could still undo it: " +
                   (error.empty() ? "too few workers have stored it yet; retry the request" : error));
         }
-        // A copy learns of a confirmation only with the next commit.
         state.pending.is_cluster_record_changed |=
-            get_version_key(state.replication.committed_header.confirmed_version()) <
-            std::pair(state.record.leader_term(), index);
+            records_confirmation && get_version_key(state.replication.committed_header.confirmed_version()) <
+                                        std::pair(state.record.leader_term(), index);
       },
       [&](const ClusterState& state) {
         return state.rollback_guard.is_active || is_index_confirmed(state, index) ||
@@ -130,10 +136,11 @@ void ApiCall::register_attempt(ClusterState& state) {
   }
 }
 
-void ApiCall::mark_request_applied(ClusterState& state) {
+void ApiCall::mark_request_applied(ClusterState& state, const std::string& change_key) {
   if (!request_key_.empty()) {
     request_record_.set_is_applied(true);
-    put_request(state, request_key_, request_record_);
+    put_request(state, request_key_, request_record_,
+                change_key.empty() ? get_job_key(get_path_parameter(0)) : change_key);
   }
 }
 

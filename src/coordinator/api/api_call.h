@@ -58,9 +58,10 @@ class ApiCall {
   [[noreturn]] void hand_over_request(const std::string& reason);
 
   // For a change that must not be repeated, within access_state: whether an earlier attempt of this request
-  // has made it, and the record that this one has.
+  // has made it, and the record that this one has. That record is committed with the write of `change_key`,
+  // which defaults to the key of the job that the first path parameter names.
   bool is_request_applied() const { return request_record_.is_applied(); }
-  void mark_request_applied(ClusterState& state);
+  void mark_request_applied(ClusterState& state, const std::string& change_key = "");
 
   // Whether the client has sent this attempt after every one that a leader had seen before.
   bool is_new_attempt() const { return is_new_attempt_; }
@@ -83,6 +84,7 @@ class ApiCall {
   Job& get_owned_job(ClusterState& state) const;
 
  private:
+  void wait_for_holders(bool records_confirmation);
   void authorize_caller(const ClusterState& state);
   // Throws kConflict if the client has abandoned this attempt for a later one.
   void register_attempt(ClusterState& state);

@@ -90,7 +90,8 @@ std::string describe_drain_dependency(const ClusterState& state, const std::stri
   return dependency.empty() ? describe_holder_dependency(state, machine) : dependency;
 }
 
-void remove_absent_workers(ClusterState& state, const std::string& machine) {
+// Returns the store's key of the last change that it makes.
+std::string remove_absent_workers(ClusterState& state, const std::string& machine) {
   std::vector<const Worker*> workers = list_machine_workers(state, machine);
   const bool has_live_worker =
       std::erase_if(workers, [](const Worker* worker) { return worker->status == WorkerStatus::kLive; }) > 0;
@@ -98,21 +99,19 @@ void remove_absent_workers(ClusterState& state, const std::string& machine) {
     throw_error(ErrorCode::kUnavailable, "the workers of machine {} are still connecting to the leader",
                 machine);
   }
-  const bool was_awaited = stop_awaiting_holders(state, machine);
+  const bool was_awaited = does_guard_await_machine(state, machine);
   if (has_live_worker && workers.empty() && !was_awaited) {
     throw_error(ErrorCode::kConflict, "machine {} has a live worker; drain and stop it first", machine);
   }
   if (!has_live_worker && (!was_awaited || is_machine_draining(state, machine))) {
     set_machine_draining(state, machine, false);
   }
+  give_up_machine(state, machine);
+  std::string last_key = workers.empty() ? get_cluster_key() : get_worker_key(workers.back()->info.name());
   for (const Worker* worker : workers) {
     unregister_worker(state, std::string(worker->info.name()));
   }
-}
-
-// A new cluster may get its users before its workers.
-bool needs_quorum_for_users(const ClusterState& state) {
-  return !state.replication.header.holders().empty() || list_machines(state).size() >= 2;
+  return last_key;
 }
 
 std::string get_valid_user_name(const json& body) {
@@ -212,8 +211,7 @@ ApiResponse handle_remove_machine(ApiCall& call) {
   bool has_quorum = false;
   call.access_unverified_state([&](ClusterState& state) {
     if (!call.is_request_applied()) {
-      remove_absent_workers(state, machine);
-      call.mark_request_applied(state);
+      call.mark_request_applied(state, remove_absent_workers(state, machine));
     }
     is_removed = list_machine_workers(state, machine).empty();
     has_quorum = !state.rollback_guard.is_active && describe_missing_quorum(state).empty();
@@ -249,8 +247,8 @@ ApiResponse handle_create_user(ApiCall& call) {
   user.set_name(get_valid_user_name(body));
   user.set_token_hash(compute_sha256(token));
   user.set_is_administrator(get_json_boolean(body, "is_administrator").value_or(false));
-  bool needs_quorum = false;
-  call.access_state([&](ClusterState& state) {
+  const auto create_user = [&](ClusterState& state) {
+    require_initialized_store(state);
     if (state.users.size() >= kMaxUserCount) {
       throw_error(ErrorCode::kResourceExhausted, "the cluster has {} users; delete some", state.users.size());
     }
@@ -258,21 +256,17 @@ ApiResponse handle_create_user(ApiCall& call) {
     if (call.is_request_applied() && !call.is_new_attempt()) {
       throw_error(ErrorCode::kUnavailable, "this attempt has issued a token already; send the next attempt");
     }
-    needs_quorum = needs_quorum_for_users(state);
-    if (needs_quorum) {
-      require_write_quorum(state);
-    }
+    require_write_quorum(state);
     // A new token keeps the permission.
     const auto previous = state.users.find(user.name());
     user.set_may_use_high_priority(allows_high_priority.value_or(previous != state.users.end() &&
                                                                  previous->second.may_use_high_priority()));
     user.set_leader_term(state.record.leader_term());
     put_user(state, user);
-    call.mark_request_applied(state);
-  });
-  if (needs_quorum) {
-    call.wait_for_confirmation();
-  }
+    call.mark_request_applied(state, get_user_key(user.name()));
+  };
+  call.access_state(create_user, std::not_fn(is_new_store_awaiting_workers), kNoDeadline);
+  call.wait_for_confirmation();
   return make_json_response({{"name", user.name()}, {"token", token}});
 }
 
@@ -283,7 +277,6 @@ ApiResponse handle_update_user(ApiCall& call) {
   if (!allows_high_priority) {
     throw_error(ErrorCode::kInvalidArgument, "an update of a user needs the key may_use_high_priority");
   }
-  bool needs_quorum = false;
   json reply;
   call.access_state([&](ClusterState& state) {
     require_initialized_store(state);
@@ -295,27 +288,22 @@ ApiResponse handle_update_user(ApiCall& call) {
     if (entry == state.users.end()) {
       throw_error(ErrorCode::kNotFound, "user '{}' does not exist", name);
     }
-    needs_quorum = needs_quorum_for_users(state);
     proto::UserRecord user = entry->second;
     if (!call.is_request_applied()) {
       user.set_may_use_high_priority(*allows_high_priority);
       put_user(state, user);
-      call.mark_request_applied(state);
+      call.mark_request_applied(state, get_user_key(name));
     }
     reply = format_user(user);
   });
-  if (needs_quorum) {
-    call.wait_for_confirmation();
-  }
+  call.wait_for_confirmation();
   return make_json_response(reply);
 }
 
 ApiResponse handle_delete_user(ApiCall& call) {
   const std::string& name = call.get_path_parameter(0);
-  bool needs_quorum = false;
   bool is_unknown = false;
   call.access_state([&](ClusterState& state) {
-    needs_quorum = needs_quorum_for_users(state);
     if (call.is_request_applied()) {
       return;
     }
@@ -325,11 +313,9 @@ ApiResponse handle_delete_user(ApiCall& call) {
       return;
     }
     delete_user(state, name);
-    call.mark_request_applied(state);
+    call.mark_request_applied(state, get_user_key(name));
   });
-  if (needs_quorum) {
-    call.wait_for_confirmation();
-  }
+  call.wait_for_confirmation();
   // This reply confirms an earlier revocation too.
   if (is_unknown) {
     throw_error(ErrorCode::kNotFound, "user '{}' does not exist", name);

@@ -20,6 +20,7 @@
 #include "coordinator/leader/replay_segments.h"
 #include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/scheduling_state.h"
+#include "coordinator/leader/state_persistence.h"
 #include "coordinator/policy/replica_policy.h"
 #include "dataset/byte_source.h"
 #include "dataset/input_description.h"
@@ -130,17 +131,35 @@ std::vector<Submission> parse_submissions(const ApiCall& call, const SubmissionR
 void take_repeated_submissions(const ClusterState& state, const ApiCall& call, const std::string& checksum,
                                std::vector<Submission>& submissions, SubmissionResult& result) {
   const std::string& key = call.get_request().idempotency_key;
-  for (const auto& [job_id, job] : state.jobs) {
-    if (key.empty() || job.record.idempotency_key() != key ||
-        job.record.owner() != call.get_caller().name()) {
-      continue;
-    }
-    if (job.record.request_checksum() != checksum) {
+  if (key.empty()) {
+    return;
+  }
+  // `record` is a JobRecord or a Tombstone. A job has the ID of its upload.
+  const auto take_job = [&](const std::string& job_id, const auto& record) {
+    const auto submission = std::ranges::find(submissions, record.sweep_index(), &Submission::sweep_index);
+    if (record.request_checksum() != checksum ||
+        (submission != submissions.end() && !submission->upload_id.empty() &&
+         submission->upload_id != job_id)) {
       throw_error(ErrorCode::kConflict, "job {} was submitted with the same Idempotency-Key and another body",
                   job_id);
     }
-    result.job_ids.at(job.record.sweep_index()) = job_id;
-    result.sweep_id = job.record.sweep_id();
+    result.job_ids.at(record.sweep_index()) = job_id;
+    result.sweep_id = record.sweep_id();
+  };
+  for (const auto& [job_id, job] : state.jobs) {
+    if (job.record.idempotency_key() == key && job.record.owner() == call.get_caller().name()) {
+      take_job(job_id, job.record);
+    }
+  }
+  const std::string key_hash = hash_idempotency_key(call.get_caller().name(), key);
+  const std::string note = "a job of this Idempotency-Key has been deleted; use a new key to run it again";
+  for (const auto& [job_id, tombstone] : state.tombstones) {
+    if (tombstone.idempotency_key_hash() == key_hash) {
+      take_job(job_id, tombstone);
+      if (std::ranges::count(result.notes, note) == 0) {
+        result.notes.push_back(note);
+      }
+    }
   }
   std::erase_if(submissions, [&](const Submission& submission) {
     return !result.job_ids[submission.sweep_index].empty();
@@ -298,14 +317,26 @@ void require_acceptable(ClusterState& state, const ApiCall& call, const Submissi
   require_priority_permission(call.get_caller(), submission.scheduling);
   require_memory_for_layout(state, submission.layout);
   require_write_quorum(state);
-  if (!is_upload_replicated(state, submission.upload)) {
-    throw ApiConditionError(
-        ErrorCode::kConflict, kUploadLostCondition,
-        fmt::format("not every piece of upload {} is on two live machines; upload it again",
-                    submission.upload_id));
-  }
   if (!submission.upload_id.empty()) {
     get_upload(state, submission.upload_id, call.get_caller().name());
+  }
+}
+
+// Throws kUploadLostCondition with the IDs of the uploads that have expired or were lost.
+void require_undeleted_uploads(const ClusterState& state, const std::vector<Submission>& submissions,
+                               ErrorCode code) {
+  std::set<std::string> upload_ids;
+  for (const Submission& submission : submissions) {
+    if (state.tombstones.contains(submission.upload_id)) {
+      upload_ids.insert(submission.upload_id);
+    }
+  }
+  if (!upload_ids.empty()) {
+    throw ApiConditionError(code, kUploadLostCondition,
+                            fmt::format("upload {} has expired, or not every piece of it is on two live "
+                                        "machines; upload it again",
+                                        *upload_ids.begin()),
+                            upload_ids);
   }
 }
 
@@ -359,6 +390,13 @@ void accept_all_or_none(ClusterState& state, const ApiCall& call, const Submissi
   for (const Submission& submission : submissions) {
     prefix_errors(submission.error_prefix, [&] { require_acceptable(state, call, submission); });
   }
+  // Their replacements must fit in the user's limit.
+  for (const Submission& submission : submissions) {
+    if (!is_upload_replicated(state, submission.upload)) {
+      delete_job(state, submission.upload_id);
+    }
+  }
+  require_undeleted_uploads(state, submissions, ErrorCode::kConflict);
   require_job_capacity(state, call.get_caller().name(),
                        std::ranges::count(submissions, std::string(), &Submission::upload_id));
   if (request.is_sweep && result.sweep_id.empty()) {
@@ -384,6 +422,7 @@ SubmissionResult submit_jobs(ApiCall& call, const SubmissionRequest& request) {
   call.access_state(
       [&](ClusterState& state) {
         take_repeated_submissions(state, call, request.checksum, submissions, result);
+        require_undeleted_uploads(state, submissions, ErrorCode::kNotFound);
         for (Submission& submission : submissions) {
           prefix_errors(submission.error_prefix, [&] { complete_from_state(state, call, submission); });
         }

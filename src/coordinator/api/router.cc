@@ -48,9 +48,12 @@ ApiResponse catch_errors(const Function& make_response) {
   } catch (const AuthenticationError& error) {
     return make_refusal(401, error.what());
   } catch (const ApiConditionError& error) {
-    return make_json_response(
-        {{"error", abbreviate_text(error.what(), kMaxErrorBytes)}, {"condition", error.get_condition()}},
-        get_status(error.get_code()));
+    nlohmann::json body = {{"error", abbreviate_text(error.what(), kMaxErrorBytes)},
+                           {"condition", error.get_condition()}};
+    if (!error.get_upload_ids().empty()) {
+      body["upload_ids"] = error.get_upload_ids();
+    }
+    return make_json_response(body, get_status(error.get_code()));
   } catch (const Error& error) {
     return make_refusal(get_status(error.get_code()), error.what());
   } catch (const std::exception& error) {

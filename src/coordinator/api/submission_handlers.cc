@@ -72,6 +72,22 @@ std::vector<json> expand_sweep(json body) {
   return bodies;
 }
 
+// A repetition replaces the lost uploads of the jobs that do not exist yet. Those of the others are compared
+// with their jobs.
+std::string compute_sweep_checksum(json body) {
+  const auto erase_upload_id = [](json& object) {
+    if (object.contains("initial_state_upload")) {
+      object["initial_state_upload"] =
+          object["initial_state_upload"].is_null() || object["initial_state_upload"] == "";
+    }
+  };
+  erase_upload_id(body);
+  if (body.contains("jobs")) {
+    std::ranges::for_each(body["jobs"], erase_upload_id);
+  }
+  return compute_checksum(body.dump());
+}
+
 ApiResponse make_submission_response(json reply, const SubmissionResult& result) {
   if (!result.notes.empty()) {
     reply["notes"] = result.notes;
@@ -95,7 +111,7 @@ ApiResponse handle_submit_sweep(ApiCall& call) {
                                           "initial_state_upload", "partition_maps", "priority", "time_limit",
                                           "sweep", "jobs"});
   const SubmissionResult result = submit_jobs(
-      call, {.bodies = expand_sweep(body), .checksum = compute_checksum(body.dump()), .is_sweep = true});
+      call, {.bodies = expand_sweep(body), .checksum = compute_sweep_checksum(body), .is_sweep = true});
   return make_submission_response({{"sweep_id", result.sweep_id}, {"job_ids", result.job_ids}}, result);
 }
 

@@ -24,6 +24,8 @@ struct CoordinatorOptions {
   std::string token_signing_key;
   std::string name;                     // of this coordinator
   int64_t certificate_expiry_time = 0;  // seconds since the Unix epoch
+  // Earlier values of administrator_token_hash. They authorize no request.
+  std::vector<std::string> previous_token_hashes;
 };
 
 // Asks whether an archive directory has a marker. See checkpoint/archive_marker.h.

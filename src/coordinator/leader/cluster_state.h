@@ -75,9 +75,21 @@ struct Worker {
   // Null unless the worker is live. Up to release 0.3.0, workers report none.
   std::shared_ptr<const proto::MetadataStatus> metadata;
   bool has_reported_metadata = false;  // in this term
+  // Since when its copy has been incomplete without advancing. See is_holder_stalled.
+  Instant metadata_wait_time = kNoDeadline;
+  bool has_failed_update = false;  // since its copy last reached a version
 
   // The jobs of which it may hold obsolete files. Its directive considers no other job but its own.
   std::set<std::string> cleanup_job_ids;
+};
+
+// A holder's copy, or the parts of it that have arrived.
+struct MetadataCopy {
+  std::string worker;
+  proto::MetadataPosition position;
+  uint64_t part_count = 0;
+  std::map<std::string, Bytes> contents;
+  std::optional<proto::MetadataHeader> header;  // from the last part
 };
 
 // See rollback_guard.h.
@@ -91,10 +103,10 @@ struct RollbackGuard {
   bool is_store_new = false;          // It had never known two machines at the start of the term.
   bool is_store_incomplete = false;   // as in proto::HeaderRecord
   proto::HolderList own_holder_list;  // from this coordinator's directory
-  // The holders that an administrator has given up in this term.
-  std::set<std::string> removed_holders;
-  // The leader replaces the store's contents with it, and resigns.
-  std::optional<proto::MetadataUpdate> later_copy;
+  // Once it has its header, the leader replaces the store's contents with it, and resigns.
+  MetadataCopy later_copy;
+  // The workers whose later copy has users or coordinators' addresses without a valid signature.
+  std::set<std::string> unsigned_copy_holders;
 };
 
 // See metadata_replication.h. Indices are those of `log`, and 1 stands for what the leader has loaded.
@@ -124,6 +136,10 @@ struct PendingChanges {
   bool is_cluster_record_changed = false;
   std::set<std::string> changed_job_ids;
   std::set<std::string> changed_workers;
+  std::set<std::string> changed_users;
+  bool are_known_versions_changed = false;
+  // By the key of a request: the store's key of the change that it has made, or an empty string.
+  std::map<std::string, std::string> changed_requests;
   // Further writes. Each element is atomic.
   std::vector<std::vector<MetadataWrite>> transactions;
 
@@ -138,6 +154,7 @@ struct PendingChanges {
 struct ClusterState : DurableRecord<proto::ClusterRecord> {
   ClusterConfig config;
   Bytes user_signing_key;
+  std::vector<Bytes> previous_signing_keys;  // Holders may still have copies that these have signed.
   // Set once per iteration of the control thread.
   Instant now;
   double wall_time = 0;
@@ -145,8 +162,8 @@ struct ClusterState : DurableRecord<proto::ClusterRecord> {
   std::map<std::string, Worker> workers;
   std::map<std::string, Job> jobs;
   std::map<std::string, proto::UserRecord> users;
-  std::map<std::string, uint64_t> tombstones;         // the sequence number of each deleted job
-  std::map<std::string, Instant> download_deadlines;  // see download_leases.h
+  std::map<std::string, proto::Tombstone> tombstones;  // by the ID of a deleted job
+  std::map<std::string, Instant> download_deadlines;   // see download_leases.h
   // The latest API requests with an ID, by a hash of the user and that ID.
   std::map<std::string, proto::RequestRecord> requests;
   ReplicaIndex replicas;

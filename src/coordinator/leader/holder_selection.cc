@@ -17,10 +17,11 @@ enum HolderRank : uint8_t { kAvailable, kRecentlyStopped, kUnavailable, kDrainin
 
 HolderRank get_holder_rank(const ClusterState& state, const Worker& worker, bool is_holder,
                            bool needs_handover = false) {
-  const bool is_available = is_holder
-                                ? worker.status != WorkerStatus::kLost && !worker.has_storage_failed &&
-                                      !(needs_handover && worker.is_shutting_down)
-                                : worker.metadata && worker.storage_error.empty() && !worker.is_shutting_down;
+  const bool is_available =
+      !is_holder_stalled(state, worker) &&
+      (is_holder ? worker.status != WorkerStatus::kLost && !worker.has_storage_failed &&
+                       !(needs_handover && worker.is_shutting_down)
+                 : worker.metadata && worker.storage_error.empty() && !worker.is_shutting_down);
   const bool is_draining = is_machine_draining(state, worker.info.machine());
   if (is_available) {
     return is_draining ? kDraining : kAvailable;
@@ -59,7 +60,7 @@ bool needs_holder_handover(const ClusterState& state) {
   for (const auto& [name, worker] : state.workers) {
     if (worker.is_shutting_down) {
       has_exiting_holder |= holders.contains(name);
-    } else if (worker.metadata && worker.storage_error.empty()) {
+    } else if (worker.metadata && worker.storage_error.empty() && !is_holder_stalled(state, worker)) {
       staying_machines.insert(worker.info.machine());
       if (holders.contains(name)) {
         staying_holder_machines.insert(worker.info.machine());
@@ -94,6 +95,24 @@ std::vector<MachineCandidate> list_machine_candidates(const ClusterState& state,
   return machines;
 }
 
+Instant get_stop_time(const MachineCandidate& machine) {
+  Instant time = Instant::min();
+  for (const Worker* worker : machine.workers) {
+    time = std::max(time, worker->status == WorkerStatus::kLost ? worker->status_time : kNoDeadline);
+  }
+  return time;
+}
+
+// Orders by HolderRank. Of the unavailable machines, those that stopped last are the likeliest to return.
+int get_spread_rank(const std::vector<MachineCandidate>& machines, const MachineCandidate& machine) {
+  const auto has_stopped_later = [&](const MachineCandidate& other) {
+    return other.rank == kUnavailable && get_stop_time(other) > get_stop_time(machine);
+  };
+  return static_cast<int>(
+      machine.rank * std::ssize(machines) +
+      (machine.rank == kUnavailable ? std::ranges::count_if(machines, has_stopped_later) : 0));
+}
+
 // Returns the present holders if the preferable ones would have no write quorum.
 Holders propose_holders(const ClusterState& state) {
   const Holders holders = list_metadata_holders(state);
@@ -101,7 +120,8 @@ Holders propose_holders(const ClusterState& state) {
   std::vector<SpreadCandidate> candidates;
   for (const MachineCandidate& machine : machines) {
     const proto::WorkerInfo& info = machine.workers.front()->info;
-    candidates.push_back({info.machine(), info.rack(), machine.rank, holders.contains(info.name())});
+    candidates.push_back(
+        {info.machine(), info.rack(), get_spread_rank(machines, machine), holders.contains(info.name())});
   }
   std::vector<const MachineCandidate*> selected_machines;
   size_t available_count = 0;
@@ -167,6 +187,8 @@ void request_promises(ClusterState& state) {
 void set_first_holders(ClusterState& state, const Holders& holders) {
   set_next_holders(state, holders);
   promote_next_holders(state);
+  change_header(state).set_began_empty(state.rollback_guard.is_store_new ||
+                                       state.replication.header.began_empty());
   // An incarnation is random.
   change_header(state).set_history_id(state.record.leader_term() << 16 |
                                       (state.workers.at(holders.begin()->first).info.incarnation() & 0xffff));
@@ -190,6 +212,7 @@ void advance_holder_change(ClusterState& state) {
 }
 
 void plan_holder_change(ClusterState& state) {
+  update_holder_timeouts(state);
   // A cluster that is stopped as a whole keeps its holders.
   if (may_further_shutdowns_follow(state) && needs_holder_handover(state)) {
     return;
@@ -232,9 +255,9 @@ bool may_further_shutdowns_follow(const ClusterState& state) {
 }
 
 std::string describe_holder_dependency(const ClusterState& state, const std::string& machine) {
-  if (list_holder_machines(list_metadata_holders(state)).contains(machine) && !state.jobs.empty()) {
+  if (list_holder_machines(list_metadata_holders(state)).contains(machine)) {
     const std::string error = describe_missing_holders(state);
-    return error.empty() ? "the jobs do not have their records on two other machines yet" : error;
+    return error.empty() ? "the metadata is not on two other machines yet" : error;
   }
   return is_holder_change_pending(state) ? "the other machines have not stored the drain yet" : "";
 }

@@ -44,7 +44,9 @@ Leader::Leader(const CoordinatorOptions& options, const CoordinatorEnvironment& 
       planners_(planners),
       term_(term),
       first_seen_term_(first_seen_term),
-      state_{.config = options.cluster, .user_signing_key = options.administrator_token_hash},
+      state_{.config = options.cluster,
+             .user_signing_key = options.administrator_token_hash,
+             .previous_signing_keys = options.previous_token_hashes},
       event_condition_(environment.runtime.make_condition_variable()),
       commit_condition_(environment.runtime.make_condition_variable()) {}
 
@@ -168,8 +170,8 @@ void Leader::run_iteration() {
     event();
     watchdog_.record_progress();
   }
-  if (state_.rollback_guard.later_copy) {
-    commit_transactions(make_adoption_writes(state_, *state_.rollback_guard.later_copy));
+  if (state_.rollback_guard.later_copy.header) {
+    commit_transactions(make_adoption_writes(state_, std::move(state_.rollback_guard.later_copy)));
     throw_error(ErrorCode::kAborted, "the metadata store was rolled back; replaced it with a worker's copy");
   }
   const bool is_check_due = state_.now >= next_check_time_;

@@ -55,8 +55,9 @@ uint64_t find_quorum_value(const ClusterState& state, const WorkerValue& get_val
   return value;
 }
 
-bool is_writable(const Worker& worker) {
-  return worker.status == WorkerStatus::kUnconfirmed || (worker.metadata && worker.storage_error.empty());
+bool is_writable(const ClusterState& state, const Worker& worker) {
+  return worker.status == WorkerStatus::kUnconfirmed ||
+         (worker.metadata && worker.storage_error.empty() && !is_holder_stalled(state, worker));
 }
 
 void examine_confirmed_jobs(ClusterState& state) {
@@ -114,7 +115,7 @@ void update_confirmed_index(ClusterState& state) {
   };
   if (replication.promised_term != term && find_quorum_value(state, has_promised) > 0) {
     replication.promised_term = term;
-    put_known_version(state, replication.header.history_id(), replication.header.version());
+    put_known_version(state, replication.header, /*is_list_only=*/false);
   }
   const auto get_stored_index = [&](const Worker& worker) {
     return worker.metadata && worker.metadata->copy_header().version().term() == term &&
@@ -129,10 +130,59 @@ void update_confirmed_index(ClusterState& state) {
       replication.quorum_index,
       find_common_value(collect_machine_values(state, list_metadata_holders(state), get_stored_index), 2));
   if (index > replication.confirmed_index) {
+    const bool were_holders_confirmed = are_holders_confirmed(replication.header);
     replication.confirmed_index = index;
     replication.header.mutable_confirmed_version()->set_term(term);
     replication.header.mutable_confirmed_version()->set_index(index);
     examine_confirmed_jobs(state);
+    // Until then, an earlier history may still replace this one.
+    if (replication.header.has_jobs()) {
+      retire_previous_signing_keys(state);
+    }
+    if (!were_holders_confirmed && are_holders_confirmed(replication.header)) {
+      change_header(state);  // Coordinators derive their lists from the store's header.
+      mark_all_workers_outdated(state);
+    }
+  }
+}
+
+bool is_holder_stalled(const ClusterState& state, const Worker& worker) {
+  return has_lasted(state, worker.metadata_wait_time, get_timeouts(state).metadata_part);
+}
+
+void update_holder_timeouts(ClusterState& state) {
+  const proto::MetadataVersion& version = state.replication.header.version();
+  const uint64_t term = state.record.leader_term();
+  const Holders holders = list_metadata_holders(state);
+  for (auto& [name, worker] : state.workers) {
+    if (!worker.metadata || (!holders.contains(name) && worker.metadata_wait_time == kNoDeadline)) {
+      continue;
+    }
+    const bool is_outdated =
+        version.term() == term
+            ? get_version_key(worker.metadata->position().version()) != get_version_key(version)
+            : worker.metadata->holder_list().promised_term() != term;
+    worker.metadata_wait_time = is_outdated ? std::min(worker.metadata_wait_time, state.now) : kNoDeadline;
+  }
+}
+
+void record_holder_progress(Worker& worker, const proto::MetadataStatus& status) {
+  if (!worker.metadata) {
+    // A worker that reconnects gets a new timeout.
+    worker.has_failed_update = false;
+    worker.metadata_wait_time = kNoDeadline;
+    return;
+  }
+  const auto differs = [](const proto::MetadataVersion& left, const proto::MetadataVersion& right) {
+    return get_version_key(left) != get_version_key(right);
+  };
+  // A full disk accepts the first parts of each attempt.
+  worker.has_failed_update |= status.failure_count() > worker.metadata->failure_count();
+  worker.has_failed_update &=
+      !differs(status.copy_header().version(), worker.metadata->copy_header().version());
+  if (!worker.has_failed_update &&
+      differs(status.position().version(), worker.metadata->position().version())) {
+    worker.metadata_wait_time = kNoDeadline;
   }
 }
 
@@ -148,7 +198,8 @@ std::optional<proto::HolderList> make_missing_holder_list(const ClusterState& st
   const bool lacks_promise = stored_list.promised_term() < state.record.leader_term() &&
                              (contains_worker(header.holders()) || contains_worker(header.next_holders()));
   if (!lacks_promise && stored_list.header().history_id() == header.history_id() &&
-      get_version_key(stored_list.header().version()) == get_version_key(header.holders_version())) {
+      get_version_key(stored_list.header().version()) == get_version_key(header.holders_version()) &&
+      (stored_list.header().has_confirmed_version() || !are_holders_confirmed(header))) {
     return std::nullopt;
   }
   proto::HolderList list = make_holder_list(state.config.cluster_id, header);
@@ -193,14 +244,15 @@ std::optional<proto::MetadataUpdate> make_metadata_update(const ClusterState& st
   if (end_position.version().index() == last_index) {
     end_position.clear_start_index();
     *update.mutable_header() = replication.header;
-    update.mutable_header()->set_signature(sign_users(state, replication.header, replication.user_digest));
+    update.mutable_header()->set_signature(
+        sign_users(state.user_signing_key, replication.header, replication.user_digest));
   }
   return update;
 }
 
 std::string describe_missing_holders(const ClusterState& state) {
   for (const Holders& holders : list_holder_sets(state)) {
-    auto machines = collect_machine_values(state, holders, is_writable);
+    auto machines = collect_machine_values(state, holders, std::bind_front(is_writable, std::cref(state)));
     const size_t required_count = count_required_machines(holders, machines.size());
     const size_t writable_count = std::erase_if(machines, [](const auto& item) { return item.second > 0; });
     if (writable_count < required_count) {
@@ -216,7 +268,7 @@ std::string describe_missing_holders(const ClusterState& state) {
 std::string describe_missing_quorum(const ClusterState& state) {
   std::set<std::string> machines;
   for (const auto& [name, worker] : state.workers) {
-    if (is_writable(worker) && machines.insert(worker.info.machine()).second && machines.size() == 2) {
+    if (is_writable(state, worker) && machines.insert(worker.info.machine()).second && machines.size() == 2) {
       return describe_missing_holders(state);
     }
   }

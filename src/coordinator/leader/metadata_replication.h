@@ -25,6 +25,16 @@ uint64_t request_job_confirmation(ClusterState& state, const Job& job);
 // Derives the promise of the term and the confirmed index from the holders' reports.
 void update_confirmed_index(ClusterState& state);
 
+// Whether the worker's copy has not advanced within the timeout, although it lacks a change or the promise.
+// Such a worker counts as absent.
+bool is_holder_stalled(const ClusterState& state, const Worker& worker);
+
+// Starts the timeout of each holder that lacks something, and ends that of the others. Call it periodically.
+void update_holder_timeouts(ClusterState& state);
+
+// Ends the timeout if `status`, which replaces the worker's, shows progress.
+void record_holder_progress(Worker& worker, const proto::MetadataStatus& status);
+
 // The list that `worker` must store, unless it has it.
 std::optional<proto::HolderList> make_missing_holder_list(const ClusterState& state, const Worker& worker);
 

@@ -14,18 +14,35 @@
 namespace halograph {
 namespace {
 
-// Whether the store's contents descend from `version`, or an administrator has given that up.
-bool is_version_known(const ClusterState& state, uint64_t history_id, const proto::MetadataVersion& version) {
+// Whether the store's contents descend from `version`. For that of a list, it suffices that a leader has
+// searched for its copy.
+bool is_version_known(const ClusterState& state, uint64_t history_id, const proto::MetadataVersion& version,
+                      bool is_list = false) {
   const auto covers_version = [&](const auto& known) {
     return known.history_id() == history_id && known.version().term() == version.term() &&
            known.version().index() >= version.index();
   };
   const Replication& replication = state.replication;
   return version.term() <= replication.known_versions.dropped_term() || covers_version(replication.header) ||
-         std::ranges::any_of(replication.known_versions.entries(), covers_version);
+         std::ranges::any_of(replication.known_versions.entries(), [&](const auto& entry) {
+           return (is_list || !entry.is_list_only()) && covers_version(entry);
+         });
+}
+
+// Whether an administrator has given up `machine` after the term of header.version.
+bool is_machine_given_up(const ClusterState& state, const std::string& machine,
+                         const proto::MetadataHeader& header) {
+  const auto& terms = state.replication.known_versions.removal_terms();
+  const auto entry = terms.find(machine);
+  return entry != terms.end() && entry->second > header.version().term();
 }
 
 bool supersedes_header(const proto::MetadataHeader& header, const proto::MetadataHeader& other) {
+  // A store of release 0.3.0 or earlier has no version. A copy, unlike a list, has a holders_version.
+  if (other.version().term() == 0 && other.has_jobs() && !other.began_empty() &&
+      (header.began_empty() || (header.has_holders_version() && !header.has_jobs()))) {
+    return false;
+  }
   if (header.history_id() == other.history_id() || other.version().term() == 0) {
     return get_version_key(header.version()) > get_version_key(other.version());
   }
@@ -33,15 +50,24 @@ bool supersedes_header(const proto::MetadataHeader& header, const proto::Metadat
   return !other.has_jobs() && (header.has_jobs() || header.history_id() < other.history_id());
 }
 
-bool is_later_than_store(const ClusterState& state, const proto::MetadataHeader& header) {
+bool is_later_than_store(const ClusterState& state, const proto::MetadataHeader& header,
+                         bool is_list = false) {
   return supersedes_header(header, state.replication.header) &&
-         !is_version_known(state, header.history_id(), header.version());
+         !is_version_known(state, header.history_id(), header.version(), is_list);
 }
 
-// Whether the worker's copy has a confirmed change without which the store has continued.
+// Up to release 0.3.0, a list has no header.
+bool is_list_without_holders(const proto::HolderList& list) {
+  return !list.cluster_id().empty() && !list.has_header();
+}
+
+// Whether the worker has a confirmed change without which the store has continued.
 bool has_diverged_copy(const ClusterState& state, const Worker& worker) {
-  if (!worker.metadata || state.rollback_guard.removed_holders.contains(worker.info.name())) {
+  if (!worker.metadata || is_machine_given_up(state, worker.info.machine(), worker.metadata->copy_header())) {
     return false;
+  }
+  if (state.replication.header.began_empty() && is_list_without_holders(worker.metadata->holder_list())) {
+    return true;
   }
   const proto::MetadataHeader& header = worker.metadata->copy_header();
   return (header.has_jobs() || header.history_id() == state.replication.header.history_id()) &&
@@ -49,9 +75,39 @@ bool has_diverged_copy(const ClusterState& state, const Worker& worker) {
          !is_version_known(state, header.history_id(), header.confirmed_version());
 }
 
-// Up to release 0.3.0, a list has no header.
-bool is_list_without_holders(const proto::HolderList& list) {
-  return !list.cluster_id().empty() && !list.has_header();
+// Whether `list` is evidence of a confirmed version that the store lacks. If one of its holders was given up,
+// the version may have existed only there. A copy on any other machine still starts the guard.
+bool names_missing_version(const ClusterState& state, const proto::HolderList& list) {
+  const proto::MetadataHeader& header = list.header();
+  return header.has_confirmed_version() &&
+         (header.history_id() == state.replication.header.history_id() ||
+          supersedes_header(header, state.replication.header)) &&
+         !is_version_known(state, header.history_id(), header.version(), /*is_list=*/true) &&
+         std::ranges::none_of(header.holders(), [&](const proto::Member& holder) {
+           return is_machine_given_up(state, holder.machine(), header);
+         });
+}
+
+// This coordinator's, and those of the live workers.
+std::vector<const proto::HolderList*> list_holder_lists(const ClusterState& state) {
+  std::vector lists = {&state.rollback_guard.own_holder_list};
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.metadata) {
+      lists.push_back(&worker.metadata->holder_list());
+    }
+  }
+  return lists;
+}
+
+// The holders of the confirmed versions that only lists name.
+Holders list_holders_of_missing_versions(const ClusterState& state) {
+  Holders holders;
+  for (const proto::HolderList* list : list_holder_lists(state)) {
+    if (names_missing_version(state, *list)) {
+      holders.merge(decode_holders(list->header().holders()));
+    }
+  }
+  return holders;
 }
 
 // Whether the store is empty although a file, which names no holders, shows that the cluster is not new.
@@ -82,19 +138,41 @@ Holders list_diverged_workers(const ClusterState& state) {
   return select_workers(state, [&](const Worker& worker) { return has_diverged_copy(state, worker); });
 }
 
-// Up to release 0.3.0 no worker holds a copy, so only a manifest shows that an upgraded store is an old one.
-// Returns the IDs of the jobs with such a manifest. That of a job whose tombstone was evicted looks the same.
+Holders list_unsigned_copy_holders(const ClusterState& state) {
+  return select_workers(state, [&](const Worker& worker) {
+    return state.rollback_guard.unsigned_copy_holders.contains(worker.info.name()) && worker.metadata &&
+           is_later_than_store(state, worker.metadata->copy_header());
+  });
+}
+
+// Up to release 0.3.0 no worker holds a copy, so only a manifest or a generation shows that an upgraded store
+// is an old one. A job whose tombstone was evicted looks the same.
+bool is_job_ahead_of_upgraded_store(const ClusterState& state, const Worker& worker,
+                                    const proto::StoredJob& stored_job) {
+  const proto::MetadataHeader& header = state.replication.header;
+  const bool has_files_of_earlier_release =
+      header.version().term() == 0 ||
+      (worker.metadata && is_list_without_holders(worker.metadata->holder_list()));
+  if (state.rollback_guard.is_store_new || state.rollback_guard.is_store_incomplete || header.began_empty() ||
+      !has_files_of_earlier_release) {
+    return false;
+  }
+  const auto entry = state.jobs.find(stored_job.job_id());
+  if (entry == state.jobs.end()) {
+    return stored_job.manifest_step() >= 0 && !state.tombstones.contains(stored_job.job_id());
+  }
+  // An uploaded manifest has the generation of another job.
+  const Job& job = entry->second;
+  return stored_job.manifest_step() > get_committed_step(job) ||
+         stored_job.highest_generation() >
+             std::max(job.record.generation(), job.manifest ? job.manifest->generation() : 0);
+}
+
 std::set<std::string> list_jobs_ahead_of_upgraded_store(const ClusterState& state) {
   std::set<std::string> job_ids;
-  if (state.rollback_guard.is_store_new || state.rollback_guard.is_store_incomplete ||
-      state.replication.header.version().term() > 0) {
-    return job_ids;
-  }
   for (const auto& [name, worker] : state.workers) {
     for (const auto& [job_id, stored_job] : state.replicas.get_inventory(name)) {
-      const auto job = state.jobs.find(job_id);
-      if (job != state.jobs.end() ? stored_job.manifest_step() > get_committed_step(job->second)
-                                  : stored_job.manifest_step() >= 0 && !state.tombstones.contains(job_id)) {
+      if (is_job_ahead_of_upgraded_store(state, worker, stored_job)) {
         job_ids.insert(job_id);
       }
     }
@@ -102,19 +180,25 @@ std::set<std::string> list_jobs_ahead_of_upgraded_store(const ClusterState& stat
   return job_ids;
 }
 
+void start_rollback_guard(ClusterState& state) {
+  state.rollback_guard.is_active = true;
+  state.rollback_guard.start_time = state.now;
+  spdlog::warn("{}", describe_rollback_guard(state));
+}
+
 // Of the store, the lists of holders and the copies.
 const proto::MetadataHeader& find_latest_header(const ClusterState& state) {
   const proto::MetadataHeader* latest_header = &state.replication.header;
-  const auto compare_header = [&](const proto::MetadataHeader& header) {
-    if (supersedes_header(header, *latest_header) && is_later_than_store(state, header)) {
+  const auto compare_header = [&](const proto::MetadataHeader& header, bool is_list) {
+    if (supersedes_header(header, *latest_header) && is_later_than_store(state, header, is_list)) {
       latest_header = &header;
     }
   };
-  compare_header(state.rollback_guard.own_holder_list.header());
+  compare_header(state.rollback_guard.own_holder_list.header(), /*is_list=*/true);
   for (const auto& [name, worker] : state.workers) {
     if (worker.metadata) {
-      compare_header(worker.metadata->copy_header());
-      compare_header(worker.metadata->holder_list().header());
+      compare_header(worker.metadata->copy_header(), /*is_list=*/false);
+      compare_header(worker.metadata->holder_list().header(), /*is_list=*/true);
     }
   }
   return *latest_header;
@@ -125,10 +209,12 @@ bool has_replied(const ClusterState& state, const Worker& worker) {
   return worker.status == WorkerStatus::kLive && worker.highest_leader_term == state.record.leader_term();
 }
 
-HolderReply get_holder_reply(const ClusterState& state, const std::string& name, bool expects_list) {
+// `header` is the latest one.
+HolderReply get_holder_reply(const ClusterState& state, const proto::MetadataHeader& header,
+                             const std::string& name, const std::string& machine) {
   const Worker* worker = find_worker(state, name);
   if (worker == nullptr) {
-    return state.rollback_guard.removed_holders.contains(name) || list_metadata_holders(state).contains(name)
+    return is_machine_given_up(state, machine, header) || list_metadata_holders(state).contains(name)
                ? HolderReply::kEmpty
                : HolderReply::kAbsent;
   }
@@ -139,18 +225,19 @@ HolderReply get_holder_reply(const ClusterState& state, const std::string& name,
     return HolderReply::kContinuous;
   }
   // No worker has a list before the store has named its first holders.
-  return worker->metadata && (worker->metadata->has_holder_list() || !expects_list) &&
+  return worker->metadata && (worker->metadata->has_holder_list() || header.holders().empty()) &&
                  !worker->metadata->has_damaged_file()
              ? HolderReply::kRestarted
              : HolderReply::kEmpty;
 }
 
 // The absent ones of `holders`, unless the others are a read quorum.
-Holders list_required_holders(const ClusterState& state, const Holders& holders, bool expects_lists = true) {
+Holders list_required_holders(const ClusterState& state, const proto::MetadataHeader& header,
+                              const Holders& holders) {
   Holders absent_holders;
   std::map<std::string, HolderReply> machine_replies;
   for (const auto& [name, machine] : holders) {
-    const HolderReply reply = get_holder_reply(state, name, expects_lists);
+    const HolderReply reply = get_holder_reply(state, header, name, machine);
     HolderReply& machine_reply = machine_replies.try_emplace(machine, reply).first->second;
     machine_reply = std::min(machine_reply, reply);
     if (reply == HolderReply::kAbsent) {
@@ -173,10 +260,10 @@ Holders list_required_holders(const ClusterState& state) {
     // Any worker would list the holders that a later version of this store has named.
     const Holders workers = select_workers(
         state, [&](const Worker& worker) { return !is_machine_draining(state, worker.info.machine()); });
-    return list_required_holders(state, workers, /*expects_lists=*/false);
+    return list_required_holders(state, header, workers);
   }
-  Holders holders = list_required_holders(state, decode_holders(header.holders()));
-  holders.merge(list_required_holders(state, decode_holders(header.next_holders())));
+  Holders holders = list_required_holders(state, header, decode_holders(header.holders()));
+  holders.merge(list_required_holders(state, header, decode_holders(header.next_holders())));
   return holders;
 }
 
@@ -202,17 +289,12 @@ std::string describe_workers(const Holders& workers) {
                      workers.size() > kMaxNameCount ? ", ..." : "");
 }
 
-// No later report of these versions starts the guard again.
-void record_abandoned_versions(ClusterState& state) {
-  const proto::MetadataHeader& header = find_latest_header(state);
-  const auto is_unregistered = [&](const auto& holder) { return !state.workers.contains(holder.first); };
-  if (!std::exchange(state.rollback_guard.removed_holders, {}).empty() ||
-      (!state.rollback_guard.is_store_continuous &&
-       std::ranges::any_of(list_metadata_holders(state), is_unregistered))) {
-    discard_earlier_terms(state);
-  } else if (is_later_than_store(state, header)) {
-    put_known_version(state, header.history_id(),
-                      header.version());  // A list names it, but no holder has it.
+// No later report of these lists starts the guard again, but a copy of their versions does.
+void record_abandoned_lists(ClusterState& state) {
+  for (const proto::HolderList* list : list_holder_lists(state)) {
+    if (is_later_than_store(state, list->header(), /*is_list=*/true)) {
+      put_known_version(state, list->header(), /*is_list_only=*/true);
+    }
   }
 }
 
@@ -235,7 +317,8 @@ void apply_metadata_status(ClusterState& state, Worker& worker, proto::MetadataS
     raise_leader_term(state, term);
   }
   const bool is_later = is_later_than_store(state, status.copy_header()) ||
-                        is_later_than_store(state, status.holder_list().header());
+                        is_later_than_store(state, status.holder_list().header(), /*is_list=*/true);
+  record_holder_progress(worker, status);
   worker.metadata = std::make_shared<const proto::MetadataStatus>(std::move(status));
   state.pending.outdated_workers.insert(worker.info.name());
   if (is_later) {
@@ -243,10 +326,37 @@ void apply_metadata_status(ClusterState& state, Worker& worker, proto::MetadataS
     change_record(state).set_verified_term(0);
   }
   if (!state.rollback_guard.is_active &&
-      (is_later || has_diverged_copy(state, worker) || is_history_missing(state))) {
-    state.rollback_guard.is_active = true;
-    state.rollback_guard.start_time = state.now;
-    spdlog::warn("{}", describe_rollback_guard(state));
+      (is_later || has_diverged_copy(state, worker) ||
+       names_missing_version(state, worker.metadata->holder_list()) || is_history_missing(state))) {
+    start_rollback_guard(state);
+  }
+}
+
+void apply_metadata_part(ClusterState& state, const Worker& worker, proto::MetadataPart part) {
+  MetadataCopy& copy = state.rollback_guard.later_copy;
+  if (copy.header || &worker != find_later_copy_holder(state)) {
+    return;
+  }
+  if (copy.worker != worker.info.name() || part.index() == 0 ||
+      copy.position.SerializeAsString() != part.position().SerializeAsString()) {
+    copy = {.worker = worker.info.name(), .position = part.position()};
+  }
+  if (part.index() != copy.part_count) {
+    return;
+  }
+  ++copy.part_count;
+  for (proto::MetadataEntry& entry : *part.mutable_update()->mutable_entries()) {
+    copy.contents[entry.key()] = std::move(*entry.mutable_value());
+  }
+  if (!part.update().has_header()) {
+    return;
+  }
+  const proto::MetadataHeader& header = copy.header.emplace(part.update().header());
+  if (!is_later_than_store(state, header)) {
+    copy = {};
+  } else if (!is_copy_signed(state, copy) && !is_machine_given_up(state, worker.info.machine(), header)) {
+    state.rollback_guard.unsigned_copy_holders.insert(worker.info.name());
+    copy = {};
   }
 }
 
@@ -260,14 +370,18 @@ void apply_metadata_report(ClusterState& state, Worker& worker, proto::Heartbeat
   if (heartbeat.has_metadata_status()) {
     apply_metadata_status(state, worker, std::move(*heartbeat.mutable_metadata_status()));
   }
-  if (heartbeat.has_metadata_copy() && is_later_than_store(state, heartbeat.metadata_copy().header())) {
-    state.rollback_guard.later_copy = std::move(*heartbeat.mutable_metadata_copy());
+  if (heartbeat.has_metadata_part()) {
+    apply_metadata_part(state, worker, std::move(*heartbeat.mutable_metadata_part()));
   }
 }
 
 void compare_generation_with_store(ClusterState& state, const Worker& worker, const std::string& job_id) {
   const ReplicaIndex::Inventory& inventory = state.replicas.get_inventory(worker.info.name());
   const auto stored_job = inventory.find(job_id);
+  if (!state.rollback_guard.is_active && stored_job != inventory.end() &&
+      is_job_ahead_of_upgraded_store(state, worker, stored_job->second)) {
+    start_rollback_guard(state);
+  }
   const auto entry = state.jobs.find(job_id);
   if (state.rollback_guard.is_active || stored_job == inventory.end() || entry == state.jobs.end() ||
       stored_job->second.highest_generation() <= entry->second.record.generation()) {
@@ -288,11 +402,18 @@ void compare_generation_with_store(ClusterState& state, const Worker& worker, co
 }
 
 const Worker* find_later_copy_holder(const ClusterState& state) {
+  // Among equal copies, a transfer that has begun continues.
+  const auto supersedes_worker = [&](const Worker& worker, const Worker& other) {
+    const proto::MetadataHeader& header = worker.metadata->copy_header();
+    return supersedes_header(header, other.metadata->copy_header()) ||
+           (worker.info.name() == state.rollback_guard.later_copy.worker &&
+            !supersedes_header(other.metadata->copy_header(), header));
+  };
   const Worker* holder = nullptr;
   for (const auto& [name, worker] : state.workers) {
     if (worker.metadata && is_later_than_store(state, worker.metadata->copy_header()) &&
-        (holder == nullptr ||
-         supersedes_header(worker.metadata->copy_header(), holder->metadata->copy_header()))) {
+        !state.rollback_guard.unsigned_copy_holders.contains(name) &&
+        (holder == nullptr || supersedes_worker(worker, *holder))) {
       holder = &worker;
     }
   }
@@ -302,14 +423,18 @@ const Worker* find_later_copy_holder(const ClusterState& state) {
 void update_rollback_guard(ClusterState& state) {
   if (!list_connecting_workers(state).empty() || find_later_copy_holder(state) != nullptr ||
       !list_required_holders(state).empty() || !list_diverged_workers(state).empty() ||
+      !list_unsigned_copy_holders(state).empty() || !list_holders_of_missing_versions(state).empty() ||
       is_history_missing(state) || !list_jobs_ahead_of_upgraded_store(state).empty()) {
     return;
   }
   spdlog::info("leader of term {} is ready after {:.3f} s", state.record.leader_term(),
                convert_to_seconds(state.now - state.rollback_guard.start_time));
-  record_abandoned_versions(state);
+  record_abandoned_lists(state);
   state.rollback_guard.is_active = false;
-  change_record(state).clear_removal_terms();
+  state.rollback_guard.later_copy = {};
+  for (auto& [name, worker] : state.workers) {
+    worker.metadata_wait_time = kNoDeadline;  // The guard has sent no update.
+  }
   change_record(state).set_verified_term(state.rollback_guard.store_term);
   for (auto& [job_id, job] : state.jobs) {
     state.pending.outdated_job_ids.insert(job_id);
@@ -333,6 +458,12 @@ std::string describe_rollback_guard(const ClusterState& state) {
     return fmt::format("the metadata store was rolled back, and the leader is restoring it from worker {}",
                        worker->info.name());
   }
+  if (const Holders holders = list_unsigned_copy_holders(state); !holders.empty()) {
+    return fmt::format(
+        "the metadata store was rolled back, and no known token of the administrator has signed the users in "
+        "the copies of {}; see \"Unsigned users\" in docs/operations/etcd.md",
+        describe_workers(holders));
+  }
   Holders workers = list_required_holders(state);
   if (const Holders diverged_workers = list_diverged_workers(state);
       workers.empty() && !diverged_workers.empty()) {
@@ -347,6 +478,13 @@ std::string describe_rollback_guard(const ClusterState& state) {
     return "the metadata store is empty although the cluster is not new, so the leader waits for machines "
            "that "
            "hold a copy; start them, or see \"An empty store\" in docs/operations/etcd.md";
+  }
+  if (const Holders holders = list_holders_of_missing_versions(state); workers.empty() && !holders.empty()) {
+    return fmt::format(
+        "the metadata store lacks confirmed changes that {} held, and no running worker has a copy of them; "
+        "start those machines with their directories, or give the changes up with `halograph remove-machine` "
+        "and the token of `cluster init`",
+        describe_workers(holders));
   }
   if (const auto job_ids = list_jobs_ahead_of_upgraded_store(state); workers.empty() && !job_ids.empty()) {
     return fmt::format(
@@ -368,29 +506,41 @@ std::string describe_rollback_guard(const ClusterState& state) {
       describe_workers(workers));
 }
 
-void record_removal(ClusterState& state, const std::string& worker_name) {
-  if (state.rollback_guard.is_active) {
-    (*change_record(state).mutable_removal_terms())[worker_name] = state.record.leader_term();
+bool does_guard_await_machine(const ClusterState& state, const std::string& machine) {
+  if (!state.rollback_guard.is_active) {
+    return false;
   }
+  // A live worker that has not replied yet may still show a copy.
+  Holders workers = list_required_holders(state);
+  std::erase_if(workers, [&](const auto& item) {
+    const Worker* worker = find_worker(state, item.first);
+    return worker != nullptr && worker->status == WorkerStatus::kLive;
+  });
+  workers.merge(list_diverged_workers(state));
+  workers.merge(list_unsigned_copy_holders(state));
+  if (find_later_copy_holder(state) == nullptr && list_required_holders(state).empty()) {
+    workers.merge(list_holders_of_missing_versions(state));
+  }
+  return list_holder_machines(workers).contains(machine);
 }
 
-bool stop_awaiting_holders(ClusterState& state, const std::string& machine) {
-  bool was_awaited = false;
-  for (const auto& [name, worker_machine] :
-       state.rollback_guard.is_active ? list_required_holders(state) : Holders()) {
-    if (worker_machine == machine) {
-      state.rollback_guard.removed_holders.insert(name);
-      record_removal(state, name);
-      was_awaited |= !state.workers.contains(name);
+void give_up_machine(ClusterState& state, const std::string& machine) {
+  if (!state.rollback_guard.is_active) {
+    return;
+  }
+  // The removal must follow every version that a list names.
+  for (const proto::HolderList* list : list_holder_lists(state)) {
+    const uint64_t term = list->header().version().term();
+    if (term >= state.record.leader_term() &&
+        !is_version_known(state, list->header().history_id(), list->header().version())) {
+      raise_leader_term(state, term);
     }
   }
-  for (const auto& [name, worker_machine] : list_diverged_workers(state)) {
-    if (worker_machine == machine) {
-      state.rollback_guard.removed_holders.insert(name);
-      was_awaited = true;
-    }
-  }
-  return was_awaited;
+  (*change_known_versions(state).mutable_removal_terms())[machine] = state.record.leader_term();
+  std::erase_if(state.rollback_guard.unsigned_copy_holders, [&](const std::string& name) {
+    const Worker* worker = find_worker(state, name);
+    return worker != nullptr && worker->info.machine() == machine;
+  });
 }
 
 bool is_new_store_awaiting_workers(const ClusterState& state) {

@@ -8,12 +8,12 @@
 
 namespace halograph {
 
-// Takes the worker's term, the status of its metadata and a requested copy from `heartbeat`. Starts the guard
+// Takes the worker's term, the status of its metadata and a requested part from `heartbeat`. Starts the guard
 // again if they show a change that the store lacks.
 void apply_metadata_report(ClusterState& state, Worker& worker, proto::Heartbeat& heartbeat);
 
 // Restarts the job if the worker has run a later generation, which only a history that was given up can have
-// started. The worker would refuse the job's own.
+// started. The worker would refuse the job's own. Starts the guard instead if an earlier release ran it.
 void compare_generation_with_store(ClusterState& state, const Worker& worker, const std::string& job_id);
 
 // The worker with the latest copy if that must replace the store's contents, or null.
@@ -25,12 +25,12 @@ void update_rollback_guard(ClusterState& state);
 // What the active guard waits for, and the remedy.
 std::string describe_rollback_guard(const ClusterState& state);
 
-// Gives up the absent holders on `machine`, and any diverged history that its live workers hold. Returns
-// whether the guard was waiting for either.
-bool stop_awaiting_holders(ClusterState& state, const std::string& machine);
+// Whether the active guard waits for `machine`, or for an administrator to give up what it has or had.
+bool does_guard_await_machine(const ClusterState& state, const std::string& machine);
 
-// Makes the removal of a worker outlast the adoption of a copy that still has it.
-void record_removal(ClusterState& state, const std::string& worker_name);
+// Gives up the changes of earlier terms that only `machine` holds, and stops waiting for those of its workers
+// that are not registered. Does nothing unless the guard is active.
+void give_up_machine(ClusterState& state, const std::string& machine);
 
 // Whether two emptied machines may have connected before a live one that knows the cluster.
 bool is_new_store_awaiting_workers(const ClusterState& state);

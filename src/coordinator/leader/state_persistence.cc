@@ -252,6 +252,12 @@ void add_header_writes(std::vector<Transaction>& transactions, const proto::Head
   }
 }
 
+void update_has_jobs(ClusterState& state) {
+  if (!state.jobs.empty() || !state.tombstones.empty() || !state.users.empty()) {
+    state.replication.header.set_has_jobs(true);
+  }
+}
+
 void append_to_log(ClusterState& state, std::vector<Transaction>& transactions) {
   Replication& replication = state.replication;
   for (const Transaction& transaction : transactions) {
@@ -260,7 +266,7 @@ void append_to_log(ClusterState& state, std::vector<Transaction>& transactions) 
     }
   }
   proto::MetadataHeader& header = replication.header;
-  header.set_has_jobs(!state.jobs.empty() || !state.tombstones.empty());
+  update_has_jobs(state);
   // Without the promise, a later leader might not learn of this term, and use a lower one.
   const bool has_version =
       replication.promised_term == state.record.leader_term() && !state.rollback_guard.is_active;
@@ -275,6 +281,7 @@ void append_to_log(ClusterState& state, std::vector<Transaction>& transactions) 
   proto::HeaderRecord intermediate_record;
   *intermediate_record.mutable_header() = std::exchange(replication.committed_header, header);
   intermediate_record.set_is_modified(true);
+  intermediate_record.set_leader_term(state.record.leader_term());
   intermediate_record.set_is_incomplete(state.rollback_guard.is_store_incomplete);
   proto::HeaderRecord final_record = intermediate_record;
   *final_record.mutable_header() = header;
@@ -301,55 +308,84 @@ void load_replication(const std::map<std::string, Bytes>& contents, ClusterState
   }
   replication.header = replication.committed_header = record.header();
   replication.loaded_version = record.header().version();
-  replication.loaded_index = record.is_modified() ? 0 : replication.log.get_last_index();
+  // The terms differ if a leader of an earlier release has committed last. Its changes may have no version,
+  // and the holders' copies may be incomplete.
+  const bool has_exact_version = !record.is_modified() && record.leader_term() == state.record.leader_term();
+  replication.loaded_index = has_exact_version ? replication.log.get_last_index() : 0;
   state.rollback_guard.is_store_incomplete = record.is_incomplete();
   state.rollback_guard.is_store_new =
       record.header().version().term() == 0 && !has_retired_key && !contents.contains(kKnownVersionsKey);
   if (has_retired_key) {
     // It tells the next leader too that the store is not new.
-    state.pending.transactions.back().push_back({kKnownVersionsKey, ""});
+    change_known_versions(state);
   }
 }
 
-// Removes the users and the coordinators' addresses from a copy unless they are signed. Adds the users that
-// an emptied store has accepted since.
-void verify_signed_contents(const ClusterState& state, proto::MetadataHeader& header,
-                            std::map<std::string, Bytes>& contents) {
-  std::map<std::string, proto::UserRecord> users;
-  for (const auto& [key, value] : contents) {
-    if (key.starts_with(kUserPrefix)) {
-      users[key] = parse_record<proto::UserRecord>(key, value);
+// A deletion if `records` lacks `name`.
+template <typename Record>
+MetadataWrite make_record_write(const std::string& prefix, const std::map<std::string, Record>& records,
+                                const std::string& name) {
+  const auto entry = records.find(name);
+  return {prefix + name,
+          entry == records.end() ? std::nullopt : std::optional(entry->second.SerializeAsString())};
+}
+
+void add_request_writes(ClusterState& state, std::vector<Transaction>& transactions) {
+  std::map<std::string, size_t> transaction_indices;
+  for (size_t index = 0; index < transactions.size() && !state.pending.changed_requests.empty(); ++index) {
+    for (const MetadataWrite& write : transactions[index]) {
+      transaction_indices[write.key] = index;
     }
   }
-  if (!is_equal_secret(header.signature(), sign_users(state, header, compute_user_digest(users)))) {
-    spdlog::warn("{} users are not restored, because the administrator's token has not signed them",
-                 users.size());
-    std::erase_if(contents, [&](const auto& item) { return users.contains(item.first); });
-    header.set_coordinator_table(state.replication.header.coordinator_table());
+  for (const auto& [key, change_key] : std::exchange(state.pending.changed_requests, {})) {
+    const auto entry = transaction_indices.find(change_key);
+    const bool joins_change =
+        entry != transaction_indices.end() && transactions[entry->second].size() < kMaxTransactionWrites;
+    (joins_change ? transactions[entry->second] : transactions.emplace_back())
+        .push_back(make_record_write(kRequestPrefix, state.requests, key));
   }
-  for (const auto& [name, user] : state.users) {
-    if (header.history_id() != state.replication.header.history_id() &&
-        user.leader_term() > header.version().term()) {
-      contents[kUserPrefix + name] = user.SerializeAsString();
+}
+
+// It reveals nothing about the key.
+Bytes get_signing_key_id(const Bytes& key) { return compute_hmac(key, "signing key ID"); }
+
+// A removal outlasts the adoption of a copy that precedes it. Its workers may have returned since.
+void apply_later_removals(const ClusterState& state, uint64_t copy_term,
+                          std::map<std::string, Bytes>& contents) {
+  auto versions = parse_record<proto::KnownVersions>(kKnownVersionsKey, contents[kKnownVersionsKey]);
+  std::set<std::string> machines;
+  for (const auto& [machine, term] : state.replication.known_versions.removal_terms()) {
+    if (term > copy_term) {
+      (*versions.mutable_removal_terms())[machine] = term;
+      machines.insert(machine);
     }
   }
+  contents[kKnownVersionsKey] = versions.SerializeAsString();
+  std::erase_if(contents, [&](const auto& item) {
+    const auto& [key, value] = item;
+    return key.starts_with(kWorkerPrefix) && !state.workers.contains(key.substr(kWorkerPrefix.size())) &&
+           machines.contains(parse_record<proto::WorkerRecord>(key, value).info().machine());
+  });
 }
 
 }  // namespace
 
 void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterState& state) {
+  if (const auto entry = contents.find(kClusterKey); entry != contents.end()) {
+    change_record_in_memory(state) = parse_record<proto::ClusterRecord>(kClusterKey, entry->second);
+    change_record_in_memory(state).DiscardUnknownFields();
+  }
   load_replication(contents, state);
   for (const auto& [key, value] : contents) {
-    if (key == kClusterKey) {
-      change_record_in_memory(state) = parse_record<proto::ClusterRecord>(key, value);
-      change_record_in_memory(state).DiscardUnknownFields();
-    } else if (state.rollback_guard.is_store_incomplete && !key.starts_with(kUserPrefix)) {
-      continue;
+    if (state.rollback_guard.is_store_incomplete) {
+      if (key == kKnownVersionsKey) {
+        *state.replication.known_versions.mutable_removal_terms() =
+            parse_record<proto::KnownVersions>(key, value).removal_terms();
+      }
     } else if (key.starts_with(kJobPrefix) || key.starts_with(kManifestPrefix)) {
       load_job_entry(state, contents, key);
     } else if (key.starts_with(kTombstonePrefix)) {
-      state.tombstones[key.substr(kTombstonePrefix.size())] =
-          parse_record<proto::Tombstone>(key, value).sequence_number();
+      state.tombstones[key.substr(kTombstonePrefix.size())] = parse_record<proto::Tombstone>(key, value);
     } else if (key.starts_with(kRequestPrefix)) {
       state.requests[key.substr(kRequestPrefix.size())] = parse_record<proto::RequestRecord>(key, value);
     } else if (key.starts_with(kUserPrefix)) {
@@ -361,6 +397,7 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
     }
   }
   state.rollback_guard.is_store_new &= state.jobs.empty();
+  update_has_jobs(state);
   state.replication.user_digest = compute_user_digest(state.users);
   for (auto& [job_id, job] : state.jobs) {
     initialize_job_from_record(state, job);
@@ -380,6 +417,13 @@ std::vector<Transaction> take_pending_writes(ClusterState& state) {
   std::vector<Transaction> transactions;
   if (std::exchange(state.pending.is_cluster_record_changed, false)) {
     transactions.push_back({{kClusterKey, state.record.SerializeAsString()}});
+    if (std::exchange(state.pending.are_known_versions_changed, false)) {
+      transactions.back().push_back(
+          {kKnownVersionsKey, state.replication.known_versions.SerializeAsString()});
+    }
+  }
+  for (const std::string& name : std::exchange(state.pending.changed_users, {})) {
+    transactions.push_back({make_record_write(kUserPrefix, state.users, name)});
   }
   for (const std::string& name : std::exchange(state.pending.changed_workers, {})) {
     transactions.push_back({make_worker_write(state, name)});
@@ -388,6 +432,7 @@ std::vector<Transaction> take_pending_writes(ClusterState& state) {
     transactions.push_back(make_job_transaction(state, state.jobs.at(job_id)));
   }
   std::ranges::move(std::exchange(state.pending.transactions, {}), std::back_inserter(transactions));
+  add_request_writes(state, transactions);
   transactions = merge_transactions(std::move(transactions));
   if (!transactions.empty()) {
     append_to_log(state, transactions);
@@ -395,25 +440,46 @@ std::vector<Transaction> take_pending_writes(ClusterState& state) {
   return transactions;
 }
 
-std::vector<Transaction> make_adoption_writes(const ClusterState& state, const proto::MetadataUpdate& copy) {
-  std::map<std::string, Bytes> contents;
-  for (const proto::MetadataEntry& entry : copy.entries()) {
-    contents[entry.key()] = entry.value();
+bool is_copy_signed(const ClusterState& state, const MetadataCopy& copy) {
+  std::map<std::string, proto::UserRecord> users;
+  for (const auto& [key, value] : copy.contents) {
+    if (key.starts_with(kUserPrefix)) {
+      users[key] = parse_record<proto::UserRecord>(key, value);
+    }
   }
+  const proto::MetadataHeader& header = copy.header.value();
+  const auto has_signed = [&, digest = compute_user_digest(users)](const Bytes& key) {
+    return is_equal_secret(header.signature(), sign_users(key, header, digest));
+  };
+  // A token may have been replaced because it leaked, so it counts only for a store from before that.
+  return (users.empty() && header.coordinator_table().empty()) || has_signed(state.user_signing_key) ||
+         (state.record.signing_key_id() != get_signing_key_id(state.user_signing_key) &&
+          std::ranges::any_of(state.previous_signing_keys, has_signed));
+}
+
+void retire_previous_signing_keys(ClusterState& state) {
+  if (const Bytes key_id = get_signing_key_id(state.user_signing_key);
+      state.record.signing_key_id() != key_id) {
+    change_record(state).set_signing_key_id(key_id);
+  }
+}
+
+std::vector<Transaction> make_adoption_writes(const ClusterState& state, MetadataCopy copy) {
+  std::map<std::string, Bytes>& contents = copy.contents;
   proto::HeaderRecord final_record;
-  *final_record.mutable_header() = copy.header();
-  verify_signed_contents(state, *final_record.mutable_header(), contents);
+  *final_record.mutable_header() = copy.header.value();
+  if (!is_copy_signed(state, copy)) {
+    const size_t user_count =
+        std::erase_if(contents, [](const auto& item) { return item.first.starts_with(kUserPrefix); });
+    spdlog::warn("{} users are not restored, because no administrator's token has signed them", user_count);
+    final_record.mutable_header()->set_coordinator_table(state.replication.header.coordinator_table());
+  }
+  apply_later_removals(state, final_record.header().version().term(), contents);
   auto record = parse_record<proto::ClusterRecord>(kClusterKey, contents[kClusterKey]);
   record.set_leader_term(std::max(record.leader_term(), state.record.leader_term()));
   record.set_store_epoch(record.leader_term());
   record.clear_verified_term();
-  for (const auto& [name, term] : state.record.removal_terms()) {
-    // A worker may have returned since a removal that precedes the copy.
-    if (term > copy.header().version().term()) {
-      contents.erase(kWorkerPrefix + name);
-      (*record.mutable_removal_terms())[name] = term;
-    }
-  }
+  record.set_signing_key_id(state.record.signing_key_id());
   contents[kClusterKey] = record.SerializeAsString();
 
   std::vector<Transaction> transactions;
@@ -440,13 +506,19 @@ std::vector<Transaction> make_adoption_writes(const ClusterState& state, const p
 void delete_job(ClusterState& state, const std::string& job_id) {
   proto::Tombstone tombstone;
   tombstone.set_sequence_number(take_sequence_number(state));
-  state.tombstones[job_id] = tombstone.sequence_number();
+  if (const proto::JobRecord& record = state.jobs.at(job_id).record; !record.idempotency_key().empty()) {
+    tombstone.set_idempotency_key_hash(hash_idempotency_key(record.owner(), record.idempotency_key()));
+    tombstone.set_request_checksum(record.request_checksum());
+    tombstone.set_sweep_id(record.sweep_id());
+    tombstone.set_sweep_index(record.sweep_index());
+  }
+  state.tombstones[job_id] = tombstone;
   Transaction writes = {{kTombstonePrefix + job_id, tombstone.SerializeAsString()}};
   if (state.tombstones.size() > kMaxTombstoneCount) {
-    const auto oldest =
-        std::ranges::min_element(state.tombstones, {}, [](auto& item) { return item.second; });
+    const auto oldest = std::ranges::min_element(state.tombstones, {},
+                                                 [](auto& item) { return item.second.sequence_number(); });
     writes.push_back({kTombstonePrefix + oldest->first, std::nullopt});
-    change_record(state).set_evicted_sequence_number(oldest->second);
+    change_record(state).set_evicted_sequence_number(oldest->second.sequence_number());
     state.tombstones.erase(oldest);
   }
   for (const std::string& key : list_stored_keys(state.jobs.at(job_id))) {
@@ -460,31 +532,47 @@ void delete_job(ClusterState& state, const std::string& job_id) {
   state.jobs.erase(job_id);
 }
 
-void put_known_version(ClusterState& state, uint64_t history_id, const proto::MetadataVersion& version) {
-  proto::KnownVersions& versions = state.replication.known_versions;
+std::string hash_idempotency_key(const std::string& owner, const std::string& key) {
+  return compute_checksum(fmt::format("{} {}", owner, key));
+}
+
+proto::KnownVersions& change_known_versions(ClusterState& state) {
+  change_record(state);
+  state.pending.are_known_versions_changed = true;
+  return state.replication.known_versions;
+}
+
+void put_known_version(ClusterState& state, const proto::MetadataHeader& header, bool is_list_only) {
+  proto::KnownVersions& versions = change_known_versions(state);
   proto::KnownVersions::Entry& entry = *versions.add_entries();
-  entry.set_history_id(history_id);
-  *entry.mutable_version() = version;
+  entry.set_history_id(header.history_id());
+  *entry.mutable_version() = header.version();
+  entry.set_is_list_only(is_list_only);
   if (versions.entries_size() > kMaxKnownVersionCount) {
     versions.set_dropped_term(std::max(versions.dropped_term(), versions.entries(0).version().term()));
     versions.mutable_entries()->DeleteSubrange(0, 1);
+    auto& terms = *versions.mutable_removal_terms();
+    for (auto item = terms.begin(); item != terms.end();) {
+      item = item->second <= versions.dropped_term() ? terms.erase(item) : std::next(item);
+    }
   }
-  state.pending.transactions.push_back({{kKnownVersionsKey, versions.SerializeAsString()}});
 }
 
-void discard_earlier_terms(ClusterState& state) {
-  proto::KnownVersions& versions = state.replication.known_versions;
-  versions.clear_entries();
-  versions.set_dropped_term(state.record.leader_term() - 1);
-  state.pending.transactions.push_back({{kKnownVersionsKey, versions.SerializeAsString()}});
+bool are_holders_confirmed(const proto::MetadataHeader& header) {
+  return header.has_holders_version() &&
+         get_version_key(header.confirmed_version()) >= get_version_key(header.holders_version());
 }
 
 proto::HolderList make_holder_list(const std::string& cluster_id, const proto::MetadataHeader& header) {
   proto::HolderList list;
   list.set_cluster_id(cluster_id);
   list.mutable_header()->set_history_id(header.history_id());
+  list.mutable_header()->set_began_empty(header.began_empty());
   *list.mutable_header()->mutable_version() = header.holders_version();
   *list.mutable_header()->mutable_holders() = header.holders();
+  if (are_holders_confirmed(header)) {
+    *list.mutable_header()->mutable_confirmed_version() = header.holders_version();
+  }
   return list;
 }
 
@@ -497,36 +585,43 @@ proto::MetadataHeader read_metadata_header(MetadataStore& store) {
   return parse_record<proto::HeaderRecord>(kHeaderKey, contents[kHeaderKey]).header();
 }
 
-Bytes sign_users(const ClusterState& state, const proto::MetadataHeader& header, const Bytes& user_digest) {
-  return compute_hmac(state.user_signing_key,
-                      user_digest + header.version().SerializeAsString() + header.coordinator_table());
+Bytes sign_users(const Bytes& key, const proto::MetadataHeader& header, const Bytes& user_digest) {
+  return compute_hmac(key, user_digest + header.version().SerializeAsString() + header.coordinator_table());
 }
 
 void put_user(ClusterState& state, const proto::UserRecord& user) {
   take_sequence_number(state);
   state.users[user.name()] = user;
   state.replication.user_digest = compute_user_digest(state.users);
-  state.pending.transactions.push_back({{kUserPrefix + user.name(), user.SerializeAsString()}});
+  state.pending.changed_users.insert(user.name());
 }
 
 void delete_user(ClusterState& state, const std::string& name) {
   take_sequence_number(state);
   state.users.erase(name);
   state.replication.user_digest = compute_user_digest(state.users);
-  state.pending.transactions.push_back({{kUserPrefix + name, std::nullopt}});
+  state.pending.changed_users.insert(name);
 }
 
-void put_request(ClusterState& state, const std::string& key, proto::RequestRecord request) {
+std::string get_cluster_key() { return kClusterKey; }
+std::string get_job_key(const std::string& job_id) { return kJobPrefix + job_id; }
+std::string get_user_key(const std::string& name) { return kUserPrefix + name; }
+std::string get_worker_key(const std::string& name) { return kWorkerPrefix + name; }
+
+void put_request(ClusterState& state, const std::string& key, proto::RequestRecord request,
+                 const std::string& change_key) {
   request.set_sequence_number(take_sequence_number(state));
   state.requests[key] = request;
-  Transaction writes = {{kRequestPrefix + key, request.SerializeAsString()}};
+  // A further attempt in the same batch keeps the change of the previous one.
+  if (std::string& pending_key = state.pending.changed_requests[key]; !change_key.empty()) {
+    pending_key = change_key;
+  }
   if (state.requests.size() > kMaxRequestCount) {
     const auto oldest = std::ranges::min_element(state.requests, {},
                                                  [](auto& item) { return item.second.sequence_number(); });
-    writes.push_back({kRequestPrefix + oldest->first, std::nullopt});
+    state.pending.changed_requests.try_emplace(oldest->first);
     state.requests.erase(oldest);
   }
-  state.pending.transactions.push_back(std::move(writes));
 }
 
 }  // namespace halograph

@@ -17,16 +17,31 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
 // version and appends it to the holders' log.
 std::vector<std::vector<MetadataWrite>> take_pending_writes(ClusterState& state);
 
-// The transactions that replace the store's contents with a holder's `copy`. `state` is outdated afterwards.
-std::vector<std::vector<MetadataWrite>> make_adoption_writes(const ClusterState& state,
-                                                             const proto::MetadataUpdate& copy);
+// Whether `copy`, which has its header, has no users or coordinators' addresses other than signed ones.
+bool is_copy_signed(const ClusterState& state, const MetadataCopy& copy);
+
+// Makes the signatures of state.previous_signing_keys invalid. Call it once holders have copies with
+// the present key.
+void retire_previous_signing_keys(ClusterState& state);
+
+// The transactions that replace the store's contents with a holder's `copy`, except for its unsigned parts.
+// `state` is outdated afterwards.
+std::vector<std::vector<MetadataWrite>> make_adoption_writes(const ClusterState& state, MetadataCopy copy);
 
 // Removes a finished job or an upload. Workers then delete its files.
 void delete_job(ClusterState& state, const std::string& job_id);
 
-void put_known_version(ClusterState& state, uint64_t history_id, const proto::MetadataVersion& version);
-// Every version of an earlier term then counts as known.
-void discard_earlier_terms(ClusterState& state);
+// Tombstone.idempotency_key_hash.
+std::string hash_idempotency_key(const std::string& owner, const std::string& key);
+
+// Returns the known versions for a change that the next commit persists.
+proto::KnownVersions& change_known_versions(ClusterState& state);
+
+// Adds header.version to the known versions.
+void put_known_version(ClusterState& state, const proto::MetadataHeader& header, bool is_list_only);
+
+// Whether the first version with header.holders is confirmed.
+bool are_holders_confirmed(const proto::MetadataHeader& header);
 
 proto::HolderList make_holder_list(const std::string& cluster_id, const proto::MetadataHeader& header);
 
@@ -34,12 +49,20 @@ proto::HolderList make_holder_list(const std::string& cluster_id, const proto::M
 proto::MetadataHeader read_metadata_header(MetadataStore& store);
 
 // MetadataHeader.signature, for users with Replication::user_digest.
-Bytes sign_users(const ClusterState& state, const proto::MetadataHeader& header, const Bytes& user_digest);
+Bytes sign_users(const Bytes& key, const proto::MetadataHeader& header, const Bytes& user_digest);
 
 void put_user(ClusterState& state, const proto::UserRecord& user);
 void delete_user(ClusterState& state, const std::string& name);
 
-// Only the latest requests are kept.
-void put_request(ClusterState& state, const std::string& key, proto::RequestRecord request);
+// The store's keys of records, for put_request.
+std::string get_cluster_key();
+std::string get_job_key(const std::string& job_id);
+std::string get_user_key(const std::string& name);
+std::string get_worker_key(const std::string& name);
+
+// Commits `request` in the transaction that writes `change_key`, or else after all other changes. Only the
+// latest requests are kept.
+void put_request(ClusterState& state, const std::string& key, proto::RequestRecord request,
+                 const std::string& change_key = "");
 
 }  // namespace halograph

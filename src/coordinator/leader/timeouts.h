@@ -24,6 +24,8 @@ struct Timeouts {
   Duration min_wait = std::clamp<Duration>(std::chrono::seconds(3), failure * 3 / 10, failure);
   // 5 s: the first backoff of a job that keeps failing.
   Duration min_job_backoff = failure / 2;
+  // 10 s for a holder to store a part of the metadata. A lower failure timeout makes no sync faster.
+  Duration metadata_part = std::max<Duration>(std::chrono::seconds(10), failure);
   // 20 s for a directive. The retransmission interval doubles, so a cut delays it by up to twice its
   // duration.
   Duration delivery = 2 * failure;

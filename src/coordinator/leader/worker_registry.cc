@@ -29,9 +29,6 @@ void register_worker(ClusterState& state, Worker& worker, const proto::WorkerInf
   if (worker.was_lost_in_term || worker.faults.is_excluded) {
     worker.faults.last_fault_time = state.now;
   }
-  if (state.record.removal_terms().contains(info.name())) {
-    change_record(state).mutable_removal_terms()->erase(info.name());
-  }
   worker.info = info;
   worker.status = WorkerStatus::kLive;
   worker.status_time = state.now;
@@ -129,7 +126,6 @@ void mark_worker_lost(ClusterState& state, Worker& worker, const std::string& ca
 
 void unregister_worker(ClusterState& state, const std::string& name) {
   state.pending.changed_workers.insert(name);
-  record_removal(state, name);
   state.workers.erase(name);
   mark_membership_changed(state);
 }

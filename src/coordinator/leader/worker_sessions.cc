@@ -251,35 +251,50 @@ void WorkerSessions::send_changed_directives() {
 
 void WorkerSessions::send_metadata_directives() {
   if (!state_.rollback_guard.is_active) {
-    for (const auto& [name, machine] : list_metadata_holders(state_)) {
-      if (const Worker* worker = find_worker(state_, name); worker != nullptr && worker->metadata) {
-        send_metadata_directive(*worker);
+    const Holders holders = list_metadata_holders(state_);
+    for (const auto& [name, worker] : state_.workers) {
+      // A worker that was replaced for a stall is a candidate again once it stores an update.
+      if (worker.metadata && (worker.metadata_wait_time != kNoDeadline || holders.contains(name))) {
+        send_metadata_directive(worker);
       }
     }
   } else if (const Worker* worker = find_later_copy_holder(state_)) {
+    // The guard has discarded a part that this worker sent while another was preferred.
+    if (std::exchange(copy_sender_, worker->info.name()) != worker->info.name()) {
+      sessions_.at(copy_sender_).answered_metadata_status.clear();
+    }
     send_metadata_directive(*worker);
+  } else {
+    copy_sender_.clear();
   }
 }
 
-// One update at a time is in flight, so the changes made meanwhile share the next sync.
+// One update at a time is in flight, so the changes made meanwhile share the next sync. It is repeated after
+// a timeout, because a failed allocation in the worker can discard a directive or its answer.
 void WorkerSessions::send_metadata_directive(const Worker& worker) {
   Session& session = sessions_.at(worker.info.name());
   const proto::MetadataStatus& status = *worker.metadata;
+  const MetadataCopy& copy = state_.rollback_guard.later_copy;
+  const uint64_t part_index = copy.worker == worker.info.name() ? copy.part_count : 0;
   Bytes answered_status =
-      fmt::format("{} {} {} {}", state_.record.leader_term(), state_.rollback_guard.is_active,
+      fmt::format("{} {} {} {} {}", state_.record.leader_term(), state_.rollback_guard.is_active, part_index,
                   status.failure_count(), status.position().SerializeAsString());
-  if (!session.connection || session.answered_metadata_status == answered_status) {
+  if (!session.connection ||
+      (session.answered_metadata_status == answered_status &&
+       (session.retransmission_start_time != kNoDeadline ||
+        !has_lasted(state_, session.metadata_directive_time, 3 * get_timeouts(state_).metadata_part)))) {
     return;
   }
   proto::Directive directive = build_keep_alive_directive(state_);
   if (state_.rollback_guard.is_active) {
-    directive.set_request_metadata_copy(true);
+    directive.mutable_metadata_part_request()->set_index(part_index);
   } else if (std::optional<proto::MetadataUpdate> update = make_metadata_update(state_, status)) {
     *directive.mutable_metadata_update() = std::move(*update);
   } else {
     return;
   }
   session.answered_metadata_status = std::move(answered_status);
+  session.metadata_directive_time = state_.now;
   session.connection->send_message(directive.SerializeAsString());
 }
 

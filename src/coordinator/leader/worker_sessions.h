@@ -40,7 +40,8 @@ class WorkerSessions {
   // The work of one call is bounded, and the other directives stay marked for the next one.
   void send_changed_directives();
 
-  // Sends each holder its next update, or requests a later copy. Call it only when the state is committed.
+  // Sends each holder its next update, or requests a part of a later copy. Call it only when the state is
+  // committed.
   void send_metadata_directives();
 
   // Sends every worker that has had none for a while its directive, or a keep-alive if that is unchanged.
@@ -58,6 +59,7 @@ class WorkerSessions {
     std::optional<std::pair<std::string, Generation>> sent_run;
     // The leader's term and the parts of the MetadataStatus that the latest metadata directive answered.
     Bytes answered_metadata_status;
+    Instant metadata_directive_time;
     Instant directive_time;
     Instant retransmission_start_time = kNoDeadline;
     // Earlier processes with this name. One that wakes up must not displace its live successor.
@@ -80,6 +82,7 @@ class WorkerSessions {
   FailureDetector failure_detector_;
   std::map<std::string, Session> sessions_;
   std::string directive_cursor_;  // the worker after which send_changed_directives continues
+  std::string copy_sender_;       // the worker that was last asked for a part of its copy
   std::map<const Connection*, std::string> connection_workers_;  // never iterated
   // When each connection that has no session yet was asked for its inventory. The order never matters.
   std::map<std::weak_ptr<Connection>, Instant, std::owner_less<>> inventory_request_times_;

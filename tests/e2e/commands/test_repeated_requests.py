@@ -74,7 +74,6 @@ def test_abandoned_attempts_that_arrive_late_change_nothing(start_cluster, small
     assert cluster.get_json("/v1/workers")["workers"][1]["state"] == "draining"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_late_submission_without_an_attempt_number_creates_no_job_after_a_deletion(
     start_cluster, small_dataset
 ):
@@ -85,7 +84,8 @@ def test_late_submission_without_an_attempt_number_creates_no_job_after_a_deleti
     cluster.run_command("wait", job_id)
     cluster.run_command("delete", job_id)
 
-    deliver()  # The abandoned attempt, which its retry has overtaken.
+    # The abandoned attempt, which its retry has overtaken.
+    assert deliver().parse_json()["job_id"] == job_id
 
     assert cluster.get_json("/v1/jobs")["jobs"] == []
 

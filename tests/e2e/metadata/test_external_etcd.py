@@ -3,48 +3,21 @@
 import contextlib
 import json
 import shutil
-import socket
-import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from e2e_support import EndlessJob, is_process_running, run_halograph, send_request, wait_until
+from e2e_support.external_etcd import find_free_ports, run_external_etcd
 from e2e_support.store_faults import get_directory
 
 FAILURE_TIMEOUT = 2
 
 
-def find_free_ports(port_count):
-    with contextlib.ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(port_count)]
-        return [listener.getsockname()[1] for listener in listeners]
-
-
-class ExternalEtcd:
-    def __init__(self, directory):
-        self.directory = directory
-        self.url, self.peer_url = (f"http://127.0.0.1:{port}" for port in find_free_ports(2))
-        self.process = None
-
-    def start_empty_member(self):
-        command = ["etcd", "--data-dir", self.directory, "--initial-cluster", f"default={self.peer_url}"]
-        command += ["--listen-client-urls", self.url, "--advertise-client-urls", self.url]
-        command += ["--listen-peer-urls", self.peer_url, "--initial-advertise-peer-urls", self.peer_url]
-        self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
-
-    def destroy_member(self):
-        self.process.kill()
-        self.process.wait()
-        shutil.rmtree(self.directory)
-
-
 @pytest.fixture
 def etcd(tmp_path):
-    member = ExternalEtcd(tmp_path / "etcd")
-    member.start_empty_member()
-    yield member
-    member.destroy_member()
+    with run_external_etcd(tmp_path / "etcd") as member:
+        yield member
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ import signal
 import time
 
 import pytest
-from e2e_support import EndlessJob, send_request, wait_until
+from e2e_support import EndlessJob, run_halograph, send_request, wait_until
 from e2e_support.store_faults import (
     back_up_directories,
     get_directory,
@@ -360,16 +360,62 @@ def test_emptied_store_denies_no_user_and_lists_no_job_before_workers_connect(cl
     assert cluster.send_request("GET", "/v1/user", token=token).status == 200
 
 
-def test_user_that_an_emptied_store_added_outlives_the_restored_list(cluster):
-    cluster.run_command("user", "add", "restored-user")
-    wait_for_metadata_copies(cluster, "restored-user")
+def test_emptied_store_confirms_no_user_before_workers_connect(cluster):
+    token = cluster.run_command("user", "add", "restored-user").stdout.strip()
     empty_store(cluster)
-    cluster.run_command("user", "add", "added-user")
+    for name in ("restored-user", "added-user"):
+        cluster.run_command("user", "add", name, "--retry-timeout", 1, exit_status=5)
     restart_processes(cluster, cluster.get_process_names("worker"))
-    assert [user["name"] for user in cluster.get_json("/v1/users")["users"]] == [
-        "added-user",
-        "restored-user",
-    ]
+    assert [user["name"] for user in cluster.get_json("/v1/users")["users"]] == ["restored-user"]
+    assert cluster.send_request("GET", "/v1/user", token=token).status == 200
+
+
+def test_users_survive_a_rollback_after_rotations_of_the_token(cluster):
+    token = cluster.run_command("user", "add", "ada").stdout.strip()
+    for _ in range(2):
+        run_halograph("cluster", "rotate", "--directory", cluster.directory, "--token")
+    empty_store(cluster)
+    restart_processes(cluster, cluster.get_process_names("worker"))
+    assert cluster.send_request("GET", "/v1/user", token=token).status == 200
+
+
+def test_lost_copies_are_given_up_only_by_an_administrator(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    cluster.run_command("drain", "machine-2")
+    run_job(cluster, small_dataset)
+    empty_store(cluster)
+    for name in ("worker-0", "worker-1"):
+        shutil.rmtree(get_directory(cluster, name))
+    restart_processes(cluster, cluster.get_process_names("worker"))
+    wait_until(lambda: b"lacks confirmed changes" in get_first_reply(cluster, "/v1/jobs").body, "the refusal")
+    cluster.run_command("remove-machine", "machine-0")
+    run_job(cluster, small_dataset)
+
+
+@pytest.mark.xfail(reason="empty disks look like a new cluster's", strict=True, raises=AssertionError)
+def test_cluster_whose_running_nodes_are_all_empty_denies_no_job(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    job_id = run_job(cluster, small_dataset)
+    empty_store(cluster)
+    for name in ("worker-0", "worker-1"):
+        shutil.rmtree(get_directory(cluster, name))
+        cluster.restart_process(name)
+    with contextlib.suppress(TimeoutError):
+        wait_for_service(cluster)
+    assert get_first_reply(cluster, f"/v1/jobs/{job_id}").status != 404
+
+
+@pytest.mark.xfail(
+    reason="one old disk may hide the absent machine's change", strict=True, raises=AssertionError
+)
+def test_three_machines_restart_without_one(start_cluster):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    wait_for_holders(cluster, cluster.get_process_names("worker"))
+    kill_processes(cluster, cluster.processes)
+    restart_processes(cluster, [*COORDINATOR, "worker-0", "worker-1"])
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: get_first_reply(cluster, "/v1/jobs").status == 200, "service", 3 * FAILURE_TIMEOUT)
+    assert get_first_reply(cluster, "/v1/jobs").status == 200
 
 
 def test_workers_with_unreadable_metadata_do_not_count_as_new(start_cluster):
@@ -646,17 +692,7 @@ def test_administrator_keeps_the_hidden_one_of_two_histories(cluster, small_data
 def test_late_machine_reveals_a_history_of_one_revocation(cluster):
     token = cluster.run_command("user", "add", "ada").stdout.strip()
 
-    def count_commits():
-        return (
-            (cluster.directory / "worker-1-replacement/cluster/metadata.log").read_bytes().count(b"cluster")
-        )
-
-    def revoke_token():
-        commit_count = count_commits()
-        cluster.run_command("user", "remove", "ada")
-        wait_until(lambda: count_commits() >= commit_count + 2, "the revocation and its confirmation", 10)
-
-    with hide_change_on_replacement(cluster, revoke_token):
+    with hide_change_on_replacement(cluster, lambda: cluster.run_command("user", "remove", "ada")):
         cluster.run_command("user", "add", "later-user")
         reveal_second_history(cluster)
         assert (

@@ -113,7 +113,7 @@ def test_cancellation_saves_running_jobs_and_starts_no_queued_one(start_cluster,
     assert "2 of 3 jobs" in cluster.run_command("wait", sweep_id, exit_status=4).stderr
 
 
-def test_api_completes_a_partial_sweep_and_refuses_one_over_the_job_limit(start_cluster, small_dataset):
+def test_api_repeats_no_job_of_a_sweep_and_refuses_one_over_the_job_limit(start_cluster, small_dataset):
     cluster = start_cluster()
     # The cluster has too few workers, so no job starts.
     base = {"dataset": str(small_dataset), "workers": 3, "config": {"hidden": 8}}
@@ -123,12 +123,14 @@ def test_api_completes_a_partial_sweep_and_refuses_one_over_the_job_limit(start_
 
     lists = {"seed": [1, 2, 3], "priority": ["low"]}
     first = post_sweep("first", sweep=lists).parse_json()
+    job = cluster.get_json(f"/v1/jobs/{first['job_ids'][1]}")
+    assert (job["config"]["seed"], job["config"]["hidden"], job["priority"]) == (2, 8, "low")
     cluster.run_command("cancel", first["job_ids"][1])
     cluster.run_command("delete", first["job_ids"][1])
     second = post_sweep("first", sweep=lists).parse_json()
-    assert (second["sweep_id"], second["job_ids"][::2]) == (first["sweep_id"], first["job_ids"][::2])
-    job = cluster.get_json(f"/v1/jobs/{second['job_ids'][1]}")
-    assert (job["config"]["seed"], job["config"]["hidden"], job["priority"]) == (2, 8, "low")
+    assert (second["sweep_id"], second["job_ids"]) == (first["sweep_id"], first["job_ids"])
+    assert "has been deleted" in second["notes"][0]
+    post_sweep("third job", sweep={"seed": [2]})
 
     assert post_sweep("first", sweep={"seed": [1]}).status == 409
     assert post_sweep("large", sweep={"seed": list(range(998))}).status == 413

@@ -377,8 +377,7 @@ def preempt_jobs(targets: Targets, killed_nodes: list[Node]) -> Injection:
         "config": {"steps": 1_000_000, "hidden": 8, "threads": 1, "checkpoint_interval": 1_000_000},
     }
     key = f"urgent-{targets.random.getrandbits(64)}"
-    # The key ends with the job, which may be deleted while an abandoned attempt is still being planned.
-    reply = client.retry_request("POST", "/v1/jobs", body, key, numbers_attempts=True)
+    reply = client.retry_request("POST", "/v1/jobs", body, key)
     path = "/v1/jobs/" + reply.body["job_id"]
     yield from stop_nodes(targets, killed_nodes)
 
