@@ -7,6 +7,7 @@
 #include "net/address.h"
 #include "net/mailbox.h"
 #include "net/peer_link.h"
+#include "net/round_trip.h"
 
 namespace halograph {
 namespace {
@@ -123,7 +124,7 @@ class LinkTable final : public ConnectionPool::User {
     const LinkId id = connection_links_.at(connection.get());
     auto delivery = links_.at(id).stream.receive_frame(connection, std::move(frame), runtime_.get_time());
     if (delivery.round_trip_time) {
-      round_trip_times_[round_trip_count_++ % kRoundTripSampleCount] = *delivery.round_trip_time;
+      round_trip_times_[round_trip_count_++ % kRoundTripSampleCount] = {id.first, *delivery.round_trip_time};
     }
     lock.unlock();
     if (auto& tagged = delivery.tagged_message) {
@@ -187,12 +188,10 @@ class LinkTable final : public ConnectionPool::User {
 
   MeshStatistics get_statistics() const {
     const std::lock_guard lock(mutex_);
-    std::array samples = round_trip_times_;
     const size_t sample_count = std::min(round_trip_count_, kRoundTripSampleCount);
-    std::nth_element(samples.begin(), samples.begin() + sample_count / 2, samples.begin() + sample_count);
     return {
         .wait_time = finished_wait_time_ + (wait_start_ ? runtime_.get_time() - *wait_start_ : Duration{}),
-        .round_trip_time = std::max(samples[sample_count / 2], Duration{}),
+        .round_trip_time = compute_typical_round_trip(std::span(round_trip_times_).first(sample_count)),
         .boundary_byte_count = traffic_.get_counts()[static_cast<size_t>(TrafficClass::kBoundary)],
         .opened_connection_count = opened_connection_count_,
         .blocked_time = blocked_time_};
@@ -299,7 +298,7 @@ class LinkTable final : public ConnectionPool::User {
   Instant next_optional_attempt_time_ = Instant::min();
   std::optional<Instant> wait_start_;
   Duration finished_wait_time_{};
-  std::array<Duration, kRoundTripSampleCount> round_trip_times_{};
+  std::array<RoundTripSample, kRoundTripSampleCount> round_trip_times_{};
   size_t round_trip_count_ = 0;
   // As of the last maintenance.
   uint64_t opened_connection_count_ = 0;

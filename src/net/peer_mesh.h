@@ -23,7 +23,7 @@ struct MeshMembership {
 struct MeshStatistics {
   // The total time spent in wait_for_receives, the current wait included.
   Duration wait_time{};
-  // The median, over recent messages and all peers, of the time on the network there and back. It includes
+  // The time of recent messages on the network there and back, as in round_trip.h. It includes
   // queueing behind other traffic and excludes the peer's computation, so a slow link raises it on the worker
   // behind that link alone.
   Duration round_trip_time{};

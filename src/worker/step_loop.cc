@@ -168,8 +168,7 @@ void StepLoop::run_step() {
   }
 
   // The report shows the step before a receipt can, so a saved step is never ahead of it.
-  context_.run.update_report(
-      [&](proto::RunReport& report, StepStatistics& /*statistics*/) { report.set_step(state.step()); });
+  report_step();
   CheckpointTimer& timer = context_.checkpoint_timer;
   const bool takes_snapshot =
       requests.checkpoint && !requests.checkpoint_pending && !context_.trainer.is_finished();
@@ -181,7 +180,8 @@ void StepLoop::run_step() {
   if (takes_snapshot) {
     timer.restart_period();
   }
-  report_step(measurement);
+  context_.run.update_report(
+      [&](proto::RunReport& /*report*/, StepStatistics& statistics) { statistics.add_step(measurement); });
 }
 
 // Any partition's request starts a checkpoint, so the lowest of several noisy measurements would decide.
@@ -328,13 +328,14 @@ void StepLoop::save_final_checkpoint() {
   context_.notify_change();
 }
 
-void StepLoop::report_step(const StepMeasurement& measurement) {
-  context_.run.update_report([&](proto::RunReport& report, StepStatistics& statistics) {
+// One update, because a heartbeat attributes the summary to the report's step.
+void StepLoop::report_step() {
+  context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
+    report.set_step(get_step());
     report.set_max_staleness(context_.trainer.get_max_staleness());
     if (report.partition() == 0) {
       update_summary(*report.mutable_summary(), context_.trainer.get_model_state());
     }
-    statistics.add_step(measurement);
   });
 }
 

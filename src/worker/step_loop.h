@@ -56,7 +56,7 @@ class StepLoop {
   void save_survivor_checkpoint();
   void save_checkpoint(const RunControls& controls, Duration time_since_snapshot);
   void save_final_checkpoint();
-  void report_step(const StepMeasurement& measurement);
+  void report_step();
   PiecePayload make_model_payload(Bytes model_state) const;
   PiecePayload make_cache_payload(Bytes cache_state) const;
   void report_checkpoint_cost(double cost_seconds);

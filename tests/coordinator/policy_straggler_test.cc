@@ -250,6 +250,16 @@ TEST_F(StragglerDetectorTest, RelievedWorkerKeepsItsShareUntilItRecovers) {
   EXPECT_THAT(get_speeds(), Each(1));
 }
 
+// Retransmissions, or the many exchanges of a deep synchronous job, make a step last many round trips.
+TEST_F(StragglerDetectorTest, LinkIsSlowAlthoughAStepLastsManyOfItsRoundTrips) {
+  run_steps(20);
+  set_all(&PartitionTiming::wait_seconds, 10 * kBusySeconds);
+  timings_[1].round_trip_seconds = kBusySeconds / 2;
+  run_steps(20);
+  EXPECT_EQ(detector_.get_cause(1), StragglerCause::kNetwork);
+  EXPECT_LT(get_speeds().at(1), 1);
+}
+
 // Expected to fail (docs/known-issues.md): the slowdown of a small partition is taken for its fixed costs.
 TEST_F(StragglerDetectorTest, WorkerThatIsStillSlowKeepsItsSmallShare) {
   timings_[0] = {.busy_seconds = 2.5 * 0.1 * kBusySeconds, .expected_seconds = 0.1, .planned_speed = 0.1};

@@ -248,12 +248,28 @@ TEST_F(PreemptionTest, RepeatedShortJobsCannotKeepAJobLoading) {
   EXPECT_LE(short_job_count, 200 / 20);
 }
 
-TEST_F(PreemptionTest, RaisedPriorityGivesNoTimeSlice) {
+TEST_F(PreemptionTest, RaisedPriorityNeitherEndsNorRenewsTheTimeSlice) {
+  state_.config.time_slice_seconds = 20;
+  advance_seconds(10);
   update_job(kJobId, {.priority = Priority::kLow});
   update_job(kJobId, {.priority = Priority::kNormal});
   submit_other_job(Priority::kNormal);
-  advance_seconds(3);
+  advance_seconds(8);
+  EXPECT_FALSE(is_pausing());
+  advance_seconds(4);
   expect_preemption_at_checkpoint(51);
+}
+
+TEST_F(PreemptionTest, RunningJobWhosePriorityRisesOvertakesTheQueue) {
+  start_workers({"c"});
+  submit_other_job(Priority::kNormal, 3);
+  submit_job(1, {.steps = 100}, "third");
+  change_record_in_memory(state_.jobs.at("third"))
+      .mutable_scheduling()
+      ->set_priority(static_cast<int>(Priority::kLow));
+  const uint32_t overtake_count = state_.jobs.at(kOtherId).record.overtake_count();
+  update_job("third", {.priority = Priority::kNormal});
+  EXPECT_EQ(state_.jobs.at(kOtherId).record.overtake_count(), overtake_count + 1);
 }
 
 TEST_F(PreemptionTest, ReservationIsOnlyForThePriorityAndWorkersThatGotIt) {
@@ -313,6 +329,14 @@ TEST_F(TimeLimitTest, TimeInTheQueueDoesNotCount) {
   save_checkpoint(51);
   advance_seconds(25);
   EXPECT_EQ(get_progress()["run_seconds"], 0);
+}
+
+TEST_F(TimeLimitTest, OutageDoesNotCount) {
+  lose_worker("a");
+  lose_worker("b");
+  advance_seconds(25);
+  EXPECT_EQ(get_progress()["run_seconds"], 0);
+  EXPECT_EQ(get_job().record.scheduling().slice_run_seconds(), 0);
 }
 
 TEST_F(TimeLimitTest, RaisedLimitWithdrawsTheStop) {

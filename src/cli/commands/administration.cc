@@ -47,7 +47,12 @@ void drain_machine(ApiClient& client, const AdministrationFlags& flags) {
     return;
   }
   nlohmann::json previous_reason;
-  for (nlohmann::json reply; !(reply = client.send_json("POST", path)).at("is_drained");) {
+  for (nlohmann::json reply = client.send_json("POST", path); !reply.at("is_drained");
+       // Coordinators up to release 0.4.0 have no GET route, and no is_draining.
+       reply = reply.contains("is_draining") ? client.get_json(path) : client.send_json("POST", path)) {
+    if (!reply.value("is_draining", true)) {
+      throw_error(ErrorCode::kConflict, "another request has undone the drain of machine {}", flags.name);
+    }
     if (reply.at("reason") != previous_reason) {
       previous_reason = reply.at("reason");
       print_notice("waiting: {}", format_cell(previous_reason));

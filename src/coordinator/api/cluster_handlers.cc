@@ -182,15 +182,28 @@ ApiResponse handle_list_workers(ApiCall& call) {
 }
 
 ApiResponse handle_drain_machine(ApiCall& call) {
+  call.access_state(
+      [&](ClusterState& state) { set_machine_draining(state, call.get_path_parameter(0), true); });
+  return handle_get_drain(call);
+}
+
+ApiResponse handle_get_drain(ApiCall& call) {
   const std::string& machine = call.get_path_parameter(0);
-  std::string dependency;
-  call.access_state([&](ClusterState& state) { set_machine_draining(state, machine, true); });
+  call.access_state([&](ClusterState& state) { require_known_machine(state, machine); });
   call.wait_for_confirmation();
-  call.access_state([&](ClusterState& state) { dependency = describe_drain_dependency(state, machine); },
-                    std::not_fn(is_holder_change_pending),
-                    call.get_environment().runtime.get_time() + kHolderChangeTimeout);
-  return make_json_response(
-      {{"machine", machine}, {"is_drained", dependency.empty()}, {"reason", dependency}});
+  std::string dependency;
+  bool is_draining = false;
+  call.access_state(
+      [&](ClusterState& state) {
+        is_draining = is_machine_draining(state, machine);
+        dependency = is_draining ? describe_drain_dependency(state, machine) : "the machine is in service";
+      },
+      std::not_fn(is_holder_change_pending),
+      call.get_environment().runtime.get_time() + kHolderChangeTimeout);
+  return make_json_response({{"machine", machine},
+                             {"is_draining", is_draining},
+                             {"is_drained", dependency.empty()},
+                             {"reason", dependency}});
 }
 
 ApiResponse handle_undrain_machine(ApiCall& call) {

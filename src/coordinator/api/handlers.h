@@ -49,6 +49,7 @@ ApiResponse handle_get_upload_urls(ApiCall& call);
 ApiResponse handle_get_health(ApiCall& call);
 ApiResponse handle_list_workers(ApiCall& call);
 ApiResponse handle_drain_machine(ApiCall& call);
+ApiResponse handle_get_drain(ApiCall& call);
 ApiResponse handle_undrain_machine(ApiCall& call);
 ApiResponse handle_remove_machine(ApiCall& call);
 ApiResponse handle_get_caller(ApiCall& call);

@@ -198,6 +198,18 @@ void apply_scheduling_settings(ClusterState& state, Job& job, const SchedulingSe
   mark_job_changed(state, job);
 }
 
+void require_unfinished_job_capacity(const ClusterState& state, const std::string& owner,
+                                     size_t added_count) {
+  const size_t unfinished_count = std::ranges::count_if(state.jobs, [&](const auto& item) {
+    return item.second.record.owner() == owner && is_job_unfinished(item.second);
+  });
+  if (added_count > 0 && unfinished_count + added_count > kMaxUnfinishedJobsPerUser) {
+    throw_error(ErrorCode::kResourceExhausted,
+                "user {} has {} unfinished jobs (limit {}); cancel some to add {}", owner, unfinished_count,
+                kMaxUnfinishedJobsPerUser, added_count);
+  }
+}
+
 void require_job_capacity(const ClusterState& state, const std::string& owner, size_t added_count) {
   const size_t unfinished_count = std::ranges::count_if(state.jobs, [&](const auto& item) {
     const Job& job = item.second;

@@ -38,6 +38,9 @@ void require_priority_permission(const proto::UserRecord& user, const Scheduling
 
 void apply_scheduling_settings(ClusterState& state, Job& job, const SchedulingSettings& settings);
 
+// Throws kResourceExhausted if `owner` would have too many unfinished jobs with `added_count` more.
+void require_unfinished_job_capacity(const ClusterState& state, const std::string& owner, size_t added_count);
+
 // Throws kResourceExhausted if the cluster or `owner` would have too many jobs with `added_count` more.
 void require_job_capacity(const ClusterState& state, const std::string& owner, size_t added_count);
 

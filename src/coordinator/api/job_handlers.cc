@@ -172,6 +172,8 @@ ApiResponse handle_request_checkpoint(ApiCall& call) {
     }
     // A job that pauses at the requested step could never reach a later one.
     step = is_job_pausing(job) ? job.record.requested_checkpoint_step() : request_checkpoint(state, job);
+    // The final checkpoint satisfies a request that arrives after the last step.
+    step = std::min<Step>(step, job.config.steps);
   });
   return make_json_response({{"requested_step", step}});
 }

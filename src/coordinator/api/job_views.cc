@@ -99,7 +99,9 @@ json format_model_selection(const Job& job) {
 std::string describe_stop_cause(const Job& job) {
   switch (job.record.cancellation().cause()) {
     case proto::Cancellation::PREEMPTION:
-      return job.record.scheduling().preemptor_job_id() + " preempts the job";
+      return job.record.scheduling().preemptor_job_id().empty()
+                 ? "a machine of the job is draining"
+                 : job.record.scheduling().preemptor_job_id() + " preempts the job";
     case proto::Cancellation::TIME_LIMIT:
       return "the job has reached its time limit";
     default:

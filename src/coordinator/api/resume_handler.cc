@@ -158,6 +158,7 @@ ApiResponse handle_resume_job(ApiCall& call) {
     scheduling.priority = scheduling.priority.value_or(get_job_priority(job));
     require_priority_permission(call.get_caller(), scheduling);
     require_memory_for_layout(state, layout);
+    require_unfinished_job_capacity(state, job.record.owner(), 1);
     if (job.record.generation() != record.generation()) {
       throw_error(ErrorCode::kConflict, "another request resumed job {} meanwhile", record.job_id());
     }

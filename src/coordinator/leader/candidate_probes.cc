@@ -32,10 +32,33 @@ bool has_failed_attempt(const Job& job) {
   return !job.failures.failed_machines.empty() || job.failures.link_restart_count > 0;
 }
 
-void add_job(const Job& job, proto::ProbeOrder& order) {
-  if (std::ranges::count(order.dataset_locations(), job.record.dataset_location()) == 0) {
-    order.add_dataset_locations(job.record.dataset_location());
+void add_dataset(const std::string& location, proto::ProbeOrder& order) {
+  if (std::ranges::count(order.dataset_locations(), location) == 0) {
+    order.add_dataset_locations(location);
   }
+}
+
+// The datasets of the jobs that may preempt others, if those have failed or a worker cannot open them.
+std::set<std::string> list_suspected_datasets(const ClusterState& state) {
+  std::set<std::string> failed_locations;
+  for (const auto& [name, worker] : state.workers) {
+    for (const auto& [location, error] : worker.probe_errors.dataset_errors()) {
+      failed_locations.insert(location);
+    }
+  }
+  std::set<std::string> locations;
+  for (const std::string& job_id : state.unfinished_job_ids) {
+    const Job& job = state.jobs.at(job_id);
+    if ((!job.record.is_generation_running() || job.generation.outage) &&
+        (job.failures.failure_count > 0 || failed_locations.contains(job.record.dataset_location()))) {
+      locations.insert(job.record.dataset_location());
+    }
+  }
+  return locations;
+}
+
+void add_job(const Job& job, proto::ProbeOrder& order) {
+  add_dataset(job.record.dataset_location(), order);
   const auto has_silent_peer = [](const PartitionStatus& status) {
     return status.report && !status.report->silent_partitions().empty();
   };
@@ -66,13 +89,19 @@ void plan_candidate_probes(ClusterState& state) {
     }
   }
   const std::vector<const Worker*> peers = select_peers(state);
+  const std::set<std::string> suspected_locations = list_suspected_datasets(state);
   for (auto& [name, worker] : state.workers) {
     proto::ProbeOrder order;
     if (const auto entry = orders.find(worker.job_id); entry != orders.end()) {
       order = entry->second;
+      add_peers(peers, worker, order);
+    }
+    for (const std::string& location : suspected_locations) {
+      add_dataset(location, order);
+    }
+    if (!order.dataset_locations().empty()) {
       order.mutable_dataset_roots()->Assign(state.config.dataset_roots.begin(),
                                             state.config.dataset_roots.end());
-      add_peers(peers, worker, order);
     }
     if (order.SerializeAsString() != worker.probe_order.SerializeAsString()) {
       worker.probe_order = std::move(order);

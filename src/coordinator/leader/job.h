@@ -13,6 +13,7 @@
 #include "coordinator/leader/durable_record.h"
 #include "coordinator/leader/grace_period.h"
 #include "coordinator/policy/commit_tracker.h"
+#include "coordinator/policy/placement.h"
 #include "coordinator/policy/straggler_detector.h"
 #include "dataset/partition/partition_map.h"
 #include "metadata.pb.h"
@@ -74,6 +75,34 @@ struct Outage {
   std::string suspected_worker;
 };
 
+// See worker_request.h.
+struct WorkerRequest {
+  enum class Status : uint8_t {
+    kPending,  // The scheduler has not seen it yet.
+    kGranted,  // Jobs are stopping whose workers it gets.
+    kRefused,  // It stays in the queue.
+    kExpired,  // The job shrinks instead.
+  };
+
+  size_t worker_count = 0;
+  // Such a job preempts only lower priorities, and waits for them for one grace period.
+  bool can_shrink = false;
+  Instant start_time;
+  Status status = Status::kPending;
+};
+
+// The names of workers, by machine.
+using WorkersByMachine = std::map<std::string, std::set<std::string>>;
+
+// See failed_placements.h.
+struct FailedPlacements {
+  LinkFailureCounts link_failure_counts;
+  Instant link_expiry_time;
+  uint32_t link_expiry_count = 0;  // Each expiry doubles the time until the next.
+  WorkersByMachine avoided_workers;
+  Instant worker_expiry_time;
+};
+
 // Crashes and failed runs without progress in between: no commit, and no step above `highest_step`.
 struct FailureSeries {
   uint32_t failure_count = 0;
@@ -83,12 +112,17 @@ struct FailureSeries {
   std::set<std::string> failed_workers;
   std::set<std::string> failed_machines;
   std::set<std::string> damaged_dataset_machines;
+  // By machine: the latest generation in which a run failed there.
+  std::map<std::string, Generation> failed_generations;
+  WorkersByMachine crashed_workers;
   uint32_t run_error_count = 0;  // failed runs that had their input
   // By partition: the generations in which no holder delivered its cache.
   std::map<PartitionId, std::set<Generation>> undelivered_caches;
   // The job stays in the queue until then, stalled with `reason`.
   Instant backoff_deadline = Instant::min();
   std::string reason;
+  // Until then it starts only on idle workers.
+  Instant preemption_deadline = Instant::min();
   // Of the outage that the backoff ended. Other members' crashes belong to that outage until the deadline.
   std::string suspected_worker;
   Instant common_crash_deadline = Instant::min();
@@ -129,6 +163,8 @@ struct GenerationStatus {
   std::string segment_plan_error;
   std::optional<Outage> outage;
   std::optional<Move> move;
+  std::optional<WorkerRequest> worker_request;
+  std::set<std::pair<std::string, std::string>> failed_machine_pairs;  // that record_failed_links has counted
   StragglerDetector straggler_detector;
   // The latest step that the detector was given.
   Step sampled_step = 0;
@@ -174,6 +210,7 @@ struct Job : DurableRecord<proto::JobRecord> {
   // series of short ones, as in a rolling restart, reaches the wait limit too.
   Instant wait_expiry_time;
   FailureSeries failures;
+  FailedPlacements failed_placements;
   // The highest that a partition reported at the latest commit.
   double checkpoint_cost_seconds = 0;
   // Optional moves wait until then, for longer after each one.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/backoff.h"
+#include "coordinator/leader/failed_placements.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/worker_exclusion.h"
 
@@ -66,6 +67,17 @@ void begin_backoff(ClusterState& state, Job& job, const Fault& fault) {
       compute_backoff(timeouts.min_job_backoff, is_crash ? timeouts.max_crash_backoff : timeouts.grace_period,
                       failures.failure_count - kBackoffFailureCount);
   failures.backoff_deadline = state.now + backoff;
+  // An attempt on idle workers costs nothing, but each preemption costs another job a checkpoint and a start.
+  failures.preemption_deadline = state.now + compute_backoff(timeouts.min_job_backoff, timeouts.max_backoff,
+                                                             failures.failure_count - kBackoffFailureCount);
+  std::set<std::string> crashed_machines;
+  for (const auto& [machine, names] : failures.crashed_workers) {
+    crashed_machines.insert(machine);
+  }
+  job.failed_placements.avoided_workers.clear();
+  if (is_crash && !is_common_cause(state, crashed_machines)) {
+    avoid_crashed_workers(state, job);
+  }
   failures.reason = fmt::format(
       "{}; workers {} {} times without progress beyond step {}, so the next attempt waits {:g} s{}",
       fault.cause, is_crash ? "crashed" : "failed", failures.failure_count, failures.highest_step,
@@ -98,6 +110,9 @@ void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {
   // A worker waits for its cache only after it has reached all its peers, so the holders are the suspects.
   if (Worker* worker = find_worker(state, get_member_name(job, fault.partition));
       worker != nullptr && has_observed_generation(state, job) && !report.is_cache_undelivered()) {
+    if (is_crash) {
+      failures.crashed_workers[worker->info.machine()].insert(worker->info.name());
+    }
     if (is_crash && !worker->faults.is_excluded) {
       job.generation.outage->suspected_worker = worker->info.name();
     }
@@ -140,6 +155,8 @@ void attribute_common_crash(ClusterState& state, Job& job) {
   if (Worker* worker = find_worker(state, suspected_worker); worker != nullptr && machines.size() >= 2) {
     withdraw_worker_fault(state, *worker);
     suspected_worker.clear();
+    job.failures.crashed_workers.clear();
+    job.failed_placements.avoided_workers.clear();
   }
 }
 
@@ -153,6 +170,7 @@ void attribute_failed_runs(ClusterState& state, Job& job) {
     const proto::Member& member = job.record.members(static_cast<int>(status.report->partition())).member();
     failures.failed_workers.insert(member.worker());
     failures.failed_machines.insert(member.machine());
+    failures.failed_generations[member.machine()] = job.record.generation();
     if (status.report->is_cache_undelivered()) {
       failures.undelivered_caches[status.report->partition()].insert(job.record.generation());
     }

@@ -199,6 +199,7 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   record.set_restores_caches(restores_caches);
   record.set_requested_checkpoint_step(0);
   job.stall_reason.clear();
+  job.stall_log = {};
   job.drain_error.clear();
   job.queue_grace_period.reset();
   add_job_event(state, job,
@@ -284,6 +285,7 @@ void enqueue_job(ClusterState& state, Job& job, Instant request_time) {
   scheduling.clear_slice_run_seconds();
   scheduling.clear_preemptor_job_id();
   job.failures = {};
+  job.failed_placements = {};
   job.generation = {};
   state.pending.is_schedule_outdated = true;
   mark_job_changed(state, job);
@@ -307,6 +309,7 @@ void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_sta
   proto::JobTotals& totals = *record.mutable_totals();
   totals.set_job_seconds(totals.job_seconds() + convert_to_seconds(state.now - job.queue_time));
   job.stall_reason.clear();
+  job.stall_log = {};
   if (final_state == proto::JobRecord::SUCCEEDED) {
     // The saved model piece has the whole history, so the leader need not keep it in memory.
     job.history.clear();
@@ -329,19 +332,24 @@ Step request_checkpoint(ClusterState& state, Job& job) {
 }
 
 void set_stall_reason(ClusterState& state, Job& job, const std::string& reason) {
-  const bool was_stalled = !std::exchange(job.stall_reason, abbreviate_text(reason, kMaxReasonBytes)).empty();
+  constexpr size_t kMaxChangedJobCount = 100;
   StallLog& log = job.stall_log;
-  if (!was_stalled) {
+  const bool was_stalled = !std::exchange(job.stall_reason, abbreviate_text(reason, kMaxReasonBytes)).empty();
+  const bool is_queued = job.record.state() == proto::JobRecord::QUEUED;
+  // One lost worker may stall the whole queue. The scheduler repeats its calls, so those events can wait.
+  if (job.stall_reason == log.logged_reason ||
+      (is_queued && state.pending.changed_job_ids.size() >= kMaxChangedJobCount) ||
+      (was_stalled && !reason.empty() && state.now < log.next_event_time)) {
+    return;
+  }
+  const Timeouts timeouts = get_timeouts(state);
+  log.logged_reason = job.stall_reason;
+  log.next_event_time =
+      state.now + compute_backoff(timeouts.keep_alive, timeouts.max_backoff, log.event_count++);
+  if (reason.empty()) {
     log = {};
   }
-  if (reason.empty() ? was_stalled
-                     : job.stall_reason != log.logged_reason && state.now >= log.next_event_time) {
-    const Timeouts timeouts = get_timeouts(state);
-    log.logged_reason = job.stall_reason;
-    log.next_event_time =
-        state.now + compute_backoff(timeouts.keep_alive, timeouts.max_backoff, log.event_count++);
-    add_job_event(state, job, reason.empty() ? "no longer stalled" : "stalled: " + reason);
-  }
+  add_job_event(state, job, reason.empty() ? "no longer stalled" : "stalled: " + reason);
 }
 
 void begin_move(ClusterState& state, Job& job, Move move) {

@@ -6,6 +6,7 @@
 
 #include "coordinator/leader/candidate_probes.h"
 #include "coordinator/leader/data_availability.h"
+#include "coordinator/leader/failed_placements.h"
 #include "coordinator/leader/fault_diagnosis.h"
 #include "coordinator/leader/holder_selection.h"
 #include "coordinator/leader/job_failures.h"
@@ -21,12 +22,14 @@
 #include "coordinator/leader/wait_limit.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
+#include "coordinator/leader/worker_request.h"
 
 namespace halograph {
 namespace {
 
 void begin_outage(ClusterState& state, Job& job, const Fault& fault) {
   cancel_move(state, job);
+  job.generation.worker_request.reset();
   const PartitionStatus& status = job.generation.partitions[fault.partition];
   const Instant stop_time = status.report ? status.report_time : state.now;
   job.generation.outage =
@@ -112,7 +115,7 @@ std::vector<std::string> choose_recovery_workers(const ClusterState& state, cons
     const Worker* worker = find_worker(state, get_member_name(job, partition));
     if (worker != nullptr && worker->status == WorkerStatus::kLive && !worker->is_shutting_down &&
         worker->job_id == job.record.job_id() && !worker->faults.is_excluded &&
-        is_worker_compatible(*worker, job)) {
+        can_run_partition(*worker, job, partition)) {
       workers[partition] = worker->info.name();
     }
   }
@@ -171,7 +174,8 @@ std::string describe_incompatible_worker(const ClusterState& state, const Job& j
 }
 
 void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
-                      const std::vector<std::string>& workers) {
+                      const std::vector<std::string>& workers,
+                      const std::optional<WorkerRequest>& previous_request) {
   const Outage& outage = *job.generation.outage;
   const size_t vacancy_count = std::ranges::count(workers, "");
   const Worker* worker = find_worker(state, get_member_name(job, fault.partition));
@@ -190,11 +194,16 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
   if (needs_all_workers) {
     readmit_workers(state, job, vacancy_count);
   }
+  const bool has_waited = has_reached_wait_limit(state, job, workers.size() - vacancy_count);
+  if (has_waited && restore_error.empty() &&
+      request_workers(state, job, workers, !needs_all_workers, previous_request)) {
+    return;
+  }
   if (needs_all_workers && release_workers_if_needed(state, job)) {
     return;
   }
-  if (may_shrink && has_reached_wait_limit(state, job, workers.size() - vacancy_count) &&
-      state.now >= job.next_move_time) {
+  if (may_shrink && has_waited && state.now >= job.next_move_time) {
+    job.generation.worker_request.reset();
     Move move = make_shrinking_move(job, workers);
     move.cause = fmt::format("{}; continuing on {} workers", cause, move.workers.size());
     move.is_recovery = true;
@@ -203,6 +212,7 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
 }
 
 void recover_job(ClusterState& state, Job& job, const Fault& fault) {
+  const std::optional<WorkerRequest> previous_request = std::exchange(job.generation.worker_request, {});
   GracePeriod& grace_period = job.generation.outage->grace_period;
   // The return of a worker restarts the period, but the wait until then still counts towards the next outage.
   job.wait_expiry_time =
@@ -224,6 +234,7 @@ void recover_job(ClusterState& state, Job& job, const Fault& fault) {
   if (job.generation.move && !are_move_workers_available(state, job)) {
     cancel_move(state, job);
   }
+  record_failed_links(state, job);
   const std::vector<std::string> workers = choose_recovery_workers(state, job, fault);
   const std::optional<Move> move = job.generation.move;
   if (std::ranges::count(workers, "") == 0) {
@@ -234,7 +245,7 @@ void recover_job(ClusterState& state, Job& job, const Fault& fault) {
                        fmt::format("{}; an update asked for {} workers", job.generation.outage->cause,
                                    requested_workers.size()));
   } else if (!move) {
-    wait_for_workers(state, job, fault, workers);
+    wait_for_workers(state, job, fault, workers, previous_request);
   } else if (move->phase != Move::Phase::kPlanning) {
     restart_generation(state, job, move->workers, move->layout, move->cause);
   }
@@ -245,6 +256,7 @@ void continue_job(ClusterState& state, Job& job) {
   if (generation.outage) {
     cancel_move(state, job);
     generation.outage.reset();
+    generation.worker_request.reset();
     change_record(state, job).set_has_outage(false);
   }
   if (!generation.has_trained && is_generation_training(job)) {

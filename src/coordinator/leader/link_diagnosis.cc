@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/backoff.h"
 #include "coordinator/leader/job_lifecycle.h"
@@ -76,11 +77,28 @@ std::vector<BrokenLink> find_broken_links(const ClusterState& state, const Job& 
     return std::tuple(worker.faults.is_excluded, machine_link_counts.at(machine), machine,
                       worker.faults.broken_link_count + partition_link_counts.at(partition));
   };
+  // A member stays unless it has a broken link to one that ranks lower and stays, so after a cut between two
+  // groups all members of one group stay.
+  std::map<PartitionId, std::vector<PartitionId>> peers;
+  for (const auto& [first, second] : links) {
+    peers[first].push_back(second);
+    peers[second].push_back(first);
+  }
+  std::vector<PartitionId> partitions;
+  std::ranges::copy(std::views::keys(peers), std::back_inserter(partitions));
+  std::ranges::stable_sort(partitions, {}, rank_suspect);
+  std::set<PartitionId> staying;
+  for (const PartitionId partition : partitions) {
+    if (std::ranges::none_of(peers.at(partition), [&](PartitionId peer) { return staying.contains(peer); })) {
+      staying.insert(partition);
+    }
+  }
   std::vector<BrokenLink> broken_links;
   broken_links.reserve(links.size());
   for (const auto& [first, second] : links) {
-    broken_links.push_back(rank_suspect(first) > rank_suspect(second) ? BrokenLink{first, second}
-                                                                      : BrokenLink{second, first});
+    const bool is_first_suspect =
+        staying.contains(second) || (!staying.contains(first) && rank_suspect(first) > rank_suspect(second));
+    broken_links.push_back(is_first_suspect ? BrokenLink{first, second} : BrokenLink{second, first});
   }
   return broken_links;
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "coordinator/leader/cancellation.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/scheduling_state.h"
@@ -29,22 +31,29 @@ void withdraw_stop(ClusterState& state, Job& job) {
   state.pending.is_schedule_outdated = true;
 }
 
-void finish_preemption(ClusterState& state, Job& job, const Job& preemptor) {
+bool has_draining_member(const ClusterState& state, const Job& job) {
+  return std::ranges::any_of(job.record.members(), [&](const proto::JobMember& member) {
+    return is_machine_draining(state, member.member().machine());
+  });
+}
+
+// `preemptor` is null for a drain.
+void finish_preemption(ClusterState& state, Job& job, const Job* preemptor) {
   proto::JobRecord& record = change_record(state, job);
   proto::JobScheduling& scheduling = *record.mutable_scheduling();
   const std::string unsaved_steps = describe_unsaved_steps(job);
   const bool is_orderly = unsaved_steps.empty() && !job.generation.outage;
   add_job_event(state, job,
                 fmt::format("preempted at step {} by {}{}", get_committed_step(job),
-                            scheduling.preemptor_job_id(), unsaved_steps));
+                            preemptor == nullptr ? "a drain" : scheduling.preemptor_job_id(), unsaved_steps));
   scheduling.set_preemption_count(scheduling.preemption_count() + 1);
   record.clear_cancellation();
   requeue_job(state, job);
-  if (is_short_job(preemptor)) {
-    charge_switching_time(state, job, preemptor);
+  if (preemptor != nullptr && is_short_job(*preemptor)) {
+    charge_switching_time(state, job, *preemptor);
   }
-  // After a short job, the job keeps its reservation and the rest of its time slice.
-  if (!is_short_job(preemptor) || has_time_slice_expired(state, job)) {
+  // After a short job or a drain, the job keeps its reservation and the rest of its time slice.
+  if ((preemptor != nullptr && !is_short_job(*preemptor)) || has_time_slice_expired(state, job)) {
     record.clear_overtake_count();
     reset_time_slice(state, job);
   }
@@ -70,6 +79,12 @@ void preempt_job(ClusterState& state, Job& job, const Job& preemptor) {
       fmt::format("pausing for {} of {}: {}", preemptor.record.job_id(), preemptor.record.owner(), cause));
 }
 
+void preempt_job_for_drain(ClusterState& state, Job& job) {
+  request_stop(state, job, proto::Cancellation::PREEMPTION);
+  change_record(state, job).mutable_scheduling()->clear_preemptor_job_id();
+  add_job_event(state, job, "pausing for a drain: other jobs hold the workers of the remaining machines");
+}
+
 void advance_automatic_stop(ClusterState& state, Job& job) {
   if (!job.record.has_cancellation()) {
     if (should_stop_at_time_limit(job)) {
@@ -83,14 +98,17 @@ void advance_automatic_stop(ClusterState& state, Job& job) {
   }
   const bool is_preemption = cause == proto::Cancellation::PREEMPTION;
   const Job* preemptor = find_preemptor(state, job);
-  if (is_preemption ? preemptor == nullptr || has_final_manifest(job) || is_checkpoint_stalled(job)
+  const bool is_preemption_needed = job.record.scheduling().preemptor_job_id().empty()
+                                        ? has_draining_member(state, job)
+                                        : preemptor != nullptr;
+  if (is_preemption ? !is_preemption_needed || has_final_manifest(job) || is_checkpoint_stalled(job)
                     : !should_stop_at_time_limit(job)) {
     withdraw_stop(state, job);
   } else if (is_saving_before_stop(state, job) &&
              !(job.generation.outage && is_yielding_workers(state, job))) {
     return;
   } else if (is_preemption) {
-    finish_preemption(state, job, *preemptor);
+    finish_preemption(state, job, preemptor);
   } else {
     finish_job(state, job, proto::JobRecord::CANCELLED,
                fmt::format("reached its time limit of {:.10g} s{}",
@@ -100,7 +118,7 @@ void advance_automatic_stop(ClusterState& state, Job& job) {
 
 bool is_yielding_workers(const ClusterState& state, const Job& job) {
   const Job* preemptor = find_preemptor(state, job);
-  return preemptor != nullptr && preemptor->stall_reason.empty();
+  return preemptor != nullptr && (preemptor->stall_reason.empty() || is_requesting_workers(*preemptor));
 }
 
 bool is_waiting_for_preemptor(const ClusterState& state, const Job& job) {

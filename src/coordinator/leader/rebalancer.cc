@@ -8,10 +8,12 @@
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_statistics.h"
+#include "coordinator/leader/preemption.h"
 #include "coordinator/leader/scheduler.h"
 #include "coordinator/leader/timing_sampler.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
+#include "coordinator/leader/worker_request.h"
 #include "exchange/schedule.h"
 
 namespace halograph {
@@ -93,8 +95,15 @@ bool has_member_of_another_build(const ClusterState& state, const Job& job) {
       list_members(job), [&](const std::string& name) { return has_leader_build(state.workers.at(name)); });
 }
 
+// Whether the queue could start the job on the machines that remain, once other jobs have freed them.
+bool can_run_after_drain(const ClusterState& state, const Job& job) {
+  const proto::Layout& layout = job.record.layout();
+  return ClusterCapacity(state, job).count_fitting_workers(layout.worker_memory_bytes()) >=
+         layout.partition_map().partition_count();
+}
+
 // Returns whether the job has a member on a draining machine.
-bool consider_drain(ClusterState& state, Job& job) {
+bool consider_drain(ClusterState& state, Job& job, const std::optional<WorkerRequest>& previous_request) {
   std::vector<std::string> workers = list_members(job);
   std::string machine;
   for (std::string& name : workers) {
@@ -112,15 +121,30 @@ bool consider_drain(ClusterState& state, Job& job) {
   const std::string cause = fmt::format("machine {} is draining", machine);
   if (fill_vacancies(state, job, workers)) {
     begin_move(state, job, {.cause = cause, .workers = workers, .layout = job.record.layout()});
-  } else if (has_member_of_another_build(state, job)) {
+    return true;
+  }
+  if (has_member_of_another_build(state, job)) {
     job.drain_error = "its workers run another build than the leader, and too few upgraded ones are idle";
-  } else if (Move move = make_shrinking_move(job, workers); job.config.rebalance && !move.workers.empty()) {
+    return true;
+  }
+  Move move = make_shrinking_move(job, workers);
+  const bool may_shrink = job.config.rebalance && !move.workers.empty();
+  const bool can_shrink = may_shrink && job.drain_error.empty();
+  if (request_workers(state, job, workers, can_shrink, previous_request)) {
+    return true;
+  }
+  if (!can_shrink && can_run_after_drain(state, job)) {
+    job.drain_error.clear();
+    preempt_job_for_drain(state, job);
+  } else if (may_shrink) {
     move.cause = cause;
     begin_move(state, job, std::move(move));
   } else {
     job.drain_error =
         job.config.rebalance ? "no other worker is idle" : "it has rebalance off and no spare is idle";
+    return true;
   }
+  job.generation.worker_request.reset();
   return true;
 }
 
@@ -191,13 +215,24 @@ Move make_straggler_move(const Job& job, const SpeedEstimate& estimate,
 
 bool consider_growth(ClusterState& state, Job& job, const SpeedEstimate& estimate) {
   const std::vector<std::string> members = list_members(job);
-  if (members.size() >= job.record.requested_worker_count() || is_any_job_waiting_for_workers(state)) {
+  // The scheduler gives a job the workers of an update, all at once.
+  if (members.size() >= job.record.requested_worker_count() ||
+      job.record.scheduling().has_requested_layout() || is_any_job_waiting_for_workers(state)) {
     return false;
   }
   Move move = make_straggler_move(job, estimate, members);
   const size_t kept_count = move.workers.size();
-  for (const std::string& name :
-       select_idle_workers(state, job, job.record.requested_worker_count() - members.size(), members)) {
+  const size_t added_count = job.record.requested_worker_count() - members.size();
+  std::vector<std::string> spares = select_idle_workers(state, job, added_count, members);
+  if (spares.empty()) {
+    // Each worker needs less after the growth. This is a lower bound, and apply_move_layout tests the
+    // estimate.
+    spares =
+        select_idle_workers(state, job, added_count, members,
+                            {.worker_memory_bytes = job.record.layout().worker_memory_bytes() *
+                                                    members.size() / job.record.requested_worker_count()});
+  }
+  for (const std::string& name : spares) {
     if (!has_recent_fault(state, state.workers.at(name))) {
       move.workers.push_back(name);
       move.targets.emplace_back();
@@ -240,15 +275,19 @@ void consider_stragglers(ClusterState& state, Job& job, const SpeedEstimate& est
 }  // namespace
 
 void consider_rebalance(ClusterState& state, Job& job) {
-  if (!is_generation_training(job) || job.generation.outage || job.record.has_cancellation()) {
+  if (job.generation.outage) {
+    return;
+  }
+  const std::optional<WorkerRequest> previous_request = std::exchange(job.generation.worker_request, {});
+  if (!is_generation_training(job) || job.record.has_cancellation()) {
     return;
   }
   sample_step_timings(state, job);
   const bool has_every_member_reported = std::ranges::all_of(
       job.generation.partitions, [](const PartitionStatus& status) { return status.report.has_value(); });
   if (job.generation.move || !has_every_member_reported || !job.stall_reason.empty() ||
-      consider_drain(state, job) || !job.config.rebalance || state.now < job.next_move_time ||
-      has_member_of_another_build(state, job)) {
+      consider_drain(state, job, previous_request) || !job.config.rebalance ||
+      state.now < job.next_move_time || has_member_of_another_build(state, job)) {
     return;
   }
   const SpeedEstimate estimate = job.generation.straggler_detector.estimate_speeds();

@@ -14,6 +14,7 @@
 #include "coordinator/leader/scheduling_state.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
+#include "coordinator/leader/worker_request.h"
 
 namespace halograph {
 namespace {
@@ -58,7 +59,8 @@ std::string find_start_error(const ClusterState& state, const Job& job, const Cl
     return fmt::format("the job needs {} workers with {} of memory each, but only {} have that much",
                        partition_count, format_byte_count(memory_bytes), count);
   }
-  return plan_queued_restore(state, job).error;
+  const std::string error = describe_missing_instruction_set(state, job);
+  return error.empty() ? plan_queued_restore(state, job).error : error;
 }
 
 void update_queue_grace_period(const ClusterState& state, Job& job, size_t fitting_count) {
@@ -182,6 +184,12 @@ void apply_decision(ClusterState& state, SchedulingInput& input, const Schedulin
   size_t position = 0;
   for (const auto& [index, cause, overtake_count] : decision.waiting) {
     Job& job = get_job(index);
+    if (is_requesting_workers(job)) {
+      decide_worker_request(state, job,
+                            cause == WaitCause::kStoppingJobs ? WorkerRequest::Status::kGranted
+                                                              : WorkerRequest::Status::kRefused);
+      continue;
+    }
     set_overtake_count(state, job, overtake_count);
     input.entries[index].overtake_count = overtake_count;
     job.queue_position = ++position;
@@ -200,7 +208,10 @@ void start_entry(ClusterState& state, SchedulingInput& input, size_t index) {
   entry.phase = SchedulingPhase::kUnpreemptible;
   input.idle_worker_count -= entry.worker_count;
   Job& job = state.jobs.at(entry.job_id);
-  if (has_outdated_estimate(job)) {
+  if (is_requesting_workers(job)) {
+    // The job takes idle workers by itself, if it can use them.
+    decide_worker_request(state, job, WorkerRequest::Status::kRefused);
+  } else if (has_outdated_estimate(job)) {
     wait_for_new_estimate(state, job);
   } else if (job.record.is_generation_running()) {
     if (count_workers_to_add(state, job) > 0 && try_begin_resize(state, job)) {
@@ -223,7 +234,7 @@ void schedule_queued_jobs(ClusterState& state) {
     if (job.record.state() != proto::JobRecord::QUEUED || has_final_manifest(job)) {
       continue;
     }
-    if (is_replay(job.record) || has_dataset_error) {
+    if (is_replay(job.record) || has_dataset_error || !job.failed_placements.avoided_workers.empty()) {
       examine_queued_job(state, job, ClusterCapacity(state, job));
     } else {
       examine_queued_job(state, job, capacity);
@@ -236,7 +247,8 @@ void schedule_queued_jobs(ClusterState& state) {
       released_job_ids.insert(input.entries[released_index].job_id);
     }
     const Job& job = state.jobs.at(input.entries[index].job_id);
-    return !select_workers_for_layout(state, job, get_target_layout(job), released_job_ids).empty();
+    const proto::Layout& layout = is_requesting_workers(job) ? job.record.layout() : get_target_layout(job);
+    return !select_workers_for_layout(state, job, layout, released_job_ids).empty();
   };
   input.start_entry = [&](size_t index) { start_entry(state, input, index); };
   const UsageMap usage = read_usage(state);
@@ -252,7 +264,11 @@ void schedule_queued_jobs(ClusterState& state) {
 bool is_any_job_waiting_for_workers(const ClusterState& state) {
   return std::ranges::any_of(state.unfinished_job_ids, [&](const std::string& job_id) {
     const Job& job = state.jobs.at(job_id);
-    return job.record.state() == proto::JobRecord::QUEUED && job.stall_reason.empty();
+    const proto::Layout& layout = get_target_layout(job);
+    return is_job_in_queue(job) ||
+           (count_workers_to_add(state, job) > 0 &&
+            ClusterCapacity(state, job).count_fitting_workers(layout.worker_memory_bytes()) >=
+                layout.partition_map().partition_count());
   });
 }
 

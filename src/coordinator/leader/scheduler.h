@@ -9,7 +9,7 @@ namespace halograph {
 // and holds up no other. Call it after the active jobs have taken the spares that they need.
 void schedule_queued_jobs(ClusterState& state);
 
-// Whether a queued job waits only for other jobs to free workers.
+// Whether a queued job, or the update of a running one, waits only for other jobs to free workers.
 bool is_any_job_waiting_for_workers(const ClusterState& state);
 
 }  // namespace halograph

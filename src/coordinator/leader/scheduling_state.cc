@@ -1,7 +1,6 @@
 #include "coordinator/leader/scheduling_state.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "coordinator/leader/cancellation.h"
 #include "coordinator/leader/job_resize.h"
@@ -79,7 +78,33 @@ std::vector<std::string> account_low_priority_waits(ClusterState& state, const S
   return job_ids;
 }
 
+// Otherwise jobs that start in a lower priority and then rise could keep the first job of the queue waiting.
+void count_overtake(ClusterState& state, Priority priority) {
+  Job* first_job = nullptr;
+  for (const std::string& job_id : state.unfinished_job_ids) {
+    Job& job = state.jobs.at(job_id);
+    if (is_job_in_queue(job) && get_effective_priority(state, job) == priority &&
+        (first_job == nullptr || job.queue_position < first_job->queue_position)) {
+      first_job = &job;
+    }
+  }
+  if (first_job != nullptr) {
+    change_record(state, *first_job)
+        .set_overtake_count(std::min(first_job->record.overtake_count() + 1, kMaxOvertakeCount));
+  }
+}
+
 }  // namespace
+
+bool is_job_in_queue(const Job& job) {
+  return job.record.state() == proto::JobRecord::QUEUED && !has_final_manifest(job) &&
+         job.stall_reason.empty();
+}
+
+bool is_requesting_workers(const Job& job) {
+  const std::optional<WorkerRequest>& request = job.generation.worker_request;
+  return request && request->status != WorkerRequest::Status::kExpired;
+}
 
 Priority get_job_priority(const Job& job) {
   return static_cast<Priority>(job.record.scheduling().priority());
@@ -108,9 +133,7 @@ void set_job_priority(ClusterState& state, Job& job, Priority priority) {
   if (priority > get_job_priority(job)) {
     change_record(state, job).clear_overtake_count();
     if (job.record.is_generation_running()) {
-      change_record(state, job)
-          .mutable_scheduling()
-          ->set_slice_run_seconds(std::numeric_limits<double>::infinity());
+      count_overtake(state, priority);
     }
   }
   change_record(state, job).mutable_scheduling()->set_priority(static_cast<int>(priority));
@@ -142,12 +165,23 @@ SchedulingInput make_scheduling_input(const ClusterState& state) {
     };
     if (job.record.is_generation_running()) {
       add_entry(worker_counts[job_id], get_running_phase(state, job, has_unconfirmed_worker));
-      if (const size_t added_count = count_workers_to_add(state, job); added_count > 0) {
+      if (is_requesting_workers(job)) {
+        const WorkerRequest& request = *job.generation.worker_request;
+        add_entry(request.worker_count, SchedulingPhase::kQueued);
+        SchedulingEntry& entry = input.entries.back();
+        entry.overtake_count = kMaxOvertakeCount;
+        // A job that is stopping gives up its own workers.
+        entry.preemption_scope = job.record.has_cancellation() ? PreemptionScope::kNone
+                                 : request.can_shrink          ? PreemptionScope::kLowerPriorities
+                                                               : PreemptionScope::kAll;
+      } else if (const size_t added_count = count_workers_to_add(state, job); added_count > 0) {
         add_entry(added_count, SchedulingPhase::kQueued);
       }
-    } else if (job.record.state() == proto::JobRecord::QUEUED && !has_final_manifest(job) &&
-               job.stall_reason.empty()) {
+    } else if (is_job_in_queue(job)) {
       add_entry(job.record.layout().partition_map().partition_count(), SchedulingPhase::kQueued);
+      if (state.now < job.failures.preemption_deadline) {
+        input.entries.back().preemption_scope = PreemptionScope::kNone;
+      }
     }
   }
   return input;
@@ -182,8 +216,9 @@ void account_run_time(ClusterState& state) {
       continue;
     }
     proto::JobScheduling& scheduling = *change_record_in_memory(job).mutable_scheduling();
-    scheduling.set_run_seconds(scheduling.run_seconds() + elapsed_seconds);
-    scheduling.set_slice_run_seconds(scheduling.slice_run_seconds() + elapsed_seconds);
+    const double run_seconds = job.generation.outage ? 0 : elapsed_seconds;
+    scheduling.set_run_seconds(scheduling.run_seconds() + run_seconds);
+    scheduling.set_slice_run_seconds(scheduling.slice_run_seconds() + run_seconds);
     scheduling.set_switch_seconds(std::max(scheduling.switch_seconds(), estimate_switch_seconds(state, job)));
     if (has_time_slice_expired(state, job)) {
       scheduling.clear_low_priority_wait_seconds();

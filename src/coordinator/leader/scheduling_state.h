@@ -6,6 +6,12 @@
 
 namespace halograph {
 
+// Whether the job is queued and waits only for other jobs to free workers.
+bool is_job_in_queue(const Job& job);
+
+// Whether the queue has the running job's WorkerRequest.
+bool is_requesting_workers(const Job& job);
+
 Priority get_job_priority(const Job& job);
 
 // That of get_job_priority, except that a job of priority low counts as normal for one time slice after each
@@ -19,7 +25,8 @@ bool has_time_slice_expired(const ClusterState& state, const Job& job);
 
 void reset_time_slice(ClusterState& state, Job& job);
 
-// A reservation or a time slice that the job got in one priority is not valid in a higher one.
+// A reservation that the job got in one priority is not valid in a higher one. A running job keeps the rest
+// of its time slice, and counts as overtaking the first queued job of the higher priority.
 void set_job_priority(ClusterState& state, Job& job, Priority priority);
 
 // Counts the stop and the next start of `victim` against the allowance for short jobs of `short_job`'s owner.

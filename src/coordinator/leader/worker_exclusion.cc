@@ -7,6 +7,7 @@
 #include "common/backoff.h"
 #include "common/build_info.h"
 #include "coordinator/leader/candidate_probes.h"
+#include "coordinator/leader/failed_placements.h"
 
 namespace halograph {
 namespace {
@@ -107,6 +108,9 @@ void readmit_workers(ClusterState& state, const Job& job, size_t worker_count) {
 }
 
 void update_exclusions(ClusterState& state) {
+  for (const std::string& job_id : state.unfinished_job_ids) {
+    remove_expired_placement_failures(state, state.jobs.at(job_id));
+  }
   for (auto& [name, worker] : state.workers) {
     if (worker.status != WorkerStatus::kLive) {
       continue;
@@ -139,7 +143,11 @@ std::string get_exclusion_reason(const Worker& worker, const Job& job) {
   if (!worker.storage_error.empty()) {
     return describe_storage_error(worker);
   }
-  return worker.faults.is_excluded ? worker.faults.cause : describe_dataset_error(worker, job);
+  if (worker.faults.is_excluded) {
+    return worker.faults.cause;
+  }
+  const std::string error = describe_dataset_error(worker, job);
+  return error.empty() ? describe_avoided_worker(worker, job) : error;
 }
 
 }  // namespace halograph

@@ -7,6 +7,7 @@
 #include "common/checksum.h"
 #include "common/random.h"
 #include "coordinator/leader/candidate_probes.h"
+#include "coordinator/leader/failed_placements.h"
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/policy/placement.h"
@@ -89,60 +90,54 @@ void subtract_worker_memory(const ClusterState& state, const std::vector<std::st
   }
 }
 
-}  // namespace
-
-bool is_worker_compatible(const Worker& worker, const Job& job) {
-  const auto& members = job.record.members();
-  return has_leader_build(worker) && describe_dataset_error(worker, job).empty() &&
-         (!is_replay(job.record) || members.empty() ||
-          std::ranges::find(members, worker.info.instruction_set(), &proto::JobMember::instruction_set) !=
-              members.end());
+// That of the partition's latest member, or empty if the job has not run on this many partitions.
+std::string get_partition_instruction_set(const Job& job, PartitionId partition) {
+  return std::cmp_equal(job.record.members_size(), job.record.layout().partition_map().partition_count())
+             ? job.record.members(static_cast<int>(partition)).instruction_set()
+             : "";
 }
 
-std::vector<std::string> select_idle_workers(const ClusterState& state, const Job& job, size_t worker_count,
-                                             const std::vector<std::string>& kept_workers,
-                                             const std::set<uint64_t>& partition_hashes) {
-  std::vector<PlacementCandidate> candidates;
-  for (const auto& [name, worker] : state.workers) {
-    if (worker.job_id.empty() && is_worker_usable(state, worker) && is_worker_compatible(worker, job)) {
-      candidates.push_back(make_candidate(state, worker));
-      candidates.back().fault_count += job.failures.failed_machines.count(worker.info.machine());
-      candidates.back().is_silent =
-          !kept_workers.empty() && has_lasted(state, worker.heartbeat_time, get_timeouts(state).report);
-      candidates.back().has_cached_shards = std::ranges::any_of(
-          worker.cached_partition_hashes, [&](uint64_t hash) { return partition_hashes.contains(hash); });
-    }
-  }
-  if (candidates.empty() || worker_count == 0) {
-    return {};
-  }
-  std::ranges::stable_partition(candidates, &PlacementCandidate::has_cached_shards);
-  // Neighboring partitions then share a machine.
-  std::ranges::stable_sort(candidates, {}, &PlacementCandidate::machine);
-  std::map<std::string, uint64_t> free_bytes = compute_free_memory(state, job);
-  subtract_worker_memory(state, kept_workers, job.record.layout(), free_bytes);
-  return select_workers(make_placement_request(job, job.record.layout(), worker_count), candidates,
-                        std::move(free_bytes));
+bool can_shrink(const Job& job) {
+  const std::optional<Outage>& outage = job.generation.outage;
+  return job.record.is_generation_running() && job.config.rebalance &&
+         (!outage || outage->shrink_error.empty());
 }
 
-bool fill_vacancies(const ClusterState& state, const Job& job, std::vector<std::string>& workers) {
+// By machine: the rank of its latest failed run among those of the job, from 1.
+std::map<std::string, uint32_t> rank_failed_machines(const Job& job) {
+  std::set<Generation> generations;
+  for (const auto& [machine, generation] : job.failures.failed_generations) {
+    generations.insert(generation);
+  }
+  std::map<std::string, uint32_t> ranks;
+  for (const auto& [machine, generation] : job.failures.failed_generations) {
+    ranks[machine] = std::distance(generations.begin(), generations.upper_bound(generation));
+  }
+  return ranks;
+}
+
+// Fills the vacancies of the partitions that had `instruction_set` with workers that have it, or if that is
+// empty, any vacancy with any worker.
+void assign_spares(const ClusterState& state, const Job& job, const std::string& instruction_set,
+                   std::vector<std::string>& workers) {
   const std::vector<uint64_t> hashes = compute_partition_hashes(job);
   std::vector<std::string> kept_workers = workers;
-  const size_t vacancy_count = std::erase(kept_workers, "");
-  std::set<uint64_t> vacant_hashes;
+  std::erase(kept_workers, "");
+  std::vector<PartitionId> vacancies;
+  SpareRequest request{.instruction_set = instruction_set};
   for (PartitionId partition = 0; partition < workers.size(); ++partition) {
-    if (workers[partition].empty()) {
-      vacant_hashes.insert(hashes[partition]);
+    if (workers[partition].empty() &&
+        (instruction_set.empty() || get_partition_instruction_set(job, partition) == instruction_set)) {
+      vacancies.push_back(partition);
+      request.partition_hashes.insert(hashes[partition]);
     }
   }
   std::vector<const Worker*> spares;
-  for (const std::string& name :
-       select_idle_workers(state, job, vacancy_count, kept_workers, vacant_hashes)) {
+  for (const std::string& name : select_idle_workers(state, job, vacancies.size(), kept_workers, request)) {
     spares.push_back(&state.workers.at(name));
   }
-  const bool is_complete = spares.size() == vacancy_count;
   for (const bool requires_cache : {true, false}) {
-    for (PartitionId partition = 0; partition < workers.size(); ++partition) {
+    for (const PartitionId partition : vacancies) {
       const auto spare = std::ranges::find_if(spares, [&](const Worker* worker) {
         return !requires_cache || std::ranges::count(worker->cached_partition_hashes, hashes[partition]) > 0;
       });
@@ -152,7 +147,100 @@ bool fill_vacancies(const ClusterState& state, const Job& job, std::vector<std::
       }
     }
   }
-  return is_complete;
+}
+
+// By instruction set: the partitions that had it. It is empty unless there are several sets.
+std::map<std::string, size_t> count_mixed_instruction_sets(const Job& job) {
+  std::map<std::string, size_t> counts;
+  for (PartitionId partition = 0; std::cmp_less(partition, job.record.members_size()); ++partition) {
+    ++counts[get_partition_instruction_set(job, partition)];
+  }
+  return counts.size() > 1 ? counts : std::map<std::string, size_t>();
+}
+
+}  // namespace
+
+bool is_worker_compatible(const Worker& worker, const Job& job) {
+  const auto& members = job.record.members();
+  return has_leader_build(worker) && describe_dataset_error(worker, job).empty() &&
+         describe_avoided_worker(worker, job).empty() &&
+         (!is_replay(job.record) || members.empty() ||
+          std::ranges::find(members, worker.info.instruction_set(), &proto::JobMember::instruction_set) !=
+              members.end());
+}
+
+bool can_run_partition(const Worker& worker, const Job& job, PartitionId partition) {
+  return is_worker_compatible(worker, job) &&
+         (!is_replay(job.record) ||
+          worker.info.instruction_set() == get_partition_instruction_set(job, partition));
+}
+
+std::string describe_missing_instruction_set(const ClusterState& state, const Job& job) {
+  if (!is_replay(job.record)) {
+    return "";
+  }
+  for (const auto& entry : count_mixed_instruction_sets(job)) {
+    const size_t worker_count = std::ranges::count_if(state.workers, [&](const auto& item) {
+      return is_worker_usable(state, item.second) && item.second.info.instruction_set() == entry.first;
+    });
+    if (worker_count < entry.second) {
+      return fmt::format(
+          "the replay needs {} workers with instruction set {}, but the cluster has {} usable ones",
+          entry.second, entry.first, worker_count);
+    }
+  }
+  return "";
+}
+
+std::vector<std::string> select_idle_workers(const ClusterState& state, const Job& job, size_t worker_count,
+                                             const std::vector<std::string>& kept_workers,
+                                             const SpareRequest& spare_request) {
+  const std::set<std::string_view> kept_names(kept_workers.begin(), kept_workers.end());
+  std::map<std::string, uint32_t> failure_ranks = rank_failed_machines(job);
+  std::vector<PlacementCandidate> candidates;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.job_id.empty() && !kept_names.contains(name) && is_worker_usable(state, worker) &&
+        is_worker_compatible(worker, job) &&
+        (spare_request.instruction_set.empty() ||
+         worker.info.instruction_set() == spare_request.instruction_set)) {
+      candidates.push_back(make_candidate(state, worker));
+      candidates.back().fault_count += failure_ranks[worker.info.machine()];
+      candidates.back().is_silent =
+          !kept_workers.empty() && has_lasted(state, worker.heartbeat_time, get_timeouts(state).report);
+      candidates.back().has_cached_shards =
+          std::ranges::any_of(worker.cached_partition_hashes,
+                              [&](uint64_t hash) { return spare_request.partition_hashes.contains(hash); });
+    }
+  }
+  if (candidates.empty() || worker_count == 0) {
+    return {};
+  }
+  std::ranges::stable_partition(candidates, &PlacementCandidate::has_cached_shards);
+  // Neighboring partitions then share a machine.
+  std::ranges::stable_sort(candidates, {}, &PlacementCandidate::machine);
+  proto::Layout layout;
+  layout.set_worker_memory_bytes(
+      spare_request.worker_memory_bytes.value_or(job.record.layout().worker_memory_bytes()));
+  std::map<std::string, uint64_t> free_bytes = compute_free_memory(state, job);
+  subtract_worker_memory(state, kept_workers, layout, free_bytes);
+  PlacementRequest request = make_placement_request(job, layout, worker_count);
+  request.link_failure_counts = job.failed_placements.link_failure_counts;
+  request.rejects_failed_links = can_shrink(job);
+  for (const std::string& name : kept_workers) {
+    request.kept_machines.push_back(state.workers.at(name).info.machine());
+  }
+  return select_workers(request, candidates, std::move(free_bytes));
+}
+
+bool fill_vacancies(const ClusterState& state, const Job& job, std::vector<std::string>& workers) {
+  const std::map<std::string, size_t> instruction_sets = count_mixed_instruction_sets(job);
+  for (const auto& [instruction_set, partition_count] : instruction_sets) {
+    assign_spares(state, job, instruction_set, workers);
+  }
+  if (instruction_sets.empty() || !is_replay(job.record)) {
+    assign_spares(state, job, "", workers);
+  }
+  return std::ranges::count(workers, "") == 0;
 }
 
 std::vector<std::string> select_workers_for_layout(const ClusterState& state, const Job& job,

@@ -1,6 +1,7 @@
 // The workers and the memory that are available to a job.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -10,14 +11,27 @@
 namespace halograph {
 
 // Whether the worker has the leader's build, no dataset error and, for a replay that has run, one of its
-// instruction sets.
+// instruction sets, and the job does not avoid it.
 bool is_worker_compatible(const Worker& worker, const Job& job);
 
-// Up to `worker_count` idle workers for `job`, beside `kept_workers`, whose hosts have the memory. Of equally
-// reliable ones, those are preferred that have one of `partition_hashes` cached.
+// The same for a partition of the running job. A replay needs the instruction set of that very partition.
+bool can_run_partition(const Worker& worker, const Job& job, PartitionId partition);
+
+// Why the cluster cannot give each partition of a replay on mixed instruction sets its own, or empty.
+std::string describe_missing_instruction_set(const ClusterState& state, const Job& job);
+
+struct SpareRequest {
+  // Of equally reliable workers, those are preferred that have one of these partitions cached.
+  std::set<uint64_t> partition_hashes;
+  std::string instruction_set;  // required, unless it is empty
+  // For each kept and selected worker, instead of that of the job's layout.
+  std::optional<uint64_t> worker_memory_bytes;
+};
+
+// Up to `worker_count` idle workers for `job`, beside `kept_workers`, whose hosts have the memory.
 std::vector<std::string> select_idle_workers(const ClusterState& state, const Job& job, size_t worker_count,
                                              const std::vector<std::string>& kept_workers,
-                                             const std::set<uint64_t>& partition_hashes = {});
+                                             const SpareRequest& spare_request = {});
 
 // Puts idle workers in the empty entries of `workers`, which is indexed by the job's partitions, as far as
 // there are any. A worker gets a partition that it has loaded before. Returns whether all are filled.

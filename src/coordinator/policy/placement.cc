@@ -1,6 +1,7 @@
 #include "coordinator/policy/placement.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 namespace halograph {
@@ -33,16 +34,30 @@ std::vector<std::string> select_workers(const PlacementRequest& request,
   }
   std::ranges::sort(costs);
 
-  std::vector<size_t> indices;
-  for (const auto& cost : costs) {
-    const size_t index = std::get<5>(cost);
-    uint64_t& free_bytes = free_memory_bytes[candidates[index].memory_pool];
-    if (indices.size() < request.worker_count && free_bytes >= request.worker_memory_bytes) {
-      free_bytes -= request.worker_memory_bytes;
-      indices.push_back(index);
+  // By machine: the highest count of link failures with any machine of the job.
+  std::map<std::string, uint32_t> failure_counts;
+  const auto add_machine = [&](const std::string& machine) {
+    if (const auto peers = request.link_failure_counts.find(machine);
+        peers != request.link_failure_counts.end()) {
+      for (const auto& [peer, count] : peers->second) {
+        failure_counts[peer] = std::max(failure_counts[peer], count);
+      }
+    }
+  };
+  std::ranges::for_each(request.kept_machines, add_machine);
+  std::set<size_t> indices;
+  for (const uint32_t max_failure_count : {0U, 1U, request.rejects_failed_links ? 1U : UINT32_MAX}) {
+    for (auto cost = costs.begin(); cost != costs.end() && indices.size() < request.worker_count; ++cost) {
+      const size_t index = std::get<5>(*cost);
+      const PlacementCandidate& candidate = candidates[index];
+      uint64_t& free_bytes = free_memory_bytes[candidate.memory_pool];
+      if (free_bytes >= request.worker_memory_bytes &&
+          failure_counts[candidate.machine] <= max_failure_count && indices.insert(index).second) {
+        free_bytes -= request.worker_memory_bytes;
+        add_machine(candidate.machine);
+      }
     }
   }
-  std::ranges::sort(indices);
   std::vector<std::string> workers;
   workers.reserve(indices.size());
   for (const size_t index : indices) {

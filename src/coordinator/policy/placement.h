@@ -20,11 +20,19 @@ struct PlacementCandidate {
   bool is_silent = false;
 };
 
+// By two machines, in both orders: the generations that ended with a broken link between them.
+using LinkFailureCounts = std::map<std::string, std::map<std::string, uint32_t>>;
+
 struct PlacementRequest {
   size_t worker_count = 0;
   uint64_t worker_memory_bytes = 0;
   // Preferred, because another one changes the job's numbers. Empty means the most common one.
   std::string instruction_set;
+  // A candidate comes last if its machine has had link failures with a selected one or one of kept_machines.
+  LinkFailureCounts link_failure_counts;
+  std::vector<std::string> kept_machines;
+  // It is then not selected at all after two. A single one may have been the fault of one worker.
+  bool rejects_failed_links = false;
 };
 
 // Returns up to request.worker_count of `candidates`, spread evenly over machines so that few of them fail

@@ -20,7 +20,10 @@ enum class SchedulingPhase : uint8_t {
   kStopping,       // It frees its workers after a checkpoint.
 };
 
-// A running job that asks for more workers has a second, queued entry for those.
+// Which running jobs a queued entry may preempt, within the rules of priorities and time slices.
+enum class PreemptionScope : uint8_t { kAll, kLowerPriorities, kNone };
+
+// A running job that lacks workers or asks for more has a second, queued entry for those.
 struct SchedulingEntry {
   std::string job_id;
   std::string owner;
@@ -30,6 +33,7 @@ struct SchedulingEntry {
   bool is_short = false;  // one forward pass, as for export and predict
   uint32_t overtake_count = 0;
   uint64_t sequence_number = 0;  // of the submission or latest resumption
+  PreemptionScope preemption_scope = PreemptionScope::kAll;
 };
 
 }  // namespace halograph

@@ -58,9 +58,10 @@ class SchedulePlanner {
         break;
       }
       const size_t preemption_count = decision_.preemptions.size();
-      const WaitCause cause = is_blocked || decision_.waiting.size() >= kMaxPreemptingEntryCount
-                                  ? WaitCause::kEarlierJob
-                                  : claim_workers(index);
+      const WaitCause cause =
+          is_blocked || decision_.waiting.size() >= kMaxPreemptingEntryCount || is_job_preempted(entry)
+              ? WaitCause::kEarlierJob
+              : claim_workers(index);
       is_blocked |= cause == WaitCause::kFairShare && has_reservation(index);
       // Without the reservation, a preempted job that ranks before this one would take its workers back.
       const bool has_preempted = decision_.preemptions.size() > preemption_count;
@@ -75,6 +76,12 @@ class SchedulePlanner {
         failed_placement_count_ < kMaxFailedPlacementCount && input_.has_memory(index, {});
     failed_placement_count_ += has_memory ? 0 : 1;
     return has_memory;
+  }
+
+  // Two running jobs that both lack workers must not preempt each other.
+  bool is_job_preempted(const SchedulingEntry& entry) const {
+    return std::ranges::any_of(decision_.preemptions,
+                               [&](const auto& item) { return entries_[item.first].job_id == entry.job_id; });
   }
 
   bool has_reservation(size_t index) const {
@@ -177,7 +184,10 @@ class SchedulePlanner {
     const SchedulingEntry& entry = entries_[index];
     std::vector<size_t> candidates = preemptible_;
     std::erase_if(candidates, [&](size_t victim) {
-      return entries_[victim].priority > entry.priority || entries_[victim].job_id == entry.job_id;
+      const Priority priority = entries_[victim].priority;
+      return priority > entry.priority || entries_[victim].job_id == entry.job_id ||
+             entry.preemption_scope == PreemptionScope::kNone ||
+             (entry.preemption_scope == PreemptionScope::kLowerPriorities && priority == entry.priority);
     });
     const std::optional<std::vector<size_t>> victims = select_victims(index, candidates);
     if (!victims) {
@@ -199,9 +209,11 @@ class SchedulePlanner {
 
   // Returns whether a count has risen, which may change the order.
   bool count_overtake(const SchedulingEntry& started) {
-    const auto head = std::ranges::find(decision_.waiting, WaitCause::kFairShare, &WaitingEntry::cause);
     // A job of a lower priority delays it by only a checkpoint.
-    if (head == decision_.waiting.end() || entries_[head->index].priority != started.priority) {
+    const auto head = std::ranges::find_if(decision_.waiting, [&](const WaitingEntry& waiting) {
+      return waiting.cause == WaitCause::kFairShare && entries_[waiting.index].priority == started.priority;
+    });
+    if (head == decision_.waiting.end()) {
       return false;
     }
     ++head->overtake_count;

@@ -72,8 +72,8 @@ std::vector<double> compute_relative_rates(std::vector<double> seconds,
 
 }  // namespace
 
-std::optional<StepSample> make_step_sample(Step step, Instant time,
-                                           std::span<const PartitionTiming> timings) {
+std::optional<StepSample> make_step_sample(Step step, Instant time, std::span<const PartitionTiming> timings,
+                                           double usual_step_ratio) {
   std::vector<double> busy_seconds(timings.size());
   std::ranges::transform(timings, busy_seconds.begin(), &PartitionTiming::busy_seconds);
   const std::vector<double> own_seconds = compute_attributable_seconds(timings);
@@ -97,9 +97,12 @@ std::optional<StepSample> make_step_sample(Step step, Instant time,
   const double median_seconds = compute_median(own_seconds);
   const double min_busy_seconds =
       std::max(median_seconds + kMinimumDelaySeconds, kBusyStepShare * sample.step_seconds);
+  // A step that the link has slowed may last any number of round trips.
+  const double usual_step_seconds =
+      std::min(sample.step_seconds, usual_step_ratio * std::ranges::max(busy_seconds));
   const double round_trip_threshold =
       std::max({kRoundTripRatio * compute_median_of(timings, &PartitionTiming::round_trip_seconds),
-                kMinimumDelaySeconds, kRoundTripStepShare * sample.step_seconds});
+                kMinimumDelaySeconds, kRoundTripStepShare * usual_step_seconds});
   for (size_t index = 0; index < timings.size(); ++index) {
     PartitionObservation observation{.critical_seconds = busy_seconds[index],
                                      .slowdown = slowdowns[index],

@@ -57,7 +57,9 @@ struct StepSample {
 // The starvation from which a smaller slowdown suffices. One other process on the core makes it 2.
 constexpr double kStarvedRatio = 1.7;
 
-// `timings` has one entry per partition. Returns nothing if most partitions have no work.
-std::optional<StepSample> make_step_sample(Step step, Instant time, std::span<const PartitionTiming> timings);
+// `timings` has one entry per partition. `usual_step_ratio` is a step's time over its critical_seconds while
+// no link is slow. Returns nothing if most partitions have no work.
+std::optional<StepSample> make_step_sample(Step step, Instant time, std::span<const PartitionTiming> timings,
+                                           double usual_step_ratio);
 
 }  // namespace halograph

@@ -125,7 +125,8 @@ void StragglerDetector::RunningMean::add_value(double value) {
 }
 
 void StragglerDetector::add_step(Step step, Instant now, std::span<const PartitionTiming> timings) {
-  std::optional<StepSample> sample = make_step_sample(step, now, timings);
+  std::optional<StepSample> sample =
+      make_step_sample(step, now, timings, baseline_step_ratio_.get_value_or(kCertainStepRatio));
   if (!sample) {
     return;
   }

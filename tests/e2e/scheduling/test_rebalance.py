@@ -6,7 +6,14 @@ import time
 
 import numpy as np
 import pytest
-from e2e_support import EndlessJob, make_community_graph, make_high_cut_graph, prepare_graph, wait_until
+from e2e_support import (
+    EndlessJob,
+    make_community_graph,
+    make_high_cut_graph,
+    prepare_graph,
+    start_halograph,
+    wait_until,
+)
 
 from bench.slowdown import stop_periodically
 
@@ -225,6 +232,18 @@ def test_drain_says_why_it_cannot_finish(start_cluster, small_dataset):
     reply = cluster.send_request("POST", "/v1/machines/machine-1/drain").parse_json()
     assert not reply["is_drained"]
     assert "rebalance off" in reply["reason"]
+
+
+def test_undo_ends_a_waiting_drain(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster(machines=3)
+    EndlessJob(cluster, small_dataset, 3, "--rebalance", "off").advance_steps(5)
+    log_path = tmp_path / "drain.log"
+    with start_halograph("drain", "machine-1", "--cluster", cluster.cluster_file, log_path=log_path) as drain:
+        wait_until(lambda: "waiting" in log_path.read_text(), "the notice of the drain")
+        cluster.run_command("drain", "machine-1", "--undo")
+        assert drain.wait(timeout=60) == 1
+    assert "undone the drain" in log_path.read_text()
+    assert not cluster.get_json("/v1/machines/machine-1/drain")["is_draining"]
 
 
 def test_resume_on_another_worker_count(shared_cluster, small_dataset, tmp_path):

@@ -1,0 +1,236 @@
+// A recovery does not repeat the workers, links or instruction sets with which the job cannot run.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "coordinator/leader/job_moves.h"
+#include "tests/coordinator/leader_fixture.h"
+
+namespace halograph {
+namespace {
+
+using testing::ElementsAre;
+
+class FailedAttemptsTest : public LeaderTest {
+ protected:
+  // The first letter of a name is the worker's machine.
+  void add_workers(const std::vector<std::string>& names, const std::string& instruction_set = "") {
+    for (const std::string& name : names) {
+      proto::WorkerInfo& info = *heartbeats_[name].mutable_worker();
+      info.set_name(name);
+      info.set_machine(name.substr(0, 1));
+      info.set_host_id(name);
+      info.set_incarnation(info.incarnation() + 1);
+      info.set_core_count(1);
+      info.set_memory_bytes(kHostMemoryBytes);
+      info.set_instruction_set(instruction_set);
+      heartbeats_[name].clear_run();
+      heartbeats_[name].mutable_metadata_status()->set_is_continuous(false);
+      send_heartbeat(name);
+    }
+    plan_holder_change(state_);
+    commit_changes();
+  }
+
+  std::vector<std::string> list_members() {
+    std::vector<std::string> names;
+    for (const proto::JobMember& member : get_job().record.members()) {
+      names.push_back(member.member().worker());
+    }
+    return names;
+  }
+
+  // Calls `apply_fault` each second, until it returns false for a running generation. Returns the seconds.
+  int run_until_healthy(const std::function<bool()>& apply_fault) {
+    int second_count = 0;
+    for (; second_count < 3000; ++second_count) {
+      if (get_job().record.is_generation_running() && !apply_fault() && !get_job().generation.outage) {
+        break;
+      }
+      advance_seconds(1);
+      if (const auto& move = get_job().generation.move; move && move->phase == Move::Phase::kPlanning) {
+        apply_move_layout(state_, get_job(), make_test_layout(move->targets.size()), planning_error_);
+        commit_changes();
+      }
+    }
+    return second_count;
+  }
+
+  // The machines in `group` reach only each other. Returns whether that breaks a link of the job.
+  bool report_cut(const std::string& group) {
+    const std::vector<std::string> members = list_members();
+    bool has_broken_link = false;
+    for (const std::string& name : members) {
+      proto::RunReport& run = edit_run(name);
+      run.clear_unreachable_partitions();
+      for (PartitionId peer = 0; peer < members.size(); ++peer) {
+        if ((group.find(name[0]) == std::string::npos) !=
+            (group.find(members[peer][0]) == std::string::npos)) {
+          run.add_unreachable_partitions(peer);
+          has_broken_link = true;
+        }
+      }
+    }
+    return has_broken_link;
+  }
+
+  // Returns whether a member is on one of `machines`.
+  bool crash_members(const std::string& machines) {
+    bool has_faulty_member = false;
+    std::vector<std::string> names;
+    for (const std::string& name : list_members()) {
+      const bool is_faulty = machines.find(name[0]) != std::string::npos;
+      has_faulty_member |= is_faulty;
+      if (is_faulty && get_directive(name).has_assignment()) {
+        names.push_back(name);
+      }
+    }
+    std::ranges::shuffle(names, random_);
+    add_workers({names.begin(), names.begin() + std::min<ptrdiff_t>(std::ssize(names), 1)});
+    return has_faulty_member;
+  }
+
+  void replace_member_with_unreachable_spares() {
+    add_workers({"a", "b", "c", "d"});
+    submit_job(4);
+    add_workers({"x0", "x1", "x2", "x3", "x4", "x5", "x6", "x7"});
+    lose_worker("d");
+  }
+
+  std::string planning_error_;
+  std::mt19937 random_{1};
+};
+
+TEST_F(FailedAttemptsTest, JobShrinksAfterTwoAttemptsWithAnUnreachableMachine) {
+  replace_member_with_unreachable_spares();
+  run_until_healthy([&] { return report_cut("x"); });
+  EXPECT_THAT(list_members(), ElementsAre("a", "b", "c"));
+  EXPECT_EQ(get_job().record.generation(), 4);
+}
+
+TEST_F(FailedAttemptsTest, ShrunkJobGrowsOntoAnUnreachableMachineOnlyAfterABackoff) {
+  replace_member_with_unreachable_spares();
+  run_until_healthy([&] { return report_cut("x"); });
+  int second_count = 0;
+  for (; second_count < 1000 && !get_job().generation.move; ++second_count) {
+    get_job().failures = {};  // as after a commit
+    for (const std::string& name : list_members()) {
+      set_step_timing(name, second_count + 1, 1);
+    }
+    advance_seconds(1);
+  }
+  EXPECT_THAT(second_count, testing::AllOf(testing::Gt(60), testing::Lt(1000)));
+}
+
+TEST_F(FailedAttemptsTest, ShrunkJobGrowsBackIntoTheMemoryThatItHadBefore) {
+  start_workers({"a", "b"});
+  submit_job(2);
+  change_record_in_memory(get_job()).set_requested_worker_count(4);
+  change_record_in_memory(get_job()).mutable_layout()->set_worker_memory_bytes(kHostMemoryBytes * 6 / 10);
+  start_workers({"c", "d"});
+  for (const auto& [name, host] : {std::pair("c", "a"), std::pair("d", "b")}) {
+    heartbeats_.at(name).mutable_worker()->set_host_id(host);
+    state_.workers.at(name).info.set_host_id(host);
+  }
+  for (Step step = 1; step < 40 && !get_job().generation.move; ++step) {
+    set_step_timing("a", step, 1);
+    set_step_timing("b", step, 1);
+    advance_seconds(1);
+  }
+  EXPECT_THAT(get_job().generation.move.value().workers, testing::SizeIs(4));
+}
+
+TEST_F(FailedAttemptsTest, JobThatCannotShrinkUsesAHealedLink) {
+  planning_error_ = "too little memory";
+  replace_member_with_unreachable_spares();
+  const Instant heal_time = state_.now + std::chrono::seconds(200);
+  EXPECT_LT(run_until_healthy(
+                [&] { return report_cut(state_.now < heal_time ? "x" : "") || state_.now < heal_time; }),
+            220);
+  EXPECT_EQ(list_members().size(), 4);
+}
+
+class CutBetweenGroupsTest : public FailedAttemptsTest,
+                             public testing::WithParamInterface<std::tuple<const char*, bool>> {};
+
+TEST_P(CutBetweenGroupsTest, AttemptsAreBoundedByTheMachineCount) {
+  const auto [group, allows_rebalance] = GetParam();
+  add_workers({"a", "b", "c", "d", "e", "f", "g", "h"});
+  submit_job(4, {.steps = 100'000, .rebalance = allows_rebalance});
+  EXPECT_LT(run_until_healthy([&] { return report_cut(group); }), 300);
+  EXPECT_LE(get_job().record.generation(), 8);
+}
+
+INSTANTIATE_TEST_SUITE_P(Groups, CutBetweenGroupsTest,
+                         testing::Combine(testing::Values("aceg", "abef", "adfg", "abgh", "aefg", "bcdh",
+                                                          "abe"),
+                                          testing::Bool()));
+
+TEST_F(FailedAttemptsTest, JobContinuesWithoutAMachineWhoseWorkersKeepCrashing) {
+  add_workers({"a", "b", "c", "x0", "x1", "x2", "x3"});
+  submit_job(5);
+  EXPECT_LT(run_until_healthy([&] { return crash_members("x"); }), 150);
+  EXPECT_THAT(list_members(), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(FailedAttemptsTest, JobContinuesWithoutTwoMachinesThatKeepCrashing) {
+  add_workers({"a", "b", "c", "x0", "x1", "y0", "y1"});
+  submit_job(5);
+  EXPECT_LT(run_until_healthy([&] { return crash_members("xy"); }), 300);
+  EXPECT_THAT(list_members(), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(FailedAttemptsTest, JobTriesEveryMachineAfterACommonInputError) {
+  add_workers({"a", "b", "c"});
+  submit_job(1);
+  std::string faulty_machines = "abc";
+  const int second_count = run_until_healthy([&] {
+    const std::string name = list_members().front();
+    if (get_job().failures.failure_count == 6 && faulty_machines.size() > 1) {
+      faulty_machines = name;
+    }
+    if (faulty_machines.find(name) == std::string::npos) {
+      return false;
+    }
+    edit_run(name).set_is_input_unavailable(true);
+    heartbeats_.at(name).mutable_run()->set_phase(proto::RunReport::FAILED);
+    return true;
+  });
+  EXPECT_LT(second_count, 300);
+  EXPECT_THAT(get_job().failures.failure_count, testing::AnyOf(7, 8));
+}
+
+// Partition 0 runs on AVX-512, and partition 1 on AVX2.
+class MixedInstructionSetsTest : public FailedAttemptsTest {
+ protected:
+  MixedInstructionSetsTest() {
+    add_workers({"a"}, "avx512");
+    add_workers({"b"}, "avx2");
+    submit_job(2);
+    add_workers({"c"}, "avx512");
+  }
+};
+
+TEST_F(MixedInstructionSetsTest, SpareHasTheSetOfTheVacantPartition) {
+  add_workers({"d"}, "avx2");
+  lose_worker("b");
+  EXPECT_THAT(list_members(), ElementsAre("a", "d"));
+  EXPECT_FALSE(get_job().record.totals().has_numerical_change());
+}
+
+TEST_F(MixedInstructionSetsTest, ReplayWaitsForTheSetOfTheVacantPartition) {
+  change_record_in_memory(get_job()).set_is_replay(true);
+  get_job().config.rebalance = false;
+  lose_worker("b");
+  add_workers({"b"}, "avx512");
+  advance_seconds(40);
+  EXPECT_EQ(get_progress()["state"], "stalled");
+  requeue_job(state_, get_job());
+  advance_seconds(1);
+  EXPECT_THAT(get_job().stall_reason, testing::HasSubstr("avx2"));
+  add_workers({"d"}, "avx2");
+  EXPECT_EQ(get_member_name(get_job(), 1), "d");
+}
+
+}  // namespace
+}  // namespace halograph
