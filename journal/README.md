@@ -218,9 +218,11 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [categorical-edge-column-as-split](bugs/categorical-edge-column-as-split.md) | A categorical edge column was also taken as the split |
 | [categories-exceed-job-record](bugs/categories-exceed-job-record.md) | `prepare` accepted more categorical columns than a job can record |
 | [category-named-nan](bugs/category-named-nan.md) | The category `Nan` was merged with the missing values |
+| [checkpoint-beyond-last-step](bugs/checkpoint-beyond-last-step.md) | A checkpoint request named a step after the job's last |
 | [checkpoints-filled-coordinators-disks](bugs/checkpoints-filled-coordinators-disks.md) | New checkpoints could fill the disks that workers share with coordinators |
 | [closure-keeps-mode-of-original](bugs/closure-keeps-mode-of-original.md) | Dropout behind a lambda ignored the training mode |
 | [cluster-down-signaled-foreign-pids](bugs/cluster-down-signaled-foreign-pids.md) | `cluster down` from another container ended unrelated processes |
+| [crashing-machine-blocks-shrink](bugs/crashing-machine-blocks-shrink.md) | Two workers that crashed at every start stalled a job that could have shrunk |
 | [dashboard-cancel-dialog](bugs/dashboard-cancel-dialog.md) | The cancel dialog offered to keep a job that was being cancelled |
 | [dashboard-comparison-values](bugs/dashboard-comparison-values.md) | A comparison of jobs showed misleading values |
 | [dashboard-fallback-notice](bugs/dashboard-fallback-notice.md) | The dashboard's notice of another coordinator never ended |
@@ -230,26 +232,38 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [derivation-ignores-column-flags](bugs/derivation-ignores-column-flags.md) | `prepare DATASET --redraw-split` ignored `--sample-weight-column` |
 | [directed-model-accepts-added-reverses](bugs/directed-model-accepts-added-reverses.md) | A model of a directed graph accepted a dataset with added reverse edges |
 | [directory-locks-without-flock](bugs/directory-locks-without-flock.md) | Directory locks excluded nothing on a file system without `flock` |
+| [drain-waits-for-other-job](bugs/drain-waits-for-other-job.md) | A drain never ended while another job held the remaining workers |
+| [drained-machine-stayed-holder](bugs/drained-machine-stayed-holder.md) | Without jobs, `drain` returned for a machine that every change needed |
 | [drawn-negatives-ignore-weight-scale](bugs/drawn-negatives-ignore-weight-scale.md) | A link job's validation loss depended on the unit of the sample weights |
 | [duplicate-node-ids-in-layout](bugs/duplicate-node-ids-in-layout.md) | `prepare` accepted a repeated line in `node_ids.txt` |
 | [edge-feature-mean-depends-on-order](bugs/edge-feature-mean-depends-on-order.md) | A dataset's checksum depended on the order of its edges |
 | [edge-masks-ignored-in-link-prediction](bugs/edge-masks-ignored-in-link-prediction.md) | Link prediction replaced the masks of an edge list with a drawn split |
 | [embeddings-are-edge-features](bugs/embeddings-are-edge-features.md) | The embeddings of a captured GAT were means of its edge features |
+| [empty-history-replaced-upgraded-store](bugs/empty-history-replaced-upgraded-store.md) | An empty history overwrote the intact store of 0.3.0 |
 | [empty-label-column-removes-edges](bugs/empty-label-column-removes-edges.md) | An empty `Label` column left link prediction without edges |
 | [empty-row-shifts-nodes](bugs/empty-row-shifts-nodes.md) | A row of missing values shifted the nodes of a table without IDs |
+| [empty-store-served-despite-lists](bugs/empty-store-served-despite-lists.md) | An empty store was served although a worker listed lost holders |
 | [equal-numbers-as-categories](bugs/equal-numbers-as-categories.md) | `0.5` and `0.50` became two categories |
 | [export-deleted-last-history-copy](bugs/export-deleted-last-history-copy.md) | A repeated export deleted the last copy of a job's history |
 | [export-omitted-requested-scores](bugs/export-omitted-requested-scores.md) | `export --embeddings` omitted the scores that the job had requested |
+| [failed-allocation-stopped-holder](bugs/failed-allocation-stopped-holder.md) | One failed allocation stopped a holder for good |
+| [failing-job-preempts-repeatedly](bugs/failing-job-preempts-repeatedly.md) | A job whose dataset was missing preempted a healthy job without end |
 | [feature-columns-none-refused](bugs/feature-columns-none-refused.md) | The advice `--feature-columns none` was refused for DGL, OGB and `.npz` input |
 | [first-row-becomes-header](bugs/first-row-becomes-header.md) | A first row of text IDs was dropped as a header |
+| [fork-of-one-change](bugs/fork-of-one-change.md) | A hidden rollback of exactly one change went unnoticed |
 | [global-factor-fused-into-edge-sum](bugs/global-factor-fused-into-edge-sum.md) | A parameter vector in an edge score ended each worker or stalled the job |
+| [history-gives-previous-loss](bugs/history-gives-previous-loss.md) | The progress and the history sometimes gave a step the previous step's loss |
 | [history-request-crashed-coordinators](bugs/history-request-crashed-coordinators.md) | A request for an uploaded checkpoint's history crashed the leader |
+| [holders-that-store-nothing](bugs/holders-that-store-nothing.md) | Holders that could not receive the metadata stopped every save |
 | [hung-checkpoint-thread](bugs/hung-checkpoint-thread.md) | A hung checkpoint thread stopped all saves |
+| [idempotency-key-ended-with-job](bugs/idempotency-key-ended-with-job.md) | One idempotency key gave two jobs |
 | [index-of-pairs-read-last](bugs/index-of-pairs-read-last.md) | Pairs with the source in their index were reversed |
 | [inference-dropped-job-settings](bugs/inference-dropped-job-settings.md) | `export --scores` reported other metrics than `export` |
+| [job-retries-machine-without-data-file](bugs/job-retries-machine-without-data-file.md) | A job kept retrying the one machine that still could not read a data file |
 | [job-succeeded-without-results](bugs/job-succeeded-without-results.md) | A job succeeded although the leader knew that its results were lost |
 | [late-instability-missed-accuracy](bugs/late-instability-missed-accuracy.md) | Training that became unstable after the start missed by several points |
 | [later-header-among-text-ids](bugs/later-header-among-text-ids.md) | With `--text-ids`, a later header with other names became an edge |
+| [limits-of-the-restart-rule](bugs/limits-of-the-restart-rule.md) | Three restarts that no rule can decide (open) |
 | [link-direction-reveals-label](bugs/link-direction-reveals-label.md) | The order of an undirected link's endpoints revealed its label |
 | [link-outage-left-wrong-address](bugs/link-outage-left-wrong-address.md) | After a network outage, workers kept the address of another interface |
 | [link-splits-joined-unchecked](bugs/link-splits-joined-unchecked.md) | The results of `RandomLinkSplit` were joined with wrong labels and weights |
@@ -261,6 +275,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [matrix-market-pairs-off-by-one](bugs/matrix-market-pairs-off-by-one.md) | Pairs beside a Matrix Market file were off by one |
 | [mean-over-no-edges-fails-job](bugs/mean-over-no-edges-fails-job.md) | A mean over an empty set of edges failed the job |
 | [memory-error-failed-job](bugs/memory-error-failed-job.md) | One flipped bit in a worker's best weights failed the job |
+| [metadata-copy-handled-whole](bugs/metadata-copy-handled-whole.md) | Holders read, rewrote and sent their copy in one piece |
 | [negative-loss-exported-early-model](bugs/negative-loss-exported-early-model.md) | A negative loss made a job export an earlier, worse model |
 | [negative-nan-broke-metrics](bugs/negative-nan-broke-metrics.md) | One job made `/metrics` unparsable |
 | [nested-json-crashed-workers](bugs/nested-json-crashed-workers.md) | Nested JSON in an upload crashed workers |
@@ -270,6 +285,8 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [node-label-names-on-edges](bugs/node-label-names-on-edges.md) | The nodes' `label_names.txt` named the classes of edges |
 | [node-text-column-changes-edge-task](bugs/node-text-column-changes-edge-task.md) | A text column of the nodes turned an edge regression into a classification |
 | [numeric-column-name-as-position](bugs/numeric-column-name-as-position.md) | A column flag took a numeric name as a position |
+| [old-leader-changes-missed-holders](bugs/old-leader-changes-missed-holders.md) | The changes of a 0.3.0 leader never reached the holders |
+| [old-store-check-missed-late-workers](bugs/old-store-check-missed-late-workers.md) | The check for an old store of 0.3.0 missed machines that started late |
 | [one-worker-received-all-replicas](bugs/one-worker-received-all-replicas.md) | One worker received the second replicas of a whole rack |
 | [only-categorical-features](bugs/only-categorical-features.md) | Categorical columns could not be the only features |
 | [open-uploads-stopped-checkpoints](bugs/open-uploads-stopped-checkpoints.md) | One user's unfinished uploads stopped other jobs' checkpoints |
@@ -288,17 +305,27 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [product-of-parameters-uses-stale-operand](bugs/product-of-parameters-uses-stale-operand.md) | A product of two parameters used the previous pass's operand |
 | [python-client-gives-up-on-gateway-error](bugs/python-client-gives-up-on-gateway-error.md) | The Python client did not retry a proxy's 502 or 504 |
 | [python-state-dropped-by-capture](bugs/python-state-dropped-by-capture.md) | Auxiliary losses, counters, generators and gradient hooks were dropped |
+| [raised-priority-ends-time-slice](bugs/raised-priority-ends-time-slice.md) | Raising a running job's priority ended its time slice |
+| [recovery-repeats-broken-links](bugs/recovery-repeats-broken-links.md) | Recoveries repeated the links that had just failed |
+| [removal-discarded-other-histories](bugs/removal-discarded-other-histories.md) | Giving up one machine discarded the history of another |
+| [replay-takes-other-instruction-set](bugs/replay-takes-other-instruction-set.md) | A crash failed a replay on mixed instruction sets |
 | [replica-target-stayed-in-own-rack](bugs/replica-target-stayed-in-own-rack.md) | After 3 s without another rack, both replicas stayed in the job's own rack |
+| [request-mark-in-later-transaction](bugs/request-mark-in-later-transaction.md) | A repeated request failed although it had taken effect |
+| [restart-waited-for-early-machine](bugs/restart-waited-for-early-machine.md) | A cluster that was stopped machine by machine needed one that stopped early |
 | [restarts-multiplied-model-replicas](bugs/restarts-multiplied-model-replicas.md) | A rolling restart doubled the replicas of finished jobs' weights |
+| [resume-exceeds-job-limit](bugs/resume-exceeds-job-limit.md) | `resume` exceeded the limit of 1,000 unfinished jobs |
 | [reverse-of-test-link-is-trained](bugs/reverse-of-test-link-is-trained.md) | The reverse of a test link stayed a training link |
+| [rollback-after-token-rotation](bugs/rollback-after-token-rotation.md) | A rollback after a rotation of the token dropped every user |
 | [row-index-beside-unsorted-nodes](bugs/row-index-beside-unsorted-nodes.md) | A table with only a row index was matched to other nodes |
 | [saved-weights-had-two-replicas](bugs/saved-weights-had-two-replicas.md) | The weights of a step that was just saved had only two replicas |
 | [score-column-of-other-rows](bugs/score-column-of-other-rows.md) | `predictions.csv` had other pairs' scores |
 | [scrub-read-page-cache](bugs/scrub-read-page-cache.md) | The scrub read small files from the page cache |
 | [sender-blamed-for-unreachable-targets](bugs/sender-blamed-for-unreachable-targets.md) | A healthy member was excluded after three unreachable replica targets |
+| [shrunk-job-never-grows-back](bugs/shrunk-job-never-grows-back.md) | A shrunk job never grew back if memory was tight |
 | [shutdown-lost-steps-silently](bugs/shutdown-lost-steps-silently.md) | A shutdown gave up unsaved steps without a warning |
 | [single-class-scored-as-class-zero](bugs/single-class-scored-as-class-zero.md) | `predict` scored labels of a single text class as the model's class 0 |
 | [slow-etcd-prevented-elections](bugs/slow-etcd-prevented-elections.md) | No leader was elected while etcd's disks were slow |
+| [slow-link-is-never-replaced](bugs/slow-link-is-never-replaced.md) | A member with a lossy or delayed link was never replaced |
 | [slurm-coordinator-crash](bugs/slurm-coordinator-crash.md) | `train.sbatch` gave up after its coordinator crashed |
 | [slurm-deleted-unarchived-steps](bugs/slurm-deleted-unarchived-steps.md) | `train.sbatch` deleted the only replicas of saved steps |
 | [slurm-inherited-variables](bugs/slurm-inherited-variables.md) | Variables of the submitting shell misled `train.sbatch` |
@@ -306,16 +333,21 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [slurm-pruned-last-history-copy](bugs/slurm-pruned-last-history-copy.md) | `train.sbatch` deleted the archive with the last copy of a history piece |
 | [slurm-pruned-later-archive](bugs/slurm-pruned-later-archive.md) | `train.sbatch` deleted the archive of its latest allocation |
 | [small-loss-disabled-guard](bugs/small-loss-disabled-guard.md) | A captured loss of small magnitude disabled the guard |
+| [stalled-job-keeps-workers-from-update](bugs/stalled-job-keeps-workers-from-update.md) | A stalled job kept its workers from a job that waited for an update |
+| [stalled-job-never-preempts](bugs/stalled-job-never-preempts.md) | A job that had lost its workers never preempted another |
+| [stalled-queue-blocks-leader](bugs/stalled-queue-blocks-leader.md) | One worker's crash blocked the leader for seconds if many jobs were queued |
 | [step-records-exhausted-leader-memory](bugs/step-records-exhausted-leader-memory.md) | Reading step records took gigabytes in the leader, and failed for large models |
 | [string-view-ends-interpreter](bugs/string-view-ends-interpreter.md) | An Arrow table with a `string_view` column ended the interpreter |
 | [survivors-adopted-diverged-weights](bugs/survivors-adopted-diverged-weights.md) | Survivors adopted one worker's corrupted weights |
 | [survivors-discarded-steps-after-move](bugs/survivors-discarded-steps-after-move.md) | Survivors discarded their steps after a move |
 | [sweep-ignored-malformed-config](bugs/sweep-ignored-malformed-config.md) | A sweep whose `config` was no object trained the default settings |
 | [sweep-refused-booleans](bugs/sweep-refused-booleans.md) | A sweep refused booleans for `standardize` and `linear_head` |
+| [sweep-retry-duplicated-jobs](bugs/sweep-retry-duplicated-jobs.md) | A retried sweep queued jobs twice |
 | [sweep-wait-ignored-timeout](bugs/sweep-wait-ignored-timeout.md) | `wait SWEEP --timeout` continued while jobs kept ending |
 | [thread-limit-stopped-saves](bugs/thread-limit-stopped-saves.md) | A member that could not start a thread stopped all saves |
 | [time-category-depends-on-resolution](bugs/time-category-depends-on-resolution.md) | One time became two categories in parts of two resolutions |
 | [time-column-becomes-weight](bugs/time-column-becomes-weight.md) | Unix times became edge weights beside a label column |
+| [time-limit-counts-outage](bugs/time-limit-counts-outage.md) | The time limit counted the time in which a job had no worker |
 | [train-deleted-its-own-input](bugs/train-deleted-its-own-input.md) | `train --overwrite` deleted the checkpoint or weights from which it started |
 | [train-kept-run-of-other-names](bugs/train-kept-run-of-other-names.md) | `train` kept a finished run after its categories were renamed |
 | [unit-matrix-refused](bugs/unit-matrix-refused.md) | `predict` refused an adjacency matrix whose entries were all 1 |
@@ -323,5 +355,9 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [unreadable-job-directory-stopped-worker](bugs/unreadable-job-directory-stopped-worker.md) | One damaged job directory kept a worker from starting |
 | [unusable-split-makes-negatives-edges](bugs/unusable-split-makes-negatives-edges.md) | If `predict` could not use a split, the negatives of an edge list became edges |
 | [unused-node-labels-are-validated](bugs/unused-node-labels-are-validated.md) | Edge tasks refused a node table because of its unused labels |
+| [update-takes-other-worker-count](bugs/update-takes-other-worker-count.md) | A job that waited for an update moved to a worker count that nobody had asked for |
+| [users-confirmed-without-holders](bugs/users-confirmed-without-holders.md) | Users were confirmed without any holder, and then lost |
+| [waiting-drain-reverts-undo](bugs/waiting-drain-reverts-undo.md) | A waiting `drain` reverted `drain --undo` |
+| [waiting-high-job-disables-reservations](bugs/waiting-high-job-disables-reservations.md) | While a job of a higher priority waited, no other job got a reservation |
 | [weight-decay-lost-accuracy](bugs/weight-decay-lost-accuracy.md) | With layer normalization and weight decay, a default job was 3 points behind |
 | [whole-graph-sum-loses-digits](bugs/whole-graph-sum-loses-digits.md) | A mean over millions of nodes lost its digits |
