@@ -1,4 +1,6 @@
 // The holders' copies, the confirmation of changes, and changes of the holders.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "tests/coordinator/holder_fixture.h"
@@ -248,6 +250,18 @@ TEST_F(HolderTest, NewMachinesThatStoreNothingAreDroppedUntilTheyDo) {
   }
   advance_seconds(2);
   EXPECT_EQ(get_holder_names(), "abcx");
+}
+
+// See docs/known-issues.md.
+TEST_F(HolderTest, NewLeaderDropsNextHoldersThatStoreNothing) {
+  start_machines(3);
+  blocked_holders_ = {"x", "y", "z"};
+  start_workers({"x", "y", "z"});
+  start_term();
+  reconnect_workers({"a", "b", "c", "x", "y", "z"});
+  advance_seconds(100);
+  EXPECT_THAT(describe_missing_holders(state_), HasSubstr("waits for machines [x, y, z]"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(add_user("ada")), "add_user");
 }
 
 TEST_F(HolderTest, HoldersThatStopStoringAreReplaced) {
