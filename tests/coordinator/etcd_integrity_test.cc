@@ -398,5 +398,22 @@ TEST(EtcdIntegrityTest, ReplacedCoordinatorThatStartsAgainLeavesTheMembersUnchan
   }
 }
 
+TEST(EtcdIntegrityTest, ReplacedCoordinatorThatResolvesItsHostToItselfLeavesTheMembersUnchanged) {
+  EtcdTestCluster cluster(3);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  const std::vector<EtcdMember> members = cluster.make_client(0).list_members();
+  // Its requests to its own address reach itself, and those of the others reach its successor.
+  ClusterConfig config = cluster.get_config();
+  config.coordinators[2].etcd_supervisor_port += 100;
+  const TemporaryDirectory directory;
+  SupervisedMember replaced(config, config.coordinators[2], directory.get_path(), 30s);
+  const auto server = serve_supervisor_status(
+      config, replaced.self, std::bind_front(&SupervisedMember::handle_status_request, &replaced));
+
+  EXPECT_THAT([&] { start_member_safely(replaced); }, throws_error(ErrorCode::kConflict, "another process"));
+  EXPECT_EQ(cluster.make_client(0).list_members(), members);
+}
+
 }  // namespace
 }  // namespace halograph

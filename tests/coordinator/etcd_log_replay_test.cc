@@ -58,8 +58,9 @@ TEST(EtcdLogReplayTest, SourceInvitesNoPartnerWhileItsMembersAreOutdated) {
                                     .member_id = member_ids.at(config.coordinators[index].name),
                                     .position = {.term = 1, .index = index}},
                             .member_ids = member_ids};
-    servers.push_back(serve_supervisor_status(config, config.coordinators[index],
-                                              [=] { return SupervisorReport{status}; }));
+    servers.push_back(
+        serve_supervisor_status(config, config.coordinators[index],
+                                [=](const SupervisorRequest&) { return SupervisorReport{status}; }));
   }
 
   EtcdTestCluster::wait_until("the start of the source", [&] { return start_member_safely(source); });

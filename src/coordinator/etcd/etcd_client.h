@@ -97,6 +97,8 @@ class EtcdClient {
   void revoke_lease(uint64_t lease_id);
   // No lease has ID 0, so this Raft entry changes no key or revision. A space alarm does not reject it.
   void commit_empty_entry() { revoke_lease(0); }
+  // Such an entry that exceeds the MTU of any link.
+  void commit_large_entry();
 
   // Includes every change that was committed before the call, so it needs a quorum.
   std::vector<EtcdMember> list_members();
@@ -105,6 +107,7 @@ class EtcdClient {
   // Throws kConflict until the learner has caught up.
   void promote_learner(uint64_t member_id);
   void remove_member(uint64_t member_id);
+  void update_peer_url(uint64_t member_id, const std::string& peer_url);
 
   // A client of only the member that answered last. Its calls wait the whole `timeout` for one attempt.
   EtcdClient make_member_client(Duration timeout);

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/byte_count.h"
 #include "common/coordinator_registry.h"
 #include "coordinator/etcd/member_process.h"
 #include "coordinator/etcd/supervisor_peers.h"
-#include "common/byte_count.h"
 
 namespace halograph {
 namespace {
@@ -24,6 +24,10 @@ constexpr Duration kCommitProbeInterval = 2s;
 // slow CPU or disk delays the count together with the commit. The count also outlasts the timeout of a
 // commit.
 constexpr int kMaxFailedProbeCount = 10;
+// etcd gives up a proposal after the same time.
+constexpr Duration kLargeProbeTimeout = 6s;
+// An election may drop one proposal.
+constexpr int kMaxFailedLargeProbeCount = 2;
 
 }  // namespace
 
@@ -53,10 +57,12 @@ MemberMaintenance::MemberMaintenance(const ClusterConfig& cluster, const Coordin
                                      const MemberDirectory& directory, HttpClient& http_client,
                                      Duration removal_timeout)
     : cluster_(cluster),
+      coordinator_(coordinator),
       directory_(directory),
       removal_timeout_(removal_timeout),
       http_client_(http_client),
       client_(http_client, {get_etcd_client_url(coordinator)}, 1s),
+      probe_client_(http_client, {get_etcd_client_url(coordinator)}, kLargeProbeTimeout),
       defragmentation_client_(http_client, {get_etcd_client_url(coordinator)}, 30s) {}
 
 void MemberMaintenance::run_checks(const std::vector<EtcdMember>& members) {
@@ -64,6 +70,7 @@ void MemberMaintenance::run_checks(const std::vector<EtcdMember>& members) {
     failed_probe_count_ = 0;
   }
   const EtcdMemberStatus status = client_.get_member_status();
+  update_own_address(status.member_id, members);
   // Of two voters, only the one with the uncommitted entries could win an election.
   if (status.member_id == status.leader_id &&
       std::ranges::count(members, false, &EtcdMember::is_learner) >= 3) {
@@ -89,6 +96,33 @@ void MemberMaintenance::run_checks(const std::vector<EtcdMember>& members) {
 }
 
 bool MemberMaintenance::is_commit_stalled() const { return failed_probe_count_ >= kMaxFailedProbeCount; }
+
+bool MemberMaintenance::probe_large_commit() {
+  if (get_system_runtime().get_time() >= next_large_probe_time_) {
+    try {
+      probe_client_.commit_large_entry();
+      failed_large_probe_count_ = 0;
+      next_large_probe_time_ = get_system_runtime().get_time() + kCommitProbeInterval;
+    } catch (const Error& error) {
+      spdlog::debug("a large entry did not commit: {}", error.what());
+      // A space alarm rejects the entry only after its commit.
+      failed_large_probe_count_ =
+          error.get_code() == ErrorCode::kResourceExhausted ? 0 : failed_large_probe_count_ + 1;
+    }
+  }
+  return failed_large_probe_count_ < kMaxFailedLargeProbeCount;
+}
+
+// A directory from before a replacement of the coordinator has its earlier address.
+void MemberMaintenance::update_own_address(uint64_t member_id, const std::vector<EtcdMember>& members) {
+  const auto member = std::ranges::find(members, member_id, &EtcdMember::id);
+  if (member != members.end() && is_member_replaced(cluster_, *member) &&
+      find_coordinator(cluster_, *member).name == coordinator_.name &&
+      !is_coordinator_replaced(cluster_, coordinator_)) {
+    spdlog::info("moving the etcd member from {} to {}", member->peer_url, get_etcd_peer_url(coordinator_));
+    client_.update_peer_url(member_id, get_etcd_peer_url(coordinator_));
+  }
+}
 
 // Throws if the probe fails, which skips the other checks: they need commits too.
 void MemberMaintenance::probe_commit(uint64_t commit_index) {
@@ -134,15 +168,15 @@ bool MemberMaintenance::has_space_for_copy(uint64_t byte_count) {
 // entries.
 bool MemberMaintenance::do_others_receive_entries(const std::vector<EtcdMember>& members,
                                                   const EtcdMember& removed_member) {
-  constexpr size_t kLargeEntryBytes = 16 << 10;
   const auto has_caught_up = [&](const EtcdMember& member) {
     return member.id == removed_member.id ||
            is_voter_with_quorum(http_client_, find_coordinator(cluster_, member));
   };
-  // The deletion of an absent key changes no revision.
-  return std::ranges::all_of(members, has_caught_up) &&
-         client_.run_transaction({}, {{{std::string(kLargeEntryBytes, 'x'), std::nullopt}}}) &&
-         std::ranges::all_of(members, has_caught_up);
+  if (!std::ranges::all_of(members, has_caught_up)) {
+    return false;
+  }
+  client_.commit_large_entry();
+  return std::ranges::all_of(members, has_caught_up);
 }
 
 bool MemberMaintenance::is_member_down(const EtcdMember& member) {

@@ -31,7 +31,12 @@ class MemberMaintenance {
   // Whether run_checks found a Raft leader whose heartbeats have a quorum, but whose entries do not commit.
   bool is_commit_stalled() const;
 
+  // Returns false once several successive entries above the MTU have not committed. Reads need only small
+  // messages.
+  bool probe_large_commit();
+
  private:
+  void update_own_address(uint64_t member_id, const std::vector<EtcdMember>& members);
   void probe_commit(uint64_t commit_index);
   void limit_database_size(const EtcdMemberStatus& status, const std::vector<EtcdMember>& members);
   bool has_space_for_copy(uint64_t byte_count);
@@ -39,16 +44,20 @@ class MemberMaintenance {
   bool is_member_down(const EtcdMember& member);
 
   const ClusterConfig& cluster_;
+  const CoordinatorConfig& coordinator_;
   const MemberDirectory& directory_;
   const Duration removal_timeout_;
   HttpClient& http_client_;
   EtcdClient client_;
+  EtcdClient probe_client_;
   EtcdClient defragmentation_client_;
   uint64_t defragmented_bytes_ = 0;
   bool has_warned_of_space_ = false;
   uint64_t commit_index_ = 0;
   Instant next_probe_time_;
-  int failed_probe_count_ = 0;                     // at commit_index_
+  int failed_probe_count_ = 0;  // at commit_index_
+  Instant next_large_probe_time_;
+  int failed_large_probe_count_ = 0;
   std::map<uint64_t, Instant> unreachable_since_;  // by member ID
 };
 

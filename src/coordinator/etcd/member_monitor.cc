@@ -20,6 +20,7 @@ constexpr Duration kQuorumTimeoutWithWaitingPeer = 3s;
 constexpr Duration kQuorumTimeout = 30s;
 // Three times the longest randomized election timeout.
 constexpr Duration kRaftLeaderPauseDuration = 3s;
+constexpr Duration kNotificationInterval = 5s;
 constexpr Duration kComparisonInterval = 5s;
 constexpr Duration kMinVerificationInterval = 10s;
 constexpr Duration kMaxVerificationInterval = 300s;
@@ -28,11 +29,17 @@ constexpr int kVerificationIntervalFactor = 100;
 
 bool promote_learner(SupervisedMember& member) {
   // A restart of two members relies on their records to tell whether the third can be a voter.
-  const auto has_recorded_learner = [&](const auto& entry) {
-    const MemberIds& member_ids = entry.second.member_ids;
+  const auto has_learner = [&](const MemberIds& member_ids) {
     return member_ids.contains(member.self.name) && member_ids.at(member.self.name) == member.learner_id;
   };
-  if (std::ranges::count_if(member.fetch_statuses(), has_recorded_learner) < 2) {
+  const auto has_recorded_learner = [&](const CoordinatorConfig& other) {
+    return other.name != member.self.name &&
+           (has_learner(member.find_recent_request(other.name).value_or(SupervisorRequest{}).member_ids) ||
+            has_learner(member.fetch_status_of(other, member.get_request_timeout())
+                            .value_or(SupervisorReport{})
+                            .member_ids));
+  };
+  if (std::ranges::count_if(list_coordinators(member.cluster), has_recorded_learner) < 2) {
     return false;
   }
   const std::string promotion_key = StoreKeys(member.cluster).promotion_key;
@@ -63,8 +70,18 @@ void record_members(SupervisedMember& member, const std::vector<EtcdMember>& mem
   }
 }
 
+// Such a coordinator may have outdated addresses of both others, or may not reach this supervisor's port.
+void notify_joining_coordinators(SupervisedMember& member, const std::vector<EtcdMember>& members) {
+  for (const CoordinatorConfig& other : list_coordinators(member.cluster)) {
+    const auto entry = std::ranges::find(members, get_etcd_peer_url(other), &EtcdMember::peer_url);
+    if (other.name != member.self.name && (entry == members.end() || entry->is_learner)) {
+      member.fetch_status_of(other, kPeerRequestTimeout, /*has_quorum=*/true);
+    }
+  }
+}
+
 // Returns whether the member is a voter with a quorum.
-bool check_member(SupervisedMember& member, MemberMaintenance& maintenance) {
+bool check_member(SupervisedMember& member, MemberMaintenance& maintenance, Instant& notification_time) {
   bool has_quorum = false;
   try {
     if (member.learner_id && !promote_learner(member)) {
@@ -72,6 +89,10 @@ bool check_member(SupervisedMember& member, MemberMaintenance& maintenance) {
     }
     const std::vector<EtcdMember> members =
         member.make_client({get_etcd_client_url(member.self)}).list_members();
+    // The waiting member joins only if the other two commit. If they cannot, all must compare their logs.
+    if (member.has_waiting_member(kQuorumTimeoutWithWaitingPeer) && !maintenance.probe_large_commit()) {
+      return false;
+    }
     member.quorum_time = get_system_runtime().get_time();
     // The last initial member of a cluster may still start, as long as it has not been replaced.
     const bool is_bootstrap_incomplete = members.size() == member.cluster.coordinators.size() &&
@@ -85,6 +106,10 @@ bool check_member(SupervisedMember& member, MemberMaintenance& maintenance) {
     // A member that fails at the rest is still needed for the quorum.
     has_quorum = true;
     record_members(member, members);
+    if (get_system_runtime().get_time() >= notification_time) {
+      notify_joining_coordinators(member, members);
+      notification_time = get_system_runtime().get_time() + kNotificationInterval;
+    }
     maintenance.run_checks(members);
   } catch (const Error& error) {
     spdlog::debug("etcd check failed: {}", error.what());
@@ -158,11 +183,12 @@ void monitor_member(SupervisedMember& member) {
                                 member.removal_timeout);
   Instant verification_time = Instant::min();
   Instant comparison_time = runtime.get_time() + kComparisonInterval;
+  Instant notification_time = runtime.get_time() + kNotificationInterval;
   Instant quorum_loss_time = kNoDeadline;
   bool has_had_quorum = false;
   while (member.process->is_running() &&
          member.stop_signal.sleep_for(member.learner_id ? kSupervisorWaitInterval : kMonitorInterval)) {
-    if (check_member(member, maintenance)) {
+    if (check_member(member, maintenance, notification_time)) {
       has_had_quorum = true;
       member.set_wait_reason("");
       member.is_learner = member.is_removed = false;

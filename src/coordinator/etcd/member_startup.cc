@@ -115,7 +115,15 @@ std::optional<CoordinatorConfig> find_restart_source_for_wait(const ClusterConfi
 // directory may be the second intact copy, and a learner could receive the damage in a snapshot.
 std::optional<std::vector<EtcdMember>> list_members_without_self(SupervisedMember& member,
                                                                  const SupervisorStatuses& statuses) {
-  if (std::ranges::count_if(statuses, [](const auto& entry) { return entry.second.wait_id == 0; }) < 2) {
+  const auto is_running = [&](const CoordinatorConfig& other) {
+    if (statuses.contains(other.name)) {
+      return statuses.at(other.name).wait_id == 0;
+    }
+    // Only its supervisor's port may be unreachable.
+    const std::optional<SupervisorRequest> request = member.find_recent_request(other.name);
+    return request && request->has_quorum;
+  };
+  if (std::ranges::count_if(list_coordinators(member.cluster), is_running) < 2) {
     return std::nullopt;
   }
   try {
@@ -131,6 +139,21 @@ std::optional<std::vector<EtcdMember>> list_members_without_self(SupervisedMembe
   }
 }
 
+// A replaced machine may resolve its host name to itself, while the others resolve it to its successor.
+bool do_others_reach_another_process(SupervisedMember& member) {
+  return std::ranges::any_of(list_coordinators(member.cluster), [&](const CoordinatorConfig& other) {
+    if (other.name == member.self.name) {
+      return false;
+    }
+    member.record_progress();
+    const std::optional<SupervisorReport> report = fetch_supervisor_status(
+        member.http_client, member.cluster, other, kAddressCheckTimeout + member.get_request_timeout(),
+        {.name = member.self.name, .verifies_address = true});
+    return report && report->wait_id == 0 && report->peer_statuses.contains(member.self.name) &&
+           report->peer_statuses.at(member.self.name).wait_id != member.get_status().wait_id;
+  });
+}
+
 // A coordinator whose machine was replaced must not remove or duplicate the member of its successor.
 void require_current_coordinator(SupervisedMember& member, const std::vector<EtcdMember>& members) {
   for (const EtcdMember& other : members) {
@@ -144,7 +167,8 @@ void require_current_coordinator(SupervisedMember& member, const std::vector<Etc
   }
   const std::optional<SupervisorStatus> status =
       fetch_supervisor_status(member.http_client, member.cluster, member.self, member.get_request_timeout());
-  if (status && status->wait_id != member.get_status().wait_id) {
+  if ((status && status->wait_id != member.get_status().wait_id) ||
+      (member.find_own_member(members) != nullptr && do_others_reach_another_process(member))) {
     throw_error(ErrorCode::kConflict, "another process is {} at host={}; stop this one", member.self.name,
                 member.self.host);
   }
@@ -204,6 +228,10 @@ std::vector<EtcdMember> wait_for_log_replay(SupervisedMember& member, const Supe
   };
   std::vector<EtcdMember> members;
   while (member.process->is_running() && member.stop_signal.sleep_for(kSupervisorWaitInterval)) {
+    // A member that never answers is blocked, as by its disk.
+    if (runtime.get_time() < deadline) {
+      member.record_progress();
+    }
     const std::vector<EtcdMember> previous = std::exchange(members, member.fetch_members_of(member.self));
     if (members.size() > 1 && members == previous &&
         (std::ranges::none_of(members, is_outdated) || runtime.get_time() >= deadline)) {
@@ -227,6 +255,10 @@ void start_as_source(SupervisedMember& member, SupervisorStatuses statuses) {
     // Such a peer would discard its directory, perhaps only because these members are outdated.
     if (entry != statuses.end() && entry->second.log.member_id != other.id) {
       entry->second.log = {};
+    }
+    // Nobody can connect to a member that is listed at a replaced address, so two such have no quorum.
+    if (entry != statuses.end() && is_member_replaced(member.cluster, other)) {
+      entry->second.has_failed_start = true;
     }
     if (entry != statuses.end() && entry->first != member.self.name &&
         (peer == nullptr || is_preferred_restart_peer(entry->second, *peer))) {
@@ -254,13 +286,19 @@ bool start_as_restart_peer(SupervisedMember& member, const CoordinatorConfig& so
     start_process(member, list_coordinators(member.cluster), source_status->new_cluster_token);
     return true;
   }
-  const EtcdMember* own_member = member.find_own_member(members);
-  if (own_member == nullptr) {
+  // A directory from before a replacement of this coordinator has a member at its earlier address.
+  const auto is_in_directory = [&](const EtcdMember& other) {
+    return other.id == status.log.member_id &&
+           find_coordinator(member.cluster, other).name == member.self.name;
+  };
+  const bool can_keep_directory =
+      !status.log.is_empty() && !status.is_damaged && std::ranges::any_of(members, is_in_directory);
+  if (!can_keep_directory && member.find_own_member(members) == nullptr) {
     return false;
   }
   ++member.cluster_restart_count;
   spdlog::info("restarting etcd from the log of {}", source.name);
-  if (own_member->id == status.log.member_id && !status.log.is_empty() && !status.is_damaged) {
+  if (can_keep_directory) {
     start_process(member, list_coordinators(member.cluster));
   } else {
     join_with_empty_directory(member, members);

@@ -7,6 +7,13 @@
 #include "coordinator/etcd/store_position.h"
 
 namespace halograph {
+namespace {
+
+constexpr Duration kMaxRequestTimeout = std::chrono::seconds(8);
+// Longer than a request that times out at both other members.
+constexpr Duration kProgressTimeout = 3 * kMaxRequestTimeout;
+
+}  // namespace
 
 Duration extend_duration(Duration duration, int attempt_count) {
   return compute_backoff(duration, 16 * duration, attempt_count);
@@ -33,7 +40,6 @@ SupervisedMember::SupervisedMember(ClusterConfig cluster_config, CoordinatorConf
       http_client(make_member_client_options(cluster)) {}
 
 Duration SupervisedMember::get_request_timeout() const {
-  constexpr Duration kMaxRequestTimeout = std::chrono::seconds(8);
   return std::clamp((get_system_runtime().get_time() - quorum_time) / 2, kPeerRequestTimeout,
                     kMaxRequestTimeout);
 }
@@ -54,6 +60,7 @@ std::vector<bool> SupervisedMember::verify_other_databases() {
     if (coordinator.name == self.name) {
       continue;
     }
+    record_progress();
     if (const std::optional<MemberData> data = read_member_data(http_client, cluster, coordinator)) {
       results.push_back(data->is_intact);
     }
@@ -76,12 +83,58 @@ void SupervisedMember::update_status(const std::function<void(SupervisorStatus&)
   change_status(status_);
 }
 
-SupervisorReport SupervisedMember::get_report() {
+std::optional<SupervisorReport> SupervisedMember::handle_status_request(const SupervisorRequest& request) {
+  const std::optional<CoordinatorConfig> sender = find_coordinator_config(cluster, request.name);
+  if (sender && request.verifies_address) {
+    SupervisorReport report{get_status()};
+    if (const auto status = fetch_supervisor_status(http_client, cluster, *sender, kAddressCheckTimeout)) {
+      report.peer_statuses.emplace(sender->name, *status);
+    }
+    return report;
+  }
+  const Instant now = get_system_runtime().get_time();
   const std::lock_guard lock(mutex_);
+  if (sender) {
+    ReceivedRequest& latest = received_requests_[request.name];
+    const bool continues_wait = latest.is_waiting && now - latest.receive_time < kProgressTimeout;
+    latest = {request, now, continues_wait ? latest.wait_start_time : now};
+  }
+  if (now - progress_time_.load() > kProgressTimeout) {
+    return std::nullopt;
+  }
   const auto own_entry = fetched_statuses_.find(self.name);
   const bool is_same_wait = status_.wait_id != 0 && own_entry != fetched_statuses_.end() &&
                             own_entry->second.wait_id == status_.wait_id;
-  return {status_, is_same_wait ? fetched_statuses_ : SupervisorStatuses()};
+  return SupervisorReport{status_, is_same_wait ? fetched_statuses_ : SupervisorStatuses()};
+}
+
+std::optional<SupervisorReport> SupervisedMember::fetch_status_of(const CoordinatorConfig& other,
+                                                                  Duration timeout, bool has_quorum) {
+  record_progress();
+  const SupervisorStatus status = get_status();
+  return fetch_supervisor_status(http_client, cluster, other, timeout,
+                                 {self.name, status.wait_id != 0, has_quorum, status.member_ids});
+}
+
+std::optional<SupervisorRequest> SupervisedMember::find_recent_request(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = received_requests_.find(name);
+  if (entry == received_requests_.end() ||
+      get_system_runtime().get_time() - entry->second.receive_time > 2 * kMaxRequestTimeout) {
+    return std::nullopt;
+  }
+  return static_cast<const SupervisorRequest&>(entry->second);
+}
+
+bool SupervisedMember::has_waiting_member(Duration duration) {
+  const Instant now = get_system_runtime().get_time();
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(received_requests_, [&](const auto& entry) {
+    const ReceivedRequest& request = entry.second;
+    return request.is_waiting && status_.member_ids.contains(entry.first) &&
+           now - request.receive_time < kProgressTimeout &&
+           request.receive_time - request.wait_start_time >= duration;
+  });
 }
 
 SupervisorStatuses SupervisedMember::fetch_statuses() {
@@ -93,9 +146,7 @@ SupervisorStatuses SupervisedMember::fetch_statuses() {
   for (const CoordinatorConfig& other : coordinators) {
     const Duration timeout =
         relayed_statuses.contains(other.name) ? kPeerRequestTimeout : get_request_timeout();
-    if (auto report = other.name == self.name
-                          ? std::nullopt
-                          : fetch_supervisor_status(http_client, cluster, other, timeout)) {
+    if (auto report = other.name == self.name ? std::nullopt : fetch_status_of(other, timeout)) {
       relayed_statuses.merge(report->peer_statuses);
       statuses.emplace(other.name, *report);
     }

@@ -14,6 +14,7 @@
 namespace halograph {
 
 constexpr Duration kSupervisorWaitInterval = std::chrono::milliseconds(50);
+constexpr Duration kAddressCheckTimeout = std::chrono::seconds(2);
 
 // A delay or a timeout after `attempt_count` unsuccessful attempts.
 Duration extend_duration(Duration duration, int attempt_count);
@@ -21,7 +22,7 @@ Duration extend_duration(Duration duration, int attempt_count);
 // The wait reason of a member without a quorum. Empty if every coordinator is in `statuses`.
 std::string describe_missing_coordinators(const ClusterConfig& cluster, const SupervisorStatuses& statuses);
 
-// Other threads may call get_report and get_wait_reason, and abort the requests and sleeps.
+// Other threads may call handle_status_request and get_wait_reason, and abort the requests and sleeps.
 class SupervisedMember {
  public:
   SupervisedMember(ClusterConfig cluster_config, CoordinatorConfig coordinator,
@@ -35,6 +36,7 @@ class SupervisedMember {
 
   std::vector<std::string> get_other_client_urls() const;
   EtcdClient make_client(std::vector<std::string> urls) {
+    record_progress();
     return {http_client, std::move(urls), get_request_timeout()};
   }
   EtcdClient make_peer_client() { return make_client(get_other_client_urls()); }
@@ -49,9 +51,19 @@ class SupervisedMember {
   const EtcdMember* find_own_member(const std::vector<EtcdMember>& members) const;
 
   SupervisorStatus get_status();
-  SupervisorReport get_report();
+  // Nothing while the supervisor is blocked, as by its disk, so that the others restart etcd without it.
+  std::optional<SupervisorReport> handle_status_request(const SupervisorRequest& request);
+  // Each iteration and request of the supervisor calls it.
+  void record_progress() { progress_time_ = get_system_runtime().get_time(); }
   // The other supervisors see all changes of one call together.
   void update_status(const std::function<void(SupervisorStatus&)>& change_status);
+  // Also tells `other` the coordinators' addresses, and the members that this supervisor has recorded.
+  std::optional<SupervisorReport> fetch_status_of(const CoordinatorConfig& other, Duration timeout,
+                                                  bool has_quorum = false);
+  // The latest request of that coordinator's supervisor, unless it is old.
+  std::optional<SupervisorRequest> find_recent_request(const std::string& name);
+  // Whether a coordinator that is recorded as a member has been waiting for `duration`, by its requests.
+  bool has_waiting_member(Duration duration);
   // Those of all supervisors that answer, this one included, and any that one of them relays.
   SupervisorStatuses fetch_statuses();
   // Whether only one other supervisor has answered for half of removal_timeout without a quorum. The third
@@ -83,10 +95,17 @@ class SupervisedMember {
   bool has_diverged = false;
 
  private:
+  struct ReceivedRequest : SupervisorRequest {
+    Instant receive_time;
+    Instant wait_start_time;
+  };
+
+  std::atomic<Instant> progress_time_ = get_system_runtime().get_time();
   Instant third_absence_time_ = kNoDeadline;
   std::mutex mutex_;
   SupervisorStatus status_;
   SupervisorStatuses fetched_statuses_;  // by the latest fetch_statuses, without relayed ones
+  std::map<std::string, ReceivedRequest> received_requests_;  // the latest of each supervisor
   std::string wait_reason_;
 };
 

@@ -6,15 +6,30 @@
 namespace halograph {
 namespace {
 
+// A member of one of three never has a quorum alone, and a sole member admits no other.
+void require_same_coordinator_count(const SupervisedMember& member) {
+  const size_t member_count = member.directory.read_member_ids().size();
+  if (member_count != 0 && (member_count == 1) != member.is_sole_member()) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "the cluster file has {} coordinators, but the etcd member in {} belongs to a cluster of {}; "
+        "restore the cluster file, or empty the coordinator's directory, after which the leader restores "
+        "the store from the workers that hold a copy",
+        member.cluster.coordinators.size(), member.directory.get_data_path().native(),
+        member_count == 1 ? 1 : 3);
+  }
+}
+
 class Supervisor final : public EtcdSupervisor {
  public:
   Supervisor(ClusterConfig cluster, CoordinatorConfig self, const std::filesystem::path& directory,
              Duration removal_timeout)
       : member_(std::move(cluster), std::move(self), directory, removal_timeout) {
     find_etcd_program();
+    require_same_coordinator_count(member_);
     if (!member_.is_sole_member()) {
-      status_server_ =
-          serve_supervisor_status(member_.cluster, member_.self, [this] { return member_.get_report(); });
+      status_server_ = serve_supervisor_status(
+          member_.cluster, member_.self, std::bind_front(&SupervisedMember::handle_status_request, &member_));
     }
     thread_ = get_system_runtime().start_thread("etcd-supervisor", [this] { supervise_member(); });
   }
@@ -33,6 +48,7 @@ class Supervisor final : public EtcdSupervisor {
  private:
   void supervise_member() {
     do {
+      member_.record_progress();
       try {
         if (start_member_safely(member_)) {
           monitor_member(member_);

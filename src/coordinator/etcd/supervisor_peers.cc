@@ -14,10 +14,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberLog, cluster_id, member_id, position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorStatus, wait_id, invited_wait_ids,
                                                 new_cluster_token, log, is_damaged, is_learner, is_removed,
                                                 member_ids, has_failed_start, is_rebuilt)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorRequest, name, is_waiting, has_quorum, member_ids,
+                                                verifies_address)
 
 namespace {
 
 using nlohmann::json;
+
+// Like a TLS handshake, each message exceeds an MTU of 1,500 bytes. Otherwise a link that drops larger
+// packets would pass the statuses on established connections, but not those of a restarted supervisor.
+std::string format_padded_message(const json& message) {
+  constexpr size_t kPaddingBytes = 1500;
+  return message.dump() + std::string(kPaddingBytes, ' ');
+}
 
 std::string get_status_url(const CoordinatorConfig& coordinator) {
   return fmt::format("https://{}/status",
@@ -46,9 +55,9 @@ Reachability probe_url(HttpClient& client, const std::string& url) {
 
 }  // namespace
 
-std::unique_ptr<HttpServer> serve_supervisor_status(const ClusterConfig& cluster,
-                                                    const CoordinatorConfig& coordinator,
-                                                    std::function<SupervisorReport()> get_status) {
+std::unique_ptr<HttpServer> serve_supervisor_status(
+    const ClusterConfig& cluster, const CoordinatorConfig& coordinator,
+    std::function<std::optional<SupervisorReport>(const SupervisorRequest&)> handle_request) {
   const CredentialPaths credentials = get_credential_paths(cluster.credentials_directory);
   return start_http_server(
       {.host = get_listen_host(coordinator.host),
@@ -57,25 +66,31 @@ std::unique_ptr<HttpServer> serve_supervisor_status(const ClusterConfig& cluster
        .key_file = credentials.node_key,
        .client_ca_file = credentials.authority_certificate,
        .max_connection_count = 64},
-      [registry = cluster.registry, get_status = std::move(get_status)](const HttpServerRequest& request) {
+      [registry = cluster.registry,
+       handle_request = std::move(handle_request)](const HttpServerRequest& request) {
         if (registry) {
           registry->update_table(parse_coordinator_table(request.body));
         }
-        const SupervisorReport report = get_status();
-        json body = static_cast<const SupervisorStatus&>(report);
-        body["peer_statuses"] = report.peer_statuses;
-        return HttpResponse{.body = body.dump()};
+        const std::optional<SupervisorReport> report = handle_request(
+            request.body.empty() ? SupervisorRequest() : json::parse(request.body).get<SupervisorRequest>());
+        if (!report) {
+          return HttpResponse{.status = 503};
+        }
+        json body = static_cast<const SupervisorStatus&>(*report);
+        body["peer_statuses"] = report->peer_statuses;
+        return HttpResponse{.body = format_padded_message(body)};
       });
 }
 
 std::optional<SupervisorReport> fetch_supervisor_status(HttpClient& client, const ClusterConfig& cluster,
                                                         const CoordinatorConfig& coordinator,
-                                                        Duration timeout) {
-  const std::optional<json> status =
-      fetch_json(client, {.method = "POST",
-                          .url = get_status_url(coordinator),
-                          .body = format_coordinator_table(get_coordinator_table(cluster)),
-                          .timeout = timeout});
+                                                        Duration timeout, const SupervisorRequest& request) {
+  json body = json::parse(format_coordinator_table(get_coordinator_table(cluster)));
+  body.update(json(request));
+  const std::optional<json> status = fetch_json(client, {.method = "POST",
+                                                         .url = get_status_url(coordinator),
+                                                         .body = format_padded_message(body),
+                                                         .timeout = timeout});
   if (!status) {
     return std::nullopt;
   }

@@ -20,9 +20,22 @@ struct SupervisorReport : SupervisorStatus {
   SupervisorStatuses peer_statuses;
 };
 
-std::unique_ptr<HttpServer> serve_supervisor_status(const ClusterConfig& cluster,
-                                                    const CoordinatorConfig& coordinator,
-                                                    std::function<SupervisorReport()> get_status);
+// What a request tells of the supervisor that sends it, whose own port may be unreachable. It may be
+// outdated, so no comparison of logs uses it.
+struct SupervisorRequest {
+  std::string name;  // empty up to release 0.4.0
+  bool is_waiting = false;
+  bool has_quorum = false;
+  MemberIds member_ids;
+  // Asks for the status of the supervisor that the receiver reaches at the sender's address, in
+  // peer_statuses.
+  bool verifies_address = false;
+};
+
+// Without a report from `handle_request`, the request fails.
+std::unique_ptr<HttpServer> serve_supervisor_status(
+    const ClusterConfig& cluster, const CoordinatorConfig& coordinator,
+    std::function<std::optional<SupervisorReport>(const SupervisorRequest&)> handle_request);
 
 constexpr Duration kPeerRequestTimeout = std::chrono::seconds(1);
 
@@ -30,7 +43,8 @@ constexpr Duration kPeerRequestTimeout = std::chrono::seconds(1);
 // a supervisor cannot read a replaced coordinator's address from an etcd without a quorum.
 std::optional<SupervisorReport> fetch_supervisor_status(HttpClient& client, const ClusterConfig& cluster,
                                                         const CoordinatorConfig& coordinator,
-                                                        Duration timeout = kPeerRequestTimeout);
+                                                        Duration timeout = kPeerRequestTimeout,
+                                                        const SupervisorRequest& request = {});
 
 // The members as the coordinator's etcd knows them, with or without a quorum. Empty if it does not answer.
 std::vector<EtcdMember> fetch_applied_members(HttpClient& client, const CoordinatorConfig& coordinator,

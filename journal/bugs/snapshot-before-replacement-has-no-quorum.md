@@ -1,0 +1,11 @@
+# Coordinators that were restored from a snapshot from before a replacement never elected a leader
+
+Found by an independent test of the metadata.
+
+**Cause.** The restored logs list the members at their old addresses. An invited coordinator found no member at its own address and did not start, and the source invited it again. If the source itself had moved, etcd served, but the third coordinator could never join.
+
+**Fix.** An invited coordinator starts its directory if the source lists that member under its name, at any address. Raft needs connections in only one direction, so the source prefers a peer that has not moved. With a quorum, a moved member updates its address in etcd.
+
+If all three coordinators were replaced since the snapshot, no member can reach another, and their directories must be emptied.
+
+**Test.** `test_coordinators_restart_from_a_snapshot_with_their_earlier_addresses`.

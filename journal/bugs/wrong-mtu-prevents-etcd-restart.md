@@ -1,0 +1,13 @@
+# A link that drops large packets prevented a restart of etcd
+
+Found by an independent test of the metadata. One coordinator's link dropped packets above 1,500 bytes. After a restart of another coordinator, no change was confirmed any more.
+
+**Cause.** Established connections passed small messages, and new ones failed in the TLS handshake. So the running member had a quorum for reads and never stopped, and its supervisor saw a third coordinator that the restarted one could not reach.
+
+**Fix.** Status requests and replies are padded beyond 1,500 bytes, so all supervisors find such a coordinator absent. A request also says whether its sender waits. While a recorded member has waited for 3 s, a running member has a quorum only if an entry of 16 KiB commits; two successive failures end it.
+
+A padding of 16 KiB was rejected: at an MTU that passes handshakes, the faulty coordinator takes part in a restart of all three, which is faster than omitting it.
+
+**Cost.** 3 KB per status exchange, and one such entry every 2 s during that wait.
+
+**Test.** `test_link_that_drops_handshakes_prevents_no_restart`. Its first two versions passed without the fix, because the healthy supervisor had no established connection to the faulty one.

@@ -1,0 +1,190 @@
+"""Restarts of coordinators beside a faulty one, after replacements, and with another coordinator count."""
+
+import base64
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+
+import pytest
+from e2e_support import is_process_running, run_halograph, send_request, wait_until
+from e2e_support.store_faults import (
+    back_up_directories,
+    call_etcd,
+    get_directory,
+    kill_processes,
+    restart_processes,
+    restore_directories,
+    wait_for_members,
+)
+
+pytestmark = pytest.mark.private_namespaces
+
+COORDINATORS = ["coordinator-0", "coordinator-1", "coordinator-2"]
+FAULTY_GROUP_ID = 4321
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(machines=3, coordinators=3)
+    wait_for_members(cluster, COORDINATORS)
+    return cluster
+
+
+def wait_for_commit(cluster, indices, timeout=120):
+    """Waits until one of the coordinators with these indices confirms a change."""
+
+    def add_user(index):
+        with contextlib.suppress(OSError):
+            url = cluster.config["coordinator_urls"][index]
+            options = {"body": {"name": "ada"}, "token": cluster.token, "timeout": 5}
+            return send_request(url, "POST", "/v1/users", **options).status == 200
+
+    wait_until(lambda: any(map(add_user, indices)), "a confirmed change", timeout)
+
+
+def count_voters(cluster):
+    """Of the members that etcd lists at the coordinators' present addresses."""
+    coordinators = cluster.config["coordinators"]
+    urls = [[f"https://{entry['host']}:{entry['etcd_peer_port']}"] for entry in coordinators]
+    # The certificate names only this address.
+    kept_coordinator = next(entry for entry in coordinators if entry["host"] == "127.0.0.1")
+    with contextlib.suppress(OSError):
+        members = call_etcd(cluster, kept_coordinator, "cluster/member/list", {}).get("members", [])
+        return sum(member["peerURLs"] in urls and not member.get("isLearner") for member in members)
+    return 0
+
+
+def restart_coordinators(cluster, names):
+    kill_processes(cluster, names)
+    restart_processes(cluster, names)
+
+
+def rejoin_coordinator(cluster, name, **options):
+    """Restarts it and waits until its new member votes. The options are those of subprocess.Popen."""
+    kill_processes(cluster, [name])
+    cluster.get_log_path(name).unlink()
+    cluster.restart_process(name, **options)
+    wait_until(lambda: "caught up and votes" in cluster.get_log_path(name).read_text(), "the promotion", 60)
+
+
+def add_firewall(input_rules, output_rules=""):
+    chains = (
+        f"chain {hook} {{ type filter hook {hook} priority 0; {rules} }};"
+        for hook, rules in (("input", input_rules), ("output", output_rules))
+    )
+    subprocess.run(["nft", f"table ip faults {{ {' '.join(chains)} }}"], check=True)
+
+
+def replace_coordinator(cluster, index, host):
+    name = COORDINATORS[index]
+    kill_processes(cluster, [name])
+    run_halograph("cluster", "replace-coordinator", name, "--host", host, "--directory", cluster.directory)
+    cluster.config = json.loads(cluster.cluster_file.read_text())
+    shutil.rmtree(get_directory(cluster, name))
+    cluster.get_log_path(name).unlink()
+    cluster.restart_process(name)
+    wait_until(lambda: "caught up and votes" in cluster.get_log_path(name).read_text(), "the promotion")
+    wait_for_members(cluster, COORDINATORS)
+
+
+def test_coordinator_whose_disk_access_blocks_prevents_no_restart(cluster):
+    # Paused supervisors remove no member, so all three remain voters.
+    for name in COORDINATORS:
+        cluster.pause_process(name)
+    # Reading a FIFO blocks like a disk that completes no request.
+    path = get_directory(cluster, "coordinator-2") / "etcd/current/members.json"
+    path.unlink()
+    os.mkfifo(path)
+
+    restart_coordinators(cluster, COORDINATORS[:2])
+    cluster.resume_process("coordinator-2")
+
+    wait_for_commit(cluster, [0, 1])
+
+
+def test_link_that_drops_handshakes_prevents_no_restart(cluster):
+    """Connections that were established earlier still pass small messages."""
+    rejoin_coordinator(cluster, "coordinator-0", group=FAULTY_GROUP_ID)
+    wait_for_members(cluster, COORDINATORS)
+    # Its supervisor then has a connection to that of coordinator-0.
+    rejoin_coordinator(cluster, "coordinator-1")
+    wait_for_members(cluster, COORDINATORS)
+    faulty = cluster.config["coordinators"][0]
+    ports = ", ".join(str(port) for key, port in faulty.items() if key.endswith("_port"))
+    add_firewall(
+        "ct mark 1 meta length > 1500 drop;",
+        f"meta skgid {FAULTY_GROUP_ID} ct mark set 1; tcp dport {{ {ports} }} ct mark set 1;",
+    )
+    wait_for_commit(cluster, [1, 2])
+
+    restart_coordinators(cluster, ["coordinator-2"])
+
+    def commit_large_entry():
+        padding = base64.b64encode(b"x" * 20_000).decode()
+        with contextlib.suppress(OSError):
+            restarted = cluster.config["coordinators"][2]
+            return "header" in call_etcd(cluster, restarted, "kv/put", {"key": padding, "value": padding})
+
+    wait_until(commit_large_entry, "a commit through the restarted member")
+    wait_for_commit(cluster, [1, 2])
+
+
+def test_coordinators_rejoin_although_the_supervisor_port_of_the_third_is_blocked(cluster):
+    add_firewall(f"tcp dport {cluster.config['coordinators'][0]['etcd_supervisor_port']} drop;")
+
+    for name in COORDINATORS[1:]:
+        rejoin_coordinator(cluster, name)
+        wait_for_members(cluster, COORDINATORS)
+
+    wait_for_commit(cluster, [1, 2])
+
+
+@pytest.mark.parametrize("replaced_indices", [(1,), (2, 1), (0, 1)], ids=str)
+def test_coordinators_restart_from_a_snapshot_with_their_earlier_addresses(cluster, replaced_indices):
+    back_up_directories(cluster, COORDINATORS)
+    wait_for_commit(cluster, range(3))
+    wait_until(lambda: count_voters(cluster) == 3, "three voters")
+    for index in replaced_indices:
+        replace_coordinator(cluster, index, f"127.0.0.{10 + index}")
+    token = cluster.run_command("user", "add", "bob").stdout.strip()
+    kill_processes(cluster, COORDINATORS)
+
+    restore_directories(cluster, COORDINATORS)
+    restart_processes(cluster, COORDINATORS)
+
+    wait_for_commit(cluster, range(3))
+    assert cluster.send_request("GET", "/v1/jobs", token=token).status == 200
+    wait_until(lambda: count_voters(cluster) == 3, "three voters at the present addresses")
+
+
+def test_emptied_coordinator_learns_the_addresses_of_both_others(cluster):
+    old_cluster_file = shutil.copy(cluster.cluster_file, cluster.directory / "old-cluster.json")
+    for index in (1, 2):
+        replace_coordinator(cluster, index, f"127.0.0.{10 + index}")
+    command = cluster.processes["coordinator-0"]["command"]
+    command[command.index("--cluster") + 1] = str(old_cluster_file)
+    kill_processes(cluster, ["coordinator-0"])
+    shutil.rmtree(get_directory(cluster, "coordinator-0"))
+
+    cluster.restart_process("coordinator-0")
+
+    wait_for_members(cluster, COORDINATORS)
+
+
+def test_directory_of_a_sole_coordinator_is_refused_in_a_cluster_of_three(start_cluster, cluster):
+    sole_cluster = start_cluster()
+    wait_for_members(sole_cluster, ["coordinator-0"])
+    for owner in (cluster, sole_cluster):
+        kill_processes(owner, ["coordinator-0"])
+    paths = [get_directory(owner, "coordinator-0") / "etcd" for owner in (cluster, sole_cluster)]
+    paths[0].rename(paths[0].with_name("exchanged"))
+    paths[1].rename(paths[0])
+    paths[0].with_name("exchanged").rename(paths[1])
+
+    for owner in (cluster, sole_cluster):
+        owner.restart_process("coordinator-0")
+        pid = owner.processes["coordinator-0"]["pid"]
+        wait_until(lambda pid=pid: not is_process_running(pid), "the refusal", 30)
+        assert "or empty" in owner.get_log_path("coordinator-0").read_text()
