@@ -13,9 +13,10 @@
 
 namespace halograph {
 
-JobShape::JobShape(const ModelSpec& model_spec, const PartitionSize& partition, const JobLayout& layout,
+JobShape::JobShape(const ModelCosts& model_costs, const PartitionSize& partition, const JobLayout& layout,
                    const ExchangeCounts& counts)
-    : spec(model_spec),
+    : model(model_costs),
+      spec(model.spec),
       received(counts.received),
       sent(counts.sent),
       owned_rows(static_cast<double>(partition.node_count)),
@@ -24,7 +25,7 @@ JobShape::JobShape(const ModelSpec& model_spec, const PartitionSize& partition, 
       training_share(counts.training_share),
       edges(static_cast<double>(partition.edge_count)),
       cut_edges(static_cast<double>(partition.cut_edge_count)),
-      weights(static_cast<double>(get_weight_count(spec))),
+      weights(static_cast<double>(model.weight_count)),
       features(pad_column_count(spec.feature_count)),
       hidden(pad_column_count(spec.config.hidden)),
       outputs(pad_column_count(get_node_output_width(spec))),
@@ -47,9 +48,6 @@ JobShape::JobShape(const ModelSpec& model_spec, const PartitionSize& partition, 
       phases(is_stale ? get_phase_count(spec.config) : 1),
       stale_format{static_cast<uint32_t>(spec.config.hidden), static_cast<uint32_t>(spec.config.wire_bits)} {
   if (spec.program) {
-    program_cost = program::compute_pass_cost(spec.program->graph, spec.config.steps != 0
-                                                                       ? spec.program->training_schedule
-                                                                       : spec.program->evaluation_schedule);
     // Its last point has all rows.
     received.loss = received.all;
     sent.loss = sent.all;

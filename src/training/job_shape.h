@@ -2,14 +2,13 @@
 #pragma once
 
 #include "exchange/row_codec.h"
-#include "program/program_cost.h"
 #include "training/resource_estimate.h"
 
 namespace halograph {
 
-// Widths are padded unless their name ends in `width`. `spec` must outlive it.
+// Widths are padded unless their name ends in `width`. `model` must outlive it.
 struct JobShape {
-  JobShape(const ModelSpec& model_spec, const PartitionSize& partition, const JobLayout& layout,
+  JobShape(const ModelCosts& model_costs, const PartitionSize& partition, const JobLayout& layout,
            const ExchangeCounts& counts);
 
   // Those of `counts` that a fresh pass exchanges at one point, and at the last point of a step.
@@ -31,6 +30,7 @@ struct JobShape {
   // The node IDs, the predictions and the requested outputs of a final checkpoint.
   double get_result_bytes() const;
 
+  const ModelCosts& model;
   const ModelSpec& spec;
   RowCounts received;
   RowCounts sent;
@@ -58,8 +58,6 @@ struct JobShape {
   bool uses_int16;  // in stale steps
   double phases;
   RowFormat stale_format;
-  // Of a program's step or, in a job without steps, of its evaluation.
-  std::optional<program::PassCost> program_cost;
   // Whether memory that depends on exact counts or on timing takes its larger size.
   bool is_upper_bound = false;
 };

@@ -218,8 +218,8 @@ double estimate_inference_layer_bytes(const JobShape& job) {
 
 // The frames of the largest round of a fresh step or an evaluation.
 double estimate_fresh_frame_bytes(const JobShape& job) {
-  if (job.program_cost) {
-    return 4 * count_frame_copies(job) * get_max_slot_count(job) * job.program_cost->max_exchanged_width;
+  if (job.model.step_cost) {
+    return 4 * count_frame_copies(job) * get_max_slot_count(job) * job.model.step_cost->max_exchanged_width;
   }
   const double width = job.exchanged_points > 1 ? job.hidden_width : job.evaluation_width;
   const auto count_values = [&](const RowCounts& counts) {
@@ -329,16 +329,13 @@ double estimate_permanent_bytes(const JobShape& job) {
   const double weight_bytes = kBytesPerWeight * job.weights + kBytesPerPaddingWeight *
                                                                   count_input_columns(job) *
                                                                   (job.hidden - job.hidden_width);
-  return kProcessBytes + weight_bytes + input_bytes + index_bytes + metric_bytes + setup_log_bytes +
-         static_cast<double>(estimate_scheduler_bytes(spec, static_cast<LocalRowId>(job.owned_rows)));
+  return kProcessBytes + weight_bytes + input_bytes + index_bytes + metric_bytes + setup_log_bytes;
 }
 
 // The executor copies the features and edges, whose originals estimate_permanent_bytes counts. They are freed
 // before it writes to any other buffer.
 double estimate_program_bytes(const JobShape& job) {
-  const JobConfig& config = job.spec.config;
-  const program::MemoryCost cost = program::compute_memory_cost(*job.spec.program, config.steps != 0,
-                                                                std::max<int64_t>(config.threads, 1));
+  const program::MemoryCost& cost = job.model.memory_cost;
   const double output_bytes = 4 * job.owned_rows * job.outputs + 2 * job.get_result_bytes();
   const double feature_bytes = 4 * job.rows * job.features;
   return cost.fixed_bytes + cost.bytes_per_edge * job.edges +

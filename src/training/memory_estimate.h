@@ -5,6 +5,7 @@
 
 namespace halograph {
 
+// Without the memory of the tile scheduler, the preconditioner and the pairs.
 double estimate_memory_bytes(const JobShape& job);
 
 }  // namespace halograph

@@ -39,6 +39,11 @@ PairEstimate estimate_pair_costs(const ModelSpec& spec, const PartitionSize& par
   const double width = pad_column_count(get_node_output_width(spec));
   const double endpoint_count = count_remote_endpoints(spec, partition, is_upper_bound);
 
+  // An owner sends a row to every partition that reads it, and receives as many gradients.
+  const double sent_count = endpoint_count + std::max(static_cast<double>(partition.sent_endpoint_count) -
+                                                          static_cast<double>(partition.cut_pair_count),
+                                                      0.0);
+
   // The ID, the endpoints and the features.
   const double stored_bytes = stored_count * (16 + 4.0 * spec.pairs->feature_count);
   // The split, the target, the weight, the scores of the final pass, and their ranks with a copy of the keys.
@@ -51,13 +56,14 @@ PairEstimate estimate_pair_costs(const ModelSpec& spec, const PartitionSize& par
   // The embeddings and their gradients, the frames of a round in both directions, and a batch.
   const double row_count =
       (spec.config.steps != 0 ? 2 : 1) * (static_cast<double>(partition.node_count) + endpoint_count) +
-      2 * endpoint_count + 2.0 * PairDecoder::kBatchPairsPerThread * static_cast<double>(spec.config.threads);
+      2 * sent_count + 2.0 * PairDecoder::kBatchPairsPerThread * static_cast<double>(spec.config.threads);
   const double weight_count =
       has_mlp_decoder(spec)
           ? width * (3 * width + count_decoder_features(spec) + pad_column_count(spec.output_count))
           : 0;
   return {.memory_bytes = stored_bytes + target_bytes + index_bytes + 4 * width * row_count,
           .fetched_bytes_per_pass = 4 * endpoint_count * get_node_output_width(spec),
+          .sent_bytes_per_pass = 4 * sent_count * get_node_output_width(spec),
           .multiply_adds_per_step = 3 * weight_count * training_count,
           .gathered_values_per_step = 4 * width * training_count};
 }

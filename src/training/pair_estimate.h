@@ -9,6 +9,7 @@ namespace halograph {
 struct PairEstimate {
   double memory_bytes = 0;  // without the results
   double fetched_bytes_per_pass = 0;
+  double sent_bytes_per_pass = 0;
   double multiply_adds_per_step = 0;
   double gathered_values_per_step = 0;
 };

@@ -9,6 +9,7 @@
 #include "kernels/instruction_set.h"
 #include "model/activation_schedule.h"
 #include "model/optimizer.h"
+#include "model/tile_scheduler.h"
 #include "model/whitening_layout.h"
 #include "training/job_shape.h"
 #include "training/memory_estimate.h"
@@ -70,9 +71,8 @@ PassTraffic estimate_program_traffic(const JobShape& job, const JobLayout& layou
 }
 
 PassTraffic estimate_evaluation_traffic(const JobShape& job, const JobLayout& layout) {
-  if (const auto& compiled = job.spec.program) {
-    return estimate_program_traffic(
-        job, layout, program::compute_pass_cost(compiled->graph, compiled->evaluation_schedule));
+  if (job.spec.program) {
+    return estimate_program_traffic(job, layout, job.model.evaluation_cost);
   }
   const auto count_bytes = [&](const RowCounts& counts) {
     return count_fresh_bytes(job, counts, job.get_fresh_rows(counts) * job.evaluation_width);
@@ -81,8 +81,8 @@ PassTraffic estimate_evaluation_traffic(const JobShape& job, const JobLayout& la
 }
 
 PassTraffic estimate_fresh_step_traffic(const JobShape& job, const JobLayout& layout) {
-  if (job.program_cost) {
-    return estimate_program_traffic(job, layout, *job.program_cost);
+  if (job.model.step_cost) {
+    return estimate_program_traffic(job, layout, *job.model.step_cost);
   }
   const auto count_bytes = [&](const RowCounts& counts) {
     return count_fresh_bytes(job, counts, job.get_fresh_loss_rows(counts) * job.loss_width);
@@ -127,7 +127,7 @@ double estimate_connection_count(const JobShape& job, const JobLayout& layout) {
 // Admission reads neither edges nor labels. Its halo count may lie on the other side of
 // should_compute_halo_outputs, and one partition may have all training nodes. A larger share of those can
 // select a smaller form of the last layer, so the shares in between count too.
-double bound_memory_bytes(const ModelSpec& spec, const PartitionSize& partition, const JobLayout& layout) {
+double bound_memory_bytes(const ModelCosts& model, const PartitionSize& partition, const JobLayout& layout) {
   const double training_count = layout.training_share * layout.mean_node_count * layout.partition_count;
   const double max_share =
       std::min(training_count / std::max(static_cast<double>(partition.node_count), 1.0), 1.0);
@@ -136,7 +136,7 @@ double bound_memory_bytes(const ModelSpec& spec, const PartitionSize& partition,
     JobLayout scaled_layout = layout;
     scaled_layout.mean_node_count *= node_factor;
     for (const double fraction : {0.0, 0.25, 0.5, 0.75, 1.0}) {
-      JobShape job(spec, partition, scaled_layout,
+      JobShape job(model, partition, scaled_layout,
                    bound_exchange_counts(partition, std::lerp(layout.training_share, max_share, fraction)));
       job.is_upper_bound = true;
       byte_count = std::max(byte_count, estimate_memory_bytes(job));
@@ -170,8 +170,8 @@ double estimate_program_seconds(const JobShape& job, const program::PassCost& co
 }
 
 double estimate_core_seconds(const JobShape& job) {
-  if (job.program_cost) {
-    return estimate_program_seconds(job, *job.program_cost);
+  if (job.model.step_cost) {
+    return estimate_program_seconds(job, *job.model.step_cost);
   }
   const double input_weights = std::min(job.weights, 2 * job.features * job.hidden);
   const double halo_products =
@@ -199,6 +199,10 @@ double estimate_pair_seconds(const PairEstimate& pairs) {
 
 // The optimizer's, the model state's, a snapshot's, and the statistics with the buffers of their reduction.
 constexpr double kPreconditionerCopyCount = 6;
+
+// Beside the copies of a checkpoint, a worker serializes its model state before an evaluation. After a recovery
+// it keeps its last update, and during one it also has the survivors' state.
+constexpr double kSurvivorStateCopyCount = 3;
 
 struct WhiteningSizes {
   double state_bytes = 0;
@@ -247,35 +251,55 @@ JobLayout make_job_layout(const DatasetInfo& info, std::span<const PartitionSize
 
 ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& partition,
                                     const JobLayout& layout, const std::optional<ExchangeCounts>& counts) {
-  const JobShape job(spec, partition, layout,
+  return estimate_resources(ModelCosts(spec), partition, layout, counts);
+}
+
+ModelCosts::ModelCosts(const ModelSpec& model_spec) : spec(model_spec), weight_count(get_weight_count(spec)) {
+  if (const auto& compiled = spec.program) {
+    const bool has_steps = spec.config.steps != 0;
+    evaluation_cost = program::compute_pass_cost(compiled->graph, compiled->evaluation_schedule);
+    step_cost = has_steps ? program::compute_pass_cost(compiled->graph, compiled->training_schedule)
+                          : evaluation_cost;
+    memory_cost =
+        program::compute_memory_cost(*compiled, has_steps, std::max<int64_t>(spec.config.threads, 1));
+  }
+}
+
+ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize& partition,
+                                    const JobLayout& layout, const std::optional<ExchangeCounts>& counts) {
+  const ModelSpec& spec = model.spec;
+  const JobShape job(model, partition, layout,
                      counts.value_or(bound_exchange_counts(partition, layout.training_share)));
   const WhiteningSizes whitening = get_whitening_sizes(spec);
   // The weights, both moments and the best weights. The whitened optimizer also averages the weights.
   const double model_state_bytes = (is_whitened(spec.config) ? 20 : 16) * job.weights + whitening.state_bytes;
-  const double preconditioner_bytes = kPreconditionerCopyCount * whitening.state_bytes;
+  // What is independent of the exchange's counts.
+  const double fixed_bytes =
+      kPreconditionerCopyCount * whitening.state_bytes +
+      static_cast<double>(estimate_scheduler_bytes(spec, static_cast<LocalRowId>(partition.node_count)));
   const double connection_count = estimate_connection_count(job, layout);
   const PairEstimate pairs = estimate_pair_costs(spec, partition, /*is_upper_bound=*/false);
   const double max_pair_bytes = estimate_pair_costs(spec, partition, /*is_upper_bound=*/true).memory_bytes;
-  const auto endpoint_bytes = static_cast<uint64_t>(pairs.fetched_bytes_per_pass);
+  const auto endpoint_bytes = static_cast<uint64_t>(pairs.sent_bytes_per_pass);
+  const auto endpoint_step_bytes = endpoint_bytes + static_cast<uint64_t>(pairs.fetched_bytes_per_pass);
   const PassTraffic fresh_traffic = estimate_fresh_step_traffic(job, layout);
   return {
-      .memory_bytes =
-          static_cast<uint64_t>(estimate_memory_bytes(job) + preconditioner_bytes + pairs.memory_bytes),
+      .memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(job) + fixed_bytes + pairs.memory_bytes),
       .reserved_memory_bytes =
-          static_cast<uint64_t>(kMemoryMarginFactor * (bound_memory_bytes(spec, partition, layout) +
-                                                       preconditioner_bytes + max_pair_bytes) +
+          static_cast<uint64_t>(kMemoryMarginFactor * (bound_memory_bytes(model, partition, layout) +
+                                                       fixed_bytes + max_pair_bytes + kSurvivorStateCopyCount * model_state_bytes) +
                                 kBytesPerConnection * connection_count),
       .checkpoint_bytes = static_cast<uint64_t>(model_state_bytes + job.get_saved_predictor_bytes() +
                                                 job.get_saved_cache_bytes()),
       .result_bytes = static_cast<uint64_t>(job.get_result_bytes()),
       .boundary_bytes_per_step =
-          2 * endpoint_bytes +
+          endpoint_step_bytes +
           estimate_sent_bytes(job, layout,
                               job.is_stale ? estimate_stale_step_traffic(job, layout) : fresh_traffic),
-      .boundary_bytes_per_fresh_step = 2 * endpoint_bytes + estimate_sent_bytes(job, layout, fresh_traffic),
+      .boundary_bytes_per_fresh_step = endpoint_step_bytes + estimate_sent_bytes(job, layout, fresh_traffic),
       .boundary_bytes_per_evaluation =
           endpoint_bytes + estimate_sent_bytes(job, layout, estimate_evaluation_traffic(job, layout)),
-      .all_reduce_bytes_per_step = 8 * (get_weight_count(spec) + whitening.statistics_per_step) *
+      .all_reduce_bytes_per_step = 8 * (model.weight_count + whitening.statistics_per_step) *
                                    (layout.partition_count - 1) / layout.partition_count,
       .connection_count = static_cast<uint64_t>(connection_count),
       .core_seconds_per_step =

@@ -7,6 +7,7 @@
 
 #include "dataset/partition/partition_statistics.h"
 #include "model/model_spec.h"
+#include "program/program_cost.h"
 
 namespace halograph {
 
@@ -44,6 +45,22 @@ struct ResourceEstimate {
 
 // `spec.config` is resolved. Without `counts`, their bounds apply.
 ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& partition,
+                                    const JobLayout& layout,
+                                    const std::optional<ExchangeCounts>& counts = {});
+
+// What depends on the model alone. It takes several passes over a program, so a job's partitions share it.
+struct ModelCosts {
+  explicit ModelCosts(const ModelSpec& model_spec);
+
+  const ModelSpec& spec;
+  size_t weight_count;
+  // Only of a program. The step of a job without steps is its evaluation.
+  std::optional<program::PassCost> step_cost;
+  program::PassCost evaluation_cost;
+  program::MemoryCost memory_cost;
+};
+
+ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize& partition,
                                     const JobLayout& layout,
                                     const std::optional<ExchangeCounts>& counts = {});
 

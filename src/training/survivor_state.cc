@@ -68,14 +68,18 @@ std::optional<Bytes> agree_on_survivor_state(Transport& transport, const Survivo
   for (PartitionId partition = 0; partition < keys.size(); ++partition) {
     (keys[partition] == highest_key ? senders : receivers).push_back(partition);
   }
-  Bytes model_state = offer != nullptr ? offer->model_state : Bytes();
+  // Each message is a copy of the state. So a sender has one receiver, and each receiver forwards to two others.
+  const auto find_parent = [&](size_t index) {
+    return index < senders.size() ? senders[index] : receivers[(index - senders.size()) / 2];
+  };
+  const PartitionId self = transport.get_partition();
+  const auto own_entry = std::ranges::find(receivers, self);
+  Bytes model_state = own_entry == receivers.end()
+                          ? offer->model_state
+                          : transport.receive_message(find_parent(own_entry - receivers.begin()), Lane::kRows, kSurvivorStateTag);
   for (size_t index = 0; index < receivers.size(); ++index) {
-    const PartitionId sender = senders[index % senders.size()];
-    if (sender == transport.get_partition()) {
-      transport.send_message(receivers[index], Lane::kRows, kSurvivorStateTag, model_state,
-                             TrafficClass::kSetup);
-    } else if (receivers[index] == transport.get_partition()) {
-      model_state = transport.receive_message(sender, Lane::kRows, kSurvivorStateTag);
+    if (find_parent(index) == self) {
+      transport.send_message(receivers[index], Lane::kRows, kSurvivorStateTag, model_state, TrafficClass::kSetup);
     }
   }
   return model_state;

@@ -192,6 +192,10 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
         assignment.job_id(), snapshot.step);
     last_update_.reset();
   }
+  if (survivor_state) {
+    // An assignment would keep the capacity.
+    std::exchange(snapshot, {});
+  }
   Trainer& trainer = *graph_->trainer;
   const bool has_restored_caches = trainer.start_generation(
       mesh, assignment.generation(), survivor_state ? *survivor_state : snapshot.model_state,

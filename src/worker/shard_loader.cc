@@ -49,7 +49,7 @@ LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, int t
                                       const std::function<void()>& throw_if_aborted) {
   std::shared_ptr<Read> read = take_prefetch();
   const ScopeExit end_read([&] { cancel_read(read); });
-  if (read && !has_same_shards(read->assignment, assignment)) {
+  if (read && (!read->keeps_shards || !has_same_shards(read->assignment, assignment))) {
     cancel_read(read);
   }
   // A second read would share the link or the disk with the first, or block a further thread.
@@ -69,8 +69,8 @@ LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, int t
 }
 
 std::shared_ptr<ShardLoader::Read> ShardLoader::start_read(const proto::Assignment& assignment,
-                                                           int thread_count) {
-  auto read = std::make_shared<Read>(assignment);
+                                                           int thread_count, bool keeps_shards) {
+  auto read = std::make_shared<Read>(assignment, keeps_shards);
   std::unique_ptr<Thread> thread = environment_.runtime.start_thread(
       "dataset", [this, read, thread_count] { run_read(*read, thread_count); });
   std::vector<ReadThread> finished_threads;  // joined after the lock is released
@@ -118,7 +118,17 @@ LoadedShards ShardLoader::read_shards(Read& read, int thread_count) const {
       throw_error(ErrorCode::kConflict, "dataset {} has {} shards, but the job's partition map has {}",
                   assignment.dataset_location(), info.shard_offsets.size() - 1, map.shard_partitions.size());
     }
-    return {info, dataset->read_shards(get_partition_shards(map, assignment.partition()), pool)};
+    const std::vector<ShardId> shards = get_partition_shards(map, assignment.partition());
+    if (read.keeps_shards) {
+      return {info, dataset->read_shards(shards, pool)};
+    }
+    // A batch fits in the reservation's margin.
+    constexpr size_t kBatchCount = 16;
+    const size_t batch_size = std::max<size_t>(shards.size() / kBatchCount, 1);
+    for (size_t first = 0; first < shards.size() && !read.is_cancelled; first += batch_size) {
+      dataset->read_shards(std::span(shards).subspan(first, std::min(batch_size, shards.size() - first)), pool);
+    }
+    return {};
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kConflict && assignment.is_dataset_version_assumed()) {
       throw_error(ErrorCode::kInvalidArgument,
@@ -187,7 +197,7 @@ std::shared_ptr<ShardLoader::Read> ShardLoader::take_prefetch() {
   return std::exchange(prefetch_, nullptr);
 }
 
-void ShardLoader::prefetch_shards(const proto::Assignment& upcoming) {
+void ShardLoader::prefetch_shards(const proto::Assignment& upcoming, bool keeps_shards) {
   if (const std::lock_guard lock(mutex_); prefetch_ && prefetch_->assignment.job_id() == upcoming.job_id() &&
                                           prefetch_->assignment.generation() == upcoming.generation() &&
                                           has_same_shards(prefetch_->assignment, upcoming)) {
@@ -196,7 +206,7 @@ void ShardLoader::prefetch_shards(const proto::Assignment& upcoming) {
   discard_prefetch();
   // A prefetch only saves time, so it does not add to the threads that a blocked dataset holds.
   if (list_unfinished_reads(upcoming.dataset_location()).size() <= 1) {
-    std::shared_ptr<Read> read = start_read(upcoming, /*thread_count=*/1);
+    std::shared_ptr<Read> read = start_read(upcoming, /*thread_count=*/1, keeps_shards);
     const std::lock_guard lock(mutex_);
     prefetch_ = std::move(read);
   }

@@ -42,8 +42,8 @@ class ShardLoader {
   LoadedShards load_shards(const proto::Assignment& assignment, int thread_count,
                            const std::function<void()>& throw_if_aborted);
 
-  // Starts to read the shards of `upcoming`, unless that has been done. Never blocks.
-  void prefetch_shards(const proto::Assignment& upcoming);
+  // Starts to read the shards of `upcoming`, unless that has been done. Never blocks. A worker that trains has no memory for them, so without `keeps_shards` the read only fills the page cache and the cache directory.
+  void prefetch_shards(const proto::Assignment& upcoming, bool keeps_shards = true);
   void discard_prefetch();
 
   // Sets prepared_job_id and prepared_generation once a prefetch has finished.
@@ -53,6 +53,7 @@ class ShardLoader {
   // Each read has a thread of its own, so a blocked one delays only later reads of its dataset.
   struct Read {
     const proto::Assignment assignment;
+    const bool keeps_shards;
     std::atomic<uint64_t> block_count = 0;
     std::atomic<bool> is_cancelled = false;
     // The loader's mutex guards these.
@@ -67,7 +68,7 @@ class ShardLoader {
     std::unique_ptr<Thread> thread;
   };
 
-  std::shared_ptr<Read> start_read(const proto::Assignment& assignment, int thread_count);
+  std::shared_ptr<Read> start_read(const proto::Assignment& assignment, int thread_count, bool keeps_shards = true);
   void run_read(Read& read, int thread_count);
   LoadedShards read_shards(Read& read, int thread_count) const;
   void wait_for_read(Read& read, const std::function<void()>& throw_if_aborted);

@@ -108,6 +108,7 @@ TEST_F(PartitionMapTest, EstimatesOfASmallGraphAreExact) {
   const std::vector<PartitionSize> sizes = measure_sizes(*dataset_, map);
   for (PartitionId partition = 0; partition < map.partition_count; ++partition) {
     EXPECT_EQ(estimates[partition].cut_edge_count, sizes[partition].cut_edge_count);
+    EXPECT_EQ(estimates[partition].boundary_slot_count, sizes[partition].boundary_slot_count);
     EXPECT_EQ(estimates[partition].load, sizes[partition].load);
   }
 }

@@ -1,5 +1,6 @@
 #include "training/resource_estimate.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "model/architecture.h"
@@ -134,6 +135,26 @@ TEST(ResourceEstimateTest, StaleJobHasMemoryForTheFramesOfItsStartUpPasses) {
   const ResourceEstimate stale = estimate_job(64);
   // A start-up pass is a synchronous one, beside the senders' references and the last snapshot.
   EXPECT_GE(stale.memory_bytes, estimate_job(0).memory_bytes + 2 * stale.checkpoint_bytes);
+}
+
+// Of a graph with 32 features, whose partitions have the mean neighbor count of `typical`.
+ResourceEstimate estimate_among_partitions(const PartitionSize& partition, const PartitionSize& typical) {
+  const std::vector partitions(1000, typical);
+  const uint64_t node_count = typical.node_count * partitions.size();
+  const ModelSpec spec = {
+      .config = resolve_job_config({.hidden = 32}, 1), .feature_count = 32, .output_count = 4};
+  return estimate_resources(
+      spec, partition,
+      make_job_layout({.node_count = node_count, .train_count = node_count / 5}, partitions));
+}
+
+// Known issue. Rows are not relayed while the mean partition has few neighbors.
+TEST(ResourceEstimateTest, OwnerOfAHubHasMemoryForAConnectionToEveryNeighbor) {
+  const PartitionSize typical = {.node_count = 500, .halo_row_count = 10, .neighbor_count = 3};
+  PartitionSize hub_owner = typical;
+  hub_owner.neighbor_count = 999;
+  const uint64_t connection_count = estimate_among_partitions(hub_owner, typical).connection_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(connection_count, hub_owner.neighbor_count), "connection_count");
 }
 
 }  // namespace

@@ -58,15 +58,17 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
   add_pair_counts(dataset, map, sizes);
   const JobLayout job_layout = make_job_layout(dataset.get_info(), sizes);
   const ModelSpec recomputing_spec = enable_recomputation(spec);
+  const ModelCosts model(spec);
+  const ModelCosts recomputing_model(recomputing_spec);
   uint64_t reserved_bytes = 0;
   uint64_t recomputing_bytes = 0;
   for (PartitionId partition = 0; partition < map.partition_count; ++partition) {
-    const ResourceEstimate estimate = estimate_resources(spec, sizes[partition], job_layout);
+    const ResourceEstimate estimate = estimate_resources(model, sizes[partition], job_layout);
     layout.add_expected_seconds(static_cast<float>(estimate.core_seconds_per_step));
     layout.add_relative_speeds(targets.empty() ? 1 : static_cast<float>(targets[partition].relative_speed));
     recomputing_bytes =
         std::max(recomputing_bytes,
-                 estimate_resources(recomputing_spec, sizes[partition], job_layout).reserved_memory_bytes);
+                 estimate_resources(recomputing_model, sizes[partition], job_layout).reserved_memory_bytes);
     reserved_bytes = std::max(reserved_bytes, estimate.reserved_memory_bytes);
   }
   layout.set_worker_memory_bytes(std::min(reserved_bytes, recomputing_bytes));

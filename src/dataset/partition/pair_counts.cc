@@ -1,8 +1,10 @@
 #include "dataset/partition/pair_counts.h"
 
 #include <algorithm>
+#include <map>
 
 #include "dataset/format.h"
+#include "dataset/partition/sampled_sum.h"
 
 namespace halograph {
 namespace {
@@ -12,14 +14,27 @@ constexpr uint64_t kSampledRowCount = 1 << 21;
 constexpr uint64_t kMinSampleCount = 32;
 constexpr uint64_t kMaxSampleCount = 512;
 
-double measure_cut_share(const Dataset& dataset, const PartitionMap& map, ShardId shard) {
+// Returns the share of the shard's pairs that are cut, and adds their distinct sources to the sums of the
+// owners. The shard stands for `represented_pair_count` pairs.
+double measure_cut_pairs(const Dataset& dataset, const PartitionMap& map, ShardId shard,
+                         double represented_pair_count, std::span<SampledSum> sent_counts) {
   ThreadPool pool(1);
-  const PairData pairs = dataset.read_shard_targets({&shard, 1}, pool).pairs;
-  const auto is_cut = [&](GlobalNodeId source) {
-    return map.shard_partitions[find_shard(dataset.get_info(), source)] != map.shard_partitions[shard];
-  };
-  return static_cast<double>(std::ranges::count_if(pairs.sources, is_cut)) /
-         static_cast<double>(pairs.sources.size());
+  auto sources = dataset.read_shard_targets({&shard, 1}, pool).pairs.sources;
+  std::ranges::sort(sources);
+  double cut_count = 0;
+  std::map<PartitionId, double> source_counts;
+  for (size_t index = 0; index < sources.size(); ++index) {
+    const PartitionId owner = map.shard_partitions[find_shard(dataset.get_info(), sources[index])];
+    if (owner != map.shard_partitions[shard]) {
+      ++cut_count;
+      source_counts[owner] += index == 0 || sources[index] != sources[index - 1] ? 1 : 0;
+    }
+  }
+  const auto pair_count = static_cast<double>(sources.size());
+  for (const auto& [owner, source_count] : source_counts) {
+    sent_counts[owner].add_term(source_count, represented_pair_count / pair_count);
+  }
+  return cut_count / pair_count;
 }
 
 }  // namespace
@@ -35,18 +50,24 @@ void add_pair_counts(const Dataset& dataset, const PartitionMap& map, std::span<
   // A shard represents those of sample_count evenly spaced pairs that it holds.
   const auto count_samples = [&](uint64_t pair_count) { return pair_count * sample_count / info.pair_count; };
   double cut_share = 0;
+  std::vector<SampledSum> sent_counts(partitions.size());
   uint64_t first_pair = 0;
   for (ShardId shard = 0; shard < map.shard_partitions.size(); ++shard) {
     const uint64_t pair_count = dataset.count_shard_pairs(shard);
     partitions[map.shard_partitions[shard]].pair_count += pair_count;
     if (const uint64_t weight = count_samples(first_pair + pair_count) - count_samples(first_pair);
         weight > 0 && partitions.size() > 1) {
-      cut_share += measure_cut_share(dataset, map, shard) * static_cast<double>(weight) /
-                   static_cast<double>(sample_count);
+      const double share = static_cast<double>(weight) / static_cast<double>(sample_count);
+      cut_share += share * measure_cut_pairs(dataset, map, shard,
+                                             share * static_cast<double>(info.pair_count), sent_counts);
     }
     first_pair += pair_count;
   }
-  for (PartitionSize& partition : partitions) {
+  for (size_t index = 0; index < partitions.size(); ++index) {
+    PartitionSize& partition = partitions[index];
+    partition.sent_endpoint_count =
+        std::min<uint64_t>(static_cast<uint64_t>(sent_counts[index].estimate_sum()),
+                           partition.node_count * (partitions.size() - 1));
     partition.cut_pair_count = static_cast<uint64_t>(cut_share * static_cast<double>(partition.pair_count));
   }
 }

@@ -35,13 +35,16 @@ struct PartitionSize {
   uint64_t halo_row_count = 0;
   // The work of a step, in the unit that the maps balance.
   double load = 0;
-  // Only measure_partitions counts these: the other partitions' halo rows that this one owns, and the
-  // partitions with which it exchanges rows.
+  // The other partitions' halo rows that this one owns, which estimate_partition_sizes also samples. Only a
+  // size that describes no dataset lacks it, and stands for a symmetric graph.
   std::optional<uint64_t> boundary_slot_count;
+  // The partitions with which it exchanges rows. Only measure_partitions counts them.
   uint32_t neighbor_count = 0;
-  // Only add_pair_counts sets these: the node pairs, and those whose source is in another partition.
+  // Only add_pair_counts sets these: the node pairs, those whose source is in another partition, and the rows
+  // that other partitions' pairs read from this one.
   uint64_t pair_count = 0;
   uint64_t cut_pair_count = 0;
+  uint64_t sent_endpoint_count = 0;
 };
 
 // The value of PartitionSize::load for the other members.

@@ -8,6 +8,7 @@
 #include "dataset/partition/load_model.h"
 #include "dataset/partition/metis.h"
 #include "dataset/partition/refinement.h"
+#include "dataset/partition/sampled_sum.h"
 
 namespace halograph {
 namespace {
@@ -93,18 +94,26 @@ std::vector<PartitionSize> PartitionMapper::estimate_sizes(const PartitionMap& m
   const HaloSample& sample = shard_graph_.halo_sample;
   const std::vector<bool> is_hub = find_hub_shards(shard_table_, map.partition_count);
   std::vector<size_t> last_read_nodes(map.partition_count, SIZE_MAX);
+  std::vector<SampledSum> slot_counts(map.partition_count);
   for (size_t node = 0; node < sample.owner_shards.size(); ++node) {
+    const PartitionId owner = parts[sample.owner_shards[node]];
+    double reader_count = 0;
     for (const auto [shard, edge_count] : sample.get_readers(node)) {
       const PartitionId reader = parts[shard];
-      if (reader != parts[sample.owner_shards[node]]) {
+      if (reader != owner) {
         sizes[reader].cut_edge_count += edge_count;
-        if (!splits_hubs_ || !is_hub[shard]) {
-          sizes[reader].halo_row_count += std::exchange(last_read_nodes[reader], node) != node ? 1 : 0;
+        if ((!splits_hubs_ || !is_hub[shard]) && std::exchange(last_read_nodes[reader], node) != node) {
+          ++sizes[reader].halo_row_count;
+          ++reader_count;
         }
       }
     }
+    slot_counts[owner].add_term(reader_count, 1 / sample.sample_rate);
   }
-  for (PartitionSize& size : sizes) {
+  for (PartitionId partition = 0; partition < sizes.size(); ++partition) {
+    PartitionSize& size = sizes[partition];
+    size.boundary_slot_count = std::min<uint64_t>(
+        static_cast<uint64_t>(slot_counts[partition].estimate_sum()), size.node_count * (sizes.size() - 1));
     size.cut_edge_count = std::min<uint64_t>(size.cut_edge_count / sample.sample_rate, size.edge_count);
     size.halo_row_count = std::min<uint64_t>(size.halo_row_count / sample.sample_rate, size.cut_edge_count);
     size.load = compute_partition_load(size);

@@ -1,0 +1,156 @@
+"""The reservation against the peaks of uneven partitions, large model states, moves and recoveries."""
+
+import json
+import re
+from pathlib import Path
+
+import numpy as np
+import pytest
+from e2e_support import EndlessJob, RunDirectory, run_halograph
+from e2e_support.disks import mount_tmpfs
+
+KNOWN_ISSUE = {"raises": AssertionError, "reason": "docs/known-issues.md"}
+
+
+def make_ring_arrays(node_count, feature_count):
+    nodes, generator = np.arange(node_count), np.random.default_rng(0)
+    sources = np.repeat(nodes, 2)
+    return {
+        "edge_index": np.stack([sources, (sources + generator.integers(1, 10, len(sources))) % node_count]),
+        "features": generator.random((node_count, feature_count), np.float32),
+        "labels": nodes % 4,
+    }
+
+
+def prepare_arrays(directory, arrays):
+    np.savez(directory / "graph.npz", **arrays)
+    run_halograph("prepare", directory / "graph.npz", "--output", directory / "dataset")
+    return directory / "dataset"
+
+
+def assert_training_within_reservation(directory, arrays, flags):
+    dataset = prepare_arrays(directory, arrays)
+    run_halograph("train", dataset, "--output", directory / "run", "--threads", 1, *flags.split())
+    summary = RunDirectory(directory / "run").read_summary()
+    assert summary["peak_worker_memory_bytes"] <= summary["estimated_worker_memory_bytes"]
+
+
+def read_peak_bytes(cluster):
+    """The highest peak of the running workers."""
+    statuses = (
+        Path(f"/proc/{cluster.processes[name]['pid']}/status").read_text()
+        for name in cluster.get_process_names("worker")
+    )
+    return max(int(re.search(r"VmHWM:\s*(\d+)", status)[1]) for status in statuses) << 10
+
+
+def get_reserved_bytes(cluster, job_id):
+    return cluster.get_json(f"/v1/jobs/{job_id}")["summary"]["estimated_worker_memory_bytes"]
+
+
+def test_owner_of_the_sources_of_all_pairs_stays_within_the_reservation(tmp_path):
+    node_count, generator = 120_000, np.random.default_rng(1)
+    arrays = make_ring_arrays(node_count, 4)
+    del arrays["labels"]
+    sources = generator.integers(0, node_count // 24, node_count)
+    arrays["edge_label_index"] = np.stack([sources, np.arange(node_count)])
+    arrays["edge_labels"] = generator.normal(size=node_count)
+
+    assert_training_within_reservation(
+        tmp_path, arrays, "--workers 24 --hidden 256 --layers 2 --decoder dot --steps 3"
+    )
+
+
+def make_arrays_with_a_core(node_count):
+    """Every node also reads two nodes of the first sixteenth of the graph."""
+    arrays, generator = make_ring_arrays(node_count, 16), np.random.default_rng(1)
+    nodes = np.tile(np.arange(node_count), 8)
+    ring_edges = np.stack([nodes, (nodes + np.arange(1, 9).repeat(node_count)) % node_count])
+    sources = generator.integers(0, node_count // 16, 2 * node_count)
+    arrays["edge_index"] = np.hstack([ring_edges, ring_edges[::-1], [sources, nodes[: len(sources)]]])
+    return arrays
+
+
+@pytest.mark.private_namespaces
+@pytest.mark.xfail(strict=True, **KNOWN_ISSUE)
+def test_host_admits_a_job_whose_partitions_fit_together(start_cluster, request, tmp_path):
+    """Every worker reserves the memory of the largest partition, as in the main job on 1,000 workers."""
+    dataset = prepare_arrays(tmp_path, make_arrays_with_a_core(32_000))
+    flags = ("--workers", 8, "--hidden", 512, "--threads", 1, "--steps", 1, "--recompute-activations", "on")
+    plan = json.loads(run_halograph("plan", dataset, *flags, "--loopback", "--skip-timing", "--json").stdout)
+    total_bytes = sum(partition["reserved_memory_bytes"] for partition in plan["partitions"])
+    mount_tmpfs(request, Path("/sys/fs/cgroup"), "1m")
+    Path("/sys/fs/cgroup/memory.max").write_text(str(int(1.03 * total_bytes)))
+    cluster = start_cluster(workers_per_machine=4)
+
+    cluster.run_command("submit", dataset, *flags)
+
+
+def test_owner_of_rows_that_all_partitions_read_stays_within_the_reservation(tmp_path):
+    arrays = make_arrays_with_a_core(96_000)
+    flags = "--workers 16 --hidden 128 --steps 12 --synchronous-steps 4 --guard off"
+
+    assert_training_within_reservation(
+        tmp_path, arrays, f"{flags} --checkpoint-interval 3 --evaluation-interval 5"
+    )
+
+
+def test_whitened_job_with_checkpoints_stays_within_its_reservation(tmp_path):
+    flags = "--workers 4 --optimizer whitened --hidden 512 --steps 30 --synchronous-steps 8"
+
+    assert_training_within_reservation(
+        tmp_path, make_ring_arrays(2000, 32), f"{flags} --checkpoint-interval 6"
+    )
+
+
+@pytest.mark.xfail(strict=False, **KNOWN_ISSUE)
+def test_replay_of_a_long_job_stays_within_its_reservation(start_cluster, tmp_path):
+    """The record is extended with digests that no step has, so the replay ends after the real steps."""
+    step_count = 1_000_000
+    dataset = prepare_arrays(tmp_path, make_ring_arrays(24, 2))
+    cluster = start_cluster()
+    job_id = cluster.submit_job(dataset, 1, "--steps", 200, "--hidden", 2, "--threads", 1, "--checkpoint-interval", 5)
+    run = cluster.finish_job(job_id, tmp_path / "run")
+    summary = run.read_summary()
+    summary["config"]["steps"] = summary["steps"] = step_count
+    (tmp_path / "run/summary.json").write_text(json.dumps(summary))
+    digest = run.read_history()[-1]["weights_digest"]
+    with (tmp_path / "run/history.jsonl").open("a") as history:
+        history.writelines(
+            f'{{"step": {step}, "weights_digest": "{digest}"}}\n' for step in range(201, step_count + 1)
+        )
+
+    job_id = cluster.run_command("submit", dataset, "--replay", tmp_path / "run").stdout.strip()
+    cluster.wait_for_progress(job_id, lambda progress: progress["state"] == "failed")
+
+    assert read_peak_bytes(cluster) <= get_reserved_bytes(cluster, job_id)
+
+
+def test_members_stay_within_the_reservation_while_a_move_is_prepared(start_cluster, tmp_path):
+    dataset = prepare_arrays(tmp_path, make_ring_arrays(100_000, 768))
+    cluster = start_cluster(machines=5)
+    job = EndlessJob(cluster, dataset, 4, "--hidden", 16)
+    job.advance_steps(2)
+    reserved_bytes = get_reserved_bytes(cluster, job.job_id)
+
+    cluster.run_command("update", job.job_id, "--workers", 5)
+    job.wait_for_fields(state="running", workers=5)
+
+    assert read_peak_bytes(cluster) <= max(reserved_bytes, get_reserved_bytes(cluster, job.job_id))
+
+
+def test_survivors_of_a_crash_stay_within_the_reservation(start_cluster, tmp_path):
+    dataset = prepare_arrays(tmp_path, make_ring_arrays(600, 16))
+    cluster = start_cluster(machines=4)
+    job = EndlessJob(cluster, dataset, 4, "--hidden", 1024, "--evaluation-interval", 5)
+    job.advance_steps(6)
+    job.save_checkpoint()
+    job.advance_steps(3)
+
+    cluster.kill_process("worker-1")
+    cluster.restart_process("worker-1")
+    job.wait_for_fields(state="running", recovery_count=1)
+    job.advance_steps(6)
+    job.save_checkpoint()
+
+    assert read_peak_bytes(cluster) <= get_reserved_bytes(cluster, job.job_id)
