@@ -200,8 +200,8 @@ double estimate_pair_seconds(const PairEstimate& pairs) {
 // The optimizer's, the model state's, a snapshot's, and the statistics with the buffers of their reduction.
 constexpr double kPreconditionerCopyCount = 6;
 
-// Beside the copies of a checkpoint, a worker serializes its model state before an evaluation. After a recovery
-// it keeps its last update, and during one it also has the survivors' state.
+// Beside the copies of a checkpoint, a worker serializes its model state before an evaluation. After a
+// recovery it keeps its last update, and during one it also has the survivors' state.
 constexpr double kSurvivorStateCopyCount = 3;
 
 struct WhiteningSizes {
@@ -285,10 +285,10 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
   const PassTraffic fresh_traffic = estimate_fresh_step_traffic(job, layout);
   return {
       .memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(job) + fixed_bytes + pairs.memory_bytes),
-      .reserved_memory_bytes =
-          static_cast<uint64_t>(kMemoryMarginFactor * (bound_memory_bytes(model, partition, layout) +
-                                                       fixed_bytes + max_pair_bytes + kSurvivorStateCopyCount * model_state_bytes) +
-                                kBytesPerConnection * connection_count),
+      .reserved_memory_bytes = static_cast<uint64_t>(
+          kMemoryMarginFactor * (bound_memory_bytes(model, partition, layout) + fixed_bytes + max_pair_bytes +
+                                 kSurvivorStateCopyCount * model_state_bytes) +
+          kBytesPerConnection * connection_count),
       .checkpoint_bytes = static_cast<uint64_t>(model_state_bytes + job.get_saved_predictor_bytes() +
                                                 job.get_saved_cache_bytes()),
       .result_bytes = static_cast<uint64_t>(job.get_result_bytes()),

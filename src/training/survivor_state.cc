@@ -68,7 +68,8 @@ std::optional<Bytes> agree_on_survivor_state(Transport& transport, const Survivo
   for (PartitionId partition = 0; partition < keys.size(); ++partition) {
     (keys[partition] == highest_key ? senders : receivers).push_back(partition);
   }
-  // Each message is a copy of the state. So a sender has one receiver, and each receiver forwards to two others.
+  // Each message is a copy of the state. So a sender has one receiver, and each receiver forwards to two
+  // others.
   const auto find_parent = [&](size_t index) {
     return index < senders.size() ? senders[index] : receivers[(index - senders.size()) / 2];
   };
@@ -76,10 +77,12 @@ std::optional<Bytes> agree_on_survivor_state(Transport& transport, const Survivo
   const auto own_entry = std::ranges::find(receivers, self);
   Bytes model_state = own_entry == receivers.end()
                           ? offer->model_state
-                          : transport.receive_message(find_parent(own_entry - receivers.begin()), Lane::kRows, kSurvivorStateTag);
+                          : transport.receive_message(find_parent(own_entry - receivers.begin()), Lane::kRows,
+                                                      kSurvivorStateTag);
   for (size_t index = 0; index < receivers.size(); ++index) {
     if (find_parent(index) == self) {
-      transport.send_message(receivers[index], Lane::kRows, kSurvivorStateTag, model_state, TrafficClass::kSetup);
+      transport.send_message(receivers[index], Lane::kRows, kSurvivorStateTag, model_state,
+                             TrafficClass::kSetup);
     }
   }
   return model_state;

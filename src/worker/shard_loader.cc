@@ -126,7 +126,8 @@ LoadedShards ShardLoader::read_shards(Read& read, int thread_count) const {
     constexpr size_t kBatchCount = 16;
     const size_t batch_size = std::max<size_t>(shards.size() / kBatchCount, 1);
     for (size_t first = 0; first < shards.size() && !read.is_cancelled; first += batch_size) {
-      dataset->read_shards(std::span(shards).subspan(first, std::min(batch_size, shards.size() - first)), pool);
+      dataset->read_shards(std::span(shards).subspan(first, std::min(batch_size, shards.size() - first)),
+                           pool);
     }
     return {};
   } catch (const Error& error) {

@@ -42,7 +42,9 @@ class ShardLoader {
   LoadedShards load_shards(const proto::Assignment& assignment, int thread_count,
                            const std::function<void()>& throw_if_aborted);
 
-  // Starts to read the shards of `upcoming`, unless that has been done. Never blocks. A worker that trains has no memory for them, so without `keeps_shards` the read only fills the page cache and the cache directory.
+  // Starts to read the shards of `upcoming`, unless that has been done. Never blocks. A worker that trains
+  // has no memory for them, so without `keeps_shards` the read only fills the page cache and the cache
+  // directory.
   void prefetch_shards(const proto::Assignment& upcoming, bool keeps_shards = true);
   void discard_prefetch();
 
@@ -68,7 +70,8 @@ class ShardLoader {
     std::unique_ptr<Thread> thread;
   };
 
-  std::shared_ptr<Read> start_read(const proto::Assignment& assignment, int thread_count, bool keeps_shards = true);
+  std::shared_ptr<Read> start_read(const proto::Assignment& assignment, int thread_count,
+                                   bool keeps_shards = true);
   void run_read(Read& read, int thread_count);
   LoadedShards read_shards(Read& read, int thread_count) const;
   void wait_for_read(Read& read, const std::function<void()>& throw_if_aborted);

@@ -162,7 +162,8 @@ class Worker::Implementation {
     }
     storage_.apply_directive(directive_);
     if (directive_.has_upcoming_assignment()) {
-      shard_loader_.prefetch_shards(directive_.upcoming_assignment(), /*keeps_shards=*/directive_.job_id().empty());
+      shard_loader_.prefetch_shards(directive_.upcoming_assignment(),
+                                    /*keeps_shards=*/directive_.job_id().empty());
     }
   }
 

@@ -20,7 +20,8 @@ constexpr Duration kQuorumTimeoutWithWaitingPeer = 3s;
 constexpr Duration kQuorumTimeout = 30s;
 // Three times the longest randomized election timeout.
 constexpr Duration kRaftLeaderPauseDuration = 3s;
-constexpr Duration kNotificationInterval = 5s;
+// Requests to an unreachable coordinator take a fifth of the time.
+constexpr int kNotificationIntervalFactor = 5;
 constexpr Duration kComparisonInterval = 5s;
 constexpr Duration kMinVerificationInterval = 10s;
 constexpr Duration kMaxVerificationInterval = 300s;
@@ -35,7 +36,7 @@ bool promote_learner(SupervisedMember& member) {
   const auto has_recorded_learner = [&](const CoordinatorConfig& other) {
     return other.name != member.self.name &&
            (has_learner(member.find_recent_request(other.name).value_or(SupervisorRequest{}).member_ids) ||
-            has_learner(member.fetch_status_of(other, member.get_request_timeout())
+            has_learner(member.fetch_status_of(other, member.get_status_timeout(other.name))
                             .value_or(SupervisorReport{})
                             .member_ids));
   };
@@ -106,9 +107,10 @@ bool check_member(SupervisedMember& member, MemberMaintenance& maintenance, Inst
     // A member that fails at the rest is still needed for the quorum.
     has_quorum = true;
     record_members(member, members);
-    if (get_system_runtime().get_time() >= notification_time) {
+    if (const Instant start_time = get_system_runtime().get_time(); start_time >= notification_time) {
       notify_joining_coordinators(member, members);
-      notification_time = get_system_runtime().get_time() + kNotificationInterval;
+      notification_time =
+          start_time + kNotificationIntervalFactor * (get_system_runtime().get_time() - start_time);
     }
     maintenance.run_checks(members);
   } catch (const Error& error) {
@@ -149,6 +151,20 @@ void force_raft_election(SupervisedMember& member) {
   member.process->send_signal(SIGCONT);
 }
 
+// Its heartbeats have a quorum, but neither its entries nor its supervisor's requests arrive. With the longest
+// log it also wins each election after the other two have restarted without it.
+bool is_isolated_raft_leader(SupervisedMember& member, const SupervisorStatuses& statuses) {
+  if (statuses.size() > 1 || member.get_status().member_ids.size() < 3) {
+    return false;
+  }
+  try {
+    const EtcdMemberStatus status = member.make_client({get_etcd_client_url(member.self)}).get_member_status();
+    return status.member_id == status.leader_id;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 bool should_stop_member(const SupervisedMember& member, const SupervisorStatuses& statuses,
                         Duration time_without_quorum) {
   // Slow machines get longer after each attempt that reached no quorum.
@@ -183,7 +199,7 @@ void monitor_member(SupervisedMember& member) {
                                 member.removal_timeout);
   Instant verification_time = Instant::min();
   Instant comparison_time = runtime.get_time() + kComparisonInterval;
-  Instant notification_time = runtime.get_time() + kNotificationInterval;
+  Instant notification_time = Instant::min();
   Instant quorum_loss_time = kNoDeadline;
   bool has_had_quorum = false;
   while (member.process->is_running() &&
@@ -238,6 +254,9 @@ void monitor_member(SupervisedMember& member) {
       member.is_learner = own_member != nullptr && own_member->is_learner;
       ++member.stop_count;
       return;
+    }
+    if (time_without_quorum > kQuorumTimeout && is_isolated_raft_leader(member, statuses)) {
+      force_raft_election(member);
     }
   }
   member.is_removed |= member.process->was_removed();

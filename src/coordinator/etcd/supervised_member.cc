@@ -126,6 +126,11 @@ std::optional<SupervisorRequest> SupervisedMember::find_recent_request(const std
   return static_cast<const SupervisorRequest&>(entry->second);
 }
 
+Duration SupervisedMember::get_status_timeout(const std::string& name) {
+  return find_recent_request(name).value_or(SupervisorRequest{}).has_quorum ? kPeerRequestTimeout
+                                                                            : get_request_timeout();
+}
+
 bool SupervisedMember::has_waiting_member(Duration duration) {
   const Instant now = get_system_runtime().get_time();
   const std::lock_guard lock(mutex_);
@@ -145,7 +150,7 @@ SupervisorStatuses SupervisedMember::fetch_statuses() {
   SupervisorStatuses relayed_statuses;
   for (const CoordinatorConfig& other : coordinators) {
     const Duration timeout =
-        relayed_statuses.contains(other.name) ? kPeerRequestTimeout : get_request_timeout();
+        relayed_statuses.contains(other.name) ? kPeerRequestTimeout : get_status_timeout(other.name);
     if (auto report = other.name == self.name ? std::nullopt : fetch_status_of(other, timeout)) {
       relayed_statuses.merge(report->peer_statuses);
       statuses.emplace(other.name, *report);

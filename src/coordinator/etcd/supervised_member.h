@@ -62,6 +62,8 @@ class SupervisedMember {
                                                   bool has_quorum = false);
   // The latest request of that coordinator's supervisor, unless it is old.
   std::optional<SupervisorRequest> find_recent_request(const std::string& name);
+  // Short for a supervisor with a quorum, whose own requests stand for its replies.
+  Duration get_status_timeout(const std::string& name);
   // Whether a coordinator that is recorded as a member has been waiting for `duration`, by its requests.
   bool has_waiting_member(Duration duration);
   // Those of all supervisors that answer, this one included, and any that one of them relays.

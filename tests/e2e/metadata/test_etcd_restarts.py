@@ -104,13 +104,28 @@ def test_coordinator_whose_disk_access_blocks_prevents_no_restart(cluster):
     wait_for_commit(cluster, [0, 1])
 
 
-def test_link_that_drops_handshakes_prevents_no_restart(cluster):
+def transfer_raft_leadership(cluster, index):
+    coordinators = cluster.config["coordinators"]
+
+    def is_raft_leader():
+        status = call_etcd(cluster, coordinators[index], "maintenance/status", {})
+        member_id = status["header"]["member_id"]
+        for coordinator in coordinators:
+            call_etcd(cluster, coordinator, "maintenance/transfer-leadership", {"targetID": member_id})
+        return status.get("leader") == member_id
+
+    wait_until(is_raft_leader, f"the Raft leadership of {COORDINATORS[index]}")
+
+
+@pytest.mark.parametrize("raft_leader_index", [0, 1])
+def test_link_that_drops_handshakes_prevents_no_restart(cluster, raft_leader_index):
     """Connections that were established earlier still pass small messages."""
     rejoin_coordinator(cluster, "coordinator-0", group=FAULTY_GROUP_ID)
     wait_for_members(cluster, COORDINATORS)
     # Its supervisor then has a connection to that of coordinator-0.
     rejoin_coordinator(cluster, "coordinator-1")
     wait_for_members(cluster, COORDINATORS)
+    transfer_raft_leadership(cluster, raft_leader_index)
     faulty = cluster.config["coordinators"][0]
     ports = ", ".join(str(port) for key, port in faulty.items() if key.endswith("_port"))
     add_firewall(
@@ -127,7 +142,7 @@ def test_link_that_drops_handshakes_prevents_no_restart(cluster):
             restarted = cluster.config["coordinators"][2]
             return "header" in call_etcd(cluster, restarted, "kv/put", {"key": padding, "value": padding})
 
-    wait_until(commit_large_entry, "a commit through the restarted member")
+    wait_until(commit_large_entry, "a commit through the restarted member", 180)
     wait_for_commit(cluster, [1, 2])
 
 

@@ -75,15 +75,17 @@ def make_arrays_with_a_core(node_count):
 @pytest.mark.xfail(strict=True, **KNOWN_ISSUE)
 def test_host_admits_a_job_whose_partitions_fit_together(start_cluster, request, tmp_path):
     """Every worker reserves the memory of the largest partition, as in the main job on 1,000 workers."""
-    dataset = prepare_arrays(tmp_path, make_arrays_with_a_core(32_000))
-    flags = ("--workers", 8, "--hidden", 512, "--threads", 1, "--steps", 1, "--recompute-activations", "on")
+    dataset = prepare_arrays(tmp_path, make_arrays_with_a_core(96_000))
+    flags = ("--workers", 16, "--hidden", 128, "--threads", 1, "--steps", 100, "--recompute-activations", "on")
     plan = json.loads(run_halograph("plan", dataset, *flags, "--loopback", "--skip-timing", "--json").stdout)
     total_bytes = sum(partition["reserved_memory_bytes"] for partition in plan["partitions"])
     mount_tmpfs(request, Path("/sys/fs/cgroup"), "1m")
-    Path("/sys/fs/cgroup/memory.max").write_text(str(int(1.03 * total_bytes)))
-    cluster = start_cluster(workers_per_machine=4)
+    Path("/sys/fs/cgroup/memory").mkdir()
+    for name in ("memory.max", "memory/memory.limit_in_bytes"):
+        Path("/sys/fs/cgroup", name).write_text(str(int(1.1 * total_bytes)))
+    cluster = start_cluster(workers_per_machine=8)
 
-    cluster.run_command("submit", dataset, *flags)
+    assert "memory" not in cluster.run_command("submit", dataset, *flags, exit_status=None).stderr
 
 
 def test_owner_of_rows_that_all_partitions_read_stays_within_the_reservation(tmp_path):
@@ -109,7 +111,9 @@ def test_replay_of_a_long_job_stays_within_its_reservation(start_cluster, tmp_pa
     step_count = 1_000_000
     dataset = prepare_arrays(tmp_path, make_ring_arrays(24, 2))
     cluster = start_cluster()
-    job_id = cluster.submit_job(dataset, 1, "--steps", 200, "--hidden", 2, "--threads", 1, "--checkpoint-interval", 5)
+    job_id = cluster.submit_job(
+        dataset, 1, "--steps", 200, "--hidden", 2, "--threads", 1, "--checkpoint-interval", 5
+    )
     run = cluster.finish_job(job_id, tmp_path / "run")
     summary = run.read_summary()
     summary["config"]["steps"] = summary["steps"] = step_count

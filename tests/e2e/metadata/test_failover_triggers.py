@@ -1,0 +1,83 @@
+"""Leaders that must be replaced although their lease has not expired."""
+
+import base64
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+
+import pytest
+from e2e_support import send_request, wait_until
+from e2e_support.store_faults import kill_processes, restart_processes
+from test_external_etcd import ExternalEtcd
+
+PROCESS_LIMIT = 150
+
+
+def has_other_leader(cluster, leader):
+    coordinators = zip(
+        cluster.get_process_names("coordinator"), cluster.config["coordinator_urls"], strict=True
+    )
+    url = next(url for name, url in coordinators if name != leader)
+    with contextlib.suppress(OSError):
+        response = send_request(url, "GET", "/v1/health", timeout=1)
+        return response.status == 200 and response.parse_json()["leader"] != leader
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="docs/known-issues.md")
+def test_killed_leader_of_an_external_etcd_is_replaced_before_its_lease_ends(
+    start_cluster, request, tmp_path
+):
+    etcd = ExternalEtcd(tmp_path / "etcd")
+    etcd.start_empty_member()
+    request.addfinalizer(etcd.destroy_member)
+    cluster = start_cluster(machines=3, coordinators=3)
+    coordinators = cluster.get_process_names("coordinator")
+    kill_processes(cluster, coordinators)
+    for name in coordinators:
+        shutil.rmtree(cluster.processes[name]["directory"])
+        cluster.processes[name]["command"] += ["--etcd", etcd.url]
+    restart_processes(cluster, coordinators)
+    cluster.run_command("user", "add", "ada")
+    leader = cluster.get_json("/v1/health")["leader"]
+    all_keys = dict.fromkeys(("key", "range_end"), base64.b64encode(b"\0").decode())
+    entries = send_request(etcd.url, "POST", "/v3/kv/range", body=all_keys).parse_json()["kvs"]
+    (lease_id,) = (entry["lease"] for entry in entries if "lease" in entry)
+
+    cluster.kill_process(leader)
+
+    def renew_lease_and_find_successor():
+        send_request(etcd.url, "POST", "/v3/lease/keepalive", body=json.dumps({"ID": lease_id}).encode())
+        return has_other_leader(cluster, leader)
+
+    wait_until(renew_lease_and_find_successor, "another leader", 20)
+
+
+@pytest.mark.private_namespaces
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="docs/known-issues.md")
+def test_leader_that_cannot_start_a_thread_resigns(start_cluster, request):
+    cluster = start_cluster("--failure-timeout", 3, machines=3, coordinators=3)
+    coordinators = cluster.get_process_names("coordinator")
+    kill_processes(cluster, coordinators)
+    user_ids = {name: 300_000 + 3 * os.getpid() + index for index, name in enumerate(coordinators)}
+    # The limit applies to neither the real user ID of root, nor a process with one of these capabilities.
+    for name, user_id in user_ids.items():
+        wrapper = [
+            "prlimit",
+            f"--nproc={PROCESS_LIMIT}",
+            "setpriv",
+            f"--ruid={user_id}",
+            "--bounding-set=-sys_resource,-sys_admin",
+        ]
+        cluster.processes[name]["command"][:0] = wrapper
+    restart_processes(cluster, coordinators)
+    cluster.run_command("user", "add", "ada")
+    leader = cluster.get_json("/v1/health")["leader"]
+
+    for _ in range(PROCESS_LIMIT):
+        process = subprocess.Popen(["sleep", "300"], user=user_ids[leader])
+        request.addfinalizer(process.wait)
+        request.addfinalizer(process.kill)
+
+    wait_until(lambda: has_other_leader(cluster, leader), "another leader", 20)
