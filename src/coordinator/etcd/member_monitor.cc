@@ -151,14 +151,15 @@ void force_raft_election(SupervisedMember& member) {
   member.process->send_signal(SIGCONT);
 }
 
-// Its heartbeats have a quorum, but neither its entries nor its supervisor's requests arrive. With the longest
-// log it also wins each election after the other two have restarted without it.
+// Its heartbeats have a quorum, but neither its entries nor its supervisor's requests arrive. With the
+// longest log it also wins each election after the other two have restarted without it.
 bool is_isolated_raft_leader(SupervisedMember& member, const SupervisorStatuses& statuses) {
   if (statuses.size() > 1 || member.get_status().member_ids.size() < 3) {
     return false;
   }
   try {
-    const EtcdMemberStatus status = member.make_client({get_etcd_client_url(member.self)}).get_member_status();
+    const EtcdMemberStatus status =
+        member.make_client({get_etcd_client_url(member.self)}).get_member_status();
     return status.member_id == status.leader_id;
   } catch (const Error&) {
     return false;

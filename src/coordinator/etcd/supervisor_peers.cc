@@ -24,8 +24,8 @@ using nlohmann::json;
 // Like a TLS handshake, each message exceeds an MTU of 1,500 bytes. Otherwise a link that drops larger
 // packets would pass the statuses on established connections, but not those of a restarted supervisor.
 std::string format_padded_message(const json& message) {
-  constexpr size_t kPaddingBytes = 1500;
-  return message.dump() + std::string(kPaddingBytes, ' ');
+  constexpr size_t kMinMessageBytes = 1500;
+  return fmt::format("{:{}}", message.dump(), kMinMessageBytes);
 }
 
 std::string get_status_url(const CoordinatorConfig& coordinator) {

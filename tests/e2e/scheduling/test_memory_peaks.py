@@ -76,7 +76,18 @@ def make_arrays_with_a_core(node_count):
 def test_host_admits_a_job_whose_partitions_fit_together(start_cluster, request, tmp_path):
     """Every worker reserves the memory of the largest partition, as in the main job on 1,000 workers."""
     dataset = prepare_arrays(tmp_path, make_arrays_with_a_core(96_000))
-    flags = ("--workers", 16, "--hidden", 128, "--threads", 1, "--steps", 100, "--recompute-activations", "on")
+    flags = (
+        "--workers",
+        16,
+        "--hidden",
+        128,
+        "--threads",
+        1,
+        "--steps",
+        100,
+        "--recompute-activations",
+        "on",
+    )
     plan = json.loads(run_halograph("plan", dataset, *flags, "--loopback", "--skip-timing", "--json").stdout)
     total_bytes = sum(partition["reserved_memory_bytes"] for partition in plan["partitions"])
     mount_tmpfs(request, Path("/sys/fs/cgroup"), "1m")
