@@ -74,6 +74,7 @@ TEST_F(ReplicaTargetTest, SenderIsBlamedOnlyOnceEveryOtherMachineHasFailed) {
     advance_seconds(9);
     fail_target();
   }
+  advance_seconds(1);
   EXPECT_TRUE(state_.workers.at("a").faults.is_excluded);
 }
 

@@ -404,8 +404,9 @@ bool is_trying_further_machine(const ClusterState& state, const Job& job, Partit
     }
   }
   const Worker* target = find_worker(state, status.replica_target);
-  return !status.report->failed_replica_target().empty() && target != nullptr &&
-         !failed_machines.contains(target->info.machine()) && failed_machines.size() < kMaxFailedMachineCount;
+  const bool is_target_outdated = job.generation.replica_plan_version != state.membership_version;
+  return !status.report->failed_replica_target().empty() && failed_machines.size() < kMaxFailedMachineCount &&
+         (is_target_outdated || (target != nullptr && !failed_machines.contains(target->info.machine())));
 }
 
 void update_replica_targets(ClusterState& state, Job& job) {
