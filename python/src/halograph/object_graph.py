@@ -109,7 +109,7 @@ def list_references(value: Any) -> dict[Any, Any]:
     return {base.__name__: base for base in type(value).__mro__ if is_user_defined(base)}
 
 
-def walk_objects(roots: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
+def walk_objects(roots: Mapping[str, Any], skipped_names: Sequence[str] = ()) -> Iterator[tuple[str, Any]]:
     """Yields each reference with its shortest path. The members of an object follow only the first."""
     pending = collections.deque(roots.items())
     visited: dict[int, Any] = {}
@@ -119,7 +119,14 @@ def walk_objects(roots: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
         if id(value) not in visited and not isinstance(value, int | float | str | bytes | torch.Tensor):
             visited[id(value)] = value
             for name, item in [*list_members(value).items(), *list_references(value).items()]:
-                pending.append((path if name in ("", "_modules") else f"{path}.{name}", item))
+                if not (isinstance(name, str) and name in skipped_names):
+                    pending.append((path if name in ("", "_modules") else f"{path}.{name}", item))
+
+
+def is_stateless_activation(module: torch.nn.Module) -> bool:
+    """Such a module has no weights, and computes the same in both modes."""
+    is_activation = type(module).__module__ == torch.nn.ReLU.__module__ or type(module) is torch.nn.Identity
+    return is_activation and not module.state_dict() and not isinstance(module, torch.nn.RReLU)
 
 
 def copy_module(module: torch.nn.Module) -> torch.nn.Module:
@@ -147,8 +154,10 @@ def copy_module(module: torch.nn.Module) -> torch.nn.Module:
         for cell, new_cell in zip(function.__closure__ or (), memo[key].__closure__ or (), strict=True):
             for value in list_members(cell).values():
                 new_cell.cell_contents = copy_variable(value)
-    originals = {id(value) for value in [*module.modules(), *module.parameters(), *module.buffers()]}
-    for path, value in walk_objects({"encoder": result}):
+    submodules = [submodule for submodule in module.modules() if not is_stateless_activation(submodule)]
+    originals = {id(value) for value in [*submodules, *module.parameters(), *module.buffers()]}
+    # The copy runs no constructor, whose default arguments and global variables may be submodules.
+    for path, value in walk_objects({"encoder": result}, skipped_names=["__init__"]):
         if id(value) in originals:
             raise ValueError(
                 f"{path} refers to the original module, so a copy would use its weights; use self"

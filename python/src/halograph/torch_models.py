@@ -8,15 +8,12 @@ The model of a job on node pairs returns the nodes' embeddings ``z``. Its scores
 ``model.pair_decoder(z, edge_label_index)``.
 """
 
-import copy
 import functools
 import hashlib
-import inspect
 import json
-import math
 import os
 import struct
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypeAlias
 
@@ -28,6 +25,7 @@ from torch_geometric.nn import GINEConv, TransformerConv, models
 from torch_geometric.nn.models.basic_gnn import BasicGNN
 from torch_geometric.utils import scatter
 
+from .input_hooks import register_input_transforms, register_output_hook, remove_uncaptured_hooks
 from .object_graph import copy_module
 
 WEIGHT_FILE_NAMES = {"final": "model.safetensors", "best": "best_model.safetensors"}
@@ -306,35 +304,6 @@ def build_encoder(description: Mapping[str, Any]) -> torch.nn.Module:
     return model
 
 
-def transform_arguments(
-    transforms: Mapping[str, Callable[[Tensor], Tensor]],
-    model: torch.nn.Module,
-    arguments: tuple[Any, ...],
-    options: dict[str, Any],
-) -> tuple[tuple[Any, ...], dict[str, Any]]:
-    """A forward pre-hook. It maps the named arguments, or of those attributes of `data`."""
-    bound = inspect.signature(model.forward).bind(*arguments, **options)
-    holders = [bound.arguments]
-    if bound.arguments.get("data") is not None:
-        bound.arguments["data"] = copy.copy(bound.arguments["data"])
-        holders.append(bound.arguments["data"])
-    for holder in holders:
-        for name, transform in transforms.items():
-            if name in holder and isinstance(values := holder[name], Tensor):
-                holder[name] = transform(values)
-    return bound.args, bound.kwargs
-
-
-def register_input_transforms(
-    model: torch.nn.Module, transforms: Mapping[str, Callable[[Tensor], Tensor]]
-) -> None:
-    """They precede those that `model` already has."""
-    if transforms:
-        model.register_forward_pre_hook(
-            functools.partial(transform_arguments, transforms), prepend=True, with_kwargs=True
-        )
-
-
 def standardize_input(scalings: Scalings, values: Tensor) -> Tensor:
     columns = values.reshape(len(values), values.shape[1:].numel())
     return standardize_columns(columns if columns.is_floating_point() else columns.float(), scalings).reshape(
@@ -344,11 +313,16 @@ def standardize_input(scalings: Scalings, values: Tensor) -> Tensor:
 
 def replace_missing_values(replacements: Sequence[float], values: Tensor) -> Tensor:
     """`replacements` are those of the first columns."""
-    if values.layout != torch.strided or not values.isnan().any():
+    if values.layout != torch.strided or not values.is_floating_point():
         return values
-    row = values.new_full([values.shape[1:].numel()], math.nan)
-    row[: len(replacements)] = values.new_tensor(replacements[: len(row)])
-    return values.where(~values.isnan(), row.reshape(values.shape[1:]))
+    # A branch on the values would prevent export_model, torch.export and vmap.
+    columns = values[:, None] if values.ndim == 1 else values.flatten(1)
+    count = min(len(replacements), columns.shape[1])
+    row = torch.tensor(replacements[:count], dtype=values.dtype, device=values.device)
+    result = torch.where(columns[:, :count].isnan(), row, columns[:, :count])
+    if count < columns.shape[1]:
+        result = torch.cat([result, columns[:, count:]], dim=1)
+    return result.reshape(values.shape)
 
 
 def register_replacements(model: Any) -> None:
@@ -357,7 +331,9 @@ def register_replacements(model: Any) -> None:
     preparation = description.get("feature_name_hashes", {}).get("preparation", {})
     transforms = {}
     for name, key in [("x", "feature_replacements"), ("edge_attr", "edge_feature_replacements")]:
-        if digits := preparation.get(key, {}).get("values"):
+        # TorchScript refuses these hooks, so a model whose training input was complete gets none.
+        if "1" in preparation.get(key, {}).get("is_used", ""):
+            digits = preparation[key]["values"]
             replacements = struct.unpack(f">{len(digits) // 8}f", bytes.fromhex(digits))
             transforms[name] = functools.partial(replace_missing_values, replacements)
     register_input_transforms(model, transforms)
@@ -374,6 +350,7 @@ def restore_output_units(
 
 def copy_encoder(description: Mapping[str, Any], encoder: torch.nn.Module) -> torch.nn.Module:
     model = copy_module(encoder)
+    remove_uncaptured_hooks(model, description.get("class", ""))
     standardization = description.get("standardization", NO_STANDARDIZATION)
     inputs = {"x": standardization["features"], "edge_attr": standardization.get("edge_features")}
     register_input_transforms(
@@ -385,7 +362,7 @@ def copy_encoder(description: Mapping[str, Any], encoder: torch.nn.Module) -> to
         },
     )
     if standardization["targets"]:
-        model.register_forward_hook(functools.partial(restore_output_units, standardization["targets"]))
+        register_output_hook(model, functools.partial(restore_output_units, standardization["targets"]))
     return model
 
 

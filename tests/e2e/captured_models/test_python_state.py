@@ -319,11 +319,54 @@ def test_loaded_model_applies_the_standardization(module_class, run_job, tmp_pat
     data = test_user_models.convert_graph(graph)
     flags = ("--model", halograph.export_model(module, DATA, tmp_path / "model"), "--standardize", "on")
     run = run_job(test_user_models.prepare_graph(graph, tmp_path), *flags, "--steps", 5)
-    model = torch_models.load_model(run.path, encoder=module)
-    scores = (
-        model(data)
-        if module_class is DataNetwork
-        else model(data.x, data.edge_index, edge_attr=data.edge_attr)
-    )
-    assert_close(run.read_array("scores").ravel(), scores)
+    model = module
+    # The second encoder already has the hooks of the first load.
+    for _ in range(2):
+        model = torch_models.load_model(run.path, encoder=model)
+        scores = (
+            model(data)
+            if module_class is DataNetwork
+            else model(data.x, data.edge_index, edge_attr=data.edge_attr)
+        )
+        assert_close(run.read_array("scores").ravel(), scores)
     assert np.array_equal(data.x, graph.features)
+
+
+def test_requires_grad_is_restored(tmp_path):
+    class FreezingNetwork(Network):
+        def train(self, mode=True):
+            self.first.requires_grad_(mode)
+            return super().train(mode)
+
+    halograph.export_model(module := FreezingNetwork(), DATA, tmp_path)
+    assert all(parameter.requires_grad for parameter in module.parameters())
+
+
+def test_node_count_may_be_a_float32(tmp_path):
+    program = export_program(Network(lambda _, x: x / np.float32(len(x))), tmp_path)
+    assert program == export_program(Network(lambda _, x: x / len(x)), tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=halograph.UnsupportedModelError, reason="a length may be a counter")
+def test_activations_may_be_appended_to_a_list(tmp_path):
+    module = Network(lambda module, x: module.activations.append(x.detach()) or x, activations=[])
+    assert export_program(module, tmp_path) == export_program(Network(lambda _, x: x), tmp_path)
+
+
+ACTIVATIONS = {"relu": torch.nn.ReLU()}
+DEFAULT_ACTIVATION = torch.nn.PReLU()
+
+
+def test_submodule_may_be_a_default_argument_or_a_global_activation():
+    class SharingNetwork(Network):
+        def __init__(self, activation=DEFAULT_ACTIVATION):
+            super().__init__(lambda self, x: self.output_activation(self.activation(x)))
+            self.activation, self.output_activation = activation, self.get_activation("relu")
+
+        def get_activation(self, name):
+            return ACTIVATIONS[name]
+
+    module = SharingNetwork()
+    model = torch_models.build_model({}, module)
+    assert model.activation.weight is not DEFAULT_ACTIVATION.weight
+    assert torch.equal(compute_scores(model), compute_scores(module))

@@ -86,6 +86,8 @@ class PythonState:
             stack.enter_context(torch.random.fork_rng(devices=[]))
             for value in {id(value): value for _, value in walk_objects(self._roots)}.values():
                 if isinstance(value, torch.Tensor):
+                    if value.is_leaf and not value.is_inference():
+                        stack.callback(setattr, value, "requires_grad", value.requires_grad)
                     # The tracer refuses to change a larger tensor that is not the module's.
                     if id(value) in own_ids or is_small_constant(value):
                         stack.callback(setattr, value, "data", value.data)

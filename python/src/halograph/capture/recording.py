@@ -10,6 +10,7 @@ from torch import Tensor
 from torch_geometric.data import Data
 
 from ..errors import UnsupportedModelError
+from ..input_hooks import format_class_name
 from .interpreter import INPUT_NAMES
 from .program import DESTINATION, SOURCE, Value
 from .python_state import PythonState
@@ -109,7 +110,7 @@ class Recorder:
                 if "trainable" in entry:
                     raise UnsupportedModelError(f"forward changes the parameter {entry['key']}")
                 entry["update"] = positions[updates[entry["key"]]]
-        program: dict[str, Any] = {"version": FORMAT_VERSION, "class": type(self._module).__name__}
+        program: dict[str, Any] = {"version": FORMAT_VERSION, "class": format_class_name(self._module)}
         for (mode, name), index in self._roots.items():
             program.setdefault(mode, {})[name] = positions[index]
         program |= {"tensors": entries, "values": values}

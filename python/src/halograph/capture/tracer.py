@@ -217,6 +217,10 @@ class FunctionMode(TorchFunctionMode):
             and self._tracer.context.is_row_count_multiple(number / self._factor)
         ):
             return number // self._factor
+        if isinstance(number, float) and (
+            count := self._tracer.context.find_rounded_row_count(number, self._factor)
+        ):
+            return float(count)
         return value
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
