@@ -2,10 +2,10 @@
 
 **Found** by a review of the journal. A copy reveals a second history only by a version that it knows to be confirmed, and it learned that after the client did.
 
-**Cause.** The leader replied and committed the confirmation at the same time. A power cut in between left copies that looked like those of an unconfirmed change.
+**Cause.** The leader replied once the store had the confirmation, but before the holders had. A power cut in between left copies that looked like those of an unconfirmed change.
 
 **Fix.** A reply also waits until a write quorum has stored that commit. Treating every unknown version as a second history was rejected: ordinary power cuts leave unconfirmed versions, and each would need an administrator. A saved step does not wait for the second round. It is exposed only if two disks are outdated and the power fails within one sync of the save.
 
 **Cost.** A second round of the holders' syncs for each change through the API.
 
-**Test.** `test_reply_waits_until_the_holders_have_stored_its_confirmation`. `test_late_machine_reveals_a_history_of_one_revocation` no longer waits for the confirmation itself.
+**Test.** `test_reply_waits_until_the_holders_have_stored_its_confirmation`. Its first version only blocked that commit, and passed on 0.4.0 too. `test_late_machine_reveals_a_history_of_one_revocation` no longer waits for the confirmation itself.

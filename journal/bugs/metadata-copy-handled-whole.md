@@ -8,8 +8,8 @@
 
 **Cause.** The file was parsed into one message. Protobuf serializes a message above 2 GiB as an empty string, which was stored with a valid hash.
 
-**Fix.** The file is read record by record. One pass finds the last version, one marks the latest entry of each key, and one yields those entries in parts of 256 KiB, for a rewrite or for the leader. The leader requests one part at a time, and adopts a copy only once it has all parts of one holder and version. The format is unchanged. An empty record counts as damage, and the first leader after an upgrade sends every holder a whole copy, which repairs those that 0.4.0 has emptied. Asking the leader for a new copy instead of compacting would have needed no index, but would stop saves on slow links. Parts of 256 KiB from the leader too were a mistake: it sends one per iteration, and with 10,000 queued jobs the copies grew by only 0.5 MiB/s. The first version also discarded a part while another holder was preferred, and did not request it again for 30 s (`PartThatWasDiscardedForAnotherCopyIsRequestedAgain`).
+**Fix.** The file is read record by record. One pass finds the last version, one marks the latest entry of each key, and one yields those entries in parts of 256 KiB, for a rewrite or for the leader. The leader requests one part at a time, and adopts a copy only once it has all parts of one holder and version. Updates are stored in such parts too: with records of 1 MiB, the holder of 5,000 jobs still peaked at 60 MiB, and now at 57 (one run each). The format is unchanged. An empty record counts as damage, and the first leader after an upgrade sends every holder a whole copy, which repairs those that 0.4.0 has emptied. Asking the leader for a new copy instead of compacting would have needed no index, but would stop saves on slow links. Parts of 256 KiB from the leader too were a mistake: it sends one per iteration, and with 10,000 queued jobs the copies grew by only 0.5 MiB/s. The first version also discarded a part while another holder was preferred, and did not request it again for 30 s (`PartThatWasDiscardedForAnotherCopyIsRequestedAgain`).
 
-**Cost.** A rewrite reads the file three times. A restore takes one round trip per 256 KiB. The first start after an upgrade still parses the single large record of 0.4.0 whole.
+**Cost.** Those 14 MiB are still in no reservation. A rewrite reads the file three times. A restore takes one round trip per 256 KiB. The first start after an upgrade still parses the single large record of 0.4.0 whole.
 
-**Test.** `CopyIsSentInBoundedParts`, `CopyIsCompactedInBoundedRecords`, `TransferContinuesAtTheLatestPartOrElseBeginsAgain`, `CopyThatBeginsWithAnEmptyRecordIsDamaged` and `PartsOfDifferentCopiesAreNeverMixed`.
+**Test.** `CopyIsSentInBoundedParts`, `CopyAndUpdatesAreWrittenInBoundedRecords`, `TransferContinuesAtTheLatestPartOrElseBeginsAgain`, `CopyThatBeginsWithAnEmptyRecordIsDamaged` and `PartsOfDifferentCopiesAreNeverMixed`.

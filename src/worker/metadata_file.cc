@@ -158,7 +158,7 @@ void MetadataFile::write_update(const proto::MetadataUpdate& update) {
   } else if (!file_) {
     create_compacted_replacement(update.start_position());
   }
-  append_record(update);
+  append_update(update);
   if (!update.has_header()) {
     return;
   }
@@ -197,6 +197,25 @@ void MetadataFile::create_compacted_replacement(const proto::MetadataPosition& e
     append_record(part);
     is_complete = part.has_header();
   }
+}
+
+// Only the last record has the header, so a crash within the update leaves the previous version.
+void MetadataFile::append_update(const proto::MetadataUpdate& update) {
+  proto::MetadataUpdate record;
+  size_t byte_count = 0;
+  for (const proto::MetadataEntry& entry : update.entries()) {
+    if (byte_count >= kMetadataPartBytes) {
+      append_record(std::exchange(record, {}));
+      byte_count = 0;
+    }
+    *record.add_entries() = entry;
+    byte_count += entry.key().size() + entry.value().size();
+  }
+  *record.mutable_end_position() = update.end_position();
+  if (update.has_header()) {
+    *record.mutable_header() = update.header();
+  }
+  append_record(record);
 }
 
 void MetadataFile::append_record(const proto::MetadataUpdate& update) {

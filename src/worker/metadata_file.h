@@ -87,6 +87,7 @@ class MetadataFile {
  private:
   void create_replacement();
   void create_compacted_replacement(const proto::MetadataPosition& expected_position);
+  void append_update(const proto::MetadataUpdate& update);
   void append_record(const proto::MetadataUpdate& update);
 
   FileSystem& file_system_;

@@ -121,6 +121,7 @@ class FaultInjector {
   void register_new_cluster_test(const std::set<const Node*>& empty_workers);
   void destroy_last_metadata_copy(const Nodes& holders);
   bool roll_back_shared_disk(Node& worker);
+  bool lose_every_metadata_copy(Node& worker);
   bool damage_every_cache(Node& worker);
   bool lose_unsaved_commit(Node& worker);
   std::optional<StoredPiece> find_unsaved_model();

@@ -119,6 +119,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
        {},
        kFirstSharedDiskSeed},
       // Only for a scenario that names it.
+      {"loss of every copy of the metadata", &FaultInjector::lose_every_metadata_copy, 1, {}, UINT64_MAX},
       {"loss of every cache", &FaultInjector::damage_every_cache, 1, {}, UINT64_MAX},
       {"loss of an unsaved commit", &FaultInjector::lose_unsaved_commit, 1, {}, UINT64_MAX},
   };
@@ -739,6 +740,21 @@ bool FaultInjector::roll_back_shared_disk(Node& worker) {
   } else {
     register_new_cluster_test(list_workers_without_holder_list());
   }
+  return true;
+}
+
+// The machine of `worker` is emptied. The others lose only their copies, and keep their lists.
+bool FaultInjector::lose_every_metadata_copy(Node& worker) {
+  const Nodes emptied_workers = select_workers(get_machine_nodes(worker.machine));
+  if (!permit_loss_of_directories(emptied_workers) || !roll_back_store(worker)) {
+    return false;
+  }
+  stop_temporarily(cluster_.get_workers(), /*loses_power=*/false);
+  for (Node* node : cluster_.get_workers()) {
+    node->disk.get_files().remove_path(std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName /
+                                       kMetadataFileName);
+  }
+  destroy_last_metadata_copy(emptied_workers);
   return true;
 }
 

@@ -316,6 +316,17 @@ TEST(SimulationTest, PreemptionsAndUpdatesSurviveAnyFaults) {
                             "digest of the undisturbed run"});
 }
 
+TEST(SimulationTest, LossOfEveryCopyOfTheMetadataIsReported) {
+  std::vector<Scenario> scenarios = draw_scenarios_with_spare(12);
+  for (Scenario& scenario : scenarios) {
+    scenario.fault_mix = FaultMix::kAny;
+    scenario.fault_kind = "loss of every copy of the metadata";
+    scenario.fault_count = 3;
+    scenario.delays_faults_until_saved = true;
+  }
+  expect_events(scenarios, {"loss of every copy reported"});
+}
+
 // The job is extended after its first step, so the rollbacks follow a confirmed resumption.
 TEST(SimulationTest, ResumptionsSurviveRollbacks) {
   std::vector<Scenario> scenarios = draw_scenarios_with_spare(24);

@@ -40,6 +40,8 @@ class MetadataHolderTest : public testing::Test {
   // Writes 2 MB in one record, as release 0.4.0 did, and then changes and deletes keys. Returns the contents.
   std::map<std::string, Bytes> write_large_copy() {
     std::map<std::string, Bytes> contents;
+    Bytes data;
+    ByteWriter writer(data);
     for (uint64_t version = 1; version <= 3; ++version) {
       proto::MetadataUpdate update = make_update(version, "");
       update.clear_entries();
@@ -53,8 +55,13 @@ class MetadataHolderTest : public testing::Test {
           entry.set_value(contents[entry.key()] = fmt::format("{:10000}", index * version));
         }
       }
-      file_.write_update(update);
+      const Bytes payload = update.SerializeAsString();
+      writer.write_value<uint64_t>(payload.size());
+      writer.write_value(compute_hash(payload));
+      writer.write_bytes(payload);
     }
+    file_.write_update(make_update(1, ""));
+    file_system_.overwrite_file(kLogPath, data);
     return contents;
   }
 
@@ -161,9 +168,15 @@ TEST_F(MetadataHolderTest, TransferContinuesAtTheLatestPartOrElseBeginsAgain) {
   EXPECT_EQ(fetch_part(1).index(), 0);
 }
 
-TEST_F(MetadataHolderTest, CopyIsCompactedInBoundedRecords) {
+TEST_F(MetadataHolderTest, CopyAndUpdatesAreWrittenInBoundedRecords) {
   std::map<std::string, Bytes> contents = write_large_copy();
-  MetadataFile(file_system_, "cluster").write_update(make_update(4, contents["key"] = "value"));
+  proto::MetadataUpdate update = make_update(4, contents["key"] = "value");
+  for (int index = 0; index < 100; ++index) {
+    proto::MetadataEntry& entry = *update.add_entries();
+    entry.set_key(fmt::format("new-{}", index));
+    entry.set_value(contents[entry.key()] = Bytes(10'000, 'x'));
+  }
+  MetadataFile(file_system_, "cluster").write_update(update);
   const uint64_t byte_count = file_system_.get_file_size(kLogPath).value();
   MetadataRecordReader records(file_system_, kLogPath, byte_count);
   while (const std::optional<proto::MetadataUpdate> record = records.read_record()) {

@@ -27,7 +27,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
         if is_commit and proxy.trigger_keys and not proxy.is_released.is_set():
             proxy.is_blocking.set()
             proxy.is_released.wait()
-            return
+            if proxy.drops_blocked_commits:
+                return
         if is_commit and proxy.is_trigger(keys):
             proxy.trigger_keys = keys
         with contextlib.suppress(OSError):
@@ -38,7 +39,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
 
 
 class EtcdProxy(ThreadingHTTPServer):
-    """Blocks the commits after the first whose keys satisfy `is_trigger`, and drops them at the release."""
+    """Blocks the commits after the first whose keys satisfy `is_trigger`, until the release."""
 
     request_queue_size = 128
 
@@ -47,6 +48,7 @@ class EtcdProxy(ThreadingHTTPServer):
         self.etcd_url = etcd_url
         self.is_trigger = lambda keys: False
         self.trigger_keys = []
+        self.drops_blocked_commits = True
         self.is_blocking, self.is_released = threading.Event(), threading.Event()
 
 
@@ -106,8 +108,16 @@ def test_reply_waits_until_the_holders_have_stored_its_confirmation(cluster, pro
     def revoke_token():
         return cluster.send_request("DELETE", "/v1/users/ada", headers={"Halograph-Attempt": "request/0"})
 
-    # Only a copy with the confirmation reveals the change after a hidden rollback.
-    with run_until_blocked(proxy, lambda keys: any(b"/users/" in key for key in keys), revoke_token) as reply:
+    # Only a copy with the confirmation, which is the next commit, reveals the change after a hidden rollback.
+    proxy.is_trigger = lambda keys: any(b"/users/" in key for key in keys)
+    proxy.drops_blocked_commits = False
+    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
+        reply = executor.submit(revoke_token)
+        assert proxy.is_blocking.wait(60)
+        for name in ("worker-0", "worker-1"):
+            cluster.pause_process(name)
+            stack.callback(cluster.resume_process, name)
+        proxy.is_released.set()
         assert not wait([reply], timeout=1).done
     assert reply.result().status == 200
 
