@@ -151,7 +151,7 @@ TEST_F(FailedAttemptsTest, JobThatCannotShrinkUsesAHealedLink) {
 }
 
 class CutBetweenGroupsTest : public FailedAttemptsTest,
-                             public testing::WithParamInterface<std::tuple<const char*, bool>> {};
+                             public testing::WithParamInterface<std::tuple<std::string, bool>> {};
 
 TEST_P(CutBetweenGroupsTest, AttemptsAreBoundedByTheMachineCount) {
   const auto [group, allows_rebalance] = GetParam();
@@ -161,10 +161,20 @@ TEST_P(CutBetweenGroupsTest, AttemptsAreBoundedByTheMachineCount) {
   EXPECT_LE(get_job().record.generation(), 8);
 }
 
-INSTANTIATE_TEST_SUITE_P(Groups, CutBetweenGroupsTest,
-                         testing::Combine(testing::Values("aceg", "abef", "adfg", "abgh", "aefg", "bcdh",
-                                                          "abe"),
-                                          testing::Bool()));
+// Every division of the eight machines into two groups of four.
+std::vector<std::string> list_groups() {
+  std::vector<std::string> groups;
+  for (char second = 'b'; second <= 'h'; ++second) {
+    for (char third = second; ++third <= 'h';) {
+      for (char fourth = third; ++fourth <= 'h';) {
+        groups.push_back({'a', second, third, fourth});
+      }
+    }
+  }
+  return groups;
+}
+
+INSTANTIATE_TEST_SUITE_P(Groups, CutBetweenGroupsTest, testing::Combine(testing::ValuesIn(list_groups()), testing::Bool()));
 
 TEST_F(FailedAttemptsTest, JobContinuesWithoutAMachineWhoseWorkersKeepCrashing) {
   add_workers({"a", "b", "c", "x0", "x1", "x2", "x3"});

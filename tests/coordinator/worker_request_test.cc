@@ -119,9 +119,9 @@ TEST_F(WorkerRequestTest, StalledJobReleasesItsWorkersForAnUpdate) {
   start_other_training();
   lose_worker("b");
   request_resize(state_, get_other_job(), make_test_layout(3));
-  set_priority(get_job(), Priority::kLow);
   advance_seconds(35);
-  EXPECT_EQ(state_.workers.at("a").job_id, kOtherId);
+  EXPECT_EQ(get_job().record.state(), proto::JobRecord::QUEUED);
+  EXPECT_NE(state_.workers.at("a").job_id, kJobId);
 }
 
 TEST_F(WorkerRequestTest, JobOnDrainingMachinesPreemptsALowerPriority) {

@@ -10,6 +10,7 @@
 #include "common/http_client.h"
 #include "coordinator/api/routes.h"
 #include "coordinator/leader/scheduling_state.h"
+#include "coordinator/leader/state_persistence.h"
 #include "coordinator/leader/worker_pool.h"
 #include "dataset/byte_source.h"
 #include "model/optimizer.h"
@@ -211,18 +212,22 @@ void require_unfinished_job_capacity(const ClusterState& state, const std::strin
 }
 
 void require_job_capacity(const ClusterState& state, const std::string& owner, size_t added_count) {
-  const size_t unfinished_count = std::ranges::count_if(state.jobs, [&](const auto& item) {
-    const Job& job = item.second;
-    return job.record.owner() == owner &&
-           (is_job_unfinished(job) || job.record.state() == proto::JobRecord::UPLOADING);
-  });
-  if (added_count > 0 && (state.jobs.size() + added_count > kMaxJobCount ||
-                          unfinished_count + added_count > kMaxUnfinishedJobsPerUser)) {
-    throw_error(ErrorCode::kResourceExhausted,
-                "the cluster has {} jobs (limit {}) and user {} has {} unfinished ones (limit {}); delete or "
-                "cancel some to add {}",
-                state.jobs.size(), kMaxJobCount, owner, unfinished_count, kMaxUnfinishedJobsPerUser,
-                added_count);
+  require_unfinished_job_capacity(state, owner, added_count);
+  if (added_count > 0 && state.jobs.size() + added_count > kMaxJobCount) {
+    throw_error(ErrorCode::kResourceExhausted, "the cluster has {} jobs (limit {}); delete some to add {}",
+                state.jobs.size(), kMaxJobCount, added_count);
+  }
+}
+
+void evict_unused_upload(ClusterState& state, const std::string& owner) {
+  std::vector<const Job*> uploads;
+  for (const auto& [job_id, job] : state.jobs) {
+    if (job.record.state() == proto::JobRecord::UPLOADING && job.record.owner() == owner) {
+      uploads.push_back(&job);
+    }
+  }
+  if (uploads.size() >= kMaxUnfinishedJobsPerUser) {
+    delete_job(state, std::string(std::ranges::min(uploads, {}, &Job::queue_time)->record.job_id()));
   }
 }
 

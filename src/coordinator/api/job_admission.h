@@ -41,6 +41,10 @@ void apply_scheduling_settings(ClusterState& state, Job& job, const SchedulingSe
 // Throws kResourceExhausted if `owner` would have too many unfinished jobs with `added_count` more.
 void require_unfinished_job_capacity(const ClusterState& state, const std::string& owner, size_t added_count);
 
+// Deletes the least recently used upload of `owner`, if `owner` has as many as a sweep can use. So the
+// uploads of refused or interrupted submissions never block a later one.
+void evict_unused_upload(ClusterState& state, const std::string& owner);
+
 // Throws kResourceExhausted if the cluster or `owner` would have too many jobs with `added_count` more.
 void require_job_capacity(const ClusterState& state, const std::string& owner, size_t added_count);
 

@@ -397,6 +397,7 @@ void accept_all_or_none(ClusterState& state, const ApiCall& call, const Submissi
     }
   }
   require_undeleted_uploads(state, submissions, ErrorCode::kConflict);
+  require_unfinished_job_capacity(state, call.get_caller().name(), submissions.size());
   require_job_capacity(state, call.get_caller().name(),
                        std::ranges::count(submissions, std::string(), &Submission::upload_id));
   if (request.is_sweep && result.sweep_id.empty()) {

@@ -1,7 +1,5 @@
 """The limit of 1,000 unfinished jobs per user. The cluster has too few workers, so no job starts."""
 
-import pytest
-
 JOB_LIMIT = 1000
 
 
@@ -16,7 +14,6 @@ def test_resume_is_refused_at_the_job_limit(start_cluster, small_dataset):
     cluster.run_command("resume", job_id)
 
 
-@pytest.mark.xfail(strict=True, reason="unused uploads count as unfinished jobs")
 def test_unused_uploads_block_no_submission(start_cluster, small_dataset, tmp_path):
     cluster = start_cluster()
     job_id = cluster.submit_job(small_dataset, 1, "--hidden", 8, "--steps", 1)
