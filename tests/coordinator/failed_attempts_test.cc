@@ -174,7 +174,8 @@ std::vector<std::string> list_groups() {
   return groups;
 }
 
-INSTANTIATE_TEST_SUITE_P(Groups, CutBetweenGroupsTest, testing::Combine(testing::ValuesIn(list_groups()), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(Groups, CutBetweenGroupsTest,
+                         testing::Combine(testing::ValuesIn(list_groups()), testing::Bool()));
 
 TEST_F(FailedAttemptsTest, JobContinuesWithoutAMachineWhoseWorkersKeepCrashing) {
   add_workers({"a", "b", "c", "x0", "x1", "x2", "x3"});
