@@ -4,7 +4,7 @@ Found by an independent test of the operator's tools, in two forms: a firewall b
 
 **Cause.** A joining coordinator needed a status reply from both others, first to join and then to be promoted. Supervisors with a quorum sent no requests, which alone carry the table of addresses.
 
-**Fix.** In each check, a supervisor with a quorum sends a request to each coordinator that is no voter, for at most a fifth of its time. A fixed interval of 5 s made a join last longer than the 10 s between two restarts. The request carries the addresses and the members that the sender has recorded, and stands for a reply in both checks. Comparisons of logs still use only replies, because a request may be outdated. So if all three members stop while the port is blocked, the restart can still wait for that coordinator.
+**Fix.** In each check, a supervisor with a quorum sends a request to each coordinator that is no voter, for at most a fifth of its time. A fixed interval of 5 s made a join last longer than the 10 s between two restarts. The request carries the addresses and the members that the sender has recorded, and stands for a reply in both checks. Comparisons of logs still use only replies, because a request may be outdated. So overlapping restarts that need the log of the blocked coordinator still wait for its port.
 
 Joining whenever one supervisor answers was rejected: with the third really absent, each attempt would block the wait for seconds, and miss invitations.
 

@@ -42,8 +42,12 @@ void apply_cpu_quota(CgroupLimit& limit, double quota, double period,
 }
 
 void apply_limits(CgroupLimits& limits, const std::filesystem::path& directory) {
+  const CgroupLimit outer_limit = limits.memory_bytes;
   for (const char* name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
     apply_limit(limits.memory_bytes, read_number(directory / name), directory);
+  }
+  if (std::isfinite(outer_limit.value) && outer_limit.cgroup_id != limits.memory_bytes.cgroup_id) {
+    limits.outer_memory_bytes.push_back(outer_limit);
   }
   apply_cpu_quota(limits.core_count, read_number(directory / "cpu.max"),
                   read_number(directory / "cpu.max", 1), directory);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <limits>
+#include <vector>
 
 namespace halograph {
 
@@ -17,6 +18,9 @@ struct CgroupLimit {
 struct CgroupLimits {
   CgroupLimit memory_bytes;
   CgroupLimit core_count;
+  // The higher limits of the ancestors of memory_bytes.cgroup_id, from the root down. They bound it together
+  // with other cgroups.
+  std::vector<CgroupLimit> outer_memory_bytes;
 };
 
 // Reads versions 1 and 2. `membership_path` has the format of /proc/self/cgroup.

@@ -48,6 +48,7 @@ proto::FollowerStatus ContactRecord::get_status() {
     status.mutable_machines()->Assign(machines.begin(), machines.end());
   }
   status.set_unreachable_api_term(unreachable_api_term_);
+  status.set_can_start_thread(can_start_thread_);
   return status;
 }
 
@@ -78,6 +79,7 @@ Instant ReachabilityMonitor::check_reachability() {
     follower_time_ = now;
     highest_worker_count_ = 0;
     fault_time_ = kNoDeadline;
+    contacts_.set_can_start_thread(environment_.can_start_thread());
     if (leadership) {
       probe_leader(*leadership);
     }
@@ -89,6 +91,9 @@ Instant ReachabilityMonitor::check_reachability() {
   std::string fault = now - follower_time_ >= failure_timeout_ / 2 ? diagnose_control_port() : "";
   if (fault.empty()) {
     fault = diagnose_http_port(leadership->term);
+  }
+  if (fault.empty()) {
+    fault = diagnose_thread_limit();
   }
   fault_time_ = fault.empty() ? kNoDeadline : std::min(fault_time_, now);
   // With the contacts' window, this is still before the workers would be evicted, so their jobs lose no step.
@@ -145,6 +150,16 @@ std::string ReachabilityMonitor::diagnose_http_port(uint64_t term) {
     }
   }
   return "";
+}
+
+// The coordinators may share one limit, and no other would then do better.
+std::string ReachabilityMonitor::diagnose_thread_limit() {
+  const auto can_start_thread = [](const auto& entry) {
+    return entry.second.status && entry.second.status->can_start_thread();
+  };
+  return std::ranges::any_of(followers_, can_start_thread) && !environment_.can_start_thread()
+             ? "this coordinator cannot start a thread for a request; check the limit of its processes"
+             : "";
 }
 
 void ReachabilityMonitor::receive_answers() {

@@ -30,6 +30,7 @@ class ContactRecord {
   void record_heartbeat(const proto::WorkerInfo& worker);
 
   void set_unreachable_api_term(uint64_t term) { unreachable_api_term_ = term; }
+  void set_can_start_thread(bool can_start_thread) { can_start_thread_ = can_start_thread; }
 
   // Counts the workers with a heartbeat in the last half of a failure timeout.
   proto::FollowerStatus get_status();
@@ -40,6 +41,7 @@ class ContactRecord {
   std::mutex mutex_;
   std::map<std::pair<std::string, std::string>, Instant> heartbeat_times_;  // by machine and worker
   std::atomic<uint64_t> unreachable_api_term_ = 0;
+  std::atomic<bool> can_start_thread_ = false;
 };
 
 // Works on its own thread until it is destroyed. The arguments must outlive it.
@@ -64,6 +66,7 @@ class ReachabilityMonitor {
   // Each returns why a follower would be a better leader, or an empty string.
   std::string diagnose_control_port();
   std::string diagnose_http_port(uint64_t term);
+  std::string diagnose_thread_limit();
   void disconnect_followers();
 
   const ClusterConfig& cluster_;

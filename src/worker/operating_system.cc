@@ -66,6 +66,13 @@ proto::WorkerInfo describe_host() {
     info.set_memory_limit_bytes(static_cast<uint64_t>(limits.memory_bytes.value));
     info.set_memory_cgroup_id(limits.memory_bytes.cgroup_id);
   }
+  for (const CgroupLimit& limit : limits.outer_memory_bytes) {
+    if (limit.value < static_cast<double>(info.memory_bytes())) {
+      proto::WorkerInfo::CgroupLimit& outer_limit = *info.add_outer_cgroup_limits();
+      outer_limit.set_cgroup_id(limit.cgroup_id);
+      outer_limit.set_memory_limit_bytes(static_cast<uint64_t>(limit.value));
+    }
+  }
   return info;
 }
 

@@ -50,6 +50,10 @@ TEST_F(CgroupTest, SiblingsShareTheLowerLimitOfTheirAncestor) {
   const CgroupLimits third = read_limits("0::/job/third");
   EXPECT_EQ(third.memory_bytes.value, 300);
   EXPECT_NE(third.memory_bytes.cgroup_id, first.memory_bytes.cgroup_id);
+  EXPECT_TRUE(first.outer_memory_bytes.empty());
+  ASSERT_EQ(third.outer_memory_bytes.size(), 1U);
+  EXPECT_EQ(third.outer_memory_bytes[0].value, 1000);
+  EXPECT_EQ(third.outer_memory_bytes[0].cgroup_id, first.memory_bytes.cgroup_id);
 }
 
 TEST_F(CgroupTest, ReadsVersion1InAContainerThatMountsItsOwnGroup) {

@@ -1,11 +1,16 @@
 // How the memory of hosts and cgroups limits the workers that a job gets.
 #include "coordinator/leader/worker_pool.h"
 
+#include <gmock/gmock.h>
+
 #include "coordinator/leader/job_moves.h"
 #include "tests/coordinator/leader_fixture.h"
 
 namespace halograph {
 namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
 
 constexpr uint64_t kGibibyte = uint64_t{1} << 30;
 
@@ -18,6 +23,34 @@ class WorkerPoolTest : public LeaderTest {
     info.set_host_id("host");
     info.set_memory_cgroup_id(cgroup_id);
     info.set_memory_limit_bytes(limit_bytes);
+  }
+
+  // Workers whose names have the same first letter share a host of 8 GiB.
+  void start_workers_on_shared_hosts(std::initializer_list<std::string> names) {
+    start_workers(names);
+    for (const std::string& name : names) {
+      state_.workers.at(name).info.set_host_id(name.substr(0, 1));
+    }
+  }
+
+  // The job is queued until the next commit.
+  Job& add_job(const std::string& job_id, uint32_t partition_count, uint64_t worker_memory_bytes) {
+    Job& job = state_.jobs[job_id];
+    change_record_in_memory(job).set_job_id(job_id);
+    change_record_in_memory(job).set_requested_worker_count(partition_count);
+    *change_record_in_memory(job).mutable_layout() = make_test_layout(partition_count, worker_memory_bytes);
+    set_job_config(state_, job, {.steps = 100'000});
+    enqueue_job(state_, job, state_.now);
+    return job;
+  }
+
+  // A job on "a1" and "b1".
+  void start_job(uint64_t worker_memory_bytes) {
+    start_workers_on_shared_hosts({"a1", "b1"});
+    add_job(kJobId, 2, worker_memory_bytes);
+    commit_changes();
+    report_step("a1", 0);
+    report_step("b1", 0);
   }
 };
 
@@ -37,6 +70,39 @@ TEST_F(WorkerPoolTest, CgroupsTogetherHaveAtMostTheMemoryOfTheirHost) {
   const ClusterCapacity capacity(state_);
   EXPECT_EQ(capacity.count_fitting_workers(3 * kGibibyte), 2U);
   EXPECT_LT(capacity.count_fitting_workers(5 * kGibibyte), 2U);
+}
+
+TEST_F(WorkerPoolTest, OtherJobsLeaveTheMemoryOfAPendingMove) {
+  start_job(3 * kGibibyte);
+  start_workers_on_shared_hosts({"a2"});
+  begin_move(state_, get_job(), make_shrinking_move(get_job(), {"a1", ""}));
+  apply_move_layout(state_, get_job(), make_test_layout(1, 6 * kGibibyte), "");
+  const Job& other = add_job("other", 1, 3 * kGibibyte);
+  EXPECT_THAT(select_idle_workers(state_, other, 1, {}), IsEmpty());
+  cancel_move(state_, get_job());
+  EXPECT_THAT(select_idle_workers(state_, other, 1, {}), ElementsAre("a2"));
+}
+
+TEST_F(WorkerPoolTest, OnlyItsOwnJobGetsTheMemoryOfACrashedMember) {
+  start_job(5 * kGibibyte);
+  lose_worker("a1");
+  lose_worker("b1");
+  start_workers_on_shared_hosts({"c1"});
+  state_.workers.at("c1").info.set_host_id("a");
+  EXPECT_THAT(select_idle_workers(state_, add_job("other", 1, 5 * kGibibyte), 1, {}), IsEmpty());
+  EXPECT_THAT(select_idle_workers(state_, get_job(), 1, {}), ElementsAre("c1"));
+}
+
+TEST_F(WorkerPoolTest, CgroupsTogetherHaveAtMostTheLimitOfTheirParent) {
+  for (const auto& [name, cgroup_id] : {std::pair{"a", 1}, {"b", 2}}) {
+    start_limited_worker(name, cgroup_id, 3 * kGibibyte);
+    proto::WorkerInfo::CgroupLimit& parent = *state_.workers.at(name).info.add_outer_cgroup_limits();
+    parent.set_cgroup_id(3);
+    parent.set_memory_limit_bytes(4 * kGibibyte);
+  }
+  EXPECT_EQ(ClusterCapacity(state_).count_fitting_workers(2 * kGibibyte), 2U);
+  EXPECT_EQ(ClusterCapacity(state_).count_fitting_workers(3 * kGibibyte), 1U);
+  EXPECT_THAT(select_idle_workers(state_, add_job(kJobId, 2, 3 * kGibibyte), 2, {}), ElementsAre("a"));
 }
 
 TEST_F(RunningJobTest, JobRecomputesActivationsOnlyWhileAMemberLacksTheirMemory) {

@@ -68,6 +68,22 @@ bool is_api_reachable(const CoordinatorConfig& coordinator, Duration timeout) {
   return is_port_reachable(coordinator.host, coordinator.http_port, timeout);
 }
 
+// A firewall may reject connections to one of the ports.
+bool has_coordinator_exited(const CoordinatorConfig& coordinator) {
+  constexpr Duration kProbeTimeout = std::chrono::seconds(1);
+  return is_port_refused(coordinator.host, coordinator.http_port, kProbeTimeout) &&
+         is_port_refused(coordinator.host, coordinator.control_port, kProbeTimeout);
+}
+
+bool can_start_thread() {
+  try {
+    get_system_runtime().start_thread("probe", [] {});
+    return true;
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
 // When a whole allocation ends, workers save a last checkpoint, whose commit needs the leader and its quorum.
 void wait_for_shutdown_checkpoints(ApiGateway& gateway) {
   Runtime& runtime = get_system_runtime();
@@ -119,8 +135,11 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   options.cluster.registry = std::make_shared<CoordinatorRegistry>(options.cluster, arguments.directory);
   throw_if_replaced(options.cluster, self);
   const std::unique_ptr<EtcdStore> store =
-      start_etcd_store({options.cluster, arguments.name,
-                        std::filesystem::absolute(arguments.directory) / "etcd", arguments.etcd_urls});
+      start_etcd_store({.cluster = options.cluster,
+                        .coordinator_name = arguments.name,
+                        .directory = std::filesystem::absolute(arguments.directory) / "etcd",
+                        .external_urls = arguments.etcd_urls,
+                        .has_coordinator_exited = has_coordinator_exited});
   const std::unique_ptr<Network> network =
       make_tcp_network({options.cluster.credentials_directory,
                         format_address({get_listen_host(self.host), self.control_port}), self.host});
@@ -131,7 +150,7 @@ void run_coordinator(const CoordinatorArguments& arguments) {
                 [&] { return holder_list_mirror.get_list(); }, is_api_reachable,
                 std::bind_front(&DatasetProbe::can_others_read_dataset, &dataset_probe),
                 std::bind_front(&DatasetProbe::probe_archive, &dataset_probe),
-                std::bind_front(&DatasetProbe::has_other_dataset_version, &dataset_probe)});
+                std::bind_front(&DatasetProbe::has_other_dataset_version, &dataset_probe), can_start_thread});
   ApiGateway gateway(options, *coordinator, *store, dataset_probe);
   spdlog::info("coordinator {} of machine {} serves the API at {}", arguments.name, machine,
                format_address({self.host, self.http_port}));

@@ -89,6 +89,7 @@ class GatewayStore final : public EtcdStore {
   explicit GatewayStore(const EtcdStoreOptions& options)
       : cluster_(options.cluster),
         keys_(cluster_),
+        has_coordinator_exited_(options.has_coordinator_exited),
         supervisor_(start_supervisor(options)),
         http_client_(make_client_options(options)),
         read_client_(http_client_, std::bind_front(get_client_urls, options), kReadTimeout),
@@ -284,13 +285,17 @@ class GatewayStore final : public EtcdStore {
   }
 
   bool has_exited(const std::string& name) {
-    return supervisor_ &&
-           (cluster_.coordinators.size() == 1 ||
-            probe_supervisor(http_client_, get_coordinator_config(cluster_, name)) == Reachability::kRefused);
+    if (!supervisor_) {
+      const std::optional<CoordinatorConfig> coordinator = find_coordinator_config(cluster_, name);
+      return coordinator && has_coordinator_exited_(*coordinator);
+    }
+    return cluster_.coordinators.size() == 1 ||
+           probe_supervisor(http_client_, get_coordinator_config(cluster_, name)) == Reachability::kRefused;
   }
 
   const ClusterConfig cluster_;
   const StoreKeys keys_;
+  const std::function<bool(const CoordinatorConfig&)> has_coordinator_exited_;
   const std::unique_ptr<EtcdSupervisor> supervisor_;
   HttpClient http_client_;
   EtcdClient read_client_;

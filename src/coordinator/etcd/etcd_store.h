@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -23,6 +24,10 @@ struct EtcdStoreOptions {
   // A member that is only paused or cut off could still form a quorum later, so it is not removed early.
   // A restart without a quorum waits half as long for the third coordinator.
   Duration member_removal_timeout = std::chrono::seconds(30);
+  // With an external cluster, whether the leader's process has ended, so that its lease need not be awaited.
+  std::function<bool(const CoordinatorConfig&)> has_coordinator_exited = [](const CoordinatorConfig&) {
+    return false;
+  };
 };
 
 // With three supervised members, no committed write is lost while at most one of their directories is empty

@@ -7,8 +7,9 @@
 #include "common/host_resolver.h"
 
 namespace halograph {
+namespace {
 
-bool is_port_reachable(const std::string& host, uint16_t port, Duration timeout) {
+boost::system::error_code probe_port(const std::string& host, uint16_t port, Duration timeout) {
   using boost::asio::ip::tcp;
   boost::asio::io_context context;
   std::vector<tcp::endpoint> endpoints;
@@ -16,14 +17,24 @@ bool is_port_reachable(const std::string& host, uint16_t port, Duration timeout)
     endpoints.emplace_back(boost::asio::ip::make_address(address), port);
   }
   tcp::socket socket(context);
-  bool is_connected = false;
+  boost::system::error_code error = boost::asio::error::timed_out;
   boost::asio::async_connect(
       socket, endpoints,
-      [&](const boost::system::error_code& result, const tcp::endpoint&) { is_connected = !result; });
+      [&](const boost::system::error_code& result, const tcp::endpoint&) { error = result; });
   context.run_for(timeout);
   // This thread may have been descheduled past the timeout.
   context.poll();
-  return is_connected;
+  return error;
+}
+
+}  // namespace
+
+bool is_port_reachable(const std::string& host, uint16_t port, Duration timeout) {
+  return !probe_port(host, port, timeout);
+}
+
+bool is_port_refused(const std::string& host, uint16_t port, Duration timeout) {
+  return probe_port(host, port, timeout) == boost::asio::error::connection_refused;
 }
 
 }  // namespace halograph

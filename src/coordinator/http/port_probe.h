@@ -12,4 +12,7 @@ namespace halograph {
 // The first lookup of `host` may take longer than `timeout`.
 bool is_port_reachable(const std::string& host, uint16_t port, Duration timeout);
 
+// Whether the host answers that nothing listens at `port`.
+bool is_port_refused(const std::string& host, uint16_t port, Duration timeout);
+
 }  // namespace halograph

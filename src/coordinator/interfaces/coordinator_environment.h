@@ -62,6 +62,8 @@ struct CoordinatorEnvironment {
   // few seconds at most.
   std::function<bool(const std::string& path, const std::string& checksum)> has_other_dataset_version =
       [](const std::string&, const std::string&) { return false; };
+  // Whether this process is below its limit of threads. Each connection of the API needs one.
+  std::function<bool()> can_start_thread = [] { return true; };
 };
 
 }  // namespace halograph

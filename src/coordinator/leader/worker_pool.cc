@@ -28,43 +28,52 @@ std::vector<uint64_t> compute_partition_hashes(const Job& job) {
   return hashes;
 }
 
-void subtract_memory(uint64_t& free_bytes, uint64_t byte_count) {
-  free_bytes -= std::min(free_bytes, byte_count);
-}
+// The workers of a pool share the memory of a host, or the limit of a cgroup.
+struct MemoryLimit {
+  std::string pool;
+  uint64_t byte_count = 0;
+};
 
-// Workers of one pool share the memory of a cgroup, or of a host.
-std::string get_memory_pool(const proto::WorkerInfo& info) {
-  return fmt::format("{}/{}", info.host_id(), info.memory_cgroup_id());
-}
-
-// By pool. Where a host's pools add up to more than its memory, each gets a proportional share.
-std::map<std::string, uint64_t> compute_pool_memory(const ClusterState& state) {
-  std::map<std::string, const proto::WorkerInfo*> pools;
-  std::map<std::string, double> host_totals;
-  for (const auto& [name, worker] : state.workers) {
-    if (worker.status != WorkerStatus::kLost &&
-        pools.emplace(get_memory_pool(worker.info), &worker.info).second) {
-      host_totals[worker.info.host_id()] += static_cast<double>(get_memory_limit(worker.info));
-    }
+// Each pool contains the next one.
+std::vector<MemoryLimit> list_memory_limits(const proto::WorkerInfo& info) {
+  std::vector<MemoryLimit> limits = {{info.host_id(), info.memory_bytes()}};
+  const auto add_cgroup = [&](uint64_t cgroup_id, uint64_t byte_count) {
+    limits.push_back({fmt::format("{}/{}", info.host_id(), cgroup_id), byte_count});
+  };
+  for (const proto::WorkerInfo::CgroupLimit& limit : info.outer_cgroup_limits()) {
+    add_cgroup(limit.cgroup_id(), limit.memory_limit_bytes());
   }
-  std::map<std::string, uint64_t> pool_bytes;
-  for (const auto& [pool, info] : pools) {
-    const double share = std::min(
-        static_cast<double>(info->memory_bytes()) / std::max(host_totals[info->host_id()], 1.0), 1.0);
-    pool_bytes[pool] = static_cast<uint64_t>(share * static_cast<double>(get_memory_limit(*info)));
+  if (info.memory_limit_bytes() > 0) {
+    add_cgroup(info.memory_cgroup_id(), info.memory_limit_bytes());
   }
-  return pool_bytes;
+  return limits;
 }
 
-// By pool, without what `job` itself and the jobs `released_job_ids` use.
+void subtract_memory(const Worker& worker, uint64_t byte_count, std::map<std::string, uint64_t>& free_bytes) {
+  for (const MemoryLimit& limit : list_memory_limits(worker.info)) {
+    uint64_t& pool_bytes = free_bytes[limit.pool];
+    pool_bytes -= std::min(pool_bytes, byte_count);
+  }
+}
+
+// By pool, without what `job` itself and the jobs `released_job_ids` reserve. A lost member keeps its
+// reservation, because it gets its partition back when it returns.
 std::map<std::string, uint64_t> compute_free_memory(const ClusterState& state, const Job& job,
                                                     const std::set<std::string>& released_job_ids = {}) {
-  std::map<std::string, uint64_t> free_bytes = compute_pool_memory(state);
+  std::map<std::string, uint64_t> free_bytes;
   for (const auto& [name, worker] : state.workers) {
-    if (worker.status != WorkerStatus::kLost && !worker.job_id.empty() &&
-        worker.job_id != job.record.job_id() && !released_job_ids.contains(worker.job_id)) {
-      subtract_memory(free_bytes[get_memory_pool(worker.info)],
-                      get_reserved_memory_bytes(state.jobs.at(worker.job_id).record.layout()));
+    if (worker.status != WorkerStatus::kLost) {
+      for (MemoryLimit& limit : list_memory_limits(worker.info)) {
+        free_bytes.emplace(std::move(limit.pool), limit.byte_count);
+      }
+    }
+  }
+  for (const auto& [name, worker] : state.workers) {
+    const bool is_released = worker.job_id == job.record.job_id() || released_job_ids.contains(worker.job_id);
+    if (const uint64_t byte_count = std::max(worker.retained_memory_bytes,
+                                             is_released ? 0 : compute_worker_reservation(state, worker));
+        byte_count > 0) {
+      subtract_memory(worker, byte_count, free_bytes);
     }
   }
   return free_bytes;
@@ -72,9 +81,15 @@ std::map<std::string, uint64_t> compute_free_memory(const ClusterState& state, c
 
 PlacementCandidate make_candidate(const ClusterState& state, const Worker& worker) {
   const proto::WorkerInfo& info = worker.info;
-  return {info.name(), info.machine(), get_memory_pool(info), info.instruction_set(),
-          worker.faults.fault_count + worker.faults.broken_link_count +
-              (has_recent_fault(state, worker) ? 1 : 0)};
+  PlacementCandidate candidate = {info.name(), info.machine(), "", info.instruction_set(),
+                                  worker.faults.fault_count + worker.faults.broken_link_count +
+                                      (has_recent_fault(state, worker) ? 1 : 0)};
+  for (MemoryLimit& limit : list_memory_limits(info)) {
+    candidate.outer_memory_pools.push_back(std::move(limit.pool));
+  }
+  candidate.memory_pool = std::move(candidate.outer_memory_pools.back());
+  candidate.outer_memory_pools.pop_back();
+  return candidate;
 }
 
 PlacementRequest make_placement_request(const Job& job, const proto::Layout& layout, size_t worker_count) {
@@ -86,7 +101,7 @@ PlacementRequest make_placement_request(const Job& job, const proto::Layout& lay
 void subtract_worker_memory(const ClusterState& state, const std::vector<std::string>& workers,
                             const proto::Layout& layout, std::map<std::string, uint64_t>& free_bytes) {
   for (const std::string& name : workers) {
-    subtract_memory(free_bytes[get_memory_pool(state.workers.at(name).info)], layout.worker_memory_bytes());
+    subtract_memory(state.workers.at(name), layout.worker_memory_bytes(), free_bytes);
   }
 }
 
@@ -303,6 +318,20 @@ uint64_t get_reserved_memory_bytes(const proto::Layout& layout) {
          (layout.recomputes_activations() ? 0 : layout.activation_memory_bytes());
 }
 
+uint64_t compute_worker_reservation(const ClusterState& state, const Worker& worker) {
+  if (worker.job_id.empty()) {
+    return 0;
+  }
+  const Job& job = state.jobs.at(worker.job_id);
+  const std::optional<Move>& move = job.generation.move;
+  const uint64_t present_bytes = get_reserved_memory_bytes(job.record.layout());
+  // The next generation recomputes activations if it must.
+  return move && move->layout.worker_memory_bytes() > present_bytes &&
+                 std::ranges::count(move->workers, worker.info.name()) > 0
+             ? move->layout.worker_memory_bytes()
+             : present_bytes;
+}
+
 std::map<std::string, uint32_t> compute_core_shares(const ClusterState& state) {
   std::map<CoreSet, uint32_t> worker_counts;
   for (const auto& [name, worker] : state.workers) {
@@ -330,32 +359,33 @@ uint64_t get_memory_limit(const proto::WorkerInfo& info) {
 }
 
 ClusterCapacity::ClusterCapacity(const ClusterState& state, const Job& job) {
-  const std::map<std::string, uint64_t> pool_bytes = compute_pool_memory(state);
+  std::map<std::string, size_t> pool_indices;
   for (const auto& [name, worker] : state.workers) {
     if (worker.status != WorkerStatus::kLost && !worker.is_shutting_down && !is_worker_faulty(worker) &&
         !is_machine_draining(state, worker.info.machine()) && is_worker_compatible(worker, job)) {
-      const std::string pool_name = get_memory_pool(worker.info);
-      MemoryPool& pool = pools_[pool_name];
-      pool.memory_bytes = pool_bytes.at(pool_name);
-      ++pool.worker_count;
+      std::optional<size_t> pool_index;
+      for (const MemoryLimit& limit : list_memory_limits(worker.info)) {
+        const auto [entry, is_new] = pool_indices.emplace(limit.pool, pools_.size());
+        if (is_new) {
+          pools_.push_back({limit.byte_count, pool_index});
+        }
+        pool_index = entry->second;
+      }
+      ++pools_[pool_index.value_or(0)].worker_count;
       ++worker_count_;
+      largest_memory_limit_ = std::max(largest_memory_limit_, get_memory_limit(worker.info));
     }
   }
 }
 
-uint64_t ClusterCapacity::get_largest_memory_limit() const {
-  uint64_t byte_count = 0;
-  for (const auto& [name, pool] : pools_) {
-    byte_count = std::max(byte_count, pool.memory_bytes);
-  }
-  return byte_count;
-}
-
 size_t ClusterCapacity::count_fitting_workers(uint64_t worker_memory_bytes) const {
   size_t worker_count = 0;
-  for (const auto& [name, pool] : pools_) {
-    worker_count +=
-        std::min(pool.worker_count, pool.memory_bytes / std::max<uint64_t>(worker_memory_bytes, 1));
+  std::vector<size_t> inner_counts(pools_.size());
+  for (size_t index = pools_.size(); index-- > 0;) {
+    const MemoryPool& pool = pools_[index];
+    (pool.outer_index ? inner_counts[*pool.outer_index] : worker_count) +=
+        std::min(pool.worker_count + inner_counts[index],
+                 pool.memory_bytes / std::max<uint64_t>(worker_memory_bytes, 1));
   }
   return worker_count;
 }

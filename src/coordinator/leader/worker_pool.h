@@ -57,6 +57,9 @@ void choose_recomputation(const ClusterState& state, const Job& job, const std::
 // What each member of a job with `layout` takes from its pool.
 uint64_t get_reserved_memory_bytes(const proto::Layout& layout);
 
+// What the worker's job needs on it, now or after its pending move.
+uint64_t compute_worker_reservation(const ClusterState& state, const Worker& worker);
+
 // Each worker's cores divided by the workers that share them. Workers that are lost count too, so a crash
 // does not change a job's threads.
 std::map<std::string, uint32_t> compute_core_shares(const ClusterState& state);
@@ -75,7 +78,7 @@ class ClusterCapacity {
   explicit ClusterCapacity(const ClusterState& state, const Job& job = {});
 
   size_t get_worker_count() const { return worker_count_; }
-  uint64_t get_largest_memory_limit() const;
+  uint64_t get_largest_memory_limit() const { return largest_memory_limit_; }
 
   // How many workers can each have `worker_memory_bytes` at once.
   size_t count_fitting_workers(uint64_t worker_memory_bytes) const;
@@ -83,10 +86,12 @@ class ClusterCapacity {
  private:
   struct MemoryPool {
     uint64_t memory_bytes = 0;
-    uint64_t worker_count = 0;
+    std::optional<size_t> outer_index;  // of the pool that contains it, which precedes it
+    uint64_t worker_count = 0;          // without those of inner pools
   };
 
-  std::map<std::string, MemoryPool> pools_;
+  std::vector<MemoryPool> pools_;
+  uint64_t largest_memory_limit_ = 0;
   size_t worker_count_ = 0;
 };
 

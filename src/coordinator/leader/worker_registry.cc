@@ -30,6 +30,7 @@ void register_worker(ClusterState& state, Worker& worker, const proto::WorkerInf
     worker.faults.last_fault_time = state.now;
   }
   worker.info = info;
+  worker.retained_memory_bytes = 0;
   worker.status = WorkerStatus::kLive;
   worker.status_time = state.now;
   state.pending.outdated_workers.insert(info.name());

@@ -10,6 +10,7 @@
 #include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/wait_limit.h"
 #include "coordinator/leader/worker_exclusion.h"
+#include "coordinator/leader/worker_pool.h"
 #include "coordinator/leader/worker_registry.h"
 
 namespace halograph {
@@ -157,7 +158,12 @@ void WorkerSessions::handle_probe_close(const std::string& worker, const std::sh
   }
   session->second.probe.reset();
   if (reason == CloseReason::kRefused && state_.workers.contains(worker)) {
-    evict_worker(worker, "its address refuses connections");
+    Worker& ended_worker = state_.workers.at(worker);
+    if (ended_worker.status != WorkerStatus::kLost) {
+      evict_worker(worker, "its address refuses connections");
+    }
+    ended_worker.retained_memory_bytes = 0;
+    mark_membership_changed(state_);
   } else if (session->second.connection && probe->get_phase() != ConnectionPhase::kConnecting) {
     failure_detector_.extend_join_deadline(worker, state_.now);
   }
@@ -221,8 +227,8 @@ void WorkerSessions::check_failures(Duration input_delay) {
     // Most workers reach a new leader by themselves within moments.
     const bool is_overdue = worker.status == WorkerStatus::kLive ||
                             state_.now - worker.status_time > get_timeouts(state_).common_event;
-    if (!session.probe && worker.status != WorkerStatus::kLost && is_overdue &&
-        state_.now - input_delay >= session.next_probe_time) {
+    if (!session.probe && (worker.status != WorkerStatus::kLost || worker.retained_memory_bytes > 0) &&
+        is_overdue && state_.now - input_delay >= session.next_probe_time) {
       probe_worker(worker, session);
     }
   }
@@ -232,6 +238,7 @@ void WorkerSessions::evict_worker(const std::string& name, const std::string& ca
   failure_detector_.remove_worker(name);
   if (Worker* worker = find_worker(state_, name)) {
     detach_connection(sessions_.at(name));
+    worker->retained_memory_bytes = worker->partition ? compute_worker_reservation(state_, *worker) : 0;
     mark_worker_lost(state_, *worker, cause);
   }
 }

@@ -45,15 +45,22 @@ std::vector<std::string> select_workers(const PlacementRequest& request,
     }
   };
   std::ranges::for_each(request.kept_machines, add_machine);
+  const auto has_memory = [&](const std::string& pool) {
+    return free_memory_bytes[pool] >= request.worker_memory_bytes;
+  };
+  const auto take_memory = [&](const std::string& pool) {
+    free_memory_bytes[pool] -= request.worker_memory_bytes;
+  };
   std::set<size_t> indices;
   for (const uint32_t max_failure_count : {0U, 1U, request.rejects_failed_links ? 1U : UINT32_MAX}) {
     for (auto cost = costs.begin(); cost != costs.end() && indices.size() < request.worker_count; ++cost) {
       const size_t index = std::get<5>(*cost);
       const PlacementCandidate& candidate = candidates[index];
-      uint64_t& free_bytes = free_memory_bytes[candidate.memory_pool];
-      if (free_bytes >= request.worker_memory_bytes &&
+      if (has_memory(candidate.memory_pool) &&
+          std::ranges::all_of(candidate.outer_memory_pools, has_memory) &&
           failure_counts[candidate.machine] <= max_failure_count && indices.insert(index).second) {
-        free_bytes -= request.worker_memory_bytes;
+        take_memory(candidate.memory_pool);
+        std::ranges::for_each(candidate.outer_memory_pools, take_memory);
         add_machine(candidate.machine);
       }
     }

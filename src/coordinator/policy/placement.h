@@ -18,6 +18,8 @@ struct PlacementCandidate {
   bool has_cached_shards = false;
   // A spare whose heartbeat is overdue may have failed together with the worker that it would replace.
   bool is_silent = false;
+  // The pools that contain memory_pool, such as its host's.
+  std::vector<std::string> outer_memory_pools;
 };
 
 // By two machines, in both orders: the generations that ended with a broken link between them.

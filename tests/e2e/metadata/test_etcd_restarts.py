@@ -156,8 +156,20 @@ def test_coordinators_rejoin_although_the_supervisor_port_of_the_third_is_blocke
     wait_for_commit(cluster, [1, 2])
 
 
-@pytest.mark.parametrize("replaced_indices", [(1,), (2, 1), (0, 1)], ids=str)
-def test_coordinators_restart_from_a_snapshot_with_their_earlier_addresses(cluster, replaced_indices):
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="docs/known-issues.md")
+def test_overlapping_restarts_end_although_the_supervisor_port_of_the_third_is_blocked(cluster):
+    add_firewall(f"tcp dport {cluster.config['coordinators'][0]['etcd_supervisor_port']} drop;")
+    kill_processes(cluster, ["coordinator-1"])
+    wait_for_members(cluster, ["coordinator-0", "coordinator-2"])
+    kill_processes(cluster, ["coordinator-2"])
+
+    restart_processes(cluster, COORDINATORS[1:])
+
+    wait_for_commit(cluster, range(3), 60)
+
+
+def restore_snapshot_after_replacements(cluster, replaced_indices):
+    """Returns the token of a user that only the holders then know."""
     back_up_directories(cluster, COORDINATORS)
     wait_for_commit(cluster, range(3))
     wait_until(lambda: count_voters(cluster) == 3, "three voters")
@@ -168,6 +180,19 @@ def test_coordinators_restart_from_a_snapshot_with_their_earlier_addresses(clust
 
     restore_directories(cluster, COORDINATORS)
     restart_processes(cluster, COORDINATORS)
+    return token
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="docs/known-issues.md")
+def test_coordinators_restart_from_a_snapshot_that_has_none_of_their_addresses(cluster):
+    restore_snapshot_after_replacements(cluster, range(3))
+
+    wait_for_commit(cluster, range(3), 40)
+
+
+@pytest.mark.parametrize("replaced_indices", [(1,), (2, 1), (0, 1)], ids=str)
+def test_coordinators_restart_from_a_snapshot_with_their_earlier_addresses(cluster, replaced_indices):
+    token = restore_snapshot_after_replacements(cluster, replaced_indices)
 
     wait_for_commit(cluster, range(3))
     assert cluster.send_request("GET", "/v1/jobs", token=token).status == 200

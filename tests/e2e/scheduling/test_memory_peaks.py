@@ -71,6 +71,33 @@ def make_arrays_with_a_core(node_count):
     return arrays
 
 
+def announce_memory_limit(request, byte_count):
+    """Processes that start later read it as the limit of their common cgroup. Nothing enforces it."""
+    mount_tmpfs(request, Path("/sys/fs/cgroup"), "1m")
+    Path("/sys/fs/cgroup/memory").mkdir()
+    for name in ("memory.max", "memory/memory.limit_in_bytes"):
+        Path("/sys/fs/cgroup", name).write_text(str(int(byte_count)))
+
+
+@pytest.mark.private_namespaces
+def test_paused_member_keeps_its_memory_until_it_ends(start_cluster, request, small_dataset):
+    flags = ("--workers", 2, "--threads", 1, "--loopback", "--skip-timing", "--json")
+    plan = json.loads(run_halograph("plan", small_dataset, *flags).stdout)
+    announce_memory_limit(request, 2.5 * plan["reserved_memory_bytes"])
+    cluster = start_cluster("--failure-timeout", 3, machines=3)
+    job = EndlessJob(cluster, small_dataset, 2, "--rebalance", "off")
+    paused_worker = job.get_workers()[0]
+
+    cluster.pause_process(paused_worker)
+    progress = cluster.wait_for_progress(
+        job.job_id, lambda progress: progress["recovery_count"] or "no spare" in progress["reason"]
+    )
+    cluster.kill_process(paused_worker)
+
+    assert progress["recovery_count"] == 0
+    job.wait_for_fields(state="running", recovery_count=1)
+
+
 @pytest.mark.private_namespaces
 @pytest.mark.xfail(strict=True, **KNOWN_ISSUE)
 def test_host_admits_a_job_whose_partitions_fit_together(start_cluster, request, tmp_path):
@@ -90,10 +117,7 @@ def test_host_admits_a_job_whose_partitions_fit_together(start_cluster, request,
     )
     plan = json.loads(run_halograph("plan", dataset, *flags, "--loopback", "--skip-timing", "--json").stdout)
     total_bytes = sum(partition["reserved_memory_bytes"] for partition in plan["partitions"])
-    mount_tmpfs(request, Path("/sys/fs/cgroup"), "1m")
-    Path("/sys/fs/cgroup/memory").mkdir()
-    for name in ("memory.max", "memory/memory.limit_in_bytes"):
-        Path("/sys/fs/cgroup", name).write_text(str(int(1.1 * total_bytes)))
+    announce_memory_limit(request, 1.1 * total_bytes)
     cluster = start_cluster(workers_per_machine=8)
 
     assert "memory" not in cluster.run_command("submit", dataset, *flags, exit_status=None).stderr
