@@ -287,7 +287,12 @@ class GatewayStore final : public EtcdStore {
   bool has_exited(const std::string& name) {
     if (!supervisor_) {
       const std::optional<CoordinatorConfig> coordinator = find_coordinator_config(cluster_, name);
-      return coordinator && has_coordinator_exited_(*coordinator);
+      if (coordinator && !has_coordinator_exited_(*coordinator)) {
+        running_leader_ = coordinator;
+        return false;
+      }
+      // An address that has always refused may be outdated.
+      return coordinator && coordinator == running_leader_;
     }
     return cluster_.coordinators.size() == 1 ||
            probe_supervisor(http_client_, get_coordinator_config(cluster_, name)) == Reachability::kRefused;
@@ -296,6 +301,7 @@ class GatewayStore final : public EtcdStore {
   const ClusterConfig cluster_;
   const StoreKeys keys_;
   const std::function<bool(const CoordinatorConfig&)> has_coordinator_exited_;
+  std::optional<CoordinatorConfig> running_leader_;  // Only the election's thread uses it.
   const std::unique_ptr<EtcdSupervisor> supervisor_;
   HttpClient http_client_;
   EtcdClient read_client_;

@@ -9,10 +9,16 @@ import subprocess
 
 import pytest
 from e2e_support import send_request, wait_until
+from e2e_support.external_etcd import ExternalEtcd
 from e2e_support.store_faults import kill_processes, restart_processes
-from test_external_etcd import ExternalEtcd
 
 PROCESS_LIMIT = 150
+
+
+def find_leader(url):
+    with contextlib.suppress(OSError):
+        response = send_request(url, "GET", "/v1/health", timeout=1)
+        return response.parse_json()["leader"] if response.status == 200 else None
 
 
 def has_other_leader(cluster, leader):
@@ -20,16 +26,13 @@ def has_other_leader(cluster, leader):
         cluster.get_process_names("coordinator"), cluster.config["coordinator_urls"], strict=True
     )
     url = next(url for name, url in coordinators if name != leader)
-    with contextlib.suppress(OSError):
-        response = send_request(url, "GET", "/v1/health", timeout=1)
-        return response.status == 200 and response.parse_json()["leader"] != leader
+    return find_leader(url) not in (None, leader)
 
 
 def test_killed_leader_of_an_external_etcd_is_replaced_before_its_lease_ends(
     start_cluster, request, tmp_path
 ):
     etcd = ExternalEtcd(tmp_path / "etcd")
-    etcd.start_empty_member()
     request.addfinalizer(etcd.destroy_member)
     cluster = start_cluster(machines=3, coordinators=3)
     coordinators = cluster.get_process_names("coordinator")
@@ -40,6 +43,8 @@ def test_killed_leader_of_an_external_etcd_is_replaced_before_its_lease_ends(
     restart_processes(cluster, coordinators)
     cluster.run_command("user", "add", "ada")
     leader = cluster.get_json("/v1/health")["leader"]
+    for url in cluster.config["coordinator_urls"]:
+        wait_until(lambda url=url: find_leader(url) == leader, f"the leader at {url}")
     all_keys = dict.fromkeys(("key", "range_end"), base64.b64encode(b"\0").decode())
     entries = send_request(etcd.url, "POST", "/v3/kv/range", body=all_keys).parse_json()["kvs"]
     (lease_id,) = (entry["lease"] for entry in entries if "lease" in entry)
