@@ -6,6 +6,8 @@ An independent test of the dashboard cancelled a synchronous job while one membe
 
 **Fix.** The start of a generation records the step that its survivors are expected to save. A cancellation, a time limit and a preemption wait for it, within their deadlines, also if the member has restarted. A job that would only return to its saved step still ends at once.
 
+An independent retest found two more forms. Without a spare, the cancellation gave up at the very moment at which a synchronous job first shrinks; it now waits for that. And SIGTERM did not wait for loading survivors. The tests are `CancellationWaitsUntilASynchronousJobWithoutASpareShrinks` and `ShutdownWaitsForSurvivorsThatAreStillLoading`.
+
 **Cost.** Such a cancellation takes as long as the recovery.
 
 **Test.** `CancellationWaitsForTheSurvivorsOfASynchronousJob` and `CancellationEndsOnceTheMembersTrainWithoutASurvivorCheckpoint`.

@@ -8,6 +8,8 @@ The promise checker found it in one of 13 power cuts: one rack stayed off, anoth
 
 The commit, the save and the success share one deadline of three failure timeouts, so that a worker that reaches only the leader stops no job. The promise checker always uses its old disk again.
 
+An independent retest showed that this deadline also stopped training: with one idle machine that reached only the leader, each survivor checkpoint took 30 s, and a job whose members crashed every 25 s made no progress. While the members wait for the save, as after a recovery, a pause or SIGTERM, the deadline is now one failure timeout (`PausedJobWaitsOneFailureTimeoutForFurtherReplicas`). Excluding such a machine was not tried, since slow links or the source may be the cause.
+
 **Cost.** A save takes one more copy of the model. A silent idle machine delays it until that machine is lost, and one that cannot copy delays every save by one to three failure timeouts.
 
 **Test.** `JobThatHasJustSavedRestartsWithoutOneRackAndWithOneOldDisk`, which was expected to fail, `CommitWaitsForFiveReplicasOfTheWeights`, `SaveWaitsForTheMachinesThatReturnAfterTheCommit` and `CopiesThatNeverEndDelayEachSaveByOneGracePeriod`.

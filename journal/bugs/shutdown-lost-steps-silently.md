@@ -4,7 +4,7 @@ The promise checker found it at 2 Mbit/s: one of 14 shutdowns reached `--shutdow
 
 **Cause.** No path to the exit compared the run's step with the saved one.
 
-**Fix.** Every exit with unsaved steps logs them, and whether the timeout or the cluster was the cause. The timeout is not extended while the checkpoint advances: it is the administrator's limit, after which a service manager sends SIGKILL anyway.
+**Fix.** An exit logs the unsaved steps of the worker's present run, and whether the timeout or the cluster was the cause. The timeout is not extended while the checkpoint advances: it is the administrator's limit, after which a service manager sends SIGKILL anyway.
 
 **Cost.** None.
 

@@ -26,6 +26,16 @@ bool is_permanent_error(const std::exception& error) {
          has_error_code(error, ErrorCode::kConflict);
 }
 
+// A step's record has a partition map only after a new map or a rebuild. Otherwise a saved step without
+// caches is followed by a fresh step, and a return to it is exact.
+bool has_rebuilt_caches_after(const SurvivorState& survivor, Step saved_step) {
+  proto::ModelState state;
+  return state.ParseFromString(survivor.model_state) &&
+         std::ranges::any_of(state.history(), [&](const proto::StepRecord& record) {
+           return record.step() == saved_step + 1 && record.partition_count() > 0;
+         });
+}
+
 MeshMembership get_membership(const proto::Assignment& assignment, Duration failure_timeout) {
   MeshMembership membership{assignment.job_id(), assignment.generation(), assignment.partition()};
   membership.failure_timeout = failure_timeout;
@@ -230,9 +240,10 @@ const SurvivorState* JobRunner::select_survivor_offer(const proto::Assignment& a
   }
   // Only the saved step has every partition's caches, without which the job would not stay bit-identical.
   const proto::Manifest& manifest = assignment.restore_manifest();
-  const bool rebuilds_caches =
-      manifest.step() > 0 && (!assignment.restores_same_partition_map() ||
-                              find_cache_pieces(manifest, assignment.partition()).empty());
+  const bool rebuilds_caches = manifest.step() > 0 &&
+                               (!assignment.restores_same_partition_map() ||
+                                find_cache_pieces(manifest, assignment.partition()).empty()) &&
+                               has_rebuilt_caches_after(last_update_->state, manifest.step());
   const bool needs_saved_caches = last_update_->state.has_caches && !rebuilds_caches &&
                                   last_update_->partition_map == get_partition_map(assignment);
   return !needs_saved_caches && is_descendant_state(last_update_->state, restored_state)

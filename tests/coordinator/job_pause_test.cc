@@ -170,5 +170,40 @@ TEST_F(JobPauseTest, CancellationEndsOnceTheMembersTrainWithoutASurvivorCheckpoi
   EXPECT_EQ(get_reason(), "cancelled by user; steps 11 to 50 were not saved");
 }
 
+TEST_F(JobPauseTest, CancellationWaitsUntilASynchronousJobWithoutASpareShrinks) {
+  start_workers({"c"});
+  submit_job(1, {.steps = 100}, "other");
+  edit_run("a").mutable_summary()->set_is_fresh(true);
+  send_heartbeat("a");
+  request_cancellation();
+  lose_worker("b");
+  advance_seconds(35);
+  EXPECT_TRUE(get_job().generation.move);
+  advance_seconds(60);
+  EXPECT_FALSE(is_job_unfinished(get_job()));
+}
+
+TEST_F(JobPauseTest, ShutdownWaitsForSurvivorsThatAreStillLoading) {
+  edit_run("a").mutable_summary()->set_is_fresh(true);
+  send_heartbeat("a");
+  start_workers({"b"});
+  ASSERT_EQ(get_job().record.generation(), 2);
+  heartbeats_.at("a").set_is_shutting_down(true);
+  advance_seconds(5);
+  EXPECT_FALSE(get_directive("a").may_exit());
+}
+
+TEST_F(JobPauseTest, PausedJobWaitsOneFailureTimeoutForFurtherReplicas) {
+  start_workers({"c"});
+  copies_pending_models_ = false;
+  request_cancellation();
+  store_piece("b", take_checkpoint("a", 51));
+  store_piece("a", take_checkpoint("b", 51));
+  advance_seconds(9);
+  EXPECT_EQ(get_committed_step(get_job()), 10);
+  advance_seconds(1);
+  EXPECT_EQ(get_committed_step(get_job()), 51);
+}
+
 }  // namespace
 }  // namespace halograph

@@ -107,8 +107,11 @@ void UpdateChecker::check_segment_start(const std::string& job_id, Step step,
                                         const PartitionMap& previous_map, const GenerationStart& start,
                                         bool follows_rebuild) const {
   const bool is_same_map = previous_map == start.partition_map;
-  // The saved step may then still be the one without usable caches. Otherwise they must have been lost.
-  if (is_same_map && start.has_survivor_state && follows_rebuild) {
+  // The saved step may then still be the one without usable caches.
+  if (is_same_map && start.has_survivor_state) {
+    if (!follows_rebuild) {
+      report_violation("updates", "the survivors of step {} discarded the caches of an unchanged map", step);
+    }
     record_event("survivors' step after a rebuild");
     return;
   }

@@ -95,6 +95,20 @@ TEST_F(SurvivorCheckpointTest, AJobWhoseSavedStepHasNoUsableCachesRepeatsNoStepO
   wait_for_survivor_manifest();
 }
 
+TEST_F(SurvivorCheckpointTest, AStaleJobReturnsToASavedFreshStepWithoutCachesAndKeepsItsWeights) {
+  config_.synchronous_steps = 10;
+  const Bytes reference_weights = compute_reference_weights();
+  proto::Manifest manifest = run_until_checkpoint(5);
+  auto& pieces = *manifest.mutable_pieces();
+  pieces.erase(std::remove_if(pieces.begin(), pieces.end(), is_cache_piece), pieces.end());
+  pause_step_ = kLastStep;
+  start_generation(manifest);
+  wait_for_manifest(std::exchange(pause_step_, 0));
+  replace_member_with_spare(0);
+  start_generation(manifest);
+  EXPECT_TRUE(wait_for_final_model().weights() == reference_weights);
+}
+
 TEST_F(SurvivorCheckpointTest, StepsWithOtherSettingsAreDiscarded) {
   run_until_checkpoint(kLastStep);
   remove_last_member();

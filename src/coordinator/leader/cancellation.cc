@@ -16,6 +16,19 @@ bool has_unsaved_steps(const Job& job) {
   return compute_leading_step(job) > std::max<Step>(get_saved_step(job), 0);
 }
 
+// A synchronous job shrinks only once its grace period has expired. The wait time includes up to one
+// period of an earlier outage, so at least one more remains for that.
+bool may_shrink_to_survivors(const ClusterState& state, const Job& job) {
+  const Outage& outage = *job.generation.outage;
+  bool has_survivor = false;
+  for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
+    has_survivor |= has_recent_report(state, job, partition);
+  }
+  return has_survivor && job.config.rebalance && would_survivors_save(job, /*changes_partition_map=*/false) &&
+         outage.shrink_error.empty() && find_restore_error(state, job).empty() &&
+         outage.grace_period.get_wait_time(state) < 3 * get_timeouts(state).grace_period;
+}
+
 // Whether the running generation may still save steps, now or once its stall or outage has ended.
 bool can_save_steps(const ClusterState& state, const Job& job) {
   const bool is_loading_survivors = is_survivor_step_expected(job) || has_unsaved_survivor_step(job);
@@ -31,7 +44,7 @@ bool can_save_steps(const ClusterState& state, const Job& job) {
     const bool needs_all_processes =
         !is_loading_survivors && !would_survivors_save(job, /*changes_partition_map=*/false);
     if (process_count < (needs_all_processes ? job.generation.partitions.size() : 1) ||
-        outage->grace_period.has_expired(state)) {
+        (outage->grace_period.has_expired(state) && !may_shrink_to_survivors(state, job))) {
       return false;
     }
   }

@@ -4,6 +4,7 @@
 
 #include "checkpoint/manifest.h"
 #include "common/error.h"
+#include "coordinator/leader/cancellation.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_repair.h"
@@ -115,7 +116,11 @@ bool wait_for_further_replicas(ClusterState& state, Job& job, const PieceList& p
     return true;
   }
   const auto model = std::ranges::find(pieces, kModelPieceName, &proto::Piece::name);
-  deadline = std::min(deadline, state.now + get_further_replica_timeout(state, model->byte_count()));
+  // While the members wait for the save, it allows for only one of the three attempts.
+  const bool is_blocking =
+      has_unsaved_survivor_step(job) || is_job_pausing(job) || state.is_shutdown_checkpoint_pending;
+  const Duration timeout = get_further_replica_timeout(state, model->byte_count()) / (is_blocking ? 3 : 1);
+  deadline = std::min(deadline, state.now + timeout);
   return state.now >= deadline;
 }
 

@@ -199,7 +199,11 @@ bool is_shutdown_checkpoint_pending(const ClusterState& state, const Job& job) {
   for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
     const Worker* worker = find_member_process(state, job, partition);
     const std::optional<proto::RunReport>& report = job.generation.partitions[partition].report;
-    if (worker == nullptr || !worker->is_shutting_down || !report) {
+    if (worker == nullptr || !worker->is_shutting_down) {
+      continue;
+    }
+    is_pending |= is_survivor_step_expected(job);
+    if (!report) {
       continue;
     }
     const bool is_training = report->phase() == proto::RunReport::TRAINING;

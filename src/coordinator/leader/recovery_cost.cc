@@ -12,7 +12,10 @@ bool would_survivors_save(const Job& job, bool changes_partition_map) {
   const bool lacks_saved_caches =
       get_committed_step(job) > 0 &&
       (!is_same_partition_map(job.manifest->partition_map(), job.record.layout().partition_map()) ||
-       std::ranges::none_of(job.manifest->pieces(), is_cache_piece));
+       (job.record.totals().last_cache_rebuild_generation() == job.record.generation() &&
+        job.manifest->generation() < job.record.generation()) ||
+       (job.record.totals().last_cache_rebuild_generation() == job.manifest->generation() &&
+        std::ranges::none_of(job.manifest->pieces(), is_cache_piece)));
   return changes_partition_map || job.record.summary().is_fresh() || lacks_saved_caches;
 }
 
