@@ -19,6 +19,29 @@ TEST_F(RunningJobTest, ACancelledJobHasTheLossOfItsReportedStep) {
   EXPECT_EQ(get_progress()["loss"], 0.5);
 }
 
+TEST_F(RunningJobTest, TheStatisticsOfSavedStepsOutlastTheLeaderAndCountOnce) {
+  const auto report_sent_bytes = [&](uint64_t byte_count) {
+    for (const char* name : {"a", "b"}) {
+      proto::RunStatistics& statistics = *edit_run(name).mutable_statistics();
+      statistics.clear_sent_byte_counts();
+      statistics.add_sent_byte_counts(byte_count);
+      send_heartbeat(name);
+    }
+  };
+  const auto get_sent_bytes = [&] { return format_job_summary(state_, get_job())["bytes_sent"]["total"]; };
+  report_sent_bytes(100);
+  save_checkpoint(10);
+  report_sent_bytes(110);
+  EXPECT_EQ(get_sent_bytes(), 220);
+
+  start_term();
+  start_workers({"a", "b"});
+  EXPECT_EQ(get_sent_bytes(), 200);
+
+  report_sent_bytes(5);
+  EXPECT_EQ(get_sent_bytes(), 210);
+}
+
 TEST_F(RunningJobTest, ALossOfZeroIsReported) {
   EXPECT_TRUE(get_progress()["loss"].is_null());
   edit_run("a").mutable_summary()->set_build_commit("build");

@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "coordinator/leader/cancellation.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/unsaved_commit.h"
@@ -55,6 +56,7 @@ void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& chec
     *change_record(state, job).mutable_saved_summary() = job.record.committed_summary();
   }
   commit_summary(state, job, checkpoint);
+  *change_record(state, job).mutable_totals()->mutable_committed_statistics() = compute_job_statistics(job);
   change_record(state, job).set_has_diverged_states(false);
   job.failures = {};
   if (std::ranges::any_of(checkpoint.pieces(), is_cache_piece)) {

@@ -1,6 +1,7 @@
 #include "coordinator/leader/job_statistics.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/median.h"
 #include "net/transport.h"
@@ -10,6 +11,12 @@ namespace {
 
 uint64_t count_steps(const proto::RunStatistics& statistics) {
   return statistics.stale_step_count() + statistics.fresh_step_count();
+}
+
+// Both parts only grow with the job's work.
+std::pair<uint64_t, uint64_t> count_steps_and_bytes(const proto::RunStatistics& statistics) {
+  const auto& byte_counts = statistics.sent_byte_counts();
+  return {count_steps(statistics), std::reduce(byte_counts.begin(), byte_counts.end())};
 }
 
 void add_bytes_and_memory(const proto::RunStatistics& part, proto::RunStatistics& total) {
@@ -73,7 +80,11 @@ proto::RunStatistics compute_job_statistics(const Job& job) {
   for (const auto& [phase, seconds] : part.phase_seconds()) {
     (*total.mutable_phase_seconds())[phase] += seconds;
   }
-  return total;
+  // A new leader lacks the reports of the workers that stopped before its term.
+  const proto::RunStatistics& committed = job.record.totals().committed_statistics();
+  const auto [step_count, byte_count] = count_steps_and_bytes(total);
+  const auto [committed_step_count, committed_byte_count] = count_steps_and_bytes(committed);
+  return step_count < committed_step_count || byte_count < committed_byte_count ? committed : total;
 }
 
 }  // namespace halograph
