@@ -444,6 +444,8 @@ export_results() {
   local status
   while true; do
     require_ownership
+    # Without flock, an export on a node that has failed leaves its claim, which no other node can find stale.
+    rm -f "$work_directory"/run/.halograph-staging/lock.claim.*
     export_job --output "$work_directory/run" && return || status=$?
     ! is_archived || return "$status"
     echo "Repeating the export, because the results may not be archived." >&2

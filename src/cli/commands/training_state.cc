@@ -26,6 +26,28 @@ void move_entry(const char* name, const fs::path& source_directory, const fs::pa
   }
 }
 
+// The processes that lock the subdirectories end with the train that had locked `directory`, also on another
+// host.
+void remove_remote_claims(const fs::path& directory) {
+  std::set<fs::path> claimed_directories;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    std::error_code ignored_error;
+    for (fs::recursive_directory_iterator file(entry, ignored_error), end; file != end;
+         file.increment(ignored_error)) {
+      if (is_claim_name(file->path().filename().native())) {
+        claimed_directories.insert(file->path().parent_path());
+      }
+    }
+  }
+  for (const fs::path& claimed_directory : claimed_directories) {
+    for (const ClaimOwner& owner : list_live_claims(claimed_directory)) {
+      if (!owner.is_local) {
+        fs::remove(owner.path);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 nlohmann::json read_run_settings(const fs::path& run_directory) {
@@ -35,6 +57,7 @@ nlohmann::json read_run_settings(const fs::path& run_directory) {
 
 TrainingState::TrainingState(const fs::path& run_directory)
     : directory_(run_directory / kStateName), lock_(directory_) {
+  remove_remote_claims(directory_);
   restore_or_remove_earlier_run();
 }
 

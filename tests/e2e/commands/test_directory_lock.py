@@ -106,3 +106,25 @@ def test_without_flock_two_conversions_in_python_share_no_files(monkeypatch, tmp
         with make_conversion_directory(tmp_path / "dataset") as second_directory:
             assert list(second_directory.iterdir()) == []
         assert (first_directory / "features.npy").exists()
+
+
+@pytest.mark.parametrize(
+    "is_claim_deleted",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the other host cannot be asked")),
+    ],
+)
+def test_without_flock_a_run_of_a_failed_host_resumes_on_another(is_claim_deleted, small_dataset, tmp_path):
+    train = ("train", small_dataset, "--workers=1", "--threads=1", "--steps=2", "--output", tmp_path / "run")
+    blocking_file = tmp_path / "run/.halograph-staging"  # The failed export leaves the run unfinished.
+    blocking_file.parent.mkdir()
+    blocking_file.touch()
+    run_halograph(*train, exit_status=1)
+    blocking_file.unlink()
+    for name in ["cluster/worker-0", "cluster/coordinator-0", *([] if is_claim_deleted else ["."])]:
+        (tmp_path / "run/.halograph" / name / "lock.claim.00,other-boot,1,1,1,other-host").touch()
+
+    result = run_without_flock(tmp_path / "trace", *train)
+
+    assert (result.returncode, "Resuming from step" in result.stderr) == (0, True), result.stderr

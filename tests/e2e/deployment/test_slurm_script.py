@@ -348,6 +348,17 @@ def test_the_script_requeues_if_the_quorum_is_lost_soon_after_the_submission(sta
         wait_until((tmp_path / "requeued").exists, "the requeue")
 
 
+def test_the_claim_of_an_export_on_a_failed_node_does_not_block_the_results(start_allocation, tmp_path):
+    strace = "strace -o trace --trace=flock --inject=flock:error=ENOSYS"
+    wrap_binary(tmp_path, f'[[ $1 != export ]] || exec {strace} {BINARY} "$@"')
+    claim = tmp_path / "work/run/.halograph-staging/lock.claim.00,other-boot,1,1,1,other-host"
+    claim.parent.mkdir(parents=True)
+    claim.touch()
+    with start_allocation(0, "--steps", 5, hosts=HOSTS[:2]) as script:
+        assert script.wait(timeout=120) == 0
+    assert "(INJECTED)" in (tmp_path / "trace").read_text()
+
+
 def test_a_job_on_two_nodes_succeeds(start_allocation, tmp_path):
     with start_allocation(0, "--steps", 5, hosts=HOSTS[:2]) as script:
         assert script.wait(timeout=120) == 0
