@@ -6,4 +6,4 @@
 
 **Fix.** A history records that it began on a new store. Neither such a history nor a copy without jobs and users replaces a store of an earlier release. Beside such a history, a worker with an earlier release's list counts as a second history.
 
-**Test.** `HistoryThatBeganEmptyReplacesNeitherTheStoreNorAList`.
+**Test.** The original script now stops at its first start, which it expects to serve and which answers 503. Without that wait it finds every job and user. Also `HistoryThatBeganEmptyReplacesNeitherTheStoreNorAList`.

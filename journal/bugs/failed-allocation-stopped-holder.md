@@ -6,4 +6,4 @@
 
 **Fix.** Every exception counts. The leader also repeats an unanswered update or request after 30 s, since a directive can be lost on other threads too.
 
-**Test.** `FailedAllocationIsReported` and `UnansweredUpdateIsRepeatedAlsoAfterTheHoldersReplacement`.
+**Test.** The original script no longer makes any allocation fail, presumably because a rewrite needs less memory. The suite has `FailedAllocationIsReported` and `UnansweredUpdateIsRepeatedAlsoAfterTheHoldersReplacement`.

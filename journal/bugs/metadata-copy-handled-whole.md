@@ -12,4 +12,4 @@
 
 **Cost.** Those 14 MiB are still in no reservation. A rewrite reads the file three times. A restore takes one round trip per 256 KiB. The first start after an upgrade still parses the single large record of 0.4.0 whole.
 
-**Test.** `CopyIsSentInBoundedParts`, `CopyAndUpdatesAreWrittenInBoundedRecords`, `TransferContinuesAtTheLatestPartOrElseBeginsAgain`, `CopyThatBeginsWithAnEmptyRecordIsDamaged` and `PartsOfDifferentCopiesAreNeverMixed`.
+**Test.** Once, outside the suite, a copy of 2,172 MiB was rewritten and read back with all its entries, in 15 MiB of memory. A whole cluster has not been restored at that size. The suite has `CopyIsSentInBoundedParts`, `CopyAndUpdatesAreWrittenInBoundedRecords`, `TransferContinuesAtTheLatestPartOrElseBeginsAgain`, `CopyThatBeginsWithAnEmptyRecordIsDamaged` and `PartsOfDifferentCopiesAreNeverMixed`.
