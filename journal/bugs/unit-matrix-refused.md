@@ -6,7 +6,7 @@
 
 **Cause.** The importer drops weights that are all 1.
 
-**Fix.** It keeps them for a model that was trained with weights. A dataset that was prepared from such a matrix still has none.
+**Fix.** It keeps them for a model that was trained with weights. A dataset that was prepared from such a matrix still has none (`test_dataset_of_a_matrix_of_ones_has_weights_for_a_model_with_weights`, expected to fail).
 
 **Cost.** None.
 

@@ -54,6 +54,7 @@ constexpr const char* kUnequalReverseEdgesKey = "has_unequal_reverse_edges";
 constexpr const char* kUnknownDirectionKey = "is_direction_unknown";
 constexpr const char* kAddedReverseEdgesKey = "has_added_reverse_edges";
 constexpr const char* kUnlinkedRowsKey = "has_unlinked_rows";
+constexpr const char* kLinkLabelColumnKey = "link_label_column";
 constexpr const char* kMatrixFirstIdKey = "matrix_first_id";
 constexpr const char* kMissingFeaturesKey = "missing_features";
 constexpr const char* kFeatureReplacementsKey = "feature_replacements";
@@ -90,6 +91,9 @@ nlohmann::json format_preparation(const Preparation& preparation) {
       object[key] = *flag;
     }
   }
+  if (preparation.link_label_column) {
+    object[kLinkLabelColumnKey] = *preparation.link_label_column;
+  }
   if (preparation.matrix_first_id) {
     object[kMatrixFirstIdKey] = *preparation.matrix_first_id;
   }
@@ -114,6 +118,9 @@ void read_preparation(const nlohmann::json& object, DatasetInfo& info) {
     if (object.contains(key)) {
       *flag = object.at(key).get<bool>();
     }
+  }
+  if (object.contains(kLinkLabelColumnKey)) {
+    preparation.link_label_column = object.at(kLinkLabelColumnKey).get<std::string>();
   }
   if (object.contains(kMatrixFirstIdKey)) {
     preparation.matrix_first_id = object.at(kMatrixFirstIdKey) == 0 ? 0 : 1;

@@ -53,6 +53,7 @@ PrepareOptions adapt_targets(PrepareOptions options, const DatasetInfo& training
   import_options.is_link_prediction = training.is_link_prediction;
   if (training.pair_count > 0) {
     options.model_pair_feature_count = training.pair_feature_count;
+    options.model_link_label_column = training.preparation.link_label_column;
     // Without a record, a given split may have had negatives only outside training.
     options.may_list_negatives =
         training.is_link_prediction && training.preparation.has_unlinked_rows.value_or(
@@ -99,6 +100,19 @@ void check_pairs_match_training(const DatasetInfo& training, const DatasetInfo& 
                 graph.pair_count > 0
                     ? "the model predicts nodes, but the graph's targets are node pairs"
                     : "the model predicts node pairs, but the dataset has none; pass --pairs");
+  }
+}
+
+// A model of release 0.4.0 or earlier does not record whether training read a column of labels.
+void check_link_labels_are_known(const DatasetInfo& training, const DatasetInfo& graph,
+                                 const PrepareOptions& options) {
+  if (const auto& column = graph.preparation.link_label_column;
+      column && graph.preparation.has_unlinked_rows == true && !training.preparation.has_unlinked_rows &&
+      !options.may_list_negatives && options.import_options.tables.edge_label_columns.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the model was trained without negatives, so column {0:?} of the edges may be no label; pass "
+                "--ignore-columns edges:{0} to keep the rows with 0, or --allow-mismatch to remove them",
+                *column);
   }
 }
 
@@ -240,8 +254,9 @@ void run_predict_command(const PredictFlags& flags) {
   const StagedResults staging(flags.output_directory, /*job_id=*/"", flags.overwrites);
   // Again under the lock, for which this command may have waited.
   check_no_training_results(flags.output_directory);
+  const PrepareOptions options = adapt_prepare_options(flags, training);
   const std::unique_ptr<JobEnvironment> environment =
-      make_environment(flags, adapt_prepare_options(flags, training), staging.get_path().parent_path());
+      make_environment(flags, options, staging.get_path().parent_path());
   const std::string& location = environment->get_dataset_location();
   const DatasetInfo graph = open_dataset(location)->get_info();
   check_pairs_match_training(training, graph);
@@ -252,6 +267,7 @@ void run_predict_command(const PredictFlags& flags) {
       check_missing_value_replacements(make_model_spec(config, training), training, graph);
     } else {
       check_preparation_is_known(training, graph, flags.input.get_prepare_options());
+      check_link_labels_are_known(training, graph, options);
     }
   }
   const ModelSpec spec = make_model_spec(adapt_config_to_graph(config, training, graph), graph);

@@ -9,6 +9,7 @@
 #include <map>
 #include <numeric>
 #include <regex>
+#include <unordered_map>
 #include <unordered_set>
 
 namespace halograph {
@@ -68,20 +69,47 @@ std::vector<size_t> match_name(const Table& table, std::string_view selector) {
   return filter_columns_by_name(table, [&](const std::string& name) { return name == selector; });
 }
 
+// The columns named by the numbers of a range such as "2-9", or none unless each of them is a name.
+std::vector<size_t> match_numeric_names(const Table& table, std::string_view range) {
+  int64_t first = 0;
+  int64_t last = -1;
+  const char* end = std::from_chars(range.begin(), range.end(), first).ptr;
+  if (end == range.end() || *end != '-' || std::from_chars(end + 1, range.end(), last).ptr != range.end()) {
+    return {};
+  }
+  std::unordered_multimap<std::string_view, size_t> columns_by_name;
+  for (const std::string& name : table.get_layout().column_names) {
+    columns_by_name.emplace(name, columns_by_name.size());
+  }
+  std::vector<size_t> columns;
+  for (int64_t number = first; number <= last && number < INT64_MAX; ++number) {
+    const std::string name = std::to_string(number);
+    if (columns_by_name.count(name) != 1) {
+      return {};
+    }
+    columns.push_back(columns_by_name.find(name)->second);
+  }
+  return columns;
+}
+
 std::vector<size_t> match_selector(const Table& table, const std::string& selector) {
   const auto column_count = static_cast<int64_t>(table.get_column_count());
   std::vector<size_t> columns = match_name(table, selector);
   if (columns.empty() && selector.starts_with(kNamePrefix)) {
-    return match_name(table, selector.substr(kNamePrefix.size()));
+    const std::string name = selector.substr(kNamePrefix.size());
+    columns = match_name(table, name);
+    return columns.empty() ? match_numeric_names(table, name) : columns;
   }
   if (columns.empty() && selector.starts_with(kPositionPrefix)) {
     return match_positions(selector.substr(kPositionPrefix.size()), column_count);
   }
   if (std::vector<size_t> positions = match_positions(selector, column_count); !positions.empty()) {
+    columns = columns.empty() ? match_numeric_names(table, selector) : columns;
     // The Python package selects the columns of its files by position.
     if (!columns.empty() && columns != positions && !table.is_column_file()) {
-      table.refuse_table(": {0} is the name of column {1}, and also a position; pass {2}{0} or {3}{0}",
-                         selector, columns[0] + 1, kNamePrefix, kPositionPrefix);
+      table.refuse_table(": {0} is the name of column {1}{4}, and also a position; pass {2}{0} or {3}{0}",
+                         selector, columns[0] + 1, kNamePrefix, kPositionPrefix,
+                         columns.size() > 1 ? " and others" : "");
     }
     return positions;
   }

@@ -116,6 +116,7 @@ struct ImportFindings {
   std::filesystem::path edge_label_directory;
   // As in Preparation.
   std::optional<bool> has_unlinked_rows;
+  std::optional<std::string> link_label_column;
   // Whether node_ids.txt is known to have no duplicates.
   bool has_distinct_node_ids = false;
   // Whether the features are a table's remaining columns, as opposed to an array or the user's selection.
@@ -158,6 +159,8 @@ struct ImportContext {
   bool is_direction_stated = false;
   // Whether the input is for a link model whose edge list may have had rows with label 0.
   bool may_list_negatives = false;
+  // That model's Preparation::link_label_column.
+  std::optional<std::string> model_link_label_column;
   // As in ImportOptions.
   bool ignores_labels = false;
   bool allows_similar_categories = false;

@@ -24,8 +24,21 @@ std::vector<size_t> list_candidate_columns(const Table& table, std::span<const s
   return columns;
 }
 
-std::vector<size_t> find_default_labels(const Table& table, std::span<const size_t> used_columns) {
+// In an edge table, the column that labeled the links of a model's training input takes precedence.
+std::vector<size_t> find_default_labels(const Table& table, std::span<const size_t> used_columns,
+                                        const ImportContext& context) {
   std::vector<size_t> columns = list_candidate_columns(table, used_columns);
+  if (const auto& name = context.model_link_label_column; name && table.get_role() == "edges") {
+    if (name->empty()) {
+      return {};
+    }
+    for (const size_t column : columns) {
+      if (table.has_header() &&
+          normalize_name(table.get_layout().column_names[column]) == normalize_name(*name)) {
+        return {column};
+      }
+    }
+  }
   std::erase_if(columns, [&](size_t column) { return !has_column_name(table, column, kLabelNames); });
   check_one_column(table, columns, "--edge-label-columns");
   return columns;
@@ -54,13 +67,47 @@ bool has_link_labels(const Table& table, size_t column, ImportContext& context) 
   return kinds == (kLink | kNegative);
 }
 
+// With `--edge-label-columns none`, which may concern only --pairs. Only a model's record resolves that.
+std::vector<size_t> find_undeclined_labels(const Table& table, std::span<const size_t> used_columns,
+                                           const TableOptions& options, ImportContext& context) {
+  if (options.pairs_file.empty()) {
+    return {};
+  }
+  std::vector<size_t> columns = find_default_labels(table, used_columns, context);
+  std::erase_if(columns, [&](size_t column) { return !has_link_labels(table, column, context); });
+  if (!columns.empty() && !context.model_link_label_column) {
+    table.refuse_table(
+        ": column {} may label the edges although --pairs has no labels; if it does, omit "
+        "--edge-label-columns none or remove the rows with 0, and otherwise pass --ignore-columns {}{}",
+        table.describe_column(columns[0]), kEdgeSelectorPrefix, columns[0] + 1);
+  }
+  return columns;
+}
+
+// Returns Preparation::link_label_column.
+std::optional<std::string> describe_link_labels(const Table& table, std::span<const size_t> labels) {
+  if (!table.has_header()) {
+    return std::nullopt;
+  }
+  const std::vector<std::string>& names = table.get_layout().column_names;
+  if (!labels.empty()) {
+    return is_utf8_line(names[labels[0]]) ? std::optional(names[labels[0]]) : std::nullopt;
+  }
+  for (size_t column = 0; column < names.size(); ++column) {
+    if (has_column_name(table, column, kLabelNames) && !table.is_empty_column(column)) {
+      return "";
+    }
+  }
+  return std::nullopt;
+}
+
 // --edge-label-columns selects the labels of --pairs, which the edge table may have too.
 std::vector<size_t> find_labels_beside_pairs(const Table& table, std::span<const size_t> used_columns,
                                              const TableOptions& options, ImportContext& context) {
   const std::vector<size_t> candidates = list_candidate_columns(table, used_columns);
   for (const std::string& selector : options.edge_label_columns) {
     if (selector == kNoColumn) {
-      return {};
+      return find_undeclined_labels(table, used_columns, options, context);
     }
     for (const size_t column : match_columns(table, {&selector, 1})) {
       if (std::ranges::count(candidates, column) > 0 &&
@@ -69,7 +116,7 @@ std::vector<size_t> find_labels_beside_pairs(const Table& table, std::span<const
       }
     }
   }
-  return find_default_labels(table, used_columns);
+  return find_default_labels(table, used_columns, context);
 }
 
 }  // namespace
@@ -123,7 +170,7 @@ PairTargetColumns select_pair_targets(Table& table, std::span<const size_t> used
   };
   table.sample_empty_columns(context);
   if (options.edge_label_columns.empty()) {
-    targets.labels = find_default_labels(table, list_used_columns());
+    targets.labels = find_default_labels(table, list_used_columns(), context);
   }
   if (!options.edge_split_column.empty()) {
     return targets;
@@ -159,6 +206,9 @@ PairTargetColumns select_edge_targets(Table& table, std::span<const size_t> used
     }
     std::erase_if(targets.labels, [&](size_t column) { return table.is_empty_column(column); });
   }
+  if (context.is_link_prediction) {
+    context.findings.link_label_column = describe_link_labels(table, targets.labels);
+  }
   return targets;
 }
 
@@ -170,6 +220,9 @@ void check_no_label_is_ignored(const Table& table, std::span<const size_t> unuse
     return;
   }
   for (const size_t column : unused_columns) {
+    if (!has_pairs && context.model_link_label_column == "" && has_column_name(table, column, kLabelNames)) {
+      continue;
+    }
     if ((has_pairs || !table.has_header() || context.may_list_negatives ||
          has_column_name(table, column, kPossibleLabelNames)) &&
         !recognize_split_column(table, column, /*is_selected_feature=*/false) &&

@@ -344,8 +344,9 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
         }
         const std::vector<std::string_view>& fields = splitter.get_fields();
         const size_t used_count = count_used_fields(fields);
-        if (used_count == 0 && fields.size() >= layout_.column_count &&
-            (fields.size() > 1 || !trim_spaces(line).empty()) && (!is_preamble || !has_header())) {
+        // In a table of one column, a missing value is a blank line.
+        if (used_count == 0 && std::max<size_t>(fields.size(), 1) >= layout_.column_count &&
+            (!is_preamble || !has_header())) {
           skipped_lines.empty_rows.append_rows({.first_line_below_data = line_number});
         }
         // Concatenated files repeat their header.

@@ -97,8 +97,10 @@ bool LinkPairs::resolve_group(std::span<const LinkRecord> pairs) {
   }
   std::array<bool, 2> has_direction{};
   for (const LinkRecord& pair : pairs) {
-    // A model that has learned a pair's label recalls it for the reverse.
-    if (get_split(pair) != Split::kNone && get_split(pair) != last_splits[get_label(pair)]) {
+    // A model that has learned a pair's label recalls it for the reverse. Earlier releases kept the
+    // negatives that the user's sampling repeated by chance.
+    if (get_split(pair) != Split::kNone && get_split(pair) != last_splits[get_label(pair)] &&
+        (get_label(pair) == 1 || !options_.depends_on_edge_order)) {
       exclude_from_split(pair, excluded_copy_count_);
     }
     has_direction[pair.is_descending ? 1 : 0] |= get_split(pair) != Split::kNone;
@@ -153,21 +155,37 @@ SplitArray<float> LinkPairs::compute_mean_link_weights() const {
   return means;
 }
 
-// Whether the links to reorient have the lower node first about as often as chance would have it.
+// Whether the links to reorient have the lower node first about as often as the negatives of their splits.
+// Drawn negatives have it first half of the time.
 bool LinkPairs::has_balanced_directions() const {
   constexpr double kMaxDeviationCount = 4;
-  std::array<std::atomic<uint64_t>, 2> counts{};
+  // By whether the lower node is first.
+  using Counts = std::array<std::atomic<uint64_t>, 2>;
+  Counts links_without_negatives{};
+  Counts links{};
+  Counts negatives{};
   input_.endpoints.scan_numbered_edges(workspace_, [&](std::span<InputEdge> pairs, int, uint64_t row) {
     for (const InputEdge& pair : pairs) {
-      if (reoriented_rows_.contains_row(row) && link_rows_.contains_row(row) &&
-          pair.source != pair.destination) {
+      if (reoriented_rows_.contains_row(row) && pair.source != pair.destination) {
+        Counts& counts = !link_rows_.contains_row(row) ? negatives
+                         : has_negatives_[static_cast<size_t>(input_.targets.splits[row])]
+                             ? links
+                             : links_without_negatives;
         ++counts[pair.source < pair.destination ? 1 : 0];
       }
       ++row;
     }
   });
-  return std::abs(static_cast<double>(counts[0]) - static_cast<double>(counts[1])) <=
-         kMaxDeviationCount * std::sqrt(counts[0] + counts[1]);
+  const auto get_total = [](const Counts& counts) { return static_cast<double>(counts[0] + counts[1]); };
+  const auto is_near_share = [&](const Counts& counts, double share) {
+    return std::abs(static_cast<double>(counts[1]) - share * get_total(counts)) <=
+           kMaxDeviationCount * std::sqrt(share * (1 - share) * get_total(counts));
+  };
+  const double common_share = get_total(negatives) == 0 ? 0.5
+                                                        : static_cast<double>(links[1] + negatives[1]) /
+                                                              (get_total(links) + get_total(negatives));
+  return is_near_share(links_without_negatives, 0.5) && is_near_share(links, common_share) &&
+         is_near_share(negatives, common_share);
 }
 
 uint64_t LinkPairs::write_rows(const LinkWriter& writer, std::vector<std::string>& notes) {

@@ -32,6 +32,7 @@ struct PrepareOptions {
   bool uses_edges_as_pairs = false;
   // As in ImportContext.
   bool may_list_negatives = false;
+  std::optional<std::string> model_link_label_column;
   // Sparse features get at least this many columns, although the highest indices may not occur.
   uint32_t min_sparse_feature_count = 0;
   // The names of this many last features are not recorded, as a model has none for them.
@@ -54,8 +55,8 @@ struct PrepareOptions {
   // As in a model's Preparation.
   ValueRules rules;
   // Repeats what releases up to 0.4.0 computed from the order of the edges, so that their runs can continue:
-  // the directions of undirected links, unless those reveal the labels, and the rounding in the statistics of
-  // edge features.
+  // the directions of undirected links, unless those reveal the labels, the negatives that occur in two
+  // splits, and the rounding in the statistics of edge features.
   bool depends_on_edge_order = false;
   // As in a model's Preparation. In its columns, it overrides --missing-features and `rules`.
   std::map<uint32_t, std::string> derived_missing_features;

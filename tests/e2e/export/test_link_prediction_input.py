@@ -1,6 +1,7 @@
 """`predict` with a link model uses every link as an edge, and evaluates none that carries messages."""
 
 import json
+import shutil
 
 import numpy as np
 import pytest
@@ -139,3 +140,50 @@ def test_text_column_with_the_name_of_labels_needs_a_flag(link_run, run_predict,
     assert "--ignore-columns edges:3" in refusal.stderr
     for flag in ("--edge-label-columns=none", "--ignore-columns=edges:label"):
         assert_array_equal(run_predict(*arguments, flag)["pair_index"], LINKS[:, :3])
+
+
+@pytest.mark.parametrize(
+    ("selector", "is_edge"), [("none", ROWS >= 0), ("label", LABELS == 1), ("built", ROWS % 4 > 0)]
+)
+def test_predict_selects_the_edges_as_training_did(selector, is_edge, tmp_path):
+    tables = write_tables(tmp_path / "tables", label=LABELS, built=(ROWS % 4 > 0).astype(int))
+    flags = ["--task=link-prediction", "--edge-label-columns", selector, "--workers=1", "--steps=1"]
+    run_halograph("train", tables, *flags, "--output", tmp_path / "run")
+    np.save(tmp_path / "pairs.npy", LINKS[:, :9])
+
+    def predict_scores(*arguments):
+        flags = ["--pairs", tmp_path / "pairs.npy", "--overwrite", "--output", tmp_path / "predicted"]
+        run_halograph("predict", tmp_path / "run", *arguments, *flags)
+        return np.load(tmp_path / "predicted/scores.npy")
+
+    expected = predict_scores(write_tables(tmp_path / "edges", LINKS[:, is_edge]))
+    assert_allclose(predict_scores(tables), expected, atol=1e-5)
+    assert_allclose(predict_scores(tables, "--edge-label-columns=none"), expected, atol=1e-5)
+
+
+def test_declining_the_labels_of_pairs_does_not_make_negatives_edges(tmp_path):
+    np.save(tmp_path / "pairs.npy", LINKS[:, :40])
+    tables = write_tables(tmp_path / "tables", label=LABELS)
+    flags = ["--task=link-prediction", "--pairs", tmp_path / "pairs.npy", "--edge-label-columns=none"]
+    command = ["prepare", tables, *flags, "--output", tmp_path / "dataset"]
+    assert "--ignore-columns edges:3" in run_halograph(*command, exit_status=1).stderr
+    run_halograph(*command, "--ignore-columns=edges:3")
+
+
+def test_model_without_a_record_of_its_labels_needs_a_flag(link_run, tmp_path):
+    run = shutil.copytree(link_run, tmp_path / "run")
+    summary = json.loads(
+        (run / "summary.json").read_text(),
+        object_hook=lambda entries: {key: entries[key] for key in entries.keys() - {"has_unlinked_rows"}},
+    )
+    summary["dataset_info"]["split_seed"] = 0
+    (run / "summary.json").write_text(json.dumps(summary))
+    command = [
+        "predict",
+        run,
+        write_tables(tmp_path / "tables", label=LABELS),
+        "--output",
+        tmp_path / "predicted",
+    ]
+    assert "--ignore-columns edges:label" in run_halograph(*command, exit_status=1).stderr
+    run_halograph(*command, "--ignore-columns=edges:label")

@@ -244,11 +244,15 @@ def test_link_model_refuses_an_edge_table_without_its_label_flag(shared_cluster,
     dataset = halograph.prepare_files(tables, "dataset", task="link-prediction", edge_label_columns="exists")
     job_id = shared_cluster.submit_job(dataset.directory, 1, "--steps", 1, "--hidden", 8)
     run = shared_cluster.finish_job(job_id, tmp_path / "run").path
+    # The model records the name of its own column, but no other.
+    expected_scores = halograph.predict_pairs(run, tables, "recorded").read_scores()
+    tables = write_graph_tables(tmp_path, {**columns, "built": labels})
     for options in {}, {"edge_label_index": EDGES[:, ROWS]}:
-        with pytest.raises(halograph.InputError, match='column "exists" may label the pairs'):
+        with pytest.raises(halograph.InputError, match='column "built" may label the pairs'):
             halograph.predict_pairs(run, tables, "scored", **options)
-    results = halograph.predict_pairs(run, tables, "scored", edge_label_columns="exists")
+    results = halograph.predict_pairs(run, tables, "scored", edge_label_columns="built")
     assert_array_equal(results.read_pair_index(), EDGES)
+    assert_array_equal(results.read_scores(), expected_scores)
     results = halograph.predict_pairs(
         run, write_graph_tables(tmp_path, columns), "unlabeled", edge_label_index=EDGES[:, ROWS]
     )

@@ -51,6 +51,14 @@ def test_spellings_of_one_value_are_one_category(graph):
     np.testing.assert_array_equal(stored.features[:8, 2:], encode_values([1, 1, 4, 4, -1, 0, 2, 3], range(5)))
 
 
+def test_equivalent_spellings_need_no_flag(graph):
+    codes = np.array(["7", "7.0", "True", "true", "NaN", "8", "7.10", "70"])[NODE_IDS % 8]
+    stored = import_graph(write_tables(graph, category=codes), "--categorical-columns=category")
+
+    assert get_vocabularies(stored)["nodes"][0]["categories"] == ["7", "7.10", "70", "8", "true"]
+    np.testing.assert_array_equal(stored.features[:8, 2:], encode_values([0, 0, 4, 4, -1, 3, 1, 2], range(5)))
+
+
 def test_similar_categories_need_a_flag(graph):
     write_tables(graph, zone=["Urban", *ZONES[1:]])
     assert '"Urban" and "urban"' in read_refusal(graph, "--categorical-columns=zone")

@@ -207,6 +207,13 @@ def test_number_that_is_a_name_and_another_position_needs_a_prefix(graph):
         assert_graph(import_graph(graph, "--label-columns=name:2", "--feature-columns", features))
 
 
+def test_range_of_names_and_of_other_positions_needs_a_prefix(graph):
+    write_rows(graph / "nodes.csv", "id,1,2,label", zip(NODE_IDS, *FEATURES.T, LABELS, strict=True))
+    assert "pass name:1-2 or position:1-2" in read_refusal(graph, "--feature-columns=1-2")
+    for features in ("name:1-2", "position:2-3"):
+        assert_graph(import_graph(graph, "--feature-columns", features))
+
+
 def test_flag_confirms_that_an_archive_has_no_features(graph):
     edges = EDGES[np.argsort(EDGES[:, 0])]
     matrix = {

@@ -199,3 +199,13 @@ def test_matrix_of_ones_has_weights_for_a_model_with_weights(graph, tmp_path):
     run = train_graph(graph, tmp_path / "run", 1, "--steps=1")
     write_matrix(path, NODE_COUNT, EDGES)
     assert predict_ids(run, graph) == list(range(NODE_COUNT))
+
+
+@pytest.mark.xfail(strict=True, reason="a dataset does not record that its matrix had entries of 1")
+def test_dataset_of_a_matrix_of_ones_has_weights_for_a_model_with_weights(graph, tmp_path):
+    path = write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
+    path.write_text(path.read_text().removesuffix("1\n") + "2\n")
+    run = train_graph(graph, tmp_path / "run", 1, "--steps=1")
+    write_matrix(path, NODE_COUNT, EDGES)
+    run_halograph("prepare", graph, "--output", tmp_path / "ones")
+    assert predict_ids(run, tmp_path / "ones") == list(range(NODE_COUNT))

@@ -159,6 +159,17 @@ def test_row_without_values_does_not_shift_the_row_numbers_of_nodes(graph, empty
     np.testing.assert_array_equal(import_graph(graph, "--id-column=none").labels[6:], LABELS[6:])
 
 
+def test_blank_line_within_one_column_without_ids_is_refused(graph):
+    write_rows(graph / "edges.csv", "source,target", EDGES[(EDGES < NODE_COUNT - 1).all(axis=1)])
+    (graph / "nodes.csv").unlink(missing_ok=True)
+    lines = ["label", *map(str, LABELS), "", ""]
+    (graph / "labels.csv").write_text("\n".join(lines))
+    np.testing.assert_array_equal(import_graph(graph, "--id-column=none").labels, LABELS)
+    lines[6] = ""
+    (graph / "labels.csv").write_text("\n".join(lines))
+    assert "line 7: the row has no values" in read_refusal(graph, "--id-column=none")
+
+
 def test_row_index_beside_ids_in_another_order_needs_a_flag(graph):
     write_rows(graph / "features.csv", ",speed,flow", add_row_index(FEATURES))
     write_rows(graph / "nodes.csv", "id,label", enumerate(LABELS))
