@@ -250,6 +250,39 @@ TEST_F(RollbackGuardTest, RemovalOfADivergedMachineOutlastsAFailover) {
   EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("machines [b] (workers [b]) hold confirmed"));
 }
 
+TEST_F(RollbackGuardTest, HistoryThatWasGivenUpIsNotRestoredByALaterRollback) {
+  start_machines(2);
+  add_user("ada");
+  restart_on_store({});
+  change_record(state_).add_draining_machines("a");
+  start_workers({"x", "y"});
+  add_user("bob");
+  start_workers({"a"});
+  remove_machine("a");
+  ASSERT_EQ(get_holder_names(), "xy");
+  restart_on_store({});
+  start_workers({"a"});
+  ASSERT_TRUE(state_.rollback_guard.is_active);
+  ASSERT_EQ(find_later_copy_holder(state_), nullptr);
+  start_workers({"x"});
+  adopt_later_copy();
+  reconnect_workers({"a", "x", "y"});
+  EXPECT_FALSE(state_.rollback_guard.is_active);
+  EXPECT_THAT(state_.users, ElementsAre(Key("bob")));
+}
+
+TEST_F(RollbackGuardTest, HolderThatSendsNoPartGivesWayToOneWithTheSameCopy) {
+  start_machines(2);
+  restart_on_store({});
+  reconnect_workers({"a", "b"});
+  advance_seconds(9);
+  send_copy_part("a", 0);
+  advance_seconds(9);
+  EXPECT_EQ(find_later_copy_holder(state_)->info.name(), "a");
+  advance_seconds(2);
+  EXPECT_EQ(find_later_copy_holder(state_)->info.name(), "b");
+}
+
 TEST_F(RollbackGuardTest, PartsOfDifferentCopiesAreNeverMixed) {
   start_machines(3);
   add_user("ada");

@@ -77,7 +77,7 @@ struct Worker {
   // Null unless the worker is live. Up to release 0.3.0, workers report none.
   std::shared_ptr<const proto::MetadataStatus> metadata;
   bool has_reported_metadata = false;  // in this term
-  // Since when its copy has been incomplete without advancing. See is_holder_stalled.
+  // Since when the leader has waited for it to store or send a part. See is_holder_stalled.
   Instant metadata_wait_time = kNoDeadline;
   bool has_failed_update = false;  // since its copy last reached a version
 

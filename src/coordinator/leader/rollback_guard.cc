@@ -56,6 +56,18 @@ bool is_later_than_store(const ClusterState& state, const proto::MetadataHeader&
          !is_version_known(state, header.history_id(), header.version(), is_list);
 }
 
+// A worker that is no holder keeps the copy of a history that was given up, but gets the list of the kept
+// one.
+bool has_later_copy(const ClusterState& state, const Worker& worker) {
+  if (!worker.metadata) {
+    return false;
+  }
+  const proto::MetadataHeader& header = worker.metadata->copy_header();
+  const proto::MetadataHeader& list_header = worker.metadata->holder_list().header();
+  return is_later_than_store(state, header) &&
+         (!list_header.has_confirmed_version() || list_header.history_id() == header.history_id());
+}
+
 // Up to release 0.3.0, a list has no header.
 bool is_list_without_holders(const proto::HolderList& list) {
   return !list.cluster_id().empty() && !list.has_header();
@@ -71,7 +83,7 @@ bool has_diverged_copy(const ClusterState& state, const Worker& worker) {
   }
   const proto::MetadataHeader& header = worker.metadata->copy_header();
   return (header.has_jobs() || header.history_id() == state.replication.header.history_id()) &&
-         !is_later_than_store(state, header) &&
+         !has_later_copy(state, worker) &&
          !is_version_known(state, header.history_id(), header.confirmed_version());
 }
 
@@ -140,8 +152,8 @@ Holders list_diverged_workers(const ClusterState& state) {
 
 Holders list_unsigned_copy_holders(const ClusterState& state) {
   return select_workers(state, [&](const Worker& worker) {
-    return state.rollback_guard.unsigned_copy_holders.contains(worker.info.name()) && worker.metadata &&
-           is_later_than_store(state, worker.metadata->copy_header());
+    return state.rollback_guard.unsigned_copy_holders.contains(worker.info.name()) &&
+           has_later_copy(state, worker);
   });
 }
 
@@ -196,8 +208,10 @@ const proto::MetadataHeader& find_latest_header(const ClusterState& state) {
   };
   compare_header(state.rollback_guard.own_holder_list.header(), /*is_list=*/true);
   for (const auto& [name, worker] : state.workers) {
-    if (worker.metadata) {
+    if (has_later_copy(state, worker)) {
       compare_header(worker.metadata->copy_header(), /*is_list=*/false);
+    }
+    if (worker.metadata) {
       compare_header(worker.metadata->holder_list().header(), /*is_list=*/true);
     }
   }
@@ -316,10 +330,10 @@ void apply_metadata_status(ClusterState& state, Worker& worker, proto::MetadataS
       (term == state.record.leader_term() && is_first_status && state.replication.promised_term != term)) {
     raise_leader_term(state, term);
   }
-  const bool is_later = is_later_than_store(state, status.copy_header()) ||
-                        is_later_than_store(state, status.holder_list().header(), /*is_list=*/true);
   record_holder_progress(worker, status);
   worker.metadata = std::make_shared<const proto::MetadataStatus>(std::move(status));
+  const bool is_later = has_later_copy(state, worker) ||
+                        is_later_than_store(state, worker.metadata->holder_list().header(), /*is_list=*/true);
   state.pending.outdated_workers.insert(worker.info.name());
   if (is_later) {
     state.rollback_guard.is_store_continuous = false;
@@ -332,7 +346,7 @@ void apply_metadata_status(ClusterState& state, Worker& worker, proto::MetadataS
   }
 }
 
-void apply_metadata_part(ClusterState& state, const Worker& worker, proto::MetadataPart part) {
+void apply_metadata_part(ClusterState& state, Worker& worker, proto::MetadataPart part) {
   MetadataCopy& copy = state.rollback_guard.later_copy;
   if (copy.header || &worker != find_later_copy_holder(state)) {
     return;
@@ -345,6 +359,7 @@ void apply_metadata_part(ClusterState& state, const Worker& worker, proto::Metad
     return;
   }
   ++copy.part_count;
+  worker.metadata_wait_time = kNoDeadline;
   for (proto::MetadataEntry& entry : *part.mutable_update()->mutable_entries()) {
     copy.contents[entry.key()] = std::move(*entry.mutable_value());
   }
@@ -402,17 +417,20 @@ void compare_generation_with_store(ClusterState& state, const Worker& worker, co
 }
 
 const Worker* find_later_copy_holder(const ClusterState& state) {
-  // Among equal copies, a transfer that has begun continues.
+  // Among equal copies, a transfer that has begun continues, unless its next part is overdue.
+  const auto get_preference = [&](const Worker& worker) {
+    return std::pair(!is_holder_stalled(state, worker),
+                     worker.info.name() == state.rollback_guard.later_copy.worker);
+  };
   const auto supersedes_worker = [&](const Worker& worker, const Worker& other) {
     const proto::MetadataHeader& header = worker.metadata->copy_header();
     return supersedes_header(header, other.metadata->copy_header()) ||
-           (worker.info.name() == state.rollback_guard.later_copy.worker &&
+           (get_preference(worker) > get_preference(other) &&
             !supersedes_header(other.metadata->copy_header(), header));
   };
   const Worker* holder = nullptr;
   for (const auto& [name, worker] : state.workers) {
-    if (worker.metadata && is_later_than_store(state, worker.metadata->copy_header()) &&
-        !state.rollback_guard.unsigned_copy_holders.contains(name) &&
+    if (has_later_copy(state, worker) && !state.rollback_guard.unsigned_copy_holders.contains(name) &&
         (holder == nullptr || supersedes_worker(worker, *holder))) {
       holder = &worker;
     }
@@ -421,10 +439,15 @@ const Worker* find_later_copy_holder(const ClusterState& state) {
 }
 
 void update_rollback_guard(ClusterState& state) {
-  if (!list_connecting_workers(state).empty() || find_later_copy_holder(state) != nullptr ||
-      !list_required_holders(state).empty() || !list_diverged_workers(state).empty() ||
-      !list_unsigned_copy_holders(state).empty() || !list_holders_of_missing_versions(state).empty() ||
-      is_history_missing(state) || !list_jobs_ahead_of_upgraded_store(state).empty()) {
+  if (const Worker* holder = find_later_copy_holder(state)) {
+    Instant& wait_time = state.workers.at(holder->info.name()).metadata_wait_time;
+    wait_time = std::min(wait_time, state.now);
+    return;
+  }
+  if (!list_connecting_workers(state).empty() || !list_required_holders(state).empty() ||
+      !list_diverged_workers(state).empty() || !list_unsigned_copy_holders(state).empty() ||
+      !list_holders_of_missing_versions(state).empty() || is_history_missing(state) ||
+      !list_jobs_ahead_of_upgraded_store(state).empty()) {
     return;
   }
   spdlog::info("leader of term {} is ready after {:.3f} s", state.record.leader_term(),
@@ -455,8 +478,10 @@ void update_rollback_guard(ClusterState& state) {
 
 std::string describe_rollback_guard(const ClusterState& state) {
   if (const Worker* worker = find_later_copy_holder(state)) {
-    return fmt::format("the metadata store was rolled back, and the leader is restoring it from worker {}",
-                       worker->info.name());
+    return fmt::format(
+        "the metadata store was rolled back, and the leader is restoring it from worker {}{}",
+        worker->info.name(),
+        is_holder_stalled(state, *worker) ? ", which sends nothing; check its release, disk and link" : "");
   }
   if (const Holders holders = list_unsigned_copy_holders(state); !holders.empty()) {
     return fmt::format(
