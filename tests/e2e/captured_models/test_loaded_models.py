@@ -7,6 +7,8 @@ torch = pytest.importorskip("torch")
 geometric = pytest.importorskip("torch_geometric")
 torch_models = pytest.importorskip("halograph.torch_models")
 
+pytestmark = pytest.mark.usefixtures("python_package_environment")
+
 GENERATOR = torch.Generator().manual_seed(0)
 FEATURES = 5 + torch.randn(100, 3, generator=GENERATOR)
 INCOMPLETE_FEATURES = FEATURES.where(torch.arange(300).reshape(100, 3) % 7 > 0, torch.nan)
