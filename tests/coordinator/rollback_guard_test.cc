@@ -556,6 +556,16 @@ TEST_F(UpgradedStoreTest, LateWorkerWithALaterManifestKeepsItsFiles) {
   EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("manifests of jobs [job]"));
 }
 
+TEST_F(UpgradedStoreTest, LateWorkerWithAJobWhoseTombstoneWasEvictedHaltsNothing) {
+  heartbeats_["c"];
+  upgrade_on_store(store_);
+  change_record(state_).set_evicted_sequence_number(1);
+  edit_stored_job("c").set_job_id("deleted-job");
+  edit_stored_job("c").set_manifest_step(20);
+  start_workers({"c"});
+  EXPECT_FALSE(state_.rollback_guard.is_active);
+}
+
 TEST_F(UpgradedStoreTest, HistoryThatBeganEmptyReplacesNeitherTheStoreNorAList) {
   const auto earlier_store = std::exchange(store_, {});
   restore_earlier_worker_files();
