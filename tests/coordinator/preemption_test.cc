@@ -1,6 +1,5 @@
 // Preemptions, time slices, time limits and updates of the worker count in the leader's state.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "coordinator/api/job_admission.h"
 #include "coordinator/leader/cancellation.h"
@@ -340,7 +339,6 @@ TEST_F(TimeLimitTest, OutageDoesNotCount) {
   EXPECT_EQ(get_job().record.scheduling().slice_run_seconds(), 0);
 }
 
-// Expected to fail (docs/known-issues.md): a failover loses the run time since the job's last commit.
 TEST_F(TimeLimitTest, NewLeaderCountsTheTimeSinceTheLastCommit) {
   advance_seconds(1);
   update_job(kJobId, {.time_limit_seconds = 100});
@@ -348,7 +346,17 @@ TEST_F(TimeLimitTest, NewLeaderCountsTheTimeSinceTheLastCommit) {
   (*edit_run("a").mutable_statistics()->mutable_phase_seconds())["steps"] = 20;
   fail_over();
   advance_seconds(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_progress()["run_seconds"], 12), "run_seconds");
+  EXPECT_EQ(get_progress()["run_seconds"], 12);
+}
+
+TEST_F(TimeLimitTest, ClockOfANewLeaderAddsNoMoreThanTheWorkersHaveRun) {
+  advance_seconds(1);
+  update_job(kJobId, {.time_limit_seconds = 100});
+  (*edit_run("a").mutable_statistics()->mutable_phase_seconds())["steps"] = 20;
+  fail_over();
+  state_.wall_time += 3600;
+  advance_seconds(1);
+  EXPECT_EQ(get_progress()["run_seconds"], 20);
 }
 
 TEST_F(TimeLimitTest, RaisedLimitWithdrawsTheStop) {

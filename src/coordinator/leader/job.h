@@ -143,6 +143,7 @@ struct GenerationStatus {
   // Empty if the generation is inherited.
   std::string start_cause;
   bool has_trained = false;
+  bool is_run_time_restored = false;  // of an inherited generation, by account_run_time
   std::vector<PartitionStatus> partitions;
   // When a member last reported a new connection to a peer.
   Instant last_connection_time = Instant::min();

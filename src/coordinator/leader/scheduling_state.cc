@@ -78,6 +78,40 @@ std::vector<std::string> account_low_priority_waits(ClusterState& state, const S
   return job_ids;
 }
 
+// At least the time for which the generation has run, by the monotonic clocks of its workers.
+double compute_reported_seconds(const Job& job) {
+  double max_seconds = 0;
+  for (const PartitionStatus& status : job.generation.partitions) {
+    if (status.report) {
+      double seconds = 0;
+      for (const auto& [phase, phase_seconds] : status.report->statistics().phase_seconds()) {
+        seconds += phase_seconds;
+      }
+      max_seconds = std::max(max_seconds, seconds);
+    }
+  }
+  return max_seconds;
+}
+
+// The run time of the running job since its previous accounting. For a new leader that is the time since the
+// job's last commit, once a report shows that the generation has continued.
+double take_run_seconds(const ClusterState& state, Job& job, double elapsed_seconds) {
+  GenerationStatus& generation = job.generation;
+  const double accounting_time = job.record.scheduling().accounting_time();
+  if (generation.is_inherited && !generation.is_run_time_restored && !generation.outage &&
+      accounting_time > 0) {
+    if (!compute_job_step(job)) {
+      return 0;
+    }
+    // The workers' figure bounds the error of the two leaders' wall clocks.
+    elapsed_seconds =
+        std::max(elapsed_seconds, std::min(state.wall_time - accounting_time, compute_reported_seconds(job)));
+  }
+  generation.is_run_time_restored = true;
+  change_record_in_memory(job).mutable_scheduling()->set_accounting_time(state.wall_time);
+  return generation.outage ? 0 : elapsed_seconds;
+}
+
 // Otherwise jobs that start in a lower priority and then rise could keep the first job of the queue waiting.
 void count_overtake(ClusterState& state, Priority priority) {
   Job* first_job = nullptr;
@@ -216,7 +250,7 @@ void account_run_time(ClusterState& state) {
       continue;
     }
     proto::JobScheduling& scheduling = *change_record_in_memory(job).mutable_scheduling();
-    const double run_seconds = job.generation.outage ? 0 : elapsed_seconds;
+    const double run_seconds = take_run_seconds(state, job, elapsed_seconds);
     scheduling.set_run_seconds(scheduling.run_seconds() + run_seconds);
     scheduling.set_slice_run_seconds(scheduling.slice_run_seconds() + run_seconds);
     scheduling.set_switch_seconds(std::max(scheduling.switch_seconds(), estimate_switch_seconds(state, job)));

@@ -37,8 +37,8 @@ SchedulingInput make_scheduling_input(const ClusterState& state);
 
 UsageMap read_usage(const ClusterState& state);
 
-// Adds the time since the previous call to the run times of the running jobs and to their owners' usage. A
-// failover loses up to a minute of both, and the time without a leader.
+// Adds the time since the previous call to the run times of the running jobs, unless they have an outage, and
+// to their owners' usage. A failover loses up to a minute of the usage.
 void account_run_time(ClusterState& state);
 
 }  // namespace halograph
