@@ -102,6 +102,36 @@ TEST_F(WorkerRequestTest, JobShrinksIfThePreemptedJobIsSlowToSave) {
   EXPECT_TRUE(get_job().generation.move);
 }
 
+TEST_F(WorkerRequestTest, JobThatTheSameCrashHitIsNotPreemptedBeforeItsRecovery) {
+  set_priority(get_job(), Priority::kHigh);
+  start_other_training();
+  lose_worker("b");
+  lose_worker("d");
+  advance_seconds(31);
+  EXPECT_EQ(count_other_preemptions(), 0);
+  EXPECT_TRUE(get_other_job().generation.move);
+}
+
+TEST_F(WorkerRequestTest, JobPreemptsNoWorkersThatItCouldNotReach) {
+  get_job().config.rebalance = false;
+  set_priority(get_job(), Priority::kHigh);
+  for (const char* name : {"c", "d"}) {
+    heartbeats_.at(name).mutable_worker()->set_machine("b");
+    state_.workers.at(name).info.set_machine("b");
+  }
+  edit_run("a").add_unreachable_partitions(1);
+  advance_seconds(40);
+  EXPECT_EQ(count_other_preemptions(), 0);
+}
+
+TEST_F(WorkerRequestTest, JobStaysOnADrainingMachineIfTheOthersCannotHoldItsUpdate) {
+  get_job().config.rebalance = false;
+  request_resize(state_, get_job(), make_test_layout(4));
+  drain_machines({"a"});
+  EXPECT_EQ(get_progress()["state"], "running");
+  EXPECT_FALSE(get_directive("a").pause_at_checkpoint());
+}
+
 TEST_F(WorkerRequestTest, OneOfTwoStalledJobsContinues) {
   for (Job* job : {&get_job(), &get_other_job()}) {
     job->config.rebalance = false;

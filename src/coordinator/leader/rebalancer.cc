@@ -7,6 +7,7 @@
 #include "common/backoff.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/job_resize.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/preemption.h"
 #include "coordinator/leader/scheduler.h"
@@ -97,7 +98,7 @@ bool has_member_of_another_build(const ClusterState& state, const Job& job) {
 
 // Whether the queue could start the job on the machines that remain, once other jobs have freed them.
 bool can_run_after_drain(const ClusterState& state, const Job& job) {
-  const proto::Layout& layout = job.record.layout();
+  const proto::Layout& layout = get_target_layout(job);
   return ClusterCapacity(state, job).count_fitting_workers(layout.worker_memory_bytes()) >=
          layout.partition_map().partition_count();
 }

@@ -10,6 +10,7 @@
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/job_resize.h"
+#include "coordinator/leader/link_diagnosis.h"
 #include "coordinator/leader/preemption.h"
 #include "coordinator/leader/scheduling_state.h"
 #include "coordinator/leader/worker_exclusion.h"
@@ -168,6 +169,34 @@ std::string_view describe_wait_cause(WaitCause cause) {
   return "the running jobs have a higher priority or cannot be preempted now";
 }
 
+// Whether enough idle workers and workers of `released_job_ids` for the job's request are on machines that
+// have had no recent broken link with a member that stays.
+bool has_reachable_spares(const ClusterState& state, const Job& job,
+                          const std::set<std::string>& released_job_ids) {
+  const FailedPlacements& placements = job.failed_placements;
+  if (placements.link_failure_counts.empty() || state.now >= placements.link_expiry_time) {
+    return true;
+  }
+  std::set<PartitionId> suspects;
+  for (const BrokenLink& link : find_broken_links(state, job)) {
+    suspects.insert(link.suspect);
+  }
+  std::set<std::string> unreachable_machines;
+  for (const auto& [name, worker] : state.workers) {
+    const auto peers = placements.link_failure_counts.find(worker.info.machine());
+    if (worker.job_id == job.record.job_id() && worker.partition && !suspects.contains(*worker.partition) &&
+        is_worker_usable(state, worker) && peers != placements.link_failure_counts.end()) {
+      for (const auto& [machine, failure_count] : peers->second) {
+        unreachable_machines.insert(machine);
+      }
+    }
+  }
+  return count_usable_workers(state, [&](const Worker& worker) {
+           return (worker.job_id.empty() || released_job_ids.contains(worker.job_id)) &&
+                  !unreachable_machines.contains(worker.info.machine());
+         }) >= job.generation.worker_request->worker_count;
+}
+
 void set_overtake_count(ClusterState& state, Job& job, uint32_t overtake_count) {
   if (job.record.overtake_count() != overtake_count) {
     change_record(state, job).set_overtake_count(overtake_count);
@@ -247,6 +276,9 @@ void schedule_queued_jobs(ClusterState& state) {
       released_job_ids.insert(input.entries[released_index].job_id);
     }
     const Job& job = state.jobs.at(input.entries[index].job_id);
+    if (is_requesting_workers(job) && !has_reachable_spares(state, job, released_job_ids)) {
+      return false;
+    }
     const proto::Layout& layout = is_requesting_workers(job) ? job.record.layout() : get_target_layout(job);
     return !select_workers_for_layout(state, job, layout, released_job_ids).empty();
   };

@@ -188,6 +188,9 @@ SchedulingInput make_scheduling_input(const ClusterState& state) {
     worker_counts[worker.job_id] += is_worker_usable(state, worker) && has_leader_build(worker) ? 1 : 0;
     has_unconfirmed_worker |= worker.status == WorkerStatus::kUnconfirmed && worker.job_id.empty();
   }
+  const bool has_worker_request = std::ranges::any_of(
+      state.unfinished_job_ids,
+      [&](const std::string& job_id) { return is_requesting_workers(state.jobs.at(job_id)); });
   SchedulingInput input{.idle_worker_count = worker_counts[""],
                         .time_slice_seconds = state.config.time_slice_seconds};
   for (const std::string& job_id : state.unfinished_job_ids) {
@@ -198,7 +201,11 @@ SchedulingInput make_scheduling_input(const ClusterState& state) {
                                job.record.overtake_count(), job.record.submission_sequence_number()});
     };
     if (job.record.is_generation_running()) {
-      add_entry(worker_counts[job_id], get_running_phase(state, job, has_unconfirmed_worker));
+      // One crash usually hits several jobs. A stop in an outage would discard the survivors' steps.
+      const bool is_recovering =
+          has_worker_request && job.generation.outage && !job.record.has_cancellation();
+      add_entry(worker_counts[job_id], is_recovering ? SchedulingPhase::kUnpreemptible
+                                                     : get_running_phase(state, job, has_unconfirmed_worker));
       if (is_requesting_workers(job)) {
         const WorkerRequest& request = *job.generation.worker_request;
         add_entry(request.worker_count, SchedulingPhase::kQueued);
