@@ -130,7 +130,14 @@ std::optional<StoredMetadataVersion> MetadataHolder::read_files() {
       return std::nullopt;
     }
   };
-  if (auto list = try_read([&] { return read_holder_list(file_system_, directory_); })) {
+  const auto read_list = [&] { return read_holder_list(file_system_, directory_); };
+  std::optional<proto::HolderList> list = try_read(read_list);
+  // One faulty read must not make the list look damaged, which halts a new store.
+  if (status_.has_damaged_file()) {
+    status_.clear_has_damaged_file();
+    list = try_read(read_list);
+  }
+  if (list) {
     *status_.mutable_holder_list() = std::move(*list);
   }
   std::optional<StoredMetadataVersion> version = try_read([&] { return file_.read_version(); });
