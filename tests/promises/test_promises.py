@@ -103,6 +103,12 @@ def test_promises_hold_for_jobs_that_stay_synchronous(tmp_path):
     run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 3, expects_stale_rows=False)
 
 
+def test_promises_hold_for_jobs_whose_automatic_start_ends(tmp_path):
+    config = json.dumps({"dropout": 0, "rebalance": False})
+    flags = ["--no-namespaces", "--workload", "denoised", "--config", config]
+    run_checker(tmp_path / "run", *flags, "--faults", "kill_worker", "kill_leader")
+
+
 def test_promises_hold_for_stale_jobs_with_hubs(tmp_path):
     flags = ["--no-namespaces", "--workload", "hubs", "--seed", 7]
     run_checker(tmp_path / "run", *flags, "--faults", "kill_worker", "lose_cache")

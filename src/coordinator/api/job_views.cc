@@ -52,8 +52,8 @@ std::string describe_unresponsive_workers(const ClusterState& state, const Job& 
     return "";
   }
   return fmt::format(
-      "waiting for the unresponsive worker {}{}; after at most {:g} s without a report, the job returns to "
-      "step {}",
+      "waiting for the unresponsive worker {}{}; after at most {:g} s without a report, the job recovers, "
+      "at worst from step {}",
       names.front(), names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "",
       state.config.failure_timeout_seconds, get_committed_step(job));
 }
@@ -76,9 +76,13 @@ json estimate_remaining_seconds(const Job& job, Step step) {
       statistics.step_seconds_median() > 0
           ? (seconds["evaluation"] + seconds["guard"] + seconds["snapshot"]) / seconds["steps"]
           : 0;
-  return make_nullable(report.busy_seconds() > 0, (report.busy_seconds() + report.wait_seconds()) *
-                                                      (1 + added_share) *
-                                                      static_cast<double>(job.config.steps - step));
+  double remaining_seconds = (report.busy_seconds() + report.wait_seconds()) * (1 + added_share) *
+                             static_cast<double>(job.config.steps - step);
+  if (const proto::JobScheduling& scheduling = job.record.scheduling(); scheduling.time_limit_seconds() > 0) {
+    remaining_seconds = std::min(remaining_seconds,
+                                 std::max(scheduling.time_limit_seconds() - scheduling.run_seconds(), 0.0));
+  }
+  return make_nullable(report.busy_seconds() > 0, remaining_seconds);
 }
 
 json format_model_selection(const Job& job) {

@@ -223,10 +223,10 @@ void apply_decision(ClusterState& state, SchedulingInput& input, const Schedulin
     input.entries[index].overtake_count = overtake_count;
     job.queue_position = ++position;
     const std::string& preemptor = job.record.scheduling().preemptor_job_id();
-    job.queue_reason = fmt::format(
-        "{}waiting for {} workers at position {} of the queue; {} are idle, and {}",
-        preemptor.empty() ? "" : fmt::format("preempted by {}; ", preemptor),
-        input.entries[index].worker_count, position, input.idle_worker_count, describe_wait_cause(cause));
+    job.queue_reason = fmt::format("{}waiting for {} workers at position {} of the queue; {} {} idle, and {}",
+                                   preemptor.empty() ? "" : fmt::format("preempted by {}; ", preemptor),
+                                   input.entries[index].worker_count, position, input.idle_worker_count,
+                                   input.idle_worker_count == 1 ? "is" : "are", describe_wait_cause(cause));
   }
 }
 

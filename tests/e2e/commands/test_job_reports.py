@@ -170,3 +170,39 @@ def test_progress_and_status_explain_the_exchange_mode(shared_cluster, small_dat
     reason = shared_cluster.get_progress(job_id)["exchange_reason"]
     assert "staleness" in reason
     assert reason in shared_cluster.run_command("status", job_id).stdout
+
+
+def test_reports_of_a_waiting_job_promise_no_more_than_is_known(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", 20, machines=3)
+    job = EndlessJob(cluster, small_dataset, 2, "--time-limit", 100, "--hidden", 256)
+    queued_id = cluster.submit_job(small_dataset, 3)
+
+    running = cluster.wait_for_progress(job.job_id, lambda progress: progress["remaining_seconds"])
+    queued = cluster.wait_for_progress(queued_id, lambda progress: "idle" in progress["reason"])
+    worker = job.get_workers()[1]
+    cluster.pause_process(worker)
+    waiting = cluster.wait_for_progress(job.job_id, lambda progress: "unresponsive" in progress["reason"])
+    cluster.resume_process(worker)
+
+    assert (
+        running["remaining_seconds"] <= 100,
+        "1 is idle" in queued["reason"],
+        "at worst from step" in waiting["reason"],
+    ) == (True, True, True)
+
+
+@pytest.mark.xfail(reason="docs/known-issues.md", strict=True, raises=AssertionError)
+def test_a_job_that_was_cancelled_without_saving_reports_its_saved_model(
+    start_cluster, small_dataset, tmp_path
+):
+    cluster = start_cluster()
+    job = EndlessJob(
+        cluster, small_dataset, 2, "--checkpoint-interval", 1_000_000, "--evaluation-interval", 1
+    )
+    job.save_checkpoint()
+    job.advance_steps(100)
+    cluster.run_command("cancel", job.job_id, "--no-save")
+
+    progress = cluster.get_progress(job.job_id)
+
+    assert progress["loss"] == cluster.export_job(job.job_id, tmp_path).read_losses()[-1]

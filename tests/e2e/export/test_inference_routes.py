@@ -30,7 +30,8 @@ def test_export_and_predict_give_equal_files_and_metrics(kind, shared_cluster, t
     predicted = RunDirectory(tmp_path / "predicted")
 
     for run in [*runs, predicted]:
-        assert read_metrics(run) == read_metrics(saved)
+        # The number of threads, which follows the host, orders the fp64 sums of the metrics.
+        assert read_metrics(run) == pytest.approx(read_metrics(saved), rel=1e-12, abs=0)
     for run in [saved, *runs]:
         names = set(run.read_summary()["files"])
         assert names >= set(saved.read_summary()["files"])

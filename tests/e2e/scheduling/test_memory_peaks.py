@@ -100,6 +100,30 @@ def test_paused_member_keeps_its_memory_until_it_ends(start_cluster, request, sm
 
 @pytest.mark.private_namespaces
 @pytest.mark.xfail(strict=True, **KNOWN_ISSUE)
+def test_new_leader_charges_the_memory_of_a_paused_worker(start_cluster, request, small_dataset):
+    flags = ("--workers", 2, "--threads", 1, "--loopback", "--skip-timing", "--json")
+    plan = json.loads(run_halograph("plan", small_dataset, *flags).stdout)
+    announce_memory_limit(request, 3.5 * plan["reserved_memory_bytes"])
+    cluster = start_cluster("--failure-timeout", 3, machines=5)
+    job = EndlessJob(cluster, small_dataset, 2, "--rebalance", "off")
+    paused_worker = job.get_workers()[0]
+    cluster.pause_process(paused_worker)
+    request.addfinalizer(lambda: cluster.kill_process(paused_worker))
+    job.wait_for_fields(state="running", recovery_count=1)
+    cluster.kill_process("coordinator-0")
+    cluster.restart_process("coordinator-0")
+    job.advance_steps(10)
+
+    job_id = EndlessJob(cluster, small_dataset, 1).job_id
+
+    progress = cluster.wait_for_progress(
+        job_id, lambda progress: progress["state"] == "running" or "memory" in progress["reason"]
+    )
+    assert progress["state"] != "running"
+
+
+@pytest.mark.private_namespaces
+@pytest.mark.xfail(strict=True, **KNOWN_ISSUE)
 def test_host_admits_a_job_whose_partitions_fit_together(start_cluster, request, tmp_path):
     """Every worker reserves the memory of the largest partition, as in the main job on 1,000 workers."""
     dataset = prepare_arrays(tmp_path, make_arrays_with_a_core(96_000))
@@ -120,7 +144,7 @@ def test_host_admits_a_job_whose_partitions_fit_together(start_cluster, request,
     announce_memory_limit(request, 1.1 * total_bytes)
     cluster = start_cluster(workers_per_machine=8)
 
-    assert "memory" not in cluster.run_command("submit", dataset, *flags, exit_status=None).stderr
+    cluster.run_command("submit", dataset, *flags)
 
 
 def test_owner_of_rows_that_all_partitions_read_stays_within_the_reservation(tmp_path):

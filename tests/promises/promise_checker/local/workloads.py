@@ -175,8 +175,8 @@ def make_workloads(
             "trace_rows": True,
             "archive_directory": str(archive_directory),
         }
-        # On these graphs, most losses level off during an automatic start, so that no row would be stale.
-        if seed % 4 != 1 and settings.get("guard", True):
+        # On these graphs, an automatic start finds no evidence for stale rows.
+        if settings.get("guard", True):
             drawn_settings["synchronous_steps"] = 128
         if model_directory:
             drawn_settings |= {
