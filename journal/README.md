@@ -212,16 +212,24 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [automatic-settings-refused-backups](bugs/automatic-settings-refused-backups.md) | A job's own flags could not restore its backup |
 | [backup-needed-every-file](bugs/backup-needed-every-file.md) | One missing cache or results file made a whole backup unusable |
 | [balanced-weights-formula](bugs/balanced-weights-formula.md) | The guide gave another formula for `--class-weights balanced` |
+| [blank-line-shifts-nodes-of-one-column](bugs/blank-line-shifts-nodes-of-one-column.md) | A missing value in a table of one column shifted the later nodes |
+| [blocked-supervisor-prevents-etcd-restart](bugs/blocked-supervisor-prevents-etcd-restart.md) | A coordinator with a hung disk prevented the other two from restarting etcd |
 | [branch-on-graph-size](bugs/branch-on-graph-size.md) | A branch on the node count was captured as the small graph's branch |
+| [broken-link-preempts-useless-victim](bugs/broken-link-preempts-useless-victim.md) | A job with a broken link kept preempting a job on the machine that it could not reach |
 | [cancel-discarded-survivors-steps](bugs/cancel-discarded-survivors-steps.md) | `cancel` discarded the steps that survivors were about to save |
+| [capture-left-parameters-frozen](bugs/capture-left-parameters-frozen.md) | `export_model` left parameters frozen |
+| [capture-refused-float32-node-count](bugs/capture-refused-float32-node-count.md) | `export_model` refused a node count in float32 |
 | [captured-train-could-not-resume](bugs/captured-train-could-not-resume.md) | An interrupted `train` of a captured model could not be resumed |
 | [categorical-edge-column-as-split](bugs/categorical-edge-column-as-split.md) | A categorical edge column was also taken as the split |
 | [categories-exceed-job-record](bugs/categories-exceed-job-record.md) | `prepare` accepted more categorical columns than a job can record |
 | [category-named-nan](bugs/category-named-nan.md) | The category `Nan` was merged with the missing values |
+| [changed-coordinator-count-hangs](bugs/changed-coordinator-count-hangs.md) | A cluster whose coordinator count was edited answered no request, and named no remedy |
 | [checkpoint-beyond-last-step](bugs/checkpoint-beyond-last-step.md) | A checkpoint request named a step after the job's last |
 | [checkpoints-filled-coordinators-disks](bugs/checkpoints-filled-coordinators-disks.md) | New checkpoints could fill the disks that workers share with coordinators |
 | [closure-keeps-mode-of-original](bugs/closure-keeps-mode-of-original.md) | Dropout behind a lambda ignored the training mode |
 | [cluster-down-signaled-foreign-pids](bugs/cluster-down-signaled-foreign-pids.md) | `cluster down` from another container ended unrelated processes |
+| [coordinator-never-rejoins-etcd](bugs/coordinator-never-rejoins-etcd.md) | A restarted coordinator never rejoined etcd if it could not ask both other supervisors |
+| [costly-plan-blocks-dataset](bugs/costly-plan-blocks-dataset.md) | Planning a large program for many workers made every submission on its dataset fail |
 | [crashing-machine-blocks-shrink](bugs/crashing-machine-blocks-shrink.md) | Two workers that crashed at every start stalled a job that could have shrunk |
 | [dashboard-cancel-dialog](bugs/dashboard-cancel-dialog.md) | The cancel dialog offered to keep a job that was being cancelled |
 | [dashboard-comparison-values](bugs/dashboard-comparison-values.md) | A comparison of jobs showed misleading values |
@@ -232,10 +240,12 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [derivation-ignores-column-flags](bugs/derivation-ignores-column-flags.md) | `prepare DATASET --redraw-split` ignored `--sample-weight-column` |
 | [directed-model-accepts-added-reverses](bugs/directed-model-accepts-added-reverses.md) | A model of a directed graph accepted a dataset with added reverse edges |
 | [directory-locks-without-flock](bugs/directory-locks-without-flock.md) | Directory locks excluded nothing on a file system without `flock` |
+| [drain-stalls-job-with-update](bugs/drain-stalls-job-with-update.md) | A drain stopped a job whose pending update the other machines could not hold |
 | [drain-waits-for-other-job](bugs/drain-waits-for-other-job.md) | A drain never ended while another job held the remaining workers |
 | [drained-machine-stayed-holder](bugs/drained-machine-stayed-holder.md) | Without jobs, `drain` returned for a machine that every change needed |
 | [drawn-negatives-ignore-weight-scale](bugs/drawn-negatives-ignore-weight-scale.md) | A link job's validation loss depended on the unit of the sample weights |
 | [duplicate-node-ids-in-layout](bugs/duplicate-node-ids-in-layout.md) | `prepare` accepted a repeated line in `node_ids.txt` |
+| [earlier-run-refused-by-new-input-rules](bugs/earlier-run-refused-by-new-input-rules.md) | A run of 0.4.0 did not resume under the new rules for input |
 | [edge-feature-mean-depends-on-order](bugs/edge-feature-mean-depends-on-order.md) | A dataset's checksum depended on the order of its edges |
 | [edge-masks-ignored-in-link-prediction](bugs/edge-masks-ignored-in-link-prediction.md) | Link prediction replaced the masks of an edge list with a drawn split |
 | [embeddings-are-edge-features](bugs/embeddings-are-edge-features.md) | The embeddings of a captured GAT were means of its edge features |
@@ -246,11 +256,16 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [equal-numbers-as-categories](bugs/equal-numbers-as-categories.md) | `0.5` and `0.50` became two categories |
 | [export-deleted-last-history-copy](bugs/export-deleted-last-history-copy.md) | A repeated export deleted the last copy of a job's history |
 | [export-omitted-requested-scores](bugs/export-omitted-requested-scores.md) | `export --embeddings` omitted the scores that the job had requested |
+| [external-etcd-failover-awaits-lease](bugs/external-etcd-failover-awaits-lease.md) | With an external etcd, a killed leader was replaced only when its lease ended |
 | [failed-allocation-stopped-holder](bugs/failed-allocation-stopped-holder.md) | One failed allocation stopped a holder for good |
 | [failing-job-preempts-repeatedly](bugs/failing-job-preempts-repeatedly.md) | A job whose dataset was missing preempted a healthy job without end |
+| [failover-extends-time-limit](bugs/failover-extends-time-limit.md) | Changes of the leader kept a job running beyond its time limit |
+| [faulty-read-of-holder-list](bugs/faulty-read-of-holder-list.md) | One faulty read of a list of holders halted a new cluster for good |
 | [feature-columns-none-refused](bugs/feature-columns-none-refused.md) | The advice `--feature-columns none` was refused for DGL, OGB and `.npz` input |
 | [first-row-becomes-header](bugs/first-row-becomes-header.md) | A first row of text IDs was dropped as a header |
 | [fork-of-one-change](bugs/fork-of-one-change.md) | A hidden rollback of exactly one change went unnoticed |
+| [free-memory-ignores-reservations](bugs/free-memory-ignores-reservations.md) | The leader counted memory as free that a move, a lost member or a paused worker needed |
+| [given-up-history-returned](bugs/given-up-history-returned.md) | A history that was given up replaced the kept one after a later rollback |
 | [global-factor-fused-into-edge-sum](bugs/global-factor-fused-into-edge-sum.md) | A parameter vector in an edge score ended each worker or stalled the job |
 | [history-gives-previous-loss](bugs/history-gives-previous-loss.md) | The progress and the history sometimes gave a step the previous step's loss |
 | [history-request-crashed-coordinators](bugs/history-request-crashed-coordinators.md) | A request for an uploaded checkpoint's history crashed the leader |
@@ -259,16 +274,20 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [idempotency-key-ended-with-job](bugs/idempotency-key-ended-with-job.md) | One idempotency key gave two jobs |
 | [index-of-pairs-read-last](bugs/index-of-pairs-read-last.md) | Pairs with the source in their index were reversed |
 | [inference-dropped-job-settings](bugs/inference-dropped-job-settings.md) | `export --scores` reported other metrics than `export` |
+| [interruption-dropped-statistics](bugs/interruption-dropped-statistics.md) | After an interruption, the summary counted only the last part of the job |
 | [job-retries-machine-without-data-file](bugs/job-retries-machine-without-data-file.md) | A job kept retrying the one machine that still could not read a data file |
 | [job-succeeded-without-results](bugs/job-succeeded-without-results.md) | A job succeeded although the leader knew that its results were lost |
 | [late-instability-missed-accuracy](bugs/late-instability-missed-accuracy.md) | Training that became unstable after the start missed by several points |
 | [later-header-among-text-ids](bugs/later-header-among-text-ids.md) | With `--text-ids`, a later header with other names became an edge |
+| [leader-without-threads-keeps-leading](bugs/leader-without-threads-keeps-leading.md) | A leader that could not start a thread kept leading, and answered no request |
 | [limits-of-the-restart-rule](bugs/limits-of-the-restart-rule.md) | Three restarts that no rule can decide (open) |
 | [link-direction-reveals-label](bugs/link-direction-reveals-label.md) | The order of an undirected link's endpoints revealed its label |
 | [link-outage-left-wrong-address](bugs/link-outage-left-wrong-address.md) | After a network outage, workers kept the address of another interface |
 | [link-splits-joined-unchecked](bugs/link-splits-joined-unchecked.md) | The results of `RandomLinkSplit` were joined with wrong labels and weights |
 | [load-model-ignores-standardization](bugs/load-model-ignores-standardization.md) | `load_model(encoder=)` ignored the job's standardization |
 | [load-model-returns-nan-for-missing-features](bugs/load-model-returns-nan-for-missing-features.md) | `load_model` returned NaN for features that training had replaced |
+| [loaded-encoder-standardized-twice](bugs/loaded-encoder-standardized-twice.md) | `load_model` standardized twice if its encoder came from `load_model` |
+| [loaded-model-could-not-be-captured](bugs/loaded-model-could-not-be-captured.md) | No model from `load_model` could be captured or exported |
 | [long-settings-broke-list](bugs/long-settings-broke-list.md) | One job's long setting made `list` unreadable for every user |
 | [lost-commit-deleted-saved-step](bugs/lost-commit-deleted-saved-step.md) | A step without any replica was reported as saved, and the saved weights were deleted |
 | [malformed-state-was-retried](bugs/malformed-state-was-retried.md) | A job with a malformed initial state stalled instead of failing |
@@ -276,6 +295,8 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [mean-over-no-edges-fails-job](bugs/mean-over-no-edges-fails-job.md) | A mean over an empty set of edges failed the job |
 | [memory-error-failed-job](bugs/memory-error-failed-job.md) | One flipped bit in a worker's best weights failed the job |
 | [metadata-copy-handled-whole](bugs/metadata-copy-handled-whole.md) | Holders read, rewrote and sent their copy in one piece |
+| [model-state-copies-exceed-reservation](bugs/model-state-copies-exceed-reservation.md) | Copies of the model state exceeded the reservation in recoveries and whitened jobs |
+| [move-prefetch-exceeds-reservation](bugs/move-prefetch-exceeds-reservation.md) | Members exceeded their reservation while a move was prepared |
 | [negative-loss-exported-early-model](bugs/negative-loss-exported-early-model.md) | A negative loss made a job export an earlier, worse model |
 | [negative-nan-broke-metrics](bugs/negative-nan-broke-metrics.md) | One job made `/metrics` unparsable |
 | [nested-json-crashed-workers](bugs/nested-json-crashed-workers.md) | Nested JSON in an upload crashed workers |
@@ -285,6 +306,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [node-label-names-on-edges](bugs/node-label-names-on-edges.md) | The nodes' `label_names.txt` named the classes of edges |
 | [node-text-column-changes-edge-task](bugs/node-text-column-changes-edge-task.md) | A text column of the nodes turned an edge regression into a classification |
 | [numeric-column-name-as-position](bugs/numeric-column-name-as-position.md) | A column flag took a numeric name as a position |
+| [numeric-name-range-as-positions](bugs/numeric-name-range-as-positions.md) | A range of numeric column names was read as positions |
 | [old-leader-changes-missed-holders](bugs/old-leader-changes-missed-holders.md) | The changes of a 0.3.0 leader never reached the holders |
 | [old-store-check-missed-late-workers](bugs/old-store-check-missed-late-workers.md) | The check for an old store of 0.3.0 missed machines that started late |
 | [one-worker-received-all-replicas](bugs/one-worker-received-all-replicas.md) | One worker received the second replicas of a whole rack |
@@ -302,12 +324,16 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [predict-drops-edges-of-link-input](bugs/predict-drops-edges-of-link-input.md) | `predict` with a link model removed 15% of the edges of input files |
 | [predict-edges-of-unlabeled-dataset](bugs/predict-edges-of-unlabeled-dataset.md) | `predict` did not score the edges of a dataset without pairs |
 | [predict-evaluates-links-that-are-edges](bugs/predict-evaluates-links-that-are-edges.md) | `predict` evaluated links that carried messages |
+| [predict-selected-other-edges](bugs/predict-selected-other-edges.md) | `predict` used other rows of a labeled edge list than training |
 | [product-of-parameters-uses-stale-operand](bugs/product-of-parameters-uses-stale-operand.md) | A product of two parameters used the previous pass's operand |
+| [progress-overstated-what-was-known](bugs/progress-overstated-what-was-known.md) | The progress named a wrong step and a wrong remaining time |
 | [python-client-gives-up-on-gateway-error](bugs/python-client-gives-up-on-gateway-error.md) | The Python client did not retry a proxy's 502 or 504 |
 | [python-state-dropped-by-capture](bugs/python-state-dropped-by-capture.md) | Auxiliary losses, counters, generators and gradient hooks were dropped |
 | [raised-priority-ends-time-slice](bugs/raised-priority-ends-time-slice.md) | Raising a running job's priority ended its time slice |
 | [recovery-repeats-broken-links](bugs/recovery-repeats-broken-links.md) | Recoveries repeated the links that had just failed |
+| [refused-sweep-blocks-user](bugs/refused-sweep-blocks-user.md) | The uploads of a refused sweep kept their user from submitting any job |
 | [removal-discarded-other-histories](bugs/removal-discarded-other-histories.md) | Giving up one machine discarded the history of another |
+| [replaced-coordinator-resolves-itself](bugs/replaced-coordinator-resolves-itself.md) | A replaced coordinator that resolved its host name to itself removed its successor's member |
 | [replay-takes-other-instruction-set](bugs/replay-takes-other-instruction-set.md) | A crash failed a replay on mixed instruction sets |
 | [replica-target-stayed-in-own-rack](bugs/replica-target-stayed-in-own-rack.md) | After 3 s without another rack, both replicas stayed in the job's own rack |
 | [request-mark-in-later-transaction](bugs/request-mark-in-later-transaction.md) | A repeated request failed although it had taken effect |
@@ -321,8 +347,12 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [score-column-of-other-rows](bugs/score-column-of-other-rows.md) | `predictions.csv` had other pairs' scores |
 | [scrub-read-page-cache](bugs/scrub-read-page-cache.md) | The scrub read small files from the page cache |
 | [sender-blamed-for-unreachable-targets](bugs/sender-blamed-for-unreachable-targets.md) | A healthy member was excluded after three unreachable replica targets |
+| [sent-rows-exceed-reservation](bugs/sent-rows-exceed-reservation.md) | A worker whose rows or pair sources many others read exceeded its reservation |
+| [shared-activation-refused-as-encoder](bugs/shared-activation-refused-as-encoder.md) | `load_model` refused an encoder whose activation is a default argument or a global |
+| [shared-crash-discards-victims-steps](bugs/shared-crash-discards-victims-steps.md) | One crash made a job of a lower priority lose its survivors' steps |
 | [shrunk-job-never-grows-back](bugs/shrunk-job-never-grows-back.md) | A shrunk job never grew back if memory was tight |
 | [shutdown-lost-steps-silently](bugs/shutdown-lost-steps-silently.md) | A shutdown gave up unsaved steps without a warning |
+| [silent-holder-blocked-restore](bugs/silent-holder-blocked-restore.md) | One holder that sent nothing blocked a restore |
 | [single-class-scored-as-class-zero](bugs/single-class-scored-as-class-zero.md) | `predict` scored labels of a single text class as the model's class 0 |
 | [slow-etcd-prevented-elections](bugs/slow-etcd-prevented-elections.md) | No leader was elected while etcd's disks were slow |
 | [slow-link-is-never-replaced](bugs/slow-link-is-never-replaced.md) | A member with a lossy or delayed link was never replaced |
@@ -333,6 +363,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [slurm-pruned-last-history-copy](bugs/slurm-pruned-last-history-copy.md) | `train.sbatch` deleted the archive with the last copy of a history piece |
 | [slurm-pruned-later-archive](bugs/slurm-pruned-later-archive.md) | `train.sbatch` deleted the archive of its latest allocation |
 | [small-loss-disabled-guard](bugs/small-loss-disabled-guard.md) | A captured loss of small magnitude disabled the guard |
+| [snapshot-before-replacement-has-no-quorum](bugs/snapshot-before-replacement-has-no-quorum.md) | Coordinators that were restored from a snapshot from before a replacement never elected a leader |
 | [stalled-job-keeps-workers-from-update](bugs/stalled-job-keeps-workers-from-update.md) | A stalled job kept its workers from a job that waited for an update |
 | [stalled-job-never-preempts](bugs/stalled-job-never-preempts.md) | A job that had lost its workers never preempted another |
 | [stalled-queue-blocks-leader](bugs/stalled-queue-blocks-leader.md) | One worker's crash blocked the leader for seconds if many jobs were queued |
@@ -361,3 +392,4 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [waiting-high-job-disables-reservations](bugs/waiting-high-job-disables-reservations.md) | While a job of a higher priority waited, no other job got a reservation |
 | [weight-decay-lost-accuracy](bugs/weight-decay-lost-accuracy.md) | With layer normalization and weight decay, a default job was 3 points behind |
 | [whole-graph-sum-loses-digits](bugs/whole-graph-sum-loses-digits.md) | A mean over millions of nodes lost its digits |
+| [wrong-mtu-prevents-etcd-restart](bugs/wrong-mtu-prevents-etcd-restart.md) | A link that drops large packets prevented a restart of etcd |

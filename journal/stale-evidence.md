@@ -19,3 +19,9 @@ Most jobs on small graphs now stay synchronous. Tests of stale rows, damping and
 ## What it does not fix
 
 The narrow captured GAT on `relay-ring` has both kinds of evidence, and still ends 1.03 and 1.13 points behind on the validation and test splits with seed 3.
+
+An independent test of this change found a GIN of width 16 on 100,000 nodes whose loss happened not to rise before step 64 with one of four seeds. It ended 1.10 points behind, while its reference moves by 2.5 points with the worker count. Untried: no early end for GIN.
+
+## The main job
+
+`bench/main_job.sh --nodes 2000000 --seed 41077` has the same digest as with 0.4.0, 335 stale steps, and 95.90% against 95.91% synchronous. Three alternating runs took 49.3, 49.3 and 48.8 s, against 49.9, 49.2 and 48.9 s with 0.4.0. Synchronous training took 56.7 s.
