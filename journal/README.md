@@ -333,6 +333,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [recovery-repeats-broken-links](bugs/recovery-repeats-broken-links.md) | Recoveries repeated the links that had just failed |
 | [refused-sweep-blocks-user](bugs/refused-sweep-blocks-user.md) | The uploads of a refused sweep kept their user from submitting any job |
 | [removal-discarded-other-histories](bugs/removal-discarded-other-histories.md) | Giving up one machine discarded the history of another |
+| [replaced-checks-are-less-strict](bugs/replaced-checks-are-less-strict.md) | Four checks that changed with the fixes of 0.4.1 are less strict |
 | [replaced-coordinator-resolves-itself](bugs/replaced-coordinator-resolves-itself.md) | A replaced coordinator that resolved its host name to itself removed its successor's member |
 | [replay-takes-other-instruction-set](bugs/replay-takes-other-instruction-set.md) | A crash failed a replay on mixed instruction sets |
 | [replica-target-stayed-in-own-rack](bugs/replica-target-stayed-in-own-rack.md) | After 3 s without another rack, both replicas stayed in the job's own rack |

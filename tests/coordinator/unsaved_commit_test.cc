@@ -218,6 +218,7 @@ TEST_F(UnsavedCommitTest, ResultsThatAreLostBeforeTheSuccessAreComputedAgain) {
   start_workers({"a", "b"});
   store_ordered_manifests();
   advance_seconds(5);
+  EXPECT_NE(get_progress()["state"], "succeeded");
   ASSERT_EQ(get_directive(get_member_name(get_job(), 0)).assignment().restore_manifest().step(), 20);
   send_final_receipts();
   store_ordered_manifests();
