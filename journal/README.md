@@ -340,6 +340,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [request-mark-in-later-transaction](bugs/request-mark-in-later-transaction.md) | A repeated request failed although it had taken effect |
 | [restart-waited-for-early-machine](bugs/restart-waited-for-early-machine.md) | A cluster that was stopped machine by machine needed one that stopped early |
 | [restarts-multiplied-model-replicas](bugs/restarts-multiplied-model-replicas.md) | A rolling restart doubled the replicas of finished jobs' weights |
+| [restore-test-raced-with-its-own-jobs](bugs/restore-test-raced-with-its-own-jobs.md) | A test of archives raced with the job that it had restored |
 | [resume-exceeds-job-limit](bugs/resume-exceeds-job-limit.md) | `resume` exceeded the limit of 1,000 unfinished jobs |
 | [reverse-of-test-link-is-trained](bugs/reverse-of-test-link-is-trained.md) | The reverse of a test link stayed a training link |
 | [rollback-after-token-rotation](bugs/rollback-after-token-rotation.md) | A rollback after a rotation of the token dropped every user |

@@ -127,7 +127,8 @@ def test_the_job_and_a_restore_report_an_archive_without_a_history_piece(
     progress = cluster.wait_for_progress(job.job_id, lambda progress: progress["state"] == "cancelled")
     assert message in progress["archive_error"]
 
-    submit = ("submit", tiny_dataset, "--resume-from")
+    # A restored job would otherwise add its own subdirectory to `archive`.
+    submit = ("submit", tiny_dataset, "--archive-directory", "", "--resume-from")
     assert "lacks the history" not in cluster.run_command(*submit, complete_archive).stderr
     assert f"lacks the history of {piece['step'] - 1} steps" in cluster.run_command(*submit, archive).stderr
 
