@@ -10,7 +10,6 @@
 #include "common/backoff.h"
 #include "common/concurrent_tasks.h"
 #include "common/pages.h"
-#include "common/time_trace.h"
 
 namespace halograph {
 namespace {
@@ -345,7 +344,6 @@ Instant CheckpointWriter::write_checkpoint() {
       return;
     }
     archiver_.report_pending_attempt();
-    log_time_trace("receipt", checkpoint->step);
     status.receipt = checkpoint->make_receipt(pieces);
   });
   if (failure) {

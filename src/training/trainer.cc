@@ -7,7 +7,6 @@
 #include <cmath>
 
 #include "collective/all_reduce.h"
-#include "common/time_trace.h"
 #include "exchange/partition_builder.h"
 #include "exchange/stale_exchange.h"
 #include "exchange/static_exchange.h"
@@ -245,11 +244,7 @@ class PartitionTrainer final : public Trainer {
     const StalenessEffects effects =
         stale_exchange_ ? stale_exchange_->take_effects()
                         : StalenessEffects{.curvatures = std::vector<double>(spec_.config.layers - 1)};
-    log_time_trace(is_fresh_pass() ? "fresh_pass" : "stale_pass", step);
-    StepTotals totals =
-        reduction_->reduce_share({loss, max_staleness_, requests, effects}, weights_digest_, *transport_);
-    log_time_trace("all_reduce", step);
-    return totals;
+    return reduction_->reduce_share({loss, max_staleness_, requests, effects}, weights_digest_, *transport_);
   }
 
   bool is_pass_finite(const StepTotals& totals) {

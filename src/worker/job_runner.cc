@@ -9,7 +9,6 @@
 #include "checkpoint/cache_segments.h"
 #include "checkpoint/manifest.h"
 #include "common/scope_exit.h"
-#include "common/time_trace.h"
 #include "training/model_state.h"
 #include "worker/snapshot_fetcher.h"
 #include "worker/step_loop.h"
@@ -119,7 +118,6 @@ void JobRunner::execute_run(RunState& run) {
   spdlog::info("job {}: starting generation {} as partition {} of {} at step {}", assignment.job_id(),
                assignment.generation(), assignment.partition(), assignment.members_size(),
                assignment.restore_manifest().step());
-  log_time_trace("start", assignment.restore_manifest().step());
   std::unique_ptr<PeerMesh> mesh;
   const ScopeExit end_run([&] {
     run.set_mesh(nullptr);
@@ -348,7 +346,6 @@ void JobRunner::report_failure(RunState& run, const std::exception& error) {
 
 Instant JobRunner::record_phase(RunState& run, const std::string& phase, Instant start_time) const {
   const Instant now = environment_.runtime.get_time();
-  log_time_trace(phase, 0);
   spdlog::info("job {}: {} took {:.3f} s", run.get_assignment().job_id(), phase,
                convert_to_seconds(now - start_time));
   run.update_report([&](proto::RunReport& /*report*/, StepStatistics& statistics) {

@@ -6,7 +6,6 @@
 #include "dataset/partition/partition_map_json.h"
 
 #include "common/json_parser.h"
-#include "common/time_trace.h"
 #include "training/step_summary.h"
 
 namespace halograph {
@@ -168,8 +167,6 @@ void StepLoop::run_step() {
     measurement.kind = StepMeasurement::Kind::kEvaluation;
   }
 
-  log_time_trace(measurement.kind == StepMeasurement::Kind::kEvaluation ? "evaluation" : "update",
-                 state.step());
   // The report shows the step before a receipt can, so a saved step is never ahead of it.
   report_step();
   CheckpointTimer& timer = context_.checkpoint_timer;
@@ -177,7 +174,6 @@ void StepLoop::run_step() {
       requests.checkpoint && !requests.checkpoint_pending && !context_.trainer.is_finished();
   if (takes_snapshot) {
     save_checkpoint(controls, timer.get_elapsed_time() + measurement.step_time);
-    log_time_trace("snapshot", state.step());
   }
   measurement.snapshot_time = runtime.get_time() - start_time - measurement.step_time;
   timer.add_step(measurement, /*is_saving=*/takes_snapshot || requests.checkpoint_pending);
@@ -328,7 +324,6 @@ void StepLoop::save_final_checkpoint() {
     statistics.add_phase_time("snapshot", results_start_time - start_time);
     statistics.add_phase_time("results", context_.runtime.get_time() - results_start_time);
   });
-  log_time_trace("results", get_step());
   writer.add_pieces(std::move(payloads), /*is_last=*/true);
   context_.notify_change();
 }
