@@ -6,7 +6,7 @@
 
 **Cause.** The hook that replaces missing features was always registered, and branched on `isnan().any()`.
 
-**Fix.** The hook has no branch on values, and exists only for an input in which training replaced a value. TorchScript still refuses a model that has hooks.
+**Fix.** The hook has no branch on values, and exists only for an input in which training replaced a value. TorchScript needed [another fix](loaded-model-could-not-be-scripted.md).
 
 **Cost.** A model with the hook copies its input in every call.
 

@@ -1,4 +1,7 @@
-"""The hooks with which `load_model` converts a model's inputs and outputs."""
+"""The hooks with which `load_model` converts a model's inputs and outputs.
+
+A transform is a functools.partial of one argument and a function that TorchScript can compile.
+"""
 
 import copy
 import functools
@@ -57,8 +60,16 @@ def register_input_transforms(
         vars(model).setdefault(HOOK_IDS_NAME, []).append(handle.id)
 
 
-def register_output_hook(model: torch.nn.Module, hook: Callable[..., Tensor]) -> None:
-    vars(model).setdefault(HOOK_IDS_NAME, []).append(model.register_forward_hook(hook).id)
+def transform_output(
+    transform: Callable[[Tensor], Tensor], _model: torch.nn.Module, _arguments: Any, scores: Tensor
+) -> Tensor:
+    """A forward hook."""
+    return transform(scores)
+
+
+def register_output_transform(model: torch.nn.Module, transform: Callable[[Tensor], Tensor]) -> None:
+    handle = model.register_forward_hook(functools.partial(transform_output, transform))
+    vars(model).setdefault(HOOK_IDS_NAME, []).append(handle.id)
 
 
 def format_class_name(model: torch.nn.Module) -> str:

@@ -131,12 +131,20 @@ def is_stateless_activation(module: torch.nn.Module) -> bool:
 
 def copy_module(module: torch.nn.Module) -> torch.nn.Module:
     """deepcopy alone shares functions, so a lambda that refers to `self` would use the original module."""
+    submodules = [submodule for submodule in module.modules() if not is_stateless_activation(submodule)]
+    originals = {id(value) for value in [*submodules, *module.parameters(), *module.buffers()]}
+
+    def refers_to_original(function: types.FunctionType) -> bool:
+        objects = walk_objects({"function": function}, skipped_names=["__globals__"])
+        return any(id(value) in originals for _, value in objects)
+
     memo: dict[int, Any] = {}
     functions: dict[int, types.FunctionType] = {}
     for _, value in walk_objects({"module": module}):
         if isinstance(value, torch.Tensor) and not value.is_leaf:
             memo[id(value)] = value.detach().clone()
-        elif isinstance(value, types.FunctionType):
+        # Any other function keeps its identity, on which pickle and comparisons depend.
+        elif isinstance(value, types.FunctionType) and refers_to_original(value):
             functions[id(value)] = value
             cells = tuple(types.CellType() for _ in value.__closure__ or ())
             memo[id(value)] = types.FunctionType(value.__code__, value.__globals__, closure=cells)
@@ -154,8 +162,6 @@ def copy_module(module: torch.nn.Module) -> torch.nn.Module:
         for cell, new_cell in zip(function.__closure__ or (), memo[key].__closure__ or (), strict=True):
             for value in list_members(cell).values():
                 new_cell.cell_contents = copy_variable(value)
-    submodules = [submodule for submodule in module.modules() if not is_stateless_activation(submodule)]
-    originals = {id(value) for value in [*submodules, *module.parameters(), *module.buffers()]}
     # The copy runs no constructor, whose default arguments and global variables may be submodules.
     for path, value in walk_objects({"encoder": result}, skipped_names=["__init__"]):
         if id(value) in originals:

@@ -13,7 +13,7 @@ import hashlib
 import json
 import os
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Literal, TypeAlias
 
@@ -25,14 +25,15 @@ from torch_geometric.nn import GINEConv, TransformerConv, models
 from torch_geometric.nn.models.basic_gnn import BasicGNN
 from torch_geometric.utils import scatter
 
-from .input_hooks import register_input_transforms, register_output_hook, remove_uncaptured_hooks
+from .input_hooks import register_input_transforms, register_output_transform, remove_uncaptured_hooks
 from .object_graph import copy_module
+from .script_hooks import enable_scripting
 
 WEIGHT_FILE_NAMES = {"final": "model.safetensors", "best": "best_model.safetensors"}
 
 
 # Each entry is [begin, end, offset, scale].
-Scalings: TypeAlias = Sequence[Sequence[Any]]
+Scalings: TypeAlias = list[tuple[int, int, float, float]]
 Standardization: TypeAlias = Mapping[str, Scalings]
 NO_STANDARDIZATION: Standardization = {"features": [], "targets": []}
 
@@ -305,13 +306,13 @@ def build_encoder(description: Mapping[str, Any]) -> torch.nn.Module:
 
 
 def standardize_input(scalings: Scalings, values: Tensor) -> Tensor:
-    columns = values.reshape(len(values), values.shape[1:].numel())
+    columns = values[:, None] if values.ndim == 1 else values.flatten(1)
     return standardize_columns(columns if columns.is_floating_point() else columns.float(), scalings).reshape(
         values.shape
     )
 
 
-def replace_missing_values(replacements: Sequence[float], values: Tensor) -> Tensor:
+def replace_missing_values(replacements: list[float], values: Tensor) -> Tensor:
     """`replacements` are those of the first columns."""
     if values.layout != torch.strided or not values.is_floating_point():
         return values
@@ -331,27 +332,28 @@ def register_replacements(model: Any) -> None:
     preparation = description.get("feature_name_hashes", {}).get("preparation", {})
     transforms = {}
     for name, key in [("x", "feature_replacements"), ("edge_attr", "edge_feature_replacements")]:
-        # TorchScript refuses these hooks, so a model whose training input was complete gets none.
+        # The hook copies its input, so a model whose training input was complete gets none.
         if "1" in preparation.get(key, {}).get("is_used", ""):
             digits = preparation[key]["values"]
             replacements = struct.unpack(f">{len(digits) // 8}f", bytes.fromhex(digits))
-            transforms[name] = functools.partial(replace_missing_values, replacements)
+            transforms[name] = functools.partial(replace_missing_values, list(replacements))
     register_input_transforms(model, transforms)
+    enable_scripting(model)
     if "edge_attr" in transforms and hasattr(model, "pair_decoder"):
         register_input_transforms(model.pair_decoder, {"pair_attr": transforms["edge_attr"]})
 
 
-def restore_output_units(
-    scalings: Scalings, _model: torch.nn.Module, _arguments: Any, scores: Tensor
-) -> Tensor:
-    """A forward hook."""
+def restore_output_units(scalings: Scalings, scores: Tensor) -> Tensor:
     return restore_units(scores.reshape(len(scores), -1), scalings).reshape(scores.shape)
 
 
 def copy_encoder(description: Mapping[str, Any], encoder: torch.nn.Module) -> torch.nn.Module:
     model = copy_module(encoder)
     remove_uncaptured_hooks(model, description.get("class", ""))
-    standardization = description.get("standardization", NO_STANDARDIZATION)
+    standardization = {
+        name: [(begin, end, float(offset), float(scale)) for begin, end, offset, scale in scalings]
+        for name, scalings in description.get("standardization", NO_STANDARDIZATION).items()
+    }
     inputs = {"x": standardization["features"], "edge_attr": standardization.get("edge_features")}
     register_input_transforms(
         model,
@@ -362,7 +364,8 @@ def copy_encoder(description: Mapping[str, Any], encoder: torch.nn.Module) -> to
         },
     )
     if standardization["targets"]:
-        register_output_hook(model, functools.partial(restore_output_units, standardization["targets"]))
+        register_output_transform(model, functools.partial(restore_output_units, standardization["targets"]))
+    enable_scripting(model)
     return model
 
 

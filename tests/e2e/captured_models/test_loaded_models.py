@@ -1,5 +1,7 @@
 """A model from load_model can be captured and transformed like any other module."""
 
+import pickle
+
 import halograph
 import pytest
 
@@ -62,19 +64,48 @@ def test_hooks_that_a_run_captured_stay_in_its_model(tmp_path):
 
 
 @pytest.mark.filterwarnings("ignore:.*torch.jit.script")
-@pytest.mark.parametrize(
-    "features",
-    [
-        FEATURES,
-        pytest.param(
-            INCOMPLETE_FEATURES,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AttributeError, reason="TorchScript refuses the hooks"
-            ),
-        ),
-    ],
-    ids=["complete", "incomplete"],
-)
+@pytest.mark.parametrize("features", [FEATURES, INCOMPLETE_FEATURES], ids=["complete", "incomplete"])
 def test_loaded_model_can_be_scripted(features, tmp_path):
     run = train_module(Network(), features, tmp_path)
     assert_scores(run, torch.jit.script(run.load_model(encoder=Network()))(features, EDGE_INDEX))
+
+
+def scale_rows(rows, factor=2):
+    return factor * rows
+
+
+def test_copy_of_an_encoder_keeps_the_identity_of_plain_functions():
+    encoder = Network()
+    encoder.functions = [torch.nn.functional.relu, scale_rows]
+    model = torch_models.build_model({}, encoder)
+    assert model.functions == encoder.functions
+    assert pickle.loads(pickle.dumps(model)).functions == encoder.functions
+
+
+class EdgeNetwork(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layer = geometric.nn.TransformerConv(3, 1, edge_dim=2)
+
+    def forward(self, x, edge_index, edge_attr: torch.Tensor | None = None):
+        return self.layer(x, edge_index, edge_attr)
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+def test_saved_script_converts_inputs_and_outputs(tmp_path):
+    edge_attr = 70 + 9 * torch.randn(300, 2, generator=torch.Generator().manual_seed(1))
+    arrays = {"edge_index": EDGE_INDEX, "features": INCOMPLETE_FEATURES, "edge_features": edge_attr}
+    dataset = halograph.prepare_arrays(
+        "dataset", **arrays, labels=3000 + 200 * FEATURES[:, 0], missing_features="mean"
+    )
+    data = geometric.data.Data(FEATURES, EDGE_INDEX, edge_attr)
+    program = halograph.export_model(EdgeNetwork(), data, "model")
+    run = halograph.train_model(dataset, "run", model=program, standardize="on", **JOB_OPTIONS)
+    model = run.load_model(encoder=run.load_model(encoder=EdgeNetwork()))
+    torch.jit.save(torch.jit.script(model), "model.pt")
+    script = torch.jit.load("model.pt")
+    model = pickle.loads(pickle.dumps(model))
+    assert script.state_dict().keys() == model.state_dict().keys()
+    for function in (script.forward, model):
+        scores = function(INCOMPLETE_FEATURES, EDGE_INDEX, edge_attr=edge_attr)
+        torch.testing.assert_close(scores, torch.tensor(run.read_scores()))

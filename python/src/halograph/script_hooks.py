@@ -1,0 +1,85 @@
+"""Moves the hooks of `load_model` into `forward`, because TorchScript cannot compile them."""
+
+import copy
+import functools
+import linecache
+import types
+import typing
+import uuid
+from typing import Any
+
+import torch
+
+from .input_hooks import HOOK_IDS_NAME, remove_uncaptured_hooks
+
+PREPARATION_NAME = "__prepare_scriptable__"
+
+
+def copy_without_hooks(model: torch.nn.Module) -> torch.nn.Module:
+    """The copy shares the submodules and the tensors."""
+    result = copy.copy(model)
+    for name, value in vars(model).items():
+        if name == HOOK_IDS_NAME or (name.startswith("_forward") and isinstance(value, dict)):
+            vars(result)[name] = copy.copy(value)
+    remove_uncaptured_hooks(result, class_name="")
+    del vars(result)[HOOK_IDS_NAME], vars(result)[PREPARATION_NAME]
+    return result
+
+
+def compile_forward(lines: list[str], variables: dict[str, Any]) -> Any:
+    """TorchScript reads a function's source from `linecache`."""
+    source, file_name = "".join(f"{line}\n" for line in lines), f"<halograph forward {uuid.uuid4()}>"
+    linecache.cache[file_name] = (len(source), None, source.splitlines(keepends=True), file_name)
+    namespace = {**vars(typing), "Tensor": torch.Tensor, "__name__": __name__, **variables}
+    exec(compile(source, file_name, "exec"), namespace)
+    return namespace["forward"]
+
+
+def rename_function(function: Any, name: str) -> Any:
+    result = types.FunctionType(
+        function.__code__, function.__globals__, name, function.__defaults__, function.__closure__
+    )
+    return functools.update_wrapper(result, function, assigned=("__module__", "__annotations__"))
+
+
+def inline_hooks(model: torch.nn.Module) -> torch.nn.Module:
+    """Returns a model of a subclass whose `forward` calls the transforms of the hooks."""
+    result = copy_without_hooks(model)
+    script: Any = torch.jit.script(result)
+    parameters = script.forward.schema.arguments[1:]
+    names = [parameter.name for parameter in parameters]
+    functions: dict[str, Any] = {}
+
+    def format_assignment(name: str, transform: functools.partial[torch.Tensor]) -> str:
+        key = f"halograph_transform_{len(functions)}"
+        functions[key], vars(result)[key] = transform.func, transform.args[0]
+        return f"{name} = {key}(self.{key}, {name})"
+
+    signature = ", ".join(
+        f"{parameter.name}: {parameter.type.annotation_str}"
+        + (f" = {parameter.default_value!r}" if parameter.has_default_value() else "")
+        for parameter in parameters
+    )
+    lines = [f"def forward(self, {signature}):"]
+    hook_ids = getattr(model, HOOK_IDS_NAME)
+    pre_hooks: list[Any] = [hook for key, hook in model._forward_pre_hooks.items() if key in hook_ids]
+    for name, transform in (item for hook in pre_hooks for item in hook.args[0].items()):
+        if name in names:
+            lines += [f"    if {name} is not None:", f"        {format_assignment(name, transform)}"]
+    lines.append(f"    halograph_scores = self.forward_without_hooks({', '.join(names)})")
+    hooks: list[Any] = [hook for key, hook in model._forward_hooks.items() if key in hook_ids]
+    lines += [f"    {format_assignment('halograph_scores', hook.args[0])}" for hook in hooks]
+    lines.append("    return halograph_scores")
+    methods = {
+        "forward": compile_forward(lines, functions),
+        "forward_without_hooks": rename_function(type(model).forward, "forward_without_hooks"),
+    }
+    result.__class__ = type(type(model).__name__, (type(model),), methods)
+    return result
+
+
+def enable_scripting(model: torch.nn.Module) -> None:
+    """torch.jit.script compiles the result of this attribute in place of `model`."""
+    vars(model).pop(PREPARATION_NAME, None)
+    if getattr(model, HOOK_IDS_NAME, None):
+        vars(model)[PREPARATION_NAME] = functools.partial(inline_hooks, model)
