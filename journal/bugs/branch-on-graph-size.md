@@ -4,8 +4,18 @@ It was a documented limit of the capture. `if len(x) > 5000` was accepted, and t
 
 **Cause.** The module only ran on two graphs of a few hundred nodes, and on at most 20,000 nodes of the example.
 
-**Fix.** Four more traces run on the small graph, but report 11 to 16,777,259 times its numbers of nodes and edges to the Python code. Sizes that return to PyTorch are divided again, and all programs must be equal. An `int` subclass that records comparisons was considered: `len`, `int` and `math.log` would strip it. Meta tensors cannot select self-loops. An export now has six traces instead of two: 68 small modules took 13.3 s instead of 3.9 s in all.
+**First fix.** Four more traces reported 11 to 16,777,259 times the small graph's sizes to the Python code. They missed `5000 < len(x) < 6000`, `num_nodes == 2708` and any ratio of edges to nodes, as every finite set of sizes would.
 
-A branch that is taken only between two of the reported sizes, or that depends on the ratio of edges to nodes, is still missed.
+**Fix.** Those traces are gone. One trace gives the code a symbolic number for each count of rows: a `torch.SymInt` with a SymPy expression over the counts of nodes, self-loops and other edges. That leaves three ways to depend on a size.
 
-**Tests.** `test_branch_that_only_a_larger_graph_takes_is_refused`, and `test_branch_between_the_traced_sizes_is_refused`, which is expected to fail.
+- A comparison that SymPy cannot decide for all graphs is a decision. The module is traced again with the other result, which must give the same program or reach a `raise` or `assert` of the user's. So checks and warnings stay allowed.
+- A conversion to a plain number hides its later uses. If the number is not an argument of the next PyTorch call in the same expression, the trace is repeated with `len`, `int` or `float` replaced in that source file. Any other conversion is refused.
+- PyTorch may get only a polynomial of the counts, and may not turn it into a constant tensor.
+
+An `int` subclass was rejected, because `5e3 < size` and `math.log` read its value without calling any method. Instrumenting comparisons needs either the source or one bytecode format. PyTorch's own `ShapeEnv` records guards, but cannot invert one, and its sizes fail `isinstance(size, int)`.
+
+The first version looked up a result's symbol while the operator trace was active, which added unused constants and changed the order of a softplus model's values.
+
+**Cost.** Four traces instead of six, and one more per decision. Newly refused are a size as a key or as an argument of `math` or NumPy even if only a log gets the result, and a branch that only a graph without self-loops or of under 200 nodes takes.
+
+**Tests.** tests/e2e/captured_models/test_graph_size.py.

@@ -4,7 +4,6 @@ import copy
 import functools
 import itertools
 import json
-import math
 import random
 import types
 
@@ -230,26 +229,6 @@ def test_backward_hook_of_a_submodule_is_refused(tmp_path):
         halograph.export_model(module, DATA, tmp_path)
 
 
-@pytest.mark.parametrize(
-    "is_large",
-    [
-        lambda x: len(x) > 5000,
-        lambda x: x.size(0) > 10**8,
-        lambda x: 10**4 < x.shape[0] < 10**5,
-        lambda x: int(math.log10(x.numel())) >= 7,
-    ],
-)
-def test_branch_that_only_a_larger_graph_takes_is_refused(is_large, tmp_path):
-    with pytest.raises(halograph.UnsupportedModelError, match="depends on the graph's size"):
-        halograph.export_model(Network(lambda _, x: 2 * x if is_large(x) else x), DATA, tmp_path)
-
-
-@pytest.mark.xfail(strict=True, reason="no trace reports a node count in this interval")
-def test_branch_between_the_traced_sizes_is_refused(tmp_path):
-    with pytest.raises(halograph.UnsupportedModelError):
-        halograph.export_model(Network(lambda _, x: 2 * x if 5000 < len(x) < 6000 else x), DATA, tmp_path)
-
-
 class SkipNetwork(Network):
     def forward(self, x, edge_index):
         return super().forward(x, edge_index) + self.skip(x)
@@ -342,15 +321,38 @@ def test_requires_grad_is_restored(tmp_path):
     assert all(parameter.requires_grad for parameter in module.parameters())
 
 
-def test_node_count_may_be_a_float32(tmp_path):
-    program = export_program(Network(lambda _, x: x / np.float32(len(x))), tmp_path)
-    assert program == export_program(Network(lambda _, x: x / len(x)), tmp_path)
+def append_activations(module, x):
+    module.activations.append(x.detach())
+    module.by_layer["first"] += [x]
+    return module.by_layer["first"][-1]
 
 
-@pytest.mark.xfail(strict=True, raises=halograph.UnsupportedModelError, reason="a length may be a counter")
 def test_activations_may_be_appended_to_a_list(tmp_path):
-    module = Network(lambda module, x: module.activations.append(x.detach()) or x, activations=[])
+    activations = []
+    module = Network(append_activations, activations=activations, by_layer={"first": []})
     assert export_program(module, tmp_path) == export_program(Network(lambda _, x: x), tmp_path)
+    assert module.activations is activations
+    assert (activations, module.by_layer) == ([], {"first": []})
+
+
+@pytest.mark.parametrize(
+    "read_list",
+    [
+        lambda module: len(module.calls),
+        lambda module: sum(module.calls),
+        lambda module: len(module.calls[-2000:]),
+        lambda module: len(module.aliases[0]),
+    ],
+)
+def test_growing_list_that_is_read_is_refused(read_list, tmp_path):
+    module = Network(
+        lambda module, x: module.calls.append(1) or (x if read_list(module) < 1000 else -x), calls=[]
+    )
+    if "aliases" in read_list.__code__.co_names:
+        module.aliases = (module.calls,)
+    with pytest.raises(halograph.UnsupportedModelError, match="changes the Python attribute"):
+        halograph.export_model(module, DATA, tmp_path)
+    assert module.calls == []
 
 
 ACTIVATIONS = {"relu": torch.nn.ReLU()}

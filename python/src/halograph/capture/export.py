@@ -17,13 +17,12 @@ from .module_checks import require_plain_tensors
 from .python_state import PythonState
 from .recording import LossFunction, Recorder, Recording, Subject, select_arguments
 from .sample_graph import SampleGraph, generate_sample_graphs, select_example_subgraph
-from .tracer import describe_location
+from .size_branches import require_size_independence
+from .source_location import describe_location
+from .symbolic_sizes import SizeObserver
 from .verification import require_standard_gradients, verify_evaluation, verify_recording
 
 MAX_PROGRAM_BYTES = 128 << 10
-# The factors by which further traces overstate the numbers of nodes and edges, up to billions. They are
-# primes, so that no width is mistaken for such a number.
-ROW_COUNT_FACTORS = (11, 211, 4001, 16_777_259)
 
 
 def initialize_lazy_tensors(module: torch.nn.Module, example_data: Any) -> None:
@@ -84,14 +83,16 @@ def perturb_parameters(module: torch.nn.Module) -> None:
             parameter.data.mul_(torch.empty_like(parameter).uniform_(0.9, 1))
 
 
-def record_on_graph(subject: Subject, graph: SampleGraph, row_count_factor: int = 1) -> Recording:
+def record_on_graph(
+    subject: Subject, graph: SampleGraph, size_observer: SizeObserver | None = None
+) -> Recording:
     try:
-        return Recorder(subject, graph, row_count_factor).record_program()
+        return Recorder(subject, graph, size_observer).record_program()
     except UnsupportedModelError:
         raise
     except Exception as error:
         raise UnsupportedModelError(
-            f"the module fails on a generated graph of {graph.node_count * row_count_factor} nodes. It must "
+            f"the module fails on a generated graph of {graph.node_count} nodes. It must "
             "run on any graph, so it can have neither a cached graph (cached=True) nor a parameter per node. "
             f"{type(error).__name__}: {error}{describe_location(traceback.extract_tb(error.__traceback__))}"
         ) from error
@@ -119,17 +120,16 @@ def use_default_dtype(dtype: torch.dtype) -> Iterator[None]:
 
 
 def record_repeatedly(subject: Subject, example_data: Any, widths: set[int]) -> Recording:
-    """The second graph reveals what the module keeps from the first, and its larger sizes reveal branches."""
+    """The second graph reveals what the module keeps from the first."""
     torch.default_generator.manual_seed(0)
     graphs = generate_sample_graphs(example_data, widths, has_labels=subject.loss is not None)
     perturb_parameters(subject.module)
     program = record_on_graph(subject, next(graphs)).program
     perturb_parameters(subject.module)
     graph = next(graphs)
-    for factor in (1, *ROW_COUNT_FACTORS):
-        recording = record_on_graph(subject, graph, factor)
-        require_equal_programs(program, recording.program, graph.node_count * factor)
-    return recording
+    require_equal_programs(program, record_on_graph(subject, graph).program, graph.node_count)
+    require_size_independence(program, lambda observer: record_on_graph(subject, graph, observer).program)
+    return record_on_graph(subject, graph)
 
 
 def verify_program(module: torch.nn.Module, example_data: Any, recording: Recording) -> None:

@@ -9,7 +9,7 @@ import operator
 import pickle
 import random
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -68,6 +68,37 @@ def access_opaque_state(value: Any) -> tuple[Any, Callable[[Any], object]] | Non
     return None
 
 
+class AppendOnlyList:
+    """Replaces a list that grows in every pass. A pass may read only its own entries, from the end."""
+
+    def __init__(self, path: str) -> None:
+        self._path = path
+        self.entries: list[Any] = []
+        self.append, self.extend = self.entries.append, self.entries.extend
+
+    def __iadd__(self, entries: Iterable[Any]) -> "AppendOnlyList":
+        self.extend(entries)
+        return self
+
+    def __getitem__(self, index: object) -> Any:
+        if isinstance(index, int) and -len(self.entries) <= index < 0:
+            return self.entries[index]
+        raise make_state_error(self._path)
+
+    def __len__(self) -> int:
+        raise make_state_error(self._path)
+
+    def __eq__(self, other: object) -> bool:
+        raise make_state_error(self._path)
+
+
+def make_state_error(path: str) -> UnsupportedModelError:
+    return UnsupportedModelError(
+        f"forward or the loss changes the Python attribute {path.removeprefix('module.')}; "
+        "keep a counter in a buffer, and draw random numbers only by dropout"
+    )
+
+
 class PythonState:
     """A program is the same in every step, so no pass may leave Python state that a later one could read."""
 
@@ -104,16 +135,28 @@ class PythonState:
 
     def check_pass(self, mode: str) -> None:
         """Call after each pass. The first of each `mode` may create attributes, or make them tensors."""
+        self._replace_growing_lists(self._values_by_mode.get(mode, {}))
         values = self._read_values()
         earlier_values = self._values_by_mode.setdefault(mode, values)
         for path, value in values.items():
             initial = self._initial_values.get(path)
             is_replaced = isinstance(value, bytes) and isinstance(initial, bytes) and value != initial
             if is_replaced or earlier_values.get(path) != value:
-                raise UnsupportedModelError(
-                    f"forward or the loss changes the Python attribute {path.removeprefix('module.')}; "
-                    "keep a counter in a buffer, and draw random numbers only by dropout"
-                )
+                raise make_state_error(path)
+
+    def _replace_growing_lists(self, earlier_values: dict[str, object]) -> None:
+        """A list that keeps another reference, as from a tuple, stays visible to _read_values."""
+        objects = list(walk_objects(self._roots))
+        replacements: dict[int, AppendOnlyList] = {}
+        for path, value in objects:
+            earlier_length = earlier_values.get(f"{path}.__len__")
+            if type(value) is list and isinstance(earlier_length, int) and len(value) > earlier_length:
+                replacements.setdefault(id(value), AppendOnlyList(path))
+            elif isinstance(value, AppendOnlyList):
+                value.entries.clear()
+        for _, owner in objects if replacements else []:
+            members = list_members(owner)
+            assign_members(owner, {name: replacements.get(id(item), item) for name, item in members.items()})
 
     def _read_values(self) -> dict[str, object]:
         """By path. A number or a generator's state is bytes, and no pass may change it."""

@@ -15,6 +15,7 @@ from .interpreter import INPUT_NAMES
 from .program import DESTINATION, SOURCE, Value
 from .python_state import PythonState
 from .sample_graph import SampleGraph
+from .symbolic_sizes import SizeObserver
 from .symbols import Symbol, SymbolicContext, make_references
 from .tracer import FunctionMode, Tracer
 
@@ -84,12 +85,12 @@ def select_arguments(
 
 
 class Recorder:
-    def __init__(self, subject: Subject, graph: SampleGraph, row_count_factor: int) -> None:
+    def __init__(self, subject: Subject, graph: SampleGraph, size_observer: SizeObserver | None) -> None:
         self._subject, self._module, self._loss, self._graph = subject, subject.module, subject.loss, graph
         self._context = SymbolicContext(graph.count_rows())
         self._builder = self._context.builder
         self._tracer = Tracer(self._context, subject.earlier_tensors)
-        self._function_mode = FunctionMode(self._tracer, row_count_factor)
+        self._function_mode = FunctionMode(self._tracer, size_observer)
         self._outputs: dict[tuple[str, str], Tensor] = {}
         self._roots: dict[tuple[str, str], int] = {}
         self._tensor_values: dict[str, int] = {}

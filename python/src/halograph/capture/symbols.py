@@ -109,15 +109,6 @@ class SymbolicContext:
         """From now on, a new axis or a number of this size means the rows of `domains`."""
         self._domains_by_size[self.count_rows(domains)] = domains
 
-    def is_row_count_multiple(self, number: float) -> bool:
-        return any(number % size == 0 for size in self._domains_by_size)
-
-    def find_rounded_row_count(self, number: float, factor: int) -> int | None:
-        """Returns the row count whose product with `factor` is `number` in float32."""
-        return next(
-            (int(size) for size in self._domains_by_size if float(np.float32(size * factor)) == number), None
-        )
-
     def expand_symbol(self, symbol: Symbol, shape: Sequence[int]) -> Symbol:
         """Broadcasts to the shape of a tensor."""
         sizes = list(shape)

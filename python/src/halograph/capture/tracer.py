@@ -1,20 +1,17 @@
 """Runs a module in PyTorch, and follows each ATen operator with its rule."""
 
-import contextlib
 import dataclasses
 import traceback
 from collections.abc import Iterable
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 import torch
-import torch_geometric
 from torch import Tensor
 from torch._decomp import decomposition_table
 from torch.nn import functional
 from torch.overrides import TorchFunctionMode
-from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_modes
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from ..errors import UnsupportedModelError
@@ -22,41 +19,16 @@ from . import index_rules  # noqa: F401 (It and its imports register the rules.)
 from .element_rules import stop_gradient
 from .program import UnsupportedOperationError
 from .rules import RULES, Call
+from .source_location import describe_location
+from .symbolic_sizes import SizeObserver, SymbolicSize
 from .symbols import Symbol, SymbolicContext
 
 TENSOR_PROPERTIES = vars(torch._C.TensorBase)
-SIZE_FUNCTIONS = (
-    Tensor.size,
-    TENSOR_PROPERTIES["shape"].__get__,
-    Tensor.__len__,
-    Tensor.numel,
-    Tensor.nelement,
-    torch.numel,
-)
+SHAPE_FUNCTIONS = (Tensor.size, TENSOR_PROPERTIES["shape"].__get__, Tensor.__len__)
+# Their results are proportional to the number of rows.
+VOLUME_FUNCTIONS = (Tensor.numel, Tensor.nelement, torch.numel, TENSOR_PROPERTIES["nbytes"].__get__)
 # The backward hooks of modules use grad_fn.
 HOOK_FUNCTIONS = (Tensor.register_hook, TENSOR_PROPERTIES["grad_fn"].__get__)
-
-
-def describe_location(stack: Iterable[traceback.FrameSummary]) -> str:
-    """Names the innermost line of the user's code, and that of PyTorch Geometric if it is deeper."""
-    internal_directories = (
-        f"{Path(torch.__file__).parent}/",
-        f"{Path(__file__).parent}/",
-        contextlib.__file__,
-    )
-    lines: list[str] = []
-    for frame in reversed(list(stack)):
-        if frame.filename.startswith(internal_directories):
-            continue
-        # PyTorch Geometric generates the source of `propagate` in a temporary file.
-        is_library = frame.filename.startswith(f"{Path(torch_geometric.__file__).parent}/") or Path(
-            frame.filename
-        ).name.startswith("torch_geometric.")
-        if not is_library or not lines:
-            lines.insert(0, f"\n  {frame.filename}:{frame.lineno}: {frame.line}")
-        if not is_library:
-            break
-    return "".join(lines)
 
 
 class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
@@ -93,11 +65,13 @@ class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
     def is_constant(self, tensor: Tensor) -> bool:
         if id(tensor) not in self._entries:
             return id(tensor) not in self._earlier_tensors
-        return self._is_global_constant(self.get_symbol(tensor))
+        # The operators on the symbol's references are not the module's.
+        with _disable_current_modes():
+            return self._is_global_constant(self.get_symbol(tensor))
 
-    def find_row_axis(self, tensor: Tensor) -> int | None:
+    def find_row_symbol(self, tensor: Tensor) -> Symbol | None:
         symbol = self._entries.get(id(tensor), (tensor, None))[1]
-        return symbol.row_axis if symbol else None
+        return symbol if symbol and symbol.row_axis is not None else None
 
     def finish_pass(self, state_tensors: Iterable[Tensor]) -> None:
         """A program carries only `state_tensors` from one pass to the next."""
@@ -184,53 +158,61 @@ class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         return symbol.row_axis is None and all(value.operator == "constant" for value in values)
 
 
+def read_symbolic_size(
+    observer: SizeObserver, function: Any, tensor: Tensor, symbol: Symbol, axis: int | None
+) -> Any:
+    shape: list[Any] = list(tensor.shape)
+    row_count = shape[symbol.row_axis or 0]
+    size = shape[symbol.row_axis or 0] = observer.make_size(row_count, symbol.domains)
+    if function in VOLUME_FUNCTIONS:
+        return size * (function(tensor) // row_count)
+    return torch.Size(shape) if axis is None else shape[axis]
+
+
+def resolve_sizes(observer: SizeObserver, value: Any, sizes: list[SymbolicSize]) -> Any:
+    """Returns an argument of PyTorch with plain numbers, and appends its symbolic sizes to `sizes`."""
+    if type(value) in (list, tuple, torch.Size):
+        return type(value)([resolve_sizes(observer, item, sizes) for item in value])
+    if isinstance(value, slice):
+        return slice(*resolve_sizes(observer, (value.start, value.stop, value.step), sizes))
+    if isinstance(value, SymbolicSize):
+        sizes.append(value)
+        return value.value
+    if isinstance(value, int | float | np.number):
+        observer.accept_argument(float(value))
+    return value
+
+
 class FunctionMode(TorchFunctionMode):
     """Handles the functions whose ATen operators do not show what they do.
 
-    The Python code sees `row_count_factor` times the numbers of nodes and edges, so it takes the branches
-    of a larger graph. The sizes that it passes to PyTorch are divided by that factor again.
+    With `size_observer`, the Python code gets the numbers of nodes and edges as symbolic sizes.
     """
 
-    def __init__(self, tracer: Tracer, row_count_factor: int) -> None:
+    def __init__(self, tracer: Tracer, size_observer: SizeObserver | None) -> None:
         super().__init__()
-        self._tracer, self._factor = tracer, row_count_factor
-
-    def _read_size(self, func: Any, tensor: Tensor, axis: int | None) -> Any:
-        row_axis = self._tracer.find_row_axis(tensor)
-        shape = torch.Size(
-            size * self._factor if index == row_axis else size for index, size in enumerate(tensor.shape)
-        )
-        if func in (Tensor.numel, Tensor.nelement, torch.numel):
-            return shape.numel()
-        return shape if axis is None else shape[axis]
-
-    def _restore_sizes(self, value: Any) -> Any:
-        if type(value) in (list, tuple, torch.Size):
-            return type(value)(map(self._restore_sizes, value))
-        if isinstance(value, slice):
-            return slice(*self._restore_sizes((value.start, value.stop, value.step)))
-        number = value.item() if isinstance(value, np.number) else value
-        # Every float beyond 2 ** 53 is a multiple of many numbers.
-        if (
-            isinstance(number, int | float)
-            and 0 < abs(number) < 2**53
-            and self._tracer.context.is_row_count_multiple(number / self._factor)
-        ):
-            return number // self._factor
-        if isinstance(number, float) and (
-            count := self._tracer.context.find_rounded_row_count(number, self._factor)
-        ):
-            return float(count)
-        return value
+        self._tracer, self._size_observer = tracer, size_observer
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        kwargs = kwargs or {}
-        if func in SIZE_FUNCTIONS and args[0].dim() > 0:
-            axis = 0 if func is Tensor.__len__ else [*args[1:], *kwargs.values(), None][0]
-            return self._read_size(func, args[0], axis)
-        if self._factor != 1:
-            args = self._restore_sizes(args)
-            kwargs = {name: self._restore_sizes(value) for name, value in kwargs.items()}
+        if (observer := self._size_observer) is None:
+            return self._call_function(func, args, kwargs or {})
+        if func in SHAPE_FUNCTIONS + VOLUME_FUNCTIONS and (symbol := self._tracer.find_row_symbol(args[0])):
+            axis = 0 if func is Tensor.__len__ else [*args[1:], *(kwargs or {}).values(), None][0]
+            return read_symbolic_size(observer, func, args[0], symbol, axis)
+        sizes: list[SymbolicSize] = []
+        args = resolve_sizes(observer, args, sizes)
+        kwargs = {name: resolve_sizes(observer, value, sizes) for name, value in (kwargs or {}).items()}
+        result = self._call_function(func, args, kwargs)
+        # Python code may read the values of a constant tensor.
+        is_constant = bool(sizes) and isinstance(result, Tensor) and self._tracer.is_constant(result)
+        if is_constant or not all(size.is_polynomial for size in sizes):
+            raise UnsupportedModelError(
+                f"cannot capture {func.__name__}, because a constant depends on the graph's size:"
+                f"{describe_location(traceback.extract_stack())}"
+            )
+        return result
+
+    def _call_function(self, func: Any, args: Any, kwargs: Any) -> Any:
         if func in HOOK_FUNCTIONS:
             raise UnsupportedModelError(
                 f"cannot capture a gradient hook or another use of grad_fn:"
