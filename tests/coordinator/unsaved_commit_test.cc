@@ -104,6 +104,19 @@ TEST_F(UnsavedCommitTest, SaveWaitsForTheMachinesThatReturnAfterTheCommit) {
   EXPECT_TRUE(may_delete_saved_model("c"));
 }
 
+TEST_F(UnsavedCommitTest, MemberThatFallsSilentAtTheCommitIsNamedInsteadOfTheDisks) {
+  send_receipts(20);
+  store_ordered_manifest("a");
+
+  state_.now += get_timeouts(state_).failure;
+  send_heartbeat("a");
+  run_periodic_checks(state_);
+  EXPECT_THAT(get_reason(), HasSubstr("unresponsive worker b"));
+
+  advance_seconds(1);
+  EXPECT_THAT(get_reason(), HasSubstr("check the workers' disks"));
+}
+
 TEST_F(UnsavedCommitTest, JobReturnsToTheSavedStepIfTheCommittedWeightsAreGone) {
   commit_and_lose_members();
   start_workers({"c", "d", "e"});

@@ -106,6 +106,15 @@ std::optional<Fault> find_lost_uncommitted_piece(const ClusterState& state, cons
   return std::nullopt;
 }
 
+bool has_silent_member(const ClusterState& state, const Job& job) {
+  for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
+    if (job.generation.partitions[partition].report && !has_recent_report(state, job, partition)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // A machine may be a whole rack, so its workers that reach a peer stay.
 void exclude_isolated_workers(ClusterState& state, const std::string& machine) {
   for (auto& [name, worker] : state.workers) {
@@ -166,6 +175,10 @@ std::string diagnose_storage(const ClusterState& state, const Job& job) {
       })) {
     return fmt::format("a checkpoint needs live workers on two machines, but only machine {} has any",
                        first_machine);
+  }
+  // Such a member stores nothing either. The job's reason names it, and the wait limit replaces it.
+  if (job.record.is_generation_running() && has_silent_member(state, job)) {
+    return "";
   }
   for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
     if (job.record.is_generation_running() &&
