@@ -387,11 +387,16 @@ is_archived() {
   [[ ${1-$(halograph status "$job_id" --json)} =~ $pattern ]]
 }
 
+# Prints the job's status. Fails only if no coordinator answers after a restart.
+get_progress() {
+  halograph status "$job_id" --json ||
+    { restart_crashed_coordinators >&2 && sleep 5 && halograph status "$job_id" --json; }
+}
+
 # Succeeds once the replicas are no longer the only copy of the saved step. Returns 5 if no coordinator answers.
 archive_saved_step() {
   local progress step entries
-  progress=$(halograph status "$job_id" --json) || { restart_crashed_coordinators && sleep 5 &&
-    progress=$(halograph status "$job_id" --json); } || return 5
+  progress=$(get_progress) || return 5
   # An uploaded step still has its source, and a lost one has no replica.
   if is_archived "$progress" || [[ $progress =~ \"archive_error\":\ *\"step\ [0-9]+\ was\ uploaded ||
     $progress =~ \"data_state\":\ *\"lost\" || ! $progress =~ \"saved_step\":\ *([0-9]+) ]]; then
@@ -414,7 +419,7 @@ wait_for_archive() {
 }
 
 # Slurm replaces no failed node or process. The job may be unable to shrink, and one of two nodes cannot save a step.
-wait_for_job() {
+monitor_job() {
   local stalled_poll_count=0 progress
   halograph wait "$job_id" &
   while kill -0 $! 2>/dev/null; do
@@ -439,6 +444,15 @@ wait_for_job() {
   wait $!
 }
 
+# A `wait` that has never reached a coordinator ends with status 5 after seconds, instead of 15 minutes.
+wait_for_job() {
+  local status
+  until monitor_job; do
+    status=$?
+    ((status == 5)) && get_progress >/dev/null || return "$status"
+  done
+}
+
 # While the replicas are the only copy of the results, a failed export is repeated.
 export_results() {
   local status
@@ -450,8 +464,7 @@ export_results() {
     ! is_archived || return "$status"
     echo "Repeating the export, because the results may not be archived." >&2
     sleep 30
-    # Fails once no coordinator has answered for 15 minutes.
-    halograph wait "$job_id" --quiet || return
+    wait_for_job || return
   done
 }
 

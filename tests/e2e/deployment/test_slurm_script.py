@@ -241,6 +241,27 @@ def test_a_crashed_coordinator_is_restarted(start_allocation, tmp_path):
         wait_until(lambda: max(list_archived_steps(tmp_path), default=0) > step, "later checkpoints")
 
 
+def test_a_coordinator_that_crashes_before_a_wait_has_reached_it_is_restarted(start_allocation, tmp_path):
+    """That `wait` ends after 3 s, and no other command restarts the coordinator before it has."""
+    (tmp_path / "live-hosts").write_text("\n".join(HOSTS[:2]))
+    wrap_binary(
+        tmp_path,
+        f"""[[ $1 != coordinator || ! -e has-crashed || -e has-ended ]] || exit 1
+        if [[ $1 == wait && $# == 2 ]] && mkdir has-crashed 2>/dev/null; then
+          kill -KILL $(cat tmp/*/coordinator/lock)
+          while {BINARY} workers --retry-timeout 0 &>/dev/null; do sleep 1; done
+          trap 'touch has-ended' EXIT
+          {BINARY} "$@"
+          exit
+        fi""",
+    )
+    with start_allocation(0, "--steps", 5, hosts=HOSTS[:2]) as script:
+        assert script.wait(timeout=120) == 0
+    assert (tmp_path / "has-ended").exists()
+    assert not (tmp_path / "requeued").exists()
+    assert RunDirectory(tmp_path / "work/run").read_summary()["steps"] == 5
+
+
 def test_a_lost_cluster_is_requeued_and_its_replicas_can_be_restored(
     start_allocation, small_dataset, tmp_path
 ):
