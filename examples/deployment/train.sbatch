@@ -431,6 +431,8 @@ monitor_job() {
       break
     elif [[ $progress =~ \"state\":\ *\"stalled\" ]]; then
       ((++stalled_poll_count))
+      # Saves also need idle workers. A member that crashes again and again ends at the requeue limit instead.
+      [[ $progress == *" have no worker"* ]] || restart_crashed_workers || true
     else
       stalled_poll_count=0
     fi

@@ -1,6 +1,7 @@
 """train.sbatch with the real binary and stubs of Slurm's commands. tests/slurm/run.sh uses a real Slurm."""
 
 import contextlib
+import json
 import os
 import re
 import shutil
@@ -239,6 +240,23 @@ def test_a_crashed_coordinator_is_restarted(start_allocation, tmp_path):
         # One further checkpoint needs no coordinator.
         step = max(list_archived_steps(tmp_path)) + 1000
         wait_until(lambda: max(list_archived_steps(tmp_path), default=0) > step, "later checkpoints")
+
+
+def test_a_crashed_spare_that_saves_need_is_restarted(start_allocation, tmp_path):
+    (tmp_path / "live-hosts").write_text("\n".join(HOSTS[:2]))
+    with start_allocation(0, *ENDLESS_JOB, "--workers", 1, hosts=HOSTS[:2]):
+        wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
+        cluster_file = tmp_path / "work/cluster-1-0/cluster.json"
+        workers = json.loads(run_halograph("workers", "--json", "--cluster", cluster_file).stdout)["workers"]
+        (spare_name,) = (worker["name"] for worker in workers if worker["state"] == "idle")
+        lock_path = tmp_path / f"tmp/halograph-1-0-{spare_name}/worker/lock"
+        crashed_process_id = int(lock_path.read_text())
+        os.kill(crashed_process_id, signal.SIGKILL)
+
+        wait_until(lambda: int(lock_path.read_text()) != crashed_process_id, "the spare's restart")
+        step = max(list_archived_steps(tmp_path), default=0) + 1000
+        wait_until(lambda: max(list_archived_steps(tmp_path), default=0) > step, "later checkpoints")
+    assert not (tmp_path / "requeued").exists()
 
 
 def test_a_coordinator_that_crashes_before_a_wait_has_reached_it_is_restarted(start_allocation, tmp_path):
