@@ -171,6 +171,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [accuracy-matrix](accuracy-matrix.md) | Every cell of an earlier accuracy matrix, and the graphs, which are still in use. | **Superseded** by the matrix in [reduced-defaults](reduced-defaults.md) |
 | [one-host-speed](one-host-speed.md) | Where the CPU time and memory went on one host, with bf16. | **Superseded** by [fp32-tuning](fp32-tuning.md) and [cost-beyond-bytes](cost-beyond-bytes.md) |
 | [real-machines](real-machines.md) | The first runs on 64 and 920 machines: the slowest machine sets the step time. | **Superseded** by [modes-on-machines](modes-on-machines.md) and [hundreds-of-machines](hundreds-of-machines.md) |
+| [time-breakdown](time-breakdown.md) | Each phase of the main job on 64 machines, beside the hardware's limit, with its long tail. | Current |
 | [hundreds-of-machines](hundreds-of-machines.md) | Three of three jobs finished on 300 machines, hardly faster than on 64. | Current |
 | [full-size-run](full-size-run.md) | 300 million nodes on 100 machines, with 0.2.0. | Current, except for the times of saves and recoveries; see [striped-checkpoints](striped-checkpoints.md) |
 | [wide-variant](wide-variant.md) | Width 256 on 16 machines, beside its baselines. | Current, except for the number formats that it timed; see [reduced-defaults](reduced-defaults.md) |
