@@ -220,6 +220,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [cancel-discarded-survivors-steps](bugs/cancel-discarded-survivors-steps.md) | `cancel` discarded the steps that survivors were about to save |
 | [capture-left-parameters-frozen](bugs/capture-left-parameters-frozen.md) | `export_model` left parameters frozen |
 | [capture-refused-float32-node-count](bugs/capture-refused-float32-node-count.md) | `export_model` refused a node count in float32 |
+| [capture-refused-growing-list](bugs/capture-refused-growing-list.md) | `export_model` refused a module that logs its activations in a list |
 | [captured-train-could-not-resume](bugs/captured-train-could-not-resume.md) | An interrupted `train` of a captured model could not be resumed |
 | [categorical-edge-column-as-split](bugs/categorical-edge-column-as-split.md) | A categorical edge column was also taken as the split |
 | [categories-exceed-job-record](bugs/categories-exceed-job-record.md) | `prepare` accepted more categorical columns than a job can record |
@@ -285,10 +286,12 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [link-direction-reveals-label](bugs/link-direction-reveals-label.md) | The order of an undirected link's endpoints revealed its label |
 | [link-outage-left-wrong-address](bugs/link-outage-left-wrong-address.md) | After a network outage, workers kept the address of another interface |
 | [link-splits-joined-unchecked](bugs/link-splits-joined-unchecked.md) | The results of `RandomLinkSplit` were joined with wrong labels and weights |
+| [load-model-cloned-every-function](bugs/load-model-cloned-every-function.md) | `load_model` gave the copy of an encoder clones of all its functions |
 | [load-model-ignores-standardization](bugs/load-model-ignores-standardization.md) | `load_model(encoder=)` ignored the job's standardization |
 | [load-model-returns-nan-for-missing-features](bugs/load-model-returns-nan-for-missing-features.md) | `load_model` returned NaN for features that training had replaced |
 | [loaded-encoder-standardized-twice](bugs/loaded-encoder-standardized-twice.md) | `load_model` standardized twice if its encoder came from `load_model` |
 | [loaded-model-could-not-be-captured](bugs/loaded-model-could-not-be-captured.md) | No model from `load_model` could be captured or exported |
+| [loaded-model-could-not-be-scripted](bugs/loaded-model-could-not-be-scripted.md) | `torch.jit.script` failed on a loaded model that converts its inputs |
 | [long-settings-broke-list](bugs/long-settings-broke-list.md) | One job's long setting made `list` unreadable for every user |
 | [lost-commit-deleted-saved-step](bugs/lost-commit-deleted-saved-step.md) | A step without any replica was reported as saved, and the saved weights were deleted |
 | [malformed-state-was-retried](bugs/malformed-state-was-retried.md) | A job with a malformed initial state stalled instead of failing |
@@ -356,15 +359,18 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [shrunk-job-never-grows-back](bugs/shrunk-job-never-grows-back.md) | A shrunk job never grew back if memory was tight |
 | [shutdown-lost-steps-silently](bugs/shutdown-lost-steps-silently.md) | A shutdown gave up unsaved steps without a warning |
 | [silent-holder-blocked-restore](bugs/silent-holder-blocked-restore.md) | One holder that sent nothing blocked a restore |
+| [silent-member-blamed-on-disks](bugs/silent-member-blamed-on-disks.md) | A paused worker was reported as a fault of the disks |
 | [single-class-scored-as-class-zero](bugs/single-class-scored-as-class-zero.md) | `predict` scored labels of a single text class as the model's class 0 |
 | [slow-etcd-prevented-elections](bugs/slow-etcd-prevented-elections.md) | No leader was elected while etcd's disks were slow |
 | [slow-link-is-never-replaced](bugs/slow-link-is-never-replaced.md) | A member with a lossy or delayed link was never replaced |
 | [slurm-coordinator-crash](bugs/slurm-coordinator-crash.md) | `train.sbatch` gave up after its coordinator crashed |
+| [slurm-crashed-spare-stopped-saves](bugs/slurm-crashed-spare-stopped-saves.md) | `train.sbatch` saved nothing after its spares crashed |
 | [slurm-deleted-unarchived-steps](bugs/slurm-deleted-unarchived-steps.md) | `train.sbatch` deleted the only replicas of saved steps |
 | [slurm-inherited-variables](bugs/slurm-inherited-variables.md) | Variables of the submitting shell misled `train.sbatch` |
 | [slurm-node-and-switch-names](bugs/slurm-node-and-switch-names.md) | `train.sbatch` failed on node aliases and on fat trees |
 | [slurm-pruned-last-history-copy](bugs/slurm-pruned-last-history-copy.md) | `train.sbatch` deleted the archive with the last copy of a history piece |
 | [slurm-pruned-later-archive](bugs/slurm-pruned-later-archive.md) | `train.sbatch` deleted the archive of its latest allocation |
+| [slurm-wait-never-reached-coordinator](bugs/slurm-wait-never-reached-coordinator.md) | `train.sbatch` gave up its allocation after one crash of a coordinator |
 | [small-loss-disabled-guard](bugs/small-loss-disabled-guard.md) | A captured loss of small magnitude disabled the guard |
 | [snapshot-before-replacement-has-no-quorum](bugs/snapshot-before-replacement-has-no-quorum.md) | Coordinators that were restored from a snapshot from before a replacement never elected a leader |
 | [stalled-job-keeps-workers-from-update](bugs/stalled-job-keeps-workers-from-update.md) | A stalled job kept its workers from a job that waited for an update |
