@@ -120,7 +120,7 @@ Bug notes on `predict`, `--initial-weights` and the models of earlier releases. 
 
 **Fix.** Every dataset and model records `has_legacy_values`; no record means true. Input files get the values of the model's release. A dataset of the other kind is refused if the new one of the two has `has_corrected_features`. The record is inside `feature_name_hashes`, because 0.2.0 would report a dataset with a new top-level key as damaged. At first it had no checksum of its own, which `DetectsEveryFlippedBitAndTruncation` showed.
 
-Limits: a 0.2.0 cluster drops the record of a new dataset. Other reverses of unequal parallel edges are repeated for input files, but do not cause the refusal of a dataset.
+Limits: a 0.2.0 cluster drops the record of a new dataset. Other reverses of unequal parallel edges were [added later](old-weights-accept-other-input.md).
 
 **Test.** `test_a_model_of_0_2_0_gets_its_replacements_of_missing_values` in tests/fixtures/test_stored_preparation.py.
 
@@ -309,6 +309,6 @@ Also `test_initial_weights_with_a_mismatch_use_the_means_of_their_input`.
 
 **Cause.** Names were hashed without punctuation and letter case.
 
-**Fix.** Names that are equal in that form are also hashed exactly, in a new optional key. Other names still match in any spelling. Models of earlier releases lack the key and cannot be checked.
+**Fix.** Names that are equal in that form are also hashed exactly, in a new optional key. Other names still match in any spelling. Models of earlier releases lack the key, and [need a flag](old-weights-accept-other-input.md).
 
 **Test.** `tests/e2e/export/test_name_checks.py`: `test_swapped_columns_that_differ_only_in_punctuation_are_refused`.

@@ -6,8 +6,8 @@
 
 **Cause.** The importer drops weights that are all 1.
 
-**Fix.** It keeps them for a model that was trained with weights. A dataset that was prepared from such a matrix still has none (`test_dataset_of_a_matrix_of_ones_has_weights_for_a_model_with_weights`, expected to fail).
+**Fix.** It keeps them for a model that was trained with weights. A dataset records `has_unit_weights` instead, and a built-in model then runs without weights, which is the same function. Storing the weights always would have changed checksums. A captured model, and a dataset of 0.4.0 or earlier, still need the input files.
 
 **Cost.** None.
 
-**Test.** `test_matrix_of_ones_has_weights_for_a_model_with_weights` in tests/e2e/importing/test_matrix_market.py.
+**Tests.** `test_matrix_of_ones_has_weights_for_a_model_with_weights` and the next one in tests/e2e/importing/test_matrix_market.py.

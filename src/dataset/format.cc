@@ -53,6 +53,7 @@ constexpr const char* kDerivedMissingFeaturesKey = "derived_missing_features";
 constexpr const char* kUnequalReverseEdgesKey = "has_unequal_reverse_edges";
 constexpr const char* kUnknownDirectionKey = "is_direction_unknown";
 constexpr const char* kAddedReverseEdgesKey = "has_added_reverse_edges";
+constexpr const char* kUnitWeightsKey = "has_unit_weights";
 constexpr const char* kUnlinkedRowsKey = "has_unlinked_rows";
 constexpr const char* kLinkLabelColumnKey = "link_label_column";
 constexpr const char* kMatrixFirstIdKey = "matrix_first_id";
@@ -91,6 +92,9 @@ nlohmann::json format_preparation(const Preparation& preparation) {
       object[key] = *flag;
     }
   }
+  if (preparation.has_unit_weights) {
+    object[kUnitWeightsKey] = true;
+  }
   if (preparation.link_label_column) {
     object[kLinkLabelColumnKey] = *preparation.link_label_column;
   }
@@ -108,6 +112,7 @@ void read_preparation(const nlohmann::json& object, DatasetInfo& info) {
   read_key(kCorrectedFeaturesKey, preparation.has_rule_dependent_features);
   read_key(kUnequalReverseEdgesKey, preparation.has_unequal_reverse_edges);
   read_key(kUnknownDirectionKey, preparation.is_direction_unknown);
+  read_key(kUnitWeightsKey, preparation.has_unit_weights);
   read_key(kMissingFeaturesKey, preparation.missing_features);
   read_key(kFeatureReplacementsKey, preparation.feature_replacements);
   read_key(kEdgeFeatureReplacementsKey, preparation.edge_feature_replacements);

@@ -31,12 +31,15 @@ struct ValueRules {
 
 struct Preparation {
   ValueRules rules;
-  // The features would be different under other ValueRules. Known only if `rules` are the defaults.
+  // The features or the added reverse edges would be different under other ValueRules. Known only if `rules`
+  // are the defaults.
   bool has_rule_dependent_features = false;
   // --undirected was given, but some edge and its reverse differ in their values, so is_symmetric is false.
   bool has_unequal_reverse_edges = false;
   // --undirected added edges. Releases up to 0.4.0 did not record it.
   std::optional<bool> has_added_reverse_edges;
+  // The edges were a matrix whose entries were all 1, so their weights are not stored.
+  bool has_unit_weights = false;
   // For link prediction, the list of edges had rows without the label 1. Likewise unrecorded up to 0.4.0.
   std::optional<bool> has_unlinked_rows;
   // For link prediction, the name of the edge table's column of labels. It is empty if a column had a default

@@ -46,8 +46,9 @@ void check_value_rules(const DatasetInfo& training, const DatasetInfo& graph) {
   const bool is_model_older = training.preparation.rules == kLegacyValueRules;
   if ((is_model_older ? graph : training).preparation.has_rule_dependent_features) {
     throw_error(ErrorCode::kInvalidArgument,
-                "the {} has the features of release 0.2.0 or earlier, which computed other degrees or other "
-                "means for missing values; pass the input files instead of a dataset, or --allow-mismatch",
+                "the {} has the features of release 0.2.0 or earlier, which computed other degrees, other "
+                "means for missing values or other reverses of parallel edges; pass the input files instead "
+                "of a dataset, or --allow-mismatch",
                 is_model_older ? "model" : "dataset");
   }
 }

@@ -1,7 +1,6 @@
 #include "cli/arguments/graph_input.h"
 
 #include <CLI/CLI.hpp>
-#include <algorithm>
 
 #include "cli/arguments/prepare_flags.h"
 #include "cli/cluster/cluster_directory.h"
@@ -12,31 +11,6 @@
 #include "dataset/byte_source.h"
 
 namespace halograph {
-namespace {
-
-// If `refusal` asks for a flag that release 0.4.0 did not need, gives it the value that the release assumed.
-// Returns whether `tables` changed.
-bool assume_earlier_flag(std::string_view refusal, TableOptions& tables) {
-  const TableOptions original = tables;
-  const auto names_flag = [&](std::string_view flag) { return refusal.find(flag) != std::string_view::npos; };
-  if (names_flag("--allow-similar-categories")) {
-    tables.allows_similar_categories = true;
-  } else if (names_flag("--array-rows") && tables.array_rows.empty()) {
-    tables.array_rows = "id";
-  } else if (names_flag("--edge-split-column none") && tables.edge_split_column.empty()) {
-    tables.edge_split_column = "none";
-  } else if (constexpr std::string_view kFlag = "--ignore-columns "; names_flag("--ignore-columns edges:")) {
-    const std::string selector(refusal.substr(refusal.rfind(kFlag) + kFlag.size()));
-    if (std::ranges::count(tables.ignored_columns, selector) == 0) {
-      tables.ignored_columns.push_back(selector);
-    }
-  } else if (names_flag("--edge-label-columns") && tables.edge_label_columns.empty()) {
-    tables.edge_label_columns = {"none"};
-  }
-  return tables != original;
-}
-
-}  // namespace
 
 void GraphInput::add_to_command(CLI::App& command) {
   command.add_option("INPUT_OR_DATASET", location_, "Any input of prepare, or a dataset that it wrote")
@@ -96,32 +70,38 @@ std::string GraphInput::make_dataset(const std::filesystem::path& scratch_direct
 std::string GraphInput::make_dataset(const std::filesystem::path& scratch_directory,
                                      const PrepareOptions& options,
                                      std::string_view expected_checksum) const {
+  if (expected_checksum.empty()) {
+    return make_dataset(scratch_directory, options);
+  }
+  const auto repeats_earlier_dataset = [&] {
+    PrepareOptions earlier_options = options;
+    earlier_options.depends_on_edge_order = true;
+    earlier_options.import_options.tables.accepts_ambiguous_input = true;
+    try {
+      return open_dataset(make_dataset(scratch_directory, earlier_options))->get_info().checksum ==
+             expected_checksum;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kInvalidArgument) {
+        throw;
+      }
+      return false;
+    }
+  };
   std::string location;
   try {
     location = make_dataset(scratch_directory, options);
   } catch (const Error& error) {
-    PrepareOptions assumed_options = options;
-    if (expected_checksum.empty() || error.get_code() != ErrorCode::kInvalidArgument ||
-        !assume_earlier_flag(error.what(), assumed_options.import_options.tables)) {
-      throw;
-    }
-    location = make_dataset(scratch_directory, assumed_options, expected_checksum);
-    if (open_dataset(location)->get_info().checksum != expected_checksum) {
+    if (error.get_code() != ErrorCode::kInvalidArgument || !repeats_earlier_dataset()) {
       throw;
     }
     print_notice("warning: the input is read as for the earlier job, but a new job would be refused: {}",
                  error.what());
-    return location;
+    return resolve_location(scratch_directory);
   }
   const DatasetInfo info = open_dataset(location)->get_info();
-  if (expected_checksum.empty() || info.checksum == expected_checksum ||
-      (!info.is_link_prediction && info.edge_feature_count == 0)) {
-    return location;
-  }
-  PrepareOptions earlier_options = options;
-  earlier_options.depends_on_edge_order = true;
-  location = make_dataset(scratch_directory, earlier_options);
-  if (open_dataset(location)->get_info().checksum == expected_checksum) {
+  const bool has_unchanged_rules =
+      !info.is_link_prediction && info.edge_feature_count == 0 && info.preparation.vocabularies.is_empty();
+  if (info.checksum == expected_checksum || has_unchanged_rules || repeats_earlier_dataset()) {
     return location;
   }
   if (info.is_link_prediction) {

@@ -41,8 +41,8 @@ class GraphInput {
     return make_dataset(scratch_directory, prepare_options_);
   }
 
-  // The same for input files, with PrepareOptions::depends_on_edge_order and the flags that release 0.4.0
-  // assumed if only those give `expected_checksum`, which may be empty.
+  // The same for input files, with PrepareOptions::depends_on_edge_order and
+  // TableOptions::accepts_ambiguous_input if only those give `expected_checksum`, which may be empty.
   std::string make_dataset(const std::filesystem::path& scratch_directory, const PrepareOptions& options,
                            std::string_view expected_checksum) const;
 

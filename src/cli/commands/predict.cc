@@ -108,7 +108,7 @@ void check_link_labels_are_known(const DatasetInfo& training, const DatasetInfo&
                                  const PrepareOptions& options) {
   if (const auto& column = graph.preparation.link_label_column;
       column && graph.preparation.has_unlinked_rows == true && !training.preparation.has_unlinked_rows &&
-      !options.may_list_negatives && options.import_options.tables.edge_label_columns.empty()) {
+      !training.has_training_negatives && options.import_options.tables.edge_label_columns.empty()) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the model was trained without negatives, so column {0:?} of the edges may be no label; pass "
                 "--ignore-columns edges:{0} to keep the rows with 0, or --allow-mismatch to remove them",
@@ -145,10 +145,14 @@ JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, c
   }
   config.steps = 0;
   adapt_job_settings(training, graph, config);
-  config.edge_weights = config.edge_weights && training.has_edge_weights;
+  // A built-in model computes the same without weights as with weights of 1.
+  const bool has_unit_weights = graph.preparation.has_unit_weights;
+  config.edge_weights =
+      config.edge_weights && training.has_edge_weights && (!has_unit_weights || is_captured(config));
   if (config.edge_weights && !graph.has_edge_weights) {
     throw_error(ErrorCode::kInvalidArgument,
-                "the model was trained with edge weights, but the graph has none");
+                "the model was trained with edge weights, but the graph has none{}",
+                has_unit_weights ? "; pass the input files instead of a dataset" : "");
   }
   return config;
 }

@@ -52,6 +52,15 @@ void compare_vocabularies(std::span<const Vocabulary> training, std::span<const 
   }
 }
 
+// Releases up to 0.2.0 recorded names without their letter case and punctuation.
+void check_exact_names_are_known(const FeatureNameHashes& training, const FeatureNameHashes& graph) {
+  if (training.has_names() && training.ordered == graph.ordered && training.exact == 0 && graph.exact != 0) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "some feature names differ only in letter case or punctuation, and a model of release 0.2.0 "
+                "does not record their order; pass --allow-mismatch if it is that of the training input");
+  }
+}
+
 }  // namespace
 
 PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions options) {
@@ -129,6 +138,9 @@ void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) 
   }
   const FeatureNameHashes& training_names = training.feature_name_hashes;
   const FeatureNameHashes& graph_names = graph.feature_name_hashes;
+  if (graph.checksum != training.checksum) {
+    check_exact_names_are_known(training_names, graph_names);
+  }
   if (training_names.are_generated() != graph_names.are_generated()) {
     throw_error(ErrorCode::kInvalidArgument, "{}, or pass --allow-mismatch",
                 graph_names.are_generated()

@@ -100,7 +100,7 @@ int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, const Tab
   bool has_node_count = ids.find_node({static_cast<int64_t>(rows.node_count)}).has_value();
   const bool needs_evidence = !model_first_id || context.is_fine_tuning;
   if (!has_zero && !has_node_count && needs_evidence && !options.pairs_file.empty() &&
-      options.pairs_file.extension() != ".npy") {
+      options.pairs_file.extension() != ".npy" && !options.accepts_ambiguous_input) {
     const NodeDictionary pair_ids = read_pair_ids(options, context);
     has_ids = true;
     has_zero = pair_ids.find_node({0}).has_value();

@@ -147,7 +147,8 @@ void check_row_indices_are_ids(const NodeTables& tables, const NodeSet& nodes, c
     return table.id_column && !has_row_index(table) &&
            (table.table.get_role() == "nodes" || &table == tables.find_node_list());
   });
-  if (indexed_table == nullptr || ordered_table == nullptr || options.array_rows == "id") {
+  if (indexed_table == nullptr || ordered_table == nullptr || options.array_rows == "id" ||
+      options.accepts_ambiguous_input) {
     return;
   }
   if (const std::vector<InputNodeId> row_nodes = read_row_nodes(*ordered_table, nodes, context);
@@ -250,7 +251,7 @@ void align_array_rows(const NodeTables& tables, const NodeSet& nodes, const Tabl
 void align_pair_array(const NodeTables& tables, const NodeSet& nodes, const TableOptions& options,
                       ImportContext& context) {
   const bool is_requested = options.array_rows == "table";
-  if (tables.find_node_list() == nullptr || options.array_rows == "id") {
+  if (tables.find_node_list() == nullptr || options.array_rows == "id" || options.accepts_ambiguous_input) {
     return;
   }
   const std::vector<InputNodeId> row_nodes =

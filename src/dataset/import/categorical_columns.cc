@@ -159,6 +159,9 @@ std::vector<NewValues> find_new_values(const Table& table, const ColumnVocabular
       if (category.empty() && context.refuses_missing_features) {
         row.throw_field_error(column, "is a missing category");
       }
+      if (table.accepts_ambiguous_input() && convert_to_lower_case(category) == "nan") {
+        continue;
+      }
       if (category.empty() || find_category(vocabulary, category)) {
         known_count += category.empty() ? 0 : 1;
         continue;

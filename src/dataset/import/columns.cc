@@ -106,7 +106,8 @@ std::vector<size_t> match_selector(const Table& table, const std::string& select
   if (std::vector<size_t> positions = match_positions(selector, column_count); !positions.empty()) {
     columns = columns.empty() ? match_numeric_names(table, selector) : columns;
     // The Python package selects the columns of its files by position.
-    if (!columns.empty() && columns != positions && !table.is_column_file()) {
+    if (!columns.empty() && columns != positions && !table.is_column_file() &&
+        !table.accepts_ambiguous_input()) {
       table.refuse_table(": {0} is the name of column {1}{4}, and also a position; pass {2}{0} or {3}{0}",
                          selector, columns[0] + 1, kNamePrefix, kPositionPrefix,
                          columns.size() > 1 ? " and others" : "");

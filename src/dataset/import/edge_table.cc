@@ -172,7 +172,7 @@ void check_positional_columns(const EdgeTable& edges, bool has_positional_weight
   // Column 3 is the weight if no other is left.
   const bool is_undecided = options.weight_column.empty() && list_value_columns(edges).empty() &&
                             edges.ignored_columns.empty() && table.get_column_count() > 3;
-  if (is_undecided || (has_positional_weight && has_times)) {
+  if (is_undecided || (has_positional_weight && has_times && !options.accepts_ambiguous_input)) {
     throw_missing_column(table, "is known to be the edge's weight rather than a time",
                          "--weight-column (or pass none)");
   }
@@ -339,7 +339,8 @@ std::array<std::string, 2> match_edge_endpoints(const Table& pairs,
   if (selectors[0].empty() != selectors[1].empty() && !has_default_names[selectors[0].empty() ? 0 : 1]) {
     // The positions decide, unless the one name contradicts them.
     const size_t first_column = list_other_columns(pairs, {}).at(0);
-    if ((selectors[0] + selectors[1] == make_position_selector(first_column)) == selectors[0].empty()) {
+    if ((selectors[0] + selectors[1] == make_position_selector(first_column)) == selectors[0].empty() &&
+        !options.accepts_ambiguous_input) {
       throw_missing_column(pairs, selectors[0].empty() ? "is the edge's source" : "is the edge's destination",
                            "--pair-columns");
     }
@@ -353,6 +354,9 @@ std::array<std::string, 2> match_edge_endpoints(const Table& pairs,
   }
   if (pairs.has_header() || !is_position(options.source_column) ||
       edges->endpoint_columns[0] >= pairs.get_column_count()) {
+    if (options.accepts_ambiguous_input) {
+      return {};
+    }
     pairs.refuse_table(
         ": its first endpoint may be the source or, as in {}, the destination; select the endpoints with "
         "--pair-columns",

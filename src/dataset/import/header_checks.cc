@@ -1,7 +1,9 @@
 #include "dataset/import/header_checks.h"
 
+#include <unordered_set>
+
 #include "dataset/import/columns.h"
-#include "dataset/npy.h"
+#include "dataset/input/edge_input.h"
 
 namespace halograph {
 namespace {
@@ -22,6 +24,59 @@ bool are_numbered_names(std::string_view first, std::string_view second) {
          std::min(first.back(), second.back()) == '1' && std::max(first.back(), second.back()) == '2';
 }
 
+// Whether `text` could name a column, unlike a code, an address or a path.
+bool is_word(std::string_view text) {
+  return text.find_first_of("0123456789@/") == std::string_view::npos && !is_missing_value(text);
+}
+
+// Calls visit_edge(edge) in the order of the rows, until it returns false.
+template <typename VisitEdge>
+void scan_edges(const EdgeInput& edges, const VisitEdge& visit_edge) {
+  constexpr uint64_t kEdgesPerRead = uint64_t{1} << 17;
+  std::vector<InputEdge> batch;
+  for (uint64_t first_row = 0; first_row < edges.get_edge_count(); first_row += batch.size()) {
+    batch.resize(std::min(kEdgesPerRead, edges.get_edge_count() - first_row));
+    edges.read_endpoints(first_row, batch);
+    if (!std::ranges::all_of(batch, visit_edge)) {
+      return;
+    }
+  }
+}
+
+// In a graph of two kinds of nodes, each node stays in one column. If they all change it directly below an
+// isolated edge, returns a node of that edge.
+std::optional<InputNodeId> find_edge_above_swapped_columns(const EdgeInput& edges,
+                                                           const std::vector<bool>& is_isolated) {
+  // By node, the row and the column of its first occurrence, as 2 * row + column.
+  constexpr uint64_t kUnseen = UINT64_MAX;
+  std::vector<uint64_t> first_fields(is_isolated.size(), kUnseen);
+  // The first isolated edge below the last row in which a node from above it kept its column.
+  std::optional<InputNodeId> isolated_node;
+  uint64_t isolated_field = 0;
+  std::unordered_set<InputNodeId> swapped_nodes;
+  uint64_t next_field = 0;
+  const auto visit_node = [&](InputNodeId node) {
+    const uint64_t field = next_field++;
+    const uint64_t first_field = first_fields[node] = std::min(first_fields[node], field);
+    if (is_isolated[node] && !isolated_node) {
+      isolated_node = node;
+      isolated_field = field;
+    }
+    if (is_isolated[node] || first_field == field || (isolated_node && first_field > isolated_field)) {
+      return true;
+    }
+    if (first_field % 2 != field % 2) {
+      swapped_nodes.insert(node);
+      return isolated_node && swapped_nodes.size() < kMinEvidenceRowCount;
+    }
+    isolated_node.reset();
+    return swapped_nodes.empty();
+  };
+  scan_edges(edges,
+             [&](const InputEdge& edge) { return visit_node(edge.source) && visit_node(edge.destination); });
+  return swapped_nodes.size() >= kMinEvidenceRowCount ? isolated_node : std::nullopt;
+}
+
 }  // namespace
 
 void check_header_is_no_row(const Table& table, std::span<const size_t> id_columns, size_t min_id_count,
@@ -30,7 +85,7 @@ void check_header_is_no_row(const Table& table, std::span<const size_t> id_colum
     const std::string& name = table.get_layout().column_names[column];
     return !name.empty() && dictionary.find_node({.text = name}).has_value();
   };
-  if (table.is_header_inferred() &&
+  if (table.is_header_inferred() && !table.accepts_ambiguous_input() &&
       std::cmp_greater_equal(std::ranges::count_if(id_columns, is_id), min_id_count)) {
     table.refuse_table(
         ": the first row, {0}, may be a header or data, because it has node IDs; pass --header {1} or "
@@ -80,26 +135,37 @@ void LaterHeaderCheck::check_skipped_row(const Row& row) const {
 
 void LaterHeaderCheck::check_isolated_edges(const std::filesystem::path& edge_index_path,
                                             const NodeDictionary& dictionary) const {
-  constexpr uint64_t kElementsPerRead = uint64_t{1} << 18;
   constexpr InputNodeId kSeveralNodes = kUnknownNode - 1;
+  // More pairs of words than this, or than one per kMinEdgesPerHeader edges, are part of the graph.
+  constexpr uint64_t kMaxHeaderCount = 8;
+  constexpr uint64_t kMinEdgesPerHeader = 100;
   const Table& table = edges_.table;
   if (!table.may_have_later_header() || dictionary.get_integer_count() == dictionary.get_node_count()) {
     return;
   }
   // By node, its only neighbor.
   std::vector<InputNodeId> neighbors(dictionary.get_node_count(), kUnknownNode);
-  const NpyReader edge_index(edge_index_path);
-  const uint64_t element_count = edge_index.get_row_count() * edge_index.get_column_count();
-  std::vector<int64_t> endpoints;
-  for (uint64_t first = 0; first < element_count; first += endpoints.size()) {
-    endpoints.resize(std::min(kElementsPerRead, element_count - first));
-    edge_index.read_elements(first, std::span(endpoints));
-    for (size_t index = 0; index < endpoints.size(); ++index) {
-      const auto other = static_cast<InputNodeId>(endpoints[index ^ 1]);
-      InputNodeId& neighbor = neighbors[endpoints[index]];
-      neighbor = neighbor == kUnknownNode || neighbor == other ? other : kSeveralNodes;
+  const EdgeInput edge_index(edge_index_path, dictionary.get_node_count());
+  scan_edges(edge_index, [&](const InputEdge& edge) {
+    for (const auto& [node, other] :
+         {std::pair(edge.source, edge.destination), std::pair(edge.destination, edge.source)}) {
+      neighbors[node] = neighbors[node] == kUnknownNode || neighbors[node] == other ? other : kSeveralNodes;
     }
-  }
+    return true;
+  });
+  const auto refuse_edge = [&](InputNodeId node) {
+    table.refuse_table(
+        ": the row with {} and {}, which have no other edges, may be another header; give all rows one "
+        "header and column order, or {} if it is data",
+        quote_text(dictionary.format_id(node)), quote_text(dictionary.format_id(neighbors[node])),
+        table.is_header_stated() || table.is_header_inferred() ? "list the nodes with --nodes"
+        : table.get_layout().header_line.empty()               ? "pass --no-header edges"
+                                                               : "pass --header edges");
+  };
+  // Only for pairs of words.
+  std::vector<bool> is_isolated(neighbors.size());
+  InputNodeId word_node = 0;
+  uint64_t word_pair_count = 0;
   for (InputNodeId node = 0; node < neighbors.size(); ++node) {
     const InputNodeId other = neighbors[node];
     if (other <= node || other >= kSeveralNodes || neighbors[other] != node) {
@@ -111,12 +177,23 @@ void LaterHeaderCheck::check_isolated_edges(const std::filesystem::path& edge_in
           ids, std::array{row[edges_.endpoint_columns[0]], row[edges_.endpoint_columns[1]]});
     });
     if (starts_part || may_be_names(ids[0], ids[1])) {
-      table.refuse_table(
-          ": the row with {} and {}, which have no other edges, may be another header; give all rows one "
-          "header "
-          "and column order, or list the nodes with --nodes if it is data",
-          quote_text(ids[0]), quote_text(ids[1]));
+      refuse_edge(node);
     }
+    if (std::ranges::all_of(ids, is_word)) {
+      is_isolated[node] = is_isolated[other] = true;
+      word_node = node;
+      ++word_pair_count;
+    }
+  }
+  if (word_pair_count == 0 || neighbors.size() == 2) {
+    return;
+  }
+  if (word_pair_count <=
+      std::clamp<uint64_t>(edge_index.get_edge_count() / kMinEdgesPerHeader, 1, kMaxHeaderCount)) {
+    refuse_edge(word_node);
+  }
+  if (const std::optional<InputNodeId> node = find_edge_above_swapped_columns(edge_index, is_isolated)) {
+    refuse_edge(*node);
   }
 }
 

@@ -76,6 +76,9 @@ struct TableOptions {
   bool allows_similar_categories = false;
   bool skips_unknown_edges = false;
   bool skips_part_checks = false;
+  // Reads as release 0.4.0 did what is now refused as ambiguous, and the category Nan as missing. No flag
+  // sets it, because only the checksum of an earlier dataset can confirm such a reading.
+  bool accepts_ambiguous_input = false;
 
   bool operator==(const TableOptions&) const = default;
 };
@@ -115,6 +118,7 @@ struct ImportFindings {
   // In link prediction, has the edge_labels.npy of the edge list if those are not the targets. May be empty.
   std::filesystem::path edge_label_directory;
   // As in Preparation.
+  bool has_unit_weights = false;
   std::optional<bool> has_unlinked_rows;
   std::optional<std::string> link_label_column;
   // Whether node_ids.txt is known to have no duplicates.

@@ -70,7 +70,7 @@ bool has_link_labels(const Table& table, size_t column, ImportContext& context) 
 // With `--edge-label-columns none`, which may concern only --pairs. Only a model's record resolves that.
 std::vector<size_t> find_undeclined_labels(const Table& table, std::span<const size_t> used_columns,
                                            const TableOptions& options, ImportContext& context) {
-  if (options.pairs_file.empty()) {
+  if (options.pairs_file.empty() || options.accepts_ambiguous_input) {
     return {};
   }
   std::vector<size_t> columns = find_default_labels(table, used_columns, context);
@@ -216,7 +216,7 @@ void check_no_label_is_ignored(const Table& table, std::span<const size_t> unuse
                                const TableOptions& options, ImportContext& context) {
   const bool has_pairs = table.get_role() == "pairs";
   if (!context.is_link_prediction || (has_pairs && context.ignores_labels) ||
-      std::ranges::count(options.edge_label_columns, kNoColumn) > 0) {
+      options.accepts_ambiguous_input || std::ranges::count(options.edge_label_columns, kNoColumn) > 0) {
     return;
   }
   for (const size_t column : unused_columns) {

@@ -39,7 +39,8 @@ class AdjacencyWriter {
     weight_file_.append_values(weights);
   }
 
-  void finish_files() const {
+  void finish_files(ImportFindings& findings) const {
+    findings.has_unit_weights = !has_weights_;
     const uint64_t edge_count = weight_file_.get_appended_count();
     endpoint_file_.finish_file({2, edge_count}, /*is_fortran_order=*/true);
     weight_file_.finish_file({edge_count});
@@ -200,7 +201,7 @@ uint64_t import_sparse_adjacency(const NpzFile& archive, const std::string& pref
     context.report_file_progress(archive.get_path(),
                                  entries[0].row / static_cast<double>(matrix.get_row_count()));
   });
-  writer.finish_files();
+  writer.finish_files(context.findings);
   return matrix.get_row_count();
 }
 
@@ -272,7 +273,7 @@ uint64_t import_matrix_market(const std::filesystem::path& path, ImportContext& 
     throw_error(ErrorCode::kInvalidArgument, "{} has {} entries, but its line of sizes states {}",
                 path.native(), row_count, entry_count);
   }
-  writer.finish_files();
+  writer.finish_files(context.findings);
   return node_count;
 }
 

@@ -211,7 +211,7 @@ void Table::EmptyRows::append_rows(const EmptyRows& next) {
 }
 
 void Table::require_no_inner_empty_row() const {
-  if (empty_rows_.first_line_above_data != 0) {
+  if (empty_rows_.first_line_above_data != 0 && !accepts_ambiguous_input()) {
     throw_error(
         ErrorCode::kInvalidArgument,
         "{}: the row has no values, so it may be a blank line or a node, which changes the IDs of the "
@@ -471,7 +471,8 @@ TableFormat make_table_format(const std::string& role, const TableOptions& optio
   TableFormat format{.role = role,
                      .has_comment_header = std::ranges::count(options.roles_with_comment_header, role) > 0,
                      .has_comments = options.has_comments,
-                     .skips_part_checks = options.skips_part_checks};
+                     .skips_part_checks = options.skips_part_checks,
+                     .accepts_ambiguous_input = options.accepts_ambiguous_input};
   if (!options.delimiter.empty()) {
     format.delimiter = kDelimiters.at(options.delimiter);
   }

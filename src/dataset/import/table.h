@@ -77,6 +77,7 @@ class Table {
   const std::string& get_role() const { return format_.role; }
   size_t get_column_count() const { return layout_.column_count; }
   bool is_column_file() const { return is_column_file_; }
+  bool accepts_ambiguous_input() const { return format_.accepts_ambiguous_input; }
   bool has_header() const { return !layout_.column_names.empty(); }
   // Whether the first row is data only because nothing marks it as a header.
   bool is_header_undecided() const { return !has_header() && !format_.has_header; }
@@ -90,7 +91,7 @@ class Table {
   // False for a column file, and if the flags make a row of names data. A flag that the first row needs
   // does not.
   bool may_have_later_header() const {
-    return !is_column_file_ &&
+    return !is_column_file_ && !accepts_ambiguous_input() &&
            !(format_.has_names_as_data && (layout_.header_line.empty() || has_known_header()));
   }
   // Of the later parts that do not repeat the header line.

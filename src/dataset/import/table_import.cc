@@ -196,8 +196,8 @@ std::string_view find_node_split_flag(const TableOptions& options) {
 // A drawn split would train on the pairs of the user's test nodes.
 void check_node_split_is_not_replaced(std::string_view flag, const TableOptions& options,
                                       const ImportContext& context) {
-  if (!flag.empty() && options.edge_split_column.empty() && !context.ignores_labels &&
-      !context.has_output("train_mask.npy") &&
+  if (!flag.empty() && options.edge_split_column.empty() && !options.accepts_ambiguous_input &&
+      !context.ignores_labels && !context.has_output("train_mask.npy") &&
       (context.is_link_prediction || context.has_output(kPairLabelsInputName))) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} splits the nodes, but the targets are node pairs; select their split with "

@@ -21,6 +21,8 @@ struct TableFormat {
   bool has_comment_header = false;
   bool has_comments = true;
   bool skips_part_checks = false;
+  // As in TableOptions.
+  bool accepts_ambiguous_input = false;
   // Whether a later row of column names is data, unless it repeats the header exactly.
   bool has_names_as_data = false;
   // A list of IDs has one column, so a space does not separate fields.

@@ -313,7 +313,8 @@ class Derivation {
     features.record_replacements(first_column, info.preparation.feature_replacements);
     info.preparation.has_rule_dependent_features =
         features.has_unsampled_means() ||
-        (info.preparation.has_rule_dependent_features && (keeps_features || info.edge_feature_count > 0));
+        (info.preparation.has_rule_dependent_features &&
+         (keeps_features || info.edge_feature_count > 0 || info.has_edge_weights));
     // Otherwise an import of all columns treats these in the same way.
     if (info.preparation.rules.samples_all_statistics || !info.preparation.derived_missing_features.empty() ||
         info.preparation.missing_features == "zero" || findings_.missing_feature_policy == "zero" ||

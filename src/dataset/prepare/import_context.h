@@ -34,7 +34,8 @@ inline ImportContext make_import_context(const PrepareOptions& options,
           .may_list_negatives = options.may_list_negatives,
           .model_link_label_column = options.model_link_label_column,
           .ignores_labels = options.import_options.ignores_labels,
-          .allows_similar_categories = options.import_options.tables.allows_similar_categories,
+          .allows_similar_categories = options.import_options.tables.allows_similar_categories ||
+                                       options.import_options.tables.accepts_ambiguous_input,
           .is_link_prediction = options.import_options.is_link_prediction,
           .min_feature_file_bytes = options.min_feature_file_bytes};
 }

@@ -155,6 +155,7 @@ LargeVector<GlobalNodeId> write_shards(const PrepareOptions& options, const Node
       write_edge_blocks(directory, edges, edge_features, reverse_edges, sharding, shard_table, workspace);
 
   info.is_symmetric = written.is_symmetric;
+  info.preparation.has_rule_dependent_features = written.differs_from_count;
   for (const ShardEntry& entry : shard_table) {
     info.edge_count += entry.edge_count;
   }
@@ -243,10 +244,12 @@ Preparation describe_preparation(const PrepareOptions& options, const ImportFind
                                  info.edge_count > edges.get_edge_count();
   Preparation preparation{
       .rules = options.rules,
-      .has_rule_dependent_features = has_added_degrees || features.has_unsampled_means() ||
+      .has_rule_dependent_features = info.preparation.has_rule_dependent_features || has_added_degrees ||
+                                     features.has_unsampled_means() ||
                                      (edge_features && edge_features->has_unsampled_means()),
       .has_unequal_reverse_edges = options.is_undirected.value_or(false) && !info.is_symmetric,
       .has_added_reverse_edges = info.edge_count > edges.get_edge_count(),
+      .has_unit_weights = findings.has_unit_weights,
       .has_unlinked_rows = findings.has_unlinked_rows,
       .link_label_column = findings.link_label_column,
       .derived_missing_features = options.derived_missing_features,

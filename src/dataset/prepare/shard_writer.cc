@@ -23,6 +23,12 @@ using EdgeRecord = std::array<uint32_t, WordCount>;
 // Records with features are sorted by reference.
 using EdgeRecordView = std::span<const uint32_t>;
 
+struct ReverseMatching {
+  const ReverseEdges mode;
+  // As in WrittenEdges.
+  std::atomic<bool> differs_from_count = false;
+};
+
 struct RecordOrder {
   template <size_t WordCount>
   bool operator()(const EdgeRecord<WordCount>& left, const EdgeRecord<WordCount>& right) const {
@@ -69,7 +75,7 @@ std::span<Record> remove_matched_reverses(std::span<Record> edges, std::span<Rec
 
 // Sorts one node's records and drops each reverse edge that an input edge matches. Returns the kept records.
 template <typename Record>
-std::span<Record> sort_node_edges(std::span<Record> records, bool has_weights, ReverseEdges reverse_edges) {
+std::span<Record> sort_node_edges(std::span<Record> records, bool has_weights, ReverseMatching& matching) {
   std::ranges::sort(records, RecordOrder());
   std::span<Record> remaining_records = records;
   const auto take_records = [&](uint32_t first_word) {
@@ -87,10 +93,14 @@ std::span<Record> sort_node_edges(std::span<Record> records, bool has_weights, R
     std::span<Record> reverses = take_records(source_word | kReverseFlag);
     if (reverses.size() <= edges.size()) {
       reverses = {};
-    } else if (reverse_edges == ReverseEdges::kMatchedByCount) {
+    } else if (matching.mode == ReverseEdges::kMatchedByCount) {
       reverses = reverses.subspan(edges.size());
     } else if (!edges.empty()) {
+      const std::vector<Record> last_reverses(reverses.begin() + std::ssize(edges), reverses.end());
       reverses = remove_matched_reverses(edges, reverses, has_weights);
+      if (!std::ranges::equal(reverses, last_reverses, std::ranges::equal)) {
+        matching.differs_from_count = true;
+      }
     }
     std::ranges::for_each(edges, keep_record);
     std::ranges::for_each(reverses, keep_record);
@@ -102,7 +112,7 @@ std::span<Record> sort_node_edges(std::span<Record> records, bool has_weights, R
 // Returns the sum of compute_asymmetry.
 template <typename Record>
 uint64_t encode_records(const BlockRecords& records, Record* first_record, bool has_weights,
-                        ReverseEdges reverse_edges, LargeVector<uint32_t>& output) {
+                        ReverseMatching& matching, LargeVector<uint32_t>& output) {
   const auto get_node_records = [&](uint32_t index) {
     return first_record + (records.offsets[index] - records.offsets[0]);
   };
@@ -111,7 +121,7 @@ uint64_t encode_records(const BlockRecords& records, Record* first_record, bool 
   uint64_t asymmetry = 0;
   for (uint32_t index = 0; index < records.get_node_count(); ++index) {
     const auto edges = sort_node_edges<Record>({get_node_records(index), get_node_records(index + 1)},
-                                               has_weights, reverse_edges);
+                                               has_weights, matching);
     output[first_degree + index] = edges.size();
     for (const Record& edge : edges) {
       output.push_back(edge[0] >> 1);
@@ -136,19 +146,18 @@ uint64_t encode_records(const BlockRecords& records, Record* first_record, bool 
 }
 
 template <size_t WordCount>
-uint64_t encode_edges(const BlockRecords& records, ReverseEdges reverse_edges,
-                      LargeVector<uint32_t>& output) {
+uint64_t encode_edges(const BlockRecords& records, ReverseMatching& matching, LargeVector<uint32_t>& output) {
   return encode_records(records, reinterpret_cast<EdgeRecord<WordCount>*>(records.words) + records.offsets[0],
-                        /*has_weights=*/WordCount > 1, reverse_edges, output);
+                        /*has_weights=*/WordCount > 1, matching, output);
 }
 
 uint64_t encode_edges_with_features(const BlockRecords& records, size_t word_count, bool has_weights,
-                                    ReverseEdges reverse_edges, LargeVector<uint32_t>& output) {
+                                    ReverseMatching& matching, LargeVector<uint32_t>& output) {
   std::vector<EdgeRecordView> views(records.offsets.back() - records.offsets[0]);
   for (size_t index = 0; index < views.size(); ++index) {
     views[index] = {records.words + (records.offsets[0] + index) * word_count, word_count};
   }
-  return encode_records(records, views.data(), has_weights, reverse_edges, output);
+  return encode_records(records, views.data(), has_weights, matching, output);
 }
 
 void spool_edges(const EdgeInput& input, const FeatureInput* features, bool adds_reverse_edges,
@@ -196,16 +205,16 @@ WrittenEdges write_edge_blocks(const std::filesystem::path& directory, const Edg
   RecordSpool spool(workspace, {sharding.shard_offsets, sharding.max_edge_counts}, word_count);
   spool_edges(input, features, reverse_edges != ReverseEdges::kNone, sharding, spool, workspace);
 
+  ReverseMatching matching{reverse_edges};
   HaloSampler halo_sampler(sharding.shard_offsets, sharding.cut_edge_count);
   std::atomic<uint64_t> asymmetry = 0;
   const auto encode_shard = [&](const BlockRecords& records, LargeVector<uint32_t>& output) {
     const size_t block_begin = output.size();
     if (features != nullptr) {
-      asymmetry +=
-          encode_edges_with_features(records, word_count, input.has_weights(), reverse_edges, output);
+      asymmetry += encode_edges_with_features(records, word_count, input.has_weights(), matching, output);
     } else {
-      asymmetry += input.has_weights() ? encode_edges<2>(records, reverse_edges, output)
-                                       : encode_edges<1>(records, reverse_edges, output);
+      asymmetry += input.has_weights() ? encode_edges<2>(records, matching, output)
+                                       : encode_edges<1>(records, matching, output);
     }
     const auto block = std::span(output).subspan(block_begin);
     ShardEntry& entry = shard_table[records.block_index];
@@ -214,7 +223,7 @@ WrittenEdges write_edge_blocks(const std::filesystem::path& directory, const Edg
     halo_sampler.add_shard(records.block_index, block.subspan(records.get_node_count(), entry.edge_count));
   };
   spool.write_blocks(File(directory / kEdgesFileName, O_WRONLY | O_CREAT | O_EXCL), encode_shard);
-  return {std::move(halo_sampler).build_sample(), asymmetry == 0};
+  return {std::move(halo_sampler).build_sample(), asymmetry == 0, matching.differs_from_count};
 }
 
 }  // namespace halograph

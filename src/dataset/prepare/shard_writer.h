@@ -17,6 +17,8 @@ constexpr uint64_t kHaloSampleEdgeCount = 3'000'000;
 struct WrittenEdges {
   HaloSample halo_sample;
   bool is_symmetric = false;
+  // ReverseEdges::kMatchedByValue gave other edges than kMatchedByCount would.
+  bool differs_from_count = false;
 };
 
 // Added reverses give each direction of a pair of nodes as many edges as the more frequent one has. Among

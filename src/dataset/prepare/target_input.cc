@@ -60,7 +60,7 @@ TargetInput read_targets(const std::filesystem::path& directory, uint64_t row_co
     return targets;
   }
   if (targets.splits.empty()) {
-    if (!declines_given_split(options)) {
+    if (!declines_given_split(options) && !import_options.tables.accepts_ambiguous_input) {
       check_no_split_is_ignored(findings, kind);
     }
     if (options.draws_split) {

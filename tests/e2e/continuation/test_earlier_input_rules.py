@@ -1,11 +1,12 @@
 """`train` continues a run of release 0.4.0, although that release prepared its input by other rules."""
 
 import json
+import shutil
 
 import numpy as np
 import pytest
 from e2e_support import run_halograph
-from e2e_support.tables import FEATURES, LABELS, NODE_COUNT, NODE_IDS, write_rows, write_tables
+from e2e_support.tables import NODE_IDS, write_rows, write_tables
 
 JOB_FLAGS = ("--workers=1", "--steps=1", "--hidden=8")
 SPLIT_NAMES = ["train", "train", "valid", "test"]
@@ -51,10 +52,129 @@ def test_binary_edge_column_needs_no_flag_in_the_same_input(tmp_path):
     assert "may label the pairs" in run_halograph(*command, tmp_path / "other", exit_status=1).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="no fallback reads an ambiguous number as release 0.4.0 did")
-def test_numeric_column_name_needs_no_prefix_in_the_same_input(tmp_path):
-    graph = write_tables(tmp_path / "graph")
-    write_rows(graph / "nodes.csv", "id,0,1,2", zip(range(NODE_COUNT), *FEATURES.T, LABELS, strict=True))
-    command = ["train", graph, *JOB_FLAGS, "--output", tmp_path / "run"]
-    run_halograph(*command, "--label-columns=name:2")
-    assert "already finished" in run_halograph(*command, "--label-columns=2").stderr
+NODES = [(node, node % 7 / 4, node % 3) for node in range(60)]
+RING = [(node, (node * 7 + 1) % 60) for node in range(60)]
+PAIRS = [(source, destination, source % 2) for source, destination in RING]
+LINKS = ["--task=link-prediction"]
+TABLES = {"edges.csv": ("source,target", RING), "nodes.csv": ("id,speed,label", NODES)}
+# The files that differ from TABLES, the flags, and a part of the refusal that a new run gets.
+AMBIGUOUS_INPUTS = {
+    "numeric_name": ({"nodes.csv": ("id,3,4", NODES)}, ["--label-columns=3"], "pass name:3 or position:3"),
+    "header_of_ids": (
+        {
+            "edges.csv": ("n0,n1,length", [(f"n{u}", f"n{v}", u + 1) for u, v in RING]),
+            "nodes.csv": ("id,speed,label", [(f"n{node}", *values) for node, *values in NODES]),
+        },
+        ["--source-column=1", "--destination-column=2"],
+        "--header edges",
+    ),
+    "isolated_names": (
+        {
+            "edges.csv": ("source,target", [*((f"n{u}", f"n{v}") for u, v in RING), ("cat", "dog")]),
+            "nodes.csv": None,
+        },
+        [*LINKS, "--text-ids"],
+        "may be another header",
+    ),
+    "empty_row": (
+        {"nodes.csv": ("speed,label", [row[1:] for row in [*NODES[:9], ("", "", ""), *NODES[9:]]])},
+        ["--id-column=none"],
+        "the row has no values",
+    ),
+    "pair_columns": (
+        {"edges.csv": ("a,b", RING), "pairs.txt": ("c,d,label", PAIRS)},
+        ["--source-column=b", "--destination-column=a", "--pairs=pairs.txt"],
+        "--pair-columns",
+    ),
+    "first_id_of_matrix": (
+        {
+            "edges.csv": None,
+            "nodes.csv": None,
+            "adj.mtx": (
+                "%%MatrixMarket matrix coordinate pattern general\n60 60 60",
+                [(f"{u + 1} {v + 1}",) for u, v in RING],
+            ),
+            "pairs.txt": ("source,target,label", [row for row in PAIRS if 0 not in row[:2]]),
+        },
+        ["--pairs=pairs.txt"],
+        "--nodes",
+    ),
+    "time_as_weight": (
+        {"edges.csv": (None, [(u, v, 2000 + u, label) for u, v, label in PAIRS])},
+        ["--edge-label-columns=4", "--source-column=1", "--destination-column=2"],
+        "--weight-column",
+    ),
+    "row_index": (
+        {
+            "nodes.csv": ("id,label", [row[::2] for row in NODES[::-1]]),
+            "features.csv": (",speed", [row[:2] for row in NODES]),
+        },
+        [],
+        "--array-rows",
+    ),
+    "node_split": (
+        {"nodes.csv": ("id,speed,fold", [(*row[:2], SPLIT_NAMES[row[0] % 4]) for row in NODES])},
+        [*LINKS, "--split-column=fold"],
+        "--edge-split-column",
+    ),
+    "file_of_split": ({"train_log.txt": ("step,loss", [(1, 0.5)])}, LINKS, "--split-column none"),
+    "category_nan": (
+        {"nodes.csv": ("id,speed,label,province", [(*row, ["Nan", "Tak"][row[0] % 2]) for row in NODES])},
+        ["--categorical-columns=province"],
+        None,
+    ),
+}
+# Of the datasets that release 0.4.0 prepared.
+CHECKSUMS = {
+    "numeric_name": "809eb0963446404bc0963ff254ff313e",
+    "header_of_ids": "edcf7f408466e669a3b97d57a1482492",
+    "isolated_names": "81a17f4d6b99565fd5c27ab031194bfb",
+    "empty_row": "809eb0963446404bc0963ff254ff313e",
+    "pair_columns": "64dec2c9f46df73e266c5d3e172642ac",
+    "first_id_of_matrix": "f013264d9c400ce056bbf34a28792491",
+    "time_as_weight": "2974fcece2b01bd5949fe309d3f71fe0",
+    "row_index": "809eb0963446404bc0963ff254ff313e",
+    "node_split": "4c66709473070a64ba456d5df03b5479",
+    "file_of_split": "4c66709473070a64ba456d5df03b5479",
+    "category_nan": "be696be2f2a0111441e68a80bb6dea02",
+}
+
+
+def write_ambiguous_input(name, directory):
+    """Returns the arguments that describe it, if the working directory is `directory`."""
+    files, flags, _ = AMBIGUOUS_INPUTS[name]
+    for file_name, table in (TABLES | files).items():
+        if table is not None:
+            write_rows(directory / ("" if file_name == "pairs.txt" else "graph") / file_name, *table)
+    return ["graph", *flags]
+
+
+@pytest.fixture(scope="module")
+def finished_run(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("finished")
+    run_halograph("train", write_tables(directory / "graph"), *JOB_FLAGS, "--output", directory / "run")
+    return directory / "run"
+
+
+@pytest.mark.parametrize("name", AMBIGUOUS_INPUTS)
+def test_ambiguous_input_is_accepted_if_it_gives_the_earlier_dataset(
+    name, finished_run, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    arguments = write_ambiguous_input(name, tmp_path)
+    run = shutil.copytree(finished_run, tmp_path / "run")
+    command = ["train", *arguments, *JOB_FLAGS, "--output", run]
+    refusal = AMBIGUOUS_INPUTS[name][2] or "holds a run with other settings"
+    assert refusal in run_halograph(*command, exit_status=1).stderr
+
+    path = run / ".halograph/settings.json"
+    settings = {
+        key: value
+        for key, value in json.loads(path.read_text()).items()
+        if not key.startswith("--") and "names" not in key
+    }
+    (key,) = (key for key in settings if "dataset" in key and "checksum" in key)
+    path.write_text(
+        json.dumps(settings | {key: CHECKSUMS[name], "--workers": 1, "--steps": 1, "--hidden": 8})
+    )
+    assert "already finished" in run_halograph(*command).stderr

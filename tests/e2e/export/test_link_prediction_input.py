@@ -170,20 +170,17 @@ def test_declining_the_labels_of_pairs_does_not_make_negatives_edges(tmp_path):
     run_halograph(*command, "--ignore-columns=edges:3")
 
 
-def test_model_without_a_record_of_its_labels_needs_a_flag(link_run, tmp_path):
+@pytest.mark.parametrize("has_given_split", [False, True])
+def test_model_without_a_record_of_its_labels_needs_a_flag(has_given_split, link_run, tmp_path):
     run = shutil.copytree(link_run, tmp_path / "run")
     summary = json.loads(
         (run / "summary.json").read_text(),
         object_hook=lambda entries: {key: entries[key] for key in entries.keys() - {"has_unlinked_rows"}},
     )
-    summary["dataset_info"]["split_seed"] = 0
+    summary["dataset_info"] |= {} if has_given_split else {"split_seed": 0}
     (run / "summary.json").write_text(json.dumps(summary))
-    command = [
-        "predict",
-        run,
-        write_tables(tmp_path / "tables", label=LABELS),
-        "--output",
-        tmp_path / "predicted",
-    ]
+    tables = write_tables(tmp_path / "tables", label=LABELS)
+    command = ["predict", run, tables, "--overwrite", "--output", tmp_path / "predicted"]
     assert "--ignore-columns edges:label" in run_halograph(*command, exit_status=1).stderr
     run_halograph(*command, "--ignore-columns=edges:label")
+    run_halograph(*command, "--allow-mismatch")

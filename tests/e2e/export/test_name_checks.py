@@ -1,5 +1,7 @@
 """Names of features and classes that are easily taken for one another."""
 
+import json
+
 import numpy as np
 import pytest
 from e2e_support import RunDirectory, run_halograph, train_graph
@@ -26,6 +28,13 @@ def test_swapped_columns_that_differ_only_in_punctuation_are_refused(tmp_path):
 
     run_predict(run, tmp_path / "graph")
     assert "in another order" in run_predict(run, swapped, exit_status=1)
+
+    # Releases up to 0.2.0 recorded no exact names.
+    summary = run.read_summary()
+    del summary["dataset_info"]["feature_name_hashes"]["exact"]
+    (run.path / "summary.json").write_text(json.dumps(summary))
+    run_predict(run, tmp_path / "graph")
+    assert "does not record their order" in run_predict(run, swapped, exit_status=1)
 
 
 def test_the_named_features_are_checked_after_an_array_was_added(tmp_path):

@@ -201,11 +201,14 @@ def test_matrix_of_ones_has_weights_for_a_model_with_weights(graph, tmp_path):
     assert predict_ids(run, graph) == list(range(NODE_COUNT))
 
 
-@pytest.mark.xfail(strict=True, reason="a dataset does not record that its matrix had entries of 1")
-def test_dataset_of_a_matrix_of_ones_has_weights_for_a_model_with_weights(graph, tmp_path):
+@pytest.mark.parametrize("model", ["gcn", "sage", "gin"])
+def test_dataset_of_a_matrix_of_ones_has_weights_for_a_model_with_weights(model, graph, tmp_path):
     path = write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
     path.write_text(path.read_text().removesuffix("1\n") + "2\n")
-    run = train_graph(graph, tmp_path / "run", 1, "--steps=1")
+    run = train_graph(graph, tmp_path / "run", 1, "--steps=1", "--model", model, "--precision=fp32")
     write_matrix(path, NODE_COUNT, EDGES)
     run_halograph("prepare", graph, "--output", tmp_path / "ones")
-    assert predict_ids(run, tmp_path / "ones") == list(range(NODE_COUNT))
+    for name, source in {"files": graph, "dataset": tmp_path / "ones"}.items():
+        run_halograph("predict", run.path, source, "--scores", "--output", tmp_path / name)
+    scores = [np.load(tmp_path / name / "scores.npy") for name in ("files", "dataset")]
+    np.testing.assert_allclose(*scores, atol=1e-5)

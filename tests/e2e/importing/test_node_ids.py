@@ -1,5 +1,7 @@
 """Which columns and values are node IDs."""
 
+import string
+
 import numpy as np
 import pytest
 from e2e_support.importing import SHUFFLED_ROWS, assert_edges, assert_graph, import_graph, read_refusal
@@ -194,7 +196,50 @@ def test_repeated_line_in_the_numpy_layout_is_refused(graph, name, lines, cause)
     assert cause in read_refusal(graph)
 
 
-@pytest.mark.xfail(strict=True, reason="a header of unusual names looks like an edge between two words")
 def test_header_of_unusual_names_among_words_is_refused(tmp_path):
     directory = write_parts(tmp_path / "edges", ["source,target\ncat,dog\ngene,drug\ndog,fox\n"])
-    assert "may be another header" in read_refusal(directory, "--text-ids")
+    message = read_refusal(directory, "--text-ids")
+    assert "may be another header" in message
+    assert "pass --header edges" in message
+    assert import_graph(directory, "--text-ids", "--header=edges").manifest["edge_count"] == 3
+
+
+def list_word_edges(source_prefix, destination_prefix):
+    """300 random edges among 26 words of each prefix, and 20 isolated edges."""
+    generator = np.random.default_rng(0)
+    rows = [
+        (source_prefix + first, destination_prefix + second)
+        for first, second in generator.choice(list(string.ascii_lowercase), (300, 2))
+    ]
+    rows += [(f"lone{letter}", f"other{letter}") for letter in string.ascii_lowercase[:20]]
+    return [rows[index] for index in generator.permutation(len(rows))]
+
+
+def write_swapped_rows(path, rows):
+    return write_rows(
+        path, "source,target", [*rows[:160], ("drug", "gene"), *(row[::-1] for row in rows[160:])]
+    )
+
+
+@pytest.mark.parametrize("prefixes", [("gene", "drug"), ("node", "node")])
+def test_many_isolated_edges_between_words_are_data(prefixes, tmp_path):
+    rows = list_word_edges(*prefixes)
+    for listed_rows in (rows, sorted(rows), sorted(rows + [row[::-1] for row in rows])):
+        path = write_rows(tmp_path / "edges.csv", "source,target", listed_rows)
+        assert import_graph(path, "--text-ids").manifest["edge_count"] == len(listed_rows)
+
+
+@pytest.mark.parametrize(
+    "prefixes",
+    [
+        pytest.param(("gene", "drug"), id="bipartite"),
+        pytest.param(
+            ("node", "node"),
+            id="other",
+            marks=pytest.mark.xfail(strict=True, reason="an ordinary graph has the same rows"),
+        ),
+    ],
+)
+def test_header_among_many_isolated_edges_is_refused(prefixes, tmp_path):
+    path = write_swapped_rows(tmp_path / "edges.csv", list_word_edges(*prefixes))
+    assert "may be another header" in read_refusal(path, "--text-ids")
