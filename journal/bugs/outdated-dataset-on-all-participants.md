@@ -1,9 +1,13 @@
-# A job can succeed on an outdated copy of its dataset
+# A job succeeded on an outdated copy of its dataset
 
-It is a known limit of [the comparison of dataset copies](dataset-access.md), and is still open. It needs a submission without a checksum, and a newer copy only on machines that run neither a coordinator nor the job.
+**Found by** a review of [the comparison of dataset copies](dataset-access.md). It needed a submission without a checksum, and a newer copy only on machines that ran neither a coordinator nor the job.
 
-**Cause.** Nothing then tells the cluster that another version exists.
+**Cause.** Only the coordinators and the job's members compared their copies.
 
-**Why it is not fixed.** Asking all workers at submission would wait for the slowest disk, and still miss a machine that is down. Only the submitter knows which version is meant, and `dataset_checksum` says so.
+**Fix.** After such a submission the leader asks every worker for the checksum of its copy, and fails the job if one differs. Asking at submission had been rejected, because the reply would wait for the slowest disk. So the job trains meanwhile, and only its success waits. Each request carries the submission's sequence number: the result of a periodic probe can be a minute old, and would fail a job that was submitted just after every copy had been updated.
 
-**Test.** `test_job_does_not_succeed_on_an_outdated_dataset_while_an_idle_worker_has_the_newer_one` is expected to fail.
+**Limit.** A machine that is down during the comparison, or whose copy cannot be opened, is no evidence. No running process then knows of its version. The comparison is not repeated when it returns, because copies may be updated while a job runs.
+
+**Cost.** Each worker opens the dataset once per such submission. A short job's success can wait one failure timeout for a silent worker, and three for a blocked disk. The job's record has one more field.
+
+**Tests.** `test_job_does_not_succeed_on_an_outdated_dataset_while_an_idle_worker_has_the_newer_one`, which was expected to fail, `DatasetComparisonTest`, and `ProberTest.EachVersionRequestOpensTheDatasetOnceAndIsAnsweredAlthoughItBlocks`.

@@ -69,7 +69,7 @@ class Worker::Implementation {
                 checkpoint_writer_, shard_loader_, make_notifier()),
         link_(environment_.network, runtime_, options_.cluster, options_.failure_timeout,
               [this] { loop_.wake_loop(); }),
-        dataset_prober_(environment_, get_shared_storage_timeout(options_)),
+        dataset_prober_(environment_, get_shared_storage_timeout(options_), make_notifier()),
         link_prober_(environment_.network, runtime_, options_.failure_timeout / 2) {
     storage_.enable_timeouts();
     loop_.start_loop([this] { return run_control_iteration(); });
@@ -216,6 +216,7 @@ class Worker::Implementation {
     proto::Heartbeat heartbeat;
     *heartbeat.mutable_worker() = info_;
     *heartbeat.mutable_probe_errors() = probe_errors_;
+    dataset_prober_.fill_heartbeat(directive_.probe_order(), heartbeat);
     heartbeat.set_is_shutting_down(is_shutting_down);
     shard_loader_.fill_heartbeat(heartbeat);
     runner_.fill_heartbeat(heartbeat);

@@ -3,6 +3,7 @@
 
 #include "common/error.h"
 #include "tests/net/network_fixture.h"
+#include "tests/support/memory_dataset.h"
 #include "tests/support/wait_until.h"
 #include "worker/dataset_prober.h"
 #include "worker/link_prober.h"
@@ -35,6 +36,7 @@ TEST_F(ProberTest, BlockedDatasetHoldsOneThreadAndFailsUntilItOpens) {
   std::promise<void> unblock;
   const std::shared_future<void> is_unblocked = unblock.get_future();
   std::atomic<int> blocked_count = 0;
+  const MemoryGraph graph = make_memory_graph(20);
   WorkerEnvironment environment{get_system_runtime(), *network, get_system_file_system()};
   environment.open_dataset = [&](const std::string& location, const DatasetOptions& /*options*/) {
     if (location != "blocked") {
@@ -42,9 +44,9 @@ TEST_F(ProberTest, BlockedDatasetHoldsOneThreadAndFailsUntilItOpens) {
     }
     ++blocked_count;
     is_unblocked.wait();
-    return nullptr;
+    return std::make_unique<MemoryDataset>(graph);
   };
-  DatasetProber prober(environment, /*timeout=*/100ms);
+  DatasetProber prober(environment, /*timeout=*/100ms, [] {});
   proto::ProbeOrder order;
   for (const char* location : {"blocked", "damaged", "missing"}) {
     order.add_dataset_locations(location);
@@ -61,6 +63,38 @@ TEST_F(ProberTest, BlockedDatasetHoldsOneThreadAndFailsUntilItOpens) {
   EXPECT_LE(blocked_count, 1);
   unblock.set_value();
   EXPECT_TRUE(wait_for_errors({{"missing", "missing"}}));
+}
+
+TEST_F(ProberTest, EachVersionRequestOpensTheDatasetOnceAndIsAnsweredAlthoughItBlocks) {
+  const std::unique_ptr<Network> network = make_network();
+  std::promise<void> unblock;
+  std::atomic<int> open_count = 0;
+  const MemoryGraph graph = make_memory_graph(20);
+  WorkerEnvironment environment{get_system_runtime(), *network, get_system_file_system()};
+  environment.open_dataset = [&](const std::string& /*location*/, const DatasetOptions& /*options*/) {
+    if (++open_count == 2) {
+      unblock.get_future().wait();
+    }
+    return std::make_unique<MemoryDataset>(graph);
+  };
+  std::atomic<int> answer_count = 0;
+  DatasetProber prober(environment, /*timeout=*/100ms, [&] { ++answer_count; });
+  proto::ProbeOrder order;
+  proto::DatasetVersion& request = *order.add_version_requests();
+  proto::ProbeErrors errors;
+  const auto is_answered = [&] {
+    proto::Heartbeat heartbeat;
+    prober.update_probes(order, /*interval=*/1h, errors);
+    prober.fill_heartbeat(order, heartbeat);
+    return heartbeat.dataset_versions(0).request_number() == request.request_number();
+  };
+  request.set_request_number(1);
+  EXPECT_TRUE(wait_until([&] { return is_answered() && answer_count == 1; }));
+  request.set_request_number(2);
+  EXPECT_TRUE(wait_until([&] { return is_answered() && open_count == 2; }));
+  EXPECT_EQ(answer_count, 1);
+  EXPECT_TRUE(errors.dataset_errors().empty());
+  unblock.set_value();
 }
 
 }  // namespace

@@ -353,6 +353,7 @@ Job& accept_submission(ClusterState& state, const ApiCall& call, const Submissio
   record.set_dataset_location(submission.dataset_location);
   record.set_dataset_checksum(submission.dataset_checksum);
   record.set_is_dataset_version_assumed(is_dataset_version_assumed(submission));
+  record.set_awaits_dataset_comparison(record.is_dataset_version_assumed());
   record.set_dataset_info_json(submission.dataset_info_json);
   record.set_selection_metric(submission.selection_metric.key);
   record.set_is_higher_metric_better(submission.selection_metric.is_higher_better);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/leader/dataset_comparison.h"
 #include "coordinator/leader/link_diagnosis.h"
 
 namespace halograph {
@@ -90,6 +91,7 @@ void plan_candidate_probes(ClusterState& state) {
   }
   const std::vector<const Worker*> peers = select_peers(state);
   const std::set<std::string> suspected_locations = list_suspected_datasets(state);
+  const std::vector<proto::DatasetVersion> version_requests = list_dataset_version_requests(state);
   for (auto& [name, worker] : state.workers) {
     proto::ProbeOrder order;
     if (const auto entry = orders.find(worker.job_id); entry != orders.end()) {
@@ -99,7 +101,8 @@ void plan_candidate_probes(ClusterState& state) {
     for (const std::string& location : suspected_locations) {
       add_dataset(location, order);
     }
-    if (!order.dataset_locations().empty()) {
+    order.mutable_version_requests()->Add(version_requests.begin(), version_requests.end());
+    if (!order.dataset_locations().empty() || !version_requests.empty()) {
       order.mutable_dataset_roots()->Assign(state.config.dataset_roots.begin(),
                                             state.config.dataset_roots.end());
     }

@@ -150,7 +150,8 @@ void advance_success(ClusterState& state, Job& job) {
     return;
   }
   const bool are_placed = are_final_files_placed(state, job);
-  if (!wait_for_further_replicas(state, job, job.manifest->pieces(), are_placed)) {
+  if (!wait_for_further_replicas(state, job, job.manifest->pieces(), are_placed) ||
+      job.record.awaits_dataset_comparison()) {
     return;
   }
   if (!are_placed) {

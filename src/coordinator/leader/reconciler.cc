@@ -3,6 +3,7 @@
 #include "coordinator/leader/cancellation.h"
 #include "coordinator/leader/candidate_probes.h"
 #include "coordinator/leader/checkpoint_commit.h"
+#include "coordinator/leader/dataset_comparison.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/holder_selection.h"
 #include "coordinator/leader/job_resize.h"
@@ -105,6 +106,7 @@ void run_periodic_checks(ClusterState& state) {
   }
   update_exclusions(state);
   account_run_time(state);
+  compare_dataset_copies(state);
   state.pending.is_schedule_outdated = true;
   reconcile_cluster(state);
   for (const std::string& job_id : std::set(state.unfinished_job_ids)) {

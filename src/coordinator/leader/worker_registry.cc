@@ -101,6 +101,7 @@ void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat) {
   }
   apply_storage_status(state, worker, heartbeat);
   apply_probe_errors(state, worker, heartbeat.probe_errors());
+  worker.dataset_versions = heartbeat.dataset_versions();
   worker.hang_reason = heartbeat.hang_reason();
   worker.verified_pieces = heartbeat.verified_pieces();
   if (heartbeat.has_inventory() || !heartbeat.stored_jobs().empty() || !heartbeat.removed_job_ids().empty()) {

@@ -161,26 +161,23 @@ def test_worker_with_another_version_is_replaced_only_if_the_submission_has_a_ch
     cluster.run_command("wait", cluster.send_request("POST", "/v1/jobs", body=body).parse_json()["job_id"])
 
 
-@pytest.mark.xfail(
-    strict=True, reason="only the job's workers compare their copies; see docs/known-issues.md"
-)
 def test_job_does_not_succeed_on_an_outdated_dataset_while_an_idle_worker_has_the_newer_one(
     cluster, small_dataset, tmp_path
 ):
-    *other_workers, _ = cluster.get_process_names("worker")
+    *other_workers, updated_worker = cluster.get_process_names("worker")
+    unshare_mounts(cluster, other_workers)
+    for name in other_workers:
+        hide_directory(cluster, name, small_dataset, "ro")
     mount_outdated_copy(
         cluster, [*cluster.get_process_names("coordinator"), *other_workers], small_dataset, tmp_path
     )
     body = {"dataset": str(small_dataset), "workers": 1, "config": {"steps": 1}}
 
-    reply = cluster.send_request("POST", "/v1/jobs", body=body)
+    job_id = cluster.send_request("POST", "/v1/jobs", body=body).parse_json()["job_id"]
 
-    if reply.status < 300:
-        job_id = reply.parse_json()["job_id"]
-        progress = cluster.wait_for_progress(
-            job_id, lambda progress: progress["state"] in ("succeeded", "failed")
-        )
-        assert progress["state"] == "failed"
+    error = cluster.run_command("wait", job_id, exit_status=3).stderr
+    assert "different versions" in error
+    assert updated_worker in error
 
 
 def test_job_ignores_an_outdated_copy_of_the_dataset_on_the_leader(cluster, small_dataset, tmp_path):

@@ -1,0 +1,20 @@
+// Compares all workers' copies of a dataset after a submission without a checksum.
+//
+// Nothing says which of two versions such a submission means, so the job fails if any copy differs. It trains
+// meanwhile, so that a slow disk delays no start, but does not succeed before every worker has answered.
+#pragma once
+
+#include <vector>
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+// For every worker's ProbeOrder: one request per location.
+std::vector<proto::DatasetVersion> list_dataset_version_requests(const ClusterState& state);
+
+// Fails the jobs whose dataset differs on a worker, and ends the comparisons that lack no answer. Call it
+// periodically.
+void compare_dataset_copies(ClusterState& state);
+
+}  // namespace halograph
