@@ -5,15 +5,29 @@
 namespace halograph {
 namespace {
 
-TEST_F(RunningJobTest, ACancelledJobHasTheLossOfItsReportedStep) {
-  edit_run("a").mutable_snapshot_summary()->set_loss(2);
-  edit_run("a").set_snapshot_step(10);
-  save_checkpoint(10);
-  edit_run("a").mutable_summary()->set_loss(0.5);
-  report_step("a", 90);
-  report_step("b", 90);
+class UnsavedStepsTest : public RunningJobTest {
+ protected:
+  UnsavedStepsTest() {
+    edit_run("a").mutable_snapshot_summary()->set_loss(2);
+    edit_run("a").set_snapshot_step(10);
+    save_checkpoint(10);
+    edit_run("a").mutable_summary()->set_loss(0.5);
+    report_step("a", 90);
+    report_step("b", 90);
+  }
+};
 
+TEST_F(UnsavedStepsTest, ACancelledJobReturnsToItsSavedStepInANewGeneration) {
   finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "");
+
+  EXPECT_EQ(get_progress()["step"], 10);
+  EXPECT_EQ(get_progress()["loss"], 2);
+  EXPECT_EQ(get_progress()["generation"], 2);
+  EXPECT_EQ(format_partitions(state_, get_job()).at(1)["step"], 10);
+}
+
+TEST_F(UnsavedStepsTest, AFailedJobHasTheLossOfItsReportedStep) {
+  finish_job(state_, get_job(), proto::JobRecord::FAILED, "");
 
   EXPECT_EQ(get_progress()["step"], 90);
   EXPECT_EQ(get_progress()["loss"], 0.5);

@@ -298,7 +298,18 @@ void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_sta
   proto::JobRecord& record = change_record(state, job);
   record.set_state(final_state);
   record.clear_cancellation();
-  // The loss and the metrics stay those of the last step, but only a saved model can be the best one.
+  // A cancelled job is what an export or a resumption finds. A failed one keeps the step that shows its
+  // failure.
+  if (final_state == proto::JobRecord::CANCELLED &&
+      std::max(record.minimum_step(), compute_leading_step(job)) > get_committed_step(job)) {
+    raise_generation(state, job);
+    for (PartitionStatus& status : job.generation.partitions) {
+      if (status.report) {
+        status.report->set_step(get_committed_step(job));
+      }
+    }
+  }
+  // Only a saved model can be the best one.
   proto::StepSummary& summary = *record.mutable_summary();
   if (job.record.has_committed_summary()) {
     summarize_model_state(job.record.committed_summary(), summary);

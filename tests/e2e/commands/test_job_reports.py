@@ -1,6 +1,7 @@
 """What `train`, `status`, `list`, `cancel` and the history tell about jobs."""
 
 import json
+import re
 
 import numpy as np
 import pytest
@@ -60,10 +61,11 @@ def test_cancel_saves_first_or_names_the_lost_steps(shared_cluster, small_datase
     assert f"cancelled by admin. Step {progress['step']} is saved." in output
 
     shared_cluster.run_command("resume", job.job_id)
-    job.advance_steps(10)
+    step = job.advance_steps(10)["step"]
     output = shared_cluster.run_command("cancel", job.job_id, "--no-save").stdout
-    last_step = shared_cluster.get_progress(job.job_id)["step"]
-    assert f"steps {progress['step'] + 1} to {last_step} were not saved" in output
+    first_step, last_step = map(int, re.search(r"steps (\d+) to (\d+) were not saved", output).groups())
+    assert first_step - 1 == progress["step"] == shared_cluster.get_progress(job.job_id)["step"]
+    assert last_step >= step
 
 
 @pytest.mark.parametrize("victim", ["coordinator-0", "worker-1"])
@@ -191,7 +193,6 @@ def test_reports_of_a_waiting_job_promise_no_more_than_is_known(start_cluster, s
     ) == (True, True, True)
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md", strict=True, raises=AssertionError)
 def test_a_job_that_was_cancelled_without_saving_reports_its_saved_model(
     start_cluster, small_dataset, tmp_path
 ):
@@ -205,4 +206,5 @@ def test_a_job_that_was_cancelled_without_saving_reports_its_saved_model(
 
     progress = cluster.get_progress(job.job_id)
 
-    assert progress["loss"] == cluster.export_job(job.job_id, tmp_path).read_losses()[-1]
+    losses = cluster.export_job(job.job_id, tmp_path).read_losses()
+    assert (progress["step"], progress["loss"]) == (len(losses), losses[-1])
