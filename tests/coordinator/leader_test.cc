@@ -10,7 +10,9 @@
 namespace halograph {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::Lt;
 using testing::SizeIs;
 
 TEST_F(RunningJobTest, StepIsSavedOnlyAfterPiecesAndManifestAreOnTwoMachines) {
@@ -319,8 +321,48 @@ TEST_F(SevereStragglerTest, LeavesTheJobIfItDelaysStepsWithTheMinimumShare) {
   EXPECT_THAT(run_until_move(/*work_share=*/0.05, /*slowdown=*/50).workers, testing::ElementsAre("a"));
 }
 
-TEST_F(SevereStragglerTest, GetsItsShareBackAlthoughFixedCostsMakeItLookSlow) {
-  EXPECT_EQ(run_until_move(/*work_share=*/0.05, /*slowdown=*/3).targets.at(1).relative_speed, 1);
+// Worker "b" of two, whose reduced partition has fixed costs.
+class ReturningShareTest : public RunningJobTest {
+ protected:
+  // Runs ten minutes, and returns the share of "b" after each move.
+  std::vector<float> list_new_shares(float processor_slowdown, float starvation, float fixed_share = 0.15) {
+    std::vector<float> shares;
+    for (int second = 0; second < 600; ++second) {
+      const float share = get_job().record.layout().relative_speeds(1);
+      const float cpu_seconds = 0.1F * processor_slowdown * std::lerp(fixed_share, 1.0F, share);
+      set_step_timing("a", ++step_, 0.1).set_cpu_seconds(0.1);
+      set_step_timing("b", step_, starvation * cpu_seconds).set_cpu_seconds(cpu_seconds);
+      advance_seconds(1);
+      if (const std::optional<Move> move = get_job().generation.move) {
+        shares.push_back(static_cast<float>(move->targets.at(1).relative_speed));
+        proto::Layout layout = make_test_layout(2);
+        layout.set_relative_speeds(1, shares.back());
+        layout.set_expected_seconds(1, shares.back());
+        start_generation(state_, get_job(), move->workers, layout, false, move->cause);
+        commit_changes();
+      }
+    }
+    return shares;
+  }
+
+  Step step_ = 0;
+};
+
+TEST_F(ReturningShareTest, StarvedWorkerGetsItsShareBackAtOnceAlthoughFixedCostsMakeItLookSlow) {
+  ASSERT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/4), ElementsAre(Lt(0.2)));
+  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/1), ElementsAre(1));
+}
+
+TEST_F(ReturningShareTest, ProcessorThatHasRecoveredGetsItsShareBackInSteps) {
+  ASSERT_THAT(list_new_shares(/*processor_slowdown=*/4, /*starvation=*/1), ElementsAre(Lt(0.2)));
+  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/1), ElementsAre(Lt(0.5), 1));
+}
+
+TEST_F(ReturningShareTest, ProcessorThatIsStillSlowNeverDelaysAStepAgain) {
+  ASSERT_THAT(list_new_shares(/*processor_slowdown=*/3, /*starvation=*/4, /*fixed_share=*/0),
+              ElementsAre(Lt(0.07)));
+  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/3, /*starvation=*/1, /*fixed_share=*/0),
+              ElementsAre(testing::FloatNear(0.24, 0.001)));
 }
 
 TEST_F(RunningJobTest, NoMoveRepaysItsCostNearTheEnd) {

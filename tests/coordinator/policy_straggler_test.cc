@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <random>
@@ -260,11 +259,10 @@ TEST_F(StragglerDetectorTest, LinkIsSlowAlthoughAStepLastsManyOfItsRoundTrips) {
   EXPECT_LT(get_speeds().at(1), 1);
 }
 
-// Expected to fail (docs/known-issues.md): the slowdown of a small partition is taken for its fixed costs.
 TEST_F(StragglerDetectorTest, WorkerThatIsStillSlowKeepsItsSmallShare) {
   timings_[0] = {.busy_seconds = 2.5 * 0.1 * kBusySeconds, .expected_seconds = 0.1, .planned_speed = 0.1};
   run_steps(20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_speeds().at(0), 1), "get_speeds");
+  EXPECT_NEAR(get_speeds().at(0), 0.72 / 2.5, 1e-9);
 }
 
 TEST_F(StragglerDetectorTest, EndOfStarvationRestoresAShareWithHighFixedCosts) {
@@ -272,7 +270,8 @@ TEST_F(StragglerDetectorTest, EndOfStarvationRestoresAShareWithHighFixedCosts) {
   timings_[0] = {.busy_seconds = kBusySeconds,
                  .cpu_seconds = kBusySeconds / 3,
                  .expected_seconds = 0.1,
-                 .planned_speed = 0.1};
+                 .planned_speed = 0.1,
+                 .was_only_starved = true};
   run_steps(20);
   EXPECT_THAT(get_speeds(), ElementsAre(0.1, 1, 1, 1));
   timings_[0].busy_seconds = timings_[0].cpu_seconds;

@@ -217,6 +217,8 @@ struct Job : DurableRecord<proto::JobRecord> {
   // Optional moves wait until then, for longer after each one.
   Instant next_move_time;
   uint32_t recent_move_count = 0;
+  // As in SpeedEstimate::is_only_starved, at the latest such move. A new leader assumes slow processors.
+  std::set<std::string> starved_workers;
   // Why the members on a draining machine cannot move.
   std::string drain_error;
 

@@ -80,7 +80,13 @@ bool does_move_repay_cost(const Job& job, const SpeedEstimate& estimate, std::sp
 }
 
 // Each move doubles the wait for the next one, so a flapping worker causes few. A quiet period resets it.
-void begin_optional_move(ClusterState& state, Job& job, Move move) {
+void begin_optional_move(ClusterState& state, Job& job, const SpeedEstimate& estimate, Move move) {
+  job.starved_workers.clear();
+  for (PartitionId partition = 0; partition < estimate.is_only_starved.size(); ++partition) {
+    if (estimate.is_only_starved[partition]) {
+      job.starved_workers.insert(get_member_name(job, partition));
+    }
+  }
   const Timeouts timeouts = get_timeouts(state);
   if (state.now > job.next_move_time + timeouts.expiry) {
     job.recent_move_count = 0;
@@ -163,6 +169,7 @@ std::string describe_speed_change(const Job& job, const SpeedEstimate& estimate,
   return fmt::format("worker {} {} (relative speed {:.2f})", get_member_name(job, partition),
                      cause == StragglerCause::kCompute   ? "computes slowly"
                      : cause == StragglerCause::kNetwork ? "has a slow network"
+                     : estimate.speeds[partition] < 1    ? "has become faster"
                                                          : "has recovered",
                      estimate.speeds[partition]);
 }
@@ -244,7 +251,7 @@ bool consider_growth(ClusterState& state, Job& job, const SpeedEstimate& estimat
     return false;
   }
   move.cause = fmt::format("growing back to {} workers", move.workers.size());
-  begin_optional_move(state, job, std::move(move));
+  begin_optional_move(state, job, estimate, std::move(move));
   return true;
 }
 
@@ -270,7 +277,7 @@ void consider_stragglers(ClusterState& state, Job& job, const SpeedEstimate& est
       mark_membership_changed(state);
     }
   }
-  begin_optional_move(state, job, std::move(move));
+  begin_optional_move(state, job, estimate, std::move(move));
 }
 
 }  // namespace

@@ -36,6 +36,7 @@ std::vector<PartitionTiming> describe_partitions(const ClusterState& state, cons
     const CoreSetUsage& usage = usages[get_core_set(worker)];
     timings.push_back({.expected_seconds = layout.expected_seconds(index),
                        .planned_speed = layout.relative_speeds(index),
+                       .was_only_starved = job.starved_workers.contains(worker.info.name()),
                        .core_set_index = usage.worker_count > 1 ? std::optional(usage.index) : std::nullopt,
                        .is_oversubscribed = usage.thread_count > worker.info.core_count()});
   }

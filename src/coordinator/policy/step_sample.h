@@ -24,6 +24,8 @@ struct PartitionTiming {
   double expected_seconds = 1;
   // The speed of its worker, at most 1, for which the partition map was balanced.
   double planned_speed = 1;
+  // As SpeedEstimate::is_only_starved, when its share was reduced.
+  bool was_only_starved = false;
   // Equal for workers that share their cores. Absent for a worker that shares them with no other.
   std::optional<size_t> core_set_index;
   // The cluster's jobs run more threads on those cores than there are cores.

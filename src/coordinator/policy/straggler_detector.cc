@@ -43,9 +43,11 @@ constexpr int kBaselineStepCount = 100;
 // A slow worker gets less than its estimated share, since its network thread's work does not shrink with the
 // share, too much delays everyone, and too little only costs the others a fraction of it.
 constexpr double kSpeedMargin = 0.72;
-// It gets its whole share back once its speed exceeds that margin or, since fixed costs make a small
-// partition look slow, once its busy time is below this share of the median.
+// It gets its whole share back once its speed exceeds that margin, and a larger one once its busy time is
+// below this share of the median.
 constexpr double kRecoveredBusyRatio = 0.5;
+// A starved worker needs up to this many times the CPU time, to refill its caches after each stop.
+constexpr double kMaxStarvedCpuRatio = 2;
 
 double compute_step_ratio(const StepSample& sample) { return sample.step_seconds / sample.critical_seconds; }
 
@@ -68,6 +70,12 @@ bool is_sustained(const Window& window, PartitionId partition, Predicate predica
   });
 }
 
+double compute_observed_median(const Window& window, PartitionId partition,
+                               double PartitionObservation::* ratio) {
+  return compute_median_of(window,
+                           [&](const StepSample& sample) { return sample.partitions[partition].*ratio; });
+}
+
 // Starvation is not noise, so it needs no more than the slowdown that names a straggler.
 bool is_computing_slowly(const Window& window, PartitionId partition, double slowdown) {
   return is_sustained(window, partition, [&](const PartitionObservation& step) {
@@ -87,10 +95,37 @@ bool is_throttled(const Window& window, PartitionId partition) {
   return 2 * std::ranges::count_if(window, is_starved) > std::ssize(window);
 }
 
+// Fixed costs inflate the CPU time of a reduced share, so only a whole one shows the processor's speed.
+bool is_only_starved(const Window& window, PartitionId partition, const PartitionTiming& timing) {
+  const double starvation = compute_observed_median(window, partition, &PartitionObservation::starvation);
+  const double slowdown = compute_observed_median(window, partition, &PartitionObservation::slowdown);
+  return starvation > kStarvedRatio &&
+         (timing.planned_speed < 1 ? timing.was_only_starved : slowdown < kMaxStarvedCpuRatio * starvation);
+}
+
+// Fixed costs make a small partition look slow, and so does a processor that is still slow. Unless the
+// processor is known to be healthy, the share rises only as far as the slowdown proves it can. The next
+// window then has a smaller part of fixed costs.
+double estimate_recovered_speed(const Window& window, PartitionId partition, const PartitionTiming& timing) {
+  const auto is_slowdown_below = [&](double slowdown) {
+    return is_sustained(window, partition, [&](const PartitionObservation& step) {
+      return step.slowdown < slowdown && step.starvation <= kStarvedRatio;
+    });
+  };
+  if (timing.planned_speed == 1 || is_slowdown_below(1 / kSpeedMargin)) {
+    return 1;
+  }
+  if (!is_slowdown_below(kRecoveredBusyRatio / timing.planned_speed)) {
+    return timing.planned_speed;
+  }
+  const double slowdown = compute_observed_median(window, partition, &PartitionObservation::slowdown);
+  return timing.was_only_starved || slowdown < 1 / kSpeedMargin ? 1 : kSpeedMargin / slowdown;
+}
+
 double estimate_speed(const Window& window, PartitionId partition, StragglerCause cause,
-                      double planned_speed) {
+                      const PartitionTiming& timing) {
   if (cause == StragglerCause::kNetwork) {
-    return planned_speed / compute_median_of(window, compute_step_ratio);
+    return timing.planned_speed / compute_median_of(window, compute_step_ratio);
   }
   if (cause == StragglerCause::kCompute) {
     // A core that happens to be fast now hides a part of the starvation, and will not stay fast.
@@ -98,11 +133,7 @@ double estimate_speed(const Window& window, PartitionId partition, StragglerCaus
              return std::max(sample.partitions[partition].slowdown, sample.partitions[partition].starvation);
            });
   }
-  const auto has_recovered = [&](const PartitionObservation& step) {
-    return step.slowdown < std::max(kRecoveredBusyRatio / planned_speed, 1 / kSpeedMargin) &&
-           step.starvation <= kStarvedRatio;
-  };
-  return is_sustained(window, partition, has_recovered) ? 1 : planned_speed;
+  return estimate_recovered_speed(window, partition, timing);
 }
 
 // The median, over the samples, of the highest critical_seconds among the partitions without a cause.
@@ -130,8 +161,7 @@ void StragglerDetector::add_step(Step step, Instant now, std::span<const Partiti
   if (!sample) {
     return;
   }
-  planned_speeds_.resize(timings.size());
-  std::ranges::transform(timings, planned_speeds_.begin(), &PartitionTiming::planned_speed);
+  latest_timings_.assign(timings.begin(), timings.end());
   samples_.push_back(std::move(*sample));
   update_baselines();
   if (const Window window = select_window(samples_, kLongestWindow); !window.empty()) {
@@ -140,8 +170,8 @@ void StragglerDetector::add_step(Step step, Instant now, std::span<const Partiti
 }
 
 void StragglerDetector::update_baselines() {
-  baseline_slowdowns_.resize(planned_speeds_.size());
-  for (size_t index = 0; index < planned_speeds_.size(); ++index) {
+  baseline_slowdowns_.resize(latest_timings_.size());
+  for (size_t index = 0; index < latest_timings_.size(); ++index) {
     if (const PartitionObservation& step = samples_.back().partitions[index];
         step.cause != StragglerCause::kCompute) {
       baseline_slowdowns_[index].add_value(step.slowdown);
@@ -185,7 +215,7 @@ SpeedEstimate StragglerDetector::estimate_speeds() const {
     return step.cause == StragglerCause::kNetwork;
   };
   SpeedEstimate estimate;
-  for (PartitionId partition = 0; partition < planned_speeds_.size(); ++partition) {
+  for (PartitionId partition = 0; partition < latest_timings_.size(); ++partition) {
     const double long_window_slowdown =
         std::min(kLongWindowSlowdown,
                  kSlowdownOverBaseline * baseline_slowdowns_[partition].get_value_or(kLongWindowSlowdown));
@@ -198,7 +228,10 @@ SpeedEstimate StragglerDetector::estimate_speeds() const {
                                      ? StragglerCause::kNetwork
                                      : StragglerCause::kNone;
     estimate.causes.push_back(cause);
-    estimate.speeds.push_back(estimate_speed(window, partition, cause, planned_speeds_[partition]));
+    const PartitionTiming& timing = latest_timings_[partition];
+    estimate.speeds.push_back(estimate_speed(window, partition, cause, timing));
+    estimate.is_only_starved.push_back(is_slow ? is_only_starved(window, partition, timing)
+                                               : timing.was_only_starved);
   }
   estimate.critical_seconds = compute_median_of(window, &StepSample::critical_seconds);
   estimate.healthy_critical_seconds = compute_healthy_critical_seconds(window, estimate.causes);

@@ -15,6 +15,8 @@ struct SpeedEstimate {
   // By partition. A speed differs from the planned one only if the evidence is sustained.
   std::vector<double> speeds;
   std::vector<StragglerCause> causes;
+  // Whether starvation alone explains the present or latest slowdown, and so the processor is not slow.
+  std::vector<bool> is_only_starved;
   // The part of a step that the slowest worker determines, with and without the stragglers.
   double critical_seconds = 0;
   double healthy_critical_seconds = 0;
@@ -47,7 +49,7 @@ class StragglerDetector {
   void update_baselines();
 
   std::deque<StepSample> samples_;
-  std::vector<double> planned_speeds_;
+  std::vector<PartitionTiming> latest_timings_;
   // By partition, over the steps in which it was no straggler. It absorbs the machine's own speed and the
   // error of expected_seconds.
   std::vector<RunningMean> baseline_slowdowns_;
