@@ -73,7 +73,8 @@ def test_a_cancellation_outlasts_the_leader_and_ends_when_it_cannot_save(
     victim, start_cluster, small_dataset
 ):
     cluster = start_cluster("--failure-timeout", 600, machines=3)
-    job = EndlessJob(cluster, small_dataset, 3)
+    # The guard makes some early steps fresh, and the survivors of such a step can save it.
+    job = EndlessJob(cluster, small_dataset, 3, "--guard", "off")
     job.advance_steps(10)
     cluster.pause_process("worker-1")
     reply = cluster.send_request("POST", f"/v1/jobs/{job.job_id}/cancel?wait_seconds=0").parse_json()
