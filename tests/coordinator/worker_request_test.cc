@@ -184,6 +184,18 @@ TEST_F(WorkerRequestTest, JobOnDrainingMachinesSavesAndWaitsInTheQueue) {
   EXPECT_EQ(get_progress()["recovery_count"], 0);
 }
 
+TEST_F(WorkerRequestTest, StalledJobLeavesADrainingMachineOnceTheOthersCanHoldIt) {
+  get_job().config.rebalance = false;
+  lose_worker("b");
+  drain_machines({"a", "c"});
+  advance_seconds(35);
+  EXPECT_TRUE(get_job().record.is_generation_running());
+  EXPECT_THAT(get_job().drain_error, HasSubstr("cannot hold it"));
+  drain_machines({"a"});
+  EXPECT_EQ(get_progress()["state"], "queued");
+  EXPECT_EQ(state_.workers.at("a").job_id, "");
+}
+
 TEST_F(WorkerRequestTest, UndoneDrainWithdrawsTheStop) {
   report_step("a", 50);
   report_step("b", 50);

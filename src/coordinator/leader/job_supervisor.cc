@@ -16,6 +16,7 @@
 #include "coordinator/leader/job_resize.h"
 #include "coordinator/leader/link_diagnosis.h"
 #include "coordinator/leader/metadata_replication.h"
+#include "coordinator/leader/preemption.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/scheduler.h"
 #include "coordinator/leader/unsaved_commit.h"
@@ -135,12 +136,17 @@ bool release_workers_if_needed(ClusterState& state, Job& job) {
   const auto is_another_outage = [&](const std::string& job_id) {
     return job_id != job.record.job_id() && state.jobs.at(job_id).generation.outage;
   };
+  const bool is_draining = has_draining_member(state, job);
+  const bool can_leave = is_draining && can_run_after_drain(state, job);
+  job.drain_error = is_draining && !can_leave ? "it is stalled, and the other machines cannot hold it" : "";
   if (!job.generation.outage->grace_period.has_expired(state) ||
-      !(is_any_job_waiting_for_workers(state) ||
+      !(can_leave || is_any_job_waiting_for_workers(state) ||
         std::ranges::any_of(state.unfinished_job_ids, is_another_outage))) {
     return false;
   }
-  add_job_event(state, job, "the job returns to the queue so that other jobs can use its workers");
+  add_job_event(state, job,
+                can_leave ? "the job returns to the queue, because a machine of it is draining"
+                          : "the job returns to the queue so that other jobs can use its workers");
   requeue_job(state, job);
   return true;
 }

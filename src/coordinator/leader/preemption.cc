@@ -6,7 +6,9 @@
 
 #include "coordinator/leader/cancellation.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_resize.h"
 #include "coordinator/leader/scheduling_state.h"
+#include "coordinator/leader/worker_pool.h"
 
 namespace halograph {
 namespace {
@@ -29,12 +31,6 @@ void withdraw_stop(ClusterState& state, Job& job) {
   mark_job_changed(state, job);
   mark_members_outdated(state, job);
   state.pending.is_schedule_outdated = true;
-}
-
-bool has_draining_member(const ClusterState& state, const Job& job) {
-  return std::ranges::any_of(job.record.members(), [&](const proto::JobMember& member) {
-    return is_machine_draining(state, member.member().machine());
-  });
 }
 
 // `preemptor` is null for a drain.
@@ -77,6 +73,18 @@ void preempt_job(ClusterState& state, Job& job, const Job& preemptor) {
   add_job_event(
       state, job,
       fmt::format("pausing for {} of {}: {}", preemptor.record.job_id(), preemptor.record.owner(), cause));
+}
+
+bool has_draining_member(const ClusterState& state, const Job& job) {
+  return std::ranges::any_of(job.record.members(), [&](const proto::JobMember& member) {
+    return is_machine_draining(state, member.member().machine());
+  });
+}
+
+bool can_run_after_drain(const ClusterState& state, const Job& job) {
+  const proto::Layout& layout = get_target_layout(job);
+  return ClusterCapacity(state, job).count_fitting_workers(layout.worker_memory_bytes()) >=
+         layout.partition_map().partition_count();
 }
 
 void preempt_job_for_drain(ClusterState& state, Job& job) {

@@ -24,4 +24,9 @@ bool is_yielding_workers(const ClusterState& state, const Job& job);
 // Whether the queued job could not run even with all its workers, because its preemptor keeps them.
 bool is_waiting_for_preemptor(const ClusterState& state, const Job& job);
 
+bool has_draining_member(const ClusterState& state, const Job& job);
+
+// Whether the queue could start the job on the machines that remain, once other jobs have freed them.
+bool can_run_after_drain(const ClusterState& state, const Job& job);
+
 }  // namespace halograph

@@ -102,13 +102,6 @@ bool has_member_of_another_build(const ClusterState& state, const Job& job) {
       list_members(job), [&](const std::string& name) { return has_leader_build(state.workers.at(name)); });
 }
 
-// Whether the queue could start the job on the machines that remain, once other jobs have freed them.
-bool can_run_after_drain(const ClusterState& state, const Job& job) {
-  const proto::Layout& layout = get_target_layout(job);
-  return ClusterCapacity(state, job).count_fitting_workers(layout.worker_memory_bytes()) >=
-         layout.partition_map().partition_count();
-}
-
 // Returns whether the job has a member on a draining machine.
 bool consider_drain(ClusterState& state, Job& job, const std::optional<WorkerRequest>& previous_request) {
   std::vector<std::string> workers = list_members(job);
