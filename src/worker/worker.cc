@@ -147,6 +147,7 @@ class Worker::Implementation {
                                 directive.assignment().job_id() == directive.job_id() &&
                                 directive.assignment().generation() == directive.generation();
     if (!is_same_run || (has_assignment && !run_)) {
+      earlier_run_step_ = directive.job_id() == directive_.job_id() ? get_reached_step() : 0;
       run_ = has_assignment ? std::make_shared<RunState>(runtime_, directive.assignment()) : nullptr;
       runner_.replace_run(directive.job_id(), run_);
       has_unreported_change_ = true;
@@ -268,13 +269,21 @@ class Worker::Implementation {
     return report;
   }
 
+  // Until a run trains, the steps of the job's earlier runs may still become a survivor checkpoint.
+  Step get_reached_step() const {
+    const Step step = run_ ? run_->get_step() : 0;
+    const bool is_training = run_ && run_->get_phase() == proto::RunReport::TRAINING;
+    return is_training ? step : std::max(step, earlier_run_step_);
+  }
+
   void log_unsaved_steps(Instant shutdown_deadline) const {
     const Step saved_step = std::max<Step>(directive_.saved_step(), 0);
-    if (!run_ || run_->get_step() <= saved_step) {
+    const Step reached_step = get_reached_step();
+    if (reached_step <= saved_step) {
       return;
     }
     spdlog::warn("job {}: exiting although steps {} to {} are not saved, because {}", directive_.job_id(),
-                 saved_step + 1, run_->get_step(),
+                 saved_step + 1, reached_step,
                  runtime_.get_time() >= shutdown_deadline
                      ? fmt::format("--shutdown-timeout {:g} has expired; raise it if the links are slow",
                                    convert_to_seconds(options_.shutdown_timeout))
@@ -346,6 +355,7 @@ class Worker::Implementation {
   DatasetProber dataset_prober_;
   LinkProber link_prober_;
   proto::ProbeErrors probe_errors_;
+  Step earlier_run_step_ = 0;
   proto::WorkerInfo info_ = options_.info;
   Instant next_core_set_time_{};
   proto::Directive directive_;  // the latest full one

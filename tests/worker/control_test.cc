@@ -178,6 +178,24 @@ TEST_F(WorkerControlTest, AShutdownEndsAtItsTimeoutOrWhenNoCoordinatorIsLeft) {
   }
 }
 
+TEST_F(WorkerControlTest, AShutdownWhileLoadingWarnsOfTheStepsOfTheEarlierGeneration) {
+  config_.steps = kUnreachableStepCount;
+  options_.shutdown_timeout = 100ms;
+  start_workers();
+  const Step step = run_until_checkpoint(5).step();
+  nodes_[1].worker.reset();
+  start_generation();
+  ASSERT_TRUE(wait_until([&] { return get_heartbeat(0).run().generation() == generation_; }));
+  ASSERT_EQ(get_heartbeat(0).run().phase(), proto::RunReport::LOADING);
+
+  testing::internal::CaptureStdout();
+  nodes_[0].worker->request_shutdown();
+  EXPECT_TRUE(has_shut_down(0, 60s));
+
+  EXPECT_THAT(testing::internal::GetCapturedStdout(),
+              HasSubstr(fmt::format("steps 1 to {} are not saved", step)));
+}
+
 // Any idle worker may be the replica target of another worker's last checkpoint.
 class IdleShutdownTest : public WorkerControlTest {
  protected:
