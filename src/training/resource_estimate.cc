@@ -23,6 +23,8 @@ constexpr double kSecondsPerMultiplyAdd = 9.6e-12;
 constexpr double kSecondsPerAggregatedByte = 1.6e-11;
 constexpr double kSecondsPerActivationByte = 2.2e-10;
 constexpr double kSecondsPerCodedValue = 3.5e-10;
+// After journal/bugs/training-nodes-made-false-stragglers.md.
+constexpr double kSecondsPerLossValue = 2e-9;
 // Of the products, the aggregation and the activations (docs/design/kernels.md).
 constexpr double kRelativeInt16Time = 0.65;
 // Of restoring a layer's activations, relative to its two passes (journal/activation-recomputation.md).
@@ -176,8 +178,13 @@ double estimate_core_seconds(const JobShape& job) {
   const double input_weights = std::min(job.weights, 2 * job.features * job.hidden);
   const double halo_products =
       job.points * job.hidden * job.hidden * (job.is_stale && job.spec.config.correction ? 2 : 1);
-  const double multiply_adds =
-      job.owned_rows * (3 * job.weights - input_weights) + job.received.all * halo_products;
+  // The loss skips the other nodes, and so can the last layer of a convolution.
+  const double loss_rows = job.owned_rows * job.training_share;
+  const double output_weights = job.spec.pairs || !job.is_convolution
+                                    ? 0
+                                    : std::min(job.weights - input_weights, 2 * job.hidden * job.outputs);
+  const double multiply_adds = job.owned_rows * (3 * (job.weights - output_weights) - input_weights) +
+                               loss_rows * 3 * output_weights + job.received.all * halo_products;
   const double coded_values =
       job.received.all * job.sum_over_points(job.hidden, job.is_stale ? job.hidden : job.loss_width);
   // The last layer aggregates into training nodes only.
@@ -187,9 +194,17 @@ double estimate_core_seconds(const JobShape& job) {
                                kSecondsPerAggregatedByte * aggregated_values * sizeof(float) +
                                kSecondsPerActivationByte * job.rows * job.hidden * job.points * sizeof(float);
   const double restore_count = make_training_schedule(job.spec).count_tasks(PointTask::Kind::kRestore);
-  return model_seconds * (1 + kRelativeRestoreTime * restore_count / (job.points + 1)) *
-             (job.uses_int16 ? kRelativeInt16Time : 1) +
-         kSecondsPerCodedValue * coded_values * (1 + 4 / job.phases);
+  const double layer_seconds = model_seconds * (1 + kRelativeRestoreTime * restore_count / (job.points + 1)) *
+                                   (job.uses_int16 ? kRelativeInt16Time : 1) +
+                               kSecondsPerCodedValue * coded_values * (1 + 4 / job.phases);
+  return layer_seconds * get_relative_step_time(job.spec.config) +
+         (job.spec.pairs ? 0 : kSecondsPerLossValue * loss_rows * job.outputs);
+}
+
+double estimate_training_node_seconds(JobShape job) {
+  const double seconds = estimate_core_seconds(job);
+  job.training_share = 0;
+  return seconds - estimate_core_seconds(job);
 }
 
 double estimate_pair_seconds(const PairEstimate& pairs) {
@@ -302,8 +317,9 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
       .all_reduce_bytes_per_step = 8 * (model.weight_count + whitening.statistics_per_step) *
                                    (layout.partition_count - 1) / layout.partition_count,
       .connection_count = static_cast<uint64_t>(connection_count),
-      .core_seconds_per_step =
-          estimate_core_seconds(job) * get_relative_step_time(spec.config) + estimate_pair_seconds(pairs)};
+      .core_seconds_per_step = estimate_core_seconds(job) + estimate_pair_seconds(pairs),
+      .training_core_seconds =
+          spec.pairs ? estimate_pair_seconds(pairs) : estimate_training_node_seconds(job)};
 }
 
 }  // namespace halograph

@@ -41,6 +41,8 @@ struct ResourceEstimate {
   uint64_t connection_count = 0;  // to other workers
   // On one nominal core with this host's instruction set. It ranks partitions; `plan` calibrates it.
   double core_seconds_per_step = 0;
+  // The part of it that is proportional to the partition's training nodes or pairs.
+  double training_core_seconds = 0;
 };
 
 // `spec.config` is resolved. Without `counts`, their bounds apply.

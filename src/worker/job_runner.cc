@@ -36,6 +36,16 @@ bool has_rebuilt_caches_after(const SurvivorState& survivor, Step saved_step) {
          });
 }
 
+float compute_training_density(const LoadedShards& shards) {
+  const DatasetInfo& info = shards.dataset;
+  const bool has_pairs = info.pair_count > 0;
+  const std::vector<Split>& splits = (has_pairs ? shards.data.pairs.targets : shards.data.targets).splits;
+  const double even_count = static_cast<double>(splits.size()) * static_cast<double>(info.train_count) /
+                            static_cast<double>(has_pairs ? info.pair_count : info.node_count);
+  const auto training_count = static_cast<double>(std::ranges::count(splits, Split::kTrain));
+  return even_count > 0 ? static_cast<float>(training_count / even_count) : 1;
+}
+
 MeshMembership get_membership(const proto::Assignment& assignment, Duration failure_timeout) {
   MeshMembership membership{assignment.job_id(), assignment.generation(), assignment.partition()};
   membership.failure_timeout = failure_timeout;
@@ -218,6 +228,7 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
                 snapshot.step);
   }
   run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
+    report.set_training_density(graph_->training_density);
     report.set_rebuilt_caches(step > 0 && !has_restored_caches);
   });
   record_phase(run, "restore", start_time);
@@ -284,6 +295,7 @@ void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& confi
   run.throw_if_aborted();
 
   graph.input_description = format_input_description(shards.dataset);
+  graph.training_density = compute_training_density(shards);
   graph.recomputes_activations = assignment.recomputes_activations();
   TrainerOptions trainer_options{.config = config,
                                  .partition_map = graph.partition_map,

@@ -43,6 +43,7 @@ class JobRunner {
     SetupLog setup_log;
     std::string input_description;
     bool recomputes_activations = false;
+    float training_density = 1;  // as in RunReport
   };
 
   // This worker's last update of the job, and what it was computed with.

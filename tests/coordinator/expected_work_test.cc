@@ -1,37 +1,59 @@
 // The work per partition with which the leader compares its workers' busy times.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "coordinator/leader/layout_planner.h"
+#include "tests/coordinator/leader_fixture.h"
 #include "tests/dataset/prepared_graph.h"
 
 namespace halograph {
 namespace {
 
-// The work of four partitions of a grid whose training nodes are its first or its last quarter.
-std::vector<float> list_expected_seconds(bool trains_on_first_quarter) {
+// Four partitions of a grid with 172 classes. A quarter of its nodes are training nodes.
+proto::Layout make_grid_layout() {
   constexpr uint32_t kSide = 64;
   constexpr uint32_t kNodeCount = kSide * kSide;
   const PreparedGraph graph(kNodeCount, make_grid_endpoints(kSide));
   const std::filesystem::path input_directory = graph.get_path().parent_path();
   std::vector<uint32_t> training_nodes(kNodeCount / 4);
-  std::iota(training_nodes.begin(), training_nodes.end(), trains_on_first_quarter ? 0 : kNodeCount * 3 / 4);
+  std::iota(training_nodes.begin(), training_nodes.end(), 0);
+  std::vector<uint32_t> labels(kNodeCount);
+  std::ranges::generate(labels, [node = 0]() mutable { return node++ % 172; });
+  write_npy_file(input_directory / "labels.npy", labels);
   write_npy_file(input_directory / "train_index.npy", training_nodes);
   write_npy_file(input_directory / "valid_index.npy", std::vector<uint32_t>{kNodeCount / 2});
   const TemporaryDirectory directory;
   prepare_dataset({.input_path = input_directory, .output_directory = directory.get_path() / "dataset"});
   const std::unique_ptr<Dataset> dataset = open_dataset(directory.get_path() / "dataset");
-  const proto::Layout layout = make_layout(*dataset, resolve_job_config({.layers = 2, .hidden = 8}, 1),
-                                           compute_partition_map(*dataset, 4));
-  return {layout.expected_seconds().begin(), layout.expected_seconds().end()};
+  return make_layout(*dataset, resolve_job_config({.layers = 2}, 1), compute_partition_map(*dataset, 4));
 }
 
-// Expected to fail (docs/known-issues.md): every partition is given the whole graph's share of training
-// nodes, so the worker of one that owns them all looks slow.
-TEST(ExpectedWorkTest, DependsOnWhereTheTrainingNodesAre) {
-  const std::vector<float> first_seconds = list_expected_seconds(/*trains_on_first_quarter=*/true);
-  const std::vector<float> last_seconds = list_expected_seconds(/*trains_on_first_quarter=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(first_seconds, last_seconds), "first_seconds");
+class ExpectedWorkTest : public LeaderTest {
+ protected:
+  ExpectedWorkTest() {
+    start_workers({"a", "b", "c", "d"});
+    submit_job(4);
+    *change_record(state_, get_job()).mutable_layout() = make_grid_layout();
+  }
+
+  // Worker "a" is busy for 3.5 times as long as the others, and `training_worker` has all training nodes.
+  bool is_first_worker_named(const std::string& training_worker) {
+    for (int second = 0; second < 5; ++second) {
+      ++step_;
+      for (const std::string name : {"a", "b", "c", "d"}) {
+        set_step_timing(name, step_, name == "a" ? 0.35 : 0.1);
+        edit_run(name).set_training_density(name == training_worker ? 4 : 0);
+      }
+      advance_seconds(1);
+    }
+    return format_partitions(state_, get_job())[0]["straggler"];
+  }
+
+  Step step_ = 0;
+};
+
+TEST_F(ExpectedWorkTest, DependsOnWhereTheTrainingNodesAre) {
+  EXPECT_FALSE(is_first_worker_named(/*training_worker=*/"a"));
+  EXPECT_TRUE(is_first_worker_named(/*training_worker=*/"b"));
 }
 
 }  // namespace

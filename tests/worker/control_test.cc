@@ -146,6 +146,19 @@ TEST_F(WorkerControlTest, LeavesASilentLeaderAndIgnoresItWhenItWakes) {
   EXPECT_EQ(old_leader.get_heartbeat(get_name(0)).run().job_id(), job_id_);
 }
 
+TEST_F(WorkerControlTest, EachMemberReportsItsDensityOfTrainingNodes) {
+  start_workers();
+  run_until_checkpoint(1);
+  const double graph_share = static_cast<double>(graph_.get_info().train_count) / graph_.get_node_count();
+  for (PartitionId partition = 0; partition < kMemberCount; ++partition) {
+    const auto splits =
+        graph_.read_partition(graph_.make_partition_map(kMemberCount), partition).targets.splits;
+    EXPECT_NEAR(
+        get_heartbeat(partition).run().training_density() * graph_share * static_cast<double>(splits.size()),
+        static_cast<double>(std::ranges::count(splits, Split::kTrain)), 1e-3);
+  }
+}
+
 TEST_F(WorkerControlTest, AShutdownSavesACheckpointAndWaitsForTheLeader) {
   config_.steps = kUnreachableStepCount;
   start_workers();

@@ -65,6 +65,7 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
   for (PartitionId partition = 0; partition < map.partition_count; ++partition) {
     const ResourceEstimate estimate = estimate_resources(model, sizes[partition], job_layout);
     layout.add_expected_seconds(static_cast<float>(estimate.core_seconds_per_step));
+    layout.add_training_seconds(static_cast<float>(estimate.training_core_seconds));
     layout.add_relative_speeds(targets.empty() ? 1 : static_cast<float>(targets[partition].relative_speed));
     recomputing_bytes =
         std::max(recomputing_bytes,

@@ -26,6 +26,16 @@ std::map<CoreSet, CoreSetUsage> compute_core_usage(const ClusterState& state) {
   return usages;
 }
 
+// The split is stored with the features, so the leader does not read it.
+double compute_expected_seconds(const Job& job, int partition) {
+  const proto::Layout& layout = job.record.layout();
+  const std::optional<proto::RunReport>& report = job.generation.partitions[partition].report;
+  const bool is_known =
+      partition < layout.training_seconds_size() && report && report->has_training_density();
+  return layout.expected_seconds(partition) +
+         (is_known ? layout.training_seconds(partition) * (report->training_density() - 1) : 0);
+}
+
 // The timings without their measurements.
 std::vector<PartitionTiming> describe_partitions(const ClusterState& state, const Job& job) {
   std::map<CoreSet, CoreSetUsage> usages = compute_core_usage(state);
@@ -34,7 +44,7 @@ std::vector<PartitionTiming> describe_partitions(const ClusterState& state, cons
   for (int index = 0; index < job.record.members_size(); ++index) {
     const Worker& worker = state.workers.at(get_member_name(job, index));
     const CoreSetUsage& usage = usages[get_core_set(worker)];
-    timings.push_back({.expected_seconds = layout.expected_seconds(index),
+    timings.push_back({.expected_seconds = compute_expected_seconds(job, index),
                        .planned_speed = layout.relative_speeds(index),
                        .was_only_starved = job.starved_workers.contains(worker.info.name()),
                        .core_set_index = usage.worker_count > 1 ? std::optional(usage.index) : std::nullopt,
