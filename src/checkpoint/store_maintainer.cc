@@ -26,6 +26,7 @@ StoreMaintainer::StoreMaintainer(Network& network, Runtime& runtime, ReplicaStor
                                  Duration response_timeout)
     : runtime_(runtime),
       store_(store),
+      response_timeout_(response_timeout),
       client_(network, runtime, response_timeout),
       metadata_log_(runtime),
       replica_log_(runtime),
@@ -66,6 +67,7 @@ void StoreMaintainer::apply_directive(const proto::Directive& directive) {
 void StoreMaintainer::fill_heartbeat(proto::Heartbeat& heartbeat) const {
   const std::lock_guard lock(mutex_);
   *heartbeat.mutable_disk_space() = disk_space_;
+  heartbeat.set_are_sources_unreachable(are_sources_unreachable_);
   for (const auto& [path, verification] : verifications_) {
     if (verification.is_passed) {
       *heartbeat.add_verified_pieces() = verification.order;
@@ -151,17 +153,34 @@ void StoreMaintainer::execute_copy_orders() {
     return !is_copy_ordered(copy.first.first, copy.second->get_piece());
   });
   for (const proto::CopyOrder& order : orders) {
-    for (const proto::Member& source : order.sources()) {
-      replica_loop_.throw_if_stopping();
-      try {
-        copy_piece(order, source);
-      } catch (const Error& error) {
-        if (error.get_code() != ErrorCode::kAborted) {
-          replica_log_.log_warning(fmt::format("copy piece {} of job {} from {}: {}", order.piece().name(),
-                                               order.job_id(), source.worker(), error.what()));
-        }
+    execute_copy_order(order);
+  }
+}
+
+void StoreMaintainer::execute_copy_order(const proto::CopyOrder& order) {
+  const Instant start_time = runtime_.get_time();
+  const uint64_t chunk_count = received_chunk_count_;
+  int unanswered_count = 0;
+  for (const proto::Member& source : order.sources()) {
+    replica_loop_.throw_if_stopping();
+    try {
+      copy_piece(order, source);
+    } catch (const Error& error) {
+      const ErrorCode code = error.get_code();
+      // The leader may withdraw the order just before the first source's timeout.
+      const bool is_overdue =
+          code == ErrorCode::kAborted && runtime_.get_time() - start_time >= response_timeout_ / 2;
+      unanswered_count +=
+          is_overdue || code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout ? 1 : 0;
+      if (code != ErrorCode::kAborted) {
+        replica_log_.log_warning(fmt::format("copy piece {} of job {} from {}: {}", order.piece().name(),
+                                             order.job_id(), source.worker(), error.what()));
       }
     }
+  }
+  if (unanswered_count > 0 && unanswered_count == order.sources_size() &&
+      received_chunk_count_ == chunk_count) {
+    are_sources_unreachable_ = true;
   }
 }
 
@@ -191,6 +210,8 @@ void StoreMaintainer::copy_piece(const proto::CopyOrder& order, const proto::Mem
   try {
     client_.stream_range({source.address(), order.job_id(), order.piece(), get_priority},
                          writer->get_written_byte_count(), order.piece().byte_count(), [&](ByteView chunk) {
+                           ++received_chunk_count_;
+                           are_sources_unreachable_ = false;
                            is_writer_valid = false;
                            writer->append_bytes(chunk);
                            is_writer_valid = true;

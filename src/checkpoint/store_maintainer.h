@@ -18,7 +18,7 @@ class StoreMaintainer {
   // Replaces the orders with the manifests, retentions, copy_orders and pieces_to_verify of `directive`.
   // Never blocks.
   void apply_directive(const proto::Directive& directive);
-  // Sets verified_pieces and disk_space.
+  // Sets verified_pieces, disk_space and are_sources_unreachable.
   void fill_heartbeat(proto::Heartbeat& heartbeat) const;
 
  private:
@@ -30,6 +30,7 @@ class StoreMaintainer {
   Instant maintain_metadata();
   Instant maintain_replicas();
   void copy_piece(const proto::CopyOrder& order, const proto::Member& source);
+  void execute_copy_order(const proto::CopyOrder& order);
   void execute_copy_orders();
   bool is_copy_ordered(const std::string& job_id, const proto::Piece& piece) const;
   proto::DiskSpace update_disk_space();
@@ -40,7 +41,9 @@ class StoreMaintainer {
 
   Runtime& runtime_;
   ReplicaStore& store_;
+  const Duration response_timeout_;
   ReplicaClient client_;
+  std::atomic<bool> are_sources_unreachable_ = false;
 
   mutable std::mutex mutex_;
   std::vector<proto::Retention> retentions_;
@@ -58,6 +61,7 @@ class StoreMaintainer {
   LogLimiter replica_log_;
   // Interrupted copies by job ID and file name. The next attempt continues them, from any source.
   std::map<std::pair<std::string, std::string>, std::unique_ptr<PieceWriter>> partial_copies_;
+  uint64_t received_chunk_count_ = 0;
   Instant next_unreadable_check_time_{};
   Instant next_verification_time_{};
   Instant next_scrub_time_{};

@@ -174,6 +174,26 @@ TEST_F(StoreMaintainerTest, CopiesFromTheSourceWhoseReplicaIsIntact) {
   EXPECT_TRUE(local_.store.read_payload(kJobId, cache_.piece) == cache_.payload);
 }
 
+TEST_F(StoreMaintainerTest, ReportsUnreachableSourcesUntilOneSendsAByte) {
+  const auto are_sources_unreachable = [&] {
+    proto::Heartbeat heartbeat;
+    maintainer_.fill_heartbeat(heartbeat);
+    return heartbeat.are_sources_unreachable();
+  };
+  remote_.store.store_piece(kJobId, cache_);
+  proto::Directive directive;
+  proto::CopyOrder& order = *directive.add_copy_orders();
+  order.set_job_id(kJobId);
+  *order.mutable_piece() = cache_.piece;
+  order.add_sources()->set_address(make_network()->get_address());
+  maintainer_.apply_directive(directive);
+  ASSERT_TRUE(wait_until(are_sources_unreachable));
+  *order.add_sources() = remote_.member;
+  maintainer_.apply_directive(directive);
+  ASSERT_TRUE(wait_until([&] { return has_cache(); }));
+  EXPECT_FALSE(are_sources_unreachable());
+}
+
 TEST_F(StoreMaintainerTest, SkipsACopyThatWouldUseTheReservedSpace) {
   constexpr uint64_t kCapacityBytes = 1'000'000;
   local_.file_system.set_capacity(kCapacityBytes);

@@ -88,6 +88,51 @@ TEST_F(UnsavedCommitTest, CopiesThatNeverEndDelayEachSaveByOneGracePeriod) {
   }
 }
 
+// Worker "e" reaches only the leader.
+class UnreachableSourcesTest : public UnsavedCommitTest {
+ protected:
+  UnreachableSourcesTest() {
+    copies_pending_models_ = false;
+    heartbeats_.at("e").set_are_sources_unreachable(true);
+    send_heartbeat("e");
+    send_receipts(20);
+    execute_copy_order("c");
+    execute_copy_order("d");
+  }
+
+  void execute_copy_order(const std::string& name) {
+    store_piece(name, get_directive(name).copy_orders().at(0).piece());
+  }
+};
+
+TEST_F(UnreachableSourcesTest, SaveWaitsForTheWorkerOnlyBriefly) {
+  advance_seconds(2);
+  EXPECT_EQ(get_committed_step(get_job()), 10);
+  advance_seconds(1);
+  store_ordered_manifests();
+  EXPECT_EQ(get_saved_step(get_job()), 20);
+  EXPECT_EQ(get_directive("e").copy_orders_size(), 1);
+}
+
+TEST_F(UnreachableSourcesTest, WorkerWhoseCopyHasBegunIsAwaitedAgain) {
+  heartbeats_.at("e").set_are_sources_unreachable(false);
+  advance_seconds(25);
+  EXPECT_EQ(get_committed_step(get_job()), 10);
+  execute_copy_order("e");
+  EXPECT_EQ(get_committed_step(get_job()), 20);
+}
+
+TEST_F(UnreachableSourcesTest, AnotherMachineIsAwaitedInItsPlace) {
+  start_workers({"f"});
+  advance_seconds(5);
+  EXPECT_EQ(get_committed_step(get_job()), 10);
+  const proto::Directive directive = get_directive("f");
+  for (const proto::CopyOrder& order : directive.copy_orders()) {
+    store_piece("f", order.piece());
+  }
+  EXPECT_EQ(get_committed_step(get_job()), 20);
+}
+
 TEST_F(UnsavedCommitTest, SaveWaitsForTheMachinesThatReturnAfterTheCommit) {
   for (const char* name : {"c", "d", "e"}) {
     lose_worker(name);

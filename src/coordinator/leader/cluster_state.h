@@ -70,6 +70,7 @@ struct Worker {
   std::pair<std::string, Generation> prepared_run;
   std::string storage_error;
   bool has_storage_failed = false;
+  bool are_sources_unreachable = false;
   proto::DiskSpace disk_space;
   std::string hang_reason;
   proto::ProbeErrors probe_errors;

@@ -98,6 +98,22 @@ HolderRequest make_piece_request(const ClusterState& state, const Job& job, cons
   return request;
 }
 
+// A worker that could reach no source keeps its orders, whose first byte ends that state. After a short wait
+// for that, another worker takes its place, or none, so that it does not delay every save.
+HolderRequest avoid_unreachable_workers(const ClusterState& state, const Job& job, const proto::Piece& piece,
+                                        HolderRequest request) {
+  const auto start_time = job.repair.copy_start_times.find(piece.checksum());
+  if (start_time != job.repair.copy_start_times.end() &&
+      has_lasted(state, start_time->second, get_timeouts(state).report)) {
+    request.get_rank = [&state, get_rank = request.get_rank](const StorageCandidate& candidate) {
+      return std::max<int>(get_rank(candidate), state.workers.at(candidate.worker).are_sources_unreachable
+                                                    ? kExcluded
+                                                    : kOwnOrIdle);
+    };
+  }
+  return request;
+}
+
 std::vector<std::string> list_missing_holders(const Holders& intended_holders, const Holders& holders) {
   std::vector<std::string> names;
   std::ranges::copy_if(intended_holders | std::views::keys, std::back_inserter(names),
@@ -185,6 +201,9 @@ void repair_piece(ClusterState& state, Job& job, const ReplicaPlacement& placeme
       job.repair.copy_start_times.try_emplace(piece.checksum(), state.now).first->second;
   request.attempt = compute_copy_attempt(state, job, start_time, piece.byte_count());
   Holders intended_holders = placement.select_holders(request);
+  if (request.policy.is_irreplaceable && is_job_unfinished(job)) {
+    intended_holders.merge(placement.select_holders(avoid_unreachable_workers(state, job, piece, request)));
+  }
   // Partition 0 archives the history.
   if (is_history_piece(piece) && job.record.is_generation_running()) {
     intended_holders.emplace(get_member_name(job, 0), job.record.members(0).member().machine());
@@ -454,7 +473,8 @@ bool are_new_pieces_placed(const ClusterState& state, const Job& job, const Piec
   const ReplicaPlacement placement(list_candidates_by_health(state));
   return std::ranges::all_of(pieces, [&](const proto::Piece& piece) {
     return !get_replica_policy(piece).is_irreplaceable || is_saved_history_piece(piece, earlier_manifest) ||
-           is_file_placed(state, placement, make_piece_request(state, job, piece),
+           is_file_placed(state, placement,
+                          avoid_unreachable_workers(state, job, piece, make_piece_request(state, job, piece)),
                           state.replicas.get_piece_holders(job.record.job_id(), piece));
   });
 }

@@ -64,6 +64,7 @@ void apply_storage_status(ClusterState& state, Worker& worker, const proto::Hear
   }
   worker.storage_error = abbreviate_text(heartbeat.storage_error(), kMaxReasonBytes);
   worker.has_storage_failed = heartbeat.has_storage_failed();
+  worker.are_sources_unreachable = heartbeat.are_sources_unreachable();
   worker.disk_space = heartbeat.disk_space();
 }
 
