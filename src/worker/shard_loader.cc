@@ -47,19 +47,13 @@ ShardLoader::~ShardLoader() {
 
 LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, int thread_count,
                                       const std::function<void()>& throw_if_aborted) {
-  std::shared_ptr<Read> read = take_prefetch();
-  const ScopeExit end_read([&] { cancel_read(read); });
-  if (read && (!read->keeps_shards || !has_same_shards(read->assignment, assignment))) {
-    cancel_read(read);
-  }
+  discard_prefetch();
   // A second read would share the link or the disk with the first, or block a further thread.
   for (const std::shared_ptr<Read>& earlier : list_unfinished_reads(assignment.dataset_location())) {
     wait_for_read(*earlier, throw_if_aborted);
   }
-  if (const std::lock_guard lock(mutex_); read && read->shards) {
-    return std::move(*read->shards);
-  }
-  cancel_read(std::exchange(read, start_read(assignment, thread_count)));
+  const std::shared_ptr<Read> read = start_read(assignment, thread_count, /*keeps_shards=*/true);
+  const ScopeExit end_read([&] { cancel_read(read); });
   wait_for_read(*read, throw_if_aborted);
   const std::lock_guard lock(mutex_);
   if (!read->shards) {
@@ -193,12 +187,7 @@ std::vector<std::shared_ptr<ShardLoader::Read>> ShardLoader::list_unfinished_rea
   return reads;
 }
 
-std::shared_ptr<ShardLoader::Read> ShardLoader::take_prefetch() {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(prefetch_, nullptr);
-}
-
-void ShardLoader::prefetch_shards(const proto::Assignment& upcoming, bool keeps_shards) {
+void ShardLoader::prefetch_shards(const proto::Assignment& upcoming) {
   if (const std::lock_guard lock(mutex_); prefetch_ && prefetch_->assignment.job_id() == upcoming.job_id() &&
                                           prefetch_->assignment.generation() == upcoming.generation() &&
                                           has_same_shards(prefetch_->assignment, upcoming)) {
@@ -207,13 +196,18 @@ void ShardLoader::prefetch_shards(const proto::Assignment& upcoming, bool keeps_
   discard_prefetch();
   // A prefetch only saves time, so it does not add to the threads that a blocked dataset holds.
   if (list_unfinished_reads(upcoming.dataset_location()).size() <= 1) {
-    std::shared_ptr<Read> read = start_read(upcoming, /*thread_count=*/1, keeps_shards);
+    std::shared_ptr<Read> read = start_read(upcoming, /*thread_count=*/1, /*keeps_shards=*/false);
     const std::lock_guard lock(mutex_);
     prefetch_ = std::move(read);
   }
 }
 
-void ShardLoader::discard_prefetch() { cancel_read(take_prefetch()); }
+void ShardLoader::discard_prefetch() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Read> read = std::exchange(prefetch_, nullptr);
+  lock.unlock();
+  cancel_read(read);
+}
 
 void ShardLoader::fill_heartbeat(proto::Heartbeat& heartbeat) const {
   const std::lock_guard lock(mutex_);

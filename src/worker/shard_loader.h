@@ -36,16 +36,16 @@ class ShardLoader {
   // Cancels the reads and waits for them.
   ~ShardLoader();
 
-  // Waits for a prefetch of the same shards, if there is one. Throws DamagedDatasetError, whatever
+  // Cancels the prefetch, if there is one. Throws DamagedDatasetError, whatever
   // `throw_if_aborted` throws, and kUnavailable for any other error of the dataset, as when no block could be
   // read from a directory for `read_timeout`, or from a URL for download_timeout_.
   LoadedShards load_shards(const proto::Assignment& assignment, int thread_count,
                            const std::function<void()>& throw_if_aborted);
 
-  // Starts to read the shards of `upcoming`, unless that has been done. Never blocks. A worker that trains
-  // has no memory for them, so without `keeps_shards` the read only fills the page cache and the cache
+  // Starts to read the shards of `upcoming`, unless that has been done. Never blocks. No memory is reserved
+  // for them while the running generation has its own, so the read only fills the page cache and the cache
   // directory.
-  void prefetch_shards(const proto::Assignment& upcoming, bool keeps_shards = true);
+  void prefetch_shards(const proto::Assignment& upcoming);
   void discard_prefetch();
 
   // Sets prepared_job_id and prepared_generation once a prefetch has finished.
@@ -70,16 +70,13 @@ class ShardLoader {
     std::unique_ptr<Thread> thread;
   };
 
-  std::shared_ptr<Read> start_read(const proto::Assignment& assignment, int thread_count,
-                                   bool keeps_shards = true);
+  std::shared_ptr<Read> start_read(const proto::Assignment& assignment, int thread_count, bool keeps_shards);
   void run_read(Read& read, int thread_count);
   LoadedShards read_shards(Read& read, int thread_count) const;
   void wait_for_read(Read& read, const std::function<void()>& throw_if_aborted);
   // Ignores null.
   void cancel_read(const std::shared_ptr<Read>& read);
   std::vector<std::shared_ptr<Read>> list_unfinished_reads(const std::string& location) const;
-  // Returns null if there is none.
-  std::shared_ptr<Read> take_prefetch();
 
   const WorkerEnvironment& environment_;
   std::filesystem::path cache_directory_;

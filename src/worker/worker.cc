@@ -111,7 +111,6 @@ class Worker::Implementation {
                           directive_.pause_at_checkpoint(), link_.has_leader(), shutdown_deadline.has_value(),
                           directive_.checkpoint_cost_seconds(), directive_.faults_per_second()});
     }
-    update_prefetch();
     update_probes();
     update_core_set();
     update_archive_wait(shutdown_deadline || directive_.is_member_shutting_down());
@@ -163,16 +162,8 @@ class Worker::Implementation {
     }
     storage_.apply_directive(directive_);
     if (directive_.has_upcoming_assignment()) {
-      shard_loader_.prefetch_shards(directive_.upcoming_assignment(),
-                                    /*keeps_shards=*/directive_.job_id().empty());
-    }
-  }
-
-  // Prefetched shards outlive their directive until the run that may need them has loaded.
-  void update_prefetch() {
-    const bool is_loading =
-        !directive_.job_id().empty() && (!run_ || run_->get_phase() == proto::RunReport::LOADING);
-    if (!directive_.has_upcoming_assignment() && !is_loading) {
+      shard_loader_.prefetch_shards(directive_.upcoming_assignment());
+    } else {
       shard_loader_.discard_prefetch();
     }
   }

@@ -194,7 +194,8 @@ TEST_F(WorkerRecoveryTest, AFailedRunLeavesTheWorkerUsable) {
   expect_reference_result();
 }
 
-TEST_F(WorkerRecoveryTest, UsesShardsThatItReadAheadOfAMove) {
+// Their memory is not reserved before the running generation has ended.
+TEST_F(WorkerRecoveryTest, SpareKeepsNoShardsThatItReadAheadOfAMove) {
   const proto::Manifest manifest = run_until_checkpoint(17);
   order_prefetch_by_spare();
   ASSERT_TRUE(
@@ -202,10 +203,10 @@ TEST_F(WorkerRecoveryTest, UsesShardsThatItReadAheadOfAMove) {
   dataset_open_count_ = 0;
   start_generation(manifest);
   expect_reference_result();
-  EXPECT_EQ(dataset_open_count_, 0);
+  EXPECT_EQ(dataset_open_count_, 1);
 }
 
-TEST_F(WorkerRecoveryTest, WaitsForAnUnfinishedPrefetchOfItsShards) {
+TEST_F(WorkerRecoveryTest, LoadsAfterAnUnfinishedPrefetchOfItsShards) {
   const proto::Manifest manifest = run_until_checkpoint(17);
   dataset_open_count_ = 0;
   run_open_hook_ = [this] {
@@ -215,7 +216,7 @@ TEST_F(WorkerRecoveryTest, WaitsForAnUnfinishedPrefetchOfItsShards) {
   ASSERT_TRUE(wait_until([&] { return dataset_open_count_ == 1; }));
   start_generation(manifest);
   expect_reference_result();
-  EXPECT_EQ(dataset_open_count_, 1);
+  EXPECT_EQ(dataset_open_count_, 2);
 }
 
 }  // namespace
