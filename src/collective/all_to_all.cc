@@ -46,11 +46,12 @@ size_t choose_paired_hop_count(uint32_t partition_count, RoundSize size, uint32_
 }
 
 // The first hops of the residues lead into different classes, and the other hops have the same peers.
-double count_route_peers(uint32_t partition_count, const RoundSize& size, uint32_t modulus) {
+double count_route_peers(uint32_t partition_count, const RoundSize& size, uint32_t modulus,
+                         double neighbor_count) {
   const size_t hop_count =
       should_relay(partition_count, size) ? choose_paired_hop_count(partition_count, size, modulus) : 1;
   const size_t radix = compute_radix(divide_rounding_up(partition_count, modulus), hop_count);
-  return hop_count == 1 ? size.payload_count : static_cast<double>((modulus + hop_count - 1) * (radix - 1));
+  return hop_count == 1 ? neighbor_count : static_cast<double>((modulus + hop_count - 1) * (radix - 1));
 }
 
 RoundSize get_setup_round_size(uint32_t partition_count) {
@@ -83,11 +84,13 @@ double estimate_hops_per_payload(uint32_t partition_count, const RoundSize& size
   return 1 + static_cast<double>(hop_count - 1) * (1 - 1 / radix);
 }
 
-double estimate_peer_count(uint32_t partition_count, const RoundSize& size, uint32_t modulus) {
+double estimate_peer_count(uint32_t partition_count, const RoundSize& size, uint32_t modulus,
+                           double neighbor_count) {
+  const RoundSize setup_size = get_setup_round_size(partition_count);
   return std::min(partition_count - 1.0,
-                  count_route_peers(partition_count, get_setup_round_size(partition_count), 1) +
-                      count_route_peers(partition_count, size, 1) +
-                      (modulus > 1 ? count_route_peers(partition_count, size, modulus) : 0));
+                  count_route_peers(partition_count, setup_size, 1, setup_size.payload_count) +
+                      count_route_peers(partition_count, size, 1, neighbor_count) +
+                      (modulus > 1 ? count_route_peers(partition_count, size, modulus, neighbor_count) : 0));
 }
 
 AllToAll::AllToAll(Transport& transport, const std::vector<PartitionId>& neighbors, uint64_t round_byte_count,

@@ -35,7 +35,9 @@ double estimate_hops_per_payload(uint32_t partition_count, const RoundSize& size
 
 // About how many partitions exchange messages with one partition in a job that has exchange_with_all, rounds
 // without a Pairing, and rounds with every residue of `modulus`.
-double estimate_peer_count(uint32_t partition_count, const RoundSize& size, uint32_t modulus);
+// The mean `size` chooses the route, and a direct one leads to each of the worker's own `neighbor_count`.
+double estimate_peer_count(uint32_t partition_count, const RoundSize& size, uint32_t modulus,
+                           double neighbor_count);
 
 // Payloads go directly to their receivers when they are large or the partitions are few. Otherwise they are
 // combined and relayed, which bounds connections and messages per partition.

@@ -120,9 +120,10 @@ uint64_t estimate_sent_bytes(const JobShape& job, const JobLayout& layout, const
 }
 
 // Reductions have their own connections.
-double estimate_connection_count(const JobShape& job, const JobLayout& layout) {
+double estimate_connection_count(const JobShape& job, const PartitionSize& partition,
+                                 const JobLayout& layout) {
   return estimate_peer_count(layout.partition_count, estimate_round_size(job, layout),
-                             static_cast<uint32_t>(job.phases)) +
+                             static_cast<uint32_t>(job.phases), partition.neighbor_count) +
          std::min(layout.partition_count - 1.0, kMaxReductionGroupSize - 1.0);
 }
 
@@ -292,7 +293,7 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
   const double fixed_bytes =
       kPreconditionerCopyCount * whitening.state_bytes +
       static_cast<double>(estimate_scheduler_bytes(spec, static_cast<LocalRowId>(partition.node_count)));
-  const double connection_count = estimate_connection_count(job, layout);
+  const double connection_count = estimate_connection_count(job, partition, layout);
   const PairEstimate pairs = estimate_pair_costs(spec, partition, /*is_upper_bound=*/false);
   const double max_pair_bytes = estimate_pair_costs(spec, partition, /*is_upper_bound=*/true).memory_bytes;
   const auto endpoint_bytes = static_cast<uint64_t>(pairs.sent_bytes_per_pass);

@@ -110,6 +110,7 @@ TEST_F(PartitionMapTest, EstimatesOfASmallGraphAreExact) {
     EXPECT_EQ(estimates[partition].cut_edge_count, sizes[partition].cut_edge_count);
     EXPECT_EQ(estimates[partition].boundary_slot_count, sizes[partition].boundary_slot_count);
     EXPECT_EQ(estimates[partition].load, sizes[partition].load);
+    EXPECT_EQ(estimates[partition].neighbor_count, sizes[partition].neighbor_count);
   }
 }
 

@@ -1,6 +1,5 @@
 #include "training/resource_estimate.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "model/architecture.h"
@@ -154,7 +153,7 @@ TEST(ResourceEstimateTest, OwnerOfAHubHasMemoryForAConnectionToEveryNeighbor) {
   PartitionSize hub_owner = typical;
   hub_owner.neighbor_count = 999;
   const uint64_t connection_count = estimate_among_partitions(hub_owner, typical).connection_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(connection_count, hub_owner.neighbor_count), "connection_count");
+  EXPECT_GE(connection_count, hub_owner.neighbor_count);
 }
 
 }  // namespace

@@ -38,7 +38,8 @@ struct PartitionSize {
   // The other partitions' halo rows that this one owns, which estimate_partition_sizes also samples. Only a
   // size that describes no dataset lacks it, and stands for a symmetric graph.
   std::optional<uint64_t> boundary_slot_count;
-  // The partitions with which it exchanges rows. Only measure_partitions counts them.
+  // The partitions with which it exchanges rows. In a large graph, estimate_partition_sizes misses some of
+  // those that share few edges with it.
   uint32_t neighbor_count = 0;
   // Only add_pair_counts sets these: the node pairs, those whose source is in another partition, and the rows
   // that other partitions' pairs read from this one.

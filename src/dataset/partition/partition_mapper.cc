@@ -87,9 +87,13 @@ std::vector<PartitionSize> PartitionMapper::estimate_sizes(const PartitionMap& m
   check_invariant(parts.size() == shard_table_.size() && std::ranges::max(parts) < map.partition_count,
                   "the partition map fits the dataset");
   std::vector<PartitionSize> sizes(map.partition_count);
+  std::vector are_neighbors(map.partition_count, std::vector<bool>(map.partition_count));
   for (ShardId shard = 0; shard < parts.size(); ++shard) {
     sizes[parts[shard]].node_count += shard_table_[shard].node_count;
     sizes[parts[shard]].edge_count += shard_table_[shard].edge_count;
+    for (const WeightedEdge& edge : graph_.get_edges(shard)) {
+      are_neighbors[parts[shard]][parts[edge.neighbor]] = true;
+    }
   }
   const HaloSample& sample = shard_graph_.halo_sample;
   const std::vector<bool> is_hub = find_hub_shards(shard_table_, map.partition_count);
@@ -101,6 +105,7 @@ std::vector<PartitionSize> PartitionMapper::estimate_sizes(const PartitionMap& m
     for (const auto [shard, edge_count] : sample.get_readers(node)) {
       const PartitionId reader = parts[shard];
       if (reader != owner) {
+        are_neighbors[reader][owner] = are_neighbors[owner][reader] = true;
         sizes[reader].cut_edge_count += edge_count;
         if ((!splits_hubs_ || !is_hub[shard]) && std::exchange(last_read_nodes[reader], node) != node) {
           ++sizes[reader].halo_row_count;
@@ -112,6 +117,8 @@ std::vector<PartitionSize> PartitionMapper::estimate_sizes(const PartitionMap& m
   }
   for (PartitionId partition = 0; partition < sizes.size(); ++partition) {
     PartitionSize& size = sizes[partition];
+    are_neighbors[partition][partition] = false;
+    size.neighbor_count = std::ranges::count(are_neighbors[partition], true);
     size.boundary_slot_count = std::min<uint64_t>(
         static_cast<uint64_t>(slot_counts[partition].estimate_sum()), size.node_count * (sizes.size() - 1));
     size.cut_edge_count = std::min<uint64_t>(size.cut_edge_count / sample.sample_rate, size.edge_count);
