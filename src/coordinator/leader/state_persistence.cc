@@ -59,6 +59,7 @@ void load_worker(ClusterState& state, const proto::WorkerRecord& record) {
                                         record.cached_partition_hashes().end());
   worker.status = record.is_lost() ? WorkerStatus::kLost : WorkerStatus::kUnconfirmed;
   worker.status_time = state.now;
+  worker.retained_memory_bytes = record.retained_memory_bytes();
   if (record.fault_count() > 0 || record.broken_link_count() > 0) {
     worker.faults = {.fault_count = record.fault_count(),
                      .broken_link_count = record.broken_link_count(),
@@ -209,6 +210,7 @@ MetadataWrite make_worker_write(const ClusterState& state, const std::string& na
   record.mutable_cached_partition_hashes()->Assign(worker->cached_partition_hashes.begin(),
                                                    worker->cached_partition_hashes.end());
   record.set_is_lost(worker->status == WorkerStatus::kLost);
+  record.set_retained_memory_bytes(worker->retained_memory_bytes);
   record.set_fault_count(worker->faults.fault_count);
   record.set_broken_link_count(worker->faults.broken_link_count);
   record.set_is_excluded(worker->faults.is_excluded);

@@ -35,6 +35,9 @@ WorkerSessions::WorkerSessions(ClusterState& state, OpenProbe open_probe)
   for (const auto& [name, worker] : state.workers) {
     if (worker.status == WorkerStatus::kUnconfirmed) {
       failure_detector_.add_worker(name, state.now);
+    }
+    // A probe shows when the process of a lost worker has ended.
+    if (worker.status == WorkerStatus::kUnconfirmed || worker.retained_memory_bytes > 0) {
       sessions_.emplace(name, Session());
     }
   }
@@ -163,6 +166,7 @@ void WorkerSessions::handle_probe_close(const std::string& worker, const std::sh
       evict_worker(worker, "its address refuses connections");
     }
     ended_worker.retained_memory_bytes = 0;
+    state_.pending.changed_workers.insert(worker);
     mark_membership_changed(state_);
   } else if (session->second.connection && probe->get_phase() != ConnectionPhase::kConnecting) {
     failure_detector_.extend_join_deadline(worker, state_.now);
