@@ -223,10 +223,16 @@ void apply_decision(ClusterState& state, SchedulingInput& input, const Schedulin
     input.entries[index].overtake_count = overtake_count;
     job.queue_position = ++position;
     const std::string& preemptor = job.record.scheduling().preemptor_job_id();
-    job.queue_reason = fmt::format("{}waiting for {} workers at position {} of the queue; {} {} idle, and {}",
-                                   preemptor.empty() ? "" : fmt::format("preempted by {}; ", preemptor),
-                                   input.entries[index].worker_count, position, input.idle_worker_count,
-                                   input.idle_worker_count == 1 ? "is" : "are", describe_wait_cause(cause));
+    const bool has_unsuitable_workers = cause != WaitCause::kEarlierJob &&
+                                        input.idle_worker_count >= input.entries[index].worker_count &&
+                                        select_workers_for_layout(state, job, job.record.layout()).empty();
+    job.queue_reason =
+        fmt::format("{}waiting for {} workers at position {} of the queue; {} {} idle{}, and {}",
+                    preemptor.empty() ? "" : fmt::format("preempted by {}; ", preemptor),
+                    input.entries[index].worker_count, position, input.idle_worker_count,
+                    input.idle_worker_count == 1 ? "is" : "are",
+                    has_unsuitable_workers ? ", but too few can run it or have the free memory" : "",
+                    describe_wait_cause(cause));
   }
 }
 

@@ -68,13 +68,13 @@ def test_cancel_saves_first_or_names_the_lost_steps(shared_cluster, small_datase
     assert last_step >= step
 
 
-@pytest.mark.parametrize("victim", ["coordinator-0", "worker-1"])
+@pytest.mark.parametrize(("victim", "staleness"), [("coordinator-0", 8), ("worker-1", 8), ("worker-1", 0)])
 def test_a_cancellation_outlasts_the_leader_and_ends_when_it_cannot_save(
-    victim, start_cluster, small_dataset
+    victim, staleness, start_cluster, small_dataset
 ):
     cluster = start_cluster("--failure-timeout", 600, machines=3)
     # The guard makes some early steps fresh, and the survivors of such a step can save it.
-    job = EndlessJob(cluster, small_dataset, 3, "--guard", "off")
+    job = EndlessJob(cluster, small_dataset, 3, "--guard", "off", "--staleness", staleness)
     job.advance_steps(10)
     cluster.pause_process("worker-1")
     reply = cluster.send_request("POST", f"/v1/jobs/{job.job_id}/cancel?wait_seconds=0").parse_json()
@@ -86,8 +86,13 @@ def test_a_cancellation_outlasts_the_leader_and_ends_when_it_cannot_save(
     cluster.restart_process(victim)
     cluster.resume_process("worker-1")
     progress = job.wait_for_fields(state="cancelled")
-    # Workers do not pause while they have no leader, so they may run steps that nobody needs any more.
-    assert progress["saved_step"] is None if victim == "worker-1" else progress["saved_step"] > reply["step"]
+    if victim == "coordinator-0":
+        # Workers do not pause while they have no leader, so they may run steps that nobody needs any more.
+        assert progress["saved_step"] > reply["step"]
+    elif staleness == 0:
+        assert progress["saved_step"] >= reply["step"]
+    else:
+        assert progress["saved_step"] is None
 
 
 def test_a_cancellation_saves_after_a_stall(start_cluster, small_dataset):

@@ -99,7 +99,6 @@ def test_paused_member_keeps_its_memory_until_it_ends(start_cluster, request, sm
 
 
 @pytest.mark.private_namespaces
-@pytest.mark.xfail(strict=True, **KNOWN_ISSUE)
 def test_new_leader_charges_the_memory_of_a_paused_worker(start_cluster, request, small_dataset):
     flags = ("--workers", 2, "--threads", 1, "--loopback", "--skip-timing", "--json")
     plan = json.loads(run_halograph("plan", small_dataset, *flags).stdout)
@@ -108,7 +107,6 @@ def test_new_leader_charges_the_memory_of_a_paused_worker(start_cluster, request
     job = EndlessJob(cluster, small_dataset, 2, "--rebalance", "off")
     paused_worker = job.get_workers()[0]
     cluster.pause_process(paused_worker)
-    request.addfinalizer(lambda: cluster.kill_process(paused_worker))
     job.wait_for_fields(state="running", recovery_count=1)
     cluster.kill_process("coordinator-0")
     cluster.restart_process("coordinator-0")
@@ -120,6 +118,9 @@ def test_new_leader_charges_the_memory_of_a_paused_worker(start_cluster, request
         job_id, lambda progress: progress["state"] == "running" or "memory" in progress["reason"]
     )
     assert progress["state"] != "running"
+
+    cluster.kill_process(paused_worker)
+    cluster.wait_for_progress(job_id, lambda progress: progress["state"] == "running")
 
 
 @pytest.mark.private_namespaces
