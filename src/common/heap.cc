@@ -5,10 +5,13 @@
 
 #include <malloc.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <cstdlib>
 #include <map>
 #include <mutex>
+
+#include "common/large_vector.h"
 
 namespace halograph {
 namespace {
@@ -37,6 +40,13 @@ ArenaBlocks& get_arena_blocks() {
 void retain_freed_pages() {
   ::mallopt(M_MMAP_THRESHOLD, kMaxHeapBlockBytes);
   ::mallopt(M_TRIM_THRESHOLD, kHeapBytes);
+}
+
+// malloc maps a block of kMaxHeapBlockBytes directly, and the pages beyond its contents stay untouched.
+Bytes reserve_unretained_bytes(size_t capacity) {
+  Bytes bytes;
+  bytes.reserve(capacity < kMinMappedBytes ? capacity : std::max<size_t>(capacity, kMaxHeapBlockBytes));
+  return bytes;
 }
 
 void register_thread_arena() {

@@ -293,14 +293,14 @@ void promote_result_to_best_model(const ModelSpec& spec, proto::ModelState& stat
   }
 }
 
-Bytes serialize_message(const google::protobuf::MessageLite& message) {
+Bytes serialize_message(const google::protobuf::MessageLite& message, Bytes bytes) {
   const size_t byte_count = message.ByteSizeLong();
   if (byte_count > INT_MAX) {
     throw_error(ErrorCode::kResourceExhausted,
                 "{} has {} bytes, expected at most {}; use more workers or a smaller hidden width",
                 message.GetTypeName(), byte_count, INT_MAX);
   }
-  Bytes bytes(byte_count, '\0');
+  bytes.resize(byte_count);
   google::protobuf::io::ArrayOutputStream array_stream(bytes.data(), static_cast<int>(byte_count));
   {
     google::protobuf::io::CodedOutputStream stream(&array_stream);

@@ -61,6 +61,7 @@ std::optional<double> find_metric(const auto& metrics, const std::string& key) {
 }
 
 // Equal messages give equal bytes. Throws kResourceExhausted above the 2 GiB that protobuf can parse.
-Bytes serialize_message(const google::protobuf::MessageLite& message);
+// The result keeps the capacity of `bytes`.
+Bytes serialize_message(const google::protobuf::MessageLite& message, Bytes bytes = {});
 
 }  // namespace halograph

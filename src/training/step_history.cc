@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "common/error.h"
+#include "common/heap.h"
 #include "training/model_state.h"
 #include "training/model_state_scan.h"
 
@@ -66,7 +67,7 @@ void add_sealed_record(const proto::StepRecord& record, proto::SealedHistory& hi
 Bytes StepHistory::extract_records(ByteView model_state) {
   validate_model_state(model_state);
   records_.clear();
-  Bytes other_fields;
+  Bytes other_fields = reserve_unretained_bytes(model_state.size());
   ByteView last_record;
   visit_fields(model_state, [&](bool is_record, ByteView field) {
     if (is_record) {
@@ -86,18 +87,21 @@ void StepHistory::take_records(proto::ModelState& state) {
 }
 
 Bytes StepHistory::serialize_state(const proto::ModelState& state) const {
-  const Bytes fields = serialize_message(state);
-  if (fields.size() + records_.size() > INT_MAX) {
+  Bytes bytes = serialize_message(state, reserve_unretained_bytes(state.ByteSizeLong() + records_.size()));
+  if (bytes.size() + records_.size() > INT_MAX) {
     throw_error(ErrorCode::kResourceExhausted,
-                "the model state has {} bytes and its history {}, expected at most {} in all", fields.size(),
+                "the model state has {} bytes and its history {}, expected at most {} in all", bytes.size(),
                 records_.size(), INT_MAX);
   }
-  Bytes bytes;
-  bytes.reserve(fields.size() + records_.size());
-  ByteView earlier_records = records_;
-  visit_fields(fields, [&](bool is_record, ByteView field) {
-    bytes.append(is_record ? std::exchange(earlier_records, {}) : ByteView()).append(field);
+  std::optional<size_t> record_offset;
+  visit_fields(bytes, [&](bool is_record, ByteView field) {
+    if (is_record && !record_offset) {
+      record_offset = field.data() - bytes.data();
+    }
   });
+  if (record_offset) {
+    bytes.insert(*record_offset, records_);
+  }
   return bytes;
 }
 

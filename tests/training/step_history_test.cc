@@ -1,8 +1,10 @@
 #include "training/step_history.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "common/error.h"
+#include "common/heap.h"
 #include "training/model_state.h"
 
 namespace halograph {
@@ -44,6 +46,21 @@ TEST(StepHistoryTest, SerializesLikeTheWholeMessageFromAnyRestoredStep) {
     history.visit_records([&](const proto::StepRecord& record) { steps.push_back(record.step()); });
     EXPECT_EQ(steps, (std::vector<int64_t>{1, 2, 3, 4}));
   }
+}
+
+TEST(StepHistoryTest, SerializedStatesDoNotEnlargeTheHeap) {
+  constexpr size_t kWeightBytes = size_t{8} << 20;
+  retain_freed_pages();
+  StepHistory history;
+  proto::ModelState state = make_state(1);
+  state.mutable_weights()->resize(kWeightBytes);
+  const size_t initial_heap_bytes = ::mallinfo2().arena;
+
+  const Bytes snapshot = history.serialize_state(state);
+  const Bytes survivor_state = history.serialize_state(state);
+
+  EXPECT_EQ(snapshot, survivor_state);
+  EXPECT_LT(::mallinfo2().arena, initial_heap_bytes + kWeightBytes);
 }
 
 TEST(StepHistoryTest, RefusesMalformedStates) {
