@@ -104,7 +104,8 @@ def test_oversubscribed_host_moves_only_a_real_straggler(start_cluster, dataset)
 
 
 def test_short_pauses_move_nothing(start_cluster, dataset):
-    cluster = start_cluster(machines=4)
+    # With the default timeout, a spare replaces a worker that is silent for just over these pauses.
+    cluster = start_cluster("--failure-timeout", 600, machines=4)
     job = EndlessJob(cluster, dataset, 3, *WIDE_MODEL)
     worker = job.get_workers()[0]
     for _ in range(2):
