@@ -6,6 +6,8 @@
 
 **Fix.** The round trip is compared with the job's usual step: its computation times the ratio that it had without a slow link. A worker reports the lower median of its peers' medians.
 
-**Cost.** Not measured. In a job of two workers, the slow end still cannot be told.
+**Cost.** Not measured.
+
+**Still open.** In a job of two workers, both ends measure the same round trip. Replacing each end with a spare in turn would keep the digest, but was not built: its only evidence would be the job's own earlier round trip, and a busy host raises that too. In a larger job, the median worker tells the two apart. `SpareReplacesAnEndOfTheOnlyLinkOnceItIsSlow` is expected to fail.
 
 **Test.** `StragglerDetectorTest.LinkIsSlowAlthoughAStepLastsManyOfItsRoundTrips` and `RoundTripTest`.
