@@ -87,6 +87,19 @@ TEST_F(CandidateProbeTest, BrokenLinkExcludesAllIsolatedWorkersOfTheSuspectsMach
   EXPECT_EQ(get_member_name(get_job(), 1), "d");
 }
 
+TEST_F(CandidateProbeTest, MemberThatCannotSaveExcludesAllIsolatedWorkersOfItsMachine) {
+  state_.workers.at("c").info.set_machine("b");
+  edit_run("b").set_checkpoint_error("connection timed out");
+  advance_seconds(2);
+  EXPECT_TRUE(get_directive("c").probe_order().is_urgent());
+  EXPECT_EQ(get_directive("b").probe_order().peer_addresses_size(), 2);
+  fail_link_probe("c");
+  lose_worker("d");
+  advance_seconds(45);
+  EXPECT_EQ(get_job().record.generation(), 1);
+  EXPECT_TRUE(state_.workers.at("c").faults.is_excluded);
+}
+
 TEST_F(CandidateProbeTest, JobAwaitsAMissingDatasetWithoutAttemptsAndKeepsItsWorkerCount) {
   lose_dataset_everywhere();
   advance_seconds(1000);

@@ -33,6 +33,14 @@ bool has_failed_attempt(const Job& job) {
   return !job.failures.failed_machines.empty() || job.failures.link_restart_count > 0;
 }
 
+void add_machines_that_cannot_save(const Job& job, std::set<std::string>& machines) {
+  for (int index = 0; job.record.is_generation_running() && index < job.record.members_size(); ++index) {
+    if (job.generation.partitions[index].unexplained_error_time != kNoDeadline) {
+      machines.insert(job.record.members(index).member().machine());
+    }
+  }
+}
+
 void add_dataset(const std::string& location, proto::ProbeOrder& order) {
   if (std::ranges::count(order.dataset_locations(), location) == 0) {
     order.add_dataset_locations(location);
@@ -82,9 +90,11 @@ void add_peers(const std::vector<const Worker*>& peers, const Worker& worker, pr
 
 void plan_candidate_probes(ClusterState& state) {
   std::map<std::string, proto::ProbeOrder> orders;  // by Worker::job_id, which is empty for an idle worker
+  std::set<std::string> suspected_machines;
   for (const std::string& job_id : state.unfinished_job_ids) {
     const Job& job = state.jobs.at(job_id);
     add_job(job, orders[""]);
+    add_machines_that_cannot_save(job, suspected_machines);
     if (has_failed_attempt(job) || (job.generation.outage && !find_broken_links(state, job).empty())) {
       add_job(job, orders[job_id]);
     }
@@ -96,6 +106,10 @@ void plan_candidate_probes(ClusterState& state) {
     proto::ProbeOrder order;
     if (const auto entry = orders.find(worker.job_id); entry != orders.end()) {
       order = entry->second;
+    }
+    const bool is_suspected = suspected_machines.contains(worker.info.machine());
+    order.set_is_urgent(order.is_urgent() || is_suspected);
+    if (is_suspected || orders.contains(worker.job_id)) {
       add_peers(peers, worker, order);
     }
     for (const std::string& location : suspected_locations) {

@@ -13,8 +13,8 @@ namespace halograph {
 
 // Sets Worker::probe_order. Idle workers probe for every unfinished job. Members do so for their own job
 // after a failed run or a broken link, since their runs are otherwise the better test. All workers probe a
-// suspected dataset of a job that waits for workers, so that it preempts none that lack it. Call it
-// periodically.
+// suspected dataset of a job that waits for workers, so that it preempts none that lack it. All workers of a
+// machine probe their links if one of them cannot send its replica. Call it periodically.
 void plan_candidate_probes(ClusterState& state);
 
 void apply_probe_errors(ClusterState& state, Worker& worker, const proto::ProbeErrors& errors);

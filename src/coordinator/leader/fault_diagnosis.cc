@@ -138,6 +138,15 @@ void exclude_overdue_members(ClusterState& state, const Job& job) {
       isolated_machines.insert(suspect.info.machine());
     }
   }
+  for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
+    if (has_lasted(state, job.generation.partitions[partition].unexplained_error_time,
+                   get_timeouts(state).grace_period) &&
+        has_recent_report(state, job, partition) && !is_trying_further_machine(state, job, partition)) {
+      exclude_member(partition, format_checkpoint_error(job, partition));
+      // A machine that only accepts connections trains, but none of its workers can send a replica.
+      isolated_machines.insert(job.record.members(static_cast<int>(partition)).member().machine());
+    }
+  }
   for (const std::string& machine : isolated_machines) {
     exclude_isolated_workers(state, machine);
   }
@@ -146,13 +155,6 @@ void exclude_overdue_members(ClusterState& state, const Job& job) {
   if (has_reached_wait_limit(state, job, get_running_partition_count(job) - 1)) {
     for (const BrokenLink& link : find_broken_links(state, job)) {
       exclude_member(link.suspect, describe_broken_link(job, link));
-    }
-  }
-  for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
-    if (has_lasted(state, job.generation.partitions[partition].unexplained_error_time,
-                   get_timeouts(state).grace_period) &&
-        has_recent_report(state, job, partition) && !is_trying_further_machine(state, job, partition)) {
-      exclude_member(partition, format_checkpoint_error(job, partition));
     }
   }
 }
