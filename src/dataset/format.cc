@@ -53,6 +53,8 @@ constexpr const char* kDerivedMissingFeaturesKey = "derived_missing_features";
 constexpr const char* kUnequalReverseEdgesKey = "has_unequal_reverse_edges";
 constexpr const char* kUnknownDirectionKey = "is_direction_unknown";
 constexpr const char* kAddedReverseEdgesKey = "has_added_reverse_edges";
+constexpr const char* kEndpointNamesKey = "endpoint_names";
+constexpr const char* kReversedEndpointsKey = "has_reversed_endpoint_columns";
 constexpr const char* kUnitWeightsKey = "has_unit_weights";
 constexpr const char* kUnlinkedRowsKey = "has_unlinked_rows";
 constexpr const char* kLinkLabelColumnKey = "link_label_column";
@@ -92,6 +94,10 @@ nlohmann::json format_preparation(const Preparation& preparation) {
       object[key] = *flag;
     }
   }
+  if (preparation.endpoint_columns != EndpointColumns()) {
+    object[kEndpointNamesKey] = preparation.endpoint_columns.names;
+    object[kReversedEndpointsKey] = preparation.endpoint_columns.is_reversed;
+  }
   if (preparation.has_unit_weights) {
     object[kUnitWeightsKey] = true;
   }
@@ -112,6 +118,8 @@ void read_preparation(const nlohmann::json& object, DatasetInfo& info) {
   read_key(kCorrectedFeaturesKey, preparation.has_rule_dependent_features);
   read_key(kUnequalReverseEdgesKey, preparation.has_unequal_reverse_edges);
   read_key(kUnknownDirectionKey, preparation.is_direction_unknown);
+  read_key(kEndpointNamesKey, preparation.endpoint_columns.names);
+  read_key(kReversedEndpointsKey, preparation.endpoint_columns.is_reversed);
   read_key(kUnitWeightsKey, preparation.has_unit_weights);
   read_key(kMissingFeaturesKey, preparation.missing_features);
   read_key(kFeatureReplacementsKey, preparation.feature_replacements);

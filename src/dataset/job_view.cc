@@ -59,8 +59,10 @@ void standardize_matrix(std::span<const ColumnScaling> scalings, size_t column_c
 }  // namespace
 
 bool has_classes_of_model(const DatasetInfo& dataset, Task task, uint32_t output_count) {
+  // A dataset does not record the name of its only class, which may be any of the model's.
   return task == Task::kMulticlass && dataset.task == task && dataset.output_count <= output_count &&
-         dataset.label_names.empty() && !dataset.is_link_prediction;
+         (dataset.output_count > 1 || output_count == 1) && dataset.label_names.empty() &&
+         !dataset.is_link_prediction;
 }
 
 std::string format_model_outputs(const DatasetInfo& training) {

@@ -2,6 +2,7 @@
 // the same way.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -27,6 +28,16 @@ struct ValueRules {
   bool counts_rows_beside_arrays_from_zero = false;
 
   bool operator==(const ValueRules&) const = default;
+};
+
+// The columns of an edge table's source and destination, which a later table of pairs follows.
+struct EndpointColumns {
+  // Each is empty if it is unknown.
+  std::array<std::string, 2> names;
+  // The flags selected a destination that precedes the source.
+  bool is_reversed = false;
+
+  bool operator==(const EndpointColumns&) const = default;
 };
 
 struct Preparation {
@@ -56,6 +67,7 @@ struct Preparation {
   ReplacementRecord feature_replacements;
   ReplacementRecord edge_feature_replacements;
   Vocabularies vocabularies;
+  EndpointColumns endpoint_columns;
   // The ID of the first row, 0 or 1, if the edges were a Matrix Market file.
   std::optional<int64_t> matrix_first_id;
 };

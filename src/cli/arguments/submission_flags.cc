@@ -199,8 +199,10 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   if (!std::filesystem::exists(weights_path)) {
     return options;
   }
-  options = repeat_preparation(read_input_description(weights_path), std::move(options));
+  const DatasetInfo training = read_input_description(weights_path);
+  options = repeat_preparation(training, std::move(options));
   options.is_fine_tuning = !submission.checkpoint && !submission.replay;
+  options.may_list_negatives = options.is_fine_tuning && may_have_listed_negatives(training);
   if (has_new_output_layer_) {
     options.model_class_names.clear();
   }

@@ -53,11 +53,7 @@ PrepareOptions adapt_targets(PrepareOptions options, const DatasetInfo& training
   import_options.is_link_prediction = training.is_link_prediction;
   if (training.pair_count > 0) {
     options.model_pair_feature_count = training.pair_feature_count;
-    options.model_link_label_column = training.preparation.link_label_column;
-    // Without a record, a given split may have had negatives only outside training.
-    options.may_list_negatives =
-        training.is_link_prediction && training.preparation.has_unlinked_rows.value_or(
-                                           training.has_training_negatives || !training.split_seed);
+    options.may_list_negatives = may_have_listed_negatives(training);
   }
   if (TableOptions& tables = import_options.tables; !tables.pairs_file.empty()) {
     if (training.pair_count == 0) {

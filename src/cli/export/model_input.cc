@@ -71,6 +71,7 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
     options.known_vocabularies = training.preparation.vocabularies;
   }
   options.model_matrix_first_id = training.preparation.matrix_first_id;
+  options.model_link_label_column = training.preparation.link_label_column;
   options.keeps_unit_weights = training.has_edge_weights;
   options.rules = training.preparation.rules;
   // Any other split would call some of the model's training nodes test nodes.
@@ -88,6 +89,12 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
     options.derived_missing_features = training.preparation.derived_missing_features;
   }
   return options;
+}
+
+bool may_have_listed_negatives(const DatasetInfo& training) {
+  // Without a record, a given split may have had negatives only outside training.
+  return training.is_link_prediction && training.preparation.has_unlinked_rows.value_or(
+                                            training.has_training_negatives || !training.split_seed);
 }
 
 void check_reverse_edges(const DatasetInfo& training, const DatasetInfo& graph) {

@@ -13,6 +13,9 @@ namespace halograph {
 // take precedence.
 PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions options);
 
+// Returns PrepareOptions::may_list_negatives for a new input of the model.
+bool may_have_listed_negatives(const DatasetInfo& training);
+
 // Throws kInvalidArgument if only `training` has_reverse_edges, or if only `graph` does and may have got them
 // from --undirected.
 void check_reverse_edges(const DatasetInfo& training, const DatasetInfo& graph);

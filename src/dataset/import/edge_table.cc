@@ -310,20 +310,25 @@ std::vector<std::string> list_edge_selectors(std::span<const std::string> select
   return edge_selectors;
 }
 
-// The names of the edges' source and destination. Each is empty if it is unknown.
-std::array<std::string, 2> get_edge_endpoint_names(const TableOptions& options, const EdgeTable* edges) {
-  if (edges != nullptr && edges->table.has_header()) {
-    const std::vector<std::string> names = list_column_names(edges->table, edges->endpoint_columns);
-    return {names[0], names[1]};
+EndpointColumns describe_endpoint_columns(const EdgeTable& edges, const TableOptions& options) {
+  // A job's record has these names.
+  constexpr size_t kMaxNameBytes = 256;
+  EndpointColumns columns{.is_reversed = !options.source_column.empty() &&
+                                         edges.endpoint_columns[0] > edges.endpoint_columns[1]};
+  if (edges.table.has_header()) {
+    std::ranges::transform(list_column_names(edges.table, edges.endpoint_columns), columns.names.begin(),
+                           [](const std::string& name) {
+                             return name.size() <= kMaxNameBytes && is_utf8_line(name) ? name : "";
+                           });
   }
-  return {is_position(options.source_column) ? "" : options.source_column,
-          is_position(options.destination_column) ? "" : options.destination_column};
+  return columns;
 }
 
 // Returns the selectors that give `pairs` the direction of the edges, or empty ones for the defaults.
-std::array<std::string, 2> match_edge_endpoints(const Table& pairs,
-                                                std::span<const std::string, 2> edge_names,
-                                                const TableOptions& options, const EdgeTable* edges) {
+std::array<std::string, 2> match_edge_endpoints(const Table& pairs, const EdgeConventions& conventions,
+                                                const TableOptions& options) {
+  const std::array<std::string, 2>& edge_names = conventions.endpoint_columns.names;
+  const EdgeTable* edges = conventions.edges;
   const std::vector<std::string>& names = pairs.get_layout().column_names;
   std::array<std::string, 2> selectors;
   for (size_t index = 0; index < selectors.size(); ++index) {
@@ -346,13 +351,11 @@ std::array<std::string, 2> match_edge_endpoints(const Table& pairs,
     }
     return {};
   }
-  const bool are_edges_reversed = edges != nullptr && !options.source_column.empty() &&
-                                  edges->endpoint_columns[0] > edges->endpoint_columns[1];
-  if (!are_edges_reversed || !(selectors[0] + selectors[1]).empty() ||
+  if (!conventions.endpoint_columns.is_reversed || !(selectors[0] + selectors[1]).empty() ||
       (has_default_names[0] && has_default_names[1])) {
     return selectors;
   }
-  if (pairs.has_header() || !is_position(options.source_column) ||
+  if (edges == nullptr || pairs.has_header() || !is_position(options.source_column) ||
       edges->endpoint_columns[0] >= pairs.get_column_count()) {
     if (options.accepts_ambiguous_input) {
       return {};
@@ -360,7 +363,7 @@ std::array<std::string, 2> match_edge_endpoints(const Table& pairs,
     pairs.refuse_table(
         ": its first endpoint may be the source or, as in {}, the destination; select the endpoints with "
         "--pair-columns",
-        edges->table.get_path().native());
+        edges == nullptr ? "the dataset's edge table" : edges->table.get_path().native());
   }
   return {make_position_selector(edges->endpoint_columns[0]),
           make_position_selector(edges->endpoint_columns[1])};
@@ -401,15 +404,21 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   }
   assign_columns(edges, {source, destination, weight}, options, context);
   read_vocabularies(table, edges.feature_columns, edges.vocabularies, context);
+  context.findings.endpoint_columns = describe_endpoint_columns(edges, options);
   return edges;
 }
 
-EdgeTable open_pair_table(const TableOptions& options, const EdgeConventions& conventions,
-                          ImportContext& context) {
+EdgeTable open_pair_table(const TableOptions& options, EdgeConventions conventions, ImportContext& context) {
+  // Beside a matrix, the flags of an edge table can still name the endpoints.
+  if (conventions.edges == nullptr && conventions.endpoint_columns == EndpointColumns()) {
+    conventions.endpoint_columns.names = {
+        is_position(options.source_column) ? "" : options.source_column,
+        is_position(options.destination_column) ? "" : options.destination_column};
+  }
   const bool has_selectors = !options.pair_columns.empty();
   std::array<std::string, 2> selectors =
       has_selectors ? std::array{options.pair_columns.front(), options.pair_columns.back()}
-                    : get_edge_endpoint_names(options, conventions.edges);
+                    : conventions.endpoint_columns.names;
   const auto make_roles = [&] {
     return EdgeRoles{{"--pair-columns", selectors[0], kSourceNames},
                      {"--pair-columns", selectors[1], kDestinationNames},
@@ -422,7 +431,7 @@ EdgeTable open_pair_table(const TableOptions& options, const EdgeConventions& co
     table.refuse_table(" has no data rows");
   }
   if (!has_selectors) {
-    selectors = match_edge_endpoints(table, selectors, options, conventions.edges);
+    selectors = match_edge_endpoints(table, conventions, options);
   }
   pairs.feature_columns = select_columns(table, "--pair-feature-columns", options.pair_feature_columns);
   for (const Vocabulary& vocabulary :

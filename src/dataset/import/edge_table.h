@@ -34,11 +34,12 @@ struct EdgeConventions {
   std::span<const Vocabulary> vocabularies;
   // Null unless the edges are a table.
   const EdgeTable* edges = nullptr;
+  // Of `edges`, or of the table from which a dataset was prepared.
+  EndpointColumns endpoint_columns;
 };
 
 // The same for options.pairs_file.
-EdgeTable open_pair_table(const TableOptions& options, const EdgeConventions& conventions,
-                          ImportContext& context);
+EdgeTable open_pair_table(const TableOptions& options, EdgeConventions conventions, ImportContext& context);
 
 // Whether `name` selects a source or a destination by default.
 bool is_default_endpoint_name(std::string_view name);

@@ -118,6 +118,7 @@ struct ImportFindings {
   // In link prediction, has the edge_labels.npy of the edge list if those are not the targets. May be empty.
   std::filesystem::path edge_label_directory;
   // As in Preparation.
+  EndpointColumns endpoint_columns;
   bool has_unit_weights = false;
   std::optional<bool> has_unlinked_rows;
   std::optional<std::string> link_label_column;

@@ -336,8 +336,10 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
     }
   }
   if (!options.pairs_file.empty()) {
-    import_pair_file(options, nodes, {context.findings.vocabularies.edges, edges ? &*edges : nullptr},
-                     context);
+    import_pair_file(
+        options, nodes,
+        {context.findings.vocabularies.edges, edges ? &*edges : nullptr, context.findings.endpoint_columns},
+        context);
   }
   if (has_pair_array) {
     align_pair_array(tables, nodes, options, context);

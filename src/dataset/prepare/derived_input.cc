@@ -169,8 +169,11 @@ void import_derived_input(const PrepareOptions& options, const ParentDataset& pa
                        context);
   }
   if (!tables.pairs_file.empty()) {
-    import_pair_file(tables, list_parent_ids(parent), {parent.get_info().preparation.vocabularies.edges},
-                     context);
+    const Preparation& preparation = parent.get_info().preparation;
+    import_pair_file(
+        tables, list_parent_ids(parent),
+        {.vocabularies = preparation.vocabularies.edges, .endpoint_columns = preparation.endpoint_columns},
+        context);
   }
   if (parent.get_info().has_node_ids) {
     fs::create_symlink(fs::absolute(parent.get_directory() / kNodeIdsFileName),

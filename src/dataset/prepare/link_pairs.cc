@@ -106,7 +106,7 @@ bool LinkPairs::resolve_group(std::span<const LinkRecord> pairs) {
     has_direction[pair.is_descending ? 1 : 0] |= get_split(pair) != Split::kNone;
   }
   // An order such as the lower ID first would distinguish the links from the negatives.
-  if (is_undirected_ && !options_.model_pair_feature_count && has_direction[0] != has_direction[1]) {
+  if (!options_.model_pair_feature_count && has_direction[0] != has_direction[1]) {
     for (const LinkRecord& pair : pairs) {
       if (get_split(pair) != Split::kNone) {
         reoriented_rows_.add_row(pair.row);
@@ -188,17 +188,20 @@ bool LinkPairs::has_balanced_directions() const {
          is_near_share(negatives, common_share);
 }
 
-uint64_t LinkPairs::write_rows(const LinkWriter& writer, std::vector<std::string>& notes) {
+uint64_t LinkPairs::write_rows(const LinkWriter& writer, bool is_graph_symmetric,
+                               std::vector<std::string>& notes) {
+  const bool draws_directions = is_undirected_ || is_graph_symmetric;
   omitted_rows_.finish_selection();
   const TargetInput& targets = input_.targets;
   const LargeVector<uint64_t> id_hashes =
-      is_undirected_ ? hash_node_ids(link_input_.directory, input_.endpoints.get_node_count())
-                     : LargeVector<uint64_t>();
+      draws_directions ? hash_node_ids(link_input_.directory, input_.endpoints.get_node_count())
+                       : LargeVector<uint64_t>();
   const bool has_earlier_directions =
       options_.depends_on_edge_order && (link_input_.is_bare_edge_list || has_balanced_directions());
   const auto is_reversed = [&](const InputEdge& pair, uint64_t row) {
     if (has_earlier_directions) {
-      return link_input_.is_bare_edge_list && hash_keys(options_.seed, kOrientationStream, row) % 2 == 1;
+      return is_undirected_ && link_input_.is_bare_edge_list &&
+             hash_keys(options_.seed, kOrientationStream, row) % 2 == 1;
     }
     const uint64_t source = id_hashes[pair.source];
     const uint64_t destination = id_hashes[pair.destination];
@@ -214,7 +217,7 @@ uint64_t LinkPairs::write_rows(const LinkWriter& writer, std::vector<std::string
     for (size_t index = 0; index < pairs.size(); ++index) {
       const uint64_t row = first_row + index;
       InputEdge& pair = pairs[index];
-      if (reoriented_rows_.contains_row(row) && is_reversed(pair, row)) {
+      if (draws_directions && reoriented_rows_.contains_row(row) && is_reversed(pair, row)) {
         std::swap(pair.source, pair.destination);
       }
       if (!omitted_rows_.contains_row(row)) {

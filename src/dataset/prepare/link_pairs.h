@@ -38,8 +38,9 @@ class LinkPairs {
   // Of the links in each split, or 1 without sample weights.
   SplitArray<float> compute_mean_link_weights() const;
 
-  // Follows the last pass, and returns the number of rows.
-  uint64_t write_rows(const LinkWriter& writer, std::vector<std::string>& notes);
+  // Follows the last pass, and returns the number of rows. `is_graph_symmetric` concerns the graph without
+  // the negatives and the held-out links.
+  uint64_t write_rows(const LinkWriter& writer, bool is_graph_symmetric, std::vector<std::string>& notes);
 
  private:
   // A row of a negative, and one of a link.
@@ -61,7 +62,7 @@ class LinkPairs {
   PairInput input_;
   const RowSelection link_rows_;
   RowSelection omitted_rows_;
-  // Their direction is drawn.
+  // Their direction is drawn if the graph has none.
   RowSelection reoriented_rows_;
   SplitArray<bool> has_negatives_{};
   // Without held-out pairs, a model's metrics cover the training split.

@@ -31,6 +31,8 @@ struct LinkGraph {
   std::span<const GlobalNodeId> global_ids;
   // The rows of scan_edges that are no edges. Null for a dataset.
   RowSelection* removed_edges = nullptr;
+  // Likewise null for a dataset.
+  const EdgeInput* input_edges = nullptr;
 };
 
 std::span<const LinkRecord> select_records(std::span<const LinkRecord> records, LinkOrigin origin) {
@@ -62,7 +64,7 @@ class LinkSplitter {
                               : "fewer than 2 pairs are unlinked");
     }
     const LinkWriter writer(output_directory, pairs_.get_input().targets.sample_weights.has_value());
-    const uint64_t row_count = pairs_.write_rows(writer, notes);
+    const uint64_t row_count = pairs_.write_rows(writer, is_remaining_graph_symmetric(), notes);
     write_negatives(writer, row_count, negative_count);
     writer.finish_files(row_count + negative_count);
     if (negative_count > 0) {
@@ -73,6 +75,29 @@ class LinkSplitter {
   }
 
  private:
+  // A list may have the training links in both directions, and the negatives or held-out links in one.
+  bool is_remaining_graph_symmetric() const {
+    if (!holds_out_edges_) {
+      return false;
+    }
+    std::atomic<uint64_t> asymmetry = 0;
+    std::atomic<bool> has_edges = false;
+    const VisitEdges add_edges = [&](std::span<InputEdge> edges, int, uint64_t row) {
+      uint64_t batch_asymmetry = 0;
+      for (const InputEdge& edge : edges) {
+        if (!graph_.removed_edges->contains_row(row++) && edge.source != edge.destination) {
+          batch_asymmetry += compute_asymmetry(edge);
+          if (!has_edges.load(std::memory_order_relaxed)) {
+            has_edges = true;
+          }
+        }
+      }
+      asymmetry += batch_asymmetry;
+    };
+    graph_.input_edges->scan_numbered_edges(workspace_, add_edges);
+    return has_edges && asymmetry == 0;
+  }
+
   uint64_t count_required_negatives() {
     negative_counts_ = pairs_.count_required_negatives();
     return std::reduce(negative_counts_.begin(), negative_counts_.end());
@@ -254,7 +279,8 @@ std::optional<uint64_t> split_links(const fs::path& directory, const EdgeInput& 
     LinkGraph graph{.name = edges.get_path(),
                     .node_count = edges.get_node_count(),
                     .edge_count = edges.get_edge_count(),
-                    .removed_edges = &removed_edges};
+                    .removed_edges = &removed_edges,
+                    .input_edges = &edges};
     if (!has_equal_endpoints(pairs.get_input().endpoints, edges, workspace)) {
       graph.scan_edges = [&](const VisitEdges& visit_edges) {
         edges.scan_numbered_edges(workspace, visit_edges);

@@ -254,6 +254,7 @@ Preparation describe_preparation(const PrepareOptions& options, const ImportFind
       .link_label_column = findings.link_label_column,
       .derived_missing_features = options.derived_missing_features,
       .vocabularies = findings.vocabularies,
+      .endpoint_columns = findings.endpoint_columns,
       .matrix_first_id = findings.matrix_first_id};
   // Unless training used a mean, NaN in an array stays an error for its model.
   if (options.import_options.missing_features == "zero") {

@@ -321,6 +321,18 @@ def test_requires_grad_is_restored(tmp_path):
     assert all(parameter.requires_grad for parameter in module.parameters())
 
 
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
+@pytest.mark.parametrize("is_training", [False, True])
+def test_scripted_submodule_is_restored(is_training, tmp_path):
+    module = Network(lambda module, x: module.pretrained(x))
+    module.pretrained = torch.jit.script(torch.nn.Linear(8, 8))
+    weights = copy.deepcopy(module.train(is_training).state_dict())
+    halograph.export_model(module, DATA, tmp_path)
+    for actual in (module.state_dict(), torch_models.load_file(tmp_path / "initial.safetensors")):
+        torch.testing.assert_close(dict(actual), dict(weights), rtol=0, atol=0)
+    assert module.pretrained.training == is_training
+
+
 def append_activations(module, x):
     module.activations.append(x.detach())
     module.by_layer["first"] += [x]

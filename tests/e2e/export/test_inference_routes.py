@@ -96,6 +96,16 @@ def test_labels_of_a_single_class_are_scored_as_that_class_or_not_at_all(classes
         assert f'every label is "{name}"' in result.stderr
 
 
+def test_a_dataset_of_a_single_class_is_not_taken_for_the_first_class(tmp_path):
+    labels = np.resize(["busy", "calm"], NODE_COUNT)
+    train_graph(write_tables(tmp_path / "graph", label=labels), tmp_path / "run", 1, "--steps=1")
+    run_halograph("prepare", write_tables(tmp_path / "later", label=["calm"] * NODE_COUNT), "--output=calm")
+
+    assert "no metrics are reported" in run_halograph("predict", "run", "calm", "--output=predicted").stderr
+    flags = ("--workers=1", "--steps=1", "--initial-weights=run/model.safetensors", "--output=tuned")
+    assert "--new-output-layer" in run_halograph("train", "calm", *flags, exit_status=1).stderr
+
+
 def test_a_graph_without_the_last_class_has_the_classes_of_the_model(small_graph, tmp_path):
     run = train_graph(small_graph.write_files(tmp_path / "graph"), tmp_path / "run", 1, "--steps=10")
     labels = np.minimum(small_graph.labels, 2)

@@ -161,6 +161,18 @@ def test_predict_selects_the_edges_as_training_did(selector, is_edge, tmp_path):
     assert_allclose(predict_scores(tables, "--edge-label-columns=none"), expected, atol=1e-5)
 
 
+@pytest.mark.parametrize("selector", ["none", "built"])
+def test_initial_weights_select_the_edges_as_their_training_did(selector, tmp_path):
+    tables = write_tables(tmp_path / "tables", label=LABELS, built=(ROWS % 4 > 0).astype(int))
+    command = ["train", tables, "--task=link-prediction", "--workers=1", "--steps=1", "--output"]
+    run_halograph(*command, tmp_path / "run", "--edge-label-columns", selector)
+    run_halograph(*command, tmp_path / "tuned", "--initial-weights", tmp_path / "run/model.safetensors")
+    expected, actual = (
+        json.loads((tmp_path / name / "summary.json").read_text()) for name in ("run", "tuned")
+    )
+    assert actual["dataset_checksum"] == expected["dataset_checksum"]
+
+
 def test_declining_the_labels_of_pairs_does_not_make_negatives_edges(tmp_path):
     np.save(tmp_path / "pairs.npy", LINKS[:, :40])
     tables = write_tables(tmp_path / "tables", label=LABELS)

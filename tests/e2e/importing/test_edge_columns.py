@@ -4,6 +4,7 @@ import halograph
 import numpy as np
 import pandas as pd
 import pytest
+from e2e_support import run_halograph
 from e2e_support.dataset_reader import read_dataset, read_pairs
 from e2e_support.importing import SPLIT_NAMES, import_graph, read_refusal, run_prepare
 from e2e_support.pairs import (
@@ -111,6 +112,13 @@ def test_pairs_have_the_direction_of_the_edges(tmp_path, edge_names, flags, pair
     stored = import_pairs(graph, *flags, "--pairs", pairs, "--edge-label-columns=3")
     assert sorted(stored.graph.edge_index.T.tolist()) == sorted(EDGES.T.tolist())
     assert_array_equal(stored.index, EDGES)
+
+    run_halograph("prepare", graph, *flags, "--output", tmp_path / "parent")
+    arguments = (tmp_path / "parent", "--pairs", pairs, "--edge-label-columns=3")
+    if pair_names or is_source_first:
+        assert_array_equal(import_pairs(*arguments).index, EDGES)
+    else:
+        assert "--pair-columns" in read_refusal(*arguments)
 
 
 @pytest.mark.parametrize("names", [("a", "b"), ("other", "Citing")])

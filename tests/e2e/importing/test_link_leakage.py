@@ -56,6 +56,13 @@ class RandomGraph:
         self.make_labeled_table().to_csv("pairs.csv", index=False)
         self.prepare_table(self.make_table(self.links), "--undirected", "--pairs=pairs.csv")
 
+    def prepare_partly_symmetric_table(self, condition):
+        """Only the rows that meet `condition` have a reverse. The negatives have the higher ID first."""
+        self.negatives = np.sort(self.negatives)[:, ::-1]
+        table = self.make_labeled_table()
+        reverses = table.query(condition).rename(columns={"source": "destination", "destination": "source"})
+        self.prepare_table(pd.concat([table, reverses]))
+
     def prepare_derived_dataset(self):
         pairs = self.make_labeled_table()
         pairs.to_csv("pairs.csv", index=False)
@@ -117,6 +124,10 @@ FORMS = {
         is_undirected=True, num_test=0.2
     ),
     "default_random_link_split": RandomGraph.prepare_random_link_split,
+    "symmetric_links": lambda graph: graph.prepare_partly_symmetric_table("label == 1"),
+    "symmetric_training_links": lambda graph: graph.prepare_partly_symmetric_table(
+        "label == 1 and split == 'train'"
+    ),
 }
 
 

@@ -3,7 +3,6 @@
 import collections
 import contextlib
 import functools
-import itertools
 import numbers
 import operator
 import pickle
@@ -112,10 +111,15 @@ class PythonState:
     @contextlib.contextmanager
     def isolate_changes(self) -> Iterator[None]:
         """Meanwhile, the module's tensors are copies on the CPU, of the default dtype."""
-        own_ids = set(map(id, itertools.chain(self._module.parameters(), self._module.buffers())))
+        # TorchScript keeps a submodule's tensors and mode where walk_objects does not find them.
+        own_tensors = [*self._module.parameters(), *self._module.buffers()]
+        own_ids = set(map(id, own_tensors))
+        objects = [*own_tensors, *(value for _, value in walk_objects(self._roots))]
         with contextlib.ExitStack() as stack:
             stack.enter_context(torch.random.fork_rng(devices=[]))
-            for value in {id(value): value for _, value in walk_objects(self._roots)}.values():
+            for submodule in self._module.modules():
+                stack.callback(setattr, submodule, "training", submodule.training)
+            for value in {id(value): value for value in objects}.values():
                 if isinstance(value, torch.Tensor):
                     if value.is_leaf and not value.is_inference():
                         stack.callback(setattr, value, "requires_grad", value.requires_grad)
