@@ -17,6 +17,13 @@ import torch
 LIBRARY_NAMES = sys.stdlib_module_names | {"halograph", "numpy", "torch", "torch_geometric"}
 # The other instances of a library's classes, such as loggers, have only caches that do not affect a result.
 ATTRIBUTE_HOLDERS = (torch.nn.Module, types.SimpleNamespace, argparse.Namespace)
+# A larger container holds data, such as a map of node IDs, so a walk does not visit its entries.
+MAX_VISITED_ENTRY_COUNT = 4096
+CONTAINER_TYPES = (dict, list, tuple, set, frozenset, collections.deque)
+
+
+def is_large_container(value: Any) -> bool:
+    return isinstance(value, CONTAINER_TYPES) and len(value) > MAX_VISITED_ENTRY_COUNT
 
 
 def is_user_defined(definition: Any) -> bool:
@@ -116,7 +123,8 @@ def walk_objects(roots: Mapping[str, Any], skipped_names: Sequence[str] = ()) ->
     while pending:
         path, value = pending.popleft()
         yield path, value
-        if id(value) not in visited and not isinstance(value, int | float | str | bytes | torch.Tensor):
+        is_leaf = isinstance(value, int | float | str | bytes | torch.Tensor) or is_large_container(value)
+        if id(value) not in visited and not is_leaf:
             visited[id(value)] = value
             for name, item in [*list_members(value).items(), *list_references(value).items()]:
                 if not (isinstance(name, str) and name in skipped_names):

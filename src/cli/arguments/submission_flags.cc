@@ -199,7 +199,12 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   if (!std::filesystem::exists(weights_path)) {
     return options;
   }
-  const DatasetInfo training = read_input_description(weights_path);
+  DatasetInfo training = read_input_description(weights_path);
+  // Only the new decoder reads them, so they may be other quantities.
+  if (has_new_output_layer_ && training.edge_feature_count > 0 &&
+      !can_encoder_read_edge_features(submission.config, training)) {
+    adopt_edge_features(/*graph=*/{}, training);
+  }
   options = repeat_preparation(training, std::move(options));
   options.is_fine_tuning = !submission.checkpoint && !submission.replay;
   options.may_list_negatives = options.is_fine_tuning && may_have_listed_negatives(training);

@@ -333,6 +333,23 @@ def test_scripted_submodule_is_restored(is_training, tmp_path):
     assert module.pretrained.training == is_training
 
 
+def test_large_container_is_compared_and_restored_without_a_walk(tmp_path):
+    class Entry:
+        @property
+        def __dict__(self):
+            raise AssertionError("the capture visited an entry of a large container")
+
+    def count_calls(module, x):
+        module.rows["calls"] += 1
+        return x
+
+    rows = dict.fromkeys(range(5000), Entry()) | {"calls": 0}
+    halograph.export_model(Network(rows=rows), DATA, tmp_path)
+    with pytest.raises(halograph.UnsupportedModelError, match="changes the Python attribute rows"):
+        halograph.export_model(Network(count_calls, rows=rows), DATA, tmp_path)
+    assert rows["calls"] == 0
+
+
 def append_activations(module, x):
     module.activations.append(x.detach())
     module.by_layer["first"] += [x]

@@ -8,7 +8,7 @@ import pytest
 from e2e_support import RunDirectory, run_halograph, start_halograph, train_graph, wait_until
 from e2e_support.graphs import prepare_graph
 from e2e_support.job_kinds import JOB_KINDS, draw_settings, make_task_graph, prepare_job_input
-from e2e_support.tables import NODE_COUNT, write_tables
+from e2e_support.tables import EDGES, NODE_COUNT, write_rows, write_tables
 
 pytestmark = pytest.mark.usefixtures("python_package_environment")
 
@@ -135,3 +135,29 @@ def test_a_new_decoder_inherits_no_setting_of_the_replaced_one(source_task, tmp_
     assert run.read_summary()["validation_rmse"] < run.read_summary()["constant_validation_rmse"] / 3
     dot_run = train_graph(dataset, tmp_path / "dot", 1, "--steps=1", "--decoder=dot", *start_flags)
     assert dot_run.read_summary()["config"]["decoder"] == "dot"
+
+
+def test_a_new_decoder_inherits_no_preparation_of_its_edge_features(tmp_path):
+    def write_input(name, header, values):
+        rows = [
+            (*edge, value, "ab"[row % 2], row % 7 / 4)
+            for row, (edge, value) in enumerate(zip(EDGES, values, strict=True))
+        ]
+        write_rows(
+            write_tables(tmp_path / name, label=None) / "edges.csv", f"source,target,{header},kind,y", rows
+        )
+        return name, "--edge-feature-columns", header, "--edge-label-columns=y"
+
+    rows = np.arange(len(EDGES))
+    old_input = write_input("old", "length", 5000 + rows)
+    run_halograph(
+        "train", *old_input, "--categorical-columns=kind", "--workers=1", "--steps=1", "--output=run"
+    )
+    new_input = write_input("new", "price", np.where(rows % 9 > 0, rows % 5, np.nan))
+    run_halograph("prepare", *new_input, "--output=dataset")
+
+    flags = ("--initial-weights=run/model.safetensors", "--new-output-layer", "--workers=1", "--steps=1")
+    run_halograph("train", *new_input, *flags, "--output=tuned")
+
+    expected = json.loads((tmp_path / "dataset/dataset.json").read_text())["checksum"]
+    assert RunDirectory(tmp_path / "tuned").read_summary()["dataset_checksum"] == expected

@@ -230,6 +230,7 @@ def test_result_of_random_link_split_is_kept(tmp_path, split_labels):
     pairs = read_pairs(halograph.prepare_pyg_data(splits, tmp_path / "dataset").directory)
     assert pairs.graph.manifest["is_link_prediction"]
     assert sorted(pairs.graph.edge_index.T.tolist()) == sorted(splits[0].edge_index.T.tolist())
+    directions = {}
     for label, prefix in enumerate(["neg", "pos"]):
         later_pairs = []
         for split, data in reversed(list(enumerate(splits, 1))):
@@ -238,11 +239,30 @@ def test_result_of_random_link_split_is_kept(tmp_path, split_labels):
                 if split_labels
                 else data.edge_label_index[:, data.edge_label == label]
             )
-            # The direction is drawn, and a pair of a later split is in no earlier one.
-            expected = [pair for pair in np.sort(index.T).tolist() if pair not in later_pairs]
-            stored = pairs.index[:, (pairs.splits == split) & (pairs.labels[:, 0] == label)]
-            assert np.sort(stored.T).tolist() == expected
-            later_pairs += expected
+            # A negative of a later split is in no earlier one.
+            expected = [pair for pair in index.T.tolist() if label == 1 or sorted(pair) not in later_pairs]
+            stored = pairs.index[:, (pairs.splits == split) & (pairs.labels[:, 0] == label)].T.tolist()
+            for pair, given_pair in zip(stored, expected, strict=True):
+                assert pair in (given_pair, given_pair[::-1])
+                if given_pair[::-1] in expected:
+                    assert pair == given_pair
+                else:
+                    directions.setdefault(tuple(sorted(pair)), set()).add(tuple(pair))
+            later_pairs += map(sorted, expected)
+
+    # The direction of any other pair follows from its IDs, whatever its label, split and given direction are.
+    reference_pairs = np.array(list(directions)).T[::-1]
+    drawn = read_pairs(
+        halograph.prepare_arrays(
+            tmp_path / "reference",
+            edge_index=reference_pairs,
+            features=splits[0].x,
+            task="link-prediction",
+            undirected=True,
+        ).directory
+    ).index[:, : len(directions)]
+    assert list(directions.values()) == [{tuple(pair)} for pair in drawn.T.tolist()]
+    assert np.mean(drawn[0] < drawn[1]) == pytest.approx(0.5, abs=0.05)
 
 
 def test_sample_weight_column_of_nodes_is_no_feature(tmp_path):

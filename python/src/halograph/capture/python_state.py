@@ -15,7 +15,7 @@ import numpy as np
 import torch
 
 from ..errors import UnsupportedModelError
-from ..object_graph import Namespace, list_members, walk_objects
+from ..object_graph import CONTAINER_TYPES, Namespace, is_large_container, list_members, walk_objects
 from .symbols import MAX_CONSTANT_SIZE
 
 
@@ -176,8 +176,10 @@ class PythonState:
                 values[path] = f"{value!r} {operator.length_hint(value)}".encode()
             elif isinstance(value, str):
                 values[path] = value
-            elif isinstance(value, dict | list | tuple | set | collections.deque):
+            elif isinstance(value, CONTAINER_TYPES):
                 values[f"{path}.__len__"] = len(value)
+                if is_large_container(value):
+                    values[path] = hash(tuple(map(id, value.values() if isinstance(value, dict) else value)))
         return values
 
 
