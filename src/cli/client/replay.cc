@@ -49,6 +49,29 @@ void require_scheduled_evaluation(const json& line, const ModelSpec& spec, proto
   }
 }
 
+// Empty unless the checkpoint is of an unfinished replay.
+json read_all_maps(const StoredCheckpoint& checkpoint) {
+  const proto::Piece* model = find_piece(checkpoint.manifest, kModelPieceName);
+  proto::ModelState state;
+  return model != nullptr &&
+                 state.ParseFromString(
+                     read_piece_payload(get_system_file_system(), checkpoint.directory, *model)) &&
+                 !state.replay_maps_json().empty()
+             ? parse_json(state.replay_maps_json(), "replay_maps_json")
+             : json::array();
+}
+
+// The first of them is the map on which `step` was reached.
+json select_maps_from_step(const json& maps, Step step) {
+  Step first_step = 0;
+  for (const json& map : maps) {
+    if (map.at("first_step") < step) {
+      first_step = map.at("first_step");
+    }
+  }
+  return select_replay_maps(maps, first_step, kMaxSubmittedMapCount);
+}
+
 }  // namespace
 
 Replay read_replay(const std::filesystem::path& run_directory) {
@@ -108,9 +131,11 @@ Replay read_replay(const std::filesystem::path& run_directory) {
   return replay;
 }
 
-json list_remaining_replay_maps(const proto::Manifest& manifest) {
+json list_remaining_replay_maps(const StoredCheckpoint& checkpoint) {
+  const proto::Manifest& manifest = checkpoint.manifest;
+  // Only the manifests of exports and archives have maps, not those in the workers' directories.
   const json maps = manifest.replay_maps_json().empty()
-                        ? json::array()
+                        ? select_maps_from_step(read_all_maps(checkpoint), manifest.step())
                         : parse_json(manifest.replay_maps_json(), "replay_maps_json");
   const bool is_complete = maps.empty() || (manifest.is_final() && !maps.back().contains("next_step") &&
                                             manifest.step() >= maps.back().value("end_step", Step{0}));
@@ -118,16 +143,13 @@ json list_remaining_replay_maps(const proto::Manifest& manifest) {
 }
 
 int count_replay_workers(const StoredCheckpoint& checkpoint) {
-  json maps = list_remaining_replay_maps(checkpoint.manifest);
+  json maps = list_remaining_replay_maps(checkpoint);
   if (maps.empty()) {
     return 0;
   }
   const Step first_step = maps.front().at("first_step");
-  const proto::Piece* model = find_piece(checkpoint.manifest, kModelPieceName);
-  proto::ModelState state;
-  if (maps.back().contains("next_step") && model != nullptr &&
-      state.ParseFromString(read_piece_payload(get_system_file_system(), checkpoint.directory, *model))) {
-    maps = parse_json(state.replay_maps_json(), "replay_maps_json");
+  if (maps.back().contains("next_step")) {
+    maps = read_all_maps(checkpoint);
   }
   int worker_count = 0;
   for (const json& map : maps) {

@@ -27,8 +27,11 @@ struct Replay {
 // Reads summary.json and history.jsonl. Throws kInvalidArgument unless they describe every step.
 Replay read_replay(const std::filesystem::path& run_directory);
 
+// The model state carries all maps, so this bounds only the job's record.
+constexpr size_t kMaxSubmittedMapCount = 8;
+
 // The partition_maps that continue from a checkpoint of an unfinished replay. Empty for any other checkpoint.
-nlohmann::json list_remaining_replay_maps(const proto::Manifest& manifest);
+nlohmann::json list_remaining_replay_maps(const StoredCheckpoint& checkpoint);
 
 // The most workers that the rest of an unfinished replay needs. 0 for any other checkpoint.
 int count_replay_workers(const StoredCheckpoint& checkpoint);

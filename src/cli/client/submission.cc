@@ -165,12 +165,12 @@ nlohmann::json make_submission_body(ApiClient& client, const Submission& submiss
     body["initial_state_upload"] = create_upload(client, "/v1/uploads", submission.initial_model_state);
   }
   if (submission.replay) {
-    // The model state carries all maps, so this bounds only the job's record.
-    constexpr size_t kMaxSubmittedMapCount = 8;
     body["partition_maps"] =
         select_replay_maps(submission.replay->partition_maps, /*first_step=*/0, kMaxSubmittedMapCount);
-  } else if (submission.checkpoint && !list_remaining_replay_maps(submission.checkpoint->manifest).empty()) {
-    body["partition_maps"] = list_remaining_replay_maps(submission.checkpoint->manifest);
+  } else if (submission.checkpoint) {
+    if (nlohmann::json maps = list_remaining_replay_maps(*submission.checkpoint); !maps.empty()) {
+      body["partition_maps"] = std::move(maps);
+    }
   }
   return body;
 }

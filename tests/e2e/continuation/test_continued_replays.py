@@ -1,6 +1,8 @@
 """Replays that are interrupted, or whose partition maps are unusual."""
 
+import contextlib
 import json
+import shutil
 
 import numpy as np
 import pytest
@@ -45,7 +47,7 @@ def test_resumed_replay_keeps_its_recorded_workers(shared_cluster, small_dataset
     assert cluster.finish_job(replay_id, tmp_path / "replay").read_digest() == original.read_digest()
 
 
-@pytest.mark.parametrize("source", ["export", "archive"])
+@pytest.mark.parametrize("source", ["export", "archive", "replicas"])
 def test_checkpoint_of_a_replay_continues_through_later_maps(start_cluster, small_dataset, tmp_path, source):
     cluster = start_cluster(machines=3)
     segments = [(2, 40), (3, 60), (2, 80)]
@@ -57,6 +59,11 @@ def test_checkpoint_of_a_replay_continues_through_later_maps(start_cluster, smal
     cluster.wait_for_saved_step(replay_id, 40)
     cluster.run_command("cancel", replay_id)
     cluster.export_job(replay_id, tmp_path / "export", "--checkpoint")
+    (tmp_path / "replicas").mkdir()
+    for path in cluster.directory.glob(f"**/jobs/{replay_id}/*.piece"):
+        # The workers may still be deleting earlier checkpoints.
+        with contextlib.suppress(FileNotFoundError):
+            shutil.copy(path, tmp_path / "replicas")
     cluster.run_command("drain", "machine-2", "--undo")
 
     job_id = submit_job(cluster, small_dataset, "--resume-from", tmp_path / source)
