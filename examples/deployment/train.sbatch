@@ -148,6 +148,8 @@ keep_history_pieces() {
   for piece in "$1"/history-*.piece; do
     name=${piece##*/}
     copies=("$latest_entry/${name%%.*}".*.piece)
+    # One of two unequal copies is damaged, so both stay.
+    [[ ! -e "$latest_entry/$name" ]] || cmp -s "$piece" "$latest_entry/$name" || return
     ((${#copies[@]} == 0)) || continue
     cp "$piece" "$latest_entry/.history" && sync "$latest_entry/.history" &&
       mv "$latest_entry/.history" "$latest_entry/$name" && sync "$latest_entry" || return

@@ -214,6 +214,20 @@ def test_an_unsaved_step_does_not_outrank_a_later_archive_which_gets_the_earlier
     ]
 
 
+def test_an_earlier_archive_stays_if_the_later_one_has_other_bytes_for_its_history_piece(
+    start_allocation, tmp_path
+):
+    entries = [write_archive_entry(tmp_path, index, 100 + index, 1 + index) for index in range(2)]
+    for entry, text in zip(entries, ("intact", "damaged"), strict=True):
+        (entry / "history-1.0.piece").write_text(text)
+    wrap_binary(tmp_path, "[[ $1 != submit ]] || exit 2")
+
+    with start_allocation(2) as script:
+        assert script.wait(timeout=60) == 2
+
+    assert (entries[0] / "history-1.0.piece").read_text() == "intact"
+
+
 @pytest.mark.parametrize("end", ["signal", "cancellation", "success"])
 def test_a_step_that_one_node_cannot_archive_is_exported(end, start_allocation, tmp_path):
     (tmp_path / f"setup-{HOSTS[-1]}").write_text("mount --bind work work && mount -o remount,bind,ro work")
