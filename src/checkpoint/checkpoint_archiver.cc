@@ -122,6 +122,7 @@ Instant CheckpointArchiver::get_receipt_deadline() const {
 void CheckpointArchiver::report_pending_attempt() {
   const std::lock_guard lock(mutex_);
   if (checkpoint_ && !checkpoint_->is_attempted) {
+    status_.lacks_only_history = false;
     status_.error =
         fmt::format("archive step {}: not finished when the worker had to shut down", checkpoint_->step);
   }
@@ -196,6 +197,7 @@ Instant CheckpointArchiver::archive_checkpoint() {
   if (checkpoint == checkpoint_) {
     status_ = {failure, is_published ? checkpoint->step : status_.archived_step};
     if (const auto& names = checkpoint->session->omitted_piece_names; failure.empty() && !names.empty()) {
+      status_.lacks_only_history = true;
       status_.error = fmt::format(
           "step {} is archived without piece {}, which this worker lacks; a job that resumes from it has an "
           "incomplete history",

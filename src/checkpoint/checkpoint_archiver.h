@@ -20,7 +20,8 @@ struct ArchiveDestination {
 
 struct ArchiveStatus {
   std::string error;
-  Step archived_step = -1;  // the latest that this worker has seen complete in the archive
+  Step archived_step = -1;          // the latest that this worker has seen complete in the archive
+  bool lacks_only_history = false;  // as in RunReport
 };
 
 // Thread-safe; no method blocks. It holds at most one checkpoint, and retries a failure until the next one

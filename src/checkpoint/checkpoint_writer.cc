@@ -261,6 +261,7 @@ CheckpointStatus CheckpointWriter::get_status(const std::string& job_id, Generat
   status.transferred_byte_count = session_->sender->get_transferred_byte_count();
   ArchiveStatus archive_status = archiver_.get_status();
   status.archive_error = std::move(archive_status.error);
+  status.archive_lacks_only_history = archive_status.lacks_only_history;
   status.archived_step = archive_status.archived_step;
   return status;
 }

@@ -38,6 +38,7 @@ struct CheckpointStatus {
   std::string error;
   std::string failed_replica_target;
   std::string archive_error;
+  bool archive_lacks_only_history = false;
   Step archived_step = -1;
   uint64_t transferred_byte_count = 0;
   proto::ReplicaTransfer cache_transfer;

@@ -249,6 +249,7 @@ class Worker::Implementation {
     report.set_checkpoint_error(abbreviate_text(status.error, kMaxErrorBytes));
     report.set_failed_replica_target(status.failed_replica_target);
     report.set_archive_error(abbreviate_text(status.archive_error, kMaxErrorBytes));
+    report.set_archive_lacks_only_history(status.archive_lacks_only_history);
     if (status.archived_step >= 0) {
       report.mutable_archived_checkpoint()->set_step(status.archived_step);
       report.mutable_archived_checkpoint()->set_generation(directive_.generation());

@@ -536,6 +536,26 @@ TEST_F(LeaderTest, ArchivedStepDoesNotClearTheArchiveErrorOfPartitionZero) {
   EXPECT_EQ(get_progress().at("archive_error"), "");
 }
 
+TEST_F(LeaderTest, MissingHistoryPieceDoesNotHideThatTheStepIsNotArchived) {
+  start_workers({"a", "b"});
+  submit_job(2, {.steps = 100'000, .archive_directory = "/archive"});
+  report_step("a", 0);
+  report_step("b", 0);
+  edit_run("a").set_archive_error("archived without piece history-1");
+  edit_run("a").set_archive_lacks_only_history(true);
+  edit_run("b").set_archive_error("read-only file system");
+  save_checkpoint(10);
+  EXPECT_EQ(get_progress().at("archive_error"), "worker b: read-only file system");
+
+  edit_run("b").clear_archive_error();
+  save_checkpoint(20);
+  EXPECT_THAT(get_job().record.archive_error(), testing::HasSubstr("no worker found all pieces"));
+
+  edit_run("b").mutable_archived_checkpoint()->set_step(30);
+  save_checkpoint(30);
+  EXPECT_EQ(get_progress().at("archive_error"), "worker a: archived without piece history-1");
+}
+
 TEST_F(LeaderTest, StalledJobWithRebalanceOffGivesItsWorkersToTheQueue) {
   start_workers({"a", "b", "c"});
   submit_job(3, {.rebalance = false});

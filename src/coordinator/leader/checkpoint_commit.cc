@@ -19,14 +19,20 @@ namespace {
 // Every partition tries to archive before it sends its receipt, so the reports show the outcome.
 std::string find_archive_error(const Job& job, Step step) {
   bool is_archived = job.config.archive_directory.empty();
+  // It says that the step is archived, so every other error precedes it.
+  std::string history_error;
   for (const PartitionStatus& partition : job.generation.partitions) {
     if (!partition.report->archive_error().empty()) {
-      return fmt::format("worker {}: {}", get_member_name(job, partition.report->partition()),
-                         partition.report->archive_error());
+      std::string error = fmt::format("worker {}: {}", get_member_name(job, partition.report->partition()),
+                                      partition.report->archive_error());
+      if (!partition.report->archive_lacks_only_history()) {
+        return error;
+      }
+      history_error = std::move(error);
     }
     is_archived |= shows_archived_step(*partition.report, step);
   }
-  return is_archived ? ""
+  return is_archived ? history_error
                      : fmt::format(
                            "archive step {}: no worker found all pieces in {}; expected a directory "
                            "that all workers share",
