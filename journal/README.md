@@ -218,9 +218,12 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [branch-on-graph-size](bugs/branch-on-graph-size.md) | A branch on the node count was captured as the small graph's branch |
 | [broken-link-preempts-useless-victim](bugs/broken-link-preempts-useless-victim.md) | A job with a broken link kept preempting a job on the machine that it could not reach |
 | [cancel-discarded-survivors-steps](bugs/cancel-discarded-survivors-steps.md) | `cancel` discarded the steps that survivors were about to save |
+| [cancelled-job-showed-discarded-step](bugs/cancelled-job-showed-discarded-step.md) | A cancelled job showed the figures of a discarded step |
 | [capture-left-parameters-frozen](bugs/capture-left-parameters-frozen.md) | `export_model` left parameters frozen |
+| [capture-overwrote-scripted-weights](bugs/capture-overwrote-scripted-weights.md) | `export_model` changed the weights of a TorchScript submodule |
 | [capture-refused-float32-node-count](bugs/capture-refused-float32-node-count.md) | `export_model` refused a node count in float32 |
 | [capture-refused-growing-list](bugs/capture-refused-growing-list.md) | `export_model` refused a module that logs its activations in a list |
+| [capture-walked-large-containers](bugs/capture-walked-large-containers.md) | `export_model` took 49 s and 900 MiB for a global dictionary of a million entries |
 | [captured-train-could-not-resume](bugs/captured-train-could-not-resume.md) | An interrupted `train` of a captured model could not be resumed |
 | [categorical-edge-column-as-split](bugs/categorical-edge-column-as-split.md) | A categorical edge column was also taken as the split |
 | [categories-exceed-job-record](bugs/categories-exceed-job-record.md) | `prepare` accepted more categorical columns than a job can record |
@@ -230,6 +233,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [checkpoints-filled-coordinators-disks](bugs/checkpoints-filled-coordinators-disks.md) | New checkpoints could fill the disks that workers share with coordinators |
 | [closure-keeps-mode-of-original](bugs/closure-keeps-mode-of-original.md) | Dropout behind a lambda ignored the training mode |
 | [cluster-down-signaled-foreign-pids](bugs/cluster-down-signaled-foreign-pids.md) | `cluster down` from another container ended unrelated processes |
+| [connections-missing-from-reservation](bugs/connections-missing-from-reservation.md) | A worker's connections to its neighbors were not reserved |
 | [coordinator-never-rejoins-etcd](bugs/coordinator-never-rejoins-etcd.md) | A restarted coordinator never rejoined etcd if it could not ask both other supervisors |
 | [costly-plan-blocks-dataset](bugs/costly-plan-blocks-dataset.md) | Planning a large program for many workers made every submission on its dataset fail |
 | [crashing-machine-blocks-shrink](bugs/crashing-machine-blocks-shrink.md) | Two workers that crashed at every start stalled a job that could have shrunk |
@@ -243,6 +247,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [directed-model-accepts-added-reverses](bugs/directed-model-accepts-added-reverses.md) | A model of a directed graph accepted a dataset with added reverse edges |
 | [directory-locks-without-flock](bugs/directory-locks-without-flock.md) | Directory locks excluded nothing on a file system without `flock` |
 | [drain-stalls-job-with-update](bugs/drain-stalls-job-with-update.md) | A drain stopped a job whose pending update the other machines could not hold |
+| [drain-waited-for-stalled-job](bugs/drain-waited-for-stalled-job.md) | A drain never ended while a job on its machine lacked a worker |
 | [drain-waits-for-other-job](bugs/drain-waits-for-other-job.md) | A drain never ended while another job held the remaining workers |
 | [drained-machine-stayed-holder](bugs/drained-machine-stayed-holder.md) | Without jobs, `drain` returned for a machine that every change needed |
 | [drawn-negatives-ignore-weight-scale](bugs/drawn-negatives-ignore-weight-scale.md) | A link job's validation loss depended on the unit of the sample weights |
@@ -264,9 +269,11 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [failover-extends-time-limit](bugs/failover-extends-time-limit.md) | Changes of the leader kept a job running beyond its time limit |
 | [faulty-read-of-holder-list](bugs/faulty-read-of-holder-list.md) | One faulty read of a list of holders halted a new cluster for good |
 | [feature-columns-none-refused](bugs/feature-columns-none-refused.md) | The advice `--feature-columns none` was refused for DGL, OGB and `.npz` input |
+| [fine-tuning-ignored-link-label-column](bugs/fine-tuning-ignored-link-label-column.md) | `--initial-weights` trained on a link model's negatives as links |
 | [first-row-becomes-header](bugs/first-row-becomes-header.md) | A first row of text IDs was dropped as a header |
 | [fork-of-one-change](bugs/fork-of-one-change.md) | A hidden rollback of exactly one change went unnoticed |
 | [free-memory-ignores-reservations](bugs/free-memory-ignores-reservations.md) | The leader counted memory as free that a move, a lost member or a paused worker needed |
+| [freed-model-states-stayed-in-the-heap](bugs/freed-model-states-stayed-in-the-heap.md) | Freed copies of the model state stayed in the heap |
 | [given-up-history-returned](bugs/given-up-history-returned.md) | A history that was given up replaced the kept one after a later rollback |
 | [global-factor-fused-into-edge-sum](bugs/global-factor-fused-into-edge-sum.md) | A parameter vector in an edge score ended each worker or stalled the job |
 | [history-gives-previous-loss](bugs/history-gives-previous-loss.md) | The progress and the history sometimes gave a step the previous step's loss |
@@ -283,6 +290,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [later-header-among-text-ids](bugs/later-header-among-text-ids.md) | With `--text-ids`, a later header with other names became an edge |
 | [leader-without-threads-keeps-leading](bugs/leader-without-threads-keeps-leading.md) | A leader that could not start a thread kept leading, and answered no request |
 | [limits-of-the-restart-rule](bugs/limits-of-the-restart-rule.md) | Three restarts that no rule can decide (open) |
+| [link-direction-leak-in-symmetric-list](bugs/link-direction-leak-in-symmetric-list.md) | The direction of a pair still revealed its label in a partly symmetric list |
 | [link-direction-reveals-label](bugs/link-direction-reveals-label.md) | The order of an undirected link's endpoints revealed its label |
 | [link-outage-left-wrong-address](bugs/link-outage-left-wrong-address.md) | After a network outage, workers kept the address of another interface |
 | [link-splits-joined-unchecked](bugs/link-splits-joined-unchecked.md) | The results of `RandomLinkSplit` were joined with wrong labels and weights |
@@ -294,17 +302,21 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [loaded-model-could-not-be-scripted](bugs/loaded-model-could-not-be-scripted.md) | `torch.jit.script` failed on a loaded model that converts its inputs |
 | [long-settings-broke-list](bugs/long-settings-broke-list.md) | One job's long setting made `list` unreadable for every user |
 | [lost-commit-deleted-saved-step](bugs/lost-commit-deleted-saved-step.md) | A step without any replica was reported as saved, and the saved weights were deleted |
+| [machine-that-opens-no-connection-stopped-saves](bugs/machine-that-opens-no-connection-stopped-saves.md) | A machine that could open no connection stopped a job's saves |
 | [malformed-state-was-retried](bugs/malformed-state-was-retried.md) | A job with a malformed initial state stalled instead of failing |
 | [matrix-market-pairs-off-by-one](bugs/matrix-market-pairs-off-by-one.md) | Pairs beside a Matrix Market file were off by one |
 | [mean-over-no-edges-fails-job](bugs/mean-over-no-edges-fails-job.md) | A mean over an empty set of edges failed the job |
 | [memory-error-failed-job](bugs/memory-error-failed-job.md) | One flipped bit in a worker's best weights failed the job |
 | [metadata-copy-handled-whole](bugs/metadata-copy-handled-whole.md) | Holders read, rewrote and sent their copy in one piece |
+| [missing-history-hid-incomplete-archive](bugs/missing-history-hid-incomplete-archive.md) | A missing history piece hid that a step was not archived |
 | [model-state-copies-exceed-reservation](bugs/model-state-copies-exceed-reservation.md) | Copies of the model state exceeded the reservation in recoveries and whitened jobs |
 | [move-prefetch-exceeds-reservation](bugs/move-prefetch-exceeds-reservation.md) | Members exceeded their reservation while a move was prepared |
 | [negative-loss-exported-early-model](bugs/negative-loss-exported-early-model.md) | A negative loss made a job export an earlier, worse model |
 | [negative-nan-broke-metrics](bugs/negative-nan-broke-metrics.md) | One job made `/metrics` unparsable |
 | [nested-json-crashed-workers](bugs/nested-json-crashed-workers.md) | Nested JSON in an upload crashed workers |
+| [new-decoder-got-old-edge-means](bugs/new-decoder-got-old-edge-means.md) | A new decoder's missing edge features got the old model's means |
 | [new-decoder-lacked-edge-features](bugs/new-decoder-lacked-edge-features.md) | `--new-output-layer` gave the new decoder no edge features |
+| [new-leader-freed-hung-workers-memory](bugs/new-leader-freed-hung-workers-memory.md) | A new leader counted a hung worker's memory as free |
 | [new-map-skipped-dropout-noise-limit](bugs/new-map-skipped-dropout-noise-limit.md) | A job on a new partition map used stale rows above the limit on dropout noise |
 | [no-constant-warning-with-ranking-metrics](bugs/no-constant-warning-with-ranking-metrics.md) | A useless link model got no warning with `--metric mrr` |
 | [node-label-names-on-edges](bugs/node-label-names-on-edges.md) | The nodes' `label_names.txt` named the classes of edges |
@@ -313,13 +325,15 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [numeric-name-range-as-positions](bugs/numeric-name-range-as-positions.md) | A range of numeric column names was read as positions |
 | [old-leader-changes-missed-holders](bugs/old-leader-changes-missed-holders.md) | The changes of a 0.3.0 leader never reached the holders |
 | [old-store-check-missed-late-workers](bugs/old-store-check-missed-late-workers.md) | The check for an old store of 0.3.0 missed machines that started late |
+| [old-weights-accept-other-input](bugs/old-weights-accept-other-input.md) | Old or foreign weights were applied to other input without an error |
 | [one-worker-received-all-replicas](bugs/one-worker-received-all-replicas.md) | One worker received the second replicas of a whole rack |
 | [only-categorical-features](bugs/only-categorical-features.md) | Categorical columns could not be the only features |
 | [open-uploads-stopped-checkpoints](bugs/open-uploads-stopped-checkpoints.md) | One user's unfinished uploads stopped other jobs' checkpoints |
-| [outdated-dataset-on-all-participants](bugs/outdated-dataset-on-all-participants.md) | A job can succeed on an outdated copy of its dataset |
+| [outdated-dataset-on-all-participants](bugs/outdated-dataset-on-all-participants.md) | A job succeeded on an outdated copy of its dataset |
 | [pair-array-rows-follow-sorted-ids](bugs/pair-array-rows-follow-sorted-ids.md) | An array of pairs indexed the sorted IDs instead of the node table |
 | [pair-features-exceed-memory-limit](bugs/pair-features-exceed-memory-limit.md) | `prepare` exceeded `--memory-limit` when many pairs copied the features of few edges |
 | [pair-features-get-other-mean](bugs/pair-features-get-other-mean.md) | `predict --pairs` filled a missing pair feature with the dataset's mean |
+| [pairs-on-dataset-ignored-endpoint-names](bugs/pairs-on-dataset-ignored-endpoint-names.md) | `--pairs` on a dataset reversed every pair |
 | [pairs-reversed-against-edges](bugs/pairs-reversed-against-edges.md) | Pair tables were read with their endpoints swapped |
 | [parenthesized-negative-loses-sign](bugs/parenthesized-negative-loses-sign.md) | A feature `(1.5)` was read as 1.5 |
 | [parquet-edge-columns-selected-by-name](bugs/parquet-edge-columns-selected-by-name.md) | `prepare_parquet` hid edge columns from the importer's rules |
@@ -335,10 +349,12 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [python-state-dropped-by-capture](bugs/python-state-dropped-by-capture.md) | Auxiliary losses, counters, generators and gradient hooks were dropped |
 | [raised-priority-ends-time-slice](bugs/raised-priority-ends-time-slice.md) | Raising a running job's priority ended its time slice |
 | [recovery-repeats-broken-links](bugs/recovery-repeats-broken-links.md) | Recoveries repeated the links that had just failed |
+| [refusals-of-ambiguous-input](bugs/refusals-of-ambiguous-input.md) | Misread inputs that are now refused instead of read |
 | [refused-sweep-blocks-user](bugs/refused-sweep-blocks-user.md) | The uploads of a refused sweep kept their user from submitting any job |
 | [removal-discarded-other-histories](bugs/removal-discarded-other-histories.md) | Giving up one machine discarded the history of another |
 | [replaced-checks-are-less-strict](bugs/replaced-checks-are-less-strict.md) | Four checks that changed with the fixes of 0.4.1 are less strict |
 | [replaced-coordinator-resolves-itself](bugs/replaced-coordinator-resolves-itself.md) | A replaced coordinator that resolved its host name to itself removed its successor's member |
+| [replay-from-copied-replicas-failed](bugs/replay-from-copied-replicas-failed.md) | A replay could not continue from the workers' copied files |
 | [replay-takes-other-instruction-set](bugs/replay-takes-other-instruction-set.md) | A crash failed a replay on mixed instruction sets |
 | [replica-target-stayed-in-own-rack](bugs/replica-target-stayed-in-own-rack.md) | After 3 s without another rack, both replicas stayed in the job's own rack |
 | [request-mark-in-later-transaction](bugs/request-mark-in-later-transaction.md) | A repeated request failed although it had taken effect |
@@ -360,19 +376,23 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [shutdown-lost-steps-silently](bugs/shutdown-lost-steps-silently.md) | A shutdown gave up unsaved steps without a warning |
 | [silent-holder-blocked-restore](bugs/silent-holder-blocked-restore.md) | One holder that sent nothing blocked a restore |
 | [silent-member-blamed-on-disks](bugs/silent-member-blamed-on-disks.md) | A paused worker was reported as a fault of the disks |
+| [single-class-dataset-taken-for-class-zero](bugs/single-class-dataset-taken-for-class-zero.md) | A dataset of one text class was scored and fine-tuned as class 0 |
 | [single-class-scored-as-class-zero](bugs/single-class-scored-as-class-zero.md) | `predict` scored labels of a single text class as the model's class 0 |
 | [slow-etcd-prevented-elections](bugs/slow-etcd-prevented-elections.md) | No leader was elected while etcd's disks were slow |
 | [slow-link-is-never-replaced](bugs/slow-link-is-never-replaced.md) | A member with a lossy or delayed link was never replaced |
+| [slow-worker-got-whole-share-back](bugs/slow-worker-got-whole-share-back.md) | A worker that was still slow got its whole share back |
 | [slurm-coordinator-crash](bugs/slurm-coordinator-crash.md) | `train.sbatch` gave up after its coordinator crashed |
 | [slurm-crashed-spare-stopped-saves](bugs/slurm-crashed-spare-stopped-saves.md) | `train.sbatch` saved nothing after its spares crashed |
 | [slurm-deleted-unarchived-steps](bugs/slurm-deleted-unarchived-steps.md) | `train.sbatch` deleted the only replicas of saved steps |
 | [slurm-inherited-variables](bugs/slurm-inherited-variables.md) | Variables of the submitting shell misled `train.sbatch` |
 | [slurm-node-and-switch-names](bugs/slurm-node-and-switch-names.md) | `train.sbatch` failed on node aliases and on fat trees |
+| [slurm-pruned-intact-history-copy](bugs/slurm-pruned-intact-history-copy.md) | `train.sbatch` deleted an intact history piece beside a damaged copy |
 | [slurm-pruned-last-history-copy](bugs/slurm-pruned-last-history-copy.md) | `train.sbatch` deleted the archive with the last copy of a history piece |
 | [slurm-pruned-later-archive](bugs/slurm-pruned-later-archive.md) | `train.sbatch` deleted the archive of its latest allocation |
 | [slurm-wait-never-reached-coordinator](bugs/slurm-wait-never-reached-coordinator.md) | `train.sbatch` gave up its allocation after one crash of a coordinator |
 | [small-loss-disabled-guard](bugs/small-loss-disabled-guard.md) | A captured loss of small magnitude disabled the guard |
 | [snapshot-before-replacement-has-no-quorum](bugs/snapshot-before-replacement-has-no-quorum.md) | Coordinators that were restored from a snapshot from before a replacement never elected a leader |
+| [spare-prefetch-exceeded-machine-limit](bugs/spare-prefetch-exceeded-machine-limit.md) | Idle workers loaded shards into memory that a job still used |
 | [stalled-job-keeps-workers-from-update](bugs/stalled-job-keeps-workers-from-update.md) | A stalled job kept its workers from a job that waited for an update |
 | [stalled-job-never-preempts](bugs/stalled-job-never-preempts.md) | A job that had lost its workers never preempted another |
 | [stalled-queue-blocks-leader](bugs/stalled-queue-blocks-leader.md) | One worker's crash blocked the leader for seconds if many jobs were queued |
@@ -384,14 +404,17 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [sweep-refused-booleans](bugs/sweep-refused-booleans.md) | A sweep refused booleans for `standardize` and `linear_head` |
 | [sweep-retry-duplicated-jobs](bugs/sweep-retry-duplicated-jobs.md) | A retried sweep queued jobs twice |
 | [sweep-wait-ignored-timeout](bugs/sweep-wait-ignored-timeout.md) | `wait SWEEP --timeout` continued while jobs kept ending |
+| [tests-raced-with-limits](bugs/tests-raced-with-limits.md) | Two tests failed now and then |
 | [thread-limit-stopped-saves](bugs/thread-limit-stopped-saves.md) | A member that could not start a thread stopped all saves |
 | [time-category-depends-on-resolution](bugs/time-category-depends-on-resolution.md) | One time became two categories in parts of two resolutions |
 | [time-column-becomes-weight](bugs/time-column-becomes-weight.md) | Unix times became edge weights beside a label column |
 | [time-limit-counts-outage](bugs/time-limit-counts-outage.md) | The time limit counted the time in which a job had no worker |
 | [train-deleted-its-own-input](bugs/train-deleted-its-own-input.md) | `train --overwrite` deleted the checkpoint or weights from which it started |
 | [train-kept-run-of-other-names](bugs/train-kept-run-of-other-names.md) | `train` kept a finished run after its categories were renamed |
+| [training-nodes-made-false-stragglers](bugs/training-nodes-made-false-stragglers.md) | Healthy workers were excluded when the training nodes lay in one region |
 | [unit-matrix-refused](bugs/unit-matrix-refused.md) | `predict` refused an adjacency matrix whose entries were all 1 |
 | [unlabeled-negatives-become-links](bugs/unlabeled-negatives-become-links.md) | Rows `u v 0` without a header became links |
+| [unreachable-idle-machine-delayed-saves](bugs/unreachable-idle-machine-delayed-saves.md) | An idle machine that reached only the leader delayed every save |
 | [unreadable-job-directory-stopped-worker](bugs/unreadable-job-directory-stopped-worker.md) | One damaged job directory kept a worker from starting |
 | [unusable-split-makes-negatives-edges](bugs/unusable-split-makes-negatives-edges.md) | If `predict` could not use a split, the negatives of an edge list became edges |
 | [unused-node-labels-are-validated](bugs/unused-node-labels-are-validated.md) | Edge tasks refused a node table because of its unused labels |
