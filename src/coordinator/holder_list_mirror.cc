@@ -5,6 +5,7 @@
 #include "common/checksum.h"
 #include "common/coordinator_registry.h"
 #include "common/files.h"
+#include "coordinator/bootstrap_marker.h"
 #include "coordinator/leader/state_persistence.h"
 
 namespace halograph {
@@ -40,7 +41,9 @@ HolderListMirror::HolderListMirror(const ClusterConfig& cluster, MetadataStore& 
       registry_(cluster.registry),
       cluster_id_(cluster.cluster_id),
       path_(directory / "machine_list"),
+      credentials_directory_(cluster.credentials_directory),
       poll_interval_(convert_to_duration(std::min(cluster.failure_timeout_seconds / 10, 1.0))),
+      may_bootstrap_(has_bootstrap_marker(credentials_directory_)),
       list_(read_list(path_, cluster.cluster_id)),
       loop_(get_system_runtime(), "holder-list") {
   loop_.start_loop([this] { return update_copy(); });
@@ -62,6 +65,10 @@ Instant HolderListMirror::update_copy() {
     }
   } catch (const Error& error) {
     spdlog::debug("cannot read the list of holders: {}", error.what());
+  }
+  if (may_bootstrap_ && list.header().has_confirmed_version()) {
+    remove_bootstrap_marker(credentials_directory_);
+    may_bootstrap_ = false;
   }
   const auto get_order = [](const proto::MetadataHeader& header) {
     return std::pair(get_version_key(header.version()), header.has_confirmed_version());

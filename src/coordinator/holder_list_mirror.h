@@ -2,9 +2,10 @@
 //
 // If the store is emptied while every worker that knows the list is down, only this copy shows that the
 // cluster is not new. See docs/design/metadata.md. The same reads pass the coordinators' addresses to
-// cluster.registry.
+// cluster.registry, and end the validity of the bootstrap marker.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <mutex>
 
@@ -24,6 +25,9 @@ class HolderListMirror {
   // The latest list that the store has had, or an empty one.
   proto::HolderList get_list();
 
+  // Whether this process started with a bootstrap marker, and the store has had no confirmed holders since.
+  bool may_bootstrap() const { return may_bootstrap_; }
+
  private:
   Instant update_copy();
 
@@ -31,7 +35,9 @@ class HolderListMirror {
   const std::shared_ptr<CoordinatorRegistry> registry_;
   const std::string cluster_id_;
   const std::filesystem::path path_;
+  const std::filesystem::path credentials_directory_;
   const Duration poll_interval_;
+  std::atomic<bool> may_bootstrap_;
   std::mutex mutex_;
   proto::HolderList list_;
   BackgroundLoop loop_;

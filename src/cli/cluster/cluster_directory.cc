@@ -6,6 +6,7 @@
 #include "cli/json_files.h"
 #include "common/checksum.h"
 #include "common/files.h"
+#include "coordinator/bootstrap_marker.h"
 #include "coordinator/http/coordinator_client.h"
 #include "dataset/byte_source.h"
 #include "net/address.h"
@@ -73,6 +74,7 @@ ClusterConfig create_cluster_directory(const std::filesystem::path& directory,
   config.coordinators = std::move(coordinators);
   update_coordinator_urls(config);
   rotate_credentials(directory, config, {.has_token = true, .has_certificates = true, .has_secret = true});
+  create_bootstrap_marker(directory / kCredentialsDirectoryName);
   return config;
 }
 

@@ -15,6 +15,7 @@
 #include "cli/notice.h"
 #include "common/directory_lock.h"
 #include "common/http_client.h"
+#include "coordinator/bootstrap_marker.h"
 #include "coordinator/etcd/etcd_client.h"
 #include "coordinator/etcd/member_process.h"
 
@@ -199,12 +200,19 @@ void LocalCluster::start_cluster(const LocalClusterOptions& options) {
   write_cluster_file();
   std::ranges::for_each(config_.coordinators, check_ports_are_free);
   std::filesystem::create_directories(directory_ / "logs");
+  // Every worker starts, so none can return with an earlier history.
+  const std::filesystem::path credentials_directory = directory_ / config_.credentials_directory.filename();
+  create_bootstrap_marker(credentials_directory);
   try {
     for (Node& node : nodes_) {
       start_node(node);
     }
     write_cluster_file();
     wait_until_ready();
+    // A single machine has no holders yet.
+    if (layout_.machine_count > 1) {
+      remove_bootstrap_marker(credentials_directory);
+    }
   } catch (const std::exception&) {
     stop_cluster(Duration::zero());
     throw;

@@ -1,4 +1,4 @@
-// workers, drain, remove-machine and user.
+// workers, drain, remove-machine, bootstrap and user.
 #include "cli/cluster/cluster_directory.h"
 #include "cli/commands/client_command.h"
 #include "cli/json_files.h"
@@ -6,6 +6,7 @@
 #include "cli/progress_bar.h"
 #include "cli/table.h"
 #include "common/byte_count.h"
+#include "coordinator/bootstrap_marker.h"
 
 namespace halograph {
 namespace {
@@ -22,8 +23,18 @@ struct AdministrationFlags {
   std::filesystem::path output_directory;
 };
 
+// Coordinators that are installed from the directory of `cluster init` later must not begin a second history.
+void record_completed_bootstrap(const ApiClient& client) {
+  remove_bootstrap_marker(client.get_cluster_config().credentials_directory);
+}
+
 void list_workers(ApiClient& client, const AdministrationFlags& flags) {
   nlohmann::json reply = client.get_json("/v1/workers");
+  if (std::ranges::any_of(reply.at("workers"), [](const nlohmann::json& worker) {
+        return worker.value("holds_metadata", false);
+      })) {
+    record_completed_bootstrap(client);
+  }
   if (flags.prints_json) {
     fmt::print("{}", format_json(reply));
     return;
@@ -66,6 +77,11 @@ void remove_machine(ApiClient& client, const AdministrationFlags& flags) {
   client.send_json("DELETE", "/v1/machines/" + encode_url_component(flags.name));
 }
 
+void bootstrap_cluster(ApiClient& client, const AdministrationFlags& /*flags*/) {
+  client.send_json("POST", "/v1/bootstrap");
+  record_completed_bootstrap(client);
+}
+
 // Holds all that a client needs and none of the nodes' credentials.
 void write_client_files(const ClusterConfig& cluster, const std::string& token,
                         const std::filesystem::path& directory) {
@@ -94,6 +110,7 @@ void add_user(ApiClient& client, const AdministrationFlags& flags) {
     body["may_use_high_priority"] = *flags.allows_high_priority;
   }
   const std::string token = client.send_json("POST", "/v1/users", body).at("token");
+  record_completed_bootstrap(client);
   if (flags.output_directory.empty()) {
     fmt::print("{}\n", token);
     return;
@@ -140,6 +157,10 @@ void add_administration_commands(CLI::App& app) {
       add_client_command(app, "remove-machine", "Tell the cluster that a stopped machine will not return",
                          flags, remove_machine),
       "MACHINE", kMachineHelp);
+
+  add_client_command(app, "bootstrap",
+                     "Let a cluster that has lost all its directories begin without jobs and users", flags,
+                     bootstrap_cluster);
 
   CLI::App* user = app.add_subcommand("user", "Add, update, list and remove users and their tokens");
   const auto add_priority_flag = [&](CLI::App* command) {

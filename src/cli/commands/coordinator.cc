@@ -150,7 +150,8 @@ void run_coordinator(const CoordinatorArguments& arguments) {
                 [&] { return holder_list_mirror.get_list(); }, is_api_reachable,
                 std::bind_front(&DatasetProbe::can_others_read_dataset, &dataset_probe),
                 std::bind_front(&DatasetProbe::probe_archive, &dataset_probe),
-                std::bind_front(&DatasetProbe::has_other_dataset_version, &dataset_probe), can_start_thread});
+                std::bind_front(&DatasetProbe::has_other_dataset_version, &dataset_probe), can_start_thread,
+                [&] { return holder_list_mirror.may_bootstrap(); }});
   ApiGateway gateway(options, *coordinator, *store, dataset_probe);
   spdlog::info("coordinator {} of machine {} serves the API at {}", arguments.name, machine,
                format_address({self.host, self.http_port}));

@@ -236,6 +236,20 @@ ApiResponse handle_remove_machine(ApiCall& call) {
   return make_json_response({{"machine", machine}, {"is_removed", is_removed}});
 }
 
+ApiResponse handle_bootstrap_cluster(ApiCall& call) {
+  // The permission must not outlast a request that fails.
+  call.access_state(
+      [](ClusterState& state) {
+        const bool had_permission = std::exchange(state.rollback_guard.may_bootstrap, true);
+        advance_holder_change(state);
+        state.rollback_guard.may_bootstrap = had_permission;
+        require_initialized_store(state);
+      },
+      std::not_fn(is_new_store_awaiting_workers), kNoDeadline);
+  call.wait_for_confirmation();
+  return make_json_response(json::object());
+}
+
 ApiResponse handle_get_caller(ApiCall& call) {
   call.access_state([](ClusterState&) {});  // Checks the token.
   return make_json_response(format_user(call.get_caller()));

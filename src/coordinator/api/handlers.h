@@ -52,6 +52,7 @@ ApiResponse handle_drain_machine(ApiCall& call);
 ApiResponse handle_get_drain(ApiCall& call);
 ApiResponse handle_undrain_machine(ApiCall& call);
 ApiResponse handle_remove_machine(ApiCall& call);
+ApiResponse handle_bootstrap_cluster(ApiCall& call);
 ApiResponse handle_get_caller(ApiCall& call);
 ApiResponse handle_list_users(ApiCall& call);
 ApiResponse handle_create_user(ApiCall& call);

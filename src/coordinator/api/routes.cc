@@ -265,6 +265,8 @@ std::span<const Route> get_routes() {
        "Return a drained machine to service"},
       {"DELETE", "/v1/machines/{machine}", kAdministrator, handle_remove_machine,
        "Forget a machine that is gone for good"},
+      {"POST", "/v1/bootstrap", kAdministrator, handle_bootstrap_cluster,
+       "Begin without jobs and users after all directories were lost"},
       {.method = "POST",
        .path = "/v1/coordinators/{name}/replace",
        .access = kAdministrator,

@@ -64,6 +64,8 @@ struct CoordinatorEnvironment {
       [](const std::string&, const std::string&) { return false; };
   // Whether this process is below its limit of threads. Each connection of the API needs one.
   std::function<bool()> can_start_thread = [] { return true; };
+  // Whether an empty store is a new cluster's. See coordinator/bootstrap_marker.h. It does not block.
+  std::function<bool()> may_bootstrap = [] { return true; };
 };
 
 }  // namespace halograph

@@ -105,6 +105,7 @@ struct RollbackGuard {
   // This process has watched the store run since a leader excluded a rollback, so the term is no restart.
   bool is_store_continuous = false;
   bool is_store_new = false;          // It had never known two machines at the start of the term.
+  bool may_bootstrap = true;          // An administrator has declared that no earlier history remains.
   bool is_store_incomplete = false;   // as in proto::HeaderRecord
   proto::HolderList own_holder_list;  // from this coordinator's directory
   // Once it has its header, the leader replaces the store's contents with it, and resigns.

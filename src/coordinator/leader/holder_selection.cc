@@ -200,7 +200,8 @@ void set_first_holders(ClusterState& state, const Holders& holders) {
 void advance_holder_change(ClusterState& state) {
   const Replication& replication = state.replication;
   if (replication.header.holders().empty()) {
-    if (!is_new_store_awaiting_workers(state) && has_two_live_machines(state)) {
+    if (!is_bootstrap_required(state) && !is_new_store_awaiting_workers(state) &&
+        has_two_live_machines(state)) {
       if (const Holders holders = propose_holders(state); !holders.empty()) {
         set_first_holders(state, holders);
       }

@@ -123,6 +123,7 @@ void Leader::post_event(Event event) {
 
 void Leader::load_state() {
   state_.rollback_guard.own_holder_list = environment_.get_holder_list();
+  state_.rollback_guard.may_bootstrap = environment_.may_bootstrap();
   watchdog_.run_bounded_operation([&] {
     const std::map<std::string, Bytes> contents = environment_.store.read_prefix("");
     state_.now = environment_.runtime.get_time();

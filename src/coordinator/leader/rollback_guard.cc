@@ -569,6 +569,14 @@ void give_up_machine(ClusterState& state, const std::string& machine) {
   });
 }
 
+bool is_bootstrap_required(const ClusterState& state) {
+  const Replication& replication = state.replication;
+  // A store of release 0.1.0 may have only users. A removal has given up the history that a list names.
+  return state.rollback_guard.is_store_new && !state.rollback_guard.may_bootstrap &&
+         replication.header.holders().empty() && !replication.header.has_jobs() &&
+         replication.known_versions.removal_terms().empty();
+}
+
 bool is_new_store_awaiting_workers(const ClusterState& state) {
   // Simulated machines share one disk.
   return state.rollback_guard.is_store_new && !state.config.is_simulated &&
@@ -584,6 +592,13 @@ void require_initialized_store(const ClusterState& state) {
                 "the leader knows workers on {} machines, expected at least 2; start the workers, which may "
                 "hold jobs that the metadata store lacks",
                 machine_count);
+  }
+  if (is_bootstrap_required(state)) {
+    throw_error(
+        ErrorCode::kUnavailable,
+        "the metadata store and the directories of all running workers are empty; start the workers "
+        "that have the cluster's directories, or run `halograph bootstrap` with the token of `cluster "
+        "init` to begin without jobs and users");
   }
   require_write_quorum(state);
   throw_error(ErrorCode::kUnavailable,

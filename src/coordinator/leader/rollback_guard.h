@@ -32,6 +32,9 @@ bool does_guard_await_machine(const ClusterState& state, const std::string& mach
 // that are not registered. Does nothing unless the guard is active.
 void give_up_machine(ClusterState& state, const std::string& machine);
 
+// Whether the store is empty, and no administrator has declared that the cluster is new or starts again.
+bool is_bootstrap_required(const ClusterState& state);
+
 // Whether two emptied machines may have connected before a live one that knows the cluster.
 bool is_new_store_awaiting_workers(const ClusterState& state);
 

@@ -65,6 +65,15 @@ def get_first_reply(cluster: LocalCluster, path: str) -> HttpResponse:
     return wait_until(try_request, f"a reply to GET {path}")
 
 
+def wait_for_metadata_copies(cluster: LocalCluster, text: str, worker_names: list[str] | None = None) -> None:
+    def has_text(name: str) -> bool:
+        path = get_directory(cluster, name) / "cluster/metadata.log"
+        return path.exists() and text.encode() in path.read_bytes()
+
+    names = worker_names or cluster.get_process_names("worker")
+    wait_until(lambda: all(map(has_text, names)), f"{text} in every copy of the metadata", 30)
+
+
 def wait_for_members(cluster: LocalCluster, names: list[str], observers: Iterable[str] = ()) -> None:
     """Waits until `observers`, by default these coordinators, have recorded them as etcd's only members."""
 

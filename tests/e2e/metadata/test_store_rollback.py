@@ -15,6 +15,7 @@ from e2e_support.store_faults import (
     kill_processes,
     restart_processes,
     restore_directories,
+    wait_for_metadata_copies,
 )
 
 FAILURE_TIMEOUT = 2
@@ -51,15 +52,6 @@ def wait_for_holders(cluster, expected_names):
         return names == set(expected_names) and not cluster.get_json("/v1/health")["is_holder_change_pending"]
 
     wait_until(has_expected_holders, f"the holders {expected_names}", 30)
-
-
-def wait_for_metadata_copies(cluster, text, worker_names=None):
-    def has_text(name):
-        path = get_directory(cluster, name) / "cluster/metadata.log"
-        return path.exists() and text.encode() in path.read_bytes()
-
-    worker_names = worker_names or cluster.get_process_names("worker")
-    wait_until(lambda: all(map(has_text, worker_names)), f"{text} in every copy of the metadata", 30)
 
 
 def test_worker_on_the_old_disk_of_the_store_does_not_exclude_a_rollback(cluster, small_dataset):
@@ -390,19 +382,6 @@ def test_lost_copies_are_given_up_only_by_an_administrator(start_cluster, small_
     wait_until(lambda: b"lacks confirmed changes" in get_first_reply(cluster, "/v1/jobs").body, "the refusal")
     cluster.run_command("remove-machine", "machine-0")
     run_job(cluster, small_dataset)
-
-
-@pytest.mark.xfail(reason="empty disks look like a new cluster's", strict=True, raises=AssertionError)
-def test_cluster_whose_running_nodes_are_all_empty_denies_no_job(start_cluster, small_dataset):
-    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
-    job_id = run_job(cluster, small_dataset)
-    empty_store(cluster)
-    for name in ("worker-0", "worker-1"):
-        shutil.rmtree(get_directory(cluster, name))
-        cluster.restart_process(name)
-    with contextlib.suppress(TimeoutError):
-        wait_for_service(cluster)
-    assert get_first_reply(cluster, f"/v1/jobs/{job_id}").status != 404
 
 
 @pytest.mark.xfail(

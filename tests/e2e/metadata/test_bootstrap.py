@@ -1,0 +1,91 @@
+"""Only `cluster init`, `cluster up` and `bootstrap` let a cluster begin on empty directories."""
+
+import shutil
+import subprocess
+
+import pytest
+from e2e_support import wait_until
+from e2e_support.deployed_cluster import deploy_cluster
+from e2e_support.store_faults import (
+    get_directory,
+    get_first_reply,
+    kill_processes,
+    restart_processes,
+    wait_for_metadata_copies,
+)
+
+FIRST_NODES = ["coordinator-0", "worker-0", "worker-1"]
+
+
+def empty_directories(cluster):
+    """Stops every node, and empties the directories of FIRST_NODES."""
+    kill_processes(cluster, cluster.processes)
+    for name in FIRST_NODES:
+        shutil.rmtree(get_directory(cluster, name))
+
+
+def get_job_list_reply(cluster):
+    """Waits until the leader serves, or asks for a bootstrap."""
+
+    def try_request():
+        reply = get_first_reply(cluster, "/v1/jobs")
+        return reply if reply.status == 200 or b"halograph bootstrap" in reply.body else None
+
+    return wait_until(try_request, "service or a refusal")
+
+
+def test_cluster_whose_running_nodes_are_all_empty_denies_no_job(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", 2, machines=3)
+    job_id = cluster.submit_job(small_dataset, 4)
+    wait_for_metadata_copies(cluster, job_id)
+    empty_directories(cluster)
+    restart_processes(cluster, FIRST_NODES)
+    assert get_job_list_reply(cluster).status == 503
+    assert get_first_reply(cluster, f"/v1/jobs/{job_id}").status == 503
+    cluster.run_command("submit", small_dataset, "--workers", 2, "--retry-timeout", 1, exit_status=5)
+    cluster.restart_process("worker-2")
+    assert [job["job_id"] for job in cluster.get_json("/v1/jobs")["jobs"]] == [job_id]
+
+
+def test_bootstrap_begins_a_history_only_on_an_empty_store(start_cluster):
+    cluster = start_cluster("--failure-timeout", 2)
+    empty_directories(cluster)
+    restart_processes(cluster, FIRST_NODES[:-1])
+    cluster.run_command("bootstrap", "--retry-timeout", 1, exit_status=5)
+    cluster.restart_process(FIRST_NODES[-1])
+    assert get_job_list_reply(cluster).status == 503
+    cluster.run_command("bootstrap")
+    cluster.run_command("user", "add", "ada")
+    cluster.run_command("bootstrap")
+    assert [user["name"] for user in cluster.get_json("/v1/users")["users"]] == ["ada"]
+
+
+@pytest.mark.private_namespaces
+@pytest.mark.parametrize("is_read_only", [False, True])
+def test_marker_of_cluster_init_is_valid_only_if_it_can_be_removed(tmp_path, is_read_only):
+    with deploy_cluster(tmp_path / "lab", ["127.0.0.1"], tmp_path, "--failure-timeout", 2) as cluster:
+        credentials = cluster.directory / "credentials"
+        if is_read_only:
+            kill_processes(cluster, ["coordinator-0"])
+            subprocess.run(["mount", "--bind", "-o", "ro", credentials, credentials], check=True)
+            cluster.restart_process("coordinator-0")
+        for name in FIRST_NODES[1:]:
+            cluster.start_node(name)
+        if not is_read_only:
+            wait_until(lambda: not (credentials / "bootstrap").exists(), "the removal of the marker")
+            empty_directories(cluster)
+            restart_processes(cluster, FIRST_NODES)
+        assert get_job_list_reply(cluster).status == 503
+
+
+@pytest.mark.parametrize("command", [["workers"], ["user", "add", "ada"]], ids=" ".join)
+def test_administrator_removes_the_marker_of_a_cluster_that_has_formed(start_cluster, command):
+    cluster = start_cluster()
+    marker = cluster.directory / "credentials/bootstrap"
+    # A coordinator that starts without the marker ignores it.
+    kill_processes(cluster, ["coordinator-0"])
+    cluster.restart_process("coordinator-0")
+    cluster.get_json("/v1/health")
+    marker.touch()
+    cluster.run_command(*command)
+    assert not marker.exists()
