@@ -1,13 +1,34 @@
-# Three restarts that no rule can decide (open)
+# Three losses and outages that no restart rule can prevent (open)
 
-**Found** by a review of the documents, and reproduced by independent tests. In each case the running nodes have the same bytes as in another history, in which the opposite answer is required. The leader sees nothing else, so no rule is right in both.
+**Found** by a review of the documents, and reproduced by independent tests. A leader decides from the bytes of the running nodes alone. If two histories leave the same bytes and require opposite answers, no rule is right in both.
 
-| Case | The history that looks the same | What holds | Test, expected to fail |
-|---|---|---|---|
-| A removed machine returns beside a snapshot of the store and of the other holder | A power cut at the time of the snapshot, after which the cluster must serve | The first running worker with a copy or list of the later history causes 503, and that history stays whole on its holders until an administrator chooses | `test_returned_machine_does_not_hide_a_rollback` |
-| The store and all running workers are empty, whether the other machines are down or have lost their copies too | A new cluster, which must start by itself | The first earlier worker that returns restores its history, or causes 503 if the new one has jobs or users. Its list suffices for a 503 only while the new one has neither | `test_cluster_whose_running_nodes_are_all_empty_denies_no_job` |
-| Up to four machines restart without one | The absent machine and one with an old disk were the two that confirmed a change, so the cluster must wait | The error names the machine, and `remove-machine` ends the wait | `test_three_machines_restart_without_one` |
+## Two outdated disks
 
-The second case could be decided if only a command started a history. Every new cluster, each Slurm allocation and each restore on empty directories would then need that command, and whoever restores would run it anyway. That changes the deployment, and was not built. A follower's list is not consulted either: it matters only with an external etcd, since a supervised member shares its directory with that list.
+A removed machine B returns beside a snapshot of the store and of the other holder A, while B's replacement C is down. Every running node then has the bytes that a power cut at the time of the snapshot leaves. After that power cut, A and B are all holders, and the cluster must serve. So it serves here too, without the changes that A and C confirmed.
 
-The third could be decided by confirming on three of four machines. Two failures would then stop every save, which the guarantees exclude.
+| Considered | Why it fails |
+|---|---|
+| Erase or mark B when it is removed | `remove-machine` is for a machine that does not answer |
+| Refuse disks whose last write is old | A long outage looks the same, and clocks would decide safety |
+| Require a command after every restart of the store | The cluster would not recover from a power cut by itself, and the administrator knows no more than the leader |
+| A counter outside the snapshot, as in the credentials | A snapshot of the machine includes it |
+
+**What holds.** The first running worker with a copy or list of the later history causes 503, and that history stays whole on its holders until an administrator chooses.
+
+**Test,** expected to fail: `test_returned_machine_does_not_hide_a_rollback`.
+
+## The store and every copy are lost
+
+No node has the records, so nothing can restore them. More holders only move the limit: every machine up to eight holds a copy already, and a lost holder is replaced at once. The manifests on other workers have no owner, name or idempotency key. Rebuilding jobs from such partial records was the design of 0.3.0, which [undid confirmed requests](../restart-rule.md#problem).
+
+**What holds.** The loss is never served as an empty cluster. The API answers 503 until an administrator gives the changes up, whether a node still [lists the holders](empty-store-served-despite-lists.md) or [none does](empty-directories-began-second-history.md). Archives and exports continue the jobs.
+
+**Test,** expected to fail: `test_job_outlasts_the_store_and_every_holder`.
+
+## Up to four machines restart without one
+
+Two machines must be able to save, so W = 2. One disk may be old. With the absent machine and the old disk as the two that confirmed a change, the others show exactly what they show if that change was never made. Serving would lose it in the first history, so the leader waits in both. With W = 3, two failures among four machines would stop every save, which the guarantees exclude. Using W = 3 only while three machines are up does not help: the absent machine and the old disk may have continued with W = 2 after the others failed.
+
+**What holds.** The error names the machine, and `remove-machine` ends the wait. Holders that kept running prove that their disks are current, so only a restart of the workers too has this effect.
+
+**Test,** expected to fail: `test_three_machines_restart_without_one`.

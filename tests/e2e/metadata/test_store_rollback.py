@@ -371,17 +371,31 @@ def test_users_survive_a_rollback_after_rotations_of_the_token(cluster):
     assert cluster.send_request("GET", "/v1/user", token=token).status == 200
 
 
-def test_lost_copies_are_given_up_only_by_an_administrator(start_cluster, small_dataset):
-    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+def lose_every_copy(cluster, dataset):
+    """Of three machines, only one that is no holder keeps its directory. Returns the ID of a lost job."""
     cluster.run_command("drain", "machine-2")
-    run_job(cluster, small_dataset)
+    job_id = run_job(cluster, dataset)
     empty_store(cluster)
     for name in ("worker-0", "worker-1"):
         shutil.rmtree(get_directory(cluster, name))
     restart_processes(cluster, cluster.get_process_names("worker"))
     wait_until(lambda: b"lacks confirmed changes" in get_first_reply(cluster, "/v1/jobs").body, "the refusal")
+    return job_id
+
+
+def test_lost_copies_are_given_up_only_by_an_administrator(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    lose_every_copy(cluster, small_dataset)
     cluster.run_command("remove-machine", "machine-0")
     run_job(cluster, small_dataset)
+
+
+@pytest.mark.xfail(reason="no node has the job's record", strict=True, raises=AssertionError)
+def test_job_outlasts_the_store_and_every_holder(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    job_id = lose_every_copy(cluster, small_dataset)
+    cluster.run_command("remove-machine", "machine-0")
+    assert cluster.send_request("GET", f"/v1/jobs/{job_id}").status == 200
 
 
 @pytest.mark.xfail(
