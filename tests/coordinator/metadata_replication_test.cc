@@ -1,5 +1,4 @@
 // The holders' copies, the confirmation of changes, and changes of the holders.
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -252,16 +251,50 @@ TEST_F(HolderTest, NewMachinesThatStoreNothingAreDroppedUntilTheyDo) {
   EXPECT_EQ(get_holder_names(), "abcx");
 }
 
-// See docs/known-issues.md.
 TEST_F(HolderTest, NewLeaderDropsNextHoldersThatStoreNothing) {
   start_machines(3);
   blocked_holders_ = {"x", "y", "z"};
   start_workers({"x", "y", "z"});
   start_term();
   reconnect_workers({"a", "b", "c", "x", "y", "z"});
-  advance_seconds(100);
-  EXPECT_THAT(describe_missing_holders(state_), HasSubstr("waits for machines [x, y, z]"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(add_user("ada")), "add_user");
+  advance_seconds(12);
+  EXPECT_TRUE(add_user("ada"));
+  EXPECT_EQ(get_holder_names(), "abc");
+}
+
+TEST_F(HolderTest, FailoverAfterARestartOfTheStoreDropsNoNextHolders) {
+  start_machines(3);
+  blocked_holders_ = {"x", "y", "z"};
+  start_workers({"x", "y", "z"});
+  for (const bool is_store_continuous : {false, true}) {
+    start_term(is_store_continuous);
+    reconnect_workers({"a", "b", "c", "x", "y", "z"});
+    advance_seconds(100);
+    EXPECT_THAT(describe_missing_holders(state_), HasSubstr("waits for machines [x, y, z]"));
+  }
+}
+
+TEST_F(RunningJobTest, StepIsSavedOnlyOnceTheHoldersHaveStoredItsConfirmation) {
+  store_piece("b", take_checkpoint("a", 10));
+  const proto::Piece piece = take_checkpoint("b", 10);
+  blocked_holders_ = {"a", "b"};
+  store_piece("a", piece);
+  const auto store_one_update = [&] {
+    for (auto& [name, worker] : state_.workers) {
+      store_metadata(worker, /*is_holder=*/true);
+    }
+    commit_changes();
+  };
+  store_one_update();
+  store_ordered_manifest("a");
+  store_ordered_manifest("b");
+  EXPECT_LT(get_saved_step(get_job()), 10);
+  store_one_update();
+  EXPECT_EQ(get_saved_step(get_job()), 10);
+  for (const auto& [name, heartbeat] : heartbeats_) {
+    EXPECT_GE(heartbeat.metadata_status().copy_header().confirmed_version().index(),
+              get_job().manifest_index);
+  }
 }
 
 TEST_F(HolderTest, HoldersThatStopStoringAreReplaced) {

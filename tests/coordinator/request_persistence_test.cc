@@ -49,6 +49,20 @@ TEST_F(RequestPersistenceTest, ChangesOfJobs) {
       120, [&](const std::string& job_id) { return !is_job_unfinished(state_.jobs.at(job_id)); });
 }
 
+TEST_F(RequestPersistenceTest, FullBatchFitsInTheTransactionOfOneJob) {
+  start_machines(2);
+  submit_job(3);
+  for (int index = 0; index < 200; ++index) {
+    add_job_event(state_, get_job(), std::string(200, 'x'));
+  }
+  for (int index = 0; index < 200 && !is_batch_full(state_); ++index) {
+    mark_request(std::to_string(index), get_job_key(kJobId));
+  }
+  const auto transactions = take_pending_writes(state_);
+  EXPECT_EQ(transactions.size(), 1);
+  commit_transactions(transactions);
+}
+
 TEST_F(RequestPersistenceTest, DeletionsOfUsers) {
   start_machines(2);
   for (int index = 0; index < 120; ++index) {

@@ -1,6 +1,8 @@
 // What the leader writes to the metadata store, and what the next leader reads.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "coordinator/leader/checkpoint_commit.h"
 #include "tests/coordinator/leader_fixture.h"
 #include "tests/support/error_matchers.h"
@@ -104,6 +106,33 @@ TEST_F(StatePersistenceTest, NoSegmentOutlivesItsUseAcrossLeaders) {
 TEST_F(StatePersistenceTest, MissingSegmentIsReported) {
   store_.erase(store_.lower_bound("segments/"));
   EXPECT_THAT([&] { start_term(); }, throws_error(ErrorCode::kCorruption, "missing key segments/job/"));
+}
+
+TEST_F(LeaderTest, DatasetDescriptionIsStoredOnceForAsLongAsAJobUsesIt) {
+  const std::string info(100'000, 'x');
+  const auto count_stored_infos = [&] { return std::ranges::count(store_ | std::views::values, info); };
+  start_workers({"a", "b"});
+  for (const char* job_id : {"first", "second"}) {
+    submit_job(3, {}, job_id);
+    set_dataset_info(state_, state_.jobs.at(job_id), info);
+    finish_job(state_, state_.jobs.at(job_id), proto::JobRecord::CANCELLED, "");
+  }
+  commit_changes();
+  EXPECT_LT(written_byte_count_, 2 * info.size());
+  delete_job(state_, "first");
+  commit_changes();
+  start_term();
+  EXPECT_EQ(get_dataset_info(state_, state_.jobs.at("second")), info);
+  auto store_without_job = store_;
+  delete_job(state_, "second");
+  commit_changes();
+  EXPECT_EQ(count_stored_infos(), 0);
+
+  store_ = std::move(store_without_job);
+  store_.erase("jobs/second");
+  ASSERT_EQ(count_stored_infos(), 1);
+  start_term();
+  EXPECT_EQ(count_stored_infos(), 0);
 }
 
 class MockStore : public MetadataStore {

@@ -60,32 +60,28 @@ void ApiCall::access_unverified_state(const Leader::StateFunction& function) {
 
 // The change may have revoked the caller's own token, so this does not authorize the caller again.
 void ApiCall::wait_for_confirmation() {
-  // A copy learns of a confirmation with the next commit. Only such a copy reveals the change after a
-  // rollback that two outdated disks have hidden.
-  wait_for_holders(/*records_confirmation=*/true);
-  wait_for_holders(/*records_confirmation=*/false);
-}
-
-void ApiCall::wait_for_holders(bool records_confirmation) {
-  constexpr Duration kReplicationTimeout = std::chrono::seconds(20);
   uint64_t index = 0;
   leader_.call_with_state([&](ClusterState& state) { index = state.replication.log.get_last_index(); });
+  wait_for_holders(index, is_index_confirmed);
+  wait_for_holders(index, is_confirmation_stored);
+}
+
+void ApiCall::wait_for_holders(uint64_t index, bool (*is_stored)(const ClusterState&, uint64_t)) {
+  constexpr Duration kReplicationTimeout = std::chrono::seconds(20);
   leader_.call_with_state(
       [&](ClusterState& state) {
         throw_if_guard_is_active(state);
-        if (!is_index_confirmed(state, index)) {
+        if (!is_stored(state, index)) {
           const std::string error = describe_missing_quorum(state);
           throw ApiConditionError(
               ErrorCode::kUnavailable, kUnconfirmedCondition,
               "the change is in effect, but a rollback of the metadata store could still undo it: " +
                   (error.empty() ? "too few workers have stored it yet; retry the request" : error));
         }
-        state.pending.is_cluster_record_changed |=
-            records_confirmation && get_version_key(state.replication.committed_header.confirmed_version()) <
-                                        std::pair(state.record.leader_term(), index);
+        request_confirmation_commit(state, index);
       },
       [&](const ClusterState& state) {
-        return state.rollback_guard.is_active || is_index_confirmed(state, index) ||
+        return state.rollback_guard.is_active || is_stored(state, index) ||
                !describe_missing_quorum(state).empty();
       },
       environment_.runtime.get_time() + kReplicationTimeout);

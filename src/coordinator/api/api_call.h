@@ -84,7 +84,7 @@ class ApiCall {
   Job& get_owned_job(ClusterState& state) const;
 
  private:
-  void wait_for_holders(bool records_confirmation);
+  void wait_for_holders(uint64_t index, bool (*is_stored)(const ClusterState&, uint64_t));
   void authorize_caller(const ClusterState& state);
   // Throws kConflict if the client has abandoned this attempt for a later one.
   void register_attempt(ClusterState& state);

@@ -70,7 +70,7 @@ ApiResponse handle_get_job(ApiCall& call) {
     Job& job = call.get_job(state);
     description = report_job_progress(state, job);
     description.update({{"dataset", job.record.dataset_location()},
-                        {"dataset_info", json::parse(job.record.dataset_info_json())},
+                        {"dataset_info", json::parse(get_dataset_info(state, job))},
                         {"config", format_job_config(job.config)},
                         {"summary", format_job_summary(state, job)}});
   });

@@ -37,7 +37,7 @@ using nlohmann::json;
 
 constexpr size_t kMaxNameBytes = 1000;
 constexpr size_t kMaxIdempotencyKeyBytes = 256;
-// The job's record holds this and kMaxDatasetInfoBytes.
+// The job's record holds this.
 constexpr size_t kMaxConfigBytes = (size_t{64} << 10) + program::kMaxProgramBytes;
 
 struct Submission {
@@ -59,7 +59,7 @@ struct Submission {
 
   // From the dataset.
   std::string dataset_checksum;
-  std::string dataset_info_json;
+  std::shared_ptr<const std::string> dataset_info_json;  // the same for all jobs of a sweep
   SelectionMetric selection_metric;
   proto::Layout layout;
   bool has_custom_map = false;
@@ -211,13 +211,6 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
   }
   submission.dataset_checksum = info.checksum;
   submission.selection_metric = get_selection_metric(make_model_spec(submission.config, info));
-  json description = format_dataset_info(info);
-  submission.dataset_info_json = description.dump(-1, ' ', false, json::error_handler_t::replace);
-  if (submission.dataset_info_json.size() > kMaxDatasetInfoBytes) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "with its label names, the dataset's description has more than {} bytes; number the labels",
-                kMaxDatasetInfoBytes);
-  }
   const PartitionMap default_map = compute_partition_map(dataset, submission.worker_count,
                                                          is_linear_in_neighbors(submission.predicted_config));
   if (const auto segments = plan_replay_segments(submission.partition_maps, dataset,
@@ -235,6 +228,16 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
   }
   submission.has_custom_map =
       !std::ranges::equal(submission.layout.partition_map().shard_partitions(), default_map.shard_partitions);
+}
+
+std::shared_ptr<const std::string> serialize_dataset_info(const DatasetInfo& info) {
+  std::string text = format_dataset_info(info).dump(-1, ' ', false, json::error_handler_t::replace);
+  if (text.size() > kMaxDatasetInfoBytes) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "with its label names, the dataset's description has more than {} bytes; number the labels",
+                kMaxDatasetInfoBytes);
+  }
+  return std::make_shared<const std::string>(std::move(text));
 }
 
 void complete_from_state(ClusterState& state, const ApiCall& call, Submission& submission) {
@@ -267,7 +270,9 @@ std::vector<Submission> examine_locations(ApiCall& call, const std::vector<Submi
        roots = call.get_options().cluster.dataset_roots](DatasetTasks::Controls& controls) mutable {
         read_dataset(environment, location, {.expected_checksum = checksum, .roots = roots}, controls,
                      [&](const Dataset& dataset) {
+                       const auto info_json = serialize_dataset_info(dataset.get_info());
                        for (Submission& submission : submissions) {
+                         submission.dataset_info_json = info_json;
                          ++controls.read_block_count;  // Restarts the inactivity timeout.
                          prefix_errors(submission.error_prefix,
                                        [&] { plan_submission(dataset, submission); });
@@ -354,7 +359,7 @@ Job& accept_submission(ClusterState& state, const ApiCall& call, const Submissio
   record.set_dataset_checksum(submission.dataset_checksum);
   record.set_is_dataset_version_assumed(is_dataset_version_assumed(submission));
   record.set_awaits_dataset_comparison(record.is_dataset_version_assumed());
-  record.set_dataset_info_json(submission.dataset_info_json);
+  set_dataset_info(state, job, *submission.dataset_info_json);
   record.set_selection_metric(submission.selection_metric.key);
   record.set_is_higher_metric_better(submission.selection_metric.is_higher_better);
   record.set_requested_worker_count(submission.worker_count);

@@ -136,7 +136,7 @@ bool wait_for_further_replicas(ClusterState& state, Job& job, const PieceList& p
 // commit.
 void advance_save(ClusterState& state, Job& job) {
   const PieceList& pieces = job.manifest->pieces();
-  if (is_index_confirmed(state, job.manifest_index) &&
+  if (is_confirmation_stored(state, job.manifest_index) &&
       spans_machines(state.replicas.get_manifest_holders(*job.manifest), kSavedMachineCount) &&
       find_unreplicated_piece(state, job) == nullptr &&
       wait_for_further_replicas(state, job, pieces,

@@ -129,6 +129,10 @@ struct Replication {
   // What the write quorums have stored, and what two machines have too. They differ after `remove-machine`.
   uint64_t quorum_index = 0;
   uint64_t confirmed_index = 0;
+  // The confirmed_index in the header of the latest commit with a version, and of the latest confirmed one.
+  uint64_t committed_confirmed_index = 0;
+  uint64_t stored_confirmed_index = 0;
+  std::map<uint64_t, uint64_t> unstored_confirmed_indices;  // by the index of the commit that raised it
   // Of the latest changes of header.holders and header.next_holders.
   uint64_t holders_index = 1;
   uint64_t next_holders_index = 1;
@@ -142,6 +146,7 @@ struct PendingChanges {
   std::set<std::string> changed_job_ids;
   std::set<std::string> changed_workers;
   std::set<std::string> changed_users;
+  std::set<std::string> changed_dataset_infos;
   bool are_known_versions_changed = false;
   // By the key of a request: the store's key of the change that it has made, or an empty string.
   std::map<std::string, std::string> changed_requests;
@@ -166,6 +171,7 @@ struct ClusterState : DurableRecord<proto::ClusterRecord> {
 
   std::map<std::string, Worker> workers;
   std::map<std::string, Job> jobs;
+  std::map<std::string, std::string> dataset_infos;  // JSON, by JobRecord.dataset_info_checksum
   std::map<std::string, proto::UserRecord> users;
   std::map<std::string, proto::Tombstone> tombstones;  // by the ID of a deleted job
   std::map<std::string, Instant> download_deadlines;   // see download_leases.h

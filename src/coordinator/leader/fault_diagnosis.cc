@@ -193,7 +193,7 @@ std::string diagnose_storage(const ClusterState& state, const Job& job) {
     if (std::string error = describe_missing_holders(state); !error.empty()) {
       return error;
     }
-    if (!is_index_confirmed(state, job.manifest_index) ||
+    if (!is_confirmation_stored(state, job.manifest_index) ||
         !spans_machines(state.replicas.get_manifest_holders(*job.manifest), kSavedMachineCount)) {
       return fmt::format(
           "the manifest of step {} is not yet stored on two machines; check the workers' disks",

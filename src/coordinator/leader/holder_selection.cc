@@ -164,6 +164,7 @@ void set_next_holders(ClusterState& state, const Holders& holders) {
     member.set_machine(machine);
   }
   state.replication.next_holders_index = get_pending_index(state);
+  change_record(state).set_may_abandon_next_holders(!holders.empty());
 }
 
 void promote_next_holders(ClusterState& state) {
@@ -171,6 +172,7 @@ void promote_next_holders(ClusterState& state) {
   header.mutable_holders()->Swap(header.mutable_next_holders());
   header.clear_next_holders();
   header.clear_holders_version();
+  change_record(state).clear_may_abandon_next_holders();
   state.replication.holders_index = get_pending_index(state);
   state.replication.holders_time = state.now;
   spdlog::info("the holders of the metadata are on machines [{}]",
@@ -232,8 +234,10 @@ void plan_holder_change(ClusterState& state) {
   const bool can_wait =
       next_holders.empty() && changes_only_spread(state, holders, proposed_holders) &&
       state.now < replication.holders_time + Timeouts::kHolderChangeInterval * std::ssize(state.workers);
-  // A lost commit may have completed an inherited change, so both of its quorums must first store this term.
-  if (!can_wait && replication.quorum_index >= replication.holders_index) {
+  // After a restart of the store, a lost commit may have completed an inherited change. Both of its quorums
+  // must then store this term first.
+  if (!can_wait &&
+      (state.record.may_abandon_next_holders() || replication.quorum_index >= replication.holders_index)) {
     set_next_holders(state, proposed_holders == holders ? Holders() : proposed_holders);
     request_promises(state);
   }

@@ -177,7 +177,6 @@ void Leader::run_iteration() {
   }
   const bool is_check_due = state_.now >= next_check_time_;
   if (is_check_due) {
-    next_check_time_ = state_.now + get_timeouts(state_).check_interval;
     sessions_->check_failures(environment_.network.measure_input_delay());
     run_periodic_checks(state_);
   }
@@ -190,6 +189,11 @@ void Leader::run_iteration() {
     sessions_->send_periodic_directives();
   }
   start_layout_plans();
+  // With a long queue the checks outlast their interval, and every round trip to a worker would wait for
+  // them.
+  if (is_check_due) {
+    next_check_time_ = environment_.runtime.get_time() + get_timeouts(state_).check_interval;
+  }
   if (!calls.empty()) {
     const std::lock_guard lock(mutex_);
     for (const std::shared_ptr<Call>& call : calls) {
@@ -215,6 +219,9 @@ std::vector<std::shared_ptr<Leader::Call>> Leader::run_ready_calls() {
     }
     // The next call sees this one's consequences, such as the start of a submitted job.
     reconcile_cluster(state_);
+    if (is_batch_full(state_)) {
+      commit_transactions(take_pending_writes(state_));
+    }
     watchdog_.record_progress();
     calls.push_back(call);
     return true;

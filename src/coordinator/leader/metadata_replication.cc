@@ -66,13 +66,20 @@ void examine_confirmed_jobs(ClusterState& state) {
     if (!is_index_confirmed(state, index)) {
       return false;
     }
-    if (const auto job = state.jobs.find(job_id); job != state.jobs.end()) {
-      state.pending.outdated_job_ids.insert(job_id);
-      if (job->second.generation_index == index) {
-        mark_members_outdated(state, job->second);
-      }
+    const auto entry = state.jobs.find(job_id);
+    if (entry == state.jobs.end()) {
+      return true;
     }
-    return true;
+    const Job& job = entry->second;
+    state.pending.outdated_job_ids.insert(job_id);
+    if (job.generation_index == index) {
+      mark_members_outdated(state, job);
+    }
+    if (job.manifest_index != index || !job.manifest || is_manifest_saved(job)) {
+      return true;
+    }
+    request_confirmation_commit(state, index);
+    return is_confirmation_stored(state, index);
   });
 }
 
@@ -96,6 +103,16 @@ uint64_t get_pending_index(const ClusterState& state) { return state.replication
 
 bool is_index_confirmed(const ClusterState& state, uint64_t index) {
   return index <= state.replication.confirmed_index;
+}
+
+bool is_confirmation_stored(const ClusterState& state, uint64_t index) {
+  return index <= state.replication.stored_confirmed_index;
+}
+
+void request_confirmation_commit(ClusterState& state, uint64_t index) {
+  if (is_index_confirmed(state, index) && state.replication.committed_confirmed_index < index) {
+    change_header(state);
+  }
 }
 
 uint64_t request_job_confirmation(ClusterState& state, const Job& job) {
@@ -134,6 +151,10 @@ void update_confirmed_index(ClusterState& state) {
     replication.confirmed_index = index;
     replication.header.mutable_confirmed_version()->set_term(term);
     replication.header.mutable_confirmed_version()->set_index(index);
+    auto& indices = replication.unstored_confirmed_indices;
+    while (!indices.empty() && indices.begin()->first <= index) {
+      replication.stored_confirmed_index = indices.extract(indices.begin()).mapped();
+    }
     examine_confirmed_jobs(state);
     // Until then, an earlier history may still replace this one.
     if (replication.header.has_jobs()) {

@@ -19,7 +19,15 @@ uint64_t get_pending_index(const ClusterState& state);
 
 bool is_index_confirmed(const ClusterState& state, uint64_t index);
 
-// Returns the pending index, and has `job` and its members examined again when that is confirmed.
+// Whether the holders have also stored that `index` is confirmed. Only such a copy reveals the change after a
+// rollback that two outdated disks have hidden, so replies and saves wait for this.
+bool is_confirmation_stored(const ClusterState& state, uint64_t index);
+
+// Causes the commit for which is_confirmation_stored waits, once `index` is confirmed.
+void request_confirmation_commit(ClusterState& state, uint64_t index);
+
+// Returns the pending index, and has `job` and its members examined again when that is confirmed. If it is
+// the index of the job's manifest, they are examined once more when the confirmation is stored.
 uint64_t request_job_confirmation(ClusterState& state, const Job& job);
 
 // Derives the promise of the term and the confirmed index from the holders' reports.

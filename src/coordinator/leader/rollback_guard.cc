@@ -460,6 +460,9 @@ void update_rollback_guard(ClusterState& state) {
     worker.metadata_wait_time = kNoDeadline;  // The guard has sent no update.
   }
   change_record(state).set_verified_term(state.rollback_guard.store_term);
+  if (!state.rollback_guard.is_store_continuous) {
+    change_record(state).clear_may_abandon_next_holders();
+  }
   for (auto& [job_id, job] : state.jobs) {
     state.pending.outdated_job_ids.insert(job_id);
     if (!state.rollback_guard.is_store_continuous && job.manifest && !is_manifest_saved(job)) {

@@ -16,6 +16,7 @@ namespace {
 using Transaction = std::vector<MetadataWrite>;
 
 const std::string kClusterKey = "cluster";
+const std::string kDatasetInfoPrefix = "datasets/";
 const std::string kJobPrefix = "jobs/";
 const std::string kHeaderKey = "header";
 const std::string kHeaderChecksumKey = kHeaderKey + "-checksum";
@@ -32,6 +33,8 @@ const std::set<std::string> kRetiredKeys = {"machines", "machines-checksum", "wi
 
 // The header and its checksum take the last of the store's 100 writes.
 constexpr size_t kMaxTransactionWrites = 98;
+// Of a batch. All of them may join one job's transaction, which has up to 70 writes of its own.
+constexpr size_t kMaxPendingRequestCount = 24;
 constexpr int kMaxKnownVersionCount = 1000;
 constexpr size_t kMaxMergedTransactionBytes = size_t{512} << 10;
 constexpr size_t kMaxTombstoneCount = 10'000;
@@ -275,6 +278,10 @@ void append_to_log(ClusterState& state, std::vector<Transaction>& transactions) 
   if (has_version) {
     header.mutable_version()->set_term(replication.promised_term);
     header.mutable_version()->set_index(replication.log.get_last_index());
+    if (replication.committed_confirmed_index < replication.confirmed_index) {
+      replication.committed_confirmed_index = replication.confirmed_index;
+      replication.unstored_confirmed_indices[replication.log.get_last_index()] = replication.confirmed_index;
+    }
     if (!header.has_holders_version()) {
       *header.mutable_holders_version() = header.version();
       mark_all_workers_outdated(state);
@@ -341,10 +348,18 @@ void add_request_writes(ClusterState& state, std::vector<Transaction>& transacti
   }
   for (const auto& [key, change_key] : std::exchange(state.pending.changed_requests, {})) {
     const auto entry = transaction_indices.find(change_key);
-    const bool joins_change =
-        entry != transaction_indices.end() && transactions[entry->second].size() < kMaxTransactionWrites;
-    (joins_change ? transactions[entry->second] : transactions.emplace_back())
+    (entry != transaction_indices.end() ? transactions[entry->second] : transactions.emplace_back())
         .push_back(make_record_write(kRequestPrefix, state.requests, key));
+  }
+}
+
+void delete_dataset_info_if_unused(ClusterState& state, const std::string& checksum) {
+  const auto uses_info = [&](const auto& item) {
+    return item.second.record.dataset_info_checksum() == checksum;
+  };
+  if (state.dataset_infos.contains(checksum) && std::ranges::none_of(state.jobs, uses_info)) {
+    state.pending.changed_dataset_infos.insert(checksum);
+    state.dataset_infos.erase(checksum);
   }
 }
 
@@ -386,6 +401,8 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
       }
     } else if (key.starts_with(kJobPrefix) || key.starts_with(kManifestPrefix)) {
       load_job_entry(state, contents, key);
+    } else if (key.starts_with(kDatasetInfoPrefix)) {
+      state.dataset_infos[key.substr(kDatasetInfoPrefix.size())] = value;
     } else if (key.starts_with(kTombstonePrefix)) {
       state.tombstones[key.substr(kTombstonePrefix.size())] = parse_record<proto::Tombstone>(key, value);
     } else if (key.starts_with(kRequestPrefix)) {
@@ -397,6 +414,17 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
     } else if (key.starts_with(kWorkerPrefix)) {
       load_worker(state, parse_record<proto::WorkerRecord>(key, value));
     }
+  }
+  // The previous leader may have failed between the transactions of a description and of its job.
+  std::set<std::string> unused_checksums;
+  for (const auto& [checksum, info] : state.dataset_infos) {
+    unused_checksums.insert(checksum);
+  }
+  for (const auto& [job_id, job] : state.jobs) {
+    unused_checksums.erase(job.record.dataset_info_checksum());
+  }
+  for (const std::string& checksum : unused_checksums) {
+    delete_dataset_info_if_unused(state, checksum);
   }
   state.rollback_guard.is_store_new &= state.jobs.empty();
   update_has_jobs(state);
@@ -430,6 +458,15 @@ std::vector<Transaction> take_pending_writes(ClusterState& state) {
   for (const std::string& name : std::exchange(state.pending.changed_workers, {})) {
     transactions.push_back({make_worker_write(state, name)});
   }
+  // A description is written before its jobs, and deleted after them.
+  for (const std::string& checksum : std::exchange(state.pending.changed_dataset_infos, {})) {
+    const std::string key = kDatasetInfoPrefix + checksum;
+    if (const auto entry = state.dataset_infos.find(checksum); entry != state.dataset_infos.end()) {
+      transactions.push_back({{key, entry->second}});
+    } else {
+      state.pending.transactions.push_back({{key, std::nullopt}});
+    }
+  }
   for (const std::string& job_id : std::exchange(state.pending.changed_job_ids, {})) {
     transactions.push_back(make_job_transaction(state, state.jobs.at(job_id)));
   }
@@ -440,6 +477,10 @@ std::vector<Transaction> take_pending_writes(ClusterState& state) {
     append_to_log(state, transactions);
   }
   return transactions;
+}
+
+bool is_batch_full(const ClusterState& state) {
+  return state.pending.changed_requests.size() >= kMaxPendingRequestCount;
 }
 
 bool is_copy_signed(const ClusterState& state, const MetadataCopy& copy) {
@@ -531,7 +572,22 @@ void delete_job(ClusterState& state, const std::string& job_id) {
   state.pending.changed_job_ids.erase(job_id);
   state.repair_job_ids.erase(job_id);
   state.repair_backlog.erase(job_id);
+  const std::string checksum = state.jobs.at(job_id).record.dataset_info_checksum();
   state.jobs.erase(job_id);
+  delete_dataset_info_if_unused(state, checksum);
+}
+
+const std::string& get_dataset_info(const ClusterState& state, const Job& job) {
+  const std::string& checksum = job.record.dataset_info_checksum();
+  return checksum.empty() ? job.record.dataset_info_json() : state.dataset_infos.at(checksum);
+}
+
+void set_dataset_info(ClusterState& state, Job& job, const std::string& dataset_info_json) {
+  const std::string checksum = compute_checksum(dataset_info_json);
+  change_record(state, job).set_dataset_info_checksum(checksum);
+  if (state.dataset_infos.try_emplace(checksum, dataset_info_json).second) {
+    state.pending.changed_dataset_infos.insert(checksum);
+  }
 }
 
 std::string hash_idempotency_key(const std::string& owner, const std::string& key) {

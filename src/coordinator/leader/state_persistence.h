@@ -17,6 +17,10 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
 // version and appends it to the holders' log.
 std::vector<std::vector<MetadataWrite>> take_pending_writes(ClusterState& state);
 
+// Whether take_pending_writes must precede the next request, so that its mark fits in the transaction of its
+// change.
+bool is_batch_full(const ClusterState& state);
+
 // Whether `copy`, which has its header, has no users or coordinators' addresses other than signed ones.
 bool is_copy_signed(const ClusterState& state, const MetadataCopy& copy);
 
@@ -30,6 +34,10 @@ std::vector<std::vector<MetadataWrite>> make_adoption_writes(const ClusterState&
 
 // Removes a finished job or an upload. Workers then delete its files.
 void delete_job(ClusterState& state, const std::string& job_id);
+
+// The description of a job's dataset, as JSON. It may list thousands of names, so jobs share it.
+const std::string& get_dataset_info(const ClusterState& state, const Job& job);
+void set_dataset_info(ClusterState& state, Job& job, const std::string& dataset_info_json);
 
 // Tombstone.idempotency_key_hash.
 std::string hash_idempotency_key(const std::string& owner, const std::string& key);

@@ -4,7 +4,6 @@ import base64
 import json
 
 import numpy as np
-import pytest
 from e2e_support import run_halograph
 from e2e_support.protobuf import encode_field
 from e2e_support.store_faults import call_etcd
@@ -52,7 +51,6 @@ def test_large_program_is_planned_for_1000_workers(shared_cluster, tmp_path):
     shared_cluster.run_command("cancel", response.parse_json()["job_id"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_jobs_of_a_sweep_share_the_class_names_of_their_dataset(start_cluster, tmp_path):
     names = [f"GO:{index:07d} regulation of process {index:05d}" for index in range(2000)]
     rows = (f"{node},{node % 7},{names[node % len(names)]}\n" for node in range(6000))
@@ -63,8 +61,9 @@ def test_jobs_of_a_sweep_share_the_class_names_of_their_dataset(start_cluster, t
     cluster = start_cluster()
     body = {"dataset": str(tmp_path / "dataset"), "workers": 4, "sweep": {"seed": list(range(30))}}
 
-    cluster.send_request("POST", "/v1/sweeps", body=body).parse_json()["job_ids"]
+    job_ids = cluster.send_request("POST", "/v1/sweeps", body=body).parse_json()["job_ids"]
 
+    assert names[-1] in json.dumps(cluster.get_json(f"/v1/jobs/{job_ids[-1]}")["dataset_info"])
     all_keys = dict.fromkeys(("key", "range_end"), base64.b64encode(b"\0").decode())
     entries = call_etcd(cluster, cluster.config["coordinators"][0], "kv/range", all_keys)["kvs"]
     assert sum(len(entry.get("value", "")) for entry in entries) < 5 * len(json.dumps(names))
