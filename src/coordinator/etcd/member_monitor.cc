@@ -188,8 +188,10 @@ bool should_stop_member(const SupervisedMember& member, const SupervisorStatuses
   }
   const bool has_waiting_peer =
       std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.wait_id != 0; });
+  // A paused member is kept for as long as the others keep it.
+  const Duration timeout = std::max(kQuorumTimeout, member.removal_timeout);
   return can_compare_logs &&
-         (has_waiting_peer || time_without_quorum > extend_duration(kQuorumTimeout, member.stop_count));
+         (has_waiting_peer || time_without_quorum > extend_duration(timeout, member.stop_count));
 }
 
 }  // namespace

@@ -15,9 +15,8 @@ constexpr int kFailedStartsOfDamagedDirectory = 3;
 constexpr Duration kDamagedDirectoryRetryInterval = std::chrono::seconds(30);
 // Reached if the source has recorded no members and another directory is an old copy.
 constexpr Duration kLogReplayTimeout = std::chrono::seconds(60);
+constexpr Duration kInvitationTimeout = std::chrono::seconds(15);
 constexpr Duration kWriteProbeInterval = std::chrono::seconds(5);
-
-uint64_t generate_nonzero_id() { return get_system_runtime().generate_random_number() | 1; }
 
 void end_wait(SupervisedMember& member) {
   member.update_status([](SupervisorStatus& status) { status.wait_id = 0; });
@@ -241,12 +240,48 @@ std::vector<EtcdMember> wait_for_log_replay(SupervisedMember& member, const Supe
   return {};
 }
 
-void start_as_source(SupervisedMember& member, SupervisorStatuses statuses) {
+// No such member can connect to another. A replacement needs a commit of the two other members, so the log
+// also lacks confirmed changes, which only the holders or a later log can restore.
+bool are_all_voters_replaced(SupervisedMember& member, const std::vector<EtcdMember>& members) {
+  const MemberIds recorded_ids = member.get_status().member_ids;
+  // An unfinished replay lists earlier members than the recorded ones.
+  const auto is_recorded = [&](const EtcdMember& other) {
+    return std::ranges::count(recorded_ids, other.id, &MemberIds::value_type::second) > 0;
+  };
+  return !members.empty() && std::ranges::all_of(members, [&](const EtcdMember& other) {
+    return other.is_learner || (is_recorded(other) && is_member_replaced(member.cluster, other));
+  });
+}
+
+// A peer that cannot reach this supervisor's port reads and confirms the invitation through its requests.
+void send_invitation(SupervisedMember& member, const CoordinatorConfig& peer) {
+  Runtime& runtime = get_system_runtime();
+  const Instant deadline = runtime.get_time() + kInvitationTimeout;
+  if (!member.status_send_times.contains(peer.name)) {
+    return;
+  }
+  Instant& send_time = member.status_send_times[peer.name] = runtime.get_time();
+  while (runtime.get_time() < std::min(deadline, send_time + 3 * kPeerRequestTimeout) &&
+         member.stop_signal.sleep_for(kSupervisorWaitInterval)) {
+    member.fetch_status_of(peer, kPeerRequestTimeout);
+  }
+}
+
+// Returns false if the directory is useless, and has been discarded.
+bool start_as_source(SupervisedMember& member, SupervisorStatuses statuses) {
   end_wait(member);
   ++member.cluster_restart_count;
   start_process(member, list_coordinators(member.cluster));
-  const SupervisorStatus* peer = nullptr;
-  for (const EtcdMember& other : wait_for_log_replay(member, statuses)) {
+  const std::vector<EtcdMember> members = wait_for_log_replay(member, statuses);
+  if (are_all_voters_replaced(member, members)) {
+    spdlog::warn(
+        "discarding the etcd directory, all of whose members have been replaced since it was copied");
+    member.process.reset();
+    discard_directory(member);
+    return false;
+  }
+  auto peer = statuses.end();
+  for (const EtcdMember& other : members) {
     // A learner may be a replacement whose address this coordinator has not read yet.
     if (other.is_learner) {
       continue;
@@ -261,13 +296,15 @@ void start_as_source(SupervisedMember& member, SupervisorStatuses statuses) {
       entry->second.has_failed_start = true;
     }
     if (entry != statuses.end() && entry->first != member.self.name &&
-        (peer == nullptr || is_preferred_restart_peer(entry->second, *peer))) {
-      peer = &entry->second;
+        (peer == statuses.end() || is_preferred_restart_peer(entry->second, peer->second))) {
+      peer = entry;
     }
   }
-  if (peer != nullptr) {
-    member.update_status([&](SupervisorStatus& status) { status.invited_wait_ids = {peer->wait_id}; });
+  if (peer != statuses.end()) {
+    member.update_status([&](SupervisorStatus& status) { status.invited_wait_ids = {peer->second.wait_id}; });
+    send_invitation(member, get_coordinator_config(member.cluster, peer->first));
   }
+  return true;
 }
 
 bool start_as_restart_peer(SupervisedMember& member, const CoordinatorConfig& source,
@@ -276,7 +313,7 @@ bool start_as_restart_peer(SupervisedMember& member, const CoordinatorConfig& so
   end_wait(member);
   const std::vector<EtcdMember> members = member.fetch_members_of(source);
   const std::optional<SupervisorStatus> source_status =
-      fetch_supervisor_status(member.http_client, member.cluster, source, member.get_request_timeout());
+      member.fetch_status_of(source, member.get_status_timeout(source.name));
   if (!source_status || !source_status->invited_wait_ids.contains(status.wait_id)) {
     return false;
   }
@@ -330,6 +367,7 @@ bool start_member_safely(SupervisedMember& member) {
     return true;
   }
   Runtime& runtime = get_system_runtime();
+  member.status_send_times.clear();
   const SupervisorStatus status = begin_wait(member);
   const Instant deadline =
       status.is_damaged ? runtime.get_time() + kDamagedDirectoryRetryInterval : kNoDeadline;
@@ -339,7 +377,10 @@ bool start_member_safely(SupervisedMember& member) {
       return start_as_restart_peer(member, *source, status);
     }
     if (select_restart_source(statuses, member.may_omit_third()) == member.self.name) {
-      status.log.has_data() ? start_as_source(member, statuses) : create_cluster(member, statuses);
+      if (status.log.has_data()) {
+        return start_as_source(member, statuses);
+      }
+      create_cluster(member, statuses);
       return true;
     }
     if (!member.directory.has_space_for_new_member()) {

@@ -15,6 +15,8 @@ constexpr Duration kProgressTimeout = 3 * kMaxRequestTimeout;
 
 }  // namespace
 
+uint64_t generate_nonzero_id() { return get_system_runtime().generate_random_number() | 1; }
+
 Duration extend_duration(Duration duration, int attempt_count) {
   return compute_backoff(duration, 16 * duration, attempt_count);
 }
@@ -105,15 +107,60 @@ std::optional<SupervisorReport> SupervisedMember::handle_status_request(const Su
   const auto own_entry = fetched_statuses_.find(self.name);
   const bool is_same_wait = status_.wait_id != 0 && own_entry != fetched_statuses_.end() &&
                             own_entry->second.wait_id == status_.wait_id;
-  return SupervisorReport{status_, is_same_wait ? fetched_statuses_ : SupervisorStatuses()};
+  SupervisorReport report{status_, is_same_wait ? fetched_statuses_ : SupervisorStatuses()};
+  const auto entry = unreachable_supervisors_.find(request.name);
+  if (entry == unreachable_supervisors_.end() || entry->second.status_nonce == 0) {
+    return report;
+  }
+  // No address vouches for the sender, which may be a machine that was replaced.
+  const auto member_id = status_.member_ids.find(request.name);
+  if (request.status_nonce == entry->second.status_nonce && member_id != status_.member_ids.end() &&
+      member_id->second == request.status.log.member_id) {
+    entry->second = {.status = request.status};
+  }
+  report.status_nonce = entry->second.status_nonce;
+  return report;
 }
 
 std::optional<SupervisorReport> SupervisedMember::fetch_status_of(const CoordinatorConfig& other,
                                                                   Duration timeout, bool has_quorum) {
   record_progress();
-  const SupervisorStatus status = get_status();
-  return fetch_supervisor_status(http_client, cluster, other, timeout,
-                                 {self.name, status.wait_id != 0, has_quorum, status.member_ids});
+  std::unique_lock lock(mutex_);
+  if (const auto entry = unreachable_supervisors_.find(other.name); entry != unreachable_supervisors_.end()) {
+    entry->second = {.status_nonce = generate_nonzero_id()};
+  }
+  SupervisorRequest request{self.name, status_.wait_id != 0, has_quorum, status_.member_ids};
+  lock.unlock();
+  const std::optional<SupervisorReport> report =
+      fetch_supervisor_status(http_client, cluster, other, timeout, request);
+  if (report && report->status_nonce != 0) {
+    request.status_nonce = report->status_nonce;
+    request.status = get_status();
+    fetch_supervisor_status(http_client, cluster, other, kPeerRequestTimeout, request);
+    status_send_times[other.name] = get_system_runtime().get_time();
+  }
+  const Instant deadline = get_system_runtime().get_time() + kPeerRequestTimeout;
+  while (!report && may_send_status(other.name) && get_system_runtime().get_time() < deadline &&
+         stop_signal.sleep_for(kSupervisorWaitInterval)) {
+  }
+  lock.lock();
+  if (report) {
+    unreachable_supervisors_.erase(other.name);
+    return report;
+  }
+  UnreachableSupervisor& supervisor = unreachable_supervisors_[other.name];
+  supervisor.status_nonce = 0;
+  return supervisor.status ? std::optional(SupervisorReport{*supervisor.status}) : std::nullopt;
+}
+
+// A firewall that rejects connections leaves no time for an answer.
+bool SupervisedMember::may_send_status(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto supervisor = unreachable_supervisors_.find(name);
+  const auto request = received_requests_.find(name);
+  return supervisor != unreachable_supervisors_.end() && supervisor->second.status_nonce != 0 &&
+         request != received_requests_.end() && !request->second.has_quorum &&
+         get_system_runtime().get_time() - request->second.receive_time < kPeerRequestTimeout;
 }
 
 std::optional<SupervisorRequest> SupervisedMember::find_recent_request(const std::string& name) {
@@ -127,8 +174,12 @@ std::optional<SupervisorRequest> SupervisedMember::find_recent_request(const std
 }
 
 Duration SupervisedMember::get_status_timeout(const std::string& name) {
-  return find_recent_request(name).value_or(SupervisorRequest{}).has_quorum ? kPeerRequestTimeout
-                                                                            : get_request_timeout();
+  const bool has_quorum = find_recent_request(name).value_or(SupervisorRequest{}).has_quorum;
+  const std::lock_guard lock(mutex_);
+  const auto entry = unreachable_supervisors_.find(name);
+  return has_quorum || (entry != unreachable_supervisors_.end() && entry->second.status)
+             ? kPeerRequestTimeout
+             : get_request_timeout();
 }
 
 bool SupervisedMember::has_waiting_member(Duration duration) {

@@ -16,6 +16,8 @@ namespace halograph {
 constexpr Duration kSupervisorWaitInterval = std::chrono::milliseconds(50);
 constexpr Duration kAddressCheckTimeout = std::chrono::seconds(2);
 
+uint64_t generate_nonzero_id();
+
 // A delay or a timeout after `attempt_count` unsuccessful attempts.
 Duration extend_duration(Duration duration, int attempt_count);
 
@@ -58,11 +60,13 @@ class SupervisedMember {
   // The other supervisors see all changes of one call together.
   void update_status(const std::function<void(SupervisorStatus&)>& change_status);
   // Also tells `other` the coordinators' addresses, and the members that this supervisor has recorded.
+  // A supervisor whose port is unreachable answers with a request of its own. Either way, the status was read
+  // during this call.
   std::optional<SupervisorReport> fetch_status_of(const CoordinatorConfig& other, Duration timeout,
                                                   bool has_quorum = false);
   // The latest request of that coordinator's supervisor, unless it is old.
   std::optional<SupervisorRequest> find_recent_request(const std::string& name);
-  // Short for a supervisor with a quorum, whose own requests stand for its replies.
+  // Short for a supervisor whose own requests stand for its replies.
   Duration get_status_timeout(const std::string& name);
   // Whether a coordinator that is recorded as a member has been waiting for `duration`, by its requests.
   bool has_waiting_member(Duration duration);
@@ -95,6 +99,8 @@ class SupervisedMember {
   bool is_removed = false;
   bool has_damaged_database = false;
   bool has_diverged = false;
+  // When this supervisor last sent its status to one that cannot reach it, by that one's name.
+  std::map<std::string, Instant> status_send_times;
 
  private:
   struct ReceivedRequest : SupervisorRequest {
@@ -102,12 +108,21 @@ class SupervisedMember {
     Instant wait_start_time;
   };
 
+  // Of a supervisor whose port did not answer the latest request.
+  struct UnreachableSupervisor {
+    uint64_t status_nonce = 0;               // while fetch_status_of runs
+    std::optional<SupervisorStatus> status;  // the answer to the latest nonce
+  };
+
+  bool may_send_status(const std::string& name);
+
   std::atomic<Instant> progress_time_ = get_system_runtime().get_time();
   Instant third_absence_time_ = kNoDeadline;
   std::mutex mutex_;
   SupervisorStatus status_;
   SupervisorStatuses fetched_statuses_;  // by the latest fetch_statuses, without relayed ones
   std::map<std::string, ReceivedRequest> received_requests_;  // the latest of each supervisor
+  std::map<std::string, UnreachableSupervisor> unreachable_supervisors_;
   std::string wait_reason_;
 };
 

@@ -15,7 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorStatus, wait_id, invit
                                                 new_cluster_token, log, is_damaged, is_learner, is_removed,
                                                 member_ids, has_failed_start, is_rebuilt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorRequest, name, is_waiting, has_quorum, member_ids,
-                                                verifies_address)
+                                                verifies_address, status_nonce, status)
 
 namespace {
 
@@ -78,6 +78,7 @@ std::unique_ptr<HttpServer> serve_supervisor_status(
         }
         json body = static_cast<const SupervisorStatus&>(*report);
         body["peer_statuses"] = report->peer_statuses;
+        body["status_nonce"] = report->status_nonce;
         return HttpResponse{.body = format_padded_message(body)};
       });
 }
@@ -95,7 +96,8 @@ std::optional<SupervisorReport> fetch_supervisor_status(HttpClient& client, cons
     return std::nullopt;
   }
   return SupervisorReport{status->get<SupervisorStatus>(),
-                          status->value("peer_statuses", SupervisorStatuses())};
+                          status->value("peer_statuses", SupervisorStatuses()),
+                          status->value("status_nonce", uint64_t{0})};
 }
 
 std::vector<EtcdMember> fetch_applied_members(HttpClient& client, const CoordinatorConfig& coordinator,

@@ -18,10 +18,12 @@ namespace halograph {
 struct SupervisorReport : SupervisorStatus {
   // What it has fetched from the others during its present wait, for one whose link to the third is cut.
   SupervisorStatuses peer_statuses;
+  // Nonzero if it cannot reach the port of the requesting supervisor, and now awaits its status.
+  uint64_t status_nonce = 0;
 };
 
 // What a request tells of the supervisor that sends it, whose own port may be unreachable. It may be
-// outdated, so no comparison of logs uses it.
+// outdated, so a comparison of logs uses only a status with a current nonce.
 struct SupervisorRequest {
   std::string name;  // empty up to release 0.4.0
   bool is_waiting = false;
@@ -30,6 +32,9 @@ struct SupervisorRequest {
   // Asks for the status of the supervisor that the receiver reaches at the sender's address, in
   // peer_statuses.
   bool verifies_address = false;
+  // If nonzero, `status` was read after a report with this nonce had arrived.
+  uint64_t status_nonce = 0;
+  SupervisorStatus status;
 };
 
 // Without a report from `handle_request`, the request fails.

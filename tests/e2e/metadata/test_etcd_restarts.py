@@ -156,16 +156,23 @@ def test_coordinators_rejoin_although_the_supervisor_port_of_the_third_is_blocke
     wait_for_commit(cluster, [1, 2])
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="docs/known-issues.md")
-def test_overlapping_restarts_end_although_the_supervisor_port_of_the_third_is_blocked(cluster):
-    add_firewall(f"tcp dport {cluster.config['coordinators'][0]['etcd_supervisor_port']} drop;")
+# Of two equal logs, the first coordinator's restarts etcd.
+@pytest.mark.parametrize("verdict", ["drop", "reject"])
+@pytest.mark.parametrize("blocked_index", [0, 2])
+def test_overlapping_restarts_end_although_the_supervisor_port_of_the_third_is_blocked(
+    cluster, blocked_index, verdict
+):
+    add_firewall(
+        f"tcp dport {cluster.config['coordinators'][blocked_index]['etcd_supervisor_port']} {verdict};"
+    )
+    second_name = COORDINATORS[2 - blocked_index]
     kill_processes(cluster, ["coordinator-1"])
     wait_for_members(cluster, ["coordinator-0", "coordinator-2"])
-    kill_processes(cluster, ["coordinator-2"])
+    kill_processes(cluster, [second_name])
 
-    restart_processes(cluster, COORDINATORS[1:])
+    restart_processes(cluster, ["coordinator-1", second_name])
 
-    wait_for_commit(cluster, range(3), 60)
+    wait_for_commit(cluster, range(3))
 
 
 def restore_snapshot_after_replacements(cluster, replaced_indices):
@@ -183,11 +190,11 @@ def restore_snapshot_after_replacements(cluster, replaced_indices):
     return token
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="docs/known-issues.md")
 def test_coordinators_restart_from_a_snapshot_that_has_none_of_their_addresses(cluster):
-    restore_snapshot_after_replacements(cluster, range(3))
+    token = restore_snapshot_after_replacements(cluster, range(3))
 
-    wait_for_commit(cluster, range(3), 40)
+    wait_for_commit(cluster, range(3))
+    assert cluster.send_request("GET", "/v1/jobs", token=token).status == 200
 
 
 @pytest.mark.parametrize("replaced_indices", [(1,), (2, 1), (0, 1)], ids=str)

@@ -1,0 +1,11 @@
+# Overlapping restarts never ended beside a blocked supervisor port
+
+**Found** by an independent test of the metadata. A firewall blocked one coordinator's supervisor port, the other two restarted at once, and there was no leader until the port was opened.
+
+**Cause.** The blocked coordinator was one of two voters, so the restart had to compare its log. Its own requests arrived, but a request may be outdated, so only a reply counted.
+
+**Fix.** A supervisor whose request has failed puts a nonce in its replies during the next attempt. The other answers with a further request that has the nonce and its present status. That status was read during the attempt, exactly like a reply, so the rules are unchanged. No address vouches for such a sender, so it must have the recorded member's log. A blocked source keeps sending while its peer asks, since the peer confirms the invitation in the same way.
+
+**Cost.** Each such exchange takes up to a second. A coordinator with an empty directory has no recorded members, so it cannot be the peer of a blocked source.
+
+**Test.** `test_overlapping_restarts_end_although_the_supervisor_port_of_the_third_is_blocked`.
