@@ -131,7 +131,7 @@ std::optional<SupervisorReport> SupervisedMember::fetch_status_of(const Coordina
   }
   SupervisorRequest request{self.name, status_.wait_id != 0, has_quorum, status_.member_ids};
   lock.unlock();
-  const std::optional<SupervisorReport> report =
+  std::optional<SupervisorReport> report =
       fetch_supervisor_status(http_client, cluster, other, timeout, request);
   if (report && report->status_nonce != 0) {
     request.status_nonce = report->status_nonce;
