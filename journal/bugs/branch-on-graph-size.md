@@ -14,6 +14,8 @@ It was a documented limit of the capture. `if len(x) > 5000` was accepted, and t
 
 An `int` subclass was rejected, because `5e3 < size` and `math.log` read its value without calling any method. Instrumenting comparisons needs either the source or one bytecode format. PyTorch's own `ShapeEnv` records guards, but cannot invert one, and its sizes fail `isinstance(size, int)`.
 
+A comparison of 112 modules before and after, most of them layers of PyTorch Geometric, gave equal programs, but three were newly refused. `torch.broadcast_shapes` and `"%d" % len(x)` are now accepted. A branch on `type(len(x)) is int` stays refused.
+
 The first version looked up a result's symbol while the operator trace was active, which added unused constants and changed the order of a softplus model's values.
 
 **Cost.** Four traces instead of six, and one more per decision. Newly refused are a size as a key or as an argument of `math` or NumPy even if only a log gets the result, and a branch that only a graph without self-loops or of under 200 nodes takes.

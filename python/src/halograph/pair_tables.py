@@ -12,13 +12,37 @@ from .column_types import contains_numbers, is_number_type, is_text_type
 from .errors import InputError
 from .node_columns import join_lines
 from .parquet_table import Column, ParquetTable, Role, is_unnamed_index
-from .table_parts import TablePart, add_column, find_column_types
+from .table_parts import SAMPLE_ROW_COUNT, TablePart, add_column, find_column_types
 
 # `prepare` gives a column of such a name its role whatever its values, so it must be readable in every part.
 DEFAULT_NAME_PATTERNS = {
     Role.LABEL: "(edge)?labels?",
     Role.SPLIT: "splits?|set|subset|(train|val|valid|validation|test)mask",
 }
+
+SPLIT_VALUE_PATTERN = re.compile(
+    r"\s*(train(ing)?|val(id(ation)?)?|dev|test(ing)?|unlabeled)\s*", re.IGNORECASE
+)
+
+
+def is_incomplete_split(parts: Sequence[TablePart], name: str) -> bool:
+    """Whether some part lacks a column whose values `prepare` would take for a split."""
+    parts = [part for part in parts if part.row_count > 0]
+    if all(name in part.schema.names for part in parts):
+        return False
+    values = [
+        value
+        for part in parts
+        if name in part.schema.names and is_text_type(part.schema.field(name).type)
+        for value in next(part.read_batches(SAMPLE_ROW_COUNT, [name]))
+        .column(name)
+        .cast(pa.large_binary())
+        .to_pylist()
+        if value
+    ]
+    return bool(values) and all(
+        SPLIT_VALUE_PATTERN.fullmatch(value.decode(errors="replace")) for value in values
+    )
 
 
 def list_default_columns(parts: Sequence[TablePart], role: Role, used_names: Collection[str]) -> list[Column]:
@@ -64,7 +88,13 @@ class PairTargets:
             columns += list_default_columns(parts, role, used_names) if role in self.default_roles else []
         used_names |= dict(columns).keys()
         return columns + [
-            (name, Role.UNSELECTED)
+            # The role of a split requires the column in every part.
+            (
+                name,
+                Role.SPLIT
+                if Role.SPLIT in open_roles and is_incomplete_split(parts, name)
+                else Role.UNSELECTED,
+            )
             for name, column_type in find_column_types(parts).items()
             if open_roles
             and name not in used_names

@@ -44,7 +44,7 @@ void write_link_labels(const fs::path& directory, uint64_t pair_count) {
 }
 
 // Whether `paths`, which are the files of a split or the sample weights, describe edges rather than nodes.
-// Where both fit, they describe the nodes only beside labels of nodes.
+// Where both fit, they describe the nodes beside labels of nodes, or as lists that omit all later edges.
 bool are_edge_arrays(std::span<const fs::path> paths, const EdgeInput& edges, bool has_node_labels) {
   const uint64_t node_count = edges.get_node_count();
   const uint64_t edge_count = edges.get_edge_count();
@@ -71,7 +71,9 @@ bool are_edge_arrays(std::span<const fs::path> paths, const EdgeInput& edges, bo
                 paths[0].native(),
                 is_split_file_name(paths[0].filename()) ? "pass --split-column none" : "remove it");
   }
-  return !fits_nodes || (fits_edges && !has_node_labels);
+  // A list of edges would hardly have only the first ones.
+  const bool lists_only_nodes = listed_count > 0 && edge_count > node_count;
+  return !fits_nodes || (fits_edges && !has_node_labels && !lists_only_nodes);
 }
 
 // Removes the targets of nodes from `directory`. Returns whether any target of the edges remains.

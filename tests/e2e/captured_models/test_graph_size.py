@@ -103,6 +103,8 @@ def divide_by_stored_conversions(x, _):
         divide_by_stored_conversions,
         lambda x, _: x / np.float32(len(x)),
         lambda x, _: x.to(float).float() / float(len(x)),
+        lambda x, _: x.expand(torch.broadcast_shapes(x.shape, (1, CLASS_COUNT))) / len(x),
+        lambda x, _: x / len(x) if "%d nodes" % len(x) else x,  # noqa: UP031
         lambda x, data: x / max(data.num_nodes, 1),
         lambda x, _: x.reshape(*x.shape[:-1], -1) / x.shape[:1].numel(),
     ],

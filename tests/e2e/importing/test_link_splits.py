@@ -131,6 +131,16 @@ def test_split_and_sample_weights_of_an_edge_list_are_used(tmp_path, form, has_n
     assert_array_equal(pairs.sample_weights, pairs.splits)
 
 
+def test_lists_of_nodes_without_labels_do_not_split_the_edges(tmp_path):
+    lists = {
+        f"{name}_index": np.arange(index, NODE_COUNT, 3)
+        for index, name in enumerate(["train", "val", "test"])
+    }
+    expected = import_pairs(write_layout(tmp_path, edge_index=SIMPLE_EDGES), LINKS)
+    actual = import_pairs(write_layout(tmp_path, edge_index=SIMPLE_EDGES, **lists), LINKS)
+    assert_array_equal(actual.splits, expected.splits)
+
+
 def test_mask_that_may_be_of_nodes_or_edges_is_refused(tmp_path):
     edges, values = SIMPLE_EDGES[:, :NODE_COUNT], np.arange(NODE_COUNT) % 2
     layout = write_layout(tmp_path, edge_index=edges, labels=values, train_mask=values)

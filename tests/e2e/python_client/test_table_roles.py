@@ -119,6 +119,18 @@ def test_duration_is_no_number(table_name, options):
         halograph.prepare_parquet("dataset", **tables, **options)
 
 
+@pytest.mark.parametrize("incomplete_index", [0, 1])
+def test_part_without_the_inferred_split_of_the_edges_is_refused(incomplete_index):
+    edges = ENDPOINTS.assign(flow=ENDPOINTS.index / 4, stage=SPLIT_NAMES[ENDPOINTS.index % 3])
+    parts = [edges[:100], edges[100:]]
+    parts[incomplete_index] = parts[incomplete_index].drop(columns="stage")
+    with pytest.raises(halograph.InputError, match="'stage'"):
+        halograph.prepare_parquet("dataset", nodes=NODES, edges=parts, edge_label_columns="flow")
+    halograph.prepare_parquet(
+        "dataset", nodes=NODES, edges=parts, edge_label_columns="flow", edge_split_column="none"
+    )
+
+
 def test_time_is_one_category_in_parts_of_any_resolution():
     nodes = NODES.assign(opened=pandas.to_datetime(["2020-01-01", "2021-01-01"] * (NODE_COUNT // 2)))
     parts = [

@@ -79,6 +79,10 @@ class SizeObserver:
         frame = sys._getframe()
         while frame.f_back and frame.f_globals is globals():
             frame = frame.f_back
+        # A size has its own remainder, so this operator formats a text.
+        instructions = dis.get_instructions(frame.f_code)
+        if any(item.offset == frame.f_lasti and item.argrepr == "%" for item in instructions):
+            return
         location = describe_location(traceback.extract_stack())
         self.conversions.append(Conversion(number, builtin_name, frame, frame.f_lasti, location))
 
@@ -92,6 +96,9 @@ class SizeObserver:
 
 class SymbolicSize(torch.SymInt):
     """PyTorch accepts a SymInt for any number. `value` is that of `expression` on the traced graph."""
+
+    # torch.broadcast_shapes asks each SymInt for this.
+    node = types.SimpleNamespace(is_nested_int=lambda: False)
 
     def __init__(self, observer: SizeObserver, value: float, expression: sympy.Expr) -> None:
         self.observer, self.value, self.expression = observer, value, expression
