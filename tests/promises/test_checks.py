@@ -10,11 +10,11 @@ import pytest
 from promise_checker.auditor import PIECE_HEADER, Auditor
 from promise_checker.checks.changes import check_changes
 from promise_checker.checks.checkpoints import check_deletions, compute_deletion_deadline, find_checkpoints
-from promise_checker.checks.graceful_stops import check_graceful_stops
+from promise_checker.checks.graceful_stops import check_graceful_stops, check_shutdown_times
 from promise_checker.checks.holdings import Holdings
 from promise_checker.checks.replies import may_conflict
 from promise_checker.checks.resources import check_resources
-from promise_checker.checks.results import was_cache_lost
+from promise_checker.checks.results import was_cache_lost, was_resized
 from promise_checker.evidence import Evidence, JobEvidence, load_records
 from promise_checker.local.driver import FaultDriver
 from promise_checker.local.network import enter_namespaces
@@ -35,7 +35,9 @@ def make_reply(route, time, **body):
 def test_only_a_copy_after_the_restart_justifies_a_cache_rebuild(copy_time, is_justified):
     requests = [
         make_reply("progress", 10, saved_step=5, generation=1),
-        make_reply("logs", 30, events=[{"time": 20, "message": "generation 2 starts at step 5"}]),
+        make_reply(
+            "logs", 30, events=[{"time": 20, "message": "generation 2 starts at step 5 on 2 workers"}]
+        ),
     ]
     job = JobEvidence("job", {"failure_timeout": 1, "config": {}}, requests=requests)
     copies = [
@@ -65,6 +67,40 @@ def test_only_an_outage_of_the_wait_limit_justifies_a_cache_rebuild(config, outa
 
 
 @pytest.mark.parametrize(
+    ("second_start_time", "is_justified"), [(0, True), (21, True), (22, False), (-2, False)]
+)
+def test_only_outages_of_both_holders_at_once_justify_a_cache_rebuild(second_start_time, is_justified):
+    job = JobEvidence("job", {"failure_timeout": 10, "config": {}})
+    faults = [
+        {
+            "type": "fault",
+            "machines": [machine],
+            "start_time": time,
+            "end_time": time + 3,
+            "damages_disk": False,
+        }
+        for machine, time in (("a", 10), ("b", second_start_time))
+    ]
+    copies = [SimpleNamespace(name="cache-0", generation=1, machine=name, stored_time=1) for name in "ab"]
+
+    holdings = SimpleNamespace(by_job_and_step={("job", 5): copies})
+    assert was_cache_lost(Evidence(faults, 0), holdings, job, 5, 2) == is_justified
+
+
+@pytest.mark.parametrize(
+    ("update_time", "worker_count", "divergent_generation", "is_justified"),
+    [(10, 2, 3, True), (10, 2, 2, False), (21, 2, 3, False), (10, 3, 3, False)],
+)
+def test_only_an_earlier_update_that_changed_the_worker_count_justifies_a_divergence(
+    update_time, worker_count, divergent_generation, is_justified
+):
+    event = {"time": 20, "message": f"generation 3 starts at step 5 on {worker_count} workers: an update"}
+    update = make_reply("update", update_time) | {"request_body": {"workers": worker_count}}
+    job = JobEvidence("job", {"workers": 3}, requests=[update, make_reply("logs", 30, events=[event])])
+    assert was_resized(job, divergent_generation) == is_justified
+
+
+@pytest.mark.parametrize(
     ("cancelled_step", "resume_status", "checkpoint_count"), [(9, 200, 2), (9, 409, 1), (5, 200, 1)]
 )
 def test_only_a_resumption_at_the_last_step_justifies_a_second_manifest(
@@ -79,11 +115,27 @@ def test_only_a_resumption_at_the_last_step_justifies_a_second_manifest(
     assert len(find_checkpoints(JobEvidence("job", {}, requests=requests), 0)) == checkpoint_count
 
 
-@pytest.mark.parametrize("later_state", ["succeeded", "running", "cancelled"])
-def test_cancellation_may_be_refused_only_after_the_job_has_finished(later_state):
-    requests = [make_reply("progress", 1, state="running"), make_reply("progress", 3, state=later_state)]
+@pytest.mark.parametrize("state", ["succeeded", "running", "cancelled"])
+@pytest.mark.parametrize("state_time", [1.5, 3])
+@pytest.mark.parametrize(
+    ("route", "refusing_states"),
+    [("cancel", {"succeeded"}), ("update", {"succeeded", "cancelled"}), ("resume", {"succeeded", "running"})],
+)
+def test_change_may_be_refused_only_for_the_state_of_the_job(route, refusing_states, state_time, state):
+    requests = [make_reply("progress", 1, state="running"), make_reply("progress", state_time, state=state)]
     job = JobEvidence("job", {}, requests=requests)
-    assert may_conflict(job, make_reply("cancel", 2) | {"status": 409}) == (later_state == "succeeded")
+    refusal = make_reply(route, 2) | {"status": 409}
+    assert may_conflict(Evidence([], 0), job, refusal) == (state in refusing_states)
+
+
+@pytest.mark.parametrize(("worker_count", "list_time"), [(1, 2), (2, 2), (2, 20)])
+def test_update_may_be_refused_while_too_few_workers_are_usable(worker_count, list_time):
+    job = JobEvidence("job", {"failure_timeout": 3}, requests=[make_reply("progress", 3, state="running")])
+    listing = make_request(
+        "GET", "/v1/workers", list_time, {"workers": [{"state": "busy"}, {"state": "lost"}]}
+    )
+    refusal = make_reply("update", 2) | {"status": 409, "request_body": {"workers": worker_count}}
+    assert may_conflict(Evidence([listing], 0), job, refusal) == ((worker_count, list_time) == (2, 2))
 
 
 @pytest.mark.parametrize("is_removal_late", [False, True])
@@ -257,5 +309,21 @@ def test_only_a_crash_excuses_the_steps_that_a_graceful_stop_loses(kept_step, cr
     report = Report()
 
     check_graceful_stops(evidence, report)
+
+    assert bool(report.violations) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("seconds", "megabits_per_second", "is_violation"),
+    [(29, None, False), (31, None, True), (149, 2, False), (151, 2, True), (60, 10, True)],
+)
+def test_limit_of_a_shutdown_follows_from_its_checkpoint_and_link(seconds, megabits_per_second, is_violation):
+    shutdown = {"type": "shutdown", "seconds": seconds, "megabits_per_second": megabits_per_second}
+    evidence = Evidence([shutdown], 0)
+    requests = [make_reply("checkpoint", 1, pieces=[{"byte_count": 10_000_000}])]
+    evidence.jobs["job"] = JobEvidence("job", {"label": "fixed", "failure_timeout": 6}, requests=requests)
+    report = Report()
+
+    check_shutdown_times(evidence, report)
 
     assert bool(report.violations) == is_violation

@@ -35,6 +35,7 @@ class Promise(enum.Enum):
     STEP_ORDER = "step falls only with a higher generation, and never below a saved step"
     PREEMPTION = "a preempted job has saved its step, unless its next start counts as a recovery"
     NO_STEP_LOST = "a preemption, drain, resize, cancellation or SIGTERM costs no step"
+    SHUTDOWN_TIME = "a shutdown takes no longer than its checkpoints need on the slowest link"
     CHANGES_KEPT = "no confirmed submission, deletion or change of users is undone"
     PARTITIONS_REPORTED = "a running job reports each partition"
     REASON_GIVEN = "a job that waits says why"

@@ -1,6 +1,7 @@
 """Counts what a run has reached, because missing records must not look like a pass."""
 
 from collections import Counter
+from collections.abc import Iterable
 from itertools import pairwise
 
 from ..evidence import Evidence, JobEvidence
@@ -69,6 +70,12 @@ def count_features(evidence: Evidence, job: JobEvidence) -> dict[str, int]:
     return counts
 
 
+def require_confirmations(promises: Iterable[Promise], report: Report) -> None:
+    for promise in promises:
+        if report.confirmed_counts[promise] <= report.undecided_counts[promise]:
+            report.check_promise(promise, False, "too few records: at most half of the cases are confirmed")
+
+
 def check_coverage(evidence: Evidence, report: Report) -> None:
     jobs = [job for job in evidence.jobs.values() if job.submission["role"] == "disturbed"]
     required_promises = [Promise.SAVED_STEP_NEVER_FALLS, Promise.TWO_REPLICAS, Promise.SAME_DIGEST]
@@ -76,9 +83,7 @@ def check_coverage(evidence: Evidence, report: Report) -> None:
         required_promises += [Promise.TRACED_STALENESS, Promise.TRACE_MATCHES]
     if any(job.submission["config"].get("archive_directory") for job in jobs):
         required_promises.append(Promise.ARCHIVED)
-    for promise in required_promises:
-        if report.confirmed_counts[promise] <= report.undecided_counts[promise]:
-            report.check_promise(promise, False, "too few records: at most half of the cases are confirmed")
+    require_confirmations(required_promises, report)
     report.feature_counts.update(requests=len(evidence.records["request"]))
     for job in jobs:
         report.feature_counts.update(count_features(evidence, job))

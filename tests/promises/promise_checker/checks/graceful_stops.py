@@ -1,8 +1,14 @@
-"""Checks that a generation which no crash ended has kept every step that it reported."""
+"""Checks that a planned stop keeps every step that was reported, and ends in time."""
+
+from collections import defaultdict
 
 from ..evidence import Evidence, JobEvidence
 from ..report import Promise, Report
 from .replies import describe_reply
+
+# A checkpoint in progress, the rows of the last steps, and the checkpoint of the shutdown.
+SHUTDOWN_TRANSFER_COUNT = 3
+SHUTDOWN_FAILURE_TIMEOUT_COUNT = 5
 
 
 def check_generation(
@@ -30,7 +36,26 @@ def check_generation(
         )
 
 
+def check_shutdown_times(evidence: Evidence, report: Report) -> None:
+    """At worst, one link carries the largest checkpoint of each of the concurrent jobs."""
+    byte_counts: dict[str, int] = defaultdict(int)
+    for job in evidence.jobs.values():
+        for reply in job.get_replies("checkpoint"):
+            byte_count = sum(piece["byte_count"] for piece in reply["body"]["pieces"])
+            byte_counts[job.submission["label"]] = max(byte_counts[job.submission["label"]], byte_count)
+    megabits = SHUTDOWN_TRANSFER_COUNT * sum(byte_counts.values()) * 8e-6
+    for shutdown in evidence.records["shutdown"]:
+        timeout = max(job.submission["failure_timeout"] for job in evidence.jobs.values())
+        rate = shutdown["megabits_per_second"]
+        limit = SHUTDOWN_FAILURE_TIMEOUT_COUNT * timeout + (megabits / rate if rate else 0)
+        message = (
+            f"a shutdown took {shutdown['seconds']:.0f} s at {rate} Mbit/s, expected at most {limit:.0f}"
+        )
+        report.check_promise(Promise.SHUTDOWN_TIME, shutdown["seconds"] <= limit, message)
+
+
 def check_graceful_stops(evidence: Evidence, report: Report) -> None:
+    check_shutdown_times(evidence, report)
     for job in evidence.jobs.values():
         generations = [entry["generation"] for entry in job.result["history"]] if job.result else []
         for generation in range(1, max(generations, default=0)):

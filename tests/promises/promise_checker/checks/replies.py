@@ -8,6 +8,7 @@ from ..evidence import Evidence, JobEvidence
 from ..records import Record
 from ..report import Promise, Report
 
+ENDED_STATES = ("succeeded", "failed", "cancelled")
 WAITING_STATES = ("queued", "recovering", "stalled", "failed", "cancelled")
 
 
@@ -102,18 +103,32 @@ def check_preemptions(job: JobEvidence, report: Report) -> None:
             report.undecided_counts[Promise.PREEMPTION] += 1
 
 
-def may_conflict(job: JobEvidence, request: Record) -> bool:
-    """A change may be refused, because the job's state can change before the request arrives."""
-    if request["path"].endswith("/cancel"):
-        return all(
-            reply["body"]["state"] in ("succeeded", "failed")
-            for reply in job.get_replies("progress")
-            if reply["request_time"] > request["reply_time"]
-        )
-    return bool(request["path"].endswith(("/update", "/resume")))
+def lacks_usable_workers(evidence: Evidence, job: JobEvidence, request: Record) -> bool:
+    """Whether a list of workers within a failure timeout of `request` has fewer usable than it asks for."""
+    return any(
+        sum(worker["state"] in ("idle", "busy") for worker in reply["body"]["workers"])
+        < request["request_body"].get("workers", 0)
+        for reply in evidence.list_replies("GET", "/v1/workers")
+        if abs(reply["reply_time"] - request["reply_time"]) <= job.submission["failure_timeout"]
+    )
 
 
-def check_statuses(job: JobEvidence, report: Report) -> None:
+def may_conflict(evidence: Evidence, job: JobEvidence, request: Record) -> bool:
+    """A change may be refused only for the state that the job has next, or had last before its deletion."""
+    replies = job.get_replies("progress")
+    later_replies = [reply for reply in replies if reply["request_time"] > request["reply_time"]]
+    states = [reply["body"]["state"] for reply in later_replies or replies[-1:]]
+    match request["path"].rpartition("/")[2]:
+        case "cancel":
+            return all(state in ("succeeded", "failed") for state in states)
+        case "update":
+            return states[0] in ENDED_STATES or lacks_usable_workers(evidence, job, request)
+        case "resume":
+            return states[0] not in ("cancelled", "failed")
+    return False
+
+
+def check_statuses(evidence: Evidence, job: JobEvidence, report: Report) -> None:
     first_save_time = min(
         (reply["reply_time"] for reply in job.get_replies("progress") if get_saved_step(reply) >= 0),
         default=float("inf"),
@@ -126,7 +141,7 @@ def check_statuses(job: JobEvidence, report: Report) -> None:
             Promise.API_CONTRACT,
             request["status"] in (0, 200, 503)
             or (request["status"] == 404 and may_be_absent)
-            or (request["status"] == 409 and may_conflict(job, request)),
+            or (request["status"] == 409 and may_conflict(evidence, job, request)),
             f"{describe_reply(request)} has status {request['status']}",
         )
 
@@ -145,7 +160,7 @@ def check_idempotency(evidence: Evidence, report: Report) -> None:
 def check_replies(evidence: Evidence, report: Report) -> None:
     check_idempotency(evidence, report)
     for job in evidence.jobs.values():
-        check_statuses(job, report)
+        check_statuses(evidence, job, report)
         check_real_time_order(job, report)
         check_preemptions(job, report)
         for reply in job.get_replies("progress"):

@@ -1,6 +1,9 @@
 """Checks each job's exported result, and compares it with the undisturbed and synchronous runs."""
 
+import itertools
 import math
+import re
+from collections.abc import Iterator, Sequence
 
 from ..evidence import Evidence, JobEvidence
 from ..records import Record
@@ -9,6 +12,7 @@ from .holdings import Holdings
 from .replies import get_saved_step
 
 MAX_ACCURACY_GAP = 0.01
+GENERATION_START = re.compile(r"generation (\d+) starts at step \d+ on (\d+) workers")
 
 
 def follows_last_step(summary: Record, last_entry: Record) -> bool:
@@ -65,15 +69,28 @@ def may_map_have_changed(job: JobEvidence, generation: int) -> bool:
     return not unchanged_generations >= set(range(2, generation + 1))
 
 
-def was_resized(job: JobEvidence) -> bool:
-    return any("workers" in reply["request_body"] for reply in job.get_replies("update"))
+def list_generation_starts(job: JobEvidence) -> Iterator[tuple[float, int, int]]:
+    """Yields the time, generation and worker count of each start that a log shows."""
+    for reply in job.get_replies("logs"):
+        for event in reply["body"]["events"]:
+            if match := GENERATION_START.match(event["message"]):
+                yield event["time"], int(match[1]), int(match[2])
+
+
+def was_resized(job: JobEvidence, last_generation: int) -> bool:
+    """Whether a generation up to `last_generation` had the other worker count of an earlier update."""
+    return any(
+        request["request_time"] <= start_time and request["request_body"].get("workers") == worker_count
+        for start_time, generation, worker_count in set(list_generation_starts(job))
+        if generation <= last_generation and worker_count != job.submission["workers"]
+        for request in job.requests
+        if request["path"].endswith("/update") and request["status"] in (0, 200, 503)
+    )
 
 
 def find_restore_time(job: JobEvidence, generation: int) -> float:
     """When the leader started `generation`. Without that event, every replica counts as preceding it."""
-    events = (event for reply in job.get_replies("logs") for event in reply["body"]["events"])
-    prefix = f"generation {generation} starts"
-    return next((event["time"] for event in events if event["message"].startswith(prefix)), math.inf)
+    return next((time for time, other, _ in list_generation_starts(job) if other == generation), math.inf)
 
 
 def compute_min_wait_seconds(job: JobEvidence) -> float:
@@ -84,26 +101,38 @@ def compute_min_wait_seconds(job: JobEvidence) -> float:
     return min(max(3, 0.3 * timeout), timeout)
 
 
+def do_outages_overlap(faults: Sequence[Record], min_seconds: float, reconnection_seconds: float) -> bool:
+    """Whether each lasted `min_seconds`, and all did so at once if their machines were slow to reconnect."""
+    return all(
+        fault["end_time"] - fault["start_time"] >= min_seconds
+        and fault["end_time"] + reconnection_seconds - other["start_time"] >= min_seconds
+        for fault, other in itertools.product(faults, repeat=2)
+    )
+
+
 def was_cache_lost(
     evidence: Evidence, holdings: Holdings, job: JobEvidence, step: int, generation: int
 ) -> bool:
-    """Whether every holder of some cache of `step` lost its disk, or was away for the wait limit."""
+    """Whether the holders of a cache of `step` lost their disks, or were all away for the wait limit."""
     later_replies = (reply for reply in job.get_replies("progress") if get_saved_step(reply) > step)
     end_time = next((reply["reply_time"] for reply in later_replies), math.inf)
     # A slow restart may take a third of the wait.
     min_outage_seconds = compute_min_wait_seconds(job) * 2 / 3
     # A holder that returns too late for `generation` still copies its piece to another machine.
     restore_time = find_restore_time(job, generation) + evidence.clock_tolerance
-    is_lost_by_piece: dict[tuple[str, int], bool] = {}
+    # The faults of each holder that kept its disk.
+    faults_by_piece: dict[tuple[str, int], list[list[Record]]] = {}
     for holding in holdings.by_job_and_step[job.job_id, step]:
         if holding.name.startswith("cache-") and holding.stored_time <= restore_time:
-            is_lost = any(
-                fault["damages_disk"] or fault["end_time"] - fault["start_time"] >= min_outage_seconds
-                for fault in evidence.find_faults(holding.machine, holding.stored_time, end_time)
-            )
-            key = (holding.name, holding.generation)
-            is_lost_by_piece[key] = is_lost_by_piece.get(key, True) and is_lost
-    return any(is_lost_by_piece.values())
+            holder_faults = faults_by_piece.setdefault((holding.name, holding.generation), [])
+            faults = evidence.find_faults(holding.machine, holding.stored_time, end_time)
+            if not any(fault["damages_disk"] for fault in faults):
+                holder_faults.append(faults)
+    return any(
+        do_outages_overlap(faults, min_outage_seconds, job.submission["failure_timeout"])
+        for holder_faults in faults_by_piece.values()
+        for faults in itertools.product(*holder_faults)
+    )
 
 
 def check_digests(
@@ -135,7 +164,7 @@ def check_divergence(
     is_rebuilt = summary["cache_rebuild_count"] > 0
     if summary["digest_comparable"]:
         report.check_promise(Promise.SAME_DIGEST, False, message)
-    elif was_resized(job) or (
+    elif was_resized(job, first["generation"]) or (
         summary["rebalance_count"] > 0 and may_map_have_changed(job, first["generation"])
     ):
         report.confirmed_counts[Promise.JUSTIFIED_DIVERGENCE] += 1
@@ -211,6 +240,12 @@ def check_results(evidence: Evidence, holdings: Holdings, report: Report) -> Non
         check_export_retry(evidence, retry, report)
     for incident in evidence.records["incident"]:
         report.check_promise(Promise.JOBS_FINISH, False, incident["message"])
+    for fault in evidence.records["fault"]:
+        if fault.get("awaits_voter"):
+            report.undecided_counts[Promise.JOBS_FINISH] += 1
+            report.notes.append(
+                f"known issue: {fault['kind']} at {fault['start_time']:.3f} hit one of two voters"
+            )
     cancelled_job_ids = {record["job_id"] for record in evidence.records["cancellation"]}
     for job in evidence.jobs.values():
         last_progress = [reply["body"] for reply in job.get_replies("progress")[-1:]]

@@ -30,7 +30,7 @@ FAILURE_TIMEOUT = int(os.environ.get("HALOGRAPH_PROMISES_FAILURE_TIMEOUT", "3"))
 # With a failure timeout of 3 s, a loaded host can lose a healthy worker, and with it steps, at any time.
 EXPECTS_GRACEFUL_STOPS = FAILURE_TIMEOUT > 3
 AUDITOR_START_TIMEOUT = 600
-# Graceful stops get the default of --shutdown-timeout, since congested links need minutes for a checkpoint.
+# Graceful stops get the default of --shutdown-timeout. check_shutdown_times has the limit for each link.
 SHUTDOWN_TIMEOUT = 600 if EXPECTS_GRACEFUL_STOPS else FAILURE_TIMEOUT
 EXIT_TIMEOUT = max(120, SHUTDOWN_TIMEOUT + 20)
 DISK_SIZE = "1g"
@@ -276,6 +276,15 @@ class Cluster:
             members = json.load(connection.getresponse()).get("members", [])
             return sum("name" in member and not member.get("isLearner") for member in members)
         return 0
+
+    def is_etcd_waiting_for(self, nodes: list[Node]) -> bool:
+        """Whether a coordinator's error says that the quorum needs one of `nodes`."""
+        replies = [self.client.send_request(url, "GET", "/v1/health") for url in self.access.urls]
+        return any(
+            f"etcd has no quorum, and waits for {node.name}," in str(reply.body)
+            for reply in replies
+            for node in nodes
+        )
 
     def get_live_worker_count(self) -> int:
         return int(self.client.retry_request("GET", "/v1/health").body["worker_count"])

@@ -9,7 +9,7 @@ from typing import Any
 from e2e_support import wait_until
 
 from ..recorder import JobRecorder
-from .cluster import EXPECTS_GRACEFUL_STOPS, FAILURE_TIMEOUT, Node
+from .cluster import COORDINATOR_COUNT, EXPECTS_GRACEFUL_STOPS, FAILURE_TIMEOUT, Node
 from .fault_catalog import ALL_FAULTS
 from .faults import Targets
 
@@ -75,6 +75,7 @@ class FaultDriver:
         fault = ALL_FAULTS[name]
         duration = self._random.uniform(*fault.durations)
         delay = self._random.uniform(0, duration)
+        lacks_voter = fault.may_stop_voter and self._cluster.count_voters() < COORDINATOR_COUNT
         start_time = time.time()
         with contextlib.contextmanager(fault.inject)(self._targets) as nodes:
             self._affected_machines.update(node.machine for node in nodes)
@@ -85,7 +86,8 @@ class FaultDriver:
             time.sleep(delay)
             yield
             time.sleep(duration - delay)
-            if fault.lasts_until_recovery:
+            awaits_voter = lacks_voter and self._wait_for_save_or_missing_voter(nodes)
+            if fault.lasts_until_recovery and not awaits_voter:
                 self._wait_for_saved_steps(nodes)
         self._cluster.writer.write_record(
             "fault",
@@ -95,8 +97,20 @@ class FaultDriver:
             end_time=time.time(),
             damages_disk=fault.damages_disk,
             is_graceful=fault.is_graceful and EXPECTS_GRACEFUL_STOPS,
+            awaits_voter=awaits_voter,
             frozen_workers=[node.name for node in nodes if fault.freezes_disk],
         )
+
+    def _wait_for_save_or_missing_voter(self, faulty_nodes: list[Node]) -> bool:
+        """Returns True for the known issue that one of only two voters is among `faulty_nodes`."""
+        recorder = self._recorders[0]
+        expected_count = recorder.save_count + 2
+        wait_until(
+            lambda: recorder.save_count >= expected_count or self._cluster.is_etcd_waiting_for(faulty_nodes),
+            "two saved steps, or an error that names the missing voter",
+            RECOVERY_TIMEOUT,
+        )
+        return recorder.save_count < expected_count
 
     def _wait_for_recovery(self) -> None:
         self._cluster.start_nodes(self._cluster.nodes)

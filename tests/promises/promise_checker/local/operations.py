@@ -20,10 +20,13 @@ CONGESTED_MEGABITS_PER_SECOND = (2, 5, 10)
 QUEUE_SECONDS = (0.1, FAILURE_TIMEOUT / 3)
 
 
-def shut_down_cluster(targets: Targets) -> Injection:
-    """Follows the steps of an upgrade."""
+def shut_down_cluster(targets: Targets, megabits_per_second: int | None = None) -> Injection:
+    """Follows the steps of an upgrade. `megabits_per_second` is the rate of the congested links, if any."""
     cluster = targets.cluster
+    start_time = time.monotonic()
     for _ in stop_nodes(targets, cluster.workers, signal.SIGTERM):
+        seconds = time.monotonic() - start_time
+        cluster.writer.write_record("shutdown", seconds=seconds, megabits_per_second=megabits_per_second)
         for _ in stop_nodes(targets, cluster.coordinators, signal.SIGTERM):
             yield cluster.nodes
 
@@ -39,7 +42,7 @@ def shut_down_on_congested_link(targets: Targets) -> Injection:
         for machine in machines:
             stack.enter_context(targets.network.congest_link(machine, rate, queue_seconds))
         time.sleep(targets.random.uniform(0, 2))
-        for nodes in shut_down_cluster(targets):
+        for nodes in shut_down_cluster(targets, rate):
             stack.close()
             yield nodes
 

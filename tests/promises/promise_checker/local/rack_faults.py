@@ -2,23 +2,14 @@
 
 import subprocess
 
-from e2e_support import wait_until
-
-from .cluster import COORDINATOR_COUNT, Node, discard_unsynced_writes
+from .cluster import Node, discard_unsynced_writes
 from .faults import Injection, Targets, copy_directories, replace_directories, replace_directory, stop_nodes
 
 
-def wait_for_voters(targets: Targets) -> None:
-    """Must precede the loss of a coordinator, because two voters need both."""
-    wait_until(lambda: targets.cluster.count_voters() == COORDINATOR_COUNT, "every etcd member to vote")
-
-
 def draw_rack(targets: Targets) -> list[str]:
-    """Returns its machines, once the cluster can do without a coordinator among them."""
+    """Returns its machines."""
     racks = targets.cluster.layout.racks
     rack = racks[targets.random.choice(targets.machines)]
-    if any(racks[node.machine] == rack for node in targets.cluster.coordinators):
-        wait_for_voters(targets)
     return [machine for machine in targets.machines if racks[machine] == rack]
 
 
@@ -47,7 +38,6 @@ def cut_power_and_keep_rack_off(targets: Targets) -> Injection:
     cluster = targets.cluster
     absent_nodes = targets.get_nodes(*draw_rack(targets))
     if not any(node in absent_nodes for node in cluster.coordinators):
-        wait_for_voters(targets)
         absent_nodes.append(targets.random.choice(cluster.coordinators))
     returning_nodes = [node for node in cluster.nodes if node not in absent_nodes]
     old_machine = targets.random.choice(returning_nodes).machine

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from ..checks.coverage import require_confirmations
 from ..report import REPORT_FILE_NAME, Promise, Report
 from .fault_catalog import STORE_LOSS_FAULTS
 from .network import CHILD_PREFIX
@@ -31,6 +32,8 @@ class Scenario:
     faults: tuple[str, ...]
     # Keys of Report.feature_counts, each of which the run must reach.
     required_features: tuple[str, ...]
+    # The run must confirm more cases of each than it leaves undecided.
+    required_promises: tuple[Promise, ...] = ()
     workload: str = "small"
     layout: str = "machines"
     failure_timeout: int = 6
@@ -42,12 +45,14 @@ SCENARIOS = {
     "modes": Scenario(
         (*CRASHES, "silence_busy_worker", "lose_cache", "preempt_jobs", *EXPORTS),
         ("switches to fresh", "returns to stale", "restarts at a stale step", "restarts at a fresh step"),
+        (Promise.EARLY_EXPORT,),
         workload="damped",
         config={"steps": 400},
     ),
     "replacements": Scenario(
         (*PREEMPTIONS, *MAP_CHANGES, "silence_busy_worker", "silence_busy_worker", "isolate_machine"),
         ("early replacements", "preemptions", "shrinks", "growths"),
+        (Promise.NO_STEP_LOST, Promise.PREEMPTION, Promise.FIVE_REPLICAS),
         config={"steps": 2000, "synchronous_steps": 128},
     ),
     "planned-stops": Scenario(
@@ -57,12 +62,14 @@ SCENARIOS = {
             *("reach_time_limit", "resize_job", "preempt_jobs"),
         ),
         ("restarts at a stale step", "preemptions"),
+        (Promise.NO_STEP_LOST, Promise.SHUTDOWN_TIME),
         workload="heavy",
         config={"steps": 300, "synchronous_steps": 16, "guard": False},
     ),
     "racks": Scenario(
         ("cut_power", "cut_power_and_keep_rack_off", "lose_rack", "isolate_rack"),
         ("restarts at a stale step",),
+        (Promise.TWO_RACKS, Promise.FIVE_REPLICAS),
         layout="racks",
         failure_timeout=10,
     ),
@@ -74,14 +81,22 @@ SCENARIOS = {
     "captured": Scenario(
         (*CRASHES, *PREEMPTIONS, *MAP_CHANGES, *EXPORTS, "silence_busy_worker"),
         ("stale steps", "recoveries"),
+        (Promise.EARLY_EXPORT,),
         workload="captured",
         config={"steps": 250, "synchronous_steps": 64},
     ),
     "pairs": Scenario(
         (*CRASHES, *PREEMPTIONS, *MAP_CHANGES, *EXPORTS, "silence_busy_worker"),
         ("stale steps", "recoveries"),
+        (Promise.EARLY_EXPORT,),
         workload="pairs",
         config={"steps": 300, "synchronous_steps": 64},
+    ),
+    "automatic-start": Scenario(
+        (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
+        ("returns to stale", "restarts at a stale step", "restarts at a fresh step", "moves"),
+        workload="denoised",
+        config={},
     ),
 }
 
@@ -102,6 +117,7 @@ def run_scenario(name: str, directory: Path, seed: int, duration: float) -> Repo
     report: Report = pickle.loads(report_path.read_bytes()) if report_path.exists() else Report()
     for feature in ("jobs", *scenario.required_features):
         report.check_promise(Promise.COVERAGE, report.feature_counts[feature], log_path, "has no", feature)
+    require_confirmations(scenario.required_promises, report)
     counts = ", ".join(f"{report.feature_counts[key]} {key}" for key in ("jobs", "recoveries", "moves"))
     verdict = " ".join(promise.name for promise in report.violations) or "passed"
     print(f"{name}, seed {seed}: {report.fault_counts.total()} faults, {counts}: {verdict}", flush=True)
