@@ -254,8 +254,9 @@ TEST_F(UnsavedCommitTest, EarlierWeightsStayWhileTheSavedOnesHaveNoHolder) {
 }
 
 TEST_F(UnsavedCommitTest, ResultsThatAreLostBeforeTheSuccessAreComputedAgain) {
-  const auto send_final_receipts = [&] {
-    for (const std::string& name : {get_member_name(get_job(), 0), get_member_name(get_job(), 1)}) {
+  const auto send_final_receipts = [&](PartitionId result_holder_count) {
+    for (const PartitionId partition : {0, 1}) {
+      const std::string name = get_member_name(get_job(), partition);
       proto::RunReport& run = edit_run(name);
       run.set_step(20);
       run.mutable_receipt()->Clear();
@@ -265,11 +266,14 @@ TEST_F(UnsavedCommitTest, ResultsThatAreLostBeforeTheSuccessAreComputedAgain) {
         *edit_stored_job(name).add_pieces() = *run.mutable_receipt()->add_pieces() =
             encode_piece(piece_name, 20, run.generation(), "payload").piece;
       }
+      if (partition >= result_holder_count) {
+        remove_pieces(name, 20, "results-0");
+      }
       send_heartbeat(name);
       copy_pending_models();
     }
   };
-  send_final_receipts();
+  send_final_receipts(/*result_holder_count=*/2);
   for (const char* name : {"a", "b"}) {
     remove_pieces(name, 20, "results-0");
   }
@@ -278,10 +282,17 @@ TEST_F(UnsavedCommitTest, ResultsThatAreLostBeforeTheSuccessAreComputedAgain) {
   advance_seconds(5);
   EXPECT_NE(get_progress()["state"], "succeeded");
   ASSERT_EQ(get_directive(get_member_name(get_job(), 0)).assignment().restore_manifest().step(), 20);
-  send_final_receipts();
+  send_final_receipts(/*result_holder_count=*/1);
+  store_ordered_manifests();
+  advance_seconds(5);
+  EXPECT_NE(get_progress()["state"], "succeeded");
+  send_final_receipts(/*result_holder_count=*/2);
   store_ordered_manifests();
   EXPECT_EQ(get_progress()["state"], "succeeded");
   EXPECT_EQ(get_progress()["data_state"], "available");
+  const proto::Piece& results = *find_piece(*get_job().manifest, "results-0");
+  EXPECT_EQ(results.generation(), get_job().record.generation());
+  EXPECT_EQ(state_.replicas.get_piece_holders(kJobId, results).size(), 2);
 }
 
 // It may start again from step 0 only if it has not started from an upload.

@@ -39,8 +39,6 @@ class DurabilityChecker {
   // Those on which a fault has destroyed the piece within the last `duration`.
   std::set<std::string> list_recently_damaged_machines(const StoredPiece& stored, Duration duration) const;
 
-  bool has_destroyed_pieces() const { return !destroyed_pieces_.empty(); }
-
   // A temporary file of the job, or one beyond its `checkpoint_count` latest checkpoints, or an empty string.
   std::string find_surplus_file(const std::string& job_id, const nlohmann::json& checkpoint,
                                 size_t checkpoint_count);

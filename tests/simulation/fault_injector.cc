@@ -89,12 +89,6 @@ void FaultInjector::delay_reports(Node& worker) {
                              });
 }
 
-bool FaultInjector::may_caches_be_rebuilt(bool has_short_wait_limit) const {
-  // A slow return may take a third of the wait.
-  return durability_checker_.has_destroyed_pieces() ||
-         total_fault_time_ >= (has_short_wait_limit ? 2s : 2 * scenario_.failure_timeout);
-}
-
 std::vector<std::string> FaultInjector::list_fault_events() {
   std::vector<std::string> names;
   for (const FaultKind& kind : get_fault_kinds()) {
@@ -258,9 +252,7 @@ bool FaultInjector::can_two_machines_store_job() {
 
 void FaultInjector::undo_later(std::function<void()> undo, bool silences_member) {
   ++pending_undo_count_;
-  const auto end_fault = [this, undo = std::move(undo), fault_number = remaining_fault_count_,
-                          start_time = scheduler_.get_time()] {
-    total_fault_time_ += scheduler_.get_time() - start_time;
+  const auto end_fault = [this, undo = std::move(undo), fault_number = remaining_fault_count_] {
     last_fault_time_ = scheduler_.get_time();
     spdlog::warn("END OF FAULT {}", fault_number);
     undo();

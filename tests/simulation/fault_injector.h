@@ -16,10 +16,6 @@ class FaultInjector {
   // Whether the last fault has been injected and every temporary one undone.
   bool is_finished() const { return remaining_fault_count_ == 0 && pending_undo_count_ == 0; }
 
-  // Whether a file was destroyed, or the faults lasted long enough for a leader to give up on absent
-  // replicas.
-  bool may_caches_be_rebuilt(bool has_short_wait_limit) const;
-
   // The names of the events that count each kind of fault that all seeds share.
   static std::vector<std::string> list_fault_events();
 
@@ -123,6 +119,7 @@ class FaultInjector {
   bool roll_back_shared_disk(Node& worker);
   bool lose_every_metadata_copy(Node& worker);
   bool damage_every_cache(Node& worker);
+  bool interrupt_cache_holders(Node& worker);
   bool lose_unsaved_commit(Node& worker);
   std::optional<StoredPiece> find_unsaved_model();
 
@@ -141,7 +138,6 @@ class FaultInjector {
   std::string awaited_event_;
   // Of all workers together.
   int step_count_ = 0;
-  Duration total_fault_time_{};
   Instant last_fault_time_ = Instant::min();  // of its start or end
   // Since the cluster last had the time to recover from all faults.
   std::set<std::string> recently_drained_machines_;

@@ -78,8 +78,8 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"power loss of a machine", &FaultInjector::cut_machine_power, 5, {kLasting}},
       {"power loss of all machines", &FaultInjector::cut_all_power, 1},
       {"permanent loss of a machine", &FaultInjector::destroy_machine, 1},
-      {"SIGTERM of a worker", &FaultInjector::terminate_worker, 2},
-      {"SIGTERM of all workers", &FaultInjector::terminate_all_workers, 1},
+      {"SIGTERM of a worker", &FaultInjector::terminate_worker, 2, {kPlanned}},
+      {"SIGTERM of all workers", &FaultInjector::terminate_all_workers, 1, {kPlanned}},
       {"pause of a worker", &FaultInjector::pause_worker, 4, {kBrief, kLasting}},
       {"pause of a coordinator", &FaultInjector::pause_coordinator, 3, {kBrief, kControlPlane, kLasting}},
       {"slow worker", &FaultInjector::slow_down_worker, 3},
@@ -106,9 +106,9 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"ambiguous commit", &FaultInjector::make_commit_ambiguous, 3, {kControlPlane}},
       {"store rollback", &FaultInjector::roll_back_store, 3},
       {"clock jump", &FaultInjector::shift_clock, 1, {kControlPlane}},
-      {"drained machine", &FaultInjector::drain_machine, 2, {kLasting}},
+      {"drained machine", &FaultInjector::drain_machine, 2, {kLasting, kPlanned}},
       {"checkpoint request", &FaultInjector::request_checkpoint, 1},
-      {"cancellation and resumption", &FaultInjector::cancel_job, 1},
+      {"cancellation and resumption", &FaultInjector::cancel_job, 1, {kPlanned}},
       {"read errors", &FaultInjector::fail_reads, 8, {}, kFirstStorageSeed},
       {"one corrupt read", &FaultInjector::corrupt_one_read, 4, {}, kFirstStorageSeed},
       {"unreadable files", &FaultInjector::make_files_unreadable, 8, {}, kFirstStorageSeed},
@@ -121,6 +121,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       // Only for a scenario that names it.
       {"loss of every copy of the metadata", &FaultInjector::lose_every_metadata_copy, 1, {}, UINT64_MAX},
       {"loss of every cache", &FaultInjector::damage_every_cache, 1, {}, UINT64_MAX},
+      {"outage of a cache's holders", &FaultInjector::interrupt_cache_holders, 1, {}, UINT64_MAX},
       {"loss of an unsaved commit", &FaultInjector::lose_unsaved_commit, 1, {}, UINT64_MAX},
   };
   return kinds;
@@ -329,7 +330,6 @@ std::set<const Node*> FaultInjector::list_workers_without_holder_list() {
 
 bool FaultInjector::terminate_worker(Node& worker) {
   worker.is_shutdown_requested = true;
-  total_fault_time_ += kMaxTimeoutsUntilRestart * scenario_.failure_timeout;
   return worker.process != nullptr;
 }
 
@@ -465,6 +465,24 @@ bool FaultInjector::damage_every_cache(Node& /*worker*/) {
   return true;
 }
 
+// They leave at once, so that no repair intervenes, and each returns at its own time.
+bool FaultInjector::interrupt_cache_holders(Node& worker) {
+  const std::vector<StoredPiece> pieces = worker.disk.list_durable_pieces("cache-");
+  if (pieces.empty()) {
+    return false;
+  }
+  const StoredPiece stored = random_.draw_element(pieces);
+  for (Node* holder : cluster_.get_workers()) {
+    if (holder->disk.has_durable_piece(stored)) {
+      const auto inject =
+          random_.draw_element<Injection>({&FaultInjector::kill_worker, &FaultInjector::kill_worker,
+                                           &FaultInjector::pause_worker, &FaultInjector::isolate_machine});
+      (this->*inject)(*holder);
+    }
+  }
+  return true;
+}
+
 // Of a checkpoint that the store has as committed, and whose manifest fewer than two machines have.
 std::optional<StoredPiece> FaultInjector::find_unsaved_model() {
   std::vector<std::pair<std::string, StoredPiece>> files;  // with the machine
@@ -528,7 +546,6 @@ bool FaultInjector::lose_unsaved_commit(Node& worker) {
       }
     }
   }
-  total_fault_time_ += 2 * scenario_.failure_timeout;  // A lost cache is rebuilt.
   return true;
 }
 

@@ -72,6 +72,10 @@ class ObservedTrainer final : public Trainer {
     state.ParseFromString(restored_state);
     start_.was_saved_without_caches = state.partition_map_hash() == 0;
     start_.has_survivor_state = false;
+    start_.committed_step = observers_.etcd.find_committed_step(job_id_, generation);
+    if (has_defect(Defect::kDiscardedCaches)) {
+      cache_state = {};
+    }
     // The trainer may use its previous transport until start_generation.
     std::unique_ptr<Transport> previous_transport;
     if (observers_.scenario.trigger_event == kEvaluationEvent) {
@@ -83,6 +87,10 @@ class ObservedTrainer final : public Trainer {
     first_step_ = get_model_state().step();
     if (first_step_ > 0) {
       record_event(start_.has_restored_caches ? "caches restored" : "caches built");
+    }
+    if (first_step_ > 0 && !start_.has_restored_caches) {
+      start_.cache_outage = observers_.cache_checker.measure_longest_outage(
+          job_id_, first_step_, state.history().empty() ? 0 : state.history().rbegin()->generation());
     }
     if (std::exchange(has_started_, true)) {
       record_event("graph kept in memory");
@@ -146,7 +154,7 @@ class ObservedTrainer final : public Trainer {
     start_.has_survivor_state = true;
     record_event(start_.has_restored_caches ? "survivors' step without caches"
                                             : "survivors' step on a new map");
-    observers_.update_checker.record_survivor_step(job_id_, first_step_, start_.partition_map);
+    observers_.update_checker.record_survivor_step(job_id_, first_step_, start_);
     if (partition_ == 0) {
       record_event(kSurvivorCheckpointEvent);
     }

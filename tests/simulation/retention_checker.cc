@@ -18,7 +18,7 @@ bool is_irreplaceable(const proto::Piece& piece) {
 RetentionChecker::RetentionChecker(SimulatedCluster& cluster, DurabilityChecker& durability_checker)
     : cluster_(cluster), durability_checker_(durability_checker) {
   for (Node* worker : cluster.get_workers()) {
-    worker->disk.set_observers(
+    worker->disk.add_observers(
         [this, worker](const StoredPiece& stored) { handle_new_file(*worker, stored); },
         [this, worker](const StoredPiece& stored) { handle_deletion(*worker, stored); });
   }
@@ -41,12 +41,10 @@ void RetentionChecker::handle_new_file(Node& worker, const StoredPiece& stored) 
   entry->second.pieces.assign(manifest.pieces().begin(), manifest.pieces().end());
   entry->second.manifest_machines.insert(worker.machine);
   // A slow disk may store a manifest after a rollback or a revocation has undone its commit.
-  const bool is_revoked =
-      std::next(entry) == job.checkpoints.end() &&
-      !cluster_.get_etcd().has_manifest(stored.job_id, manifest.step(), manifest.generation());
   for (const proto::Piece& piece : manifest.pieces()) {
-    if (is_new && !has_rollback_ && !is_revoked &&
-        job.deleted_file_names.contains(get_piece_file_name(piece))) {
+    const auto deletion = job.deleted_files.find(get_piece_file_name(piece));
+    if (is_new && !has_rollback_ && deletion != job.deleted_files.end() &&
+        !deletion->second.contains(entry->first)) {
       report_violation("retention", "{} was committed after its deletion", get_piece_file_name(piece));
     }
   }
@@ -73,7 +71,8 @@ void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) 
     }
     record_event("surplus replica deleted");
   }
-  jobs_[stored.job_id].deleted_file_names.insert(file_name);
+  jobs_[stored.job_id].deleted_files.try_emplace(file_name,
+                                                 cluster_.get_etcd().list_revoked_commits(stored.job_id));
 }
 
 // The leader's opinion of the later checkpoint does not matter here, only its files do.

@@ -39,7 +39,8 @@ class RetentionChecker {
 
   struct Job {
     std::map<Version, Checkpoint> checkpoints;
-    std::set<std::string> deleted_file_names;
+    // By name, with the commits that the store listed as revoked at the file's first deletion.
+    std::map<std::string, std::set<Version>> deleted_files;
     size_t keep_count = 0;
   };
 

@@ -20,7 +20,8 @@ JobConfig draw_job_config(Random& random) {
           .correction = random.draw_chance(0.8),
           .guard = random.draw_chance(0.5),
           .rebalance = random.draw_chance(0.5),
-          .precision = random.draw_element<std::string>({"fp32", "auto"}),
+          // `auto` is fp32 for the narrow models.
+          .precision = random.draw_element<std::string>({"auto", "int16"}),
           .threads = 1,
           .evaluation_interval = random.draw_integer(5, 30),
           .checkpoint_interval = random.draw_element<int>({0, 1, 3, 5, 5, 10, 10}),
@@ -82,7 +83,6 @@ void slow_down_stale_jobs(Scenario& scenario, Random& random) {
   scenario.jobs[0].worker_count = scenario.worker_count - random.draw_integer(0, 1);
   for (JobScenario& job : scenario.jobs) {
     job.config.staleness = random.draw_element<int>({4, 5, 8, 8});
-    job.config.precision = random.draw_chance(0.5) ? "int16" : job.config.precision;
   }
 }
 

@@ -12,12 +12,13 @@ namespace halograph::simulation {
 // A bug that the simulation plants around the real code, to show that a checker can fail.
 enum class Defect : uint8_t {
   kNone,
-  kLooseBound,      // The trainer uses a larger staleness bound than the job's.
-  kIgnoredSync,     // Disks ignore file syncs.
-  kRepeatedUpdate,  // A recovery restores weights that already have the next update.
-  kLostManifests,   // The workers' manifests vanish when the store is rolled back.
-  kShortRetention,  // A job keeps one checkpoint, whatever its user asked for.
-  kStuckRecovery,   // A recovery never ends.
+  kLooseBound,       // The trainer uses a larger staleness bound than the job's.
+  kIgnoredSync,      // Disks ignore file syncs.
+  kRepeatedUpdate,   // A recovery restores weights that already have the next update.
+  kLostManifests,    // The workers' manifests vanish when the store is rolled back.
+  kShortRetention,   // A job keeps one checkpoint, whatever its user asked for.
+  kStuckRecovery,    // A recovery never ends.
+  kDiscardedCaches,  // A recovery ignores intact caches.
 };
 
 // What jobs call the dataset. Its real path differs between runs, and would change the manifests.
@@ -40,6 +41,8 @@ enum class FaultMix : uint8_t {
   kControlPlane,
   // One fault that does not end. The job finishes on spares or on fewer workers. If it cannot, it says why.
   kLasting,
+  // Only stops that are announced, which may overlap. They cost no step.
+  kPlanned,
 };
 
 enum class Straggler : uint8_t { kNone, kCompute, kNetwork };
@@ -79,6 +82,8 @@ struct JobScenario {
 struct Scenario {
   uint64_t seed = 0;
   Defect defect = Defect::kNone;
+  // Of the graph. The scenarios of one run must agree on it.
+  uint32_t node_count = 256;
   std::filesystem::path dataset_directory;
 
   int coordinator_count = 0;

@@ -17,7 +17,6 @@
 namespace halograph::simulation {
 namespace {
 
-constexpr uint32_t kNodeCount = 256;
 constexpr rlim_t kMaxCpuSeconds = 300;
 
 struct Child {
@@ -58,11 +57,11 @@ Outcome read_outcome(int descriptor, int exit_status) {
 
 }  // namespace
 
-SeedRunner::SeedRunner() {
-  const Child child = start_child([this] {
+SeedRunner::SeedRunner(uint32_t node_count) {
+  const Child child = start_child([&] {
     const std::filesystem::path input_directory = directory_.get_path() / "input";
     generate_road_sensor_graph(
-        {.node_count = kNodeCount, .feature_count = 8, .output_directory = input_directory});
+        {.node_count = node_count, .feature_count = 8, .output_directory = input_directory});
     prepare_dataset({.input_path = input_directory, .output_directory = directory_.get_path() / "dataset"});
     exit_with_outcome();
   });

@@ -10,11 +10,13 @@ namespace fs = std::filesystem;
 
 namespace {
 
-void notify_observer(const SimulatedDisk::Observer& observe_file, const fs::path& path) {
+void notify_observers(const std::vector<SimulatedDisk::Observer>& observers, const fs::path& path) {
   const AtomicSection atomic_section;
   const std::optional<proto::Piece> piece = parse_piece_file_name(path.filename().native());
   if (piece && path.parent_path().parent_path().filename() == kJobsDirectoryName) {
-    observe_file({path.parent_path().filename(), *piece});
+    for (const SimulatedDisk::Observer& observe_file : observers) {
+      observe_file({path.parent_path().filename(), *piece});
+    }
   }
 }
 
@@ -111,7 +113,7 @@ void SimulatedDisk::rename_path(const fs::path& source, const fs::path& target) 
   wait_for_disk();
   files_.rename_path(source, target);
   unreadable_paths_.erase(target);
-  notify_observer(observe_new_file_, target);
+  notify_observers(new_file_observers_, target);
 }
 
 bool SimulatedDisk::link_file(const fs::path& source, const fs::path& target) {
@@ -121,7 +123,7 @@ bool SimulatedDisk::link_file(const fs::path& source, const fs::path& target) {
 
 void SimulatedDisk::remove_path(const fs::path& path) {
   wait_for_disk();
-  notify_observer(observe_deletion_, path);
+  notify_observers(deletion_observers_, path);
   files_.remove_path(path);
 }
 

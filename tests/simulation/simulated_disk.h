@@ -25,6 +25,7 @@ class SimulatedDisk final : public FileSystem {
   }
   // While the count is positive, reads fail.
   void add_read_failures(int count) { read_failure_count_ += count; }
+  bool can_read() const { return read_blockage_count_ == 0 && read_failure_count_ == 0; }
   // The next read returns a wrong bit, although the file is intact.
   void corrupt_next_read() { is_next_read_corrupt_ = true; }
   // Reads of the file fail until it is written again.
@@ -32,9 +33,9 @@ class SimulatedDisk final : public FileSystem {
 
   using Observer = std::function<void(const StoredPiece&)>;
   // They are called after a piece file gets its name, and before one is removed.
-  void set_observers(Observer observe_new_file, Observer observe_deletion) {
-    observe_new_file_ = std::move(observe_new_file);
-    observe_deletion_ = std::move(observe_deletion);
+  void add_observers(Observer observe_new_file, Observer observe_deletion) {
+    new_file_observers_.push_back(std::move(observe_new_file));
+    deletion_observers_.push_back(std::move(observe_deletion));
   }
 
   // A defect that the checkers must notice: a file's sync reports success and does nothing.
@@ -72,8 +73,8 @@ class SimulatedDisk final : public FileSystem {
   bool is_next_read_corrupt_ = false;
   std::set<std::filesystem::path> unreadable_paths_;
   bool ignores_file_syncs_ = false;
-  Observer observe_new_file_;
-  Observer observe_deletion_;
+  std::vector<Observer> new_file_observers_;
+  std::vector<Observer> deletion_observers_;
 };
 
 }  // namespace halograph::simulation

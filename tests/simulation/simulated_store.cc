@@ -1,6 +1,8 @@
 #include "tests/simulation/simulated_store.h"
 
 #include "common/error.h"
+#include "coordinator/leader/job_entries.h"
+#include "coordinator/leader/state_persistence.h"
 #include "tests/simulation/outcome.h"
 
 namespace halograph::simulation {
@@ -170,6 +172,34 @@ void SimulatedEtcd::roll_back(bool is_emptied, bool keeps_terms_rising) {
     state_.last_term = std::max(state_.last_term, last_term);
   }
   lease_.reset();
+}
+
+int64_t SimulatedEtcd::find_committed_step(const std::string& job_id, uint64_t end_generation) const {
+  const std::string prefix = fmt::format("manifests/{}/", job_id);
+  int64_t step = 0;
+  for (const auto& [key, value] : state_.values) {
+    if (key.starts_with(prefix) &&
+        std::stoull(key.substr(key.find('-', prefix.size()) + 1)) < end_generation) {
+      step = std::stoll(key.substr(prefix.size()));
+    }
+  }
+  return step;
+}
+
+std::set<std::pair<int64_t, uint64_t>> SimulatedEtcd::list_revoked_commits(const std::string& job_id) const {
+  if (!has_key(get_job_key(job_id))) {
+    return {};
+  }
+  proto::JobEntry entry;
+  entry.ParseFromString(state_.values.at(get_job_key(job_id)));
+  const proto::JobRecord record = join_job_record(entry, [&](const std::string& checksum) {
+    return ByteView(state_.values.at(fmt::format("segments/{}/{}", job_id, checksum)));
+  });
+  std::set<std::pair<int64_t, uint64_t>> commits;
+  for (const proto::CheckpointId& commit : record.revoked_commits()) {
+    commits.emplace(commit.step(), commit.generation());
+  }
+  return commits;
 }
 
 bool SimulatedEtcd::apply_writes(uint64_t term, const std::vector<MetadataWrite>& writes) {

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "coordinator/interfaces/metadata_store.h"
 #include "tests/simulation/scheduler.h"
@@ -34,6 +35,10 @@ class SimulatedEtcd {
   bool has_manifest(const std::string& job_id, int64_t step, uint64_t generation) const {
     return has_key(fmt::format("manifests/{}/{:020}-{:020}", job_id, step, generation));
   }
+  // The highest step that a generation before `end_generation` has committed, or 0.
+  int64_t find_committed_step(const std::string& job_id, uint64_t end_generation) const;
+  // Pairs of a step and a generation.
+  std::set<std::pair<int64_t, uint64_t>> list_revoked_commits(const std::string& job_id) const;
 
  private:
   class Client;

@@ -75,7 +75,8 @@ void run_simulation(const Scenario& scenario) {
 
   SimulatedCluster cluster(scenario, scheduler);
   StalenessChecker staleness_checker;
-  UpdateChecker update_checker;
+  UpdateChecker update_checker(scenario.failure_timeout);
+  CacheChecker cache_checker(scheduler, cluster);
   DurabilityChecker durability_checker(cluster, scenario.may_lose_caches);
   RetentionChecker retention_checker(cluster, durability_checker);
   Workload workload(scenario, durability_checker, retention_checker);
@@ -83,8 +84,9 @@ void run_simulation(const Scenario& scenario) {
   cluster.start_all_nodes(
       {.prepare_worker =
            [&](Node& node, WorkerEnvironment& environment) {
-             observe_training({scenario, staleness_checker, update_checker, durability_checker}, node,
-                              environment);
+             observe_training({scenario, staleness_checker, update_checker, durability_checker, cache_checker,
+                               cluster.get_etcd()},
+                              node, environment);
            },
        .run_client = [&](Process& process,
                          Coordinator& coordinator) { workload.run_client(process, coordinator); }});
@@ -93,12 +95,6 @@ void run_simulation(const Scenario& scenario) {
     scheduler.run_until([&] { return fault_injector.is_finished(); });
     check_completion(scheduler, workload);
     workload.check_results(update_checker);
-    if (const EventCounts& counts = get_outcome().event_counts;
-        counts.contains(kCacheRebuildEvent) &&
-        !fault_injector.may_caches_be_rebuilt(
-            /*has_short_wait_limit=*/!counts.contains(kFixedMapRebuildEvent))) {
-      report_violation("updates", "caches were rebuilt although their replicas survived and soon returned");
-    }
     check_cleanup(scheduler, workload);
     wait_for_files(
         scheduler, [&] { return retention_checker.find_unrepaired_piece(); }, "retention", "repaired");

@@ -55,16 +55,16 @@ std::vector<Scenario> draw_scenarios(uint64_t first_seed, uint64_t last_seed, De
 }
 
 // HALOGRAPH_SIMULATION_SEEDS is "SEED" or "FIRST-LAST".
-std::vector<Scenario> draw_selected_scenarios() {
+std::vector<Scenario> draw_selected_scenarios(uint64_t default_seed_count) {
   const char* variable = std::getenv("HALOGRAPH_SIMULATION_SEEDS");
-  const std::string range = variable != nullptr ? variable : fmt::format("1-{}", kDefaultSeedCount);
+  const std::string range = variable != nullptr ? variable : fmt::format("1-{}", default_seed_count);
   return draw_scenarios(std::stoull(range), std::stoull(range.substr(range.find('-') + 1)));
 }
 
 // Returns the number of seeds that had each event.
 EventCounts expect_no_violation(const std::vector<Scenario>& scenarios) {
   const std::vector<Outcome> outcomes =
-      SeedRunner().run_scenarios(scenarios, /*prints_log=*/scenarios.size() == 1);
+      SeedRunner(scenarios.front().node_count).run_scenarios(scenarios, /*prints_log=*/scenarios.size() == 1);
 
   EventCounts seed_counts;
   EventCounts total_counts;
@@ -103,6 +103,9 @@ EventCounts expect_events(const std::vector<Scenario>& scenarios, const std::vec
   // It keeps a seed in its family, and its remainders, which select racks and segments.
   constexpr uint64_t kSeedOffset = 120'000;
   EventCounts seed_counts = expect_no_violation(scenarios);
+  if (scenarios.size() == 1) {
+    return seed_counts;  // It is being debugged.
+  }
   const auto has_event = [&](const std::string& name) { return seed_counts.contains(name); };
   const size_t end_index = (1 + kMaxRepetitionCount) * scenarios.size();
   for (size_t index = scenarios.size(); index < end_index && !std::ranges::all_of(names, has_event);) {
@@ -121,7 +124,7 @@ EventCounts expect_events(const std::vector<Scenario>& scenarios, const std::vec
 }
 
 TEST(SimulationTest, KeepsEveryPromiseUnderFaults) {
-  const std::vector<Scenario> scenarios = draw_selected_scenarios();
+  const std::vector<Scenario> scenarios = draw_selected_scenarios(kDefaultSeedCount);
   std::vector<std::string> events;
   if (scenarios.size() >= kDefaultSeedCount && scenarios.front().seed < kFirstStragglerSeed) {
     events = FaultInjector::list_fault_events();
@@ -139,6 +142,27 @@ TEST(SimulationTest, StaleJobsWithASlowWorkerSurviveFaults) {
   expect_events(
       draw_scenarios(kFirstSlowWorkerSeed, kFirstSlowWorkerSeed + kSlowWorkerSeedCount - 1),
       {"history continues across a recovery", "digest after a move or rebuild", "finished job extended"});
+}
+
+// The formats, the guard and the synchronous start are the defaults. Only on a graph of this size does that
+// start end.
+TEST(SimulationTest, JobsWithTheDefaultSettingsSurviveFaults) {
+  std::vector<Scenario> scenarios = draw_selected_scenarios(8);
+  for (Scenario& scenario : scenarios) {
+    scenario.jobs.resize(1);
+    JobScenario& job = scenario.jobs[0];
+    job.config = {.hidden = 32, .steps = 140, .seed = job.config.seed, .threads = 1};
+    job.submitted_step_count = job.config.steps;
+    // Without a spare, a long fault or a slow worker changes the partition map.
+    job.worker_count = scenario.worker_count;
+    scenario.initial_slowdown = scenario.seed % 2 == 0 ? 4 : 1;
+    scenario.fault_mix = FaultMix::kAny;
+    scenario.node_count = 50'000;
+    scenario.fault_count = 8;
+    scenario.max_fault_interval = scenario.step_time * job.config.steps / job.worker_count;
+  }
+  expect_events(scenarios, {"guard returns to stale", "guard returns to stale after a new map",
+                            "row used at the bound", "history continues across a recovery"});
 }
 
 TEST(SimulationTest, LinksThatAreSlowToOpenExcludeNoWorker) {
@@ -316,6 +340,27 @@ TEST(SimulationTest, PreemptionsAndUpdatesSurviveAnyFaults) {
                             "digest of the undisturbed run"});
 }
 
+// Most steps are unsaved when a stop begins.
+std::vector<Scenario> draw_planned_stops(std::vector<Scenario> scenarios) {
+  for (Scenario& scenario : scenarios) {
+    scenario.fault_mix = FaultMix::kPlanned;
+    scenario.fault_count = 1 + static_cast<int>(scenario.seed % 8);
+    for (JobScenario& job : scenario.jobs) {
+      job.config.checkpoint_interval = 20;
+      job.update_count = scenario.seed % 3 == 0 ? 2 : 0;
+    }
+    scenario.jobs.back().priority = "high";
+    scenario.jobs.back().submission_step = scenario.jobs.size() > 1 ? 5 : 0;
+  }
+  return scenarios;
+}
+
+TEST(SimulationTest, PlannedStopsCostNoStep) {
+  expect_events(draw_planned_stops(draw_selected_scenarios(60)),
+                {"fault: SIGTERM of a worker", "fault: SIGTERM of all workers", "fault: drained machine",
+                 "cancelled job resumed", "job preempted", "running job resized"});
+}
+
 TEST(SimulationTest, LossOfEveryCopyOfTheMetadataIsReported) {
   std::vector<Scenario> scenarios = draw_scenarios_with_spare(12);
   for (Scenario& scenario : scenarios) {
@@ -369,6 +414,33 @@ TEST(SimulationTest, LostCachesAreRebuilt) {
   EXPECT_EQ(expect_no_violation(scenarios)["lost caches were rebuilt"], scenarios.size());
 }
 
+// Spares could run the job at once, so only the caches make it wait.
+TEST(SimulationTest, CachesAreRebuiltOnlyAfterTheWaitLimit) {
+  std::vector<Scenario> scenarios = draw_selected_scenarios(24);
+  for (Scenario& scenario : scenarios) {
+    scenario.machine_count = scenario.worker_count = 7;
+    scenario.jobs.resize(1);
+    JobScenario& job = scenario.jobs[0];
+    job.worker_count = 3;
+    job.config = {.model = "gcn",
+                  .hidden = 8,
+                  .steps = 40,
+                  .staleness = 4,
+                  .guard = false,
+                  .rebalance = scenario.seed % 4 != 0,
+                  .threads = 1,
+                  .checkpoint_interval = 5};
+    job.submitted_step_count = job.config.steps;
+    scenario.step_time = 1s;
+    scenario.fault_mix = FaultMix::kAny;
+    scenario.fault_kind = "outage of a cache's holders";
+    scenario.fault_count = 3;
+    scenario.delays_faults_until_saved = true;
+    scenario.max_fault_interval = 20s;
+  }
+  expect_events(scenarios, {"unreachable caches were rebuilt", "history continues across a recovery"});
+}
+
 // Every worker is a member, and the only checkpoint is the final one, so each fault destroys its segments.
 TEST(SimulationTest, LostCacheSegmentsAreRecreated) {
   std::vector<Scenario> scenarios = draw_outages("empty directory", 5s, 4);
@@ -382,10 +454,8 @@ TEST(SimulationTest, LostCacheSegmentsAreRecreated) {
   EXPECT_EQ(expect_no_violation(scenarios)["cache segment re-created"], scenarios.size());
 }
 
-// HALOGRAPH_SIMULATION_SEEDS selects other seeds here too.
 TEST(SimulationTest, SavedStepSurvivesTheLossOfALaterCommit) {
-  const bool has_selection = std::getenv("HALOGRAPH_SIMULATION_SEEDS") != nullptr;
-  std::vector<Scenario> scenarios = has_selection ? draw_selected_scenarios() : draw_scenarios(1, 40);
+  std::vector<Scenario> scenarios = draw_selected_scenarios(40);
   for (Scenario& scenario : scenarios) {
     scenario.fault_mix = FaultMix::kAny;
     scenario.fault_kind = "loss of an unsaved commit";
@@ -393,10 +463,8 @@ TEST(SimulationTest, SavedStepSurvivesTheLossOfALaterCommit) {
     // The leader has then noticed every crash, so it relies on no outdated inventory.
     scenario.fault_duration = scenario.failure_timeout * static_cast<int64_t>(2 + scenario.seed % 3);
   }
-  const std::vector<std::string> events = {"unsaved commit lost its model", "unsaved commit lost its cache-0",
-                                           "unsaved commit lost its history",
-                                           "unsaved commit lost its results-0"};
-  expect_events(scenarios, has_selection ? std::vector<std::string>() : events);
+  expect_events(scenarios, {"unsaved commit lost its model", "unsaved commit lost its cache-0",
+                            "unsaved commit lost its history", "unsaved commit lost its results-0"});
 }
 
 TEST(SimulationTest, SurvivorCheckpointsTolerateASecondFault) {
@@ -496,6 +564,19 @@ TEST(SimulationCheckerTest, CatchesAFallingSavedStep) {
 
 TEST(SimulationCheckerTest, CatchesTheDeletionOfARetainedCheckpoint) {
   expect_detection(Defect::kShortRetention, "retention", kFirstStorageSeed);
+}
+
+TEST(SimulationCheckerTest, CatchesANeedlessCacheRebuild) {
+  expect_detection(Defect::kDiscardedCaches, "caches");
+}
+
+TEST(SimulationCheckerTest, CatchesACrashAmongPlannedStops) {
+  std::vector<Scenario> scenarios = draw_planned_stops(draw_scenarios(1, 8));
+  for (Scenario& scenario : scenarios) {
+    scenario.fault_kind = "power loss of all machines";
+  }
+  EXPECT_THAT(SeedRunner().run_scenarios(scenarios),
+              testing::Contains(testing::Field(&Outcome::checker, "scheduling")));
 }
 
 TEST(SimulationCheckerTest, CatchesAStuckJob) { expect_detection(Defect::kStuckRecovery, "completion"); }

@@ -37,11 +37,11 @@ Bytes train_segment(const Dataset& dataset, const Segment& segment, const Bytes&
   return final_state;
 }
 
-const char* describe_change(const PartitionMap& before, const PartitionMap& after) {
+const char* describe_map_change(const PartitionMap& before, const PartitionMap& after) {
   if (before.partition_count != after.partition_count) {
     return after.partition_count < before.partition_count ? "job shrank" : "job grew";
   }
-  return before == after ? kCacheRebuildEvent : "shards moved";
+  return "shards moved";
 }
 
 void check_step_counts(const proto::ModelState& state, Step step_count) {
@@ -96,41 +96,55 @@ void UpdateChecker::record_pass(const std::string& job_id, Generation generation
   computed_passes_[{job_id, generation, step}].insert(partition);
 }
 
-bool UpdateChecker::has_survivor_step_on_other_map(const std::string& job_id, Step step,
-                                                   const PartitionMap& map) const {
-  const auto entry = survivor_maps_.find({job_id, step});
-  return entry != survivor_maps_.end() &&
-         std::ranges::any_of(entry->second, [&](const PartitionMap& other) { return other != map; });
-}
-
 void UpdateChecker::check_segment_start(const std::string& job_id, Step step,
                                         const PartitionMap& previous_map, const GenerationStart& start,
-                                        bool follows_rebuild) const {
-  const bool is_same_map = previous_map == start.partition_map;
-  // The saved step may then still be the one without usable caches.
-  if (is_same_map && start.has_survivor_state) {
-    if (!follows_rebuild) {
-      report_violation("updates", "the survivors of step {} discarded the caches of an unchanged map", step);
-    }
-    record_event("survivors' step after a rebuild");
+                                        Step rebuild_step) const {
+  if (previous_map != start.partition_map) {
+    record_event(describe_map_change(previous_map, start.partition_map));
     return;
   }
-  const bool has_map_returned = is_same_map && start.was_saved_without_caches &&
-                                has_survivor_step_on_other_map(job_id, step, previous_map);
-  if (is_same_map && !has_map_returned && !start.config.rebalance) {
-    record_event(kFixedMapRebuildEvent);
+  // A return to the saved step would have rebuilt the caches too.
+  const auto follows_rebuild = [&](const GenerationStart& other) {
+    return other.committed_step <= rebuild_step;
+  };
+  const auto survivors = survivor_starts_.find({job_id, step});
+  if (start.has_survivor_state) {
+    if (!follows_rebuild(start)) {
+      report_violation("caches", "the survivors of step {} discarded the caches of the saved step {}", step,
+                       start.committed_step);
+    }
+    record_event("survivors' step after a rebuild");
+  } else if (start.was_saved_without_caches && survivors != survivor_starts_.end() &&
+             std::ranges::any_of(survivors->second, [&](const GenerationStart& other) {
+               return other.partition_map != previous_map || follows_rebuild(other);
+             })) {
+    record_event("return to a survivors' step");
+  } else {
+    // A slow return may take a third of the shortest wait limit.
+    const Duration min_outage = start.config.rebalance ? std::chrono::seconds(2) : 2 * failure_timeout_;
+    if (start.cache_outage < min_outage) {
+      report_violation("caches",
+                       "the caches of step {} were rebuilt, but no piece lacked a replica for over {:.1f} s",
+                       step, convert_to_seconds(start.cache_outage));
+    }
+    record_event(start.cache_outage == Duration::max() ? "lost caches were rebuilt"
+                                                       : "unreachable caches were rebuilt");
   }
-  record_event(has_map_returned ? "map changed twice at one step"
-                                : describe_change(previous_map, start.partition_map));
 }
 
 void UpdateChecker::check_passes(const std::string& job_id, const proto::ModelState& state) const {
   std::vector<std::multiset<PartitionId>> joined_passes(state.step());
   uint32_t partition_count = 0;
+  bool has_new_map = false;
   for (const proto::StepRecord& record : state.history()) {
     if (const std::string& decision = record.guard_decision(); !decision.empty()) {
-      record_event("guard " + decision.substr(0, decision.find(':')));
+      const std::string event = "guard " + decision.substr(0, decision.find(':'));
+      record_event(event);
+      if (has_new_map) {
+        record_event(event + " after a new map");
+      }
     }
+    has_new_map |= partition_count > 0 && record.partition_count() > 0;
     partition_count = record.partition_count() > 0 ? record.partition_count() : partition_count;
     for (PartitionId partition = 0; partition < partition_count; ++partition) {
       joined_passes[record.step() - 1].insert(partition);
@@ -156,7 +170,7 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
                                       Generation result_generation, bool is_digest_comparable) const {
   std::vector<Segment> segments;
   Generation generation = 0;
-  bool follows_rebuild = false;  // The latest generation so far has rebuilt the caches of an earlier one.
+  Step rebuild_step = -1;  // of the latest generation so far
   for (const proto::StepRecord& record : state.history()) {
     if (record.generation() < generation) {
       report_violation("updates", "step {} has generation={} after {}", record.step(), record.generation(),
@@ -168,13 +182,13 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
           start.partition_map != segments.back().start.partition_map) {
         if (!segments.empty()) {
           check_segment_start(job_id, record.step() - 1, segments.back().start.partition_map, start,
-                              follows_rebuild);
+                              rebuild_step);
         }
         segments.push_back({start});
         segments.back().start.config.steps = step_count;
-        follows_rebuild = segments.size() > 1;
+        rebuild_step = segments.size() > 1 ? record.step() - 1 : -1;
       } else {
-        follows_rebuild = false;
+        rebuild_step = -1;
         record_event("history continues across a recovery");
       }
     }

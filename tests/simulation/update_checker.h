@@ -6,12 +6,10 @@
 #include <string>
 #include <tuple>
 
+#include "common/runtime.h"
 #include "training/trainer.h"
 
 namespace halograph::simulation {
-
-constexpr const char* kCacheRebuildEvent = "lost caches were rebuilt";
-constexpr const char* kFixedMapRebuildEvent = "lost caches were rebuilt with rebalance off";
 
 // How a generation began, as its trainers saw it.
 struct GenerationStart {
@@ -21,17 +19,23 @@ struct GenerationStart {
   bool has_survivor_state = false;
   // The generation that saved the restored state had already discarded its caches.
   bool was_saved_without_caches = false;
+  // By an earlier generation. The survivors' step is later.
+  Step committed_step = 0;
+  // See CacheChecker::measure_longest_outage. Of the restored step, if the generation has no caches.
+  Duration cache_outage{};
 };
 
 class UpdateChecker {
  public:
+  explicit UpdateChecker(Duration failure_timeout) : failure_timeout_(failure_timeout) {}
+
   // `first_record` is the generation's first step.
   void record_generation(const std::string& job_id, const proto::StepRecord& first_record,
                          GenerationStart start);
 
-  // A generation on `map` has taken the survivors' state of `step`.
-  void record_survivor_step(const std::string& job_id, Step step, const PartitionMap& map) {
-    survivor_maps_[{job_id, step}].push_back(map);
+  // A generation has taken the survivors' state of `step`.
+  void record_survivor_step(const std::string& job_id, Step step, const GenerationStart& start) {
+    survivor_starts_[{job_id, step}].push_back(start);
   }
 
   void record_start(const std::string& job_id, Generation generation, const PartitionMap& map) {
@@ -49,14 +53,13 @@ class UpdateChecker {
   // Each pass that was computed for a step of the surviving history has joined exactly one update.
   void check_passes(const std::string& job_id, const proto::ModelState& state) const;
 
-  // Records why the pass after `step` has another map or no caches.
+  // The pass after `step` has another map or no caches, which needs a reason. `rebuild_step` is the step from
+  // which the previous generation rebuilt its caches, or -1.
   void check_segment_start(const std::string& job_id, Step step, const PartitionMap& previous_map,
-                           const GenerationStart& start, bool follows_rebuild) const;
+                           const GenerationStart& start, Step rebuild_step) const;
 
-  // Whether survivors may have saved `step` without its caches, for another map than `map`.
-  bool has_survivor_step_on_other_map(const std::string& job_id, Step step, const PartitionMap& map) const;
-
-  std::map<std::pair<std::string, Step>, std::vector<PartitionMap>> survivor_maps_;
+  Duration failure_timeout_;
+  std::map<std::pair<std::string, Step>, std::vector<GenerationStart>> survivor_starts_;
   std::map<std::pair<std::string, Generation>, std::vector<PartitionMap>> start_maps_;
   // By job, generation and step.
   std::map<std::tuple<std::string, Generation, Step>, std::multiset<PartitionId>> computed_passes_;

@@ -143,8 +143,9 @@ void Workload::check_scheduling(const Job& job, const ReportedProgress& before, 
   if (progress.at("reason").get<std::string>().starts_with("moving: an update")) {
     record_event("running job resized");
   }
-  if (job.scenario.must_keep_every_step &&
-      (progress.at("step") < before.step || progress.at("recovery_count") > 0)) {
+  const bool has_lost_step = progress.at("step") < before.step;
+  if ((scenario_.fault_mix == FaultMix::kPlanned && has_lost_step) ||
+      (job.scenario.must_keep_every_step && (has_lost_step || progress.at("recovery_count") > 0))) {
     report_violation("scheduling", "expected no lost step after step {}: {}", before.step, progress.dump());
   }
   // A checkpoint follows its request within a few steps.
