@@ -107,6 +107,19 @@ TEST_F(JobRecoveryTest, CachesAreRebuiltOnceTwoMachinesCouldNotFetchOne) {
   EXPECT_EQ(state_.workers.at("b").faults.fault_count, 0);
 }
 
+// The assignment had no valid address of that holder.
+TEST_F(JobRecoveryTest, FetchDuringWhichAHolderReturnedDoesNotCountTowardsARebuild) {
+  save_checkpoint_with_spares();
+  report_unavailable_input(1, /*is_cache_undelivered=*/true);
+  advance_seconds(2);
+  ASSERT_NE(get_member_name(get_job(), 1), "b");
+  start_workers({"b"});
+  report_unavailable_input(1, /*is_cache_undelivered=*/true);
+  advance_seconds(1);
+  EXPECT_EQ(get_generation(), 3);
+  EXPECT_TRUE(get_job().record.restores_caches());
+}
+
 TEST_F(JobRecoveryTest, JobWithoutItsWeightsKeepsItsLayoutAndLeavesTheSparesToOthers) {
   save_checkpoint(10);
   start_workers({"c", "d"});

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/cache_segments.h"
 #include "common/backoff.h"
 #include "coordinator/leader/failed_placements.h"
 #include "coordinator/leader/job_lifecycle.h"
@@ -16,6 +17,20 @@ namespace {
 constexpr uint32_t kBackoffFailureCount = 4;
 constexpr uint32_t kMaxFailedRunCount = 120;
 constexpr size_t kCommonCauseMachineCount = 3;
+
+// An assignment lists the holders and their addresses of its time, so the run could not ask such a holder.
+// One that keeps restarting must not prevent a rebuild for ever.
+bool has_cache_holder_returned(const ClusterState& state, const Job& job, PartitionId partition) {
+  if (!job.manifest || job.failures.failure_count >= 2 * kBackoffFailureCount) {
+    return false;
+  }
+  return std::ranges::any_of(find_cache_pieces(*job.manifest, partition), [&](const proto::Piece* piece) {
+    return std::ranges::any_of(
+        state.replicas.get_piece_holders(job.record.job_id(), *piece), [&](const auto& holder) {
+          return state.workers.at(holder.first).status_time > job.generation.start_time;
+        });
+  });
+}
 
 bool is_common_cause(const ClusterState& state, const std::set<std::string>& machines) {
   return machines.size() >= kCommonCauseMachineCount ||
@@ -171,7 +186,8 @@ void attribute_failed_runs(ClusterState& state, Job& job) {
     failures.failed_workers.insert(member.worker());
     failures.failed_machines.insert(member.machine());
     failures.failed_generations[member.machine()] = job.record.generation();
-    if (status.report->is_cache_undelivered()) {
+    if (status.report->is_cache_undelivered() &&
+        !has_cache_holder_returned(state, job, status.report->partition())) {
       failures.undelivered_caches[status.report->partition()].insert(job.record.generation());
     }
     if (status.report->is_dataset_damaged()) {
