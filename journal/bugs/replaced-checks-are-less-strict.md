@@ -22,7 +22,7 @@
 | An automatic start that ends | Two kills, and no move | `JobsWithTheDefaultSettingsSurviveFaults` has every kind of fault, and requires a start that ends after a new map. `suite` has the scenario `automatic-start` |
 | `ResultsThatAreLostBeforeTheSuccessAreComputedAgain` | A success with one replica of the results | No success with one, and two holders afterwards |
 
-**Wrong guesses.** The first check of planned stops forbade computing any step twice, and failed in 7 of 60 seeds, each time by one step. In the two that were examined, that step was in progress when a member's earlier step was saved, or when the cluster had one machine left. No progress had shown it, so the check now compares the reported steps, as the promise checker does.
+**Wrong guesses.** The first check of planned stops forbade computing any step twice, and failed in 7 of 60 seeds, each time by one step. In the two that were examined, that step was in progress when a member's earlier step was saved, or when the cluster had one machine left. No progress had shown it, so the check now compares the reported steps, as the promise checker does. One of 1,000 seeds then lost a reported step to a SIGTERM on the last running machine, with the worker's warning. The guarantees exclude that, so it is the check's only excuse.
 
 The first scenario for cache rebuilds hit random workers, and passed with a leader that never waits for a cache: repair copied the piece before its second holder left. `CachesAreRebuiltOnlyAfterTheWaitLimit` takes all holders away at once, and that leader fails 11 of its 24 seeds.
 

@@ -78,6 +78,7 @@ class FaultInjector {
   bool may_other_disk_be_lost(const Nodes& destroyed_nodes);
   bool may_be_one_of_two_holders(const Nodes& destroyed_nodes);
   std::set<const Node*> list_workers_without_holder_list();
+  void request_shutdown(const Nodes& workers);
   bool terminate_worker(Node& worker);
   bool terminate_all_workers(Node& worker);
   bool pause_worker(Node& worker);

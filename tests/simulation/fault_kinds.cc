@@ -328,15 +328,29 @@ std::set<const Node*> FaultInjector::list_workers_without_holder_list() {
   return workers;
 }
 
+void FaultInjector::request_shutdown(const Nodes& workers) {
+  std::set<std::string> running_machines;
+  for (const Node* worker : cluster_.get_workers()) {
+    if (worker->process != nullptr && !worker->is_shutdown_requested) {
+      running_machines.insert(worker->machine);
+    }
+  }
+  for (Node* worker : workers) {
+    if (!std::exchange(worker->is_shutdown_requested, true) && worker->process != nullptr &&
+        running_machines.size() < 2) {
+      record_event("SIGTERM on the last machine");
+      workload_.handle_stop_of_last_machine();
+    }
+  }
+}
+
 bool FaultInjector::terminate_worker(Node& worker) {
-  worker.is_shutdown_requested = true;
+  request_shutdown({&worker});
   return worker.process != nullptr;
 }
 
 bool FaultInjector::terminate_all_workers(Node& /*worker*/) {
-  for (Node* worker : cluster_.get_workers()) {
-    terminate_worker(*worker);
-  }
+  request_shutdown(cluster_.get_workers());
   return true;
 }
 

@@ -144,7 +144,7 @@ void Workload::check_scheduling(const Job& job, const ReportedProgress& before, 
     record_event("running job resized");
   }
   const bool has_lost_step = progress.at("step") < before.step;
-  if ((scenario_.fault_mix == FaultMix::kPlanned && has_lost_step) ||
+  if ((scenario_.fault_mix == FaultMix::kPlanned && has_lost_step && !has_last_machine_stopped_) ||
       (job.scenario.must_keep_every_step && (has_lost_step || progress.at("recovery_count") > 0))) {
     report_violation("scheduling", "expected no lost step after step {}: {}", before.step, progress.dump());
   }

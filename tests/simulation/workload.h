@@ -36,6 +36,8 @@ class Workload {
     may_guard_await_machine_ = std::move(may_guard_await_machine);
     remaining_worker_count_ -= worker_count;
   }
+  // No step can be saved without a second machine, so a planned stop may then lose some.
+  void handle_stop_of_last_machine() { has_last_machine_stopped_ = true; }
   void handle_store_rollback();
   // Until the next rollback, a job that is lost while `resembles_new_cluster` holds ends the seed without a
   // violation.
@@ -119,6 +121,7 @@ class Workload {
   std::set<std::string> excluded_machines_;
   bool is_deleting_ = false;
   bool is_metadata_lost_ = false;
+  bool has_last_machine_stopped_ = false;
   Instant last_progress_time_;
   Instant last_reply_time_ = Instant::min();
   std::string last_refusal_;

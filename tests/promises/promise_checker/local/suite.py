@@ -96,7 +96,7 @@ SCENARIOS = {
         (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
         ("returns to stale", "restarts at a stale step", "restarts at a fresh step", "moves"),
         workload="denoised",
-        config={},
+        config={"dropout": 0},
     ),
 }
 
