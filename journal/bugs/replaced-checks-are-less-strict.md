@@ -26,6 +26,6 @@
 
 The first scenario for cache rebuilds hit random workers, and passed with a leader that never waits for a cache: repair copied the piece before its second holder left. `CachesAreRebuiltOnlyAfterTheWaitLimit` takes all holders away at once, and that leader fails 11 of its 24 seeds.
 
-The simulation's graph of 256 nodes gives no [evidence](../stale-evidence.md) for stale rows, nor do 4,096 or 16,384 nodes. With 40,000, three of four jobs became stale, so that test has 50,000.
+The simulation's graph of 256 nodes gives no [evidence](../stale-evidence.md) for stale rows, nor do 4,096 or 16,384 nodes. That test has a graph of 50,000 nodes whose labels are learned slowly.
 
 **Test.** `CatchesANeedlessCacheRebuild`, `CatchesACrashAmongPlannedStops` and `tests/promises/test_checks.py` show that the new checks can fail.

@@ -45,6 +45,12 @@ enum class FaultMix : uint8_t {
   kPlanned,
 };
 
+enum class GraphKind : uint8_t {
+  kSmall,
+  // It has many labels and is learned slowly, so an automatic synchronous start ends.
+  kSlowlyLearned,
+};
+
 enum class Straggler : uint8_t { kNone, kCompute, kNetwork };
 
 // From this seed on, one worker is slow for long enough to be moved, and the first fault hits that move.
@@ -82,8 +88,8 @@ struct JobScenario {
 struct Scenario {
   uint64_t seed = 0;
   Defect defect = Defect::kNone;
-  // Of the graph. The scenarios of one run must agree on it.
-  uint32_t node_count = 256;
+  // The scenarios of one run must agree on it.
+  GraphKind graph_kind = GraphKind::kSmall;
   std::filesystem::path dataset_directory;
 
   int coordinator_count = 0;

@@ -13,7 +13,7 @@ namespace halograph::simulation {
 class SeedRunner {
  public:
   // Prepares the dataset.
-  explicit SeedRunner(uint32_t node_count = Scenario().node_count);
+  explicit SeedRunner(GraphKind graph_kind = GraphKind::kSmall);
 
   // In the order of `scenarios`. A single scenario prints its log if `prints_log` is set.
   std::vector<Outcome> run_scenarios(std::vector<Scenario> scenarios, bool prints_log = false);

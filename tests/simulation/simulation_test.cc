@@ -64,7 +64,7 @@ std::vector<Scenario> draw_selected_scenarios(uint64_t default_seed_count) {
 // Returns the number of seeds that had each event.
 EventCounts expect_no_violation(const std::vector<Scenario>& scenarios) {
   const std::vector<Outcome> outcomes =
-      SeedRunner(scenarios.front().node_count).run_scenarios(scenarios, /*prints_log=*/scenarios.size() == 1);
+      SeedRunner(scenarios.front().graph_kind).run_scenarios(scenarios, /*prints_log=*/scenarios.size() == 1);
 
   EventCounts seed_counts;
   EventCounts total_counts;
@@ -144,20 +144,19 @@ TEST(SimulationTest, StaleJobsWithASlowWorkerSurviveFaults) {
       {"history continues across a recovery", "digest after a move or rebuild", "finished job extended"});
 }
 
-// The formats, the guard and the synchronous start are the defaults. Only on a graph of this size does that
-// start end.
+// The formats, the guard and the synchronous start are the defaults.
 TEST(SimulationTest, JobsWithTheDefaultSettingsSurviveFaults) {
   std::vector<Scenario> scenarios = draw_selected_scenarios(8);
   for (Scenario& scenario : scenarios) {
     scenario.jobs.resize(1);
     JobScenario& job = scenario.jobs[0];
-    job.config = {.hidden = 32, .steps = 140, .seed = job.config.seed, .threads = 1};
+    job.config = {.hidden = 32, .steps = 160, .seed = job.config.seed, .threads = 1};
     job.submitted_step_count = job.config.steps;
     // Without a spare, a long fault or a slow worker changes the partition map.
     job.worker_count = scenario.worker_count;
     scenario.initial_slowdown = scenario.seed % 2 == 0 ? 4 : 1;
     scenario.fault_mix = FaultMix::kAny;
-    scenario.node_count = 50'000;
+    scenario.graph_kind = GraphKind::kSlowlyLearned;
     scenario.fault_count = 8;
     scenario.max_fault_interval = scenario.step_time * job.config.steps / job.worker_count;
   }
