@@ -1,5 +1,7 @@
 # Ending the synchronous start on evidence
 
+[A plateau after the early end](bugs/plateau-after-early-end.md) later removed this mechanism.
+
 **Problem.** The main job's 128 exact steps are a third of its steps, and its slowest ones. The count was chosen for [small graphs that overfit](synchronous-start.md), and it also gives the guard time to see [instability](damping-costs-generalization.md) and [plateaus](late-plateau.md).
 
 Gaps are in points against the synchronous run with the same seed and partition map. *Worst* is a job's lowest gap at any fifth step from 100 on. Unless stated, jobs had hidden 32, fp32 and 32-bit rows.

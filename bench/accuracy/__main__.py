@@ -5,7 +5,6 @@ import re
 import sys
 from pathlib import Path
 
-from bench.accuracy.baseline import compare_with_baseline, format_baseline_report, has_more_frequent_misses
 from bench.accuracy.cells import Cell, list_cells
 from bench.accuracy.comparison import compare_cells
 from bench.accuracy.report import format_report, plot_gaps
@@ -35,7 +34,6 @@ def select_cells(runner: Runner, cells: list[Cell], pattern: str) -> list[Cell]:
 def main() -> int:
     parser = make_parser("bench/accuracy.sh", __doc__)
     parser.add_argument("--first-seed", type=int, default=0, help="a cell's jobs have consecutive seeds")
-    parser.add_argument("--baseline", type=Path, help="the --build of a release whose misses are the limit")
     arguments = parser.parse_args()
     runner = Runner(arguments.build, arguments.output, arguments.graphs, adds_test_split=True)
     cells = select_cells(runner, list_cells(), arguments.cells)
@@ -45,17 +43,9 @@ def main() -> int:
     job_count = sum(len(result.comparisons) for result in results)
     miss_count = sum(len(result.list_misses()) for result in results)
     failure_count = sum(result.is_failure() for result in results)
-    print(f"{miss_count} of {job_count} jobs miss, and {failure_count} of {len(cells)} cells fail.")
-    if arguments.baseline and miss_count:
-        baseline_runner = Runner(arguments.baseline, arguments.output, arguments.graphs)
-        baseline_runner.graphs = runner.graphs
-        missed_cells = [result.cell for result in results if result.list_misses()]
-        first_seed = arguments.first_seed + max(cell.seed_count for cell in missed_cells)
-        pairs = compare_with_baseline(runner, baseline_runner, missed_cells, first_seed)
-        print(f"\n{format_baseline_report(pairs)}")
-        if has_more_frequent_misses(pairs):
-            print("Misses are more frequent than with --baseline.")
-            return 1
+    stale_count = sum(result.count_stale_jobs() for result in results)
+    print(f"Of {job_count} jobs, {stale_count} read stale rows and {miss_count} miss.")
+    print(f"{failure_count} of {len(cells)} cells fail.")
     return 0 if cells and not failure_count else 1
 
 

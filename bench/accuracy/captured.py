@@ -4,6 +4,7 @@ import json
 import sys
 import threading
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import halograph
@@ -33,8 +34,15 @@ def build_module(layer_name: str, feature_count: int, output_count: int) -> torc
     return module
 
 
+def compute_scaled_loss(scores: torch.Tensor, labels: torch.Tensor, scale: float) -> torch.Tensor:
+    return scale * torch.nn.functional.cross_entropy(scores, labels, reduction="none")
+
+
 class CapturingRunner(Runner):
-    """A job's setting `layer` names the layers of its module, and `seed` also selects the initial weights."""
+    """A job's setting `layer` names the layers of its module, and `seed` also selects the initial weights.
+
+    With the setting `loss_scale`, it has a captured loss, which is that multiple of the cross-entropy.
+    """
 
     def __init__(self, build_directory: Path, output_directory: Path, graph_directory: Path | None) -> None:
         super().__init__(build_directory, output_directory, graph_directory, adds_test_split=True)
@@ -45,7 +53,8 @@ class CapturingRunner(Runner):
     def make_flags(self, job: Job) -> list[object]:
         settings = dict(job.settings)
         layer_name, seed = str(settings.pop("layer")), settings["seed"]
-        directory = self._model_directory / f"{job.graph}-{layer_name}-{seed}"
+        loss_scale = float(settings.pop("loss_scale", 0))
+        directory = self._model_directory / f"{job.graph}-{layer_name}-{loss_scale}-{seed}"
         dataset = json.loads((self.graphs[job.graph].dataset / "dataset.json").read_text())
         with self._export_lock:
             if not (directory / "program.json").exists():
@@ -53,7 +62,9 @@ class CapturingRunner(Runner):
                 feature_count = dataset["feature_count"]
                 module = build_module(layer_name, feature_count, dataset["output_count"])
                 example = Data(torch.randn(100, feature_count), torch.randint(100, (2, 400)))
-                halograph.export_model(module, example, directory)
+                example.y = torch.zeros(100, dtype=torch.int64)
+                loss = partial(compute_scaled_loss, scale=loss_scale) if loss_scale else None
+                halograph.export_model(module, example, directory, loss=loss)
         settings |= {"model": "program", "program": (directory / "program.json").read_text()}
         flags = super().make_flags(replace(job, settings=settings))
         return [*flags, "--initial-weights", directory / "initial.safetensors"]
@@ -69,6 +80,10 @@ def main() -> int:
         Cell("captured", graph, {"layer": name}, seed_count=arguments.seeds)
         for name in (*LAYER_NAMES, STOCK_GAT_NAME)
         for graph in GRAPHS
+    ]
+    cells += [
+        Cell("captured", "relay-ring", {"layer": "sage", "loss_scale": scale}, seed_count=arguments.seeds)
+        for scale in (1e-4, 1e3)
     ]
     results = compare_cells(runner, select_cells(runner, cells, arguments.cells), arguments.first_seed)
     for result in results:

@@ -4,20 +4,27 @@ import itertools
 import random
 from dataclasses import dataclass, field
 
+from bench.accuracy.derived_graphs import DERIVED_GRAPHS
 from bench.accuracy.graphs import GENERATORS
 from bench.accuracy.large_graphs import LARGE_GENERATORS
 from bench.accuracy.raw_data_graphs import RAW_DATA_GENERATORS
+from bench.accuracy.slow_graphs import PLATEAU_GENERATORS, UPSTREAM_SUM_GENERATORS
 
 Settings = dict[str, int | float | bool | str]
 Moves = tuple[tuple[int, int], ...]
 
 STAND_IN = "road-sensor-1m"
 WIDE_STAND_IN = "road-sensor-wide"
+# It has so many labels that the main job's model becomes stale with a margin.
+STALE_GRAPH = "road-sensor-500k"
 LAST_STEP_SEEDS = {f"road-sensor-{seed}": seed for seed in range(8301, 8311)}
 # The flags of `halograph generate road-sensor`.
 ROAD_SENSOR_FLAGS: dict[str, tuple[object, ...]] = {
     STAND_IN: ("--nodes", 1_000_000),
     WIDE_STAND_IN: ("--nodes", 100_000, "--features", 256),
+    "road-sensor-50k": ("--nodes", 50_000),
+    "road-sensor-100k": ("--nodes", 100_000, "--features", 16),
+    STALE_GRAPH: ("--nodes", 500_000, "--seed", 8299),
     "road-sensor-200k": ("--nodes", 200_000, "--seed", 8300),
     **{name: ("--nodes", 1_000_000, "--seed", seed) for name, seed in LAST_STEP_SEEDS.items()},
 }
@@ -56,8 +63,9 @@ class Cell:
     moves: Moves = ()
     # Every evaluated step from this one on counts as a last step. With None, only the job's own does.
     first_compared_step: int | None = 100
-    # A cell with a miss gets more.
     seed_count: int = 3
+    # Whether the cell fails if one of its jobs reads no stale row, and so cannot show their effect.
+    requires_stale_rows: bool = False
 
     def is_judged(self) -> bool:
         return self.section != "ablations"
@@ -116,7 +124,7 @@ def list_model_cells() -> list[Cell]:
 
 
 def list_large_graph_cells() -> list[Cell]:
-    """Jobs that may end their synchronous start early, or send rows without dropout noise."""
+    """Jobs that may become stale, and may send rows without dropout noise."""
     variants: list[Settings] = [{"hidden": 32}, {"hidden": 32, "dropout": 0.05}]
     cells = [Cell("large", graph, variant) for variant in variants for graph in LARGE_GENERATORS]
     variants = [{"dropout": 0.5}, {"dropout": 0.4, "model": "gcn"}, {"dropout": 0.4, "layer_norm": True}]
@@ -126,32 +134,62 @@ def list_large_graph_cells() -> list[Cell]:
     ]
 
 
-def list_cluster_event_cells() -> list[Cell]:
-    """A job that shrinks, and ten cache rebuilds."""
-    rebuilds = tuple((step, 16) for step in range(150, 370, 22))
+def list_training_cells() -> list[Cell]:
+    """Other losses, regularizers, schedules and targets, on graphs whose jobs can become stale."""
+    variants: list[Settings] = [
+        {"weight_decay": 5e-4},
+        {"weight_decay": 5e-4, "layer_norm": True},
+        {"optimizer": "adamw", "weight_decay": 0.01},
+        {"learning_rate_schedule": "cosine"},
+        {"loss": "focal"},
+        {"class_weights": "balanced"},
+    ]
+    graphs = (STALE_GRAPH, "payments-large", "relay-ring-large", "upstream-sums-25")
+    cells = [Cell("training", graph, {"hidden": 32, **variant}) for variant in variants for graph in graphs]
+    variants = [{"hidden": 32}, {"hidden": 32, "learning_rate": 0.003, "steps": 700}]
+    return cells + [Cell("training", graph, variant) for variant in variants for graph in DERIVED_GRAPHS]
+
+
+def list_narrow_model_cells() -> list[Cell]:
+    """A narrow model overfits late, so it has the evidence for stale rows more often."""
+    graphs = ("road-sensor-100k", "relay-ring", "relay-ring-large", "river-network-large")
     return [
-        cell
-        for graph in AXIS_GRAPHS
-        for cell in (
-            Cell("axes", graph, {"hidden": 32, "staleness": 4}, 16, moves=((200, 10),)),
-            Cell("axes", graph, MAIN_JOB, 16, moves=rebuilds),
-        )
+        Cell("narrow", graph, {"hidden": 16, "model": model})
+        for model in ("sage", "gcn", "gin", "gat")
+        for graph in graphs
+    ]
+
+
+def list_slow_cells() -> list[Cell]:
+    """Jobs that are near a plateau at the end of their start, or whose accuracy then rises steeply."""
+    return [
+        Cell("slow", graph, {"hidden": width, "steps": 600}, seed_count=10)
+        for width in (16, 32)
+        for graph in PLATEAU_GENERATORS | UPSTREAM_SUM_GENERATORS
+    ]
+
+
+def list_exchange_cells() -> list[Cell]:
+    """Settings and events that only stale steps feel: formats, bounds, a shrink and ten cache rebuilds."""
+    variants: list[Settings] = [{"precision": "fp32"}, {"steps": 2000}]
+    variants += [{"wire_bits": bit_count} for bit_count in (4, 16, 32)]
+    variants += [{"staleness": bound} for bound in (4, 20, 64)]
+    rebuilds = tuple((step, 16) for step in range(150, 370, 22))
+    changes: list[tuple[Settings, Moves]] = [(variant, ()) for variant in variants]
+    changes += [({"staleness": 4}, ((200, 10),)), ({}, rebuilds)]
+    return [
+        Cell("exchange", STALE_GRAPH, {**MAIN_JOB, **variant}, 16, moves, requires_stale_rows=True)
+        for variant, moves in changes
     ]
 
 
 def list_last_step_cells() -> list[Cell]:
     """A job that stops at a step has the model that a longer job evaluates there."""
-    settings = {**MAIN_JOB, "evaluation_interval": 4}
+    settings = {**MAIN_JOB, "steps": 1000, "evaluation_interval": 4}
     worker_counts = itertools.cycle((64, 16, 64, 1000, 16))
     return [
-        Cell(
-            "last-steps",
-            graph,
-            {**settings, "steps": 400 if index else 1000},
-            next(worker_counts),
-            seed_count=1,
-        )
-        for index, graph in enumerate(LAST_STEP_SEEDS)
+        Cell("last-steps", graph, settings, next(worker_counts), seed_count=1, requires_stale_rows=True)
+        for graph in LAST_STEP_SEEDS
     ]
 
 
@@ -191,12 +229,15 @@ def list_ablation_cells() -> list[Cell]:
 def list_cells() -> list[Cell]:
     return [
         *(Cell("defaults", graph) for graph in (*GENERATORS, *RAW_DATA_GENERATORS, *EXTERNAL_GRAPHS)),
-        Cell("defaults", STAND_IN, MAIN_JOB, 64),
+        Cell("defaults", STAND_IN, MAIN_JOB, 64, requires_stale_rows=True),
         *list_raw_data_cells(),
         *list_model_cells(),
         *list_large_graph_cells(),
+        *list_narrow_model_cells(),
+        *list_slow_cells(),
+        *list_training_cells(),
         *list_axis_cells(),
-        *list_cluster_event_cells(),
+        *list_exchange_cells(),
         *list_ablation_cells(),
         *list_combination_cells(),
         Cell("defaults", WIDE_STAND_IN, {"hidden": 256, "dropout": 0.1}, 16),

@@ -4,7 +4,7 @@ import sys
 from dataclasses import replace
 
 from bench.accuracy.cells import EXCHANGE_SETTINGS, Cell, Settings
-from bench.accuracy.results import MAX_GAP_POINTS, MIN_PAIRED_SEED_COUNT, CellResult, Comparison
+from bench.accuracy.results import MAX_GAP_POINTS, CellResult, Comparison
 from bench.accuracy.runner import Job, Outcome, Runner, map_on_cores
 
 EVALUATION_INTERVAL = 10
@@ -16,6 +16,13 @@ Scores = dict[tuple[int, str], float]
 def make_reference(job: Job) -> Job:
     shared = {name: value for name, value in job.settings.items() if name not in EXCHANGE_SETTINGS}
     return replace(job, settings={**shared, "staleness": 0, "precision": "fp32"})
+
+
+def make_guarded_reference(job: Job) -> Job:
+    """With a bound of 1, every row is fresh, and the guard still damps and averages."""
+    reference = make_reference(job)
+    start = {name: value for name, value in job.settings.items() if name == "synchronous_steps"}
+    return replace(reference, settings={**reference.settings, **start, "staleness": 1})
 
 
 def equals_reference(job: Job, outcome: Outcome) -> bool:
@@ -32,15 +39,21 @@ def equals_reference(job: Job, outcome: Outcome) -> bool:
     )
 
 
-def run_with_reference(runner: Runner, job: Job) -> tuple[Outcome, Outcome]:
+def run_references(runner: Runner, job: Job) -> list[Outcome]:
+    """Damping and averaging can gain accuracy, which must not mask what stale rows lose."""
     outcome = runner.run_job(job)
-    return outcome, outcome if equals_reference(job, outcome) else runner.run_job(make_reference(job))
+    if equals_reference(job, outcome):
+        return [outcome]
+    is_stale = outcome["fresh_step_count"] < len(outcome["losses"])
+    has_guarded_reference = is_stale and job.settings.get("guard", True)
+    references = [make_reference(job), *([make_guarded_reference(job)] if has_guarded_reference else [])]
+    return [runner.run_job(reference) for reference in references]
 
 
 def measure_final_gaps(runner: Runner, job: Job) -> dict[str, float]:
-    graph = runner.graphs[job.graph]
-    scores, expected = (graph.get_scores(outcome["metrics"]) for outcome in run_with_reference(runner, job))
-    return {split: scores[split] - expected[split] for split in scores}
+    outcomes = (runner.run_job(job), *run_references(runner, job))
+    scores, *expected = (runner.graphs[job.graph].get_scores(outcome["metrics"]) for outcome in outcomes)
+    return {split: scores[split] - max(run[split] for run in expected) for split in scores}
 
 
 def list_scores(runner: Runner, cell: Cell, outcome: Outcome) -> Scores:
@@ -55,27 +68,25 @@ def list_scores(runner: Runner, cell: Cell, outcome: Outcome) -> Scores:
     return {(step, split): score for step in metrics for split, score in get_scores(metrics[step]).items()}
 
 
-def measure_reference_spread(runner: Runner, cell: Cell, job: Job) -> float:
+def measure_reference_spread(runner: Runner, cell: Cell, job: Job, step: int, split: str) -> float:
     jobs = (replace(make_reference(job), worker_count=count, moves=()) for count in REFERENCE_WORKER_COUNTS)
-    runs: list[Scores] = []
-    spread = 0.0
-    for reference in jobs:
-        scores = list_scores(runner, cell, runner.run_job(reference))
-        spread = max([spread, *(abs(scores[key] - run[key]) for run in runs for key in run.keys() & scores)])
-        if spread > MAX_GAP_POINTS:
-            break
-        runs.append(scores)
-    return spread
+    runs = (list_scores(runner, cell, runner.run_job(reference)) for reference in jobs)
+    scores = [run[step, split] for run in runs if (step, split) in run]
+    return max(scores) - min(scores)
 
 
-def compare_job(runner: Runner, cell: Cell, seed: int, measures_spread: bool) -> Comparison:
+def compare_job(runner: Runner, cell: Cell, seed: int) -> Comparison:
     # The whitened optimizer's own interval is part of its early stopping.
     defaults: Settings = {} if "optimizer" in cell.settings else {"evaluation_interval": EVALUATION_INTERVAL}
     worker_count = cell.worker_count or runner.graphs[cell.graph].partition_count
     job = Job(cell.graph, worker_count, {**defaults, **cell.settings, "seed": seed}, cell.moves)
-    outcome, reference = run_with_reference(runner, job)
-    scores, expected = list_scores(runner, cell, outcome), list_scores(runner, cell, reference)
-    gaps = {key: scores[key] - expected[key] for key in scores if key in expected}
+    outcome = runner.run_job(job)
+    scores, *expected = (list_scores(runner, cell, run) for run in (outcome, *run_references(runner, job)))
+    gaps = {
+        key: scores[key] - max(run[key] for run in expected if key in run)
+        for key in scores
+        if key in expected[0]
+    }
     # An evaluation describes the weight average, but a job that ends at its step may return other weights.
     result_steps = {0}
     while True:
@@ -92,34 +103,23 @@ def compare_job(runner: Runner, cell: Cell, seed: int, measures_spread: bool) ->
         worst_gap=gaps[step, split],
         worst_step=step or len(outcome["losses"]),
         worst_split=split,
-        synchronous_score=expected[0, "validation"],
+        synchronous_score=expected[0][0, "validation"],
         fresh_share=outcome["fresh_step_count"] / len(outcome["losses"]),
-        reference_spread=measure_reference_spread(runner, cell, job) if is_miss and measures_spread else 0,
+        reference_spread=measure_reference_spread(runner, cell, job, step, split) if is_miss else 0,
     )
 
 
-def compare_cells(
-    runner: Runner, cells: list[Cell], first_seed: int = 0, measures_spread: bool = True
-) -> list[CellResult]:
+def compare_cells(runner: Runner, cells: list[Cell], first_seed: int = 0) -> list[CellResult]:
     """Runs one job per core, and logs each comparison. The graphs must be prepared."""
     results = [CellResult(cell, []) for cell in cells]
+    tasks = [(result, first_seed + index) for result in results for index in range(result.cell.seed_count)]
 
     def run_task(task: tuple[CellResult, int]) -> Comparison:
         result, seed = task
-        comparison = compare_job(runner, result.cell, seed, measures_spread)
+        comparison = compare_job(runner, result.cell, seed)
         sys.stderr.write(f"{result.cell.describe_cell()}: {comparison}\n")
         return comparison
 
-    def add_seeds(seed_counts: list[int]) -> None:
-        tasks = [
-            (result, first_seed + index)
-            for index in range(max(seed_counts, default=0))
-            for result, seed_count in zip(results, seed_counts, strict=True)
-            if len(result.comparisons) <= index < seed_count
-        ]
-        for (result, _), comparison in zip(tasks, map_on_cores(run_task, tasks), strict=True):
-            result.comparisons.append(comparison)
-
-    add_seeds([cell.seed_count for cell in cells])
-    add_seeds([MIN_PAIRED_SEED_COUNT if result.list_misses() else 0 for result in results])
+    for (result, _), comparison in zip(tasks, map_on_cores(run_task, tasks), strict=True):
+        result.comparisons.append(comparison)
     return results

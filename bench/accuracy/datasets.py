@@ -10,16 +10,18 @@ from pathlib import Path
 import numpy as np
 
 from bench.accuracy.cells import ROAD_SENSOR_FLAGS
+from bench.accuracy.derived_graphs import DERIVED_GRAPHS
 from bench.accuracy.feature_graphs import FEATURE_GENERATORS
 from bench.accuracy.graphs import GENERATORS, write_graph
 from bench.accuracy.held_out_graphs import HELD_OUT_GENERATORS
 from bench.accuracy.large_graphs import LARGE_GENERATORS
 from bench.accuracy.raw_data_graphs import RAW_DATA_GENERATORS
 from bench.accuracy.sensor_graphs import SENSOR_GENERATORS
+from bench.accuracy.slow_graphs import PLATEAU_GENERATORS, UPSTREAM_SUM_GENERATORS
 from bench.accuracy.task_graphs import TASK_GENERATORS
 
 ALL_GENERATORS = GENERATORS | SENSOR_GENERATORS | FEATURE_GENERATORS | TASK_GENERATORS | HELD_OUT_GENERATORS
-ALL_GENERATORS |= RAW_DATA_GENERATORS | LARGE_GENERATORS
+ALL_GENERATORS |= RAW_DATA_GENERATORS | LARGE_GENERATORS | PLATEAU_GENERATORS | UPSTREAM_SUM_GENERATORS
 SPLIT_FILES = {"validation": "valid_index.npy", "test": "test_index.npy"}
 # For a graph without its own assignment.
 DEFAULT_PARTITION_COUNT = 16
@@ -33,7 +35,7 @@ class PreparedGraph:
     target_variances: dict[str, float]
 
     def get_score(self, metrics: dict[str, float], split: str = "validation") -> float:
-        """Returns 100 times the accuracy, the micro F1 of a multilabel task, or R squared."""
+        """Returns 100 times the accuracy, the micro F1 of a multilabel task or of links, or R squared."""
         if self.target_variances:
             return 100 * (1 - metrics[f"{split}_rmse"] ** 2 / self.target_variances[split])
         return 100 * metrics[f"{split}_f1" if f"{split}_macro_f1" in metrics else f"{split}_accuracy"]
@@ -67,6 +69,11 @@ class DatasetStore:
         return PreparedGraph(self.directory / name, *json.loads(description_path.read_text()))
 
     def _write_input(self, name: str, path: Path) -> bool:
+        if name in DERIVED_GRAPHS:
+            base_name, change_targets = DERIVED_GRAPHS[name]
+            self._write_input(base_name, path)
+            change_targets(path)
+            return True
         if name in ROAD_SENSOR_FLAGS:
             run_command(self.program, "generate", "road-sensor", *ROAD_SENSOR_FLAGS[name], "--output", path)
         elif name in ALL_GENERATORS:
@@ -82,10 +89,10 @@ class DatasetStore:
         return True
 
     def _prepare_input(self, name: str, path: Path) -> tuple[int, dict[str, float]]:
-        labels = np.load(path / "labels.npy")
-        task = "multilabel" if labels.ndim == 2 else "multiclass"
+        labels = next(map(np.load, path.glob("*labels.npy")), None)
+        task = "link-prediction" if labels is None else "multilabel" if labels.ndim == 2 else "multiclass"
         variances = {}
-        if labels.dtype.kind == "f":
+        if labels is not None and labels.dtype.kind == "f":
             task = "regression"
             variances = {
                 split: float(labels[np.load(path / file_name)].var())

@@ -1,4 +1,4 @@
-"""Graphs with so many labels that a small model does not overfit, so its synchronous start can end early."""
+"""Graphs with so many labels that a small model does not overfit, so its job can become stale."""
 
 from collections.abc import Callable
 from functools import partial

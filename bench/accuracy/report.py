@@ -13,10 +13,11 @@ COLUMNS = [
     "Synchronous",
     "Mean final gap: validation, test",
     "Worst gap",
+    "Jobs with stale rows",
     "Fresh steps",
     "Misses",
 ]
-MISS_COLUMNS = ["Cell", "Seed", "Last step", "Split", "Gap", "The reference moves by at least"]
+MISS_COLUMNS = ["Cell", "Seed", "Last step", "Split", "Gap", "The reference's range over worker counts"]
 
 
 def format_table(header: list[str], rows: list[list[str]]) -> str:
@@ -32,6 +33,7 @@ def format_row(result: CellResult) -> list[str]:
         f"{statistics.mean(run.synchronous_score for run in result.comparisons):.1f}",
         ", ".join(f"{statistics.mean(split_gaps):+.2f}" for split_gaps in gaps),
         f"{result.get_worst_gap():+.2f}",
+        str(result.count_stale_jobs()),
         f"{result.get_fresh_share():.0%}",
         f"**{len(result.list_misses())}, fails**" if result.is_failure() else str(len(result.list_misses())),
     ]

@@ -1,20 +1,16 @@
 """Decides whether a cell of the matrix passes. docs/guide/accuracy.md states the rule."""
 
-import math
 import statistics
 from dataclasses import dataclass
 
 from bench.accuracy.cells import Cell
 
 MAX_GAP_POINTS = 1.0
-MIN_PAIRED_SEED_COUNT = 10
-# The 97.5% quantile of Student's t for that many seeds.
-MAX_STANDARD_ERRORS = 2.26
 
 
 @dataclass(frozen=True)
 class Comparison:
-    """One job against its reference. Gaps are in points, and negative is behind."""
+    """One job against the better of its references. Gaps are in points, and negative is behind."""
 
     seed: int
     final_gaps: dict[str, float]  # by split
@@ -24,7 +20,7 @@ class Comparison:
     worst_split: str
     synchronous_score: float
     fresh_share: float
-    # For a miss, how far the reference moves with its worker count. A lower bound if it exceeds the limit.
+    # For a miss, how far the reference moves with its worker count, at worst_step and on worst_split.
     reference_spread: float
 
 
@@ -47,17 +43,9 @@ class CellResult:
     def list_misses(self) -> list[Comparison]:
         return [run for run in self.comparisons if self.cell.is_judged() and run.worst_gap < -MAX_GAP_POINTS]
 
-    def is_significantly_behind(self) -> bool:
-        return any(
-            statistics.mean(gaps) < -MAX_STANDARD_ERRORS * statistics.stdev(gaps) / math.sqrt(len(gaps))
-            for gaps in self.list_final_gaps().values()
-        )
+    def count_stale_jobs(self) -> int:
+        return sum(comparison.fresh_share < 1 for comparison in self.comparisons)
 
     def is_failure(self) -> bool:
-        """A miss is tolerated only if its reference is as unstable, and enough seeds show no bias."""
-        misses = self.list_misses()
-        return bool(misses) and (
-            any(miss.reference_spread <= MAX_GAP_POINTS for miss in misses)
-            or len(self.comparisons) < MIN_PAIRED_SEED_COUNT
-            or self.is_significantly_behind()
-        )
+        lacks_stale_rows = self.cell.requires_stale_rows and self.count_stale_jobs() < len(self.comparisons)
+        return lacks_stale_rows or bool(self.list_misses())

@@ -198,18 +198,19 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"seed", &Config::seed, "Seed of the initial weights, dropout masks and negative pairs", 0, 1e15},
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
-      // 4 halves the bytes of stale rows. It is not the default, because the accuracy matrix does not cover
-      // it. Select it when the network limits the steps (journal/default-rounding.md).
+      // 4 halves the bytes of stale rows. It is not the default, because the accuracy matrix has only one cell
+      // with it. Select it when the network limits the steps (journal/default-rounding.md).
       make_zero_automatic({"wire_bits", &Config::wire_bits,
                            "Bits per stale value: 4, 8, 16 or 32; auto is 8, and 4 can cost accuracy", 0,
                            32}),
       {"correction", &Config::correction, "Predict the drift of cached halo rows"},
       {"guard", &Config::guard,
        "Switch to fresh exchange when staleness costs accuracy, and damp loss spikes"},
-      make_automatic({"synchronous_steps", &Config::synchronous_steps,
-                      "First steps that run as synchronous training; auto is at least 64 with the guard, and "
-                      "fewer can cost accuracy",
-                      0, kMaxSteps}),
+      make_automatic(
+          {"synchronous_steps", &Config::synchronous_steps,
+           "First steps that run as synchronous training; auto is at least 128 with the guard, and "
+           "a number gives up the promise of accuracy",
+           0, kMaxSteps}),
       {"rebalance", &Config::rebalance, "Move work away from slow or lost workers"},
       {"precision",
        &Config::precision,

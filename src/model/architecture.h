@@ -73,6 +73,9 @@ struct Architecture {
   // Whether a layer reads its in-neighbors only through a sum of their rows, each multiplied by its edge's
   // weight and by a scale of the source. Hubs are then split; see partial_means.h.
   bool has_linear_aggregation = false;
+  // Whether the guard may end a job's synchronous start by default. Only layers that average their neighbors
+  // with fixed weights have no known miss (journal/bugs/layer-types-missed-accuracy.md).
+  bool tolerates_stale_rows = false;
   // Whether its layers accept kInt16 inputs, and have passed the accuracy check with them.
   bool supports_int16 = false;
   // That scale of each owned row. Null means 1.

@@ -91,6 +91,7 @@ const Architecture kGcnArchitecture = {.name = "gcn",
                                        .keys = kKeys,
                                        .edge_weights = EdgeWeightSupport::kNative,
                                        .has_linear_aggregation = true,
+                                       .tolerates_stale_rows = true,
                                        .supports_int16 = true,
                                        .compute_source_scales = compute_source_scales};
 

@@ -52,6 +52,7 @@ const Architecture kSageArchitecture = {.name = "sage",
                                         .build_layer = build_layer,
                                         .keys = kKeys,
                                         .has_linear_aggregation = true,
+                                        .tolerates_stale_rows = true,
                                         .supports_int16 = true};
 
 }  // namespace halograph

@@ -13,6 +13,9 @@ struct AccuracyParameters {
   double baseline_decay = 1 - 1.0 / 32;
   // The floor of the loss scale of the built-in cross-entropy, per bit of its class count.
   double min_loss_scale_per_bit = 0.23;
+  // With an automatic synchronous start, the floor is proportional to the dropout up to this one. It hides
+  // the noise of the masks in a small loss, but also an oscillation (journal/bugs/floor-hid-curvature.md).
+  double full_floor_dropout = 0.1;
   // A rise of the loss above its baseline beyond this limit is damped, and ends a stale period.
   double max_loss_rise = 0.03;
   // A rise within this multiple of the average increase per step is not damped. That covers a sustained
@@ -80,7 +83,7 @@ struct AccuracyParameters {
 
   // The first phase of training decides which minimum a job reaches and when it leaves its plateau. Stale
   // rows and damping change both, and no signal shows that. By default, a job is therefore synchronous for
-  // up to this multiple of OptimizerTraits::time_scale, within these limits (journal/synchronous-start.md).
+  // this multiple of OptimizerTraits::time_scale, within these limits (journal/synchronous-start.md).
   int synchronous_time_scales = 4;
   double min_synchronous_step_count = 128;
   double max_synchronous_step_count = 6'400;
@@ -90,13 +93,8 @@ struct AccuracyParameters {
   // At the end of the start, the validation loss must differ from the training loss by at most this share of
   // the latter (journal/stale-evidence.md).
   double max_generalization_gap = 0.05;
-
-  // After this many time scales, and after each further one, the start ends if the job is far from a plateau,
-  // from instability and from overfitting (journal/early-end-of-start.md). After the first, the loss of a
-  // model that is about to reach a plateau still falls quickly.
-  int min_synchronous_time_scales = 2;
-  // The loss must fall by this share of itself per time scale, and no update after the initial ones may have
-  // raised it.
+  // The loss must then also fall by this share of itself per time scale. The smoothed loss shows a plateau
+  // only about a time scale after it begins (journal/bugs/plateau-after-early-end.md).
   double min_steady_decrease = 0.06;
 };
 

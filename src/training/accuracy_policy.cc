@@ -2,12 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstdlib>
+#include <limits>
 
 #include "common/error.h"
 #include "exchange/schedule.h"
 #include "model/architecture.h"
-#include "program/compiler.h"
 #include "training/guard_state_migration.h"
 
 namespace halograph {
@@ -37,6 +36,8 @@ Step get_synchronous_step_count(const JobConfig& config, const OptimizerTraits& 
 AccuracyParameters select_alarm_limits(const JobConfig& config, AccuracyParameters parameters) {
   if (config.synchronous_steps == kAutomatic) {
     parameters.max_curvature = parameters.default_max_curvature;
+    parameters.min_loss_scale_per_bit *= std::clamp<double>(config.dropout / parameters.full_floor_dropout,
+                                                            std::numeric_limits<float>::epsilon(), 1);
   }
   return parameters;
 }
@@ -50,12 +51,6 @@ double estimate_dropout_noise(const JobConfig& config, double cut_edge_share) {
 // Denoising omits only the last mask before a point. Deeper models and the other layer types have more.
 bool can_denoise_rows(const JobConfig& config) {
   return config.correction && config.layers == 3 && is_linear_in_neighbors(config);
-}
-
-bool updates_buffers(const ModelSpec& spec) {
-  return spec.program && std::ranges::any_of(spec.program->tensors, [](const program::Tensor& tensor) {
-           return tensor.update != program::kNoValue;
-         });
 }
 
 }  // namespace
@@ -72,8 +67,7 @@ AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& tra
       has_stale_rows_(has_stale_rows),
       is_enabled_(is_guard_enabled(spec.config)),
       may_stay_synchronous_(may_stay_synchronous(spec.config)),
-      may_end_start_early_(get_architecture(spec).has_linear_aggregation),
-      updates_buffers_(updates_buffers(spec)),
+      tolerates_stale_rows_(get_architecture(spec).tolerates_stale_rows),
       corrects_drift_(spec.config.correction && traits.needs_delay_compensation),
       phase_count_(get_phase_count(spec.config)),
       rate_warmup_step_count_(spec.config.warmup_steps),
@@ -136,16 +130,9 @@ ExchangeMode AccuracyPolicy::get_mode() const {
                                                                                  : ExchangeMode::kFresh;
 }
 
-// The steps end the time scales of the synchronous start. They are independent of the job's own evaluations,
-// so that evaluation_interval changes no weights.
+// The step is independent of the job's own evaluations, so that evaluation_interval changes no weights.
 bool AccuracyPolicy::needs_evaluated_losses() const {
-  if (!may_stay_synchronous_ || !is_warming_up()) {
-    return false;
-  }
-  const auto [remaining_time_scales, offset] =
-      std::div(state_.stale_rows().end_step() - 1 - step_, std::lround(get_time_scale()));
-  return offset == 0 && remaining_time_scales <=
-                            parameters_.synchronous_time_scales - parameters_.min_synchronous_time_scales;
+  return may_stay_synchronous_ && is_warming_up() && step_ + 1 == state_.stale_rows().end_step();
 }
 
 UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) {
@@ -163,11 +150,8 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
     decision.averaging_rate =
         std::min(decision.averaging_rate, std::max(parameters_.min_averaging_rate, compute_trend_share()));
   }
-  const std::optional<EvaluatedLosses>& losses = observation.evaluated_losses;
-  if (losses && may_end_start_early_ && can_end_start_early(*losses)) {
-    state_.mutable_stale_rows()->set_end_step(round_up_to_window(step_, phase_count_));
-  }
-  if (const std::string excess = describe_permanent_excess(is_synchronous, losses); !excess.empty()) {
+  if (const std::string excess = describe_permanent_excess(is_synchronous, observation.evaluated_losses);
+      !excess.empty()) {
     // A job that was damped and averaged remains so, unless those have lost their loss scale.
     const bool is_guarded = !is_synchronous && signals_.has_loss_scale();
     state_.mutable_stale_rows()->set_end_step(kPermanentEndStep);
@@ -192,31 +176,11 @@ bool AccuracyPolicy::is_on_plateau() const {
          signals_.is_decrease_below(parameters_.max_plateau_decrease / get_time_scale());
 }
 
-// Without a generalization gap, all minima of equal training loss have about the same accuracy, so it matters
-// little which one the job reaches.
-bool AccuracyPolicy::is_generalizing(const EvaluatedLosses& losses) const {
-  return std::abs(losses.validation_loss - losses.train_loss) <=
-         parameters_.max_generalization_gap * losses.train_loss;
-}
-
-bool AccuracyPolicy::can_end_start_early(const EvaluatedLosses& losses) const {
-  return is_generalizing(losses) &&
-         signals_.is_decrease_steady(parameters_.min_steady_decrease / get_time_scale());
-}
-
-// Unstable training amplifies stale rows and damping alike, and their effect on the accuracy has either sign
-// (journal/damping-costs-generalization.md).
 std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
                                                       std::optional<EvaluatedLosses> losses) const {
-  const Step end_step = state_.stale_rows().end_step();
-  if (!may_stay_synchronous_ ||
-      (end_step == kPermanentEndStep && (is_synchronous || signals_.has_loss_scale()))) {
+  if (!may_stay_synchronous_ || (state_.stale_rows().end_step() == kPermanentEndStep &&
+                                 (is_synchronous || signals_.has_loss_scale()))) {
     return {};
-  }
-  // Stale gradients move the weights in directions that the normalization hides from the training loss. The
-  // running statistics lag behind that (journal/programs.md).
-  if (updates_buffers_) {
-    return "the model keeps running statistics, whose error its training loss does not show";
   }
   if (has_excess_noise_) {
     return fmt::format("the dropout noise of the cut edges is {:.1f}% (limit {:.1f}%)", 100 * dropout_noise_,
@@ -225,21 +189,42 @@ std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
   if (!signals_.has_loss_scale()) {
     return "the training loss is negative, so no relative change of it can show an error";
   }
-  if (is_synchronous && signals_.has_loss_risen()) {
+  return is_synchronous ? describe_missing_evidence(losses) : "";
+}
+
+std::string AccuracyPolicy::describe_missing_evidence(std::optional<EvaluatedLosses> losses) const {
+  if (!tolerates_stale_rows_) {
+    return "stale rows can cost this kind of model over a point of accuracy";
+  }
+  // Unstable training amplifies stale rows and damping alike, and their effect on the accuracy has either
+  // sign (journal/damping-costs-generalization.md).
+  if (signals_.has_loss_risen()) {
     return "a synchronous update raised the training loss";
   }
-  if (is_synchronous && is_on_plateau()) {
+  if (is_on_plateau()) {
     return fmt::format(
         "the training loss is on a plateau, where it falls by less than {:.1f}% per quarter of the "
         "synchronous start",
         100 * parameters_.max_plateau_decrease);
   }
-  if (is_synchronous && step_ == end_step && !losses) {
+  if (step_ != state_.stale_rows().end_step()) {
+    return {};
+  }
+  if (!losses) {
     return "no validation loss shows that the model generalizes";
   }
-  if (is_synchronous && step_ == end_step && losses && !is_generalizing(*losses)) {
+  // Without a generalization gap, all minima of equal training loss have about the same accuracy, so it
+  // matters little which one the job reaches.
+  if (!(std::abs(losses->validation_loss - losses->train_loss) <=
+        parameters_.max_generalization_gap * losses->train_loss)) {
     return fmt::format("the validation loss is {:.4g}, and the training loss {:.4g} (limit {:.1f}% apart)",
                        losses->validation_loss, losses->train_loss, 100 * parameters_.max_generalization_gap);
+  }
+  if (!signals_.is_decrease_steady(parameters_.min_steady_decrease / get_time_scale())) {
+    return fmt::format(
+        "the training loss is near a plateau, because it now falls by less than {:.1f}% per quarter of the "
+        "synchronous start",
+        100 * parameters_.min_steady_decrease);
   }
   return {};
 }

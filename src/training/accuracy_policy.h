@@ -2,9 +2,9 @@
 //
 // A job starts as synchronous training: with fresh rows, and without damping or averaging. It stays so unless
 // that training shows that a deviation leads to an equally good model: its loss falls in every step, and its
-// validation loss follows. After this warm-up, which a job that learns steadily ends early, it uses stale
-// rows. When StepSignals reports an excess, the policy suspends them with a backoff. A job that returns from
-// fresh rows first has reduced limits. The policy also damps loss spikes and controls the weight average.
+// validation loss follows. After this warm-up, it uses stale rows. When StepSignals reports an excess, the
+// policy suspends them with a backoff. A job that returns from fresh rows first has reduced limits. The
+// policy also damps loss spikes and controls the weight average.
 //
 // It reads all-reduced values only, so every partition makes the same decisions. None of them
 // depends on config.steps, so an extended job equals one that was longer from the start.
@@ -61,7 +61,7 @@ class AccuracyPolicy {
   // See Boundary::denoises_rows.
   bool should_denoise_rows() const { return denoises_rows_; }
 
-  // Whether the next observation must have evaluated_losses. Only a few of the synchronous start do.
+  // Whether the next observation must have evaluated_losses. Only the last of the synchronous start does.
   bool needs_evaluated_losses() const;
 
   // Follows the reduction of every step and precedes its update. It may change get_mode().
@@ -73,14 +73,14 @@ class AccuracyPolicy {
   Step get_reduced_limit_end_step() const;
   double get_time_scale() const;
   bool is_on_plateau() const;
-  bool is_generalizing(const EvaluatedLosses& losses) const;
-  bool can_end_start_early(const EvaluatedLosses& losses) const;
   double update_compensation_gain(ExchangeMode mode);
   double update_learning_rate_factor();
   double compute_trend_share() const;
   // These follow a pass, when step_ is already that of the next one.
   // Why the job must not use stale rows again, or empty.
   std::string describe_permanent_excess(bool is_synchronous, std::optional<EvaluatedLosses> losses) const;
+  // The part of that which applies only during the synchronous start.
+  std::string describe_missing_evidence(std::optional<EvaluatedLosses> losses) const;
   // The pass was at `mode`.
   std::string update_mode(ExchangeMode mode);
   void suspend_stale_rows();
@@ -90,9 +90,7 @@ class AccuracyPolicy {
   bool has_stale_rows_;
   bool is_enabled_;
   bool may_stay_synchronous_;
-  // Attention and captured models lose more to early stale rows (journal/early-end-of-start.md).
-  bool may_end_start_early_;
-  bool updates_buffers_;
+  bool tolerates_stale_rows_;  // see Architecture
   bool corrects_drift_;
   uint32_t phase_count_;
   Step rate_warmup_step_count_;  // config.warmup_steps

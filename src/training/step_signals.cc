@@ -130,7 +130,7 @@ bool StepSignals::is_decrease_steady(double share) const {
   const double lag = parameters_.loss_decay / (1 - parameters_.loss_decay);
   const double decrease = std::min((state_.average_loss() - state_.previous_loss()) / lag,
                                    get_decrease_per_step() * get_loss_scale());
-  return decrease > share * state_.average_loss() && !has_loss_risen();
+  return decrease > share * state_.average_loss();
 }
 
 std::string StepSignals::describe_curvature_excess(Step step, double limit_factor) const {

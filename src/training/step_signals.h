@@ -70,7 +70,7 @@ class StepSignals {
   bool has_loss_risen() const { return state_.average_step_increase() > 0; }
 
   // Whether the loss falls by more than `share` of itself per step, both over the last staleness window and
-  // over the last few steps, and has not risen since the initial updates.
+  // over the last few steps.
   bool is_decrease_steady(double share) const;
 
   // Names a measurement that exceeds `limit_factor` times its limit, with its value. Empty if there is none.

@@ -2,19 +2,21 @@
 
 import statistics
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from e2e_support import BINARY
 
-from bench.accuracy.baseline import (
-    PairedResult,
-    compute_p_value,
-    format_baseline_report,
-    has_more_frequent_misses,
-)
 from bench.accuracy.cells import Cell
-from bench.accuracy.comparison import compare_cells, equals_reference, make_reference, measure_final_gaps
+from bench.accuracy.comparison import (
+    compare_cells,
+    equals_reference,
+    make_reference,
+    measure_final_gaps,
+    measure_reference_spread,
+)
+from bench.accuracy.datasets import PreparedGraph
 from bench.accuracy.graphs import write_graph
 from bench.accuracy.report import format_report
 from bench.accuracy.results import CellResult, Comparison
@@ -28,9 +30,9 @@ def runner(tmp_path_factory):
     return Runner(BINARY.parent, tmp_path_factory.mktemp("accuracy"), graph_directory=None)
 
 
-def run_cell(runner, cell):
+def run_cell(runner, cell, first_seed=0):
     assert runner.prepare_graph(cell.graph)
-    return compare_cells(runner, [cell])[0]
+    return compare_cells(runner, [cell], first_seed)[0]
 
 
 def measure_gap(runner, graph, worker_count, settings):
@@ -40,6 +42,20 @@ def measure_gap(runner, graph, worker_count, settings):
         runner.graphs[graph].get_score(runner.run_job(run)["metrics"]) for run in (job, make_reference(job))
     )
     return score - expected
+
+
+def assert_has_bits_of_reference(runner, job):
+    assert runner.prepare_graph(job.graph)
+    assert runner.run_job(job)["evaluations"] == runner.run_job(make_reference(job))["evaluations"]
+
+
+def assert_within_limit_with_either_start(runner, cell):
+    """By default, these jobs lack the evidence for stale rows. With a set start, they must read some."""
+    result = run_cell(runner, replace(cell, settings={**cell.settings, "synchronous_steps": 128}))
+
+    assert result.get_worst_gap() > -1
+    assert run_cell(runner, cell).get_worst_gap() > -1
+    return result.get_fresh_share()
 
 
 def test_guard_and_correction_repair_a_graph_that_plain_staleness_fails(runner):
@@ -66,36 +82,47 @@ def test_job_that_staleness_does_not_harm_stays_stale(runner):
 @pytest.mark.parametrize("variant", [{}, {"dropout": 0.1}])
 def test_short_job_with_a_low_cut_is_within_the_limit(runner, variant):
     """The last steps include those around the end of the synchronous start."""
-    settings = {"hidden": 32, "steps": 170, "evaluation_interval": 10, "synchronous_steps": 128, **variant}
-    result = run_cell(
-        runner, Cell("last-steps", "critical-bridges", settings, 16, first_compared_step=10, seed_count=1)
-    )
-
-    assert result.get_worst_gap() > -1
-    assert result.get_fresh_share() < 1
+    settings = {"hidden": 32, "steps": 170, "evaluation_interval": 10, **variant}
+    cell = Cell("last-steps", "critical-bridges", settings, 16, first_compared_step=10, seed_count=1)
+    assert assert_within_limit_with_either_start(runner, cell) < 1
 
 
-def test_job_whose_stale_rows_slowly_destabilize_it_is_within_the_limit_at_any_last_step(runner):
+def test_job_whose_stale_rows_would_slowly_destabilize_it_is_within_the_limit_at_any_last_step(runner):
     settings = {"hidden": 16, "steps": 350, "evaluation_interval": 5}
-    result = run_cell(
-        runner, Cell("last-steps", "critical-bridges", settings, first_compared_step=5, seed_count=1)
-    )
+    cell = Cell("last-steps", "critical-bridges", settings, first_compared_step=5, seed_count=1)
+    assert run_cell(runner, cell).get_worst_gap() > -1
+
+
+@pytest.mark.parametrize("graph", ["payments", "river-network"])
+def test_job_reads_stale_rows_after_its_start_on_a_graph_that_plain_staleness_fails(runner, graph):
+    cell = Cell("last-steps", graph, {"hidden": 32, "steps": 300}, seed_count=1)
+    assert assert_within_limit_with_either_start(runner, cell) < 0.9
+
+
+@pytest.mark.parametrize("variant", [{}, {"dropout": 0.01}, {"precision": "int16", "wire_bits": 4}])
+def test_default_job_with_evidence_reads_stale_rows_and_is_within_the_limit(runner, variant):
+    settings = {"hidden": 32, "steps": 180, **variant}
+    result = run_cell(runner, Cell("last-steps", "upstream-sums-2", settings, seed_count=1))
 
     assert result.get_worst_gap() > -1
-    assert result.get_fresh_share() < 0.9
+    assert result.get_fresh_share() == 129 / 180
 
 
-@pytest.mark.parametrize(
-    ("graph", "variant"),
-    [("payments", {"synchronous_steps": 128}), ("river-network", {"synchronous_steps": 128})],
-)
-def test_job_reads_stale_rows_after_its_start_on_a_graph_that_plain_staleness_fails(runner, graph, variant):
-    result = run_cell(
-        runner, Cell("last-steps", graph, {"hidden": 32, "steps": 300, **variant}, seed_count=1)
-    )
+def test_each_reduced_format_changes_the_stale_steps_of_a_default_job(runner):
+    assert runner.prepare_graph("upstream-sums-2")
+    variants = [{}, {"precision": "fp32"}, {"wire_bits": 4}]
+    settings = {"hidden": 32, "steps": 135, "precision": "int16"}
+    jobs = (Job("upstream-sums-2", 4, settings | variant) for variant in variants)
+
+    assert len({runner.run_job(job)["losses"][-1] for job in jobs}) == len(variants)
+
+
+def test_default_job_whose_stale_rows_raise_an_alarm_is_within_the_limit_at_any_last_step(runner):
+    cell = Cell("last-steps", "upstream-sums-77", {"hidden": 32, "steps": 200}, seed_count=1)
+    result = run_cell(runner, cell, first_seed=5)
 
     assert result.get_worst_gap() > -1
-    assert result.get_fresh_share() < 0.9
+    assert 129 / 200 < result.get_fresh_share() < 1
 
 
 def test_job_on_half_of_the_validation_nodes_of_purchases_is_within_the_limit(tmp_path):
@@ -107,36 +134,27 @@ def test_job_on_half_of_the_validation_nodes_of_purchases_is_within_the_limit(tm
     assert measure_gap(runner, "purchases-half", 12, {"seed": 8815}) > -1
 
 
-@pytest.mark.parametrize(("dropout", "seed_count"), [(0.1, 1), (0.5, 3)])
-def test_job_with_many_labels_ends_its_start_early_unless_its_loss_rises(runner, dropout, seed_count):
-    """With dropout 0.5, it needs denoised rows, and the masks raise the loss with most seeds."""
-    settings = {**SHORT_JOB, "dropout": dropout, "evaluation_interval": 10}
-    result = run_cell(runner, Cell("large", "road-sensor-200k", settings, 8, seed_count=seed_count))
+def test_main_job_reads_stale_rows_in_every_step_after_its_start(runner):
+    settings = {**SHORT_JOB, "dropout": 0.1}
+    result = run_cell(runner, Cell("large", "road-sensor-200k", settings, 8, seed_count=1), first_seed=3)
 
     assert result.get_worst_gap() > -1
-    assert result.get_fresh_share() < 1
-    for seed in range(seed_count):
-        outcome = runner.run_job(Job("road-sensor-200k", 8, {**settings, "seed": seed}))
-        has_loss_risen = np.diff(outcome["losses"][8:64]).max() > 0
-        first_rise_step = 10 + np.argmax(np.diff(outcome["losses"][8:64]) > 0)
-        assert outcome["guard_decisions"][0][0] == (first_rise_step if has_loss_risen else 64)
-        fresh_share = outcome["fresh_step_count"] / settings["steps"]
-        assert fresh_share == 1 if has_loss_risen else fresh_share < 0.7
+    assert result.get_fresh_share() == 129 / settings["steps"]
+
+
+def test_job_with_denoised_rows_is_within_the_limit(runner):
+    """On a graph of this size, the masks raise the loss, so an automatic start would not end."""
+    settings = {"hidden": 32, "dropout": 0.5, "steps": 120, "synchronous_steps": 64}
+    result = run_cell(runner, Cell("large", "road-sensor-200k", settings, 8, seed_count=1))
+
+    assert result.get_worst_gap() > -1
+    assert result.get_fresh_share() < 0.7
 
 
 def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
-    settings = {
-        "hidden": 128,
-        "layers": 2,
-        "dropout": 0.1,
-        "learning_rate": 0.03,
-        "steps": 150,
-        "synchronous_steps": 128,
-    }
-    result = run_cell(runner, Cell("last-steps", "keyword-links", settings, 4, seed_count=1))
-
-    assert result.get_worst_gap() > -1
-    assert result.get_fresh_share() < 1
+    settings = {"hidden": 128, "layers": 2, "dropout": 0.1, "learning_rate": 0.03, "steps": 150}
+    cell = Cell("last-steps", "keyword-links", settings, 4, seed_count=1)
+    assert assert_within_limit_with_either_start(runner, cell) < 1
 
 
 @pytest.mark.parametrize(
@@ -169,21 +187,23 @@ def test_job_that_becomes_unstable_after_its_synchronous_start_is_within_the_lim
 def test_default_job_without_evidence_of_stability_has_the_bits_of_its_reference(
     runner, graph, worker_count, settings
 ):
-    assert runner.prepare_graph(graph)
-    job = Job(graph, worker_count, settings)
-
-    assert runner.run_job(job)["evaluations"] == runner.run_job(make_reference(job))["evaluations"]
+    assert_has_bits_of_reference(runner, Job(graph, worker_count, settings))
 
 
-@pytest.mark.xfail(
-    reason="docs/known-issues.md; the gap depends on the instruction set", strict=False, raises=AssertionError
-)
+@pytest.mark.parametrize(("graph", "seed"), [("early-plateau", 0), ("early-plateau", 1), ("late-plateau", 0)])
+def test_job_whose_plateau_begins_late_in_its_start_has_the_bits_of_its_reference(runner, graph, seed):
+    assert_has_bits_of_reference(runner, Job(graph, 2, {"hidden": 16, "steps": 140, "seed": seed}))
+
+
 def test_narrow_captured_gat_is_within_the_limit(tmp_path):
+    """With stale rows, about one seed in five misses, so the job must have the bits of its reference."""
     captured = pytest.importorskip("bench.accuracy.captured")
     runner = captured.CapturingRunner(BINARY.parent, tmp_path, graph_directory=None)
-    runner.prepare_graph("relay-ring")
-    settings = {"layer": captured.STOCK_GAT_NAME, "seed": 3, "steps": 230}
-    job = Job("relay-ring", runner.graphs["relay-ring"].partition_count, settings)
+    job = Job("relay-ring", 4, {"layer": captured.STOCK_GAT_NAME, "seed": 3, "steps": 230})
+    runner.prepare_graph(job.graph)
+    job = replace(job, worker_count=runner.graphs[job.graph].partition_count)
+
+    assert_has_bits_of_reference(runner, job)
     assert min(measure_final_gaps(runner, job).values()) > -1
 
 
@@ -194,51 +214,68 @@ def test_job_with_another_staleness_bound_starts_with_the_bits_of_its_reference(
 
 
 def test_reduced_precision_on_heavy_tailed_counts_is_within_the_limit(runner):
-    settings = {"hidden": 32, "steps": 10, "precision": "int8"}
-    assert (
-        run_cell(runner, Cell("last-steps", "heavy-tailed-counts", settings, 2, seed_count=1)).get_worst_gap()
-        > -1
+    settings = {"hidden": 32, "steps": 60, "synchronous_steps": 16, "precision": "int16"}
+    result = run_cell(runner, Cell("last-steps", "heavy-tailed-counts", settings, 2, seed_count=1))
+    reduced, exact = (
+        runner.run_job(Job("heavy-tailed-counts", 2, {**settings, "precision": precision, "seed": 0}))
+        for precision in ("int16", "fp32")
     )
+
+    assert result.get_worst_gap() > -1
+    assert result.get_fresh_share() < 0.9
+    assert reduced["losses"] != exact["losses"]
 
 
 def test_job_whose_reference_is_skipped_has_its_bits(runner):
     assert runner.prepare_graph("supply-tiers")
     job = Job("supply-tiers", 12, SHORT_JOB)
     outcome = runner.run_job(job)
-    stale_job = replace(job, graph="payments", settings={**SHORT_JOB, "synchronous_steps": 128})
+    stale_job = Job("upstream-sums-2", 4, SHORT_JOB)
 
     assert equals_reference(job, outcome)
     assert outcome["evaluations"] == runner.run_job(make_reference(job))["evaluations"]
-    assert runner.prepare_graph("payments")
+    assert runner.prepare_graph(stale_job.graph)
     assert not equals_reference(stale_job, runner.run_job(stale_job))
 
 
-def make_result(gaps, spread=0):
+def make_result(gaps, fresh_share=0.5, **cell_fields):
     runs = [
-        Comparison(seed, {"validation": 0, "test": gap}, gap, 400, "test", 90, 0, spread)
+        Comparison(
+            seed, {"validation": 0, "test": gap}, gap, 400, "test", 90, fresh_share, reference_spread=5
+        )
         for seed, gap in enumerate(gaps)
     ]
-    return CellResult(Cell("axes", "graph"), runs)
+    return CellResult(Cell("axes", "graph", **cell_fields), runs)
 
 
-def test_misses_are_more_frequent_only_if_the_seeds_that_differ_between_builds_show_it():
-    def make_pair(candidate_count, baseline_count, shared_count=0):
-        return PairedResult(
-            make_result([-2] * candidate_count + [0] * baseline_count + [-2] * shared_count),
-            make_result([0] * candidate_count + [-2] * baseline_count + [-2] * shared_count),
-        )
-
-    assert compute_p_value([make_pair(3, 1, shared_count=5)]) == 5 / 16
-    assert not has_more_frequent_misses([make_pair(3, 0, shared_count=10)])
-    assert has_more_frequent_misses([make_pair(2, 0), make_pair(2, 0)])
-    assert not has_more_frequent_misses([make_pair(6, 0), make_pair(0, 10)])
-    assert has_more_frequent_misses([make_pair(7, 0), make_pair(0, 10)])
-    assert "| all | 8, 6 |" in format_baseline_report([make_pair(3, 1, shared_count=5)])
+def test_cell_fails_with_any_miss_or_without_its_required_stale_rows():
+    assert not make_result([0, 0, -0.9], requires_stale_rows=True).is_failure()
+    assert make_result([1] * 9 + [-1.1]).is_failure()
+    assert make_result([0, 0, 0], fresh_share=1, requires_stale_rows=True).is_failure()
 
 
-def test_miss_is_tolerated_only_with_an_unstable_reference_and_ten_seeds_without_a_bias():
-    assert not make_result([0, 0, -0.9], spread=0).is_failure()
-    assert not make_result([1, -1.1] * 5, spread=1.1).is_failure()
-    assert make_result([1, -1.1] * 5, spread=0.9).is_failure()
-    assert make_result([1, -1.1] * 4, spread=1.1).is_failure()
-    assert make_result([-0.3, -1.1] * 5, spread=1.1).is_failure()
+def make_mock_runner(get_accuracy):
+    """Every job has stale steps, and `get_accuracy(job, step)` on the validation split."""
+
+    def run_job(job):
+        evaluations = [
+            {"step": step, "metrics": {"validation_loss": 1, "validation_accuracy": get_accuracy(job, step)}}
+            for step in (100, 200, 300)
+        ]
+        outcome = {"evaluations": evaluations, "metrics": evaluations[-1]["metrics"]}
+        return outcome | {"losses": [1] * 300, "fresh_step_count": 129}
+
+    return SimpleNamespace(run_job=run_job, graphs={"graph": PreparedGraph(BINARY, 4, {})})
+
+
+def test_spread_of_a_reference_is_that_of_the_missed_step():
+    runner = make_mock_runner(lambda job, step: job.worker_count / 100 if step == 100 else 0.5)
+    arguments = (runner, Cell("axes", "graph"), Job("graph", 4, {}))
+
+    assert measure_reference_spread(*arguments, 100, "validation") == 15
+    assert measure_reference_spread(*arguments, 200, "validation") == 0
+
+
+def test_gain_of_damping_and_averaging_does_not_mask_a_loss_from_stale_rows():
+    runner = make_mock_runner(lambda job, _: {0: 0.25, 1: 0.75}.get(job.settings.get("staleness"), 0.5))
+    assert measure_final_gaps(runner, Job("graph", 4, {})) == {"validation": -25}

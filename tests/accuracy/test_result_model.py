@@ -10,7 +10,9 @@ from e2e_support import run_halograph, train_graph
 NODE_COUNT = 6000
 NODES = np.arange(NODE_COUNT)
 IS_HELD_OUT = NODES >= 0.7 * NODE_COUNT
-JOB = ("--model", "gcn", "--hidden", 16, "--rebalance", "off", "--synchronous-steps", 128)
+DEFAULT_JOB = ("--model", "gcn", "--hidden", 16, "--rebalance", "off")
+# Without a set start, it would stay synchronous, and never average its weights.
+JOB = (*DEFAULT_JOB, "--synchronous-steps", 128)
 EVERY_STEP = ("--steps", 300, "--evaluation-interval", 1)
 
 
@@ -47,10 +49,12 @@ def test_averaged_model_that_is_learning_rare_classes_is_within_the_limit(
     flags = (*JOB, "--seed", seed)
     run = train_graph(dataset, tmp_path / "job", 2, *flags, *EVERY_STEP)
     synchronous = train_graph(dataset, tmp_path / "synchronous", 2, *flags, *EVERY_STEP, "--staleness", 0)
+    default = train_graph(dataset, tmp_path / "default", 2, *DEFAULT_JOB, "--seed", seed, *EVERY_STEP)
     limits = np.array(read_history_values(synchronous, "validation_accuracy")) - 0.01
     missed_steps = 1 + np.flatnonzero(read_history_values(run, "validation_accuracy") <= limits)
 
     assert run.read_summary()["max_staleness"] > 0
+    assert np.all(read_history_values(default, "validation_accuracy") > limits)
     assert label_noise > 0 or missed_steps.size == 0
     for step in missed_steps:
         summary = train_graph(dataset, tmp_path / f"step-{step}", 2, *flags, "--steps", step).read_summary()

@@ -104,8 +104,7 @@ def test_promises_hold_for_jobs_that_stay_synchronous(tmp_path):
 
 
 def test_promises_hold_for_jobs_whose_automatic_start_ends(tmp_path):
-    config = json.dumps({"dropout": 0, "rebalance": False})
-    flags = ["--no-namespaces", "--workload", "denoised", "--config", config]
+    flags = ["--no-namespaces", "--workload", "automatic", "--config", json.dumps({"rebalance": False})]
     run_checker(tmp_path / "run", *flags, "--faults", "kill_worker", "kill_leader")
 
 

@@ -86,10 +86,10 @@ Scenario observe_losses(std::function<double(Step)> get_loss) {
   return [get_loss = std::move(get_loss)](Step step) { return StepObservation{get_loss(step), {0, 0}}; };
 }
 
-// The loss falls by 6% per 32 steps, so that a default synchronous start sees no plateau.
+// The loss falls by 9% per 32 steps, so that a default synchronous start sees no plateau.
 Scenario observe_falling_losses(std::function<double(Step)> get_factor) {
   return observe_losses([get_factor = std::move(get_factor)](Step step) {
-    return std::pow(0.998, step - 300) * get_factor(step);
+    return std::pow(0.997, step - 300) * get_factor(step);
   });
 }
 
@@ -116,6 +116,19 @@ TEST(ExchangeModeTest, ARiseOfASmallLossIsAnAlarmOnlyWithoutDropout) {
   for (const JobConfig& config : {JobConfig{}, JobConfig{.synchronous_steps = 128}}) {
     EXPECT_THAT(run_configured_policy(220, scenario, config).decisions,
                 ElementsAre(Pair(127, kReturnsToStale), Pair(200, HasSubstr("training loss has risen"))));
+  }
+  EXPECT_THAT(run_configured_policy(220, scenario, {.dropout = 0.1}).decisions,
+              ElementsAre(Pair(127, kReturnsToStale)));
+}
+
+TEST(ExchangeModeTest, TheCurvatureLimitOfADefaultJobFollowsASmallLossUnlessDropoutAddsNoise) {
+  const Scenario scenario = [](Step step) {
+    const double loss = 0.2 * std::pow(0.997, step - 200);
+    return StepObservation{loss, {0, step >= 200 ? 0.015 * loss : 0}};
+  };
+  for (const double dropout : {0.0, 0.01}) {
+    EXPECT_THAT(run_configured_policy(220, scenario, {.dropout = dropout}).decisions,
+                ElementsAre(Pair(127, kReturnsToStale), Pair(_, HasSubstr("curvature"))));
   }
   EXPECT_THAT(run_configured_policy(220, scenario, {.dropout = 0.1}).decisions,
               ElementsAre(Pair(127, kReturnsToStale)));
@@ -178,7 +191,7 @@ TEST(SynchronousStartTest, DampingAndAveragingBeginAfterItAndContinueInLaterFres
 }
 
 TEST(SynchronousStartTest, AnUpdateThatRaisesTheLossKeepsTheJobSynchronous) {
-  const Scenario scenario = observe_falling_losses([](Step step) { return step % 128 == 127 ? 1.003 : 1; });
+  const Scenario scenario = observe_falling_losses([](Step step) { return step % 128 == 127 ? 1.004 : 1; });
   for (const bool has_stale_rows : {true, false}) {
     const PolicyRun run = run_configured_policy(7'000, scenario, {}, {}, has_stale_rows);
     EXPECT_THAT(run.decisions, ElementsAre(Pair(127, StartsWith("stays fresh: a synchronous update"))));
@@ -263,8 +276,8 @@ TEST(SynchronousStartTest, OnlyAnUndecidedAutomaticStartNeedsValidationLosses) {
   const auto list_steps = [](const JobConfig& config, double train_ratio = 0.99) {
     return run_configured_policy(300, observe_both_losses(train_ratio, 1), config).validated_steps;
   };
-  EXPECT_THAT(list_steps({}), ElementsAre(63, 95, 127));
-  EXPECT_THAT(list_steps({.warmup_steps = 48}), ElementsAre(111, 143, 175));
+  EXPECT_THAT(list_steps({}), ElementsAre(127));
+  EXPECT_THAT(list_steps({.warmup_steps = 48}), ElementsAre(175));
   EXPECT_THAT(list_steps({.synchronous_steps = 128}), IsEmpty());
   EXPECT_THAT(list_steps({.staleness = 0}), IsEmpty());
   EXPECT_THAT(list_steps({}, /*train_ratio=*/1), IsEmpty());
@@ -281,26 +294,14 @@ Scenario observe_generalization(std::function<double(Step)> get_loss, double val
 // It falls by 10% per 32 steps.
 double get_steady_loss(Step step) { return std::pow(0.997, step); }
 
-TEST(SynchronousStartTest, SteadyLearningWithoutOverfittingEndsItAfterHalfOfItsLength) {
-  const Scenario scenario = observe_generalization(get_steady_loss);
-  const PolicyRun run = run_configured_policy(200, scenario, {});
-  EXPECT_THAT(run.decisions, ElementsAre(Pair(63, kReturnsToStale)));
-  EXPECT_THAT(run.validated_steps, ElementsAre(63));
-  EXPECT_THAT(run_configured_policy(200, scenario, {.staleness = 20}).decisions,
-              ElementsAre(Pair(79, kReturnsToStale)));
-  EXPECT_THAT(run_configured_policy(700, scenario, {}, {.time_scale = 160}).decisions,
-              ElementsAre(Pair(319, kReturnsToStale)));
-}
-
-TEST(SynchronousStartTest, AnEarlyEndNeedsEveryKindOfEvidence) {
+TEST(SynchronousStartTest, ItEndsOnlyWithEveryKindOfEvidence) {
+  EXPECT_THAT(run_configured_policy(130, observe_generalization(get_steady_loss), {}).decisions,
+              ElementsAre(Pair(127, kReturnsToStale)));
   const auto get_slow_loss = [](Step step) { return std::pow(0.9985, step); };
   const auto get_fluctuating_loss = [](Step step) { return get_steady_loss(step) + (step == 9 ? 0.004 : 0); };
-  for (const Scenario& scenario : {observe_losses(get_steady_loss), observe_generalization(get_slow_loss)}) {
-    EXPECT_THAT(run_configured_policy(130, scenario, {}).decisions, ElementsAre(Pair(127, kReturnsToStale)));
-  }
   for (const Scenario& scenario :
        {observe_generalization(get_steady_loss, 1.06), observe_generalization(get_steady_loss, 0.94),
-        observe_generalization(get_fluctuating_loss)}) {
+        observe_generalization(get_fluctuating_loss), observe_generalization(get_slow_loss)}) {
     EXPECT_THAT(run_configured_policy(130, scenario, {}).modes, Each(ExchangeMode::kFresh));
   }
 }
@@ -311,7 +312,7 @@ TEST(ExchangeModeTest, ALossThatBecomesNegativeEndsStaleRowsDampingAndAveraging)
                               return 1 - static_cast<double>(step) / 200 + (step == 300 ? 0.1 : 0);
                             }),
                             {});
-  EXPECT_THAT(run.decisions, ElementsAre(Pair(63, kReturnsToStale), Pair(201, HasSubstr("is negative"))));
+  EXPECT_THAT(run.decisions, ElementsAre(Pair(127, kReturnsToStale), Pair(201, HasSubstr("is negative"))));
   EXPECT_THAT(std::span(run.modes).subspan(202), Each(ExchangeMode::kFresh));
   EXPECT_THAT(run.factors, Each(1));
   EXPECT_THAT(std::span(run.averaging_rates).subspan(202), Each(1));
@@ -346,25 +347,37 @@ TEST(ExchangeModeTest, NoStepOnANewMapIsStaleAboveTheLimitOnDropoutNoise) {
   }
 }
 
-TEST(SynchronousStartTest, OnlyALinearAggregationEndsItEarly) {
+TEST(SynchronousStartTest, OnlyLayersThatAverageWithFixedWeightsEndAnAutomaticOne) {
   const Scenario scenario = observe_generalization(get_steady_loss);
-  for (const auto& [model, last_step] : {std::pair{"gcn", 63}, {"gat", 127}, {kProgramModel, 127}}) {
+  for (const char* model : {"sage", "gcn"}) {
     EXPECT_THAT(run_configured_policy(130, scenario, {.model = model}).decisions,
-                ElementsAre(Pair(last_step, kReturnsToStale)));
+                ElementsAre(Pair(127, kReturnsToStale)));
+  }
+  for (const char* model : {"gin", "gine", "gat", "gatv2", "transformer", kProgramModel}) {
+    EXPECT_THAT(run_configured_policy(130, scenario, {.model = model}).decisions,
+                ElementsAre(Pair(0, HasSubstr("this kind of model"))));
+    EXPECT_THAT(run_configured_policy(130, scenario, {.model = model, .synchronous_steps = 128}).decisions,
+                ElementsAre(Pair(127, kReturnsToStale)));
   }
 }
 
-TEST(SynchronousStartTest, APlateauThatHasJustBegunPreventsAnEarlyEnd) {
-  const Scenario scenario =
-      observe_generalization([](Step step) { return std::pow(0.99, std::min<Step>(step, 55)); });
-  EXPECT_THAT(run_configured_policy(130, scenario, {}).decisions,
-              ElementsAre(Pair(testing::Gt(63), HasSubstr("plateau"))));
+TEST(SynchronousStartTest, AJobThatAnEarlierReleaseLetEndItKeepsItsStaleRows) {
+  proto::ModelState state;
+  state.set_step(70);
+  state.mutable_accuracy_policy()->mutable_stale_rows()->set_end_step(64);
+  AccuracyPolicy policy({.config = {.model = "gin"}}, {}, /*has_stale_rows=*/true);
+  policy.restore_state(state);
+  EXPECT_EQ(policy.get_mode(), ExchangeMode::kStale);
+  EXPECT_EQ(policy.observe_step({0, {0, 0}}).description, "");
 }
 
-TEST(SynchronousStartTest, LaterEvidenceEndsItAfterThreeQuarters) {
-  const Scenario scenario = observe_generalization(
-      [](Step step) { return std::pow(0.9985, step) * get_steady_loss(std::max<Step>(step - 64, 0)); });
-  EXPECT_THAT(run_configured_policy(130, scenario, {}).decisions, ElementsAre(Pair(95, kReturnsToStale)));
+TEST(SynchronousStartTest, APlateauThatBeginsInItsSecondHalfKeepsTheJobSynchronous) {
+  for (const Step plateau_step : {55, 70, 100, 116}) {
+    const Scenario scenario =
+        observe_generalization([=](Step step) { return std::pow(0.99, std::min(step, plateau_step)); });
+    EXPECT_THAT(run_configured_policy(130, scenario, {}).decisions,
+                ElementsAre(Pair(testing::Gt(plateau_step), HasSubstr("plateau"))));
+  }
 }
 
 TEST(ExchangeModeTest, FailedReturnsBecomeRarer) {

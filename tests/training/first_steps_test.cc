@@ -99,7 +99,9 @@ TEST(FirstStepsTest, DropoutKeepsAJobFreshOnlyWithAHighCutAndAnAutomaticStart) {
   EXPECT_EQ(count_fresh_steps(outcome), config.steps);
   EXPECT_THAT(outcome.state.history(0).guard_decision(),
               testing::StartsWith("stays fresh: the dropout noise"));
-  EXPECT_EQ(run_job(make_path_graph(kLowNoiseNodeCount), config, 3).state.history(0).guard_decision(), "");
+  // With fewer nodes, the masks raise the loss in some step.
+  const MemoryGraph path_graph = shrink_features(make_path_graph(160'000), /*scale=*/0.008F);
+  EXPECT_EQ(count_fresh_steps(run_job(path_graph, config, 3)), 129);
   config.synchronous_steps = 128;
   EXPECT_EQ(count_fresh_steps(run_job(make_memory_graph(kLowNoiseNodeCount), config, 3)), 129);
 }

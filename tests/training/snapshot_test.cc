@@ -112,12 +112,12 @@ TEST(GuardSnapshotTest, RestoringDenoisedRowsAcrossBothSwitchesChangesNothing) {
               serialize_message(expected));
 }
 
-TEST(GuardSnapshotTest, RestoringAroundAnEarlyEndOfTheSynchronousStartChangesNothing) {
-  const MemoryGraph graph = make_memory_graph(10'000, /*max_degree=*/2);
-  // The start ends at the next multiple of the bound, so the decision must survive some restores.
-  const JobConfig config = {.layers = 2, .hidden = 4, .steps = 90, .staleness = 7};
+TEST(GuardSnapshotTest, RestoringAroundTheEndOfAnAutomaticSynchronousStartChangesNothing) {
+  const MemoryGraph graph = shrink_features(make_memory_graph(10'000, /*max_degree=*/2), /*scale=*/0.02F);
+  // The start ends at the next multiple of the bound.
+  const JobConfig config = {.hidden = 16, .steps = 150, .staleness = 7};
   const proto::ModelState expected = run_job(graph, config, 3).state;
-  ASSERT_THAT(expected.history(69).guard_decision(), testing::StartsWith("returns to stale"))
+  ASSERT_THAT(expected.history(132).guard_decision(), testing::StartsWith("returns to stale"))
       << join_guard_decisions(expected);
   EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
               serialize_message(expected));

@@ -28,6 +28,18 @@ struct JobOutcome {
   }
 };
 
+// Makes the classes separable, and the features so small that a model is still learning at the end of its
+// synchronous start.
+inline MemoryGraph shrink_features(MemoryGraph graph, float scale) {
+  for (GlobalNodeId node = 0; node < graph.get_node_count(); ++node) {
+    graph.features[node * MemoryGraph::kFeatureCount + graph.classes[node]] += 1;
+  }
+  for (float& feature : graph.features) {
+    feature *= scale;
+  }
+  return graph;
+}
+
 // Runs before every step, on every partition.
 using StepHook = std::function<void(Trainer&, Transport&)>;
 

@@ -178,6 +178,7 @@ def build_parser() -> argparse.ArgumentParser:
                 "main",
                 "guarded-int16",
                 "captured",
+                "automatic",
                 "denoised",
                 "hubs",
                 "pairs",

@@ -24,16 +24,12 @@ def count_damped_recoveries(history: list[Record]) -> int:
     )
 
 
-def count_undamped_steps(config: Record, history: list[Record]) -> int:
+def count_undamped_steps(config: Record) -> int:
     """The synchronous start, and the first updates of a job without one."""
     step_count = config["synchronous_steps"]
     if step_count == "auto":
         rate_step_count = 0 if config["optimizer"] == "whitened" else int(1.28 / config["learning_rate"])
-        step_count = config["warmup_steps"] + min(max(rate_step_count, 128), 6400) // 2
-        # The start may end early, after half of its length. A job on one partition does not record when.
-        entry = next((entry for entry in history if "guard_decision" in entry), None)
-        if entry and entry["guard_decision"].startswith("returns to stale"):
-            step_count = max(step_count, entry["step"])
+        step_count = config["warmup_steps"] + min(max(rate_step_count, 128), 6400)
     return max(int(step_count), INITIAL_STEP_COUNT)
 
 
@@ -42,7 +38,7 @@ def check_factors(job: JobEvidence, result: Record, report: Report) -> None:
     history = result["history"]
     has_guard = job.submission["config"].get("guard", True) and job.staleness_bound > 0
     damped_steps = [entry["step"] for entry in history if "learning_rate_factor" in entry]
-    undamped_step_count = count_undamped_steps(result["summary"]["config"], history)
+    undamped_step_count = count_undamped_steps(result["summary"]["config"])
     report.check_promise(
         Promise.DAMPING,
         len(damped_steps) == result["summary"]["damped_step_count"]

@@ -11,6 +11,9 @@ import numpy as np
 from e2e_support import Graph, make_community_graph, make_high_cut_graph, run_halograph
 from e2e_support.graphs import move_targets_to_pairs
 
+from bench.accuracy.graphs import write_graph
+from bench.accuracy.slow_graphs import UPSTREAM_SUM_GENERATORS
+
 from ..recorder import Workload
 
 MODELS = ("sage", "gcn", "gat", "gin")
@@ -56,13 +59,25 @@ def make_pair_graph(seed: int) -> Graph:
     return move_targets_to_pairs(graph, pairs, graph.labels[pairs].max(axis=0))
 
 
-def make_road_sensor_graph(seed: int) -> Graph:
+def read_generated_graph(write_files: Callable[[Path], object]) -> Graph:
+    """Half of the validation nodes become the test split."""
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, "graph")
-        run_halograph("generate", "road-sensor", "--nodes", 200_000, "--seed", seed, "--output", path)
+        write_files(path)
         names = ("edge_index", "features", "labels", "train_index", "valid_index")
         graph = Graph(*(np.load(path / f"{name}.npy") for name in names))
     return replace(graph, valid_index=graph.valid_index[::2], test_index=graph.valid_index[1::2])
+
+
+def make_road_sensor_graph(seed: int) -> Graph:
+    flags = ("--nodes", 200_000, "--seed", seed)
+    return read_generated_graph(
+        lambda path: run_halograph("generate", "road-sensor", *flags, "--output", path)
+    )
+
+
+def make_slowly_learned_graph(_seed: int) -> Graph:
+    return read_generated_graph(lambda path: write_graph("upstream-sums-2", path, UPSTREAM_SUM_GENERATORS))
 
 
 @dataclass(frozen=True)
@@ -111,12 +126,19 @@ SHAPES = {
         slow_worker_indexes=SLOW_WORKER_INDEXES,
         export_model=export_attention_model,
     ),
-    # An automatic start that can end early, and denoised rows.
+    # An automatic start that finds the evidence for stale rows.
+    "automatic": Shape(
+        make_slowly_learned_graph,
+        (200,),
+        config={"model": "sage", "dropout": 0, "learning_rate_schedule": "constant"}
+        | {"guard": True, "synchronous_steps": "auto", "precision": "auto", "wire_bits": 8},
+    ),
+    # Rows that owners compute a second time, without dropout.
     "denoised": Shape(
         make_road_sensor_graph,
         (200,),
         config={"model": "sage", "dropout": 0.4, "learning_rate_schedule": "constant"}
-        | {"guard": True, "synchronous_steps": "auto", "precision": "auto", "wire_bits": 8},
+        | {"guard": True, "synchronous_steps": 64, "precision": "auto", "wire_bits": 8},
     ),
     # Fresh rounds of partial means within stale steps.
     "hubs": Shape(make_hub_graph, (400,), config={"model": "sage", "synchronous_steps": 16}),

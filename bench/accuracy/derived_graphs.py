@@ -1,0 +1,38 @@
+"""Graphs that change the targets of another graph's directory, which has the NumPy layout."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+
+SPLIT_NAMES = ("train_index", "valid_index", "test_index")
+
+
+def add_sample_weights(directory: Path) -> None:
+    node_count = len(np.load(directory / "labels.npy"))
+    np.save(directory / "sample_weights.npy", np.random.default_rng(0).lognormal(0, 0.5, node_count))
+
+
+def move_labels_to_edges(directory: Path) -> None:
+    """The first in-edge of each node of a split becomes a pair of that split, with its source's label."""
+    edges, labels = np.load(directory / "edge_index.npy"), np.load(directory / "labels.npy")
+    destinations, edge_indices = np.unique(edges[1], return_index=True)
+    np.save(directory / "edge_label_index.npy", edges[:, edge_indices])
+    np.save(directory / "edge_labels.npy", labels[edges[0, edge_indices]])
+    for path in (directory / f"{name}.npy" for name in SPLIT_NAMES):
+        np.save(path, np.flatnonzero(np.isin(destinations, np.load(path))))
+    (directory / "labels.npy").unlink()
+
+
+def remove_labels(directory: Path) -> None:
+    """Leaves the input of a link prediction."""
+    for name in ("labels", *SPLIT_NAMES):
+        (directory / f"{name}.npy").unlink()
+
+
+# The base graph, and its change.
+DERIVED_GRAPHS: dict[str, tuple[str, Callable[[Path], None]]] = {
+    "road-sensor-weighted": ("road-sensor-500k", add_sample_weights),
+    "road-sensor-edges": ("road-sensor-500k", move_labels_to_edges),
+    "road-sensor-links": ("road-sensor-50k", remove_labels),
+}
