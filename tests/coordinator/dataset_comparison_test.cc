@@ -30,7 +30,7 @@ class DatasetComparisonTest : public RunningJobTest {
     for (const char* name : {"a", "b", "c"}) {
       store_ordered_manifest(name);
     }
-    advance_seconds(60);
+    advance_seconds(1);
     EXPECT_EQ(get_progress()["saved_step"], 10);
     EXPECT_EQ(get_progress()["state"], "running");
   }
@@ -46,6 +46,7 @@ class DatasetComparisonTest : public RunningJobTest {
 
 TEST_F(DatasetComparisonTest, JobFailsIfAnIdleWorkerHasAnotherVersion) {
   send_answer("c", "second");
+  send_answer("a", "first");
   EXPECT_EQ(get_progress()["state"], "failed");
   EXPECT_THAT(get_reason(), HasSubstr("checksum second on worker c, expected first"));
 }
@@ -63,6 +64,21 @@ TEST_F(DatasetComparisonTest, WorkerWithoutACopyIsNoEvidence) {
   EXPECT_EQ(get_progress()["state"], "succeeded");
 }
 
+TEST_F(DatasetComparisonTest, UpdateOfAllCopiesBeforeALateAnswerFailsNoJob) {
+  for (const char* name : {"c", "a", "b", "c"}) {
+    EXPECT_EQ(get_progress()["state"], "running");
+    send_answer(name, "second");
+  }
+  EXPECT_EQ(get_progress()["state"], "succeeded");
+}
+
+TEST_F(DatasetComparisonTest, WorkerThatNeverAnswersIsAwaitedForOneFailureTimeout) {
+  advance_seconds(6);
+  EXPECT_EQ(get_progress()["state"], "running");
+  advance_seconds(1);
+  EXPECT_EQ(get_progress()["state"], "succeeded");
+}
+
 TEST_F(DatasetComparisonTest, LostWorkerIsNotAwaited) {
   lose_worker("c");
   advance_seconds(1);
@@ -77,6 +93,7 @@ TEST_F(DatasetComparisonTest, NewLeaderContinuesTheComparison) {
   }
   advance_seconds(1);
   send_answer("c", "second");
+  send_answer("a", "first");
   EXPECT_EQ(get_progress()["state"], "failed");
 }
 

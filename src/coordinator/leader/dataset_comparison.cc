@@ -10,34 +10,49 @@
 namespace halograph {
 namespace {
 
-// An answer to an earlier submission's request may predate an update of the copy.
+uint64_t get_request_number(const Job& job) {
+  return std::max(job.record.submission_sequence_number(), job.dataset_comparison.request_number);
+}
+
+// An answer to an earlier request may predate an update of the copy.
 const proto::DatasetVersion* find_current_answer(const Worker& worker, const Job& job) {
   const auto answer =
       std::ranges::find_if(worker.dataset_versions, [&](const proto::DatasetVersion& version) {
-        return version.request_number() >= job.record.submission_sequence_number() &&
+        return version.request_number() >= get_request_number(job) &&
                version.location() == job.record.dataset_location();
       });
   return answer == worker.dataset_versions.end() ? nullptr : &*answer;
 }
 
+std::string describe_mismatch(const Job& job, const std::string& worker, const std::string& checksum) {
+  return fmt::format(
+      "the machines have different versions of dataset {}: it has checksum {} on worker {}, expected {}; "
+      "update every copy and submit the job again, or select a version with dataset_checksum",
+      job.record.dataset_location(), checksum, worker, job.record.dataset_checksum());
+}
+
 void compare_job_dataset(ClusterState& state, Job& job) {
+  DatasetComparison& comparison = job.dataset_comparison;
+  comparison.start_time = std::min(comparison.start_time, state.now);
+  const std::string& checksum = job.record.dataset_checksum();
   bool is_complete = true;
   for (const auto& [name, worker] : state.workers) {
     const proto::DatasetVersion* answer = find_current_answer(worker, job);
     if (answer == nullptr) {
       // A worker of an earlier release ignores the request.
       is_complete &= worker.status == WorkerStatus::kLost || !has_leader_build(worker);
-    } else if (!answer->checksum().empty() && answer->checksum() != job.record.dataset_checksum()) {
-      finish_job(state, job, proto::JobRecord::FAILED,
-                 fmt::format(
-                     "the machines have different versions of dataset {}: it has checksum {} on worker "
-                     "{}, expected {}; update every copy and submit the job again, or select a version "
-                     "with dataset_checksum",
-                     job.record.dataset_location(), answer->checksum(), name, job.record.dataset_checksum()));
+    } else if (comparison.mismatch_error.empty()) {
+      if (!answer->checksum().empty() && answer->checksum() != checksum) {
+        comparison = {state.now, describe_mismatch(job, name, answer->checksum()),
+                      take_sequence_number(state)};
+        return;
+      }
+    } else if (answer->checksum() == checksum) {
+      finish_job(state, job, proto::JobRecord::FAILED, comparison.mismatch_error);
       return;
     }
   }
-  if (is_complete) {
+  if (is_complete || has_lasted(state, comparison.start_time, get_timeouts(state).failure)) {
     change_record(state, job).set_awaits_dataset_comparison(false);
   }
 }
@@ -47,9 +62,9 @@ void compare_job_dataset(ClusterState& state, Job& job) {
 std::vector<proto::DatasetVersion> list_dataset_version_requests(const ClusterState& state) {
   std::map<std::string_view, uint64_t> request_numbers;
   for (const std::string& job_id : state.unfinished_job_ids) {
-    if (const proto::JobRecord& record = state.jobs.at(job_id).record; record.awaits_dataset_comparison()) {
-      uint64_t& request_number = request_numbers[record.dataset_location()];
-      request_number = std::max(request_number, record.submission_sequence_number());
+    if (const Job& job = state.jobs.at(job_id); job.record.awaits_dataset_comparison()) {
+      uint64_t& request_number = request_numbers[job.record.dataset_location()];
+      request_number = std::max(request_number, get_request_number(job));
     }
   }
   std::vector<proto::DatasetVersion> requests;

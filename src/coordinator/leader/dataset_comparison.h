@@ -1,7 +1,9 @@
 // Compares all workers' copies of a dataset after a submission without a checksum.
 //
 // Nothing says which of two versions such a submission means, so the job fails if any copy differs. It trains
-// meanwhile, so that a slow disk delays no start, but does not succeed before every worker has answered.
+// meanwhile, so that a slow disk delays no start, but does not succeed before every worker has answered or
+// the failure timeout has passed. A different checksum may also follow an update of all copies since the
+// submission, so the job fails only if a second round of requests still finds its own version.
 #pragma once
 
 #include <vector>

@@ -128,6 +128,14 @@ struct FailureSeries {
   Instant common_crash_deadline = Instant::min();
 };
 
+// See dataset_comparison.h.
+struct DatasetComparison {
+  Instant start_time = kNoDeadline;  // of the present round of requests
+  // After the first different checksum: the job's error, and the request number of the second round.
+  std::string mismatch_error;
+  uint64_t request_number = 0;
+};
+
 // The events of the present stall.
 struct StallLog {
   std::string logged_reason;
@@ -212,6 +220,7 @@ struct Job : DurableRecord<proto::JobRecord> {
   Instant wait_expiry_time;
   FailureSeries failures;
   FailedPlacements failed_placements;
+  DatasetComparison dataset_comparison;
   // The highest that a partition reported at the latest commit.
   double checkpoint_cost_seconds = 0;
   // Optional moves wait until then, for longer after each one.

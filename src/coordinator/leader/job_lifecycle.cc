@@ -287,6 +287,7 @@ void enqueue_job(ClusterState& state, Job& job, Instant request_time) {
   scheduling.clear_preemptor_job_id();
   job.failures = {};
   job.failed_placements = {};
+  job.dataset_comparison = {};
   job.generation = {};
   state.pending.is_schedule_outdated = true;
   mark_job_changed(state, job);
