@@ -22,6 +22,16 @@ bool contains_file(const std::map<std::string, proto::Piece>& files, const proto
   return file != files.end() && file->second.byte_count() == piece.byte_count();
 }
 
+// 0 unless release 0.3.0 or an earlier one wrote the manifest.
+uint64_t get_submission_sequence_number(const proto::Manifest& manifest) {
+  Bytes unknown_fields;
+  proto::Manifest::GetReflection()->GetUnknownFields(manifest).SerializeToString(&unknown_fields);
+  proto::EarlierManifest earlier_manifest;
+  return earlier_manifest.ParseFromString(unknown_fields)
+             ? earlier_manifest.job_record().submission_sequence_number()
+             : 0;
+}
+
 }  // namespace
 
 void JobInventory::add_piece(const proto::Piece& piece) {
@@ -137,6 +147,7 @@ proto::StoredJob JobInventory::describe_job(const std::string& job_id) const {
     stored_job.set_manifest_step(file.value->step());
     stored_job.set_manifest_generation(file.value->generation());
     stored_job.set_manifest_revision(file.value->revision());
+    stored_job.set_submission_sequence_number(get_submission_sequence_number(*file.value));
   }
   for (const auto& [file_name, piece] : files_) {
     if (!is_metadata(piece)) {

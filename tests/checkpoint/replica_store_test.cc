@@ -235,6 +235,15 @@ TEST_F(ReplicaStoreTest, ReportsAManifestOnlyOnceItIsDurable) {
   EXPECT_EQ(store_->get_inventory().at(0).manifest_step(), 20);
 }
 
+TEST_F(ReplicaStoreTest, ReportsTheSequenceNumberInAManifestOfAnEarlierRelease) {
+  proto::Manifest manifest = make_manifest(10);
+  // Field 10, the job's record, with the value 42 in its field 7.
+  ASSERT_TRUE(manifest.MergeFromString("\x52\x02\x38\x2a"));
+  store_manifest(manifest);
+  restart_store();
+  EXPECT_EQ(store_->get_inventory().at(0).submission_sequence_number(), 42);
+}
+
 TEST_F(ReplicaStoreTest, IgnoresADamagedManifestAtTheStart) {
   store_manifest(make_manifest(10));
   const EncodedPiece encoded = encode_manifest(make_manifest(10));

@@ -566,6 +566,18 @@ TEST_F(UpgradedStoreTest, LateWorkerWithAJobWhoseTombstoneWasEvictedHaltsNothing
   EXPECT_FALSE(state_.rollback_guard.is_active);
 }
 
+TEST_F(UpgradedStoreTest, LateWorkerKeepsAnUnknownJobThatFollowsEveryEvictedTombstone) {
+  heartbeats_["c"];
+  upgrade_on_store(store_);
+  change_record(state_).set_evicted_sequence_number(20'000);
+  edit_stored_job("c").set_job_id("later-job");
+  edit_stored_job("c").set_manifest_step(20);
+  edit_stored_job("c").set_submission_sequence_number(40'000);
+  start_workers({"c"});
+  EXPECT_EQ(get_directive("c").retentions_size(), 0);
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("manifests of jobs [later-job]"));
+}
+
 TEST_F(UpgradedStoreTest, HistoryThatBeganEmptyReplacesNeitherTheStoreNorAList) {
   const auto earlier_store = std::exchange(store_, {});
   restore_earlier_worker_files();

@@ -158,7 +158,8 @@ Holders list_unsigned_copy_holders(const ClusterState& state) {
 }
 
 // Up to release 0.3.0 no worker holds a copy, so only a manifest or a generation shows that an upgraded store
-// is an old one. A job whose tombstone was evicted looks the same, which halts only the first start.
+// is an old one. A job that precedes the latest evicted tombstone may have been deleted, so it halts only the
+// first start.
 bool is_job_ahead_of_upgraded_store(const ClusterState& state, const Worker& worker,
                                     const proto::StoredJob& stored_job) {
   const proto::MetadataHeader& header = state.replication.header;
@@ -172,7 +173,8 @@ bool is_job_ahead_of_upgraded_store(const ClusterState& state, const Worker& wor
   const auto entry = state.jobs.find(stored_job.job_id());
   if (entry == state.jobs.end()) {
     return stored_job.manifest_step() >= 0 && !state.tombstones.contains(stored_job.job_id()) &&
-           (header.version().term() == 0 || state.record.evicted_sequence_number() == 0);
+           (header.version().term() == 0 ||
+            stored_job.submission_sequence_number() >= state.record.evicted_sequence_number());
   }
   // An uploaded manifest has the generation of another job.
   const Job& job = entry->second;
