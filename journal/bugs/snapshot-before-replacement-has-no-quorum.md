@@ -6,6 +6,8 @@ Found by an independent test of the metadata.
 
 **Fix.** An invited coordinator starts its directory if the source lists that member under its name, at any address. Raft needs connections in only one direction, so the source prefers a peer that has not moved. With a quorum, a moved member updates its address in etcd.
 
-If all three coordinators were replaced since the snapshot, no member can reach another. Such a log provably lacks confirmed changes, because a replacement needs a commit without the replaced member. So a source that finds all its recorded voters replaced discards its directory. The next log is then tried, and once none is left the coordinators create a new cluster, which the holders restore. `--force-new-cluster` would have kept the snapshot, but the leader would replace it with a holder's copy anyway.
+Three cases remained, two of them found by a further independent test: all three coordinators had been replaced, two replacements started with empty directories, or one had moved to another's former address. They share a log in which fewer than two voters still have their addresses. Such a log provably lacks confirmed changes, because a replacement needs both other coordinators to vote at their present addresses. So a source discards such a directory; it identifies the voters by their recorded IDs. The next log is then tried, and once none is left the coordinators create a new cluster, which the holders restore. `--force-new-cluster` would have kept the snapshot, but the leader would replace it with a holder's copy anyway.
 
-**Test.** `test_coordinators_restart_from_a_snapshot_with_their_earlier_addresses` and `test_coordinators_restart_from_a_snapshot_that_has_none_of_their_addresses`.
+**Cost.** Such a snapshot cannot stand in for lost holders.
+
+**Test.** `test_coordinators_restart_from_a_snapshot_with_their_earlier_addresses`, and the three other tests of snapshots in its file.

@@ -58,7 +58,7 @@ Bug notes on tests, the simulation, the promise checker and the build. Each desc
 
 **Test.** With a sleep of 35 s added to the writes, the test failed with 30 s and passed with an hour.
 
-It then failed once more under overload. The paused member's own supervisor had a second limit of 30 s, after which it stops a member without a quorum and lets it rejoin with all writes. Its requests time out first, so the sleep of 35 s had just missed that. The limit is now at least the removal timeout, which changes no default.
+It then failed once more under overload. The paused member's own supervisor had a second limit of 30 s, after which it stops a member without a quorum and lets it rejoin with all writes. Its requests time out first, so the sleep of 35 s had just missed that. The limit is now at least the removal timeout, which changes no default. With the pause lengthened by 60 s, the test failed before this change and passed after it.
 
 ## The simulation was loosened after seeds failed
 

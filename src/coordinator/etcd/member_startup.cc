@@ -201,11 +201,13 @@ void join_as_learner(SupervisedMember& member, const std::vector<EtcdMember>& ol
 // and equals neither.
 bool is_outdated_voter(const SupervisedMember& member, const SupervisorStatuses& statuses,
                        const EtcdMember& applied_member) {
-  if (applied_member.is_learner) {
+  const MemberIds& recorded_ids = statuses.at(member.self.name).member_ids;
+  // Another coordinator may have moved to the address of a recorded member.
+  if (applied_member.is_learner ||
+      std::ranges::count(recorded_ids, applied_member.id, &MemberIds::value_type::second) > 0) {
     return false;
   }
   const std::string& name = find_coordinator(member.cluster, applied_member).name;
-  const MemberIds& recorded_ids = statuses.at(member.self.name).member_ids;
   std::set<uint64_t> known_ids;
   if (recorded_ids.contains(name)) {
     known_ids.insert(recorded_ids.at(name));
@@ -240,17 +242,25 @@ std::vector<EtcdMember> wait_for_log_replay(SupervisedMember& member, const Supe
   return {};
 }
 
-// No such member can connect to another. A replacement needs a commit of the two other members, so the log
-// also lacks confirmed changes, which only the holders or a later log can restore.
-bool are_all_voters_replaced(SupervisedMember& member, const std::vector<EtcdMember>& members) {
+// Whether fewer than two voters still have their addresses, so that the log may never get a quorum. A
+// replacement needs both other coordinators to vote at their present addresses, so such a log also lacks
+// confirmed changes, which only the holders or a later log can restore.
+bool has_log_lost_its_voters(SupervisedMember& member, const std::vector<EtcdMember>& members) {
   const MemberIds recorded_ids = member.get_status().member_ids;
-  // An unfinished replay lists earlier members than the recorded ones.
-  const auto is_recorded = [&](const EtcdMember& other) {
-    return std::ranges::count(recorded_ids, other.id, &MemberIds::value_type::second) > 0;
+  const CoordinatorTable table = get_coordinator_table(member.cluster);
+  // The recorded ID names the coordinator, because another may have moved to its address. An unfinished
+  // replay lists members that are not recorded.
+  const auto has_moved = [&](const EtcdMember& voter) {
+    const auto entry = std::ranges::find(recorded_ids, voter.id, &MemberIds::value_type::second);
+    return entry != recorded_ids.end() &&
+           std::ranges::any_of(table.replaced_coordinators, [&](const CoordinatorConfig& coordinator) {
+             return coordinator.name == entry->first && get_etcd_peer_url(coordinator) == voter.peer_url &&
+                    voter.peer_url != get_etcd_peer_url(get_coordinator_config(member.cluster, entry->first));
+           });
   };
-  return !members.empty() && std::ranges::all_of(members, [&](const EtcdMember& other) {
-    return other.is_learner || (is_recorded(other) && is_member_replaced(member.cluster, other));
-  });
+  std::vector<EtcdMember> voters = members;
+  std::erase_if(voters, std::mem_fn(&EtcdMember::is_learner));
+  return std::erase_if(voters, has_moved) > 0 && voters.size() < 2;
 }
 
 // A peer that cannot reach this supervisor's port reads and confirms the invitation through its requests.
@@ -273,9 +283,8 @@ bool start_as_source(SupervisedMember& member, SupervisorStatuses statuses) {
   ++member.cluster_restart_count;
   start_process(member, list_coordinators(member.cluster));
   const std::vector<EtcdMember> members = wait_for_log_replay(member, statuses);
-  if (are_all_voters_replaced(member, members)) {
-    spdlog::warn(
-        "discarding the etcd directory, all of whose members have been replaced since it was copied");
+  if (has_log_lost_its_voters(member, members)) {
+    spdlog::warn("discarding the etcd directory, because too many of its members have been replaced since");
     member.process.reset();
     discard_directory(member);
     return false;

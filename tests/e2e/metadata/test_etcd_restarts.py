@@ -77,10 +77,12 @@ def add_firewall(input_rules, output_rules=""):
     subprocess.run(["nft", f"table ip faults {{ {' '.join(chains)} }}"], check=True)
 
 
-def replace_coordinator(cluster, index, host):
+def replace_coordinator(cluster, index, host, *flags):
     name = COORDINATORS[index]
     kill_processes(cluster, [name])
-    run_halograph("cluster", "replace-coordinator", name, "--host", host, "--directory", cluster.directory)
+    run_halograph(
+        "cluster", "replace-coordinator", name, "--host", host, *flags, "--directory", cluster.directory
+    )
     cluster.config = json.loads(cluster.cluster_file.read_text())
     shutil.rmtree(get_directory(cluster, name))
     cluster.get_log_path(name).unlink()
@@ -175,7 +177,7 @@ def test_overlapping_restarts_end_although_the_supervisor_port_of_the_third_is_b
     wait_for_commit(cluster, range(3))
 
 
-def restore_snapshot_after_replacements(cluster, replaced_indices):
+def restore_snapshot_after_replacements(cluster, replaced_indices, emptied_indices=()):
     """Returns the token of a user that only the holders then know."""
     back_up_directories(cluster, COORDINATORS)
     wait_for_commit(cluster, range(3))
@@ -186,6 +188,8 @@ def restore_snapshot_after_replacements(cluster, replaced_indices):
     kill_processes(cluster, COORDINATORS)
 
     restore_directories(cluster, COORDINATORS)
+    for index in emptied_indices:
+        shutil.rmtree(get_directory(cluster, COORDINATORS[index]))
     restart_processes(cluster, COORDINATORS)
     return token
 
@@ -195,6 +199,31 @@ def test_coordinators_restart_from_a_snapshot_that_has_none_of_their_addresses(c
 
     wait_for_commit(cluster, range(3))
     assert cluster.send_request("GET", "/v1/jobs", token=token).status == 200
+
+
+def test_coordinator_restarts_from_a_snapshot_beside_two_empty_replacements(cluster):
+    token = restore_snapshot_after_replacements(cluster, (2, 1), emptied_indices=(2, 1))
+
+    wait_for_commit(cluster, range(3))
+    assert cluster.send_request("GET", "/v1/jobs", token=token).status == 200
+
+
+def test_coordinators_restart_from_a_snapshot_after_one_has_moved_to_the_address_of_another(cluster):
+    first_port = cluster.config["coordinators"][2]["http_port"]
+    back_up_directories(cluster, COORDINATORS)
+    wait_for_commit(cluster, range(3))
+    wait_until(lambda: count_voters(cluster) == 3, "three voters")
+    replace_coordinator(cluster, 2, "127.0.0.12")
+    replace_coordinator(cluster, 1, "127.0.0.1", "--port", first_port)
+    kill_processes(cluster, COORDINATORS)
+
+    restore_directories(cluster, COORDINATORS)
+    restart_processes(cluster, COORDINATORS)
+
+    wait_until(
+        lambda: "discarding the etcd" in cluster.get_log_path("coordinator-0").read_text(), "the discard"
+    )
+    wait_for_commit(cluster, range(3))
 
 
 @pytest.mark.parametrize("replaced_indices", [(1,), (2, 1), (0, 1)], ids=str)
