@@ -4,7 +4,7 @@ Found by an independent test of scale. With wide features, the highest peak rose
 
 **Cause.** Each member held its next partition's shards in memory beside its running trainer.
 
-**Fix.** A member reads them in 16 batches and keeps none, which fills the page cache, or the cache directory for a URL. It loads them after it has freed its trainer. Idle workers keep what they prefetch, as before.
+**Fix.** A member [reads them](prefetch-missed-dataset-cache.md) and keeps none, which fills the page cache, or the cache directory for a URL. It loads them after it has freed its trainer.
 
 **Cost.** The pause of a move includes reading the shards from those caches.
 

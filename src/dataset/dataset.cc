@@ -140,17 +140,16 @@ class ShardedDataset final : public Dataset {
     if (is_http_url(location_)) {
       return;
     }
-    const auto read_last_byte = [&](const BlockFile& file) {
+    for (const BlockFile* file : list_nonempty_files()) {
       char byte = 0;
-      if (file.offsets.back() > 0) {
-        read_range({file.name, file.offsets.back() - 1, {&byte, 1}, /*content_checksum=*/"", [] {}});
-      }
-    };
-    for (const BlockFile* file :
-         {&edge_file_, &node_file_, &pair_file_, &pair_feature_file_, &sample_weight_file_}) {
-      read_last_byte(*file);
+      read_range({file->name, file->offsets.back() - 1, {&byte, 1}, /*content_checksum=*/"", [] {}});
     }
-    std::ranges::for_each(feature_files_, read_last_byte);
+  }
+
+  void prefetch_shards(std::span<const ShardId> shards, ThreadPool& pool) const override {
+    for (const BlockFile* file : list_nonempty_files()) {
+      read_blocks(*file, shards, pool, [](size_t /*index*/, ByteReader& /*block*/) { return true; });
+    }
   }
 
   bool has_auxiliary_file(const std::string& name) const override {
@@ -222,6 +221,15 @@ class ShardedDataset final : public Dataset {
   }
 
   // The rows of a shard that have a target: its pairs or, in a dataset without any, its nodes.
+  std::vector<const BlockFile*> list_nonempty_files() const {
+    std::vector files = {&edge_file_, &node_file_, &pair_file_, &pair_feature_file_, &sample_weight_file_};
+    for (const BlockFile& file : feature_files_) {
+      files.push_back(&file);
+    }
+    std::erase_if(files, [](const BlockFile* file) { return file->offsets.back() == 0; });
+    return files;
+  }
+
   uint64_t count_target_rows(ShardId shard) const {
     return get_info().pair_count > 0 ? pair_counts_[shard] : table_[shard].node_count;
   }

@@ -113,6 +113,9 @@ class Dataset {
     return read_shards(shards, pool);
   }
 
+  // Reads the same ranges as read_shards into the page cache or the cache directory, and keeps nothing.
+  virtual void prefetch_shards(std::span<const ShardId> /*shards*/, ThreadPool& /*pool*/) const {}
+
   virtual uint64_t count_shard_pairs(ShardId /*shard*/) const { return 0; }
 
   // Throws kNotFound or kCorruption if a local file that read_shards needs is absent or truncated.

@@ -116,13 +116,7 @@ LoadedShards ShardLoader::read_shards(Read& read, int thread_count) const {
     if (read.keeps_shards) {
       return {info, dataset->read_shards(shards, pool)};
     }
-    // A batch fits in the reservation's margin.
-    constexpr size_t kBatchCount = 16;
-    const size_t batch_size = std::max<size_t>(shards.size() / kBatchCount, 1);
-    for (size_t first = 0; first < shards.size() && !read.is_cancelled; first += batch_size) {
-      dataset->read_shards(std::span(shards).subspan(first, std::min(batch_size, shards.size() - first)),
-                           pool);
-    }
+    dataset->prefetch_shards(shards, pool);
     return {};
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kConflict && assignment.is_dataset_version_assumed()) {
