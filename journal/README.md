@@ -214,6 +214,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [backup-needed-every-file](bugs/backup-needed-every-file.md) | One missing cache or results file made a whole backup unusable |
 | [balanced-weights-formula](bugs/balanced-weights-formula.md) | The guide gave another formula for `--class-weights balanced` |
 | [blank-line-shifts-nodes-of-one-column](bugs/blank-line-shifts-nodes-of-one-column.md) | A missing value in a table of one column shifted the later nodes |
+| [blocked-supervisor-port-prevented-restart](bugs/blocked-supervisor-port-prevented-restart.md) | Overlapping restarts never ended beside a blocked supervisor port |
 | [blocked-supervisor-prevents-etcd-restart](bugs/blocked-supervisor-prevents-etcd-restart.md) | A coordinator with a hung disk prevented the other two from restarting etcd |
 | [branch-on-graph-size](bugs/branch-on-graph-size.md) | A branch on the node count was captured as the small graph's branch |
 | [broken-link-preempts-useless-victim](bugs/broken-link-preempts-useless-victim.md) | A job with a broken link kept preempting a job on the machine that it could not reach |
@@ -256,6 +257,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [edge-feature-mean-depends-on-order](bugs/edge-feature-mean-depends-on-order.md) | A dataset's checksum depended on the order of its edges |
 | [edge-masks-ignored-in-link-prediction](bugs/edge-masks-ignored-in-link-prediction.md) | Link prediction replaced the masks of an edge list with a drawn split |
 | [embeddings-are-edge-features](bugs/embeddings-are-edge-features.md) | The embeddings of a captured GAT were means of its edge features |
+| [empty-directories-began-second-history](bugs/empty-directories-began-second-history.md) | A cluster whose running nodes were all empty began a second history |
 | [empty-history-replaced-upgraded-store](bugs/empty-history-replaced-upgraded-store.md) | An empty history overwrote the intact store of 0.3.0 |
 | [empty-label-column-removes-edges](bugs/empty-label-column-removes-edges.md) | An empty `Label` column left link prediction without edges |
 | [empty-row-shifts-nodes](bugs/empty-row-shifts-nodes.md) | A row of missing values shifted the nodes of a table without IDs |
@@ -271,6 +273,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [feature-columns-none-refused](bugs/feature-columns-none-refused.md) | The advice `--feature-columns none` was refused for DGL, OGB and `.npz` input |
 | [fine-tuning-ignored-link-label-column](bugs/fine-tuning-ignored-link-label-column.md) | `--initial-weights` trained on a link model's negatives as links |
 | [first-row-becomes-header](bugs/first-row-becomes-header.md) | A first row of text IDs was dropped as a header |
+| [floor-hid-curvature](bugs/floor-hid-curvature.md) | The floor of the loss scale hid an oscillation from the curvature alarm |
 | [fork-of-one-change](bugs/fork-of-one-change.md) | A hidden rollback of exactly one change went unnoticed |
 | [free-memory-ignores-reservations](bugs/free-memory-ignores-reservations.md) | The leader counted memory as free that a move, a lost member or a paused worker needed |
 | [freed-model-states-stayed-in-the-heap](bugs/freed-model-states-stayed-in-the-heap.md) | Freed copies of the model state stayed in the heap |
@@ -288,8 +291,9 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [job-succeeded-without-results](bugs/job-succeeded-without-results.md) | A job succeeded although the leader knew that its results were lost |
 | [late-instability-missed-accuracy](bugs/late-instability-missed-accuracy.md) | Training that became unstable after the start missed by several points |
 | [later-header-among-text-ids](bugs/later-header-among-text-ids.md) | With `--text-ids`, a later header with other names became an edge |
+| [layer-types-missed-accuracy](bugs/layer-types-missed-accuracy.md) | A narrow GIN and a narrow captured GAT missed despite the evidence |
 | [leader-without-threads-keeps-leading](bugs/leader-without-threads-keeps-leading.md) | A leader that could not start a thread kept leading, and answered no request |
-| [limits-of-the-restart-rule](bugs/limits-of-the-restart-rule.md) | Three restarts that no rule can decide (open) |
+| [limits-of-the-restart-rule](bugs/limits-of-the-restart-rule.md) | Three losses and outages that no restart rule can prevent (open) |
 | [link-direction-leak-in-symmetric-list](bugs/link-direction-leak-in-symmetric-list.md) | The direction of a pair still revealed its label in a partly symmetric list |
 | [link-direction-reveals-label](bugs/link-direction-reveals-label.md) | The order of an undirected link's endpoints revealed its label |
 | [link-outage-left-wrong-address](bugs/link-outage-left-wrong-address.md) | After a network outage, workers kept the address of another interface |
@@ -304,6 +308,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [lost-commit-deleted-saved-step](bugs/lost-commit-deleted-saved-step.md) | A step without any replica was reported as saved, and the saved weights were deleted |
 | [machine-that-opens-no-connection-stopped-saves](bugs/machine-that-opens-no-connection-stopped-saves.md) | A machine that could open no connection stopped a job's saves |
 | [malformed-state-was-retried](bugs/malformed-state-was-retried.md) | A job with a malformed initial state stalled instead of failing |
+| [matrix-excused-misses](bugs/matrix-excused-misses.md) | The accuracy matrix excused nearly every miss, and few of its jobs were stale |
 | [matrix-market-pairs-off-by-one](bugs/matrix-market-pairs-off-by-one.md) | Pairs beside a Matrix Market file were off by one |
 | [mean-over-no-edges-fails-job](bugs/mean-over-no-edges-fails-job.md) | A mean over an empty set of edges failed the job |
 | [memory-error-failed-job](bugs/memory-error-failed-job.md) | One flipped bit in a worker's best weights failed the job |
@@ -319,7 +324,9 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [new-leader-freed-hung-workers-memory](bugs/new-leader-freed-hung-workers-memory.md) | A new leader counted a hung worker's memory as free |
 | [new-map-skipped-dropout-noise-limit](bugs/new-map-skipped-dropout-noise-limit.md) | A job on a new partition map used stale rows above the limit on dropout noise |
 | [no-constant-warning-with-ranking-metrics](bugs/no-constant-warning-with-ranking-metrics.md) | A useless link model got no warning with `--metric mrr` |
+| [no-leader-while-a-coordinator-catches-up](bugs/no-leader-while-a-coordinator-catches-up.md) | Two running coordinators have no leader while one of them catches up (open) |
 | [node-label-names-on-edges](bugs/node-label-names-on-edges.md) | The nodes' `label_names.txt` named the classes of edges |
+| [node-lists-split-the-edges](bugs/node-lists-split-the-edges.md) | Link prediction split the edges by lists of nodes |
 | [node-text-column-changes-edge-task](bugs/node-text-column-changes-edge-task.md) | A text column of the nodes turned an edge regression into a classification |
 | [numeric-column-name-as-position](bugs/numeric-column-name-as-position.md) | A column flag took a numeric name as a position |
 | [numeric-name-range-as-positions](bugs/numeric-name-range-as-positions.md) | A range of numeric column names was read as positions |
@@ -337,12 +344,15 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [pairs-reversed-against-edges](bugs/pairs-reversed-against-edges.md) | Pair tables were read with their endpoints swapped |
 | [parenthesized-negative-loses-sign](bugs/parenthesized-negative-loses-sign.md) | A feature `(1.5)` was read as 1.5 |
 | [parquet-edge-columns-selected-by-name](bugs/parquet-edge-columns-selected-by-name.md) | `prepare_parquet` hid edge columns from the importer's rules |
+| [parquet-part-without-inferred-split](bugs/parquet-part-without-inferred-split.md) | The rows of a Parquet part without the split column were in no split |
 | [parquet-parts-in-byte-order](bugs/parquet-parts-in-byte-order.md) | Parquet parts were read in byte order |
 | [parquet-strings-and-durations-as-numbers](bugs/parquet-strings-and-durations-as-numbers.md) | Strings and durations became numbers in edge labels, pair features and sample weights |
+| [plateau-after-early-end](bugs/plateau-after-early-end.md) | A plateau that began after the start cost several points |
 | [predict-drops-edges-of-link-input](bugs/predict-drops-edges-of-link-input.md) | `predict` with a link model removed 15% of the edges of input files |
 | [predict-edges-of-unlabeled-dataset](bugs/predict-edges-of-unlabeled-dataset.md) | `predict` did not score the edges of a dataset without pairs |
 | [predict-evaluates-links-that-are-edges](bugs/predict-evaluates-links-that-are-edges.md) | `predict` evaluated links that carried messages |
 | [predict-selected-other-edges](bugs/predict-selected-other-edges.md) | `predict` used other rows of a labeled edge list than training |
+| [prefetch-missed-dataset-cache](bugs/prefetch-missed-dataset-cache.md) | A worker downloaded its next partition twice |
 | [product-of-parameters-uses-stale-operand](bugs/product-of-parameters-uses-stale-operand.md) | A product of two parameters used the previous pass's operand |
 | [progress-overstated-what-was-known](bugs/progress-overstated-what-was-known.md) | The progress named a wrong step and a wrong remaining time |
 | [python-client-gives-up-on-gateway-error](bugs/python-client-gives-up-on-gateway-error.md) | The Python client did not retry a proxy's 502 or 504 |
@@ -352,7 +362,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [refusals-of-ambiguous-input](bugs/refusals-of-ambiguous-input.md) | Misread inputs that are now refused instead of read |
 | [refused-sweep-blocks-user](bugs/refused-sweep-blocks-user.md) | The uploads of a refused sweep kept their user from submitting any job |
 | [removal-discarded-other-histories](bugs/removal-discarded-other-histories.md) | Giving up one machine discarded the history of another |
-| [replaced-checks-are-less-strict](bugs/replaced-checks-are-less-strict.md) | Four checks that changed with the fixes of 0.4.1 are less strict |
+| [replaced-checks-are-less-strict](bugs/replaced-checks-are-less-strict.md) | Fault tests had become less strict |
 | [replaced-coordinator-resolves-itself](bugs/replaced-coordinator-resolves-itself.md) | A replaced coordinator that resolved its host name to itself removed its successor's member |
 | [replay-from-copied-replicas-failed](bugs/replay-from-copied-replicas-failed.md) | A replay could not continue from the workers' copied files |
 | [replay-takes-other-instruction-set](bugs/replay-takes-other-instruction-set.md) | A crash failed a replay on mixed instruction sets |
@@ -362,6 +372,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [restarts-multiplied-model-replicas](bugs/restarts-multiplied-model-replicas.md) | A rolling restart doubled the replicas of finished jobs' weights |
 | [restore-test-raced-with-its-own-jobs](bugs/restore-test-raced-with-its-own-jobs.md) | A test of archives raced with the job that it had restored |
 | [resume-exceeds-job-limit](bugs/resume-exceeds-job-limit.md) | `resume` exceeded the limit of 1,000 unfinished jobs |
+| [returned-holder-caused-cache-rebuild](bugs/returned-holder-caused-cache-rebuild.md) | Caches were rebuilt although a returned worker held them |
 | [reverse-of-test-link-is-trained](bugs/reverse-of-test-link-is-trained.md) | The reverse of a test link stayed a training link |
 | [rollback-after-token-rotation](bugs/rollback-after-token-rotation.md) | A rollback after a rotation of the token dropped every user |
 | [row-index-beside-unsorted-nodes](bugs/row-index-beside-unsorted-nodes.md) | A table with only a row index was matched to other nodes |
@@ -403,6 +414,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [sweep-ignored-malformed-config](bugs/sweep-ignored-malformed-config.md) | A sweep whose `config` was no object trained the default settings |
 | [sweep-refused-booleans](bugs/sweep-refused-booleans.md) | A sweep refused booleans for `standardize` and `linear_head` |
 | [sweep-retry-duplicated-jobs](bugs/sweep-retry-duplicated-jobs.md) | A retried sweep queued jobs twice |
+| [sweep-stored-class-names-per-job](bugs/sweep-stored-class-names-per-job.md) | A sweep blocked the leader, because each job stored its dataset's class names |
 | [sweep-wait-ignored-timeout](bugs/sweep-wait-ignored-timeout.md) | `wait SWEEP --timeout` continued while jobs kept ending |
 | [tests-raced-with-limits](bugs/tests-raced-with-limits.md) | Two tests failed now and then |
 | [thread-limit-stopped-saves](bugs/thread-limit-stopped-saves.md) | A member that could not start a thread stopped all saves |
