@@ -6,8 +6,8 @@
 
 **Cause.** Only `predict` read the model's record of that column.
 
-**Fix.** `repeat_preparation`, which both use, applies it. Both also refuse an unselected column of 0 and 1 if the model had negatives.
+**Fix.** `repeat_preparation`, which both use, applies it. Both also refuse an unselected column of 0 and 1 if the model had negatives. If training left a column `label` unread, fine-tuning needs a flag for a 0/1 column of that name. The first version left it unread too, and an independent retest showed that another graph's negatives then became links.
 
-**Cost.** None.
+**Cost.** Those two refusals need `--edge-label-columns`.
 
 **Test.** `test_initial_weights_select_the_edges_as_their_training_did`.

@@ -6,8 +6,10 @@
 
 **Fix.** The model has `__prepare_scriptable__`, which gives TorchScript a shallow copy whose generated `forward` calls the same transforms. Hooks in TorchScript's own form were rejected: a call of `forward`, as from C++, skips them silently. A wrapper module would have changed the keys of the `state_dict`.
 
+An independent retest found that the first version silently dropped the conversions of PyTorch Geometric's `Sequential`, whose `forward` is an attribute, and ran the user's own hooks outside them. It also took the signature from a compiled schema, which has types that Python cannot name. The signature now comes from the function.
+
 The built-in classes could not be scripted in any release, and still cannot.
 
-**Cost.** Scripting compiles the module twice, the first time for its signature.
+**Cost.** A model with both conversions and top-level hooks of the user's cannot be scripted.
 
-**Tests.** `test_loaded_model_can_be_scripted` and `test_saved_script_converts_inputs_and_outputs`.
+**Tests.** Those that script a model in tests/e2e/captured_models/test_loaded_models.py.

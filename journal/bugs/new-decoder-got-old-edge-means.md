@@ -8,6 +8,6 @@
 
 **Fix.** Unless the graph layers read edge features, the preparation inherits neither.
 
-**Cost.** An interrupted run of 0.4.0 that inherited them continues only on its own dataset, which the refusal names.
+**Cost.** A new job needs `--categorical-columns` for its edges. A run of 0.4.0 that inherited them is [prepared once more](earlier-run-refused-by-new-input-rules.md) with them, which the first version forgot.
 
 **Test.** `test_a_new_decoder_inherits_no_preparation_of_its_edge_features`.

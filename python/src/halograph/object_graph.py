@@ -116,14 +116,18 @@ def list_references(value: Any) -> dict[Any, Any]:
     return {base.__name__: base for base in type(value).__mro__ if is_user_defined(base)}
 
 
-def walk_objects(roots: Mapping[str, Any], skipped_names: Sequence[str] = ()) -> Iterator[tuple[str, Any]]:
+def walk_objects(
+    roots: Mapping[str, Any], skipped_names: Sequence[str] = (), leaf_types: tuple[type, ...] = ()
+) -> Iterator[tuple[str, Any]]:
     """Yields each reference with its shortest path. The members of an object follow only the first."""
     pending = collections.deque(roots.items())
     visited: dict[int, Any] = {}
     while pending:
         path, value = pending.popleft()
         yield path, value
-        is_leaf = isinstance(value, int | float | str | bytes | torch.Tensor) or is_large_container(value)
+        is_leaf = isinstance(
+            value, (int, float, str, bytes, torch.Tensor, *leaf_types)
+        ) or is_large_container(value)
         if id(value) not in visited and not is_leaf:
             visited[id(value)] = value
             for name, item in [*list_members(value).items(), *list_references(value).items()]:
@@ -141,10 +145,17 @@ def copy_module(module: torch.nn.Module) -> torch.nn.Module:
     """deepcopy alone shares functions, so a lambda that refers to `self` would use the original module."""
     submodules = [submodule for submodule in module.modules() if not is_stateless_activation(submodule)]
     originals = {id(value) for value in [*submodules, *module.parameters(), *module.buffers()]}
+    # The mutable objects that deepcopy duplicates.
+    copied_ids = originals | {
+        id(value)
+        for _, value in walk_objects({"module": module}, leaf_types=(types.FunctionType, type))
+        if isinstance(value, dict | list | set | collections.deque | torch.Tensor)
+        or (has_user_attributes(value) and not isinstance(value, type))
+    }
 
     def refers_to_original(function: types.FunctionType) -> bool:
         objects = walk_objects({"function": function}, skipped_names=["__globals__"])
-        return any(id(value) in originals for _, value in objects)
+        return any(id(value) in copied_ids for _, value in objects)
 
     memo: dict[int, Any] = {}
     functions: dict[int, types.FunctionType] = {}

@@ -2,9 +2,9 @@
 
 import copy
 import functools
+import inspect
 import linecache
 import types
-import typing
 import uuid
 from typing import Any
 
@@ -30,7 +30,7 @@ def compile_forward(lines: list[str], variables: dict[str, Any]) -> Any:
     """TorchScript reads a function's source from `linecache`."""
     source, file_name = "".join(f"{line}\n" for line in lines), f"<halograph forward {uuid.uuid4()}>"
     linecache.cache[file_name] = (len(source), None, source.splitlines(keepends=True), file_name)
-    namespace = {**vars(typing), "Tensor": torch.Tensor, "__name__": __name__, **variables}
+    namespace = {"Tensor": torch.Tensor, "__name__": __name__, **variables}
     exec(compile(source, file_name, "exec"), namespace)
     return namespace["forward"]
 
@@ -45,34 +45,43 @@ def rename_function(function: Any, name: str) -> Any:
 def inline_hooks(model: torch.nn.Module) -> torch.nn.Module:
     """Returns a model of a subclass whose `forward` calls the transforms of the hooks."""
     result = copy_without_hooks(model)
-    script: Any = torch.jit.script(result)
-    parameters = script.forward.schema.arguments[1:]
+    if result._forward_pre_hooks or result._forward_hooks:
+        raise RuntimeError(
+            "cannot script a loaded model that has forward hooks besides its conversions, because their "
+            "order would change; use torch.export"
+        )
+    # PyTorch Geometric's Sequential has its own forward method as an attribute.
+    forward = vars(result).pop("forward", model.forward).__func__
+    parameters = list(inspect.signature(forward, eval_str=True).parameters.values())[1:]
     names = [parameter.name for parameter in parameters]
-    functions: dict[str, Any] = {}
+    variables: dict[str, Any] = {}
 
     def format_assignment(name: str, transform: functools.partial[torch.Tensor]) -> str:
-        key = f"halograph_transform_{len(functions)}"
-        functions[key], vars(result)[key] = transform.func, transform.args[0]
+        key = f"halograph_transform_{len(variables)}"
+        variables[key], vars(result)[key] = transform.func, transform.args[0]
         return f"{name} = {key}(self.{key}, {name})"
 
-    signature = ", ".join(
-        f"{parameter.name}: {parameter.type.annotation_str}"
-        + (f" = {parameter.default_value!r}" if parameter.has_default_value() else "")
-        for parameter in parameters
-    )
-    lines = [f"def forward(self, {signature}):"]
+    declarations = []
+    for parameter in parameters:
+        name, has_default = parameter.name, parameter.default is not parameter.empty
+        is_annotated = parameter.annotation is not parameter.empty
+        variables |= {f"type_of_{name}": parameter.annotation, f"default_of_{name}": parameter.default}
+        declarations.append(name + f": type_of_{name}" * is_annotated + f" = default_of_{name}" * has_default)
+    lines = [f"def forward(self, {', '.join(declarations)}):"]
     hook_ids = getattr(model, HOOK_IDS_NAME)
     pre_hooks: list[Any] = [hook for key, hook in model._forward_pre_hooks.items() if key in hook_ids]
     for name, transform in (item for hook in pre_hooks for item in hook.args[0].items()):
         if name in names:
-            lines += [f"    if {name} is not None:", f"        {format_assignment(name, transform)}"]
+            lines += [f"    if isinstance({name}, Tensor):", f"        {format_assignment(name, transform)}"]
     lines.append(f"    halograph_scores = self.forward_without_hooks({', '.join(names)})")
     hooks: list[Any] = [hook for key, hook in model._forward_hooks.items() if key in hook_ids]
     lines += [f"    {format_assignment('halograph_scores', hook.args[0])}" for hook in hooks]
     lines.append("    return halograph_scores")
     methods = {
-        "forward": compile_forward(lines, functions),
-        "forward_without_hooks": rename_function(type(model).forward, "forward_without_hooks"),
+        "forward": compile_forward(lines, variables),
+        "forward_without_hooks": rename_function(forward, "forward_without_hooks"),
+        # Scripting a parent puts the result in the place of `model`, and pickle cannot name the subclass.
+        "__reduce_ex__": lambda *_: (copy.copy, (model,)),
     }
     result.__class__ = type(type(model).__name__, (type(model),), methods)
     return result

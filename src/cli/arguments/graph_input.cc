@@ -77,6 +77,10 @@ std::string GraphInput::make_dataset(const std::filesystem::path& scratch_direct
     PrepareOptions earlier_options = options;
     earlier_options.depends_on_edge_order = true;
     earlier_options.import_options.tables.accepts_ambiguous_input = true;
+    if (options.replaced_edge_features) {
+      earlier_options.known_vocabularies.edges = options.replaced_edge_features->vocabularies;
+      earlier_options.edge_feature_replacements = options.replaced_edge_features->replacements;
+    }
     try {
       return open_dataset(make_dataset(scratch_directory, earlier_options))->get_info().checksum ==
              expected_checksum;
@@ -99,8 +103,9 @@ std::string GraphInput::make_dataset(const std::filesystem::path& scratch_direct
     return resolve_location(scratch_directory);
   }
   const DatasetInfo info = open_dataset(location)->get_info();
-  const bool has_unchanged_rules =
-      !info.is_link_prediction && info.edge_feature_count == 0 && info.preparation.vocabularies.is_empty();
+  const bool has_unchanged_rules = !info.is_link_prediction && info.edge_feature_count == 0 &&
+                                   info.preparation.vocabularies.is_empty() &&
+                                   !options.replaced_edge_features;
   if (info.checksum == expected_checksum || has_unchanged_rules || repeats_earlier_dataset()) {
     return location;
   }

@@ -199,12 +199,8 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   if (!std::filesystem::exists(weights_path)) {
     return options;
   }
-  DatasetInfo training = read_input_description(weights_path);
-  // Only the new decoder reads them, so they may be other quantities.
-  if (has_new_output_layer_ && training.edge_feature_count > 0 &&
-      !can_encoder_read_edge_features(submission.config, training)) {
-    adopt_edge_features(/*graph=*/{}, training);
-  }
+  const DatasetInfo training = read_input_description(weights_path);
+  const bool has_own_vocabularies = !options.known_vocabularies.is_empty();
   options = repeat_preparation(training, std::move(options));
   options.is_fine_tuning = !submission.checkpoint && !submission.replay;
   options.may_list_negatives = options.is_fine_tuning && may_have_listed_negatives(training);
@@ -214,6 +210,15 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   // The columns may hold other quantities than the model's.
   if (allows_mismatch_) {
     options.feature_replacements = options.edge_feature_replacements = {};
+  }
+  // Only the new decoder reads the edge features, so they may be other quantities.
+  if (has_new_output_layer_ && training.edge_feature_count > 0 &&
+      !can_encoder_read_edge_features(submission.config, training)) {
+    options.replaced_edge_features = {options.known_vocabularies.edges,
+                                      std::exchange(options.edge_feature_replacements, {})};
+    if (!has_own_vocabularies) {
+      options.known_vocabularies.edges.clear();
+    }
   }
   return options;
 }

@@ -220,7 +220,9 @@ void check_no_label_is_ignored(const Table& table, std::span<const size_t> unuse
     return;
   }
   for (const size_t column : unused_columns) {
-    if (!has_pairs && context.model_link_label_column == "" && has_column_name(table, column, kLabelNames)) {
+    // Initial weights may be those of a graph in which that name meant something else.
+    if (!has_pairs && !context.is_fine_tuning && context.model_link_label_column == "" &&
+        has_column_name(table, column, kLabelNames)) {
       continue;
     }
     if ((has_pairs || !table.has_header() || context.may_list_negatives ||

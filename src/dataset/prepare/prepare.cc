@@ -249,7 +249,7 @@ Preparation describe_preparation(const PrepareOptions& options, const ImportFind
                                      (edge_features && edge_features->has_unsampled_means()),
       .has_unequal_reverse_edges = options.is_undirected.value_or(false) && !info.is_symmetric,
       .has_added_reverse_edges = info.edge_count > edges.get_edge_count(),
-      .has_unit_weights = findings.has_unit_weights,
+      .has_unit_weights = findings.has_unit_weights && !info.has_edge_weights,
       .has_unlinked_rows = findings.has_unlinked_rows,
       .link_label_column = findings.link_label_column,
       .derived_missing_features = options.derived_missing_features,

@@ -63,6 +63,12 @@ struct PrepareOptions {
   // As in a model's Preparation. They take precedence over the means of the input's own columns.
   ReplacementRecord feature_replacements;
   ReplacementRecord edge_feature_replacements;
+  // Those of a model whose decoder is replaced. They serve only to continue a run of 0.4.0, which kept them.
+  struct EdgeFeaturePreparation {
+    std::vector<Vocabulary> vocabularies;
+    ReplacementRecord replacements;
+  };
+  std::optional<EdgeFeaturePreparation> replaced_edge_features;
   // As in a model's Preparation. It applies if no table decides.
   std::optional<int64_t> model_matrix_first_id;
   // Refuses a Matrix Market file whose first ID neither a table nor the model decides.

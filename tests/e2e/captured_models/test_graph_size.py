@@ -38,7 +38,15 @@ def compare_stored_builtins(data):
     return edge_count > 50 * node_count
 
 
+def compare_argument(rows, count):
+    rows / count
+    return count > 5000
+
+
 CONDITIONS = {
+    "argument": lambda data: compare_argument(data.x, len(data.x)),
+    "numpy_argument": lambda data: compare_argument(data.x, np.float32(len(data.x))),
+    "stride": lambda data: data.edge_index.stride(0) > 50_000,
     "threshold": lambda data: len(data.x) > 5000,
     "large_threshold": lambda data: data.x.size(0) > 10**12,
     "small_threshold": lambda data: data.num_nodes < 20,
@@ -74,9 +82,18 @@ def test_branch_on_the_size_is_refused(name, tmp_path):
     assert not {"len", "int", "float"} & globals().keys()
 
 
-def test_factor_that_is_constant_on_most_graphs_is_refused(tmp_path):
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x, _: x * (1 + len(x) % 1000 // 999),
+        lambda x, _: x / min(len(x), 5000),
+        lambda x, _: x / min(np.float32(len(x)), 5000),
+        lambda x, _: x / (np.int64(len(x)) % 5000),
+    ],
+)
+def test_factor_that_is_regular_only_on_most_graphs_is_refused(function, tmp_path):
     with pytest.raises(halograph.UnsupportedModelError, match="depends on the graph's size"):
-        export_program(lambda x, _: x * (1 + len(x) % 1000 // 999), tmp_path)
+        export_program(function, tmp_path)
 
 
 def divide_after_checks(x, data):
@@ -105,6 +122,7 @@ def divide_by_stored_conversions(x, _):
         lambda x, _: x.to(float).float() / float(len(x)),
         lambda x, _: x.expand(torch.broadcast_shapes(x.shape, (1, CLASS_COUNT))) / len(x),
         lambda x, _: x / len(x) if "%d nodes" % len(x) else x,  # noqa: UP031
+        lambda x, _: x.view((np.int64(len(x)), x.size(1))) / len(x),
         lambda x, data: x / max(data.num_nodes, 1),
         lambda x, _: x.reshape(*x.shape[:-1], -1) / x.shape[:1].numel(),
     ],

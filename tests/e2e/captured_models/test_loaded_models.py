@@ -82,6 +82,54 @@ def test_copy_of_an_encoder_keeps_the_identity_of_plain_functions():
     assert pickle.loads(pickle.dumps(model)).functions == encoder.functions
 
 
+def test_copy_of_a_closure_refers_to_the_containers_of_the_copy():
+    encoder = Network()
+    outputs = encoder.outputs = {}
+    encoder.layer.register_forward_hook(lambda _, __, output: outputs.update(layer=output))
+    model = torch_models.build_model({}, encoder)
+    model(FEATURES, EDGE_INDEX)
+    assert (list(model.outputs), outputs) == (["layer"], {})
+
+
+class LimitedNetwork(Network):
+    def forward(self, x, edge_index, limit: float = float("inf")):
+        return self.layer(x).clamp(max=limit)
+
+
+STANDARDIZED = {"standardization": {"features": [[0, 3, 5, 2]], "targets": [[0, 3, 3000, 200]]}}
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+@pytest.mark.parametrize(
+    "make_encoder",
+    [
+        LimitedNetwork,
+        lambda: geometric.nn.GCN(3, 4, 2, 3),
+        lambda: geometric.nn.SAGEConv(3, 3),
+        lambda: geometric.nn.Sequential(
+            "x, edge_index", [(geometric.nn.SAGEConv(3, 3), "x, edge_index -> x")]
+        ),
+    ],
+)
+def test_script_of_any_encoder_applies_the_standardization(make_encoder):
+    model = torch_models.build_model(STANDARDIZED, make_encoder())
+    expected = model(FEATURES, EDGE_INDEX)
+    assert expected.mean() > 1000
+    torch.testing.assert_close(torch.jit.script(model)(FEATURES, EDGE_INDEX), expected)
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+def test_scripting_keeps_the_order_of_hooks_and_a_parent_picklable():
+    parent = torch.nn.ModuleList([torch_models.build_model(STANDARDIZED, Network())])
+    expected = parent[0](FEATURES, EDGE_INDEX)
+    torch.jit.script(parent)
+    torch.testing.assert_close(pickle.loads(pickle.dumps(parent))[0](FEATURES, EDGE_INDEX), expected)
+    encoder = Network()
+    encoder.register_forward_hook(lambda _, __, scores: scores.tanh())
+    with pytest.raises(RuntimeError, match="their order would change"):
+        torch.jit.script(torch_models.build_model(STANDARDIZED, encoder))
+
+
 class EdgeNetwork(torch.nn.Module):
     def __init__(self):
         super().__init__()

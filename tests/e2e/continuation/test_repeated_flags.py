@@ -161,3 +161,18 @@ def test_a_new_decoder_inherits_no_preparation_of_its_edge_features(tmp_path):
 
     expected = json.loads((tmp_path / "dataset/dataset.json").read_text())["checksum"]
     assert RunDirectory(tmp_path / "tuned").read_summary()["dataset_checksum"] == expected
+
+    # Release 0.4.0 inherited both, as a model with its decoder does.
+    inherited_flags = ("--initial-weights=run/model.safetensors", "--workers=1", "--steps=1")
+    same_input = write_input("same", "length", np.where(rows % 9 > 0, rows % 5, np.nan))
+    run_halograph("train", *same_input, *inherited_flags, "--output=inherited")
+    run_halograph("train", *same_input, *flags, "--output=earlier")
+    path = tmp_path / "earlier/.halograph/settings.json"
+    settings = json.loads(path.read_text())
+    (key,) = (key for key in settings if "dataset" in key and "checksum" in key)
+    checksum = RunDirectory(tmp_path / "inherited").read_summary()["dataset_checksum"]
+    assert settings[key] != checksum
+    # These follow from the dataset.
+    settings = {name: value for name, value in settings.items() if "checksum of" not in name}
+    path.write_text(json.dumps(settings | {key: checksum}))
+    assert "already finished" in run_halograph("train", *same_input, *flags, "--output=earlier").stderr

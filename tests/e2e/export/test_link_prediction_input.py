@@ -166,7 +166,12 @@ def test_initial_weights_select_the_edges_as_their_training_did(selector, tmp_pa
     tables = write_tables(tmp_path / "tables", label=LABELS, built=(ROWS % 4 > 0).astype(int))
     command = ["train", tables, "--task=link-prediction", "--workers=1", "--steps=1", "--output"]
     run_halograph(*command, tmp_path / "run", "--edge-label-columns", selector)
-    run_halograph(*command, tmp_path / "tuned", "--initial-weights", tmp_path / "run/model.safetensors")
+    command += [tmp_path / "tuned", "--initial-weights", tmp_path / "run/model.safetensors"]
+    if selector == "none":
+        # In another graph, the column `label` would mark negatives.
+        assert "may label the pairs" in run_halograph(*command, exit_status=1).stderr
+        command.append("--edge-label-columns=none")
+    run_halograph(*command)
     expected, actual = (
         json.loads((tmp_path / name / "summary.json").read_text()) for name in ("run", "tuned")
     )

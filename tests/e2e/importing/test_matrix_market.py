@@ -212,3 +212,21 @@ def test_dataset_of_a_matrix_of_ones_has_weights_for_a_model_with_weights(model,
         run_halograph("predict", run.path, source, "--scores", "--output", tmp_path / name)
     scores = [np.load(tmp_path / name / "scores.npy") for name in ("files", "dataset")]
     np.testing.assert_allclose(*scores, atol=1e-5)
+    assert predict_ids(run, tmp_path / "ones") == list(range(NODE_COUNT))
+
+
+def test_weights_beside_a_matrix_of_ones_are_used(tmp_path):
+    rows = np.arange(60)
+    matrix = {"adj_data": np.ones(120), "adj_indptr": 2 * np.arange(61), "adj_shape": [60, 60]}
+    matrix["adj_indices"] = np.sort([(rows + 1) % 60, (rows + 7) % 60], axis=0).T.ravel()
+    np.savez(
+        tmp_path / "graph.npz",
+        **matrix,
+        edge_weight=1.0 + np.arange(120) % 7,
+        x=rows[:, None] % 5,
+        y=rows % 3,
+    )
+    run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
+    run = train_graph(tmp_path / "dataset", tmp_path / "run", 1, "--steps=1", "--scores")
+    run_halograph("predict", run.path, tmp_path / "dataset", "--scores", "--output", tmp_path / "predicted")
+    np.testing.assert_array_equal(np.load(tmp_path / "predicted/scores.npy"), run.read_array("scores"))

@@ -31,8 +31,24 @@ ROW_COUNTS = {
     "non_loop": NON_LOOP_COUNT + 2,
     "edge": LOOP_COUNT + NON_LOOP_COUNT + 2,
 }
-# Parts of the names of the instructions that keep, duplicate or test a value.
-RETAINING_OPERATIONS = ("STORE", "COPY", "JUMP", "COMPARE", "CONTAINS", "RETURN", "YIELD")
+
+
+def contains_span(outer: dis.Positions | None, inner: dis.Positions | None) -> bool:
+    """False if a span is unknown."""
+    if outer is None or inner is None or None in (*outer, *inner):
+        return False
+    outer_span, inner_span = (
+        ((span.lineno, span.col_offset), (span.end_lineno, span.end_col_offset)) for span in (outer, inner)
+    )
+    return outer_span[0] <= inner_span[0] and inner_span[1] <= outer_span[1]
+
+
+def find_calling_frame() -> types.FrameType:
+    """Returns the innermost frame outside PyTorch and this package."""
+    frame = sys._getframe()
+    while frame.f_back and str(frame.f_globals.get("__name__")).partition(".")[0] in ("torch", "halograph"):
+        frame = frame.f_back
+    return frame
 
 
 @dataclasses.dataclass
@@ -46,11 +62,24 @@ class Conversion:
     location: str
 
     def is_argument_of_current_call(self) -> bool:
-        return self.offset < self.frame.f_lasti and not any(
-            name in instruction.opname
-            for instruction in dis.get_instructions(self.frame.f_code)
-            if self.offset < instruction.offset <= self.frame.f_lasti
-            for name in RETAINING_OPERATIONS
+        """Whether the frame itself now calls PyTorch, and nothing else has consumed the number."""
+        instructions = [
+            item
+            for item in dis.get_instructions(self.frame.f_code)
+            if self.offset <= item.offset <= self.frame.f_lasti
+        ]
+        if self.frame is not find_calling_frame() or len(instructions) < 2:
+            return False
+        source, target = instructions[0].positions, instructions[-1].positions
+        # An instruction consumes a value of an expression only if its span contains that expression.
+        return contains_span(target, source) and not any(
+            item.opname.startswith(("STORE", "COPY"))
+            or (
+                contains_span(item.positions, source)
+                and item.positions not in (source, target)
+                and item.opname not in ("BUILD_TUPLE", "BUILD_LIST")
+            )
+            for item in instructions
         )
 
 

@@ -24,7 +24,7 @@ from .symbolic_sizes import SizeObserver, SymbolicSize
 from .symbols import Symbol, SymbolicContext
 
 TENSOR_PROPERTIES = vars(torch._C.TensorBase)
-SHAPE_FUNCTIONS = (Tensor.size, TENSOR_PROPERTIES["shape"].__get__, Tensor.__len__)
+SHAPE_FUNCTIONS = (Tensor.size, TENSOR_PROPERTIES["shape"].__get__, Tensor.__len__, Tensor.stride)
 # Their results are proportional to the number of rows.
 VOLUME_FUNCTIONS = (Tensor.numel, Tensor.nelement, torch.numel, TENSOR_PROPERTIES["nbytes"].__get__)
 # The backward hooks of modules use grad_fn.
@@ -166,6 +166,11 @@ def read_symbolic_size(
     size = shape[symbol.row_axis or 0] = observer.make_size(row_count, symbol.domains)
     if function in VOLUME_FUNCTIONS:
         return size * (function(tensor) // row_count)
+    if function is Tensor.stride:
+        strides = tuple(
+            stride if stride % row_count else size * (stride // row_count) for stride in tensor.stride()
+        )
+        return strides if axis is None else strides[axis]
     return torch.Size(shape) if axis is None else shape[axis]
 
 
