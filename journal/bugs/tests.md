@@ -176,3 +176,11 @@ A compiler error showed it when one file included both the worker's class and th
 **Fix.** `wait_for_witnesses` also waits for an API reply, which follows the commit. No limit or assertion changed.
 
 **Test.** With the coordinators stopped as soon as the line appeared, 2 of 4 runs failed without that reply, and 0 of 4 with it.
+
+## The tests of snapshots stopped a coordinator too early
+
+Two of 60 runs on loaded cores found no leader for `replace-coordinator`.
+
+**Cause.** After the restart for the snapshot, the tests waited until one member listed three voters. That includes the stopped member of a coordinator that has yet to join again. Stopping a second coordinator then caused [a known outage](no-leader-while-a-coordinator-catches-up.md).
+
+**Fix.** Each coordinator's own member must answer as one of three voters.

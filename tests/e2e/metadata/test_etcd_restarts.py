@@ -177,11 +177,24 @@ def test_overlapping_restarts_end_although_the_supervisor_port_of_the_third_is_b
     wait_for_commit(cluster, range(3))
 
 
-def restore_snapshot_after_replacements(cluster, replaced_indices, emptied_indices=()):
-    """Returns the token of a user that only the holders then know."""
+def take_snapshot(cluster):
+    """Returns once any coordinator may stop again."""
+
+    # Until the third coordinator has joined again, the others list its stopped member as a voter.
+    def is_voter(coordinator):
+        with contextlib.suppress(OSError):
+            members = call_etcd(cluster, coordinator, "cluster/member/list", {}).get("members", [])
+            return sum(not member.get("isLearner") for member in members) == 3
+        return False
+
     back_up_directories(cluster, COORDINATORS)
     wait_for_commit(cluster, range(3))
-    wait_until(lambda: count_voters(cluster) == 3, "three voters")
+    wait_until(lambda: all(map(is_voter, cluster.config["coordinators"])), "three running voters")
+
+
+def restore_snapshot_after_replacements(cluster, replaced_indices, emptied_indices=()):
+    """Returns the token of a user that only the holders then know."""
+    take_snapshot(cluster)
     for index in replaced_indices:
         replace_coordinator(cluster, index, f"127.0.0.{10 + index}")
     token = cluster.run_command("user", "add", "bob").stdout.strip()
@@ -210,9 +223,7 @@ def test_coordinator_restarts_from_a_snapshot_beside_two_empty_replacements(clus
 
 def test_coordinators_restart_from_a_snapshot_after_one_has_moved_to_the_address_of_another(cluster):
     first_port = cluster.config["coordinators"][2]["http_port"]
-    back_up_directories(cluster, COORDINATORS)
-    wait_for_commit(cluster, range(3))
-    wait_until(lambda: count_voters(cluster) == 3, "three voters")
+    take_snapshot(cluster)
     replace_coordinator(cluster, 2, "127.0.0.12")
     replace_coordinator(cluster, 1, "127.0.0.1", "--port", first_port)
     kill_processes(cluster, COORDINATORS)
