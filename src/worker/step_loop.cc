@@ -218,12 +218,16 @@ bool StepLoop::is_checkpoint_pending(const RunControls& controls) const {
 }
 
 void StepLoop::wait_for_commit() {
-  if (!is_checkpoint_pending(context_.run.get_controls()) || std::exchange(has_waited_for_commit_, true)) {
+  const RunControls start_controls = context_.run.get_controls();
+  // A shutdown needs a further checkpoint after this one, which the rows of further steps would delay.
+  const bool is_required = start_controls.is_shutting_down;
+  if (!is_checkpoint_pending(start_controls) ||
+      (std::exchange(has_waited_for_commit_, true) && !is_required)) {
     return;
   }
   context_.checkpoint_writer.expedite_checkpoint();
   context_.run.wait_for_controls(
-      context_.runtime.get_time() + kCommitTimeout,
+      is_required ? kNoDeadline : context_.runtime.get_time() + kCommitTimeout,
       [&](const RunControls& controls) { return !controls.has_leader || !is_checkpoint_pending(controls); });
 }
 

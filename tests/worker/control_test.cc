@@ -173,6 +173,25 @@ TEST_F(WorkerControlTest, AShutdownSavesACheckpointAndWaitsForTheLeader) {
   EXPECT_TRUE(has_shut_down(1, 60s));
 }
 
+// Further steps would take a congested link from that checkpoint.
+TEST_F(WorkerControlTest, AShutdownRunsNoStepsWhileAnEarlierCheckpointIsPending) {
+  config_.steps = kUnreachableStepCount;
+  config_.checkpoint_interval = 5;
+  start_workers();
+  start_generation();
+  ASSERT_EQ(wait_for_receipt_after(0), 5);
+  ASSERT_TRUE(wait_for_step(20));
+
+  nodes_[1].worker->request_shutdown();
+  ASSERT_TRUE(wait_until([&] { return get_heartbeat(1).is_shutting_down(); }));
+  const Step step = get_heartbeat(1).run().step();
+  EXPECT_FALSE(has_shut_down(1, 300ms));
+  EXPECT_LE(get_heartbeat(1).run().step(), step + 1);
+
+  commit_step(5);
+  EXPECT_GT(wait_for_receipt_after(5), step);
+}
+
 TEST_F(WorkerControlTest, AShutdownEndsAtItsTimeoutOrWhenNoCoordinatorIsLeft) {
   config_.steps = kUnreachableStepCount;
   options_.shutdown_timeout = 1h;

@@ -95,8 +95,8 @@ SCENARIOS = {
     "automatic-start": Scenario(
         (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
         ("returns to stale", "restarts at a stale step", "restarts at a fresh step", "moves"),
-        workload="denoised",
-        config={"dropout": 0},
+        workload="automatic",
+        config={},
     ),
 }
 
