@@ -144,7 +144,7 @@ def list_training_cells() -> list[Cell]:
         {"loss": "focal"},
         {"class_weights": "balanced"},
     ]
-    graphs = (STALE_GRAPH, "payments-large", "relay-ring-large", "upstream-sums-25")
+    graphs = (STALE_GRAPH, "payments-large", "relay-ring-large", "upstream-sums-10")
     cells = [Cell("training", graph, {"hidden": 32, **variant}) for variant in variants for graph in graphs]
     variants = [{"hidden": 32}, {"hidden": 32, "learning_rate": 0.003, "steps": 700}]
     return cells + [Cell("training", graph, variant) for variant in variants for graph in DERIVED_GRAPHS]

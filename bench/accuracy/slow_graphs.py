@@ -40,7 +40,7 @@ def generate_upstream_sums(random: np.random.Generator, block_size: int) -> Grap
 # A name ends in the percentage of cut edges.
 UPSTREAM_SUM_GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     f"upstream-sums-{percentage}": partial(generate_upstream_sums, block_size=block_size)
-    for percentage, block_size in ((2, 1000), (25, 80), (77, 1))
+    for percentage, block_size in ((2, 1000), (10, 200), (18, 111), (25, 80), (77, 1))
 }
 PLATEAU_GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     name: partial(generate_parity_beside_easy_bits, easy_bit_count=bit_count, easy_feature_scale=scale)

@@ -11,11 +11,10 @@
 **Tried and failed.**
 
 - *No floor for the curvature at any dropout.* The main job on 500,000 nodes then had an alarm at step 407.
-- *A limit on the cut.* The remaining dips, below, do not depend on it: the worst gaps were -1.13, -0.88 and -1.15 with cuts of 25, 50 and 77%.
 - *Lower limits after each return to stale rows.* With a quarter and a tenth of the limits instead of half, the worst of the nine hardest jobs had -1.57 and -1.44, against -1.15. The dip follows the switch to fresh rows, even after ten stale steps.
 
 **Cost.** Such jobs have more alarms. Those ten jobs kept 21 to 90 stale steps of 221, instead of 105 to 185. The main job, with dropout 0.1, is unchanged.
 
-**Still open.** While the accuracy still rises by half a point per step, a job that has an alarm can be just over a point behind for the next few steps. That happened in 2 of 45 jobs.
+**What remained.** In 2 of 45 jobs, the accuracy dipped by just over a point after an alarm. The worst gaps were -1.13, -0.88 and -1.15 with cuts of 25, 50 and 77%. [A limit on the cut](high-cut-missed-accuracy.md) followed.
 
 **Test.** `ExchangeModeTest.TheCurvatureLimitOfADefaultJobFollowsASmallLossUnlessDropoutAddsNoise`.

@@ -8,8 +8,8 @@
 
 **Tried.**
 
-- *No early end for GIN.* All 16 narrow jobs on three graphs then stayed synchronous, because each had a rise by step 77.
-- *Owners apply their current activation mask to cached gradients,* as built-in layers do. A prototype moved the derivative of a ReLU behind the return of the gradients. In the six of eight seeds that became stale, the mean worst gap went from -0.76 to -0.58, and the worst from -1.53 to -0.82; one seed got worse. The built-in GAT, which has that mask, had -0.34 to -0.75 in eight jobs. That leaves little margin, and the rewrite does not apply to ELU, which consists of several operators and had the original miss. It was not kept.
+- *No early end for GIN.* All 16 narrow jobs on three graphs then stayed synchronous, because each had a rise by step 77. So did 60 more on other seeds. Stale rows thus gain GIN almost nothing, and nothing shows that they are safe for it.
+- *Owners apply their current activation mask to cached gradients,* as built-in layers do. A prototype moved the derivative of a ReLU behind the return of the gradients. In the six of eight seeds that became stale, the mean worst gap went from -0.76 to -0.58, and the worst from -1.53 to -0.82; one seed got worse. The built-in GAT, which has that mask, missed too, in 1 of 35 jobs with stale rows (-1.16), and GATv2 in 1 of 10 (-1.56). So the mask is not enough, and the rewrite does not apply to ELU, which consists of several operators and had the original miss. It was not kept.
 
 **Fix.** Only layers that average their neighbors with fixed weights, GraphSAGE and GCN, end an automatic start (`Architecture::tolerates_stale_rows`). A captured model can be anything, so no measurement can cover it. This replaces the rules on running statistics and on the early end. A job that an earlier release let become stale continues as it was.
 

@@ -46,9 +46,9 @@ struct AccuracyParameters {
   // Stale rows carry the dropout masks of earlier steps. Beyond this relative variance of a layer's messages,
   // a job denoises its rows or stays synchronous (journal/stale-dropout-noise.md).
   double max_dropout_noise = 0.045;
-  // Denoised rows lack the regularization of dropout, and beyond this share of cut edges they mostly end in
-  // alarms (journal/denoised-rows.md).
-  double max_denoised_cut_edge_share = 0.25;
+  // The error of a stale step grows with the share of cut edges. From 25% on, jobs with every other kind of
+  // evidence missed, and road-sensor has 10 to 16% (journal/bugs/high-cut-missed-accuracy.md).
+  double max_cut_edge_share = 0.2;
 
   // The gain of the delay compensation (weight_update.h) is proportional to the overshoot above a threshold.
   double min_compensated_overshoot = 0.002;

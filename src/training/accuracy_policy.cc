@@ -72,12 +72,13 @@ AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& tra
       phase_count_(get_phase_count(spec.config)),
       rate_warmup_step_count_(spec.config.warmup_steps),
       synchronous_step_count_(get_synchronous_step_count(spec.config, traits, parameters)),
+      cut_edge_share_(cut_edge_share),
       dropout_noise_(estimate_dropout_noise(spec.config, cut_edge_share)),
       signals_(spec, traits, parameters_) {
   // With less noise, denoising costs time and gains nothing.
   if (dropout_noise_ > parameters_.max_dropout_noise) {
     denoises_rows_ = can_denoise_rows(spec.config);
-    has_excess_noise_ = !denoises_rows_ || cut_edge_share > parameters_.max_denoised_cut_edge_share;
+    has_excess_noise_ = !denoises_rows_ || has_excess_cut();
   }
 }
 
@@ -124,10 +125,10 @@ Step AccuracyPolicy::get_reduced_limit_end_step() const {
 }
 
 ExchangeMode AccuracyPolicy::get_mode() const {
-  // The noise belongs to the partition map, which can change at any step.
-  const bool is_noisy = may_stay_synchronous_ && has_excess_noise_;
-  return has_stale_rows_ && !is_noisy && step_ >= state_.stale_rows().end_step() ? ExchangeMode::kStale
-                                                                                 : ExchangeMode::kFresh;
+  // These belong to the partition map, which can change at any step.
+  const bool is_excluded = may_stay_synchronous_ && (has_excess_noise_ || has_excess_cut());
+  return has_stale_rows_ && !is_excluded && step_ >= state_.stale_rows().end_step() ? ExchangeMode::kStale
+                                                                                    : ExchangeMode::kFresh;
 }
 
 // The step is independent of the job's own evaluations, so that evaluation_interval changes no weights.
@@ -188,6 +189,11 @@ std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
   }
   if (!signals_.has_loss_scale()) {
     return "the training loss is negative, so no relative change of it can show an error";
+  }
+  // A map that the job leaves during its start does no harm.
+  if (has_excess_cut() && !is_warming_up()) {
+    return fmt::format("{:.1f}% of the edges are cut (limit {:.1f}%)", 100 * cut_edge_share_,
+                       100 * parameters_.max_cut_edge_share);
   }
   return is_synchronous ? describe_missing_evidence(losses) : "";
 }

@@ -36,8 +36,9 @@ inline bool may_stay_synchronous(const JobConfig& config) {
   return is_guard_enabled(config) && config.synchronous_steps == kAutomatic;
 }
 
-// Whether the policy needs the share of cut edges.
-inline bool has_dropout_noise(const JobConfig& config) { return config.staleness > 0 && config.dropout > 0; }
+inline bool needs_cut_edge_share(const JobConfig& config) {
+  return may_stay_synchronous(config) || (config.staleness > 0 && config.dropout > 0);
+}
 
 // Whether the policy has decided never to end the synchronous start, so that it damps no spike.
 bool stays_synchronous(const proto::ModelState& model_state);
@@ -73,6 +74,7 @@ class AccuracyPolicy {
   Step get_reduced_limit_end_step() const;
   double get_time_scale() const;
   bool is_on_plateau() const;
+  bool has_excess_cut() const { return cut_edge_share_ > parameters_.max_cut_edge_share; }
   double update_compensation_gain(ExchangeMode mode);
   double update_learning_rate_factor();
   double compute_trend_share() const;
@@ -95,6 +97,7 @@ class AccuracyPolicy {
   uint32_t phase_count_;
   Step rate_warmup_step_count_;  // config.warmup_steps
   Step synchronous_step_count_;
+  double cut_edge_share_;
   double dropout_noise_;  // see estimate_dropout_noise
   bool denoises_rows_ = false;
   bool has_excess_noise_ = false;

@@ -52,7 +52,7 @@ class PartitionTrainer final : public Trainer {
       : spec_(std::move(spec)),
         optimizer_(std::move(optimizer)),
         policy_(spec_, optimizer_->get_traits(), uses_stale_rows(spec_.config, transport),
-                has_dropout_noise(spec_.config) ? measure_cut_edge_share(partition.graph, transport) : 0),
+                needs_cut_edge_share(spec_.config) ? measure_cut_edge_share(partition.graph, transport) : 0),
         write_trace_line_(options.config.trace_rows ? options.write_trace_line : nullptr),
         pool_(pool),
         layout_(std::move(partition.layout)),

@@ -118,8 +118,8 @@ def test_each_reduced_format_changes_the_stale_steps_of_a_default_job(runner):
 
 
 def test_default_job_whose_stale_rows_raise_an_alarm_is_within_the_limit_at_any_last_step(runner):
-    cell = Cell("last-steps", "upstream-sums-77", {"hidden": 32, "steps": 200}, seed_count=1)
-    result = run_cell(runner, cell, first_seed=5)
+    cell = Cell("last-steps", "upstream-sums-18", {"hidden": 32, "steps": 200}, seed_count=1)
+    result = run_cell(runner, cell, first_seed=7)
 
     assert result.get_worst_gap() > -1
     assert 129 / 200 < result.get_fresh_share() < 1
@@ -180,6 +180,7 @@ def test_job_that_becomes_unstable_after_its_synchronous_start_is_within_the_lim
     ("graph", "worker_count", "settings"),
     [
         ("payments", 8, SHORT_JOB),
+        ("upstream-sums-25", 4, SHORT_JOB),
         ("critical-bridges", 16, SHORT_JOB),
         ("keyword-links", 4, {**SHORT_JOB, "layer_norm": True, "weight_decay": 5e-4}),
     ],

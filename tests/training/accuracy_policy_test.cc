@@ -347,6 +347,21 @@ TEST(ExchangeModeTest, NoStepOnANewMapIsStaleAboveTheLimitOnDropoutNoise) {
   }
 }
 
+TEST(ExchangeModeTest, NoStepOfADefaultJobIsStaleAboveTheLimitOnTheCut) {
+  for (const Step step : {127, 200}) {
+    proto::ModelState state;
+    state.set_step(step);
+    state.mutable_accuracy_policy()->mutable_stale_rows()->set_end_step(128);
+    AccuracyPolicy policy({}, {}, /*has_stale_rows=*/true, /*cut_edge_share=*/0.21);
+    policy.restore_state(state);
+    EXPECT_EQ(policy.get_mode(), ExchangeMode::kFresh);
+    EXPECT_THAT(policy.observe_step({0, {0, 0}, false}).description,
+                StartsWith("stays fresh: 21.0% of the edges are cut"));
+    policy.store_state(state);
+    EXPECT_EQ(stays_synchronous(state), step == 127);
+  }
+}
+
 TEST(SynchronousStartTest, OnlyLayersThatAverageWithFixedWeightsEndAnAutomaticOne) {
   const Scenario scenario = observe_generalization(get_steady_loss);
   for (const char* model : {"sage", "gcn"}) {

@@ -14,15 +14,6 @@ int64_t count_fresh_steps(const JobOutcome& outcome) {
   return std::ranges::count_if(outcome.state.history(), &proto::StepRecord::is_fresh);
 }
 
-// Each node reads its predecessor, so one edge per shard is cut.
-MemoryGraph make_path_graph(uint32_t node_count = 1'000) {
-  MemoryGraph graph = make_memory_graph(node_count, /*max_degree=*/0);
-  for (GlobalNodeId node = 1; node < graph.get_node_count(); ++node) {
-    graph.sources[node] = {node - 1};
-  }
-  return graph;
-}
-
 TEST(FirstStepsTest, ADeepModelWithDropoutAndAHighCutFollowsSynchronousTraining) {
   const MemoryGraph graph = make_memory_graph(1'000);
   JobConfig config = {.layers = 5, .hidden = 16, .dropout = 0.3, .steps = 40};

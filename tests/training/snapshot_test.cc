@@ -113,7 +113,7 @@ TEST(GuardSnapshotTest, RestoringDenoisedRowsAcrossBothSwitchesChangesNothing) {
 }
 
 TEST(GuardSnapshotTest, RestoringAroundTheEndOfAnAutomaticSynchronousStartChangesNothing) {
-  const MemoryGraph graph = shrink_features(make_memory_graph(10'000, /*max_degree=*/2), /*scale=*/0.02F);
+  const MemoryGraph graph = shrink_features(make_path_graph(10'000), /*scale=*/0.02F);
   // The start ends at the next multiple of the bound.
   const JobConfig config = {.hidden = 16, .steps = 150, .staleness = 7};
   const proto::ModelState expected = run_job(graph, config, 3).state;
@@ -125,7 +125,7 @@ TEST(GuardSnapshotTest, RestoringAroundTheEndOfAnAutomaticSynchronousStartChange
 
 // The job starts with a guard that has just gone fresh, and its rate is too low for staleness to matter.
 TEST(GuardSnapshotTest, RestoringAroundTheReturnToStaleChangesNothing) {
-  const MemoryGraph graph = make_memory_graph(200);
+  const MemoryGraph graph = make_path_graph(200);
   const JobConfig config = {.hidden = 16, .steps = 70, .learning_rate = 1e-4};
   const ModelSpec spec = make_model_spec(config, graph.get_info());
   proto::ModelState initial_state = parse_model_state(spec, {});

@@ -28,6 +28,15 @@ struct JobOutcome {
   }
 };
 
+// Each node reads its predecessor, so one edge per shard is cut.
+inline MemoryGraph make_path_graph(uint32_t node_count = 1'000) {
+  MemoryGraph graph = make_memory_graph(node_count, /*max_degree=*/0);
+  for (GlobalNodeId node = 1; node < graph.get_node_count(); ++node) {
+    graph.sources[node] = {node - 1};
+  }
+  return graph;
+}
+
 // Makes the classes separable, and the features so small that a model is still learning at the end of its
 // synchronous start.
 inline MemoryGraph shrink_features(MemoryGraph graph, float scale) {
