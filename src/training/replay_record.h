@@ -1,8 +1,6 @@
 // ModelState.replay_record: what a replay needs of each step of the original job.
 #pragma once
 
-#include <vector>
-
 #include "common/bytes.h"
 #include "training.pb.h"
 
@@ -18,13 +16,17 @@ class ReplayVerifier {
   explicit ReplayVerifier(ByteView replay_record);
 
   // Follows each update, once `state` has its record. Throws kConflict unless the original job had the same
-  // weights. After the last recorded step, it removes the replay from `state` and returns true.
-  bool verify_step(proto::ModelState& state) const;
+  // weights. After the last recorded step, it removes the replay from `state` and returns true. The steps
+  // of successive calls ascend.
+  bool verify_step(proto::ModelState& state);
 
-  bool has_record() const { return !digest_prefixes_.empty(); }
+  bool has_record() const { return step_count_ > 0; }
 
  private:
-  std::vector<Bytes> digest_prefixes_;  // by step
+  int64_t step_count_ = 0;
+  // The part of the record that verify_step has read.
+  int64_t read_step_count_ = 0;
+  size_t read_byte_count_ = 0;
 };
 
 }  // namespace halograph

@@ -234,6 +234,12 @@ WhiteningSizes get_whitening_sizes(const ModelSpec& spec) {
           layout.varying_statistic_count / WhiteningLayout::kRefreshInterval};
 }
 
+// The weights, both moments and the best weights. The whitened optimizer also averages the weights.
+double estimate_model_state_bytes(const ModelCosts& model) {
+  return (is_whitened(model.spec.config) ? 20 : 16) * static_cast<double>(model.weight_count) +
+         get_whitening_sizes(model.spec).state_bytes;
+}
+
 }  // namespace
 
 ExchangeCounts bound_exchange_counts(const PartitionSize& partition, double training_share) {
@@ -287,8 +293,7 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
   const JobShape job(model, partition, layout,
                      counts.value_or(bound_exchange_counts(partition, layout.training_share)));
   const WhiteningSizes whitening = get_whitening_sizes(spec);
-  // The weights, both moments and the best weights. The whitened optimizer also averages the weights.
-  const double model_state_bytes = (is_whitened(spec.config) ? 20 : 16) * job.weights + whitening.state_bytes;
+  const double model_state_bytes = estimate_model_state_bytes(model);
   // What is independent of the exchange's counts.
   const double fixed_bytes =
       kPreconditionerCopyCount * whitening.state_bytes +
@@ -321,6 +326,13 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
       .core_seconds_per_step = estimate_core_seconds(job) + estimate_pair_seconds(pairs),
       .training_core_seconds =
           spec.pairs ? estimate_pair_seconds(pairs) : estimate_training_node_seconds(job)};
+}
+
+// A restore holds the previous state, the fetched one, its fields without the history, and the parsed one.
+uint64_t estimate_replay_record_bytes(const ModelCosts& model, uint64_t state_bytes) {
+  constexpr uint64_t kCopyCount = 4;
+  return kCopyCount *
+         (state_bytes - std::min(state_bytes, static_cast<uint64_t>(estimate_model_state_bytes(model))));
 }
 
 }  // namespace halograph

@@ -66,4 +66,7 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
                                     const JobLayout& layout,
                                     const std::optional<ExchangeCounts>& counts = {});
 
+// What a replay reserves in addition, if its model state has `state_bytes` with the record and the maps.
+uint64_t estimate_replay_record_bytes(const ModelCosts& model, uint64_t state_bytes);
+
 }  // namespace halograph

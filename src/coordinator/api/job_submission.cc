@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "checkpoint/manifest.h"
 #include "checkpoint/piece_file.h"
 #include "common/api_condition.h"
 #include "common/checksum.h"
@@ -213,8 +214,10 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
   submission.selection_metric = get_selection_metric(make_model_spec(submission.config, info));
   const PartitionMap default_map = compute_partition_map(dataset, submission.worker_count,
                                                          is_linear_in_neighbors(submission.predicted_config));
-  if (const auto segments = plan_replay_segments(submission.partition_maps, dataset,
-                                                 submission.predicted_config, manifest.step());
+  const proto::Piece* model_piece = find_piece(manifest, kModelPieceName);
+  if (const auto segments =
+          plan_replay_segments(submission.partition_maps, dataset, submission.predicted_config,
+                               manifest.step(), model_piece != nullptr ? model_piece->byte_count() : 0);
       !segments.empty()) {
     submission.layout = segments.front().layout();
     submission.first_segment_step = segments.front().first_step();

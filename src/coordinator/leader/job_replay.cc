@@ -113,7 +113,8 @@ SegmentPlan plan_deferred_segment(const CoordinatorEnvironment& environment, con
   try {
     dataset = environment.open_dataset(
         record.dataset_location(), {.expected_checksum = record.dataset_checksum(), .roots = dataset_roots});
-    SegmentPlan plan{plan_replay_segments(parse_json(maps_json, "replay_maps_json"), *dataset, config, step)};
+    SegmentPlan plan{plan_replay_segments(parse_json(maps_json, "replay_maps_json"), *dataset, config, step,
+                                          record.layout().replay_state_bytes())};
     if (plan.segments.empty() || plan.segments[0].first_step() != step) {
       throw_error(ErrorCode::kInvalidArgument, "the model state's replay_maps_json has no valid map for it");
     }

@@ -45,8 +45,9 @@ PartitionMap choose_partition_map(const Dataset& dataset, const PartitionMap& pr
 }  // namespace
 
 proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const PartitionMap& map,
-                          std::span<const PartitionTarget> targets) {
+                          std::span<const PartitionTarget> targets, uint64_t replay_state_bytes) {
   proto::Layout layout;
+  layout.set_replay_state_bytes(replay_state_bytes);
   layout.set_version(std::string(get_version()));
   layout.set_thread_count(config.threads);
   layout.set_node_count(dataset.get_info().node_count);
@@ -72,8 +73,9 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
                  estimate_resources(recomputing_model, sizes[partition], job_layout).reserved_memory_bytes);
     reserved_bytes = std::max(reserved_bytes, estimate.reserved_memory_bytes);
   }
-  layout.set_worker_memory_bytes(std::min(reserved_bytes, recomputing_bytes));
-  layout.set_activation_memory_bytes(reserved_bytes - layout.worker_memory_bytes());
+  const uint64_t min_bytes = std::min(reserved_bytes, recomputing_bytes);
+  layout.set_worker_memory_bytes(min_bytes + estimate_replay_record_bytes(model, replay_state_bytes));
+  layout.set_activation_memory_bytes(reserved_bytes - min_bytes);
   return layout;
 }
 
@@ -97,8 +99,9 @@ LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const p
         record.dataset_location(), {.expected_checksum = record.dataset_checksum(), .roots = dataset_roots});
     const PartitionMap previous = decode_partition_map(record.layout().partition_map());
     if (targets.empty()) {
-      return {make_layout(
-          *dataset, resolve_job_config(config, static_cast<int>(record.layout().thread_count())), previous)};
+      return {make_layout(*dataset,
+                          resolve_job_config(config, static_cast<int>(record.layout().thread_count())),
+                          previous, /*targets=*/{}, record.layout().replay_state_bytes())};
     }
     return {make_layout(*dataset, config,
                         choose_partition_map(*dataset, previous, targets, is_linear_in_neighbors(config)),

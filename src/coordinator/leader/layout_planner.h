@@ -12,7 +12,7 @@ namespace halograph {
 
 // `config` is resolved. Without `targets`, every worker has the same speed.
 proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const PartitionMap& map,
-                          std::span<const PartitionTarget> targets = {});
+                          std::span<const PartitionTarget> targets = {}, uint64_t replay_state_bytes = 0);
 
 // A layout, or why there is none.
 struct LayoutResult {

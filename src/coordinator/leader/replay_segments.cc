@@ -25,7 +25,7 @@ void validate_first_step(Step step, std::span<const proto::ReplaySegment> earlie
 
 std::vector<proto::ReplaySegment> plan_replay_segments(const nlohmann::json& partition_maps,
                                                        const Dataset& dataset, const JobConfig& config,
-                                                       Step start_step) {
+                                                       Step start_step, uint64_t replay_state_bytes) {
   if (!partition_maps.empty() && config.rebalance) {
     throw_error(ErrorCode::kInvalidArgument,
                 "a job with partition_maps, such as a replay, needs rebalance off");
@@ -46,7 +46,7 @@ std::vector<proto::ReplaySegment> plan_replay_segments(const nlohmann::json& par
       }
       proto::ReplaySegment& segment = segments.emplace_back();
       segment.set_first_step(step);
-      *segment.mutable_layout() = make_layout(dataset, config, map);
+      *segment.mutable_layout() = make_layout(dataset, config, map, /*targets=*/{}, replay_state_bytes);
       if (segments.size() > 1) {
         segment.mutable_layout()->mutable_partition_map()->clear_shard_partitions();
         segment.set_partition_map_json(format_partition_map(map, previous).dump());

@@ -14,6 +14,6 @@ namespace halograph {
 // `start_step`. Throws kInvalidArgument.
 std::vector<proto::ReplaySegment> plan_replay_segments(const nlohmann::json& partition_maps,
                                                        const Dataset& dataset, const JobConfig& config,
-                                                       Step start_step);
+                                                       Step start_step, uint64_t replay_state_bytes);
 
 }  // namespace halograph
