@@ -96,6 +96,7 @@ void JobRunner::fill_heartbeat(proto::Heartbeat& heartbeat) {
   hang_detector_.add_sample(now, is_waiting, environment_.get_compute_progress());
   hang_detector_.add_checkpoint_sample(now, checkpoint_writer_.get_activity_deadline());
   heartbeat.set_hang_reason(hang_detector_.get_hang_reason());
+  heartbeat.set_is_job_loaded(!job_id_.empty());
 }
 
 Instant JobRunner::run_latest_assignment() {
@@ -114,8 +115,9 @@ Instant JobRunner::run_latest_assignment() {
     graph_.reset();
     last_update_.reset();
     environment_.release_memory();
-    job_id_ = job_id;
     checkpoint_timer_ = {};
+    const std::lock_guard job_lock(mutex_);
+    job_id_ = job_id;
   }
   if (run) {
     execute_run(*run);

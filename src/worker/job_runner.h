@@ -85,11 +85,11 @@ class JobRunner {
   bool is_latest_run_started_ = false;
   bool is_thread_busy_ = false;
   std::shared_ptr<RunState>
-      current_run_;  // of the training thread, which may not have reached the latest one
+      current_run_;     // of the training thread, which may not have reached the latest one
+  std::string job_id_;  // Only the training thread changes it.
   HangDetector hang_detector_;
 
   // Only the training thread uses these.
-  std::string job_id_;
   CheckpointTimer checkpoint_timer_;
   TraceWriter trace_writer_;
   ConnectionPool connection_pool_;

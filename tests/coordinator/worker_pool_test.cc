@@ -93,6 +93,44 @@ TEST_F(WorkerPoolTest, OnlyItsOwnJobGetsTheMemoryOfACrashedMember) {
   EXPECT_THAT(select_idle_workers(state_, get_job(), 1, {}), ElementsAre("c1"));
 }
 
+class EndedRunMemoryTest : public WorkerPoolTest {
+ protected:
+  // The job has ended, but "a1" has not yet freed its memory.
+  EndedRunMemoryTest() {
+    start_job(5 * kGibibyte);
+    start_workers_on_shared_hosts({"a2"});
+    heartbeats_.at("a1").set_is_job_loaded(true);
+    send_heartbeat("a1");
+    end_generation(state_, get_job());
+  }
+
+  bool has_memory_beside_former_member() {
+    const proto::Layout layout = make_test_layout(1, 5 * kGibibyte);
+    return has_memory_for_layout(state_, Job(), {"a2"}, layout);
+  }
+};
+
+TEST_F(EndedRunMemoryTest, SilentWorkerKeepsItsMemoryAlsoAfterItsLoss) {
+  EXPECT_TRUE(has_memory_beside_former_member());
+  state_.now += get_timeouts(state_).failure / 2;
+  EXPECT_FALSE(has_memory_beside_former_member());
+  mark_worker_lost(state_, state_.workers.at("a1"), "it was silent");
+  EXPECT_FALSE(has_memory_beside_former_member());
+}
+
+TEST_F(EndedRunMemoryTest, HungWorkerKeepsItsMemoryUntilItReportsTheRelease) {
+  proto::Heartbeat& heartbeat = heartbeats_.at("a1");
+  heartbeat.set_hang_reason("its training thread is blocked");
+  apply_heartbeat(state_, heartbeat);
+  EXPECT_FALSE(has_memory_beside_former_member());
+
+  heartbeat.set_is_job_loaded(false);
+  state_.pending = {};
+  apply_heartbeat(state_, heartbeat);
+  EXPECT_TRUE(has_memory_beside_former_member());
+  EXPECT_TRUE(state_.pending.is_schedule_outdated);
+}
+
 TEST_F(WorkerPoolTest, CgroupsTogetherHaveAtMostTheLimitOfTheirParent) {
   for (const auto& [name, cgroup_id] : {std::pair{"a", 1}, {"b", 2}}) {
     start_limited_worker(name, cgroup_id, 3 * kGibibyte);

@@ -51,7 +51,8 @@ struct Worker {
   Instant status_time;  // or of the end of a dataset error, which is a return for its jobs
   bool was_lost_in_term = false;
   bool has_shut_down = false;  // Its latest loss followed a SIGTERM.
-  // While it is lost but its process is not known to have ended: the reservation that it had.
+  // The reservation of the job that its process has loaded, until it reports that it has freed that memory,
+  // or is known to have ended. See get_unreleasable_memory_bytes.
   uint64_t retained_memory_bytes = 0;
   WorkerFaults faults;
   std::vector<uint64_t> cached_partition_hashes;  // as in proto::WorkerRecord, the latest first

@@ -70,7 +70,7 @@ std::map<std::string, uint64_t> compute_free_memory(const ClusterState& state, c
   }
   for (const auto& [name, worker] : state.workers) {
     const bool is_released = worker.job_id == job.record.job_id() || released_job_ids.contains(worker.job_id);
-    if (const uint64_t byte_count = std::max(worker.retained_memory_bytes,
+    if (const uint64_t byte_count = std::max(get_unreleasable_memory_bytes(state, worker),
                                              is_released ? 0 : compute_worker_reservation(state, worker));
         byte_count > 0) {
       subtract_memory(worker, byte_count, free_bytes);
@@ -330,6 +330,15 @@ uint64_t compute_worker_reservation(const ClusterState& state, const Worker& wor
                  std::ranges::count(move->workers, worker.info.name()) > 0
              ? move->layout.worker_memory_bytes()
              : present_bytes;
+}
+
+// A silent member still has its job's reservation.
+uint64_t get_unreleasable_memory_bytes(const ClusterState& state, const Worker& worker) {
+  const bool is_silent =
+      worker.job_id.empty() && has_lasted(state, worker.heartbeat_time, get_timeouts(state).report);
+  return worker.status != WorkerStatus::kLive || !worker.hang_reason.empty() || is_silent
+             ? worker.retained_memory_bytes
+             : 0;
 }
 
 std::map<std::string, uint32_t> compute_core_shares(const ClusterState& state) {

@@ -60,6 +60,9 @@ uint64_t get_reserved_memory_bytes(const proto::Layout& layout);
 // What the worker's job needs on it, now or after its pending move.
 uint64_t compute_worker_reservation(const ClusterState& state, const Worker& worker);
 
+// The worker's retained_memory_bytes, unless it can be expected to free them when it is told to.
+uint64_t get_unreleasable_memory_bytes(const ClusterState& state, const Worker& worker);
+
 // Each worker's cores divided by the workers that share them. Workers that are lost count too, so a crash
 // does not change a job's threads.
 std::map<std::string, uint32_t> compute_core_shares(const ClusterState& state);

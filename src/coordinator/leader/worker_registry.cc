@@ -8,6 +8,7 @@
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/run_reports.h"
+#include "coordinator/leader/worker_pool.h"
 #include "net/address.h"
 
 namespace halograph {
@@ -30,7 +31,6 @@ void register_worker(ClusterState& state, Worker& worker, const proto::WorkerInf
     worker.faults.last_fault_time = state.now;
   }
   worker.info = info;
-  worker.retained_memory_bytes = 0;
   worker.status = WorkerStatus::kLive;
   worker.status_time = state.now;
   state.pending.outdated_workers.insert(info.name());
@@ -68,6 +68,20 @@ void apply_storage_status(ClusterState& state, Worker& worker, const proto::Hear
   worker.disk_space = heartbeat.disk_space();
 }
 
+// `charged_bytes` are the unreleasable ones before this heartbeat.
+void apply_memory_status(ClusterState& state, Worker& worker, const proto::Heartbeat& heartbeat,
+                         uint64_t charged_bytes) {
+  if (!heartbeat.is_job_loaded()) {
+    worker.retained_memory_bytes = 0;
+  } else if (worker.partition) {
+    worker.retained_memory_bytes = compute_worker_reservation(state, worker);
+  }
+  if (get_unreleasable_memory_bytes(state, worker) != charged_bytes) {
+    state.pending.changed_workers.insert(worker.info.name());
+    mark_membership_changed(state);
+  }
+}
+
 }  // namespace
 
 void validate_worker_info(const proto::WorkerInfo& info) {
@@ -80,6 +94,7 @@ void validate_worker_info(const proto::WorkerInfo& info) {
 void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat) {
   const std::string& name = heartbeat.worker().name();
   Worker& worker = state.workers[name];
+  const uint64_t charged_bytes = get_unreleasable_memory_bytes(state, worker);
   if (worker.status != WorkerStatus::kLive || worker.info.incarnation() != heartbeat.worker().incarnation()) {
     register_worker(state, worker, heartbeat.worker());
   }
@@ -104,6 +119,7 @@ void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat) {
   apply_probe_errors(state, worker, heartbeat.probe_errors());
   worker.dataset_versions = heartbeat.dataset_versions();
   worker.hang_reason = heartbeat.hang_reason();
+  apply_memory_status(state, worker, heartbeat, charged_bytes);
   worker.verified_pieces = heartbeat.verified_pieces();
   if (heartbeat.has_inventory() || !heartbeat.stored_jobs().empty() || !heartbeat.removed_job_ids().empty()) {
     apply_inventory(state, worker, heartbeat);

@@ -242,7 +242,9 @@ void WorkerSessions::evict_worker(const std::string& name, const std::string& ca
   failure_detector_.remove_worker(name);
   if (Worker* worker = find_worker(state_, name)) {
     detach_connection(sessions_.at(name));
-    worker->retained_memory_bytes = worker->partition ? compute_worker_reservation(state_, *worker) : 0;
+    if (worker->partition) {
+      worker->retained_memory_bytes = compute_worker_reservation(state_, *worker);
+    }
     mark_worker_lost(state_, *worker, cause);
   }
 }

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from e2e_support import EndlessJob, RunDirectory, run_halograph
+from e2e_support import EndlessJob, RunDirectory, run_halograph, wait_until
 from e2e_support.disks import mount_tmpfs
 
 KNOWN_ISSUE = {"raises": AssertionError, "reason": "docs/known-issues.md"}
@@ -79,11 +79,25 @@ def announce_memory_limit(request, byte_count):
         Path("/sys/fs/cgroup", name).write_text(str(int(byte_count)))
 
 
+def announce_reservation_limit(request, dataset, reservation_count):
+    flags = ("--workers", 2, "--threads", 1, "--loopback", "--skip-timing", "--json")
+    plan = json.loads(run_halograph("plan", dataset, *flags).stdout)
+    announce_memory_limit(request, reservation_count * plan["reserved_memory_bytes"])
+
+
+def assert_job_waits_for_paused_worker(cluster, job_id, paused_worker):
+    progress = cluster.wait_for_progress(
+        job_id, lambda progress: progress["state"] == "running" or "memory" in progress["reason"]
+    )
+    assert progress["state"] != "running"
+
+    cluster.kill_process(paused_worker)
+    cluster.wait_for_progress(job_id, lambda progress: progress["state"] == "running")
+
+
 @pytest.mark.private_namespaces
 def test_paused_member_keeps_its_memory_until_it_ends(start_cluster, request, small_dataset):
-    flags = ("--workers", 2, "--threads", 1, "--loopback", "--skip-timing", "--json")
-    plan = json.loads(run_halograph("plan", small_dataset, *flags).stdout)
-    announce_memory_limit(request, 2.5 * plan["reserved_memory_bytes"])
+    announce_reservation_limit(request, small_dataset, 2.5)
     cluster = start_cluster("--failure-timeout", 3, machines=3)
     job = EndlessJob(cluster, small_dataset, 2, "--rebalance", "off")
     paused_worker = job.get_workers()[0]
@@ -100,9 +114,7 @@ def test_paused_member_keeps_its_memory_until_it_ends(start_cluster, request, sm
 
 @pytest.mark.private_namespaces
 def test_new_leader_charges_the_memory_of_a_paused_worker(start_cluster, request, small_dataset):
-    flags = ("--workers", 2, "--threads", 1, "--loopback", "--skip-timing", "--json")
-    plan = json.loads(run_halograph("plan", small_dataset, *flags).stdout)
-    announce_memory_limit(request, 3.5 * plan["reserved_memory_bytes"])
+    announce_reservation_limit(request, small_dataset, 3.5)
     cluster = start_cluster("--failure-timeout", 3, machines=5)
     job = EndlessJob(cluster, small_dataset, 2, "--rebalance", "off")
     paused_worker = job.get_workers()[0]
@@ -112,15 +124,24 @@ def test_new_leader_charges_the_memory_of_a_paused_worker(start_cluster, request
     cluster.restart_process("coordinator-0")
     job.advance_steps(10)
 
-    job_id = EndlessJob(cluster, small_dataset, 1).job_id
+    assert_job_waits_for_paused_worker(cluster, EndlessJob(cluster, small_dataset, 1).job_id, paused_worker)
 
-    progress = cluster.wait_for_progress(
-        job_id, lambda progress: progress["state"] == "running" or "memory" in progress["reason"]
+
+@pytest.mark.private_namespaces
+def test_paused_member_of_a_cancelled_job_keeps_its_memory(start_cluster, request, small_dataset):
+    announce_reservation_limit(request, small_dataset, 2.5)
+    cluster = start_cluster("--failure-timeout", 3, machines=4)
+    job = EndlessJob(cluster, small_dataset, 2, "--rebalance", "off")
+    job.advance_steps(2)
+    paused_worker = job.get_workers()[0]
+    cluster.pause_process(paused_worker)
+    cluster.run_command("cancel", job.job_id, "--no-save")
+    wait_until(
+        lambda: any(worker["state"] == "lost" for worker in cluster.get_json("/v1/workers")["workers"]),
+        "the loss of the paused worker",
     )
-    assert progress["state"] != "running"
 
-    cluster.kill_process(paused_worker)
-    cluster.wait_for_progress(job_id, lambda progress: progress["state"] == "running")
+    assert_job_waits_for_paused_worker(cluster, EndlessJob(cluster, small_dataset, 2).job_id, paused_worker)
 
 
 @pytest.mark.private_namespaces
@@ -165,7 +186,6 @@ def test_whitened_job_with_checkpoints_stays_within_its_reservation(tmp_path):
     )
 
 
-@pytest.mark.xfail(strict=False, **KNOWN_ISSUE)
 def test_replay_of_a_long_job_stays_within_its_reservation(start_cluster, tmp_path):
     """The record is extended with digests that no step has, so the replay ends after the real steps."""
     step_count = 1_000_000
