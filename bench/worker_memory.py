@@ -67,7 +67,10 @@ class Measurement:
     def wait_for_progress(self, is_reached: Callable[[Any], object]) -> Any:
         while not is_reached(progress := json.loads(self.run_client("status", self.job_id, "--json"))):
             if progress["state"] in ("failed", "cancelled") or time.monotonic() > self.deadline:
-                raise RuntimeError(f"at step {progress['step']}, {progress['state']}: {progress['reason']}")
+                events = self.run_client("logs", self.job_id)
+                raise RuntimeError(
+                    f"{events}step {progress['step']}, {progress['state']}: {progress['reason']}"
+                )
             self.min_available_bytes = min(self.min_available_bytes, self.read_available_bytes())
             time.sleep(POLL_SECONDS)
         return progress
@@ -102,6 +105,7 @@ class Measurement:
         )
         progress = self.save_later_step(progress["step"] + STEPS_PER_PHASE)
         self.report_peaks("checkpoint after the kill", progress)
+        print(self.run_client("logs", self.job_id), end="")
 
 
 def main() -> None:
