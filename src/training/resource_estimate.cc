@@ -122,8 +122,9 @@ uint64_t estimate_sent_bytes(const JobShape& job, const JobLayout& layout, const
 // Reductions have their own connections.
 double estimate_connection_count(const JobShape& job, const PartitionSize& partition,
                                  const JobLayout& layout) {
-  return estimate_peer_count(layout.partition_count, estimate_round_size(job, layout),
-                             static_cast<uint32_t>(job.phases), partition.neighbor_count) +
+  const auto modulus = static_cast<uint32_t>(job.phases);
+  return estimate_peer_count(layout.partition_count, estimate_round_size(job, layout), modulus,
+                             partition.neighbor_count) +
          std::min(layout.partition_count - 1.0, kMaxReductionGroupSize - 1.0);
 }
 
