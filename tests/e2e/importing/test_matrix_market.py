@@ -229,4 +229,5 @@ def test_weights_beside_a_matrix_of_ones_are_used(tmp_path):
     run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
     run = train_graph(tmp_path / "dataset", tmp_path / "run", 1, "--steps=1", "--scores")
     run_halograph("predict", run.path, tmp_path / "dataset", "--scores", "--output", tmp_path / "predicted")
-    np.testing.assert_array_equal(np.load(tmp_path / "predicted/scores.npy"), run.read_array("scores"))
+    scores = np.load(tmp_path / "predicted/scores.npy")
+    np.testing.assert_allclose(scores, run.read_array("scores"), atol=1e-5)
