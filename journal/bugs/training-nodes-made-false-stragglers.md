@@ -23,8 +23,8 @@ The least busy times of a step on that graph, in ms, one run each on a loaded ho
 | GCN | 3.9 | 1.0 to 1.4 | No |
 | GAT | 28 | 17 to 19 | No |
 
-**Limit.** With `--hidden 256` the last layer transforms all rows first, which the estimate does not follow. It then overestimates the dense partition, which can hide a straggler but names no healthy worker.
+**Limit.** With `--hidden 256` the last layer transforms all rows first, which the estimate does not follow. It then overestimates the dense partition. An independent retest showed that this hid a worker that ran for a quarter of the time. Starvation needs no estimate, so it now counts as the slowdown, up to what the estimate would give with the job's lowest density. A slow processor can still hide there.
 
 **Cost.** Four bytes per partition in a job's layout. A job that 0.4.0 planned keeps its old estimate until its partition map changes.
 
-**Tests.** `ExpectedWorkTest.DependsOnWhereTheTrainingNodesAre` and `WorkerControlTest.EachMemberReportsItsDensityOfTrainingNodes`.
+**Tests.** `ExpectedWorkTest` and `WorkerControlTest.EachMemberReportsItsDensityOfTrainingNodes`.

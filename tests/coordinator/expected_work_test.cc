@@ -36,11 +36,12 @@ class ExpectedWorkTest : public LeaderTest {
   }
 
   // Worker "a" is busy for 3.5 times as long as the others, and `training_worker` has all training nodes.
-  bool is_first_worker_named(const std::string& training_worker) {
+  bool is_first_worker_named(const std::string& training_worker, float cpu_seconds = 0.35) {
     for (int second = 0; second < 5; ++second) {
       ++step_;
       for (const std::string name : {"a", "b", "c", "d"}) {
-        set_step_timing(name, step_, name == "a" ? 0.35 : 0.1);
+        set_step_timing(name, step_, name == "a" ? 0.35 : 0.1)
+            .set_cpu_seconds(name == "a" ? cpu_seconds : 0.1F);
         edit_run(name).set_training_density(name == training_worker ? 4 : 0);
       }
       advance_seconds(1);
@@ -54,6 +55,11 @@ class ExpectedWorkTest : public LeaderTest {
 TEST_F(ExpectedWorkTest, DependsOnWhereTheTrainingNodesAre) {
   EXPECT_FALSE(is_first_worker_named(/*training_worker=*/"a"));
   EXPECT_TRUE(is_first_worker_named(/*training_worker=*/"b"));
+}
+
+// A last layer that transforms all rows first makes the training nodes cost less than their estimate.
+TEST_F(ExpectedWorkTest, StarvedOwnerOfTheTrainingNodesIsNamed) {
+  EXPECT_TRUE(is_first_worker_named(/*training_worker=*/"a", /*cpu_seconds=*/0.12));
 }
 
 }  // namespace

@@ -27,28 +27,37 @@ std::map<CoreSet, CoreSetUsage> compute_core_usage(const ClusterState& state) {
 }
 
 // The split is stored with the features, so the leader does not read it.
-double compute_expected_seconds(const Job& job, int partition) {
-  const proto::Layout& layout = job.record.layout();
-  const std::optional<proto::RunReport>& report = job.generation.partitions[partition].report;
-  const bool is_known =
-      partition < layout.training_seconds_size() && report && report->has_training_density();
-  return layout.expected_seconds(partition) +
-         (is_known ? layout.training_seconds(partition) * (report->training_density() - 1) : 0);
+float get_training_density(const PartitionStatus& status) {
+  return status.report && status.report->has_training_density() ? status.report->training_density() : 1;
+}
+
+double compute_expected_seconds(const proto::Layout& layout, int partition, float training_density) {
+  const float training_seconds =
+      partition < layout.training_seconds_size() ? layout.training_seconds(partition) : 0;
+  return layout.expected_seconds(partition) + training_seconds * (training_density - 1);
 }
 
 // The timings without their measurements.
 std::vector<PartitionTiming> describe_partitions(const ClusterState& state, const Job& job) {
   std::map<CoreSet, CoreSetUsage> usages = compute_core_usage(state);
   const proto::Layout& layout = job.record.layout();
+  const std::vector<PartitionStatus>& partitions = job.generation.partitions;
+  const float min_density =
+      get_training_density(*std::ranges::min_element(partitions, {}, get_training_density));
   std::vector<PartitionTiming> timings;
   for (int index = 0; index < job.record.members_size(); ++index) {
     const Worker& worker = state.workers.at(get_member_name(job, index));
     const CoreSetUsage& usage = usages[get_core_set(worker)];
-    timings.push_back({.expected_seconds = compute_expected_seconds(job, index),
-                       .planned_speed = layout.relative_speeds(index),
-                       .was_only_starved = job.starved_workers.contains(worker.info.name()),
-                       .core_set_index = usage.worker_count > 1 ? std::optional(usage.index) : std::nullopt,
-                       .is_oversubscribed = usage.thread_count > worker.info.core_count()});
+    const double expected_seconds =
+        compute_expected_seconds(layout, index, get_training_density(partitions[index]));
+    const double min_seconds = compute_expected_seconds(layout, index, min_density);
+    timings.push_back(
+        {.expected_seconds = expected_seconds,
+         .max_overestimate = min_seconds > 0 ? std::max(expected_seconds / min_seconds, 1.0) : 1,
+         .planned_speed = layout.relative_speeds(index),
+         .was_only_starved = job.starved_workers.contains(worker.info.name()),
+         .core_set_index = usage.worker_count > 1 ? std::optional(usage.index) : std::nullopt,
+         .is_oversubscribed = usage.thread_count > worker.info.core_count()});
   }
   return timings;
 }

@@ -104,9 +104,12 @@ std::optional<StepSample> make_step_sample(Step step, Instant time, std::span<co
       std::max({kRoundTripRatio * compute_median_of(timings, &PartitionTiming::round_trip_seconds),
                 kMinimumDelaySeconds, kRoundTripStepShare * usual_step_seconds});
   for (size_t index = 0; index < timings.size(); ++index) {
-    PartitionObservation observation{.critical_seconds = busy_seconds[index],
-                                     .slowdown = slowdowns[index],
-                                     .starvation = starvations[index]};
+    // Starvation needs no estimate, so it decides within that one's uncertainty.
+    PartitionObservation observation{
+        .critical_seconds = busy_seconds[index],
+        .slowdown = std::clamp(starvations[index], slowdowns[index],
+                               slowdowns[index] * timings[index].max_overestimate),
+        .starvation = starvations[index]};
     const double threshold = observation.starvation > kStarvedRatio ? kStarvedSlowdown : kStragglerSlowdown;
     if (observation.slowdown > threshold &&
         own_seconds[index] > std::max(threshold * median_seconds, min_busy_seconds)) {

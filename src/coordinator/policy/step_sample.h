@@ -22,6 +22,8 @@ struct PartitionTiming {
 
   // Proportional to the partition's work.
   double expected_seconds = 1;
+  // The factor by which it may be too high: the last layer does not always skip the nodes without a loss.
+  double max_overestimate = 1;
   // The speed of its worker, at most 1, for which the partition map was balanced.
   double planned_speed = 1;
   // As SpeedEstimate::is_only_starved, when its share was reduced.
