@@ -10,6 +10,8 @@ An independent retest found two faults in the first version. It waited without a
 
 **Limit.** A machine that is down during the comparison, or does not open its copy within that timeout, is no evidence. No running process then knows of its version. The comparison is not repeated when it returns, because copies may be updated while a job runs.
 
+A submission with a checksum, which `submit` sends if it can read the path, still trains on that version although a worker has another. Versions have no order, so such a worker looks like one that missed an update, which must stop no job.
+
 **Cost.** Each worker opens the dataset once per such submission. A short job's success can wait one failure timeout for a silent worker or a blocked disk. The job's record has one more field.
 
 **Tests.** `test_job_does_not_succeed_on_an_outdated_dataset_while_an_idle_worker_has_the_newer_one`, which was expected to fail, `DatasetComparisonTest`, and `ProberTest.EachVersionRequestOpensTheDatasetOnceAndIsAnsweredAlthoughItBlocks`.

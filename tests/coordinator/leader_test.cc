@@ -326,13 +326,15 @@ TEST_F(SevereStragglerTest, LeavesTheJobIfItDelaysStepsWithTheMinimumShare) {
 class ReturningShareTest : public RunningJobTest {
  protected:
   // Runs ten minutes, and returns the share of "b" after each move.
-  std::vector<float> list_new_shares(float processor_slowdown, float starvation, float fixed_share = 0.15) {
+  std::vector<float> list_new_shares(float processor_slowdown, float starvation, float fixed_share = 0.15,
+                                     float min_starved_share = 0) {
     std::vector<float> shares;
     for (int second = 0; second < 600; ++second) {
       const float share = get_job().record.layout().relative_speeds(1);
       const float cpu_seconds = 0.1F * processor_slowdown * std::lerp(fixed_share, 1.0F, share);
       set_step_timing("a", ++step_, 0.1).set_cpu_seconds(0.1);
-      set_step_timing("b", step_, starvation * cpu_seconds).set_cpu_seconds(cpu_seconds);
+      set_step_timing("b", step_, (share < min_starved_share ? 1 : starvation) * cpu_seconds)
+          .set_cpu_seconds(cpu_seconds);
       advance_seconds(1);
       if (const std::optional<Move> move = get_job().generation.move) {
         shares.push_back(static_cast<float>(move->targets.at(1).relative_speed));
@@ -349,9 +351,17 @@ class ReturningShareTest : public RunningJobTest {
   Step step_ = 0;
 };
 
-TEST_F(ReturningShareTest, StarvedWorkerGetsItsShareBackAtOnceAlthoughFixedCostsMakeItLookSlow) {
+TEST_F(ReturningShareTest, StarvedWorkerGetsItsShareBackAlthoughFixedCostsMakeItLookSlow) {
   ASSERT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/4), ElementsAre(Lt(0.2)));
-  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/1), ElementsAre(1));
+  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/1), ElementsAre(0.3F, 1));
+}
+
+TEST_F(ReturningShareTest, StarvationThatASmallShareHidesIsFoundWithoutDelayingAStep) {
+  ASSERT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/10, /*fixed_share=*/0),
+              ElementsAre(Lt(0.1)));
+  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/3, /*fixed_share=*/0,
+                              /*min_starved_share=*/0.2),
+              ElementsAre(0.3F));
 }
 
 TEST_F(ReturningShareTest, ProcessorThatHasRecoveredGetsItsShareBackInSteps) {

@@ -259,7 +259,7 @@ TEST_F(StragglerDetectorTest, LinkIsSlowAlthoughAStepLastsManyOfItsRoundTrips) {
   EXPECT_LT(get_speeds().at(1), 1);
 }
 
-TEST_F(StragglerDetectorTest, WorkerThatIsStillSlowKeepsItsSmallShare) {
+TEST_F(StragglerDetectorTest, WorkerThatIsStillSlowGetsOnlyTheShareOfItsSpeed) {
   timings_[0] = {.busy_seconds = 2.5 * 0.1 * kBusySeconds, .expected_seconds = 0.1, .planned_speed = 0.1};
   run_steps(20);
   EXPECT_NEAR(get_speeds().at(0), 0.72 / 2.5, 1e-9);
@@ -275,6 +275,14 @@ TEST_F(StragglerDetectorTest, EndOfStarvationRestoresAShareWithHighFixedCosts) {
   run_steps(20);
   EXPECT_THAT(get_speeds(), ElementsAre(0.1, 1, 1, 1));
   timings_[0].busy_seconds = timings_[0].cpu_seconds;
+  run_steps(12);
+  EXPECT_THAT(get_speeds(), ElementsAre(0.3, 1, 1, 1));
+  detector_ = {};
+  timings_[0] = {.busy_seconds = 0.55 * kBusySeconds,
+                 .cpu_seconds = 0.55 * kBusySeconds,
+                 .expected_seconds = 0.3,
+                 .planned_speed = 0.3,
+                 .was_only_starved = true};
   run_steps(12);
   EXPECT_THAT(get_speeds(), Each(1));
 }

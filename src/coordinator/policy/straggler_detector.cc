@@ -46,6 +46,10 @@ constexpr double kSpeedMargin = 0.72;
 // It gets its whole share back once its speed exceeds that margin, and a larger one once its busy time is
 // below this share of the median.
 constexpr double kRecoveredBusyRatio = 0.5;
+// A small share fits into a CPU quota or between another process's time slices, so it shows neither. A share
+// below the first of these rises at most to the second.
+constexpr double kMinObservableShare = 0.2;
+constexpr double kTrialShare = 0.3;
 // A starved worker needs up to this many times the CPU time, to refill its caches after each stop.
 constexpr double kMaxStarvedCpuRatio = 2;
 
@@ -112,14 +116,14 @@ double estimate_recovered_speed(const Window& window, PartitionId partition, con
       return step.slowdown < slowdown && step.starvation <= kStarvedRatio;
     });
   };
-  if (timing.planned_speed == 1 || is_slowdown_below(1 / kSpeedMargin)) {
-    return 1;
-  }
-  if (!is_slowdown_below(kRecoveredBusyRatio / timing.planned_speed)) {
+  const double busy_ratio = timing.was_only_starved ? kSpeedMargin : kRecoveredBusyRatio;
+  if (timing.planned_speed == 1 ||
+      !is_slowdown_below(std::max(busy_ratio / timing.planned_speed, 1 / kSpeedMargin))) {
     return timing.planned_speed;
   }
   const double slowdown = compute_observed_median(window, partition, &PartitionObservation::slowdown);
-  return timing.was_only_starved || slowdown < 1 / kSpeedMargin ? 1 : kSpeedMargin / slowdown;
+  const double speed = timing.was_only_starved || slowdown < 1 / kSpeedMargin ? 1 : kSpeedMargin / slowdown;
+  return timing.planned_speed < kMinObservableShare ? std::min(speed, kTrialShare) : speed;
 }
 
 double estimate_speed(const Window& window, PartitionId partition, StragglerCause cause,
@@ -129,9 +133,11 @@ double estimate_speed(const Window& window, PartitionId partition, StragglerCaus
   }
   if (cause == StragglerCause::kCompute) {
     // A core that happens to be fast now hides a part of the starvation, and will not stay fast.
-    return kSpeedMargin / compute_median_of(window, [&](const StepSample& sample) {
-             return std::max(sample.partitions[partition].slowdown, sample.partitions[partition].starvation);
-           });
+    const double slowdown = compute_median_of(window, [&](const StepSample& sample) {
+      return std::max(sample.partitions[partition].slowdown, sample.partitions[partition].starvation);
+    });
+    // The cause may come from a longer window, which is no evidence of a recovery.
+    return std::min(kSpeedMargin / slowdown, timing.planned_speed);
   }
   return estimate_recovered_speed(window, partition, timing);
 }
