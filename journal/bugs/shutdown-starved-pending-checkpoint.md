@@ -7,3 +7,5 @@
 **Fix.** During a shutdown, a worker waits until the pending checkpoint is saved or its leader is gone. The job's other members then wait for it, so the steps of that time are the cost.
 
 **Test.** `WorkerControlTest.AShutdownRunsNoStepsWhileAnEarlierCheckpointIsPending`.
+
+The checker's scenario passed with the fix, on the seed that had failed. One run proves little there, because timing decides.

@@ -198,8 +198,8 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"seed", &Config::seed, "Seed of the initial weights, dropout masks and negative pairs", 0, 1e15},
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
-      // 4 halves the bytes of stale rows. It is not the default, because the accuracy matrix has only one cell
-      // with it. Select it when the network limits the steps (journal/default-rounding.md).
+      // 4 halves the bytes of stale rows. It is not the default, because the accuracy matrix has only one
+      // cell with it. Select it when the network limits the steps (journal/default-rounding.md).
       make_zero_automatic({"wire_bits", &Config::wire_bits,
                            "Bits per stale value: 4, 8, 16 or 32; auto is 8, and 4 can cost accuracy", 0,
                            32}),
