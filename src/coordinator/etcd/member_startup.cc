@@ -352,6 +352,15 @@ bool start_as_restart_peer(SupervisedMember& member, const CoordinatorConfig& so
   return true;
 }
 
+// A source that nobody reaches would still connect to the member with which the others restart without it,
+// and then be needed for every commit.
+bool can_deliver_invitation(SupervisedMember& member) {
+  return !member.status_send_times.empty() ||
+         std::ranges::any_of(member.cluster.coordinators, [&](const CoordinatorConfig& other) {
+           return member.find_recent_request(other.name).has_value();
+         });
+}
+
 SupervisorStatus begin_wait(SupervisedMember& member) {
   SupervisorStatus status{
       .wait_id = generate_nonzero_id(),
@@ -385,7 +394,8 @@ bool start_member_safely(SupervisedMember& member) {
     if (const auto source = find_restart_source_for_wait(member.cluster, statuses, status.wait_id)) {
       return start_as_restart_peer(member, *source, status);
     }
-    if (select_restart_source(statuses, member.may_omit_third()) == member.self.name) {
+    if (select_restart_source(statuses, member.may_omit_third()) == member.self.name &&
+        can_deliver_invitation(member)) {
       if (status.log.has_data()) {
         return start_as_source(member, statuses);
       }

@@ -109,12 +109,14 @@ std::optional<SupervisorReport> SupervisedMember::handle_status_request(const Su
                             own_entry->second.wait_id == status_.wait_id;
   SupervisorReport report{status_, is_same_wait ? fetched_statuses_ : SupervisorStatuses()};
   const auto entry = unreachable_supervisors_.find(request.name);
-  if (entry == unreachable_supervisors_.end() || entry->second.status_nonce == 0) {
+  const auto member_id = status_.member_ids.find(request.name);
+  // The sender's etcd ports may be blocked too, so it counts as absent unless it is one of only two members.
+  if (entry == unreachable_supervisors_.end() || entry->second.status_nonce == 0 ||
+      status_.member_ids.size() != 2 || member_id == status_.member_ids.end()) {
     return report;
   }
   // No address vouches for the sender, which may be a machine that was replaced.
-  const auto member_id = status_.member_ids.find(request.name);
-  if (request.status_nonce == entry->second.status_nonce && member_id != status_.member_ids.end() &&
+  if (request.status_nonce == entry->second.status_nonce &&
       member_id->second == request.status.log.member_id) {
     entry->second = {.status = request.status};
   }
@@ -158,8 +160,9 @@ bool SupervisedMember::may_send_status(const std::string& name) {
   const std::lock_guard lock(mutex_);
   const auto supervisor = unreachable_supervisors_.find(name);
   const auto request = received_requests_.find(name);
-  return supervisor != unreachable_supervisors_.end() && supervisor->second.status_nonce != 0 &&
-         request != received_requests_.end() && !request->second.has_quorum &&
+  return status_.member_ids.size() == 2 && supervisor != unreachable_supervisors_.end() &&
+         supervisor->second.status_nonce != 0 && request != received_requests_.end() &&
+         !request->second.has_quorum &&
          get_system_runtime().get_time() - request->second.receive_time < kPeerRequestTimeout;
 }
 

@@ -177,6 +177,20 @@ def test_overlapping_restarts_end_although_the_supervisor_port_of_the_third_is_b
     wait_for_commit(cluster, range(3))
 
 
+def test_coordinator_that_accepts_no_connection_is_omitted_from_a_restart(cluster):
+    ports = [str(port) for key, port in cluster.config["coordinators"][0].items() if key.endswith("_port")]
+    # Paused supervisors remove no member, so all three remain voters.
+    for name in COORDINATORS:
+        cluster.pause_process(name)
+    kill_processes(cluster, COORDINATORS)
+    add_firewall("", f"meta skgid != {FAULTY_GROUP_ID} tcp dport {{ {', '.join(ports)} }} drop;")
+
+    cluster.restart_process("coordinator-0", group=FAULTY_GROUP_ID)
+    restart_processes(cluster, COORDINATORS[1:])
+
+    wait_for_commit(cluster, [1, 2])
+
+
 def take_snapshot(cluster):
     """Returns once any coordinator may stop again."""
 
