@@ -138,6 +138,31 @@ TEST_F(RollbackGuardTest, EmptiedStoreAcceptsNoJobBeforeLiveWorkersCanConnect) {
   EXPECT_NO_THROW(require_initialized_store(state_));
 }
 
+TEST_F(RollbackGuardTest, RemovalReplacesABootstrapOnlyIfAListNamesTheMachine) {
+  change_record(state_).add_draining_machines("c");
+  start_machines(3);
+  const auto restart_without_marker = [&](const std::map<std::string, Bytes>& store) {
+    restart_on_store(store);
+    state_.rollback_guard.may_bootstrap = false;
+  };
+  restart_without_marker({});
+  start_workers({"x", "y", "z"});
+  restart_without_marker(store_);
+  start_workers({"x", "y"});
+  ASSERT_TRUE(does_guard_await_machine(state_, "z"));
+  remove_machine("z");
+  EXPECT_FALSE(state_.rollback_guard.is_active);
+  EXPECT_EQ(get_holder_names(), "");
+  restart_without_marker(store_);
+  start_workers({"x", "y"});
+  EXPECT_EQ(get_holder_names(), "");
+
+  start_workers({"c"});
+  remove_machine("a");
+  remove_machine("b");
+  EXPECT_TRUE(add_user("ada"));
+}
+
 TEST_F(RollbackGuardTest, StoreWithoutHoldersRestartsWithoutOneOfFiveMachines) {
   state_.config.is_simulated = false;
   start_machines(5);

@@ -109,8 +109,11 @@ void add_user(ApiClient& client, const AdministrationFlags& flags) {
   if (flags.allows_high_priority) {
     body["may_use_high_priority"] = *flags.allows_high_priority;
   }
+  // Coordinators ignore their copies of the marker if their credentials are read-only.
+  if (has_bootstrap_marker(client.get_cluster_config().credentials_directory)) {
+    bootstrap_cluster(client, flags);
+  }
   const std::string token = client.send_json("POST", "/v1/users", body).at("token");
-  record_completed_bootstrap(client);
   if (flags.output_directory.empty()) {
     fmt::print("{}\n", token);
     return;

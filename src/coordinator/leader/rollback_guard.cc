@@ -559,6 +559,18 @@ void give_up_machine(ClusterState& state, const std::string& machine) {
   if (!state.rollback_guard.is_active) {
     return;
   }
+  // A recorded removal also lets an empty store begin a history, so it must concern the earlier one.
+  if (is_bootstrap_required(state)) {
+    const proto::MetadataHeader& header = find_latest_header(state);
+    Holders holders = decode_holders(header.holders());
+    holders.merge(decode_holders(header.next_holders()));
+    holders.merge(list_holders_of_missing_versions(state));
+    holders.merge(list_diverged_workers(state));
+    holders.merge(list_unsigned_copy_holders(state));
+    if (!list_holder_machines(holders).contains(machine)) {
+      return;
+    }
+  }
   // The removal must follow every version that a list names.
   for (const proto::HolderList* list : list_holder_lists(state)) {
     const uint64_t term = list->header().version().term();
@@ -602,8 +614,8 @@ void require_initialized_store(const ClusterState& state) {
     throw_error(
         ErrorCode::kUnavailable,
         "the metadata store and the directories of all running workers are empty; start the workers "
-        "that have the cluster's directories, or run `halograph bootstrap` with the token of `cluster "
-        "init` to begin without jobs and users");
+        "that have the cluster's directories. If the cluster is new, or is to begin again without jobs "
+        "and users, run `halograph bootstrap` with the token of `cluster init`");
   }
   require_write_quorum(state);
   throw_error(ErrorCode::kUnavailable,

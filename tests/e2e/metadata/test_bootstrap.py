@@ -76,6 +76,10 @@ def test_marker_of_cluster_init_is_valid_only_if_it_can_be_removed(tmp_path, is_
             empty_directories(cluster)
             restart_processes(cluster, FIRST_NODES)
         assert get_job_list_reply(cluster).status == 503
+        if is_read_only:
+            # The administrator's directory is writable.
+            subprocess.run(["umount", "--lazy", credentials], check=True)
+            cluster.run_command("user", "add", "ada")
 
 
 @pytest.mark.parametrize("command", [["workers"], ["user", "add", "ada"]], ids=" ".join)
