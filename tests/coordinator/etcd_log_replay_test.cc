@@ -58,9 +58,13 @@ TEST(EtcdLogReplayTest, SourceInvitesNoPartnerWhileItsMembersAreOutdated) {
                                     .member_id = member_ids.at(config.coordinators[index].name),
                                     .position = {.term = 1, .index = index}},
                             .member_ids = member_ids};
-    servers.push_back(
-        serve_supervisor_status(config, config.coordinators[index],
-                                [=](const SupervisorRequest&) { return SupervisorReport{status}; }));
+    const auto handle_request = [&source, status,
+                                 name = config.coordinators[index].name](const SupervisorRequest&) {
+      // A waiting supervisor requests the source's status too.
+      source.handle_status_request({.name = name, .is_waiting = true});
+      return SupervisorReport{status};
+    };
+    servers.push_back(serve_supervisor_status(config, config.coordinators[index], handle_request));
   }
 
   EtcdTestCluster::wait_until("the start of the source", [&] { return start_member_safely(source); });
