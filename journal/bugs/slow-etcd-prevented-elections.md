@@ -12,4 +12,4 @@ An independent test of this fix still found no leader for 31 to over 50 s at 0.4
 
 **Cost.** If that member fails between the read and the write, the election takes up to 4 s longer.
 
-**Test.** `test_leader_is_elected_on_slow_disks`.
+**Test.** `test_leader_is_elected_on_slow_disks`. It failed once on an overloaded host, which 26 further runs did not repeat. With ten at a time on two busy cores they took up to 42 s, near its limit of 50 s for the election. `strace` stops etcd at every system call, which is the likely cause, but that was not isolated.
