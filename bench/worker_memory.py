@@ -5,6 +5,7 @@ reservation. The job has no spare, so it continues on the remaining workers.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import re
@@ -57,12 +58,15 @@ class Measurement:
 
     def fetch_reserved_bytes(self) -> int:
         config = json.loads((self.directory / "cluster.json").read_text())
-        request = urllib.request.Request(
-            f"{config['coordinator_urls'][0]}/v1/jobs/{self.job_id}",
-            headers={"Authorization": f"Bearer {Path(config['token_file']).read_text().strip()}"},
-        )
-        with urllib.request.urlopen(request) as response:
-            return int(json.load(response)["summary"]["estimated_worker_memory_bytes"])
+        headers = {"Authorization": f"Bearer {Path(config['token_file']).read_text().strip()}"}
+        while time.monotonic() < self.deadline:
+            for url in config["coordinator_urls"]:
+                request = urllib.request.Request(f"{url}/v1/jobs/{self.job_id}", headers=headers)
+                # Only the leader answers.
+                with contextlib.suppress(OSError), urllib.request.urlopen(request, timeout=30) as response:
+                    return int(json.load(response)["summary"]["estimated_worker_memory_bytes"])
+            time.sleep(POLL_SECONDS)
+        raise TimeoutError(f"no coordinator returned the summary of {self.job_id}")
 
     def wait_for_progress(self, is_reached: Callable[[Any], object]) -> Any:
         while not is_reached(progress := json.loads(self.run_client("status", self.job_id, "--json"))):
@@ -106,6 +110,8 @@ class Measurement:
         progress = self.save_later_step(progress["step"] + STEPS_PER_PHASE)
         self.report_peaks("checkpoint after the kill", progress)
         print(self.run_client("logs", self.job_id), end="")
+        logs = "".join(path.read_text() for path in self.directory.glob("logs/coordinator-*.log"))
+        print(f"{logs.count('leading term')} leader terms, {logs.count(' is lost: ')} lost workers")
 
 
 def main() -> None:
