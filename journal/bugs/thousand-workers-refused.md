@@ -1,0 +1,11 @@
+# The main job was refused on 1,000 workers of one host
+
+**Found** by the benchmarks of 0.4.0, which reserved 139 MiB per worker, or 136 GiB on a host with 126. Its real use had not been measured.
+
+**Cause and fix.** The estimate was too high. After the corrections of this release, such as [that of the connections](connections-missing-from-reservation.md), it is 117 MiB, and the job is admitted. Their separate effects on this job were not measured.
+
+**Test.** `python -m bench.worker_memory`, once, outside the suite; [the benchmarks](../../docs/benchmarks.md) have its figures. Every peak stayed within the reservation through checkpoints, a killed worker and the move to 999 workers. The survivors kept step 131, although step 116 was the last one saved. The model's accuracy was not checked.
+
+An earlier attempt reached its first checkpoint, and then failed in the script, which asked only the first coordinator for the reservation and got status 503.
+
+**Still open.** Every worker reserves what the largest partition needs, and the host used 53 of the reserved 115 GiB. So a job whose partitions fit together can still be refused (`test_host_admits_a_job_whose_partitions_fit_together`). With 31 workers per core, the leader changed once without a fault, and five manifests took long enough to show the job as `stalled`. The causes were not traced.
