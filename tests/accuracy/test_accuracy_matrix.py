@@ -134,6 +134,16 @@ def test_job_on_half_of_the_validation_nodes_of_purchases_is_within_the_limit(tm
     assert measure_gap(runner, "purchases-half", 12, {"seed": 8815}) > -1
 
 
+def test_job_that_moves_to_a_high_cut_after_its_start_stays_fresh_from_its_next_step(runner):
+    assert runner.prepare_graph("upstream-sums-77")
+    outcome = runner.run_job(Job("upstream-sums-77", 1, {"hidden": 32, "steps": 145}, moves=((136, 4),)))
+
+    ((step, decision),) = outcome["guard_decisions"]
+    assert step == 137
+    assert "of the edges are cut" in decision
+    assert outcome["fresh_step_count"] == 145
+
+
 def test_main_job_reads_stale_rows_in_every_step_after_its_start(runner):
     settings = {**SHORT_JOB, "dropout": 0.1}
     result = run_cell(runner, Cell("large", "road-sensor-200k", settings, 8, seed_count=1), first_seed=3)
