@@ -16,12 +16,31 @@ A graph without validation nodes gives no evidence, so its jobs stay synchronous
 
 Most jobs on small graphs now stay synchronous. Tests of stale rows, damping and averaging on such graphs set `--synchronous-steps`.
 
-## What it does not fix
+## What it did not fix
 
-The narrow captured GAT on `relay-ring` has both kinds of evidence, and still ends 1.03 and 1.13 points behind on the validation and test splits with seed 3.
+A narrow captured GAT and a narrow GIN still missed. Looking for them and for a late plateau led to four more changes:
 
-An independent test of this change found a GIN of width 16 on 100,000 nodes whose loss happened not to rise before step 64 with one of four seeds. It ended 1.10 points behind, while its reference moves by 2.5 points with the worker count. Untried: no early end for GIN.
+- [No early end of the start](bugs/plateau-after-early-end.md).
+- [Only GraphSAGE and GCN become stale](bugs/layer-types-missed-accuracy.md).
+- [No floor of the loss scale without dropout](bugs/floor-hid-curvature.md).
+- [A limit of 20% on the cut](bugs/high-cut-missed-accuracy.md).
+
+[The guide](../docs/guide/accuracy.md#the-matrix) has the matrix after all of them. Its 0.4.0 column ran the main job's ten graphs for 400 steps instead of 1,000.
+
+Two of its jobs still miss at earlier last steps, both with weight decay and without dropout, and so did 5 of 100 further narrow jobs. Not tried: postponing the end of the start until the accuracy has levelled off. The main job is at its steepest at step 128, so it would lose most of its stale steps.
 
 ## The main job
 
-`bench/main_job.sh --nodes 2000000 --seed 41077` has the same digest as with 0.4.0, 335 stale steps, and 95.90% against 95.91% synchronous. Three alternating runs took 49.3, 49.3 and 48.8 s, against 49.9, 49.2 and 48.9 s with 0.4.0. Synchronous training took 56.7 s.
+With the early end, `bench/main_job.sh --nodes 2000000 --seed 41077` had the digest of 0.4.0 and 335 stale steps, and took 49 s against 57 s synchronously. It now has 271, and [the guide](../docs/guide/accuracy.md#which-jobs-use-stale-rows) has its times on loopback, about 3% more. On 64 machines with capped links, a fresh step took about 0.4 s longer than a stale one, so the 64 steps should add 25 s to 228 s. That was not measured.
+
+On 2 and 10 million nodes, three seeds each, its smallest decrease in one step was 0.14%, its decrease at the end of the start 40 to 50% per quarter, and its generalization gap at most 0.6%.
+
+## Long jobs with faults
+
+These ran with the guard of 0.4.0, and were not repeated. Each job ran 10,000 steps on a local cluster of 4 workers and a spare. Ten faults of 8 s paused a worker, or killed workers or a coordinator. The references ran undisturbed.
+
+| Graph | Settings | Fresh steps | Final gap: validation, test | Worst gap at any 25th step |
+|---|---|---|---|---|
+| road-sensor, 200,000 nodes | hidden 32, dropout 0.1, seed 5001 | 3,985 | -0.03, +0.19 | -0.16 |
+| payments | seed 5003 | 150 | -0.04, -0.52 | -0.54 |
+| purchases | hidden 256, 2 layers, rate 0.03, seed 5004 | 5,379 | -0.41, +0.10 | -0.62 |

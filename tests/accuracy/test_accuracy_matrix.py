@@ -206,6 +206,20 @@ def test_job_whose_plateau_begins_late_in_its_start_has_the_bits_of_its_referenc
     assert_has_bits_of_reference(runner, Job(graph, 2, {"hidden": 16, "steps": 140, "seed": seed}))
 
 
+@pytest.mark.xfail(
+    reason="docs/known-issues.md; the gap depends on the instruction set", strict=False, raises=AssertionError
+)
+def test_job_whose_plateau_begins_long_after_its_start_is_within_the_limit(runner):
+    assert measure_gap(runner, "upstream-sums-10", 4, {"hidden": 16, "steps": 560, "seed": 80005}) > -1
+
+
+@pytest.mark.xfail(
+    reason="docs/known-issues.md; the gap depends on the instruction set", strict=False, raises=AssertionError
+)
+def test_job_that_ends_while_its_accuracy_rises_steeply_is_within_the_limit(runner):
+    assert measure_gap(runner, "upstream-sums-10", 4, {"hidden": 16, "steps": 270, "seed": 80020}) > -1
+
+
 def test_narrow_captured_gat_is_within_the_limit(tmp_path):
     """With stale rows, about one seed in five misses, so the job must have the bits of its reference."""
     captured = pytest.importorskip("bench.accuracy.captured")
