@@ -93,3 +93,12 @@ def test_administrator_removes_the_marker_of_a_cluster_that_has_formed(start_clu
     marker.touch()
     cluster.run_command(*command)
     assert not marker.exists()
+
+
+@pytest.mark.xfail(reason="a copy of the marker equals a new cluster's", strict=True, raises=AssertionError)
+def test_marker_that_is_deployed_again_begins_no_second_history(start_cluster):
+    cluster = start_cluster("--failure-timeout", 2, machines=3)
+    empty_directories(cluster)
+    (cluster.directory / "credentials/bootstrap").touch()
+    restart_processes(cluster, FIRST_NODES)
+    assert get_job_list_reply(cluster).status == 503
