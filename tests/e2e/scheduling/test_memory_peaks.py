@@ -238,3 +238,23 @@ def test_survivors_of_a_crash_stay_within_the_reservation(start_cluster, tmp_pat
     job.save_checkpoint()
 
     assert read_peak_bytes(cluster) <= get_reserved_bytes(cluster, job.job_id)
+
+
+@pytest.mark.xfail(strict=False, **KNOWN_ISSUE)
+def test_job_with_a_high_staleness_stays_within_its_reservation_in_a_recovery(start_cluster, tmp_path):
+    """The drift predictors have a sample for each phase, and make up most of the cache state."""
+    arrays = make_ring_arrays(1000, 16)
+    arrays["edge_index"] = np.random.default_rng(0).integers(0, 1000, (2, 4000))
+    cluster = start_cluster(machines=4)
+    flags = ("--hidden", 384, "--staleness", 64, "--guard", "off")
+    job = EndlessJob(cluster, prepare_arrays(tmp_path, arrays), 4, *flags)
+    job.advance_steps(70)
+    job.save_checkpoint()
+
+    cluster.kill_process("worker-1")
+    cluster.restart_process("worker-1")
+    job.wait_for_fields(state="running", recovery_count=1)
+    job.advance_steps(20)
+    job.save_checkpoint()
+
+    assert read_peak_bytes(cluster) <= get_reserved_bytes(cluster, job.job_id)
