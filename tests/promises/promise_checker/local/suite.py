@@ -98,6 +98,7 @@ SCENARIOS = {
         workload="automatic",
         config={},
     ),
+    "denoised": Scenario(CRASHES, ("stale steps", "recoveries"), workload="denoised", config={}),
 }
 
 
