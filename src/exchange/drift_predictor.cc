@@ -184,6 +184,14 @@ void DriftPredictor::score_forecasts(Step step, CacheErrorSums& error_sums) {
   }
 }
 
+size_t DriftPredictor::get_max_state_bytes() const {
+  size_t byte_count = sizeof(scores_);
+  for (const size_t sample : version_samples_) {
+    byte_count += sizeof(uint64_t) + get_matrix_bytes(regression_->get_sample_rows(sample)).size();
+  }
+  return byte_count;
+}
+
 void DriftPredictor::save_state(ByteWriter& writer) const {
   writer.write_value(scores_);
   for (const size_t sample : version_samples_) {

@@ -43,6 +43,7 @@ class DriftPredictor {
   void record_forecasts(Step step);
   void score_forecasts(Step step, CacheErrorSums& error_sums);
 
+  size_t get_max_state_bytes() const;
   // Valid while no frame is pending.
   void save_state(ByteWriter& writer) const;
   void restore_state(ByteReader& reader);

@@ -343,14 +343,17 @@ void StaleExchange::save_state(Bytes& output) {
   writer.write_value(first_stale_step_);
   writer.write_value(effects_.cache_errors);
   writer.write_sized(effects_.curvatures);
-  for (const DriftPredictor& predictor : predictors_) {
-    predictor.save_state(writer);
-  }
   size_t max_byte_count = output.size();
+  for (const DriftPredictor& predictor : predictors_) {
+    max_byte_count += predictor.get_max_state_bytes();
+  }
   for (const Channel* channel : channels_) {
     max_byte_count += channel->cache.get_max_state_bytes();
   }
   reserve_large_bytes(output, max_byte_count, pool_);
+  for (const DriftPredictor& predictor : predictors_) {
+    predictor.save_state(writer);
+  }
   for (const Channel* channel : channels_) {
     channel->cache.save_state(writer);
   }
