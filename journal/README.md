@@ -219,6 +219,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [branch-on-graph-size](bugs/branch-on-graph-size.md) | A branch on the node count was captured as the small graph's branch |
 | [broken-link-preempts-useless-victim](bugs/broken-link-preempts-useless-victim.md) | A job with a broken link kept preempting a job on the machine that it could not reach |
 | [cancel-discarded-survivors-steps](bugs/cancel-discarded-survivors-steps.md) | `cancel` discarded the steps that survivors were about to save |
+| [cancellation-freed-paused-members-memory](bugs/cancellation-freed-paused-members-memory.md) | The end of a job freed the memory of a paused or hung member |
 | [cancelled-job-showed-discarded-step](bugs/cancelled-job-showed-discarded-step.md) | A cancelled job showed the figures of a discarded step |
 | [capture-left-parameters-frozen](bugs/capture-left-parameters-frozen.md) | `export_model` left parameters frozen |
 | [capture-overwrote-scripted-weights](bugs/capture-overwrote-scripted-weights.md) | `export_model` changed the weights of a TorchScript submodule |
@@ -279,6 +280,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [freed-model-states-stayed-in-the-heap](bugs/freed-model-states-stayed-in-the-heap.md) | Freed copies of the model state stayed in the heap |
 | [given-up-history-returned](bugs/given-up-history-returned.md) | A history that was given up replaced the kept one after a later rollback |
 | [global-factor-fused-into-edge-sum](bugs/global-factor-fused-into-edge-sum.md) | A parameter vector in an edge score ended each worker or stalled the job |
+| [high-cut-missed-accuracy](bugs/high-cut-missed-accuracy.md) | With a high cut, jobs missed although they had every kind of evidence |
 | [history-gives-previous-loss](bugs/history-gives-previous-loss.md) | The progress and the history sometimes gave a step the previous step's loss |
 | [history-request-crashed-coordinators](bugs/history-request-crashed-coordinators.md) | A request for an uploaded checkpoint's history crashed the leader |
 | [holders-that-store-nothing](bugs/holders-that-store-nothing.md) | Holders that could not receive the metadata stopped every save |
@@ -304,6 +306,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [loaded-encoder-standardized-twice](bugs/loaded-encoder-standardized-twice.md) | `load_model` standardized twice if its encoder came from `load_model` |
 | [loaded-model-could-not-be-captured](bugs/loaded-model-could-not-be-captured.md) | No model from `load_model` could be captured or exported |
 | [loaded-model-could-not-be-scripted](bugs/loaded-model-could-not-be-scripted.md) | `torch.jit.script` failed on a loaded model that converts its inputs |
+| [long-queue-slowed-metadata-copy](bugs/long-queue-slowed-metadata-copy.md) | A long queue slowed a holder's copy to one part per check |
 | [long-settings-broke-list](bugs/long-settings-broke-list.md) | One job's long setting made `list` unreadable for every user |
 | [lost-commit-deleted-saved-step](bugs/lost-commit-deleted-saved-step.md) | A step without any replica was reported as saved, and the saved weights were deleted |
 | [machine-that-opens-no-connection-stopped-saves](bugs/machine-that-opens-no-connection-stopped-saves.md) | A machine that could open no connection stopped a job's saves |
@@ -352,6 +355,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [predict-edges-of-unlabeled-dataset](bugs/predict-edges-of-unlabeled-dataset.md) | `predict` did not score the edges of a dataset without pairs |
 | [predict-evaluates-links-that-are-edges](bugs/predict-evaluates-links-that-are-edges.md) | `predict` evaluated links that carried messages |
 | [predict-selected-other-edges](bugs/predict-selected-other-edges.md) | `predict` used other rows of a labeled edge list than training |
+| [predictor-state-grew-by-doubling](bugs/predictor-state-grew-by-doubling.md) | A high staleness exceeded the reservation |
 | [prefetch-missed-dataset-cache](bugs/prefetch-missed-dataset-cache.md) | A worker downloaded its next partition twice |
 | [product-of-parameters-uses-stale-operand](bugs/product-of-parameters-uses-stale-operand.md) | A product of two parameters used the previous pass's operand |
 | [progress-overstated-what-was-known](bugs/progress-overstated-what-was-known.md) | The progress named a wrong step and a wrong remaining time |
@@ -365,6 +369,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [replaced-checks-are-less-strict](bugs/replaced-checks-are-less-strict.md) | Fault tests had become less strict |
 | [replaced-coordinator-resolves-itself](bugs/replaced-coordinator-resolves-itself.md) | A replaced coordinator that resolved its host name to itself removed its successor's member |
 | [replay-from-copied-replicas-failed](bugs/replay-from-copied-replicas-failed.md) | A replay could not continue from the workers' copied files |
+| [replay-record-exceeds-reservation](bugs/replay-record-exceeds-reservation.md) | The replay of a long job exceeded its reservation |
 | [replay-takes-other-instruction-set](bugs/replay-takes-other-instruction-set.md) | A crash failed a replay on mixed instruction sets |
 | [replica-target-stayed-in-own-rack](bugs/replica-target-stayed-in-own-rack.md) | After 3 s without another rack, both replicas stayed in the job's own rack |
 | [request-mark-in-later-transaction](bugs/request-mark-in-later-transaction.md) | A repeated request failed although it had taken effect |
@@ -385,6 +390,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [shared-crash-discards-victims-steps](bugs/shared-crash-discards-victims-steps.md) | One crash made a job of a lower priority lose its survivors' steps |
 | [shrunk-job-never-grows-back](bugs/shrunk-job-never-grows-back.md) | A shrunk job never grew back if memory was tight |
 | [shutdown-lost-steps-silently](bugs/shutdown-lost-steps-silently.md) | A shutdown gave up unsaved steps without a warning |
+| [shutdown-starved-pending-checkpoint](bugs/shutdown-starved-pending-checkpoint.md) | A job kept training after SIGTERM, and starved its pending checkpoint |
 | [silent-holder-blocked-restore](bugs/silent-holder-blocked-restore.md) | One holder that sent nothing blocked a restore |
 | [silent-member-blamed-on-disks](bugs/silent-member-blamed-on-disks.md) | A paused worker was reported as a fault of the disks |
 | [single-class-dataset-taken-for-class-zero](bugs/single-class-dataset-taken-for-class-zero.md) | A dataset of one text class was scored and fine-tuned as class 0 |
@@ -417,6 +423,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [sweep-stored-class-names-per-job](bugs/sweep-stored-class-names-per-job.md) | A sweep blocked the leader, because each job stored its dataset's class names |
 | [sweep-wait-ignored-timeout](bugs/sweep-wait-ignored-timeout.md) | `wait SWEEP --timeout` continued while jobs kept ending |
 | [tests-raced-with-limits](bugs/tests-raced-with-limits.md) | Two tests failed now and then |
+| [thousand-workers-refused](bugs/thousand-workers-refused.md) | The main job was refused on 1,000 workers of one host |
 | [thread-limit-stopped-saves](bugs/thread-limit-stopped-saves.md) | A member that could not start a thread stopped all saves |
 | [time-category-depends-on-resolution](bugs/time-category-depends-on-resolution.md) | One time became two categories in parts of two resolutions |
 | [time-column-becomes-weight](bugs/time-column-becomes-weight.md) | Unix times became edge weights beside a label column |

@@ -1,6 +1,6 @@
 # Where the main job's time goes
 
-**The [main job](../docs/benchmarks.md#the-main-job) takes 167 s, which is 5.9 times its limit of 28.5 s.** The machines are mostly busy, at a third of their peak rate, and a fifth of the time is the long tail of slower machines. Nothing was optimized after this measurement.
+**The [main job](../docs/benchmarks.md#the-main-job) takes 167 s, which is 5.9 times its limit of 28.5 s.** The machines are mostly busy, at a third of their peak rate, and a fifth of the time is the long tail of slower machines. Nothing was optimized after this measurement. A later fix [lengthened the synchronous start](bugs/plateau-after-early-end.md) from 64 to 128 steps; at the times below, that adds about 12 s.
 
 ## Method
 
