@@ -157,13 +157,6 @@ nlohmann::json make_submission_body(ApiClient& client, const Submission& submiss
   if (!checksum.empty()) {
     body["dataset_checksum"] = checksum;
   }
-  if (submission.checkpoint) {
-    require_valid_continuation(*submission.checkpoint, submission.config);
-    warn_of_missing_history(*submission.checkpoint);
-    body["initial_state_upload"] = upload_checkpoint(client, *submission.checkpoint);
-  } else if (!submission.initial_model_state.empty()) {
-    body["initial_state_upload"] = create_upload(client, "/v1/uploads", submission.initial_model_state);
-  }
   if (submission.replay) {
     body["partition_maps"] =
         select_replay_maps(submission.replay->partition_maps, /*first_step=*/0, kMaxSubmittedMapCount);
@@ -171,6 +164,13 @@ nlohmann::json make_submission_body(ApiClient& client, const Submission& submiss
     if (nlohmann::json maps = list_remaining_replay_maps(*submission.checkpoint); !maps.empty()) {
       body["partition_maps"] = std::move(maps);
     }
+  }
+  if (submission.checkpoint) {
+    require_valid_continuation(*submission.checkpoint, submission.config);
+    warn_of_missing_history(*submission.checkpoint);
+    body["initial_state_upload"] = upload_checkpoint(client, *submission.checkpoint);
+  } else if (!submission.initial_model_state.empty()) {
+    body["initial_state_upload"] = create_upload(client, "/v1/uploads", submission.initial_model_state);
   }
   return body;
 }
