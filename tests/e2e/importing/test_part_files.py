@@ -28,7 +28,7 @@ def test_a_part_with_only_the_header_names_the_columns_of_later_parts(tmp_path):
     write_rows(tmp_path / "edges/part-0.csv", "destination,source,distance", [])
     write_rows(tmp_path / "edges/part-1.csv", None, [])
     write_rows(tmp_path / "edges/part-2.csv", None, [(*edge, 7.5) for edge in EDGES[:, ::-1]])
-    expected = import_graph(write_rows(tmp_path / "whole.csv", "source,target", EDGES)).manifest
+    expected = import_graph(write_rows(tmp_path / "whole.csv", "source,destination", EDGES)).manifest
     assert import_graph(tmp_path / "edges").manifest == expected
 
 
