@@ -231,6 +231,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [categories-exceed-job-record](bugs/categories-exceed-job-record.md) | `prepare` accepted more categorical columns than a job can record |
 | [category-named-nan](bugs/category-named-nan.md) | The category `Nan` was merged with the missing values |
 | [changed-coordinator-count-hangs](bugs/changed-coordinator-count-hangs.md) | A cluster whose coordinator count was edited answered no request, and named no remedy |
+| [checker-refused-step-whose-cache-was-lost](bugs/checker-refused-step-whose-cache-was-lost.md) | The promise checker refused a step whose cache was lost after its commit |
 | [checkpoint-beyond-last-step](bugs/checkpoint-beyond-last-step.md) | A checkpoint request named a step after the job's last |
 | [checkpoints-filled-coordinators-disks](bugs/checkpoints-filled-coordinators-disks.md) | New checkpoints could fill the disks that workers share with coordinators |
 | [closure-keeps-mode-of-original](bugs/closure-keeps-mode-of-original.md) | Dropout behind a lambda ignored the training mode |
@@ -246,6 +247,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [dashboard-worker-counts](bugs/dashboard-worker-counts.md) | The dashboard's counts of workers did not add up |
 | [defragmentation-crashed-etcd](bugs/defragmentation-crashed-etcd.md) | A defragmentation without enough space crashed etcd after every start |
 | [derivation-ignores-column-flags](bugs/derivation-ignores-column-flags.md) | `prepare DATASET --redraw-split` ignored `--sample-weight-column` |
+| [dip-after-an-alarm](bugs/dip-after-an-alarm.md) | A job that ends just after an alarm can be almost 2 points behind |
 | [directed-model-accepts-added-reverses](bugs/directed-model-accepts-added-reverses.md) | A model of a directed graph accepted a dataset with added reverse edges |
 | [directory-locks-without-flock](bugs/directory-locks-without-flock.md) | Directory locks excluded nothing on a file system without `flock` |
 | [drain-stalls-job-with-update](bugs/drain-stalls-job-with-update.md) | A drain stopped a job whose pending update the other machines could not hold |

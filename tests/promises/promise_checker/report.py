@@ -21,7 +21,9 @@ class Promise(enum.Enum):
     FILES_DELETED = "a deleted job's files disappear from every worker"
     RESUMES_FROM_SAVED_STEP = "no saved step is computed again"
     EARLY_EXPORT = "the export of a running job has the weights of a step of its final history"
-    SURVIVOR_CHECKPOINT = "a checkpoint without caches follows a recovery, and precedes a fresh pass"
+    SURVIVOR_CHECKPOINT = (
+        "a checkpoint without caches follows a recovery or their loss, and precedes a fresh pass"
+    )
     EACH_STEP_ONCE = "the history has each step once"
     EACH_PASS_ONCE = "each computed pass joins exactly one update"
     SAME_REPLAY = "a job whose digest is not comparable has its replay's history and predictions"

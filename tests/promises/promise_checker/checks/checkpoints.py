@@ -9,6 +9,7 @@ from ..records import Record
 from ..report import Promise, Report
 from .holdings import Holding, Holdings
 from .replies import get_saved_step
+from .results import was_cache_lost
 
 # In failure timeouts. It is several times the longest outage of a worker in a run on one host.
 DELETION_TIMEOUT = 20
@@ -91,19 +92,23 @@ def check_manifests(checkpoint: SavedCheckpoint, report: Report) -> None:
     )
 
 
-def check_survivor_checkpoint(job: JobEvidence, checkpoint: SavedCheckpoint, report: Report) -> None:
+def check_survivor_checkpoint(
+    evidence: Evidence, holdings: Holdings, job: JobEvidence, checkpoint: SavedCheckpoint, report: Report
+) -> None:
     manifest = checkpoint.manifests[0]
     if not job.result or any(piece["name"].startswith("cache-") for piece in manifest["pieces"]):
         return
     history = job.result["history"]
     saved_entries = history[checkpoint.step - 1 : checkpoint.step]
     next_entries = history[checkpoint.step : checkpoint.step + 1]
+    is_from_survivors = any(entry["generation"] < manifest["generation"] for entry in saved_entries)
+    # Otherwise the auditors must have seen its caches, and faults must have taken every replica of one.
+    next_generation = manifest["generation"] + (0 if is_from_survivors else 1)
     report.check_promise(
         Promise.SURVIVOR_CHECKPOINT,
-        any(entry["generation"] < manifest["generation"] for entry in saved_entries)
+        (is_from_survivors or was_cache_lost(evidence, holdings, job, checkpoint.step, next_generation))
         and all(
-            entry["generation"] >= manifest["generation"] and entry["max_staleness"] == 0
-            for entry in next_entries
+            entry["generation"] >= next_generation and entry["max_staleness"] == 0 for entry in next_entries
         ),
         f"{job.job_id} saved step {checkpoint.step} without caches in generation {manifest['generation']},",
         f"and its history has {saved_entries + next_entries}",
@@ -275,7 +280,7 @@ def check_checkpoints(evidence: Evidence, holdings: Holdings, report: Report) ->
         check_final_replicas(evidence, holdings, job, report)
         for checkpoint in find_checkpoints(job, evidence.clock_tolerance):
             check_manifests(checkpoint, report)
-            check_survivor_checkpoint(job, checkpoint, report)
+            check_survivor_checkpoint(evidence, holdings, job, checkpoint, report)
             if job.submission["role"] == "disturbed":
                 replica_checker.check_checkpoint(checkpoint)
     for audit, piece in holdings.damaged_pieces:
