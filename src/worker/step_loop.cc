@@ -104,6 +104,7 @@ void StepLoop::run_to_completion() {
   context_.checkpoint_timer.reset_baseline();
   context_.run.update_report([](proto::RunReport& report, StepStatistics& /*statistics*/) {
     report.set_phase(proto::RunReport::TRAINING);
+    report.set_is_step_in_progress(true);
   });
   context_.notify_change();
   while (!context_.trainer.is_finished()) {
@@ -115,6 +116,15 @@ void StepLoop::run_to_completion() {
 
 void StepLoop::wait_while_paused() {
   const Step step = get_step();
+  if (snapshot_step_ != step && !is_stop_step(step)) {
+    return;
+  }
+  const auto report_step_in_progress = [&](bool is_in_progress) {
+    context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
+      report.set_is_step_in_progress(is_in_progress);
+    });
+  };
+  report_step_in_progress(false);
   if (is_stop_step(step)) {
     if (const Bytes& maps = context_.trainer.get_model_state().replay_maps_json();
         context_.mesh.get_partition() == 0) {
@@ -127,9 +137,6 @@ void StepLoop::wait_while_paused() {
     context_.checkpoint_writer.expedite_checkpoint();
     context_.run.wait_for_controls(kNoDeadline, [](const RunControls& /*controls*/) { return false; });
   }
-  if (snapshot_step_ != step) {
-    return;
-  }
   context_.run.wait_for_controls(kNoDeadline, [&](const RunControls& controls) {
     const bool is_paused = controls.is_shutting_down || is_move_checkpoint(controls, step);
     if (is_paused) {
@@ -137,6 +144,7 @@ void StepLoop::wait_while_paused() {
     }
     return !is_paused;
   });
+  report_step_in_progress(true);
 }
 
 void StepLoop::run_step() {

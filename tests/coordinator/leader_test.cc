@@ -229,6 +229,19 @@ TEST_F(RunningJobTest, MembersAheadOfASavedShutdownCheckpointMayExit) {
   EXPECT_TRUE(get_directive("a").may_exit());
 }
 
+TEST_F(RunningJobTest, ShutdownWaitsForTheStepInProgressAfterASavedStep) {
+  save_checkpoint(10);
+  edit_run("a").set_is_step_in_progress(true);
+  heartbeats_.at("a").set_is_shutting_down(true);
+  advance_seconds(3);
+  EXPECT_FALSE(get_directive("a").may_exit());
+  edit_run("a").set_is_step_in_progress(false);
+  save_checkpoint(11);
+  advance_seconds(1);
+  EXPECT_EQ(get_saved_step(get_job()), 11);
+  EXPECT_TRUE(get_directive("a").may_exit());
+}
+
 TEST_F(RunningJobTest, FullDiskStallsTheJobAndThenGivesWayToASpare) {
   start_workers({"c"});
   edit_run("a").set_checkpoint_error("disk full");

@@ -360,6 +360,19 @@ TEST(SimulationTest, PlannedStopsCostNoStep) {
                  "cancelled job resumed", "job preempted", "running job resized"});
 }
 
+// Each step is saved while the next one runs, so a stop finds the member's reported step saved.
+TEST(SimulationTest, StopsAfterASavedStepCostNoStep) {
+  std::vector<Scenario> scenarios = draw_planned_stops(draw_selected_scenarios(24));
+  for (Scenario& scenario : scenarios) {
+    scenario.fault_kind = "SIGTERM of a worker";
+    scenario.fault_count = 8;
+    for (JobScenario& job : scenario.jobs) {
+      job.config.checkpoint_interval = 1;
+    }
+  }
+  expect_events(scenarios, {"fault: SIGTERM of a worker"});
+}
+
 TEST(SimulationTest, LossOfEveryCopyOfTheMetadataIsReported) {
   std::vector<Scenario> scenarios = draw_scenarios_with_spare(12);
   for (Scenario& scenario : scenarios) {

@@ -132,7 +132,7 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
   }
 }
 
-void Workload::check_scheduling(const Job& job, const ReportedProgress& before, const json& progress) const {
+void Workload::check_scheduling(Job& job, const ReportedProgress& before, const json& progress) const {
   const bool is_queued = progress.at("state") == "queued";
   if (progress.at("pending_stop") == "preemption") {
     record_event("preemption pending");
@@ -144,7 +144,14 @@ void Workload::check_scheduling(const Job& job, const ReportedProgress& before, 
     record_event("running job resized");
   }
   const bool has_lost_step = progress.at("step") < before.step;
-  if ((scenario_.fault_mix == FaultMix::kPlanned && has_lost_step && !has_last_machine_stopped_) ||
+  if (std::exchange(job.is_unseen_since_last_machine_stop, false)) {
+    job.last_machine_stop_generation = progress.at("generation");
+  }
+  const bool may_lose_step = before.generation <= job.last_machine_stop_generation;
+  if (has_lost_step && may_lose_step) {
+    record_event("step lost with the last machine");
+  }
+  if ((scenario_.fault_mix == FaultMix::kPlanned && has_lost_step && !may_lose_step) ||
       (job.scenario.must_keep_every_step && (has_lost_step || progress.at("recovery_count") > 0))) {
     report_violation("scheduling", "expected no lost step after step {}: {}", before.step, progress.dump());
   }
@@ -276,6 +283,12 @@ void Workload::exit_if_cluster_looks_new(const Job& job) const {
   if (job.is_unseen_since_rollback && resembles_new_cluster_ && resembles_new_cluster_()) {
     record_event("cluster looked new");
     exit_with_outcome();
+  }
+}
+
+void Workload::handle_stop_of_last_machine() {
+  for (Job& job : jobs_) {
+    job.is_unseen_since_last_machine_stop = true;
   }
 }
 

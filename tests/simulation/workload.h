@@ -36,8 +36,8 @@ class Workload {
     may_guard_await_machine_ = std::move(may_guard_await_machine);
     remaining_worker_count_ -= worker_count;
   }
-  // No step can be saved without a second machine, so a planned stop may then lose some.
-  void handle_stop_of_last_machine() { has_last_machine_stopped_ = true; }
+  // No step can be saved without a second machine, so each job's current generation may then lose some.
+  void handle_stop_of_last_machine();
   void handle_store_rollback();
   // Until the next rollback, a job that is lost while `resembles_new_cluster` holds ends the seed without a
   // violation.
@@ -86,6 +86,9 @@ class Workload {
     std::set<Generation> resumed_generations;
     int confirmed_resumption_count = 0;
     bool is_unseen_since_rollback = false;
+    bool is_unseen_since_last_machine_stop = false;
+    // The generation in the first progress after the latest stop of the last machine.
+    Generation last_machine_stop_generation = 0;
     bool is_digest_comparable = false;
     Instant complete_time;
     // The latest responses.
@@ -97,7 +100,7 @@ class Workload {
   void poll_job(Process& process, Coordinator& coordinator, Job& job);
   static void check_confirmed_resumptions(Coordinator& coordinator, const Job& job);
   void send_job_action(Process& process, Coordinator& coordinator, Job& job, const nlohmann::json& progress);
-  void check_scheduling(const Job& job, const ReportedProgress& before, const nlohmann::json& progress) const;
+  void check_scheduling(Job& job, const ReportedProgress& before, const nlohmann::json& progress) const;
   // Returns whether the coordinator reported one.
   bool poll_checkpoint(Coordinator& coordinator, Job& job);
   void send_drain_requests(Coordinator& coordinator);
@@ -121,7 +124,6 @@ class Workload {
   std::set<std::string> excluded_machines_;
   bool is_deleting_ = false;
   bool is_metadata_lost_ = false;
-  bool has_last_machine_stopped_ = false;
   Instant last_progress_time_;
   Instant last_reply_time_ = Instant::min();
   std::string last_refusal_;

@@ -222,8 +222,10 @@ bool is_shutdown_checkpoint_pending(const ClusterState& state, const Job& job) {
       continue;
     }
     const bool is_training = report->phase() == proto::RunReport::TRAINING;
+    // A step in progress may complete, and be reported, before this member exits.
+    const bool may_advance = report->is_step_in_progress() && is_generation_training(job);
     // The other members can take no further checkpoint without this one.
-    if (is_training && report->step() <= get_saved_step(job)) {
+    if (is_training && !may_advance && report->step() <= get_saved_step(job)) {
       return false;
     }
     is_pending |=
