@@ -1,6 +1,7 @@
 """Injects a seeded sequence of faults, and waits for the jobs to recover between them."""
 
 import contextlib
+import math
 import subprocess
 import time
 from collections.abc import Iterator, Sequence
@@ -17,6 +18,9 @@ RECOVERY_TIMEOUT = 180
 # docs/design/scheduling.md: 43 minutes with a failure timeout of 10 s.
 MAX_EXCLUSION_BACKOFF = 256 * FAILURE_TIMEOUT
 READMISSION_POLL_INTERVAL = 0.2
+# A restart without an absent coordinator shows the same error as a missing voter, for 30 s
+# (docs/design/metadata.md). The rest is for the election and two saves.
+MISSING_VOTER_TIMEOUT = 60
 
 
 class FaultDriver:
@@ -97,6 +101,7 @@ class FaultDriver:
             end_time=time.time(),
             damages_disk=fault.damages_disk,
             is_graceful=fault.is_graceful and EXPECTS_GRACEFUL_STOPS,
+            may_stop_voter=fault.may_stop_voter,
             awaits_voter=awaits_voter,
             frozen_workers=[node.name for node in nodes if fault.freezes_disk],
         )
@@ -105,9 +110,19 @@ class FaultDriver:
         """Returns True for the known issue that one of only two voters is among `faulty_nodes`."""
         recorder = self._recorders[0]
         expected_count = recorder.save_count + 2
+        first_error_time = math.inf
+
+        def has_lasting_error() -> bool:
+            nonlocal first_error_time
+            if not self._cluster.is_etcd_waiting_for(faulty_nodes):
+                return False
+            now = time.monotonic()
+            first_error_time = min(first_error_time, now)
+            return now - first_error_time >= MISSING_VOTER_TIMEOUT
+
         wait_until(
-            lambda: recorder.save_count >= expected_count or self._cluster.is_etcd_waiting_for(faulty_nodes),
-            "two saved steps, or an error that names the missing voter",
+            lambda: recorder.save_count >= expected_count or has_lasting_error(),
+            f"two saved steps, or an error that names the missing voter for {MISSING_VOTER_TIMEOUT} s",
             RECOVERY_TIMEOUT,
         )
         return recorder.save_count < expected_count

@@ -98,7 +98,12 @@ SCENARIOS = {
         workload="automatic",
         config={},
     ),
-    "denoised": Scenario(CRASHES, ("stale steps", "recoveries"), workload="denoised", config={}),
+    "denoised": Scenario(
+        (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
+        ("restarts at a stale step", "cache rebuilds", "moves"),
+        workload="denoised",
+        config={},
+    ),
 }
 
 

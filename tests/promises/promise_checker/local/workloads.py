@@ -133,11 +133,12 @@ SHAPES = {
         config={"model": "sage", "dropout": 0, "learning_rate_schedule": "constant"}
         | {"guard": True, "synchronous_steps": "auto", "precision": "auto", "wire_bits": 8},
     ),
-    # Rows that owners compute a second time, without dropout.
+    # Rows that owners compute a second time, without dropout. At this dropout, that takes a cut of 3%, and
+    # two partitions cut about 5% of the edges.
     "denoised": Shape(
         make_road_sensor_graph,
         (200,),
-        config={"model": "sage", "dropout": 0.4, "learning_rate_schedule": "constant"}
+        config={"model": "sage", "dropout": 0.6, "learning_rate_schedule": "constant"}
         | {"guard": True, "synchronous_steps": 64, "precision": "auto", "wire_bits": 8},
     ),
     # Fresh rounds of partial means within stale steps.
