@@ -173,6 +173,20 @@ TEST_F(WorkerControlTest, AShutdownSavesACheckpointAndWaitsForTheLeader) {
   EXPECT_TRUE(has_shut_down(1, 60s));
 }
 
+TEST_F(WorkerControlTest, AStepIsInProgressUntilAShutdownPausesTheRun) {
+  config_.steps = kUnreachableStepCount;
+  start_workers();
+  start_generation();
+  ASSERT_TRUE(wait_for_step(5));
+  EXPECT_TRUE(wait_until([&] { return get_heartbeat(1).run().is_step_in_progress(); }));
+  nodes_[1].worker->request_shutdown();
+  const Step step = wait_for_receipt_after(0);
+  EXPECT_TRUE(wait_until([&] {
+    const proto::RunReport report = get_heartbeat(1).run();
+    return report.step() == step && !report.is_step_in_progress();
+  }));
+}
+
 // Further steps would take a congested link from that checkpoint.
 TEST_F(WorkerControlTest, AShutdownRunsNoStepsWhileAnEarlierCheckpointIsPending) {
   config_.steps = kUnreachableStepCount;
