@@ -77,7 +77,6 @@ class FaultInjector {
   bool destroy_machine(Node& worker);
   bool may_other_disk_be_lost(const Nodes& destroyed_nodes);
   bool may_be_one_of_two_holders(const Nodes& destroyed_nodes);
-  std::set<const Node*> list_workers_without_holder_list();
   void request_shutdown(const Nodes& workers);
   bool terminate_worker(Node& worker);
   bool terminate_all_workers(Node& worker);
@@ -114,8 +113,6 @@ class FaultInjector {
   bool corrupt_one_read(Node& worker);
   bool make_files_unreadable(Node& worker);
   bool drain_stopped_machine(Node& worker);
-  bool would_resemble_new_cluster(const Nodes& restored_workers, const std::string& stopped_machine);
-  void register_new_cluster_test(const std::set<const Node*>& empty_workers);
   void destroy_last_metadata_copy(const Nodes& holders);
   bool roll_back_shared_disk(Node& worker);
   bool lose_every_metadata_copy(Node& worker);

@@ -33,17 +33,6 @@ bool lacks_holder_list(MemoryFileSystem& files) {
       [](const std::string& name) { return parse_piece_file_name(name).has_value(); });
 }
 
-// Only such a list shows that confirmed changes existed.
-bool has_confirmed_holder_list(MemoryFileSystem& files) {
-  try {
-    const auto list =
-        read_holder_list(files, std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName);
-    return list && list->header().has_confirmed_version();
-  } catch (const Error&) {
-    return false;
-  }
-}
-
 bool has_metadata_copy(Node* worker) {
   const auto path = std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName / kMetadataFileName;
   return worker->disk.get_files().get_file_size(path).has_value();
@@ -316,16 +305,6 @@ bool FaultInjector::may_be_one_of_two_holders(const Nodes& destroyed_nodes) {
     }
   }
   return machines.size() < 2;
-}
-
-std::set<const Node*> FaultInjector::list_workers_without_holder_list() {
-  std::set<const Node*> workers;
-  for (Node* worker : cluster_.get_workers()) {
-    if (lacks_holder_list(worker->disk.get_files())) {
-      workers.insert(worker);
-    }
-  }
-  return workers;
 }
 
 void FaultInjector::request_shutdown(const Nodes& workers) {
@@ -702,47 +681,6 @@ bool FaultInjector::drain_stopped_machine(Node& worker) {
   return drain_machine(worker);
 }
 
-// An empty store and empty workers on two machines are a new cluster to any leader, unless another worker is
-// up.
-bool FaultInjector::would_resemble_new_cluster(const Nodes& restored_workers,
-                                               const std::string& stopped_machine) {
-  const auto is_empty = [&](Node* node) { return lacks_holder_list(node->disk.get_files()); };
-  const Nodes other_workers = select_workers(get_other_nodes(restored_workers));
-  return std::ranges::any_of(restored_workers,
-                             [&](Node* node) { return lacks_holder_list(backups_[node->name]); }) &&
-         std::ranges::any_of(other_workers, is_empty) && std::ranges::all_of(other_workers, [&](Node* node) {
-           return is_empty(node) || node->machine == stopped_machine || node->stop_count > 0;
-         });
-}
-
-// Later faults may still take away every worker that knows the cluster.
-void FaultInjector::register_new_cluster_test(const std::set<const Node*>& empty_workers) {
-  std::set<std::string> empty_machines;
-  for (const Node* worker : empty_workers) {
-    empty_machines.insert(worker->machine);
-  }
-  if (cluster_.get_etcd().has_key("versions") || empty_machines.size() < 2) {
-    return;
-  }
-  const auto list_registered_holders = [this, empty_workers] {
-    return cluster_.select_nodes([&](const Node& node) {
-      return !empty_workers.contains(&node) && cluster_.get_etcd().has_key("workers/" + node.name);
-    });
-  };
-  workload_.set_new_cluster_test([=, this, restored_holders = list_registered_holders()] {
-    // A leader has then received an earlier list.
-    if (list_registered_holders() != restored_holders) {
-      return false;
-    }
-    Fabric& fabric = cluster_.get_fabric();
-    const std::string leader = cluster_.get_etcd().get_leader_name();
-    return std::ranges::all_of(cluster_.get_workers(), [&](const Node* worker) {
-      return empty_workers.contains(worker) || worker->process == nullptr || worker->process->is_paused() ||
-             !fabric.can_deliver(worker->name, leader) || !fabric.can_deliver(leader, worker->name);
-    });
-  });
-}
-
 // The machine of `worker` may hold the only other copy of the latest manifest, and returns late.
 bool FaultInjector::roll_back_shared_disk(Node& worker) {
   const Nodes workers = select_workers(get_machine_nodes(draw_coordinator().machine));
@@ -755,8 +693,7 @@ bool FaultInjector::roll_back_shared_disk(Node& worker) {
   const bool has_last_copy =
       std::ranges::any_of(workers, has_metadata_copy) &&
       std::ranges::none_of(select_workers(get_other_nodes(workers)), has_metadata_copy);
-  if (would_resemble_new_cluster(workers, worker.machine) ||
-      std::ranges::any_of(workers, &Node::power_loss_count) ||
+  if (std::ranges::any_of(workers, &Node::power_loss_count) ||
       !durability_checker_.are_manifests_replicated() || !permit_loss_of_directories(workers) ||
       !roll_back_store(worker)) {
     return false;
@@ -768,8 +705,6 @@ bool FaultInjector::roll_back_shared_disk(Node& worker) {
   stop_temporarily(select_workers(get_machine_nodes(worker.machine)), /*loses_power=*/false);
   if (has_last_copy) {
     destroy_last_metadata_copy(workers);
-  } else {
-    register_new_cluster_test(list_workers_without_holder_list());
   }
   return true;
 }
@@ -789,8 +724,8 @@ bool FaultInjector::lose_every_metadata_copy(Node& worker) {
   return true;
 }
 
-// The leader must then refuse to serve while a running worker lists the lost version. An old store beside old
-// copies would look like a power cut, so both are emptied, and no further fault takes the lists away.
+// The leader must then refuse to serve. An old store beside old copies would look like a power cut, so both
+// are emptied.
 void FaultInjector::destroy_last_metadata_copy(const Nodes& holders) {
   cluster_.get_etcd().roll_back(/*is_emptied=*/true, /*keeps_terms_rising=*/true);
   for (Node* holder : holders) {
@@ -798,13 +733,6 @@ void FaultInjector::destroy_last_metadata_copy(const Nodes& holders) {
   }
   remaining_fault_count_ = 1;
   workload_.handle_loss_of_metadata();
-  std::set<const Node*> uninformed_workers;
-  for (Node* worker : cluster_.get_workers()) {
-    if (!has_confirmed_holder_list(worker->disk.get_files())) {
-      uninformed_workers.insert(worker);
-    }
-  }
-  register_new_cluster_test(uninformed_workers);
 }
 
 }  // namespace halograph::simulation

@@ -153,9 +153,12 @@ void SimulatedCluster::run_coordinator(Process& process, Network& network) {
   const auto get_holder_list = [] { return proto::HolderList(); };
   const auto is_api_reachable = [](const CoordinatorConfig&, Duration) { return true; };
   CoordinatorOptions options{config_, encode_hex(compute_sha256(kAdministratorToken))};
+  CoordinatorEnvironment environment{
+      process,       network,         *store,          make_dataset_opener(scenario_),
+      get_wall_time, get_holder_list, is_api_reachable};
+  environment.may_bootstrap = hooks_.may_bootstrap;
   const std::unique_ptr<Coordinator> coordinator =
-      start_coordinator(std::move(options), {process, network, *store, make_dataset_opener(scenario_),
-                                             get_wall_time, get_holder_list, is_api_reachable});
+      start_coordinator(std::move(options), std::move(environment));
   hooks_.run_client(process, *coordinator);
 }
 

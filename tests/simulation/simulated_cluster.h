@@ -49,6 +49,8 @@ struct ClusterHooks {
   std::function<void(Node&, WorkerEnvironment&)> prepare_worker;
   // Runs on a thread of a starting coordinator, and may never return.
   std::function<void(Process&, Coordinator&)> run_client;
+  // See CoordinatorEnvironment::may_bootstrap.
+  std::function<bool()> may_bootstrap;
 };
 
 class SimulatedCluster {

@@ -89,7 +89,10 @@ void run_simulation(const Scenario& scenario) {
                               node, environment);
            },
        .run_client = [&](Process& process,
-                         Coordinator& coordinator) { workload.run_client(process, coordinator); }});
+                         Coordinator& coordinator) { workload.run_client(process, coordinator); },
+       // The first confirmed change removes the marker of `cluster init`.
+       .may_bootstrap =
+           [&] { return !workload.has_submitted_job() || scenario.defect == Defect::kLostManifests; }});
 
   try {
     scheduler.run_until([&] { return fault_injector.is_finished(); });

@@ -81,10 +81,6 @@ EventCounts expect_no_violation(const std::vector<Scenario>& scenarios) {
       total_counts[name] += count;
     }
   }
-  // Such seeds end early, so they must stay rare.
-  if (const auto entry = seed_counts.find("cluster looked new"); entry != seed_counts.end()) {
-    EXPECT_LE(entry->second, 1 + outcomes.size() / 200);
-  }
   if (outcomes.size() >= kDefaultSeedCount) {
     fmt::print("{} seeds, {:.1f} simulated hours\n{:>8} {:>10}  event\n", outcomes.size(),
                simulated_seconds / 3600, "seeds", "times");
@@ -358,19 +354,6 @@ TEST(SimulationTest, PlannedStopsCostNoStep) {
   expect_events(draw_planned_stops(draw_selected_scenarios(60)),
                 {"fault: SIGTERM of a worker", "fault: SIGTERM of all workers", "fault: drained machine",
                  "cancelled job resumed", "job preempted", "running job resized"});
-}
-
-// Each step is saved while the next one runs, so a stop finds the member's reported step saved.
-TEST(SimulationTest, StopsAfterASavedStepCostNoStep) {
-  std::vector<Scenario> scenarios = draw_planned_stops(draw_selected_scenarios(24));
-  for (Scenario& scenario : scenarios) {
-    scenario.fault_kind = "SIGTERM of a worker";
-    scenario.fault_count = 8;
-    for (JobScenario& job : scenario.jobs) {
-      job.config.checkpoint_interval = 1;
-    }
-  }
-  expect_events(scenarios, {"fault: SIGTERM of a worker"});
 }
 
 TEST(SimulationTest, LossOfEveryCopyOfTheMetadataIsReported) {

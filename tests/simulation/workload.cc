@@ -84,7 +84,6 @@ void Workload::submit_job(Coordinator& coordinator, Job& job) {
     return;
   }
   if (!job.id.empty() && response.body.at("job_id") != job.id) {
-    exit_if_cluster_looks_new(job);
     report_violation("progress", "one submission made the jobs {} and {}", job.id, response.body.dump());
   }
   job.id = response.body.at("job_id");
@@ -95,7 +94,6 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
   const ReportedProgress before = job.progress_checker.get_reported();
   const auto [status, progress] = send_request(coordinator, {"GET", get_job_path(job.id, "/progress")});
   if (status == 404 && !is_deleting_) {
-    exit_if_cluster_looks_new(job);
     report_violation("progress", "job {} vanished after saved_step={}", job.id, before.saved_step);
   }
   if (status != 200) {
@@ -256,7 +254,12 @@ void Workload::remove_awaited_machine(Coordinator& coordinator) {
 
 void Workload::record_refusal(const json& body) {
   if (std::string text = body.dump(); text.find("not the leader") == std::string::npos) {
-    if (is_metadata_lost_ && text.find("no running worker has a copy") != std::string::npos) {
+    const bool requires_bootstrap = text.find("halograph bootstrap") != std::string::npos;
+    if (requires_bootstrap) {
+      record_event("empty cluster refused a request");
+    }
+    if (is_metadata_lost_ &&
+        (requires_bootstrap || text.find("no running worker has a copy") != std::string::npos)) {
       record_event("loss of every copy reported");
       exit_with_outcome();
     }
@@ -279,13 +282,6 @@ void Workload::poll_exclusions(Coordinator& coordinator) {
   }
 }
 
-void Workload::exit_if_cluster_looks_new(const Job& job) const {
-  if (job.is_unseen_since_rollback && resembles_new_cluster_ && resembles_new_cluster_()) {
-    record_event("cluster looked new");
-    exit_with_outcome();
-  }
-}
-
 void Workload::handle_stop_of_last_machine() {
   for (Job& job : jobs_) {
     job.is_unseen_since_last_machine_stop = true;
@@ -293,7 +289,6 @@ void Workload::handle_stop_of_last_machine() {
 }
 
 void Workload::handle_store_rollback() {
-  resembles_new_cluster_ = nullptr;
   retention_checker_.handle_store_rollback();
   for (Job& job : jobs_) {
     job.progress_checker.forget_unsaved_progress();
@@ -309,6 +304,10 @@ bool Workload::take_machine_refusal() {
   return std::exchange(has_new_refusal_, false) && jobs_.front().id.empty() &&
          (last_refusal_.find("workers on two machines") != std::string::npos ||
           last_refusal_.find("machines, expected at least 2") != std::string::npos);
+}
+
+bool Workload::has_submitted_job() const {
+  return std::ranges::any_of(jobs_, [](const Job& job) { return !job.id.empty(); });
 }
 
 bool Workload::have_all_jobs_started() const {

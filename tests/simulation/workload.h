@@ -39,11 +39,6 @@ class Workload {
   // No step can be saved without a second machine, so each job's current generation may then lose some.
   void handle_stop_of_last_machine();
   void handle_store_rollback();
-  // Until the next rollback, a job that is lost while `resembles_new_cluster` holds ends the seed without a
-  // violation.
-  void set_new_cluster_test(std::function<bool()> resembles_new_cluster) {
-    resembles_new_cluster_ = std::move(resembles_new_cluster);
-  }
   // No copy of the metadata is left, so a leader that refuses for that reason ends the seed.
   void handle_loss_of_metadata() { is_metadata_lost_ = true; }
   // Whether a leader has reported every job since the latest rollback.
@@ -54,6 +49,7 @@ class Workload {
   bool is_any_job_stalled() const;
   // Whether the leader has refused the first job since the last call, for lack of a second machine.
   bool take_machine_refusal();
+  bool has_submitted_job() const;
   bool have_all_jobs_started() const;
   bool have_all_jobs_saved() const;
   bool have_all_jobs_succeeded() const;
@@ -105,7 +101,6 @@ class Workload {
   bool poll_checkpoint(Coordinator& coordinator, Job& job);
   void send_drain_requests(Coordinator& coordinator);
   void remove_awaited_machine(Coordinator& coordinator);
-  void exit_if_cluster_looks_new(const Job& job) const;
   void record_refusal(const nlohmann::json& body);
   // In a scenario without random faults, an exclusion is a violation.
   void poll_exclusions(Coordinator& coordinator);
@@ -115,7 +110,6 @@ class Workload {
   RetentionChecker& retention_checker_;
   int remaining_worker_count_;
   std::string destroyed_machine_;
-  std::function<bool()> resembles_new_cluster_;
   bool may_writes_need_machine_ = false;
   std::function<bool()> may_guard_await_machine_;
   std::deque<Job> jobs_;
