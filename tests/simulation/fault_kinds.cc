@@ -709,16 +709,17 @@ bool FaultInjector::roll_back_shared_disk(Node& worker) {
   return true;
 }
 
-// The machine of `worker` is emptied. The others lose only their copies, and keep their lists.
+// The machine of `worker` is emptied. The others lose their copies, and in even seeds their lists too, so
+// that the cluster equals a new one.
 bool FaultInjector::lose_every_metadata_copy(Node& worker) {
   const Nodes emptied_workers = select_workers(get_machine_nodes(worker.machine));
   if (!permit_loss_of_directories(emptied_workers) || !roll_back_store(worker)) {
     return false;
   }
   stop_temporarily(cluster_.get_workers(), /*loses_power=*/false);
+  const auto directory = std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName;
   for (Node* node : cluster_.get_workers()) {
-    node->disk.get_files().remove_path(std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName /
-                                       kMetadataFileName);
+    node->disk.get_files().remove_path(scenario_.seed % 2 == 0 ? directory : directory / kMetadataFileName);
   }
   destroy_last_metadata_copy(emptied_workers);
   return true;

@@ -364,7 +364,7 @@ TEST(SimulationTest, LossOfEveryCopyOfTheMetadataIsReported) {
     scenario.fault_count = 3;
     scenario.delays_faults_until_saved = true;
   }
-  expect_events(scenarios, {"loss of every copy reported"});
+  expect_events(scenarios, {"loss of every copy reported", "empty cluster refused a request"});
 }
 
 // The job is extended after its first step, so the rollbacks follow a confirmed resumption.

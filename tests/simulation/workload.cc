@@ -258,9 +258,11 @@ void Workload::record_refusal(const json& body) {
     if (requires_bootstrap) {
       record_event("empty cluster refused a request");
     }
-    if (is_metadata_lost_ &&
-        (requires_bootstrap || text.find("no running worker has a copy") != std::string::npos)) {
+    const bool reports_loss = text.find("no running worker has a copy") != std::string::npos;
+    if (is_metadata_lost_ && reports_loss) {
       record_event("loss of every copy reported");
+    }
+    if (is_metadata_lost_ && (requires_bootstrap || reports_loss)) {
       exit_with_outcome();
     }
     last_refusal_ = std::move(text);
