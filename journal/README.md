@@ -266,6 +266,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [empty-row-shifts-nodes](bugs/empty-row-shifts-nodes.md) | A row of missing values shifted the nodes of a table without IDs |
 | [empty-store-served-despite-lists](bugs/empty-store-served-despite-lists.md) | An empty store was served although a worker listed lost holders |
 | [equal-numbers-as-categories](bugs/equal-numbers-as-categories.md) | `0.5` and `0.50` became two categories |
+| [excuses-of-fault-tests-were-too-wide](bugs/excuses-of-fault-tests-were-too-wide.md) | Excuses of the fault tests were wider than their reasons |
 | [export-deleted-last-history-copy](bugs/export-deleted-last-history-copy.md) | A repeated export deleted the last copy of a job's history |
 | [export-omitted-requested-scores](bugs/export-omitted-requested-scores.md) | `export --embeddings` omitted the scores that the job had requested |
 | [external-etcd-failover-awaits-lease](bugs/external-etcd-failover-awaits-lease.md) | With an external etcd, a killed leader was replaced only when its lease ended |
@@ -393,13 +394,14 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [shrunk-job-never-grows-back](bugs/shrunk-job-never-grows-back.md) | A shrunk job never grew back if memory was tight |
 | [shutdown-lost-steps-silently](bugs/shutdown-lost-steps-silently.md) | A shutdown gave up unsaved steps without a warning |
 | [shutdown-starved-pending-checkpoint](bugs/shutdown-starved-pending-checkpoint.md) | A job kept training after SIGTERM, and starved its pending checkpoint |
+| [sigterm-after-a-saved-step-lost-the-next](bugs/sigterm-after-a-saved-step-lost-the-next.md) | SIGTERM just after a saved step lost the next one |
 | [silent-holder-blocked-restore](bugs/silent-holder-blocked-restore.md) | One holder that sent nothing blocked a restore |
 | [silent-member-blamed-on-disks](bugs/silent-member-blamed-on-disks.md) | A paused worker was reported as a fault of the disks |
 | [single-class-dataset-taken-for-class-zero](bugs/single-class-dataset-taken-for-class-zero.md) | A dataset of one text class was scored and fine-tuned as class 0 |
 | [single-class-scored-as-class-zero](bugs/single-class-scored-as-class-zero.md) | `predict` scored labels of a single text class as the model's class 0 |
 | [slow-etcd-prevented-elections](bugs/slow-etcd-prevented-elections.md) | No leader was elected while etcd's disks were slow |
 | [slow-link-is-never-replaced](bugs/slow-link-is-never-replaced.md) | A member with a lossy or delayed link was never replaced |
-| [slow-worker-got-whole-share-back](bugs/slow-worker-got-whole-share-back.md) | A worker that was still slow got its whole share back |
+| [slow-worker-got-whole-share-back](bugs/slow-worker-got-whole-share-back.md) | A worker that was still slow got its whole share back (partly open) |
 | [slurm-coordinator-crash](bugs/slurm-coordinator-crash.md) | `train.sbatch` gave up after its coordinator crashed |
 | [slurm-crashed-spare-stopped-saves](bugs/slurm-crashed-spare-stopped-saves.md) | `train.sbatch` saved nothing after its spares crashed |
 | [slurm-deleted-unarchived-steps](bugs/slurm-deleted-unarchived-steps.md) | `train.sbatch` deleted the only replicas of saved steps |

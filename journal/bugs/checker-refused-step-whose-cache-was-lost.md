@@ -6,6 +6,10 @@
 
 **Decision.** The check was wrong, and the product is unchanged. The caches had been synced on two machines, so the outcome is that of the same fault just after the save. Returning to the previous step instead would repeat steps whose results exist, and change the digest if the fault took that step's cache too.
 
-**Fix.** The check also accepts such a checkpoint if the auditors saw its caches, and faults took every replica of one: the test that justifies a cache rebuild. The next step must still be fresh, and of a later generation. Both failed records pass when they are checked again.
+**Fix.** The check also accepts such a checkpoint if every cache had reached two machines, and faults took every replica of one before the save. The next step must still be fresh, and of a later generation. Both failed records pass when they are checked again.
+
+**Failed attempt.** The first version reused the test that justifies a cache rebuild. An independent review edited the records, and found that it accepted a fault after the save, a cache with one replica or none, and intact files. The reviewer's version catches all four.
+
+**Open.** By the code, the leader can also drop the caches of a commit that a later generation has already restored. The next step is then stale, and the check would fail although the job is right. No run has shown that.
 
 **Test.** The falsification `omit_caches_without_recovery` still must be caught.

@@ -17,4 +17,6 @@ An independent test found two faults in the first version. A new cluster with re
 
 **Cost.** A restore on empty directories needs one more command. The systemd unit lets a coordinator write its credentials directory. Two gaps remain: coordinators delete the marker up to a second after the cluster has formed, and an administrator who uses only the HTTP API keeps the original, which a later `user add` or a new installation of the coordinators uses again.
 
+The original case ends its cluster within about a second of its start, so it can meet the first gap: it failed on one host, and passed on another.
+
 **Test.** `tests/e2e/metadata/test_bootstrap.py` and `RemovalReplacesABootstrapOnlyIfAListNamesTheMachine`.

@@ -377,6 +377,15 @@ TEST_F(ReturningShareTest, StarvationThatASmallShareHidesIsFoundWithoutDelayingA
               ElementsAre(0.3F));
 }
 
+// A known issue: see docs/known-issues.md.
+TEST_F(ReturningShareTest, StarvationThatTheTrialShareHidesReturnsNoWholeShare) {
+  ASSERT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/10, /*fixed_share=*/0),
+              ElementsAre(Lt(0.1)));
+  const std::vector<float> shares = list_new_shares(/*processor_slowdown=*/1, /*starvation=*/3,
+                                                    /*fixed_share=*/0, /*min_starved_share=*/0.33);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(shares, testing::Each(Lt(1))), "shares");
+}
+
 TEST_F(ReturningShareTest, ProcessorThatHasRecoveredGetsItsShareBackInSteps) {
   ASSERT_THAT(list_new_shares(/*processor_slowdown=*/4, /*starvation=*/1), ElementsAre(Lt(0.2)));
   EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/1), ElementsAre(Lt(0.5), 1));

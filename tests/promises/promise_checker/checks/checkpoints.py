@@ -92,6 +92,30 @@ def check_manifests(checkpoint: SavedCheckpoint, report: Report) -> None:
     )
 
 
+def was_cache_lost_before_save(
+    evidence: Evidence, holdings: Holdings, job: JobEvidence, checkpoint: SavedCheckpoint
+) -> bool:
+    """Whether each cache reached two machines, and faults took every replica of one, by `first_time`."""
+    generation = checkpoint.manifests[0]["generation"]
+    machines_by_name: dict[str, set[str]] = defaultdict(set)
+    for source in (holdings.by_job_and_step, holdings.transient_by_job_and_step):
+        for copy in source[job.job_id, checkpoint.step]:
+            is_cache = copy.name.startswith("cache-") and copy.generation == generation
+            if is_cache and copy.stored_time <= checkpoint.first_time:
+                machines_by_name[copy.name].add(copy.machine)
+    # A disk fault may remove every replica of a cache before an auditor can read one.
+    audited_names = {copy.name for copy in holdings.by_job_and_step[job.job_id, checkpoint.step]}
+    is_lost_before_audit = any(
+        all(evidence.is_disk_damaged(machine, 0, checkpoint.first_time) for machine in machines)
+        for name, machines in machines_by_name.items()
+        if name not in audited_names
+    )
+    return min(map(len, machines_by_name.values()), default=0) >= 2 and (
+        is_lost_before_audit
+        or was_cache_lost(evidence, holdings, job, checkpoint.step, generation + 1, checkpoint.first_time)
+    )
+
+
 def check_survivor_checkpoint(
     evidence: Evidence, holdings: Holdings, job: JobEvidence, checkpoint: SavedCheckpoint, report: Report
 ) -> None:
@@ -102,11 +126,10 @@ def check_survivor_checkpoint(
     saved_entries = history[checkpoint.step - 1 : checkpoint.step]
     next_entries = history[checkpoint.step : checkpoint.step + 1]
     is_from_survivors = any(entry["generation"] < manifest["generation"] for entry in saved_entries)
-    # Otherwise the auditors must have seen its caches, and faults must have taken every replica of one.
     next_generation = manifest["generation"] + (0 if is_from_survivors else 1)
     report.check_promise(
         Promise.SURVIVOR_CHECKPOINT,
-        (is_from_survivors or was_cache_lost(evidence, holdings, job, checkpoint.step, next_generation))
+        (is_from_survivors or was_cache_lost_before_save(evidence, holdings, job, checkpoint))
         and all(
             entry["generation"] >= next_generation and entry["max_staleness"] == 0 for entry in next_entries
         ),

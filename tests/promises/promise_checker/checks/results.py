@@ -111,11 +111,17 @@ def do_outages_overlap(faults: Sequence[Record], min_seconds: float, reconnectio
 
 
 def was_cache_lost(
-    evidence: Evidence, holdings: Holdings, job: JobEvidence, step: int, generation: int
+    evidence: Evidence,
+    holdings: Holdings,
+    job: JobEvidence,
+    step: int,
+    generation: int,
+    deadline: float = math.inf,
 ) -> bool:
-    """Whether the holders of a cache of `step` lost their disks, or were all away for the wait limit."""
+    """Whether the holders of a cache of `step` lost their disks, or were all away for the wait limit.
+    A finite `deadline` excludes later faults, and disk faults that left the file intact until then."""
     later_replies = (reply for reply in job.get_replies("progress") if get_saved_step(reply) > step)
-    end_time = next((reply["reply_time"] for reply in later_replies), math.inf)
+    end_time = min(deadline, next((reply["reply_time"] for reply in later_replies), math.inf))
     # A slow restart may take a third of the wait.
     min_outage_seconds = compute_min_wait_seconds(job) * 2 / 3
     # A holder that returns too late for `generation` still copies its piece to another machine.
@@ -126,7 +132,8 @@ def was_cache_lost(
         if holding.name.startswith("cache-") and holding.stored_time <= restore_time:
             holder_faults = faults_by_piece.setdefault((holding.name, holding.generation), [])
             faults = evidence.find_faults(holding.machine, holding.stored_time, end_time)
-            if not any(fault["damages_disk"] for fault in faults):
+            is_intact = math.isfinite(deadline) and holding.loss_time > deadline
+            if is_intact or not any(fault["damages_disk"] for fault in faults):
                 holder_faults.append(faults)
     return any(
         do_outages_overlap(faults, min_outage_seconds, job.submission["failure_timeout"])
