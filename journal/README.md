@@ -426,7 +426,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [sweep-retry-duplicated-jobs](bugs/sweep-retry-duplicated-jobs.md) | A retried sweep queued jobs twice |
 | [sweep-stored-class-names-per-job](bugs/sweep-stored-class-names-per-job.md) | A sweep blocked the leader, because each job stored its dataset's class names |
 | [sweep-wait-ignored-timeout](bugs/sweep-wait-ignored-timeout.md) | `wait SWEEP --timeout` continued while jobs kept ending |
-| [tests-raced-with-limits](bugs/tests-raced-with-limits.md) | Two tests failed now and then |
+| [tests-raced-with-limits](bugs/tests-raced-with-limits.md) | Three tests failed now and then |
 | [thousand-workers-refused](bugs/thousand-workers-refused.md) | The main job was refused on 1,000 workers of one host |
 | [thread-limit-stopped-saves](bugs/thread-limit-stopped-saves.md) | A member that could not start a thread stopped all saves |
 | [time-category-depends-on-resolution](bugs/time-category-depends-on-resolution.md) | One time became two categories in parts of two resolutions |

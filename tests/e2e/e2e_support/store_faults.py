@@ -96,3 +96,16 @@ def call_etcd(cluster: LocalCluster, coordinator: dict[str, Any], method: str, r
     with contextlib.closing(connection):
         connection.request("POST", f"/v3/{method}", json.dumps(request))
         return json.load(connection.getresponse())
+
+
+def wait_for_running_voters(cluster: LocalCluster) -> None:
+    """Asks every coordinator, because the others list a stopped member as a voter until it joins again."""
+    coordinators = cluster.config["coordinators"]
+
+    def lists_only_voters(coordinator: dict[str, Any]) -> bool:
+        with contextlib.suppress(OSError):
+            members = call_etcd(cluster, coordinator, "cluster/member/list", {}).get("members", [])
+            return sum(not member.get("isLearner") for member in members) == len(coordinators)
+        return False
+
+    wait_until(lambda: all(map(lists_only_voters, coordinators)), "a running voter on every coordinator")

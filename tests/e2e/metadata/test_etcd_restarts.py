@@ -17,6 +17,7 @@ from e2e_support.store_faults import (
     restart_processes,
     restore_directories,
     wait_for_members,
+    wait_for_running_voters,
 )
 
 pytestmark = pytest.mark.private_namespaces
@@ -193,17 +194,9 @@ def test_coordinator_that_accepts_no_connection_is_omitted_from_a_restart(cluste
 
 def take_snapshot(cluster):
     """Returns once any coordinator may stop again."""
-
-    # Until the third coordinator has joined again, the others list its stopped member as a voter.
-    def is_voter(coordinator):
-        with contextlib.suppress(OSError):
-            members = call_etcd(cluster, coordinator, "cluster/member/list", {}).get("members", [])
-            return sum(not member.get("isLearner") for member in members) == 3
-        return False
-
     back_up_directories(cluster, COORDINATORS)
     wait_for_commit(cluster, range(3))
-    wait_until(lambda: all(map(is_voter, cluster.config["coordinators"])), "three running voters")
+    wait_for_running_voters(cluster)
 
 
 def restore_snapshot_after_replacements(cluster, replaced_indices, emptied_indices=()):

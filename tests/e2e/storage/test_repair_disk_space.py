@@ -7,7 +7,13 @@ from functools import partial
 import pytest
 from e2e_support import EndlessJob, make_community_graph, prepare_graph
 from e2e_support.disks import mount_directory, mount_tmpfs, replace_disks, resize_tmpfs, wait_for_workers
-from e2e_support.store_faults import get_directory, get_first_reply, kill_processes, restart_processes
+from e2e_support.store_faults import (
+    get_directory,
+    get_first_reply,
+    kill_processes,
+    restart_processes,
+    wait_for_running_voters,
+)
 
 pytestmark = pytest.mark.private_namespaces
 
@@ -66,6 +72,8 @@ def start_cluster_on_shared_disks(start_cluster, tmp_path, request):
     stop_cluster_before_unmounting(request, cluster)
     restart_processes(cluster, cluster.processes)
     wait_for_workers(cluster, 3)
+    # A member that joins later would allocate its files after the tests have measured the disks.
+    wait_for_running_voters(cluster)
     return cluster, disks
 
 
