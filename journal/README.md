@@ -225,6 +225,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [capture-overwrote-scripted-weights](bugs/capture-overwrote-scripted-weights.md) | `export_model` changed the weights of a TorchScript submodule |
 | [capture-refused-float32-node-count](bugs/capture-refused-float32-node-count.md) | `export_model` refused a node count in float32 |
 | [capture-refused-growing-list](bugs/capture-refused-growing-list.md) | `export_model` refused a module that logs its activations in a list |
+| [capture-restored-test-runners-state](bugs/capture-restored-test-runners-state.md) | A capture restored the state of the test runner |
 | [capture-walked-large-containers](bugs/capture-walked-large-containers.md) | `export_model` took 49 s and 900 MiB for a global dictionary of a million entries |
 | [captured-train-could-not-resume](bugs/captured-train-could-not-resume.md) | An interrupted `train` of a captured model could not be resumed |
 | [categorical-edge-column-as-split](bugs/categorical-edge-column-as-split.md) | A categorical edge column was also taken as the split |

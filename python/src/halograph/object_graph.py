@@ -40,7 +40,12 @@ def has_user_attributes(value: Any) -> bool:
 @functools.lru_cache(maxsize=4096)
 def list_names(code: types.CodeType) -> tuple[tuple[str, ...], tuple[str, ...]]:
     """Returns the global names and the attribute names that `code` and its nested functions use."""
-    global_names = [item.argval for item in dis.get_instructions(code) if item.opname.endswith("_GLOBAL")]
+    # Only a tool that rewrites code adds other names than identifiers, as pytest does for an assertion.
+    global_names = [
+        item.argval
+        for item in dis.get_instructions(code)
+        if item.opname.endswith("_GLOBAL") and item.argval.isidentifier()
+    ]
     attribute_names = list(code.co_names)
     for item in code.co_consts:
         if isinstance(item, types.CodeType):

@@ -401,3 +401,12 @@ def test_submodule_may_be_a_default_argument_or_a_global_activation():
     model = torch_models.build_model({}, module)
     assert model.activation.weight is not DEFAULT_ACTIVATION.weight
     assert torch.equal(compute_scores(model), compute_scores(module))
+
+
+def test_rewritten_assertion_does_not_lead_to_the_state_of_the_test_runner(request):
+    def check_width(rows):
+        assert rows.shape[1] > 0
+
+    objects = halograph.object_graph.walk_objects({"function": check_width})
+
+    assert not any(value is request.config for _, value in objects)

@@ -1,0 +1,13 @@
+# A capture restored the state of the test runner
+
+**Found** by repeated runs of the test suite. Most runs of one selection ended with an internal error of pytest-xdist, "list.remove(x): x not in list", and some ran a test twice.
+
+**Cause.** `export_model` restores all Python state that a module can reach. pytest rewrites an `assert` in `forward` to use its own modules, through which the walk reached pytest's configuration. That holds the worker's queue of tests, which another thread changes. A probe showed the path to the configuration; that the restored queue caused the error is an inference.
+
+**Wrong guess.** A test that forks.
+
+**Fix.** The walk follows only global names that are identifiers, and so can occur in the user's source.
+
+**Open.** A change that another thread makes to any reachable object during an export is still refused or undone.
+
+**Test.** `test_rewritten_assertion_does_not_lead_to_the_state_of_the_test_runner`.
