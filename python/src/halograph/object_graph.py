@@ -146,6 +146,11 @@ def is_stateless_activation(module: torch.nn.Module) -> bool:
     return is_activation and not module.state_dict() and not isinstance(module, torch.nn.RReLU)
 
 
+def contains_tensor(container: Any) -> bool:
+    objects = walk_objects({"container": container}, leaf_types=(types.FunctionType, type))
+    return any(isinstance(value, torch.Tensor) for _, value in objects)
+
+
 def copy_module(module: torch.nn.Module) -> torch.nn.Module:
     """deepcopy alone shares functions, so a lambda that refers to `self` would use the original module."""
     submodules = [submodule for submodule in module.modules() if not is_stateless_activation(submodule)]
@@ -164,14 +169,26 @@ def copy_module(module: torch.nn.Module) -> torch.nn.Module:
 
     memo: dict[int, Any] = {}
     functions: dict[int, types.FunctionType] = {}
+    pending: dict[int, types.FunctionType] = {}
+    # Clones share a variable wherever their originals do.
+    cells: dict[int, types.CellType] = collections.defaultdict(types.CellType)
     for _, value in walk_objects({"module": module}):
         if isinstance(value, torch.Tensor) and not value.is_leaf:
             memo[id(value)] = value.detach().clone()
-        # Any other function keeps its identity, on which pickle and comparisons depend.
-        elif isinstance(value, types.FunctionType) and refers_to_original(value):
-            functions[id(value)] = value
-            cells = tuple(types.CellType() for _ in value.__closure__ or ())
-            memo[id(value)] = types.FunctionType(value.__code__, value.__globals__, closure=cells)
+        elif isinstance(value, types.FunctionType):
+            pending[id(value)] = value
+    # Any other function keeps its identity, on which pickle and comparisons depend.
+    selected = [function for function in pending.values() if refers_to_original(function)]
+    while selected:
+        for function in selected:
+            functions[id(function)] = pending.pop(id(function))
+            closure = tuple(cells[id(cell)] for cell in function.__closure__ or ())
+            memo[id(function)] = types.FunctionType(function.__code__, function.__globals__, closure=closure)
+        selected = [
+            function
+            for function in pending.values()
+            if any(id(cell) in cells for cell in function.__closure__ or ())
+        ]
     result = copy.deepcopy(module, memo)
 
     def copy_variable(value: Any) -> Any:
@@ -191,5 +208,11 @@ def copy_module(module: torch.nn.Module) -> torch.nn.Module:
         if id(value) in originals:
             raise ValueError(
                 f"{path} refers to the original module, so a copy would use its weights; use self"
+            )
+        is_container = isinstance(value, dict | list | set | collections.deque)
+        if is_container and id(value) in copied_ids and contains_tensor(value):
+            raise ValueError(
+                f"{path} refers to a container of tensors in the original module, so a copy would not see "
+                "changes to it; access it only through the module"
             )
     return result

@@ -23,6 +23,8 @@ DEFAULT_NAME_PATTERNS = {
 SPLIT_VALUE_PATTERN = re.compile(
     r"\s*(train(ing)?|val(id(ation)?)?|dev|test(ing)?|unlabeled)\s*", re.IGNORECASE
 )
+# The spellings of a missing value in `prepare`, which puts such a row in no split.
+MISSING_VALUES = {b"", b"na", b"n/a", b"#n/a", b"<na>", b"nan", b"null", b"none", b"?", b"\\n"}
 
 
 def is_incomplete_split(parts: Sequence[TablePart], name: str) -> bool:
@@ -38,7 +40,7 @@ def is_incomplete_split(parts: Sequence[TablePart], name: str) -> bool:
         .column(name)
         .cast(pa.large_binary())
         .to_pylist()
-        if value
+        if value and value.strip().lower() not in MISSING_VALUES
     ]
     return bool(values) and all(
         SPLIT_VALUE_PATTERN.fullmatch(value.decode(errors="replace")) for value in values
@@ -87,20 +89,24 @@ class PairTargets:
         for role in open_roles:
             columns += list_default_columns(parts, role, used_names) if role in self.default_roles else []
         used_names |= dict(columns).keys()
-        return columns + [
-            # The role of a split requires the column in every part.
-            (
-                name,
-                Role.SPLIT
-                if Role.SPLIT in open_roles and is_incomplete_split(parts, name)
-                else Role.UNSELECTED,
-            )
+        unselected_names = [
+            name
             for name, column_type in find_column_types(parts).items()
             if open_roles
             and name not in used_names
             and not is_unnamed_index(name)
             and (is_number_type(column_type) or is_text_type(column_type))
         ]
+        for name in unselected_names:
+            if Role.SPLIT not in open_roles or not is_incomplete_split(parts, name):
+                columns.append((name, Role.UNSELECTED))
+            elif Role.SPLIT not in dict(columns).values():
+                part = next(part for part in parts if part.row_count > 0 and name not in part.schema.names)
+                raise InputError(
+                    f"column {name!r} has the values of a split, but {part.name} lacks it; add it, or pass "
+                    "edge_split_column with another column or 'none'"
+                )
+        return columns
 
     def make_flags(self, table: ParquetTable) -> dict[str, Any]:
         return {

@@ -42,8 +42,19 @@ def rename_function(function: Any, name: str) -> Any:
     return functools.update_wrapper(result, function, assigned=("__module__", "__annotations__"))
 
 
+def restore_model(model: torch.nn.Module, is_training: bool) -> torch.nn.Module:
+    """Returns a shallow copy of `model` in the mode of the module that replaced it."""
+    result = copy.copy(model)
+    result.training = is_training
+    enable_scripting(result)
+    return result
+
+
 def inline_hooks(model: torch.nn.Module) -> torch.nn.Module:
-    """Returns a model of a subclass whose `forward` calls the transforms of the hooks."""
+    """Returns a model of a subclass whose `forward` calls the transforms of the hooks.
+
+    The result replaces `model` in a parent even if compilation fails, so it must be equivalent in eager mode.
+    """
     result = copy_without_hooks(model)
     if result._forward_pre_hooks or result._forward_hooks:
         raise RuntimeError(
@@ -53,6 +64,12 @@ def inline_hooks(model: torch.nn.Module) -> torch.nn.Module:
     # PyTorch Geometric's Sequential has its own forward method as an attribute.
     forward = vars(result).pop("forward", model.forward).__func__
     parameters = list(inspect.signature(forward, eval_str=True).parameters.values())[1:]
+    for parameter in parameters:
+        if parameter.name == "data" or parameter.kind is not parameter.POSITIONAL_OR_KEYWORD:
+            raise RuntimeError(
+                f"cannot script a loaded model whose forward has the parameter {parameter.name!r}; pass "
+                "tensors as positional-or-keyword parameters, such as x and edge_index"
+            )
     names = [parameter.name for parameter in parameters]
     variables: dict[str, Any] = {}
 
@@ -81,7 +98,7 @@ def inline_hooks(model: torch.nn.Module) -> torch.nn.Module:
         "forward": compile_forward(lines, variables),
         "forward_without_hooks": rename_function(forward, "forward_without_hooks"),
         # Scripting a parent puts the result in the place of `model`, and pickle cannot name the subclass.
-        "__reduce_ex__": lambda *_: (copy.copy, (model,)),
+        "__reduce_ex__": lambda self, _: (restore_model, (model, self.training)),
     }
     result.__class__ = type(type(model).__name__, (type(model),), methods)
     return result

@@ -96,6 +96,12 @@ def test_factor_that_is_regular_only_on_most_graphs_is_refused(function, tmp_pat
         export_program(function, tmp_path)
 
 
+@pytest.mark.parametrize("rows", [slice(5000), slice(-5000, None)], ids=["first", "last"])
+def test_slice_that_has_all_rows_only_on_small_graphs_is_refused(rows, tmp_path):
+    with pytest.raises(halograph.UnsupportedModelError, match="depends on the order of the nodes"):
+        export_program(lambda x, _: x - x[rows].mean(0), tmp_path)
+
+
 def divide_after_checks(x, data):
     assert x.shape[0] == data.num_nodes > 0
     assert isinstance(x.size(0), int)
@@ -118,6 +124,7 @@ def divide_by_stored_conversions(x, _):
     [
         divide_after_checks,
         divide_by_stored_conversions,
+        lambda x, _: x[: len(x)][-len(x) :][0:] / len(x),
         lambda x, _: x / np.float32(len(x)),
         lambda x, _: x.to(float).float() / float(len(x)),
         lambda x, _: x.expand(torch.broadcast_shapes(x.shape, (1, CLASS_COUNT))) / len(x),

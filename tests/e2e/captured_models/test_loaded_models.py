@@ -1,6 +1,8 @@
 """A model from load_model can be captured and transformed like any other module."""
 
+import copy
 import pickle
+import types
 
 import halograph
 import pytest
@@ -91,6 +93,56 @@ def test_copy_of_a_closure_refers_to_the_containers_of_the_copy():
     assert (list(model.outputs), outputs) == (["layer"], {})
 
 
+def test_copies_of_closures_share_their_variables():
+    encoder, stored_output = Network(), None
+
+    def store_output(_module, _arguments, output):
+        nonlocal stored_output
+        stored_output = output
+
+    encoder.layer.register_forward_hook(store_output)
+    encoder.get_output = lambda: stored_output + encoder.layer.bias
+    encoder(FEATURES, EDGE_INDEX)
+    model = torch_models.build_model({}, encoder)
+    expected = model(-FEATURES, EDGE_INDEX) + model.layer.bias
+    torch.testing.assert_close(model.get_output(), expected)
+
+
+def test_container_of_tensors_that_a_copy_would_not_update_is_refused():
+    encoder = Network()
+    encoder.outputs = {}
+    recorder = types.SimpleNamespace(outputs=encoder.outputs)
+    encoder.layer.register_forward_hook(lambda _, __, output: recorder.outputs.update(layer=output))
+    encoder(FEATURES, EDGE_INDEX)
+    with pytest.raises(ValueError, match="outputs refers to a container of tensors"):
+        torch_models.build_model({}, encoder)
+
+
+GLOBAL_STATE = types.SimpleNamespace(output=None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook writes to the original's object")
+def test_copy_sees_what_a_hook_stores_in_a_global_object():
+    encoder = Network()
+    encoder.state = GLOBAL_STATE
+    encoder.layer.register_forward_hook(lambda _, __, output: setattr(GLOBAL_STATE, "output", output))
+    encoder(FEATURES, EDGE_INDEX)
+    model = torch_models.build_model({}, encoder)
+    expected = model(-FEATURES, EDGE_INDEX)
+    torch.testing.assert_close(model.state.output, expected)
+
+
+def scale_by_options(rows, options={"factor": 2}):  # noqa: B006
+    return options["factor"] * rows
+
+
+@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="the function is cloned")
+def test_copy_can_be_pickled_if_a_default_argument_is_an_attribute():
+    encoder = Network()
+    encoder.function, encoder.options = scale_by_options, scale_by_options.__defaults__[0]
+    assert pickle.loads(pickle.dumps(torch_models.build_model({}, encoder))).function(1) == 2
+
+
 class LimitedNetwork(Network):
     def forward(self, x, edge_index, limit: float = float("inf")):
         return self.layer(x).clamp(max=limit)
@@ -128,6 +180,38 @@ def test_scripting_keeps_the_order_of_hooks_and_a_parent_picklable():
     encoder.register_forward_hook(lambda _, __, scores: scores.tanh())
     with pytest.raises(RuntimeError, match="their order would change"):
         torch.jit.script(torch_models.build_model(STANDARDIZED, encoder))
+
+
+class DataNetwork(Network):
+    def forward(self, data):
+        return self.layer(data.x)
+
+
+class KeywordNetwork(Network):
+    def forward(self, x, **options):
+        return self.layer(x)
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+@pytest.mark.parametrize(("make_encoder", "argument"), [(DataNetwork, DATA), (KeywordNetwork, FEATURES)])
+def test_failure_to_script_a_parent_keeps_the_conversions(make_encoder, argument):
+    parent = torch.nn.ModuleList([torch_models.build_model(STANDARDIZED, make_encoder())])
+    expected = parent[0](argument)
+    with pytest.raises(RuntimeError):
+        torch.jit.script(parent)
+    torch.testing.assert_close(parent[0](argument), expected)
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+def test_copy_of_a_scripted_parent_has_its_current_mode():
+    parent = torch.nn.ModuleList([torch_models.build_model(STANDARDIZED, Network())]).train()
+    torch.jit.script(parent)
+    parent.eval()
+    for result in (copy.deepcopy(parent), pickle.loads(pickle.dumps(parent))):
+        assert not result[0].training
+        script = torch.jit.script(result[0])
+        assert not script.training
+        torch.testing.assert_close(script(FEATURES, EDGE_INDEX), parent[0](FEATURES, EDGE_INDEX))
 
 
 class EdgeNetwork(torch.nn.Module):

@@ -131,6 +131,29 @@ def test_part_without_the_inferred_split_of_the_edges_is_refused(incomplete_inde
     )
 
 
+@pytest.mark.parametrize("marker", ["none", "NA", "\\N"])
+def test_incomplete_split_with_missing_values_is_refused(marker):
+    edges = ENDPOINTS.assign(flow=ENDPOINTS.index / 4, stage=SPLIT_NAMES[ENDPOINTS.index % 3])
+    edges.loc[::10, "stage"] = marker
+    parts = [edges[:100].drop(columns="stage"), edges[100:]]
+    with pytest.raises(halograph.InputError, match=r"'stage' has the values of a split.*edge_split_column"):
+        halograph.prepare_parquet("dataset", nodes=NODES, edges=parts, edge_label_columns="flow")
+
+
+def test_incomplete_column_is_unused_beside_a_named_split():
+    edges = ENDPOINTS.assign(flow=ENDPOINTS.index / 4, split=SPLIT_NAMES[ENDPOINTS.index % 3])
+    parts = [edges[:100], edges[100:].assign(vehicle="train")]
+    dataset = halograph.prepare_parquet("dataset", nodes=NODES, edges=parts, edge_label_columns="flow")
+    assert read_dataset(dataset.directory).manifest["train_count"] == (edges.split == "train").sum()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the column is taken for the split")
+def test_edge_column_with_one_value_is_no_split():
+    edges = ENDPOINTS.assign(vehicle="train")
+    dataset = halograph.prepare_parquet("dataset", nodes=NODES, edges=edges, task="link-prediction")
+    assert read_dataset(dataset.directory).manifest["test_count"] > 0
+
+
 def test_time_is_one_category_in_parts_of_any_resolution():
     nodes = NODES.assign(opened=pandas.to_datetime(["2020-01-01", "2021-01-01"] * (NODE_COUNT // 2)))
     parts = [

@@ -9,6 +9,9 @@ from .program import UnsupportedOperationError, Value
 from .rules import Call, register_rule
 from .symbols import Operand, Symbol, join_domains, make_references
 
+# PyTorch represents an omitted end of a slice by a number near the maximum of int64.
+MIN_OPEN_SLICE_END = 2**62
+
 
 def require_column_axes(symbol: Symbol, *axes: int) -> None:
     if any(map(symbol.is_row_axis, axes)):
@@ -113,7 +116,11 @@ def slice_axis(call: Call, symbol: Symbol, axis: int = 0, *bounds: int | None) -
     if not symbol.is_row_axis(axis):
         return symbol.replace_references(call.function(symbol.references, axis, *bounds))
     entry_count = symbol.references.shape[axis] // len(symbol.domains)
-    if call.result.shape[axis] != entry_count * call.context.count_rows(symbol.domains):
+    size = entry_count * call.context.count_rows(symbol.domains)
+    start, end, *_ = *bounds, None, None
+    # Any other bound selects all rows only up to some size of the graph.
+    is_unbounded = start in (None, 0, -size) and (end in (None, size) or (end or 0) >= MIN_OPEN_SLICE_END)
+    if call.result.shape[axis] != size or not is_unbounded:
         require_column_axes(symbol, axis)
     return keep_symbol(call, symbol)
 
