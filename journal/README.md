@@ -221,6 +221,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [cancel-discarded-survivors-steps](bugs/cancel-discarded-survivors-steps.md) | `cancel` discarded the steps that survivors were about to save |
 | [cancellation-freed-paused-members-memory](bugs/cancellation-freed-paused-members-memory.md) | The end of a job freed the memory of a paused or hung member |
 | [cancelled-job-showed-discarded-step](bugs/cancelled-job-showed-discarded-step.md) | A cancelled job showed the figures of a discarded step |
+| [capture-dropped-row-slice](bugs/capture-dropped-row-slice.md) | A capture dropped `x[:5000]` |
 | [capture-left-parameters-frozen](bugs/capture-left-parameters-frozen.md) | `export_model` left parameters frozen |
 | [capture-overwrote-scripted-weights](bugs/capture-overwrote-scripted-weights.md) | `export_model` changed the weights of a TorchScript submodule |
 | [capture-refused-float32-node-count](bugs/capture-refused-float32-node-count.md) | `export_model` refused a node count in float32 |
@@ -239,6 +240,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [cluster-down-signaled-foreign-pids](bugs/cluster-down-signaled-foreign-pids.md) | `cluster down` from another container ended unrelated processes |
 | [connections-missing-from-reservation](bugs/connections-missing-from-reservation.md) | A worker's connections to its neighbors were not reserved |
 | [coordinator-never-rejoins-etcd](bugs/coordinator-never-rejoins-etcd.md) | A restarted coordinator never rejoined etcd if it could not ask both other supervisors |
+| [copied-hook-wrote-outside-the-copy](bugs/copied-hook-wrote-outside-the-copy.md) | A loaded model read activations that its hook no longer updated |
 | [costly-plan-blocks-dataset](bugs/costly-plan-blocks-dataset.md) | Planning a large program for many workers made every submission on its dataset fail |
 | [crashing-machine-blocks-shrink](bugs/crashing-machine-blocks-shrink.md) | Two workers that crashed at every start stalled a job that could have shrunk |
 | [dashboard-cancel-dialog](bugs/dashboard-cancel-dialog.md) | The cancel dialog offered to keep a job that was being cancelled |
@@ -272,6 +274,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [export-omitted-requested-scores](bugs/export-omitted-requested-scores.md) | `export --embeddings` omitted the scores that the job had requested |
 | [external-etcd-failover-awaits-lease](bugs/external-etcd-failover-awaits-lease.md) | With an external etcd, a killed leader was replaced only when its lease ended |
 | [failed-allocation-stopped-holder](bugs/failed-allocation-stopped-holder.md) | One failed allocation stopped a holder for good |
+| [failed-script-dropped-conversions](bugs/failed-script-dropped-conversions.md) | A failed attempt to script a parent removed a loaded model's conversions |
 | [failing-job-preempts-repeatedly](bugs/failing-job-preempts-repeatedly.md) | A job whose dataset was missing preempted a healthy job without end |
 | [failover-extends-time-limit](bugs/failover-extends-time-limit.md) | Changes of the leader kept a job running beyond its time limit |
 | [faulty-read-of-holder-list](bugs/faulty-read-of-holder-list.md) | One faulty read of a list of holders halted a new cluster for good |
@@ -351,9 +354,11 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [pairs-reversed-against-edges](bugs/pairs-reversed-against-edges.md) | Pair tables were read with their endpoints swapped |
 | [parenthesized-negative-loses-sign](bugs/parenthesized-negative-loses-sign.md) | A feature `(1.5)` was read as 1.5 |
 | [parquet-edge-columns-selected-by-name](bugs/parquet-edge-columns-selected-by-name.md) | `prepare_parquet` hid edge columns from the importer's rules |
+| [parquet-incomplete-split-with-missing-values](bugs/parquet-incomplete-split-with-missing-values.md) | A Parquet part without the split column lost its rows if the column had "none" |
 | [parquet-part-without-inferred-split](bugs/parquet-part-without-inferred-split.md) | The rows of a Parquet part without the split column were in no split |
 | [parquet-parts-in-byte-order](bugs/parquet-parts-in-byte-order.md) | Parquet parts were read in byte order |
 | [parquet-strings-and-durations-as-numbers](bugs/parquet-strings-and-durations-as-numbers.md) | Strings and durations became numbers in edge labels, pair features and sample weights |
+| [parquet-unused-column-taken-for-split](bugs/parquet-unused-column-taken-for-split.md) | An unused Parquet column with the value "train" was refused without a remedy |
 | [plateau-after-early-end](bugs/plateau-after-early-end.md) | A plateau that began after the start cost several points |
 | [predict-drops-edges-of-link-input](bugs/predict-drops-edges-of-link-input.md) | `predict` with a link model removed 15% of the edges of input files |
 | [predict-edges-of-unlabeled-dataset](bugs/predict-edges-of-unlabeled-dataset.md) | `predict` did not score the edges of a dataset without pairs |
