@@ -249,6 +249,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [dashboard-filter](bugs/dashboard-filter.md) | The dashboard's filter answered "None." although jobs matched |
 | [dashboard-worker-counts](bugs/dashboard-worker-counts.md) | The dashboard's counts of workers did not add up |
 | [defragmentation-crashed-etcd](bugs/defragmentation-crashed-etcd.md) | A defragmentation without enough space crashed etcd after every start |
+| [deposed-leader-delays-failover](bugs/deposed-leader-delays-failover.md) | A deposed leader delays the next failover (open) |
 | [derivation-ignores-column-flags](bugs/derivation-ignores-column-flags.md) | `prepare DATASET --redraw-split` ignored `--sample-weight-column` |
 | [dip-after-an-alarm](bugs/dip-after-an-alarm.md) | A job that ends just after an alarm can be almost 2 points behind |
 | [directed-model-accepts-added-reverses](bugs/directed-model-accepts-added-reverses.md) | A model of a directed graph accepted a dataset with added reverse edges |
@@ -333,6 +334,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [new-decoder-lacked-edge-features](bugs/new-decoder-lacked-edge-features.md) | `--new-output-layer` gave the new decoder no edge features |
 | [new-leader-freed-hung-workers-memory](bugs/new-leader-freed-hung-workers-memory.md) | A new leader counted a hung worker's memory as free |
 | [new-map-skipped-dropout-noise-limit](bugs/new-map-skipped-dropout-noise-limit.md) | A job on a new partition map used stale rows above the limit on dropout noise |
+| [next-job-replaced-retained-memory](bugs/next-job-replaced-retained-memory.md) | A smaller job replaced a paused worker's retained memory |
 | [no-constant-warning-with-ranking-metrics](bugs/no-constant-warning-with-ranking-metrics.md) | A useless link model got no warning with `--metric mrr` |
 | [no-leader-while-a-coordinator-catches-up](bugs/no-leader-while-a-coordinator-catches-up.md) | Two running coordinators have no leader while one of them catches up (open) |
 | [node-label-names-on-edges](bugs/node-label-names-on-edges.md) | The nodes' `label_names.txt` named the classes of edges |

@@ -185,6 +185,13 @@ TEST_F(SilentMemberTest, SpareThatFellSilentWithItIsChosenLast) {
   EXPECT_EQ(get_member_name(get_job(), 1), "d");
 }
 
+TEST_F(SilentMemberTest, KeepsTheMemoryOfAnEarlierLargerJobAfterItsLoss) {
+  const uint64_t earlier_bytes = get_job().record.layout().worker_memory_bytes() + 1000;
+  state_.workers.at("b").retained_memory_bytes = earlier_bytes;
+  measure_detection();
+  EXPECT_EQ(state_.workers.at("b").retained_memory_bytes, earlier_bytes);
+}
+
 TEST_F(SilentMemberTest, HealedCutLeavesTimeForTheRetransmission) {
   edit_run("a").add_silent_partitions(1);
   connections_["b"]->is_responsive = false;

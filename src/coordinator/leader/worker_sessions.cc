@@ -243,7 +243,9 @@ void WorkerSessions::evict_worker(const std::string& name, const std::string& ca
   if (Worker* worker = find_worker(state_, name)) {
     detach_connection(sessions_.at(name));
     if (worker->partition) {
-      worker->retained_memory_bytes = compute_worker_reservation(state_, *worker);
+      // It may have fallen silent before it had freed an earlier job.
+      worker->retained_memory_bytes =
+          std::max(worker->retained_memory_bytes, compute_worker_reservation(state_, *worker));
     }
     mark_worker_lost(state_, *worker, cause);
   }
