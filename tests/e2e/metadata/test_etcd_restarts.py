@@ -26,6 +26,10 @@ COORDINATORS = ["coordinator-0", "coordinator-1", "coordinator-2"]
 FAULTY_GROUP_ID = 4321
 
 
+class OutageError(Exception):
+    """Distinguishes an expected outage from a timeout or failed assertion in a test's set-up."""
+
+
 @pytest.fixture
 def cluster(start_cluster):
     cluster = start_cluster(machines=3, coordinators=3)
@@ -43,6 +47,14 @@ def wait_for_commit(cluster, indices, timeout=120):
             return send_request(url, "POST", "/v1/users", **options).status == 200
 
     wait_until(lambda: any(map(add_user, indices)), "a confirmed change", timeout)
+
+
+def require_end_of_outage(cluster, indices):
+    """The timeout exceeds the 30 s for which a restart may wait for an absent coordinator."""
+    try:
+        wait_for_commit(cluster, indices, timeout=40)
+    except TimeoutError as error:
+        raise OutageError(f"no coordinator with an index in {list(indices)} confirmed a change") from error
 
 
 def count_voters(cluster):
@@ -192,6 +204,25 @@ def test_coordinator_that_accepts_no_connection_is_omitted_from_a_restart(cluste
     wait_for_commit(cluster, [1, 2])
 
 
+# Not strict: if status requests time out under load, the others may count it as absent.
+@pytest.mark.xfail(strict=False, raises=OutageError, reason="the others wait for it, because it answers them")
+def test_coordinator_that_opens_no_connection_is_omitted_from_a_restart(cluster):
+    rejoin_coordinator(cluster, "coordinator-0", group=FAULTY_GROUP_ID)
+    wait_for_members(cluster, COORDINATORS)
+    peers = cluster.config["coordinators"][1:]
+    ports = [str(port) for peer in peers for key, port in peer.items() if key.endswith("_port")]
+    # Paused supervisors remove no member, so all three remain voters.
+    for name in COORDINATORS:
+        cluster.pause_process(name)
+    kill_processes(cluster, COORDINATORS[1:])
+    add_firewall("", f"meta skgid {FAULTY_GROUP_ID} tcp dport {{ {', '.join(ports)} }} drop;")
+
+    cluster.resume_process("coordinator-0")
+    restart_processes(cluster, COORDINATORS[1:])
+
+    require_end_of_outage(cluster, [1, 2])
+
+
 def take_snapshot(cluster):
     """Returns once any coordinator may stop again."""
     back_up_directories(cluster, COORDINATORS)
@@ -225,6 +256,15 @@ def test_coordinator_restarts_from_a_snapshot_beside_two_empty_replacements(clus
     token = restore_snapshot_after_replacements(cluster, (2, 1), emptied_indices=(2, 1))
 
     wait_for_commit(cluster, range(3))
+    assert cluster.send_request("GET", "/v1/jobs", token=token).status == 200
+
+
+# Not strict: a slow replay of the log may list only two voters, and the log is then discarded.
+@pytest.mark.xfail(strict=False, raises=OutageError, reason="the empty peers dial its former address")
+def test_moved_coordinator_restarts_from_a_snapshot_beside_two_empty_directories(cluster):
+    token = restore_snapshot_after_replacements(cluster, (0,), emptied_indices=(1, 2))
+
+    require_end_of_outage(cluster, range(3))
     assert cluster.send_request("GET", "/v1/jobs", token=token).status == 200
 
 
