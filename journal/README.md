@@ -327,6 +327,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [missing-history-hid-incomplete-archive](bugs/missing-history-hid-incomplete-archive.md) | A missing history piece hid that a step was not archived |
 | [model-state-copies-exceed-reservation](bugs/model-state-copies-exceed-reservation.md) | Copies of the model state exceeded the reservation in recoveries and whitened jobs |
 | [move-prefetch-exceeds-reservation](bugs/move-prefetch-exceeds-reservation.md) | Members exceeded their reservation while a move was prepared |
+| [moved-snapshot-beside-empty-directories](bugs/moved-snapshot-beside-empty-directories.md) | A moved coordinator's snapshot beside two empty directories gets no quorum (open) |
 | [negative-loss-exported-early-model](bugs/negative-loss-exported-early-model.md) | A negative loss made a job export an earlier, worse model |
 | [negative-nan-broke-metrics](bugs/negative-nan-broke-metrics.md) | One job made `/metrics` unparsable |
 | [nested-json-crashed-workers](bugs/nested-json-crashed-workers.md) | Nested JSON in an upload crashed workers |
@@ -348,6 +349,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [one-worker-received-all-replicas](bugs/one-worker-received-all-replicas.md) | One worker received the second replicas of a whole rack |
 | [only-categorical-features](bugs/only-categorical-features.md) | Categorical columns could not be the only features |
 | [open-uploads-stopped-checkpoints](bugs/open-uploads-stopped-checkpoints.md) | One user's unfinished uploads stopped other jobs' checkpoints |
+| [outbound-firewall-prevents-etcd-restart](bugs/outbound-firewall-prevents-etcd-restart.md) | A coordinator that cannot open connections keeps two healthy ones from restarting (open) |
 | [outdated-dataset-on-all-participants](bugs/outdated-dataset-on-all-participants.md) | A job succeeded on an outdated copy of its dataset |
 | [pair-array-rows-follow-sorted-ids](bugs/pair-array-rows-follow-sorted-ids.md) | An array of pairs indexed the sorted IDs instead of the node table |
 | [pair-features-exceed-memory-limit](bugs/pair-features-exceed-memory-limit.md) | `prepare` exceeded `--memory-limit` when many pairs copied the features of few edges |
@@ -381,6 +383,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [replaced-coordinator-resolves-itself](bugs/replaced-coordinator-resolves-itself.md) | A replaced coordinator that resolved its host name to itself removed its successor's member |
 | [replay-from-copied-replicas-failed](bugs/replay-from-copied-replicas-failed.md) | A replay could not continue from the workers' copied files |
 | [replay-record-exceeds-reservation](bugs/replay-record-exceeds-reservation.md) | The replay of a long job exceeded its reservation |
+| [replay-skips-map-at-last-step](bugs/replay-skips-map-at-last-step.md) | A replay does not repeat a new partition map at the job's last step (open) |
 | [replay-takes-other-instruction-set](bugs/replay-takes-other-instruction-set.md) | A crash failed a replay on mixed instruction sets |
 | [replica-target-stayed-in-own-rack](bugs/replica-target-stayed-in-own-rack.md) | After 3 s without another rack, both replicas stayed in the job's own rack |
 | [request-mark-in-later-transaction](bugs/request-mark-in-later-transaction.md) | A repeated request failed although it had taken effect |
