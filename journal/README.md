@@ -446,6 +446,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [train-deleted-its-own-input](bugs/train-deleted-its-own-input.md) | `train --overwrite` deleted the checkpoint or weights from which it started |
 | [train-kept-run-of-other-names](bugs/train-kept-run-of-other-names.md) | `train` kept a finished run after its categories were renamed |
 | [training-nodes-made-false-stragglers](bugs/training-nodes-made-false-stragglers.md) | Healthy workers were excluded when the training nodes lay in one region |
+| [two-simulation-seeds-fail](bugs/two-simulation-seeds-fail.md) | Two of 5,000 new simulation seeds fail (open) |
 | [unit-matrix-refused](bugs/unit-matrix-refused.md) | `predict` refused an adjacency matrix whose entries were all 1 |
 | [unlabeled-negatives-become-links](bugs/unlabeled-negatives-become-links.md) | Rows `u v 0` without a header became links |
 | [unreachable-idle-machine-delayed-saves](bugs/unreachable-idle-machine-delayed-saves.md) | An idle machine that reached only the leader delayed every save |
