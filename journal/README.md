@@ -214,6 +214,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [backup-needed-every-file](bugs/backup-needed-every-file.md) | One missing cache or results file made a whole backup unusable |
 | [balanced-weights-formula](bugs/balanced-weights-formula.md) | The guide gave another formula for `--class-weights balanced` |
 | [blank-line-shifts-nodes-of-one-column](bugs/blank-line-shifts-nodes-of-one-column.md) | A missing value in a table of one column shifted the later nodes |
+| [blocked-http-server-keeps-the-lease](bugs/blocked-http-server-keeps-the-lease.md) | A leader whose HTTP server was blocked kept its lease |
 | [blocked-supervisor-port-prevented-restart](bugs/blocked-supervisor-port-prevented-restart.md) | Overlapping restarts never ended beside a blocked supervisor port |
 | [blocked-supervisor-prevents-etcd-restart](bugs/blocked-supervisor-prevents-etcd-restart.md) | A coordinator with a hung disk prevented the other two from restarting etcd |
 | [branch-on-graph-size](bugs/branch-on-graph-size.md) | A branch on the node count was captured as the small graph's branch |

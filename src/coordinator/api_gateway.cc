@@ -81,7 +81,8 @@ ApiGateway::ApiGateway(const CoordinatorOptions& options, Coordinator& coordinat
       .host = get_listen_host(self.host),
       .port = self.http_port,
       .get_body_limit = [this](const HttpServerRequest& request) { return get_body_limit(request); },
-      .max_connection_count = max_connection_count_};
+      .max_connection_count = max_connection_count_,
+      .record_progress = [this] { watchdog_.record_progress(); }};
   if (!is_loopback_host(self.host)) {
     const CredentialPaths credentials = get_credential_paths(options.cluster.credentials_directory);
     server_options.certificate_file = credentials.node_certificate;
@@ -90,6 +91,9 @@ ApiGateway::ApiGateway(const CoordinatorOptions& options, Coordinator& coordinat
   server_ = start_http_server(std::move(server_options), [this](HttpServerRequest request) {
     return handle_request(std::move(request));
   });
+  if (options.cluster.coordinators.size() > 1) {
+    watchdog_.start_watching(kWatchdogTimeout);
+  }
 }
 
 ApiGateway::~ApiGateway() { client_.abort_requests(); }

@@ -10,6 +10,7 @@
 #include "coordinator/coordinator.h"
 #include "coordinator/etcd/etcd_store.h"
 #include "coordinator/http/dataset_probe.h"
+#include "coordinator/leader/control_watchdog.h"
 #include "net/http_server.h"
 
 namespace halograph {
@@ -42,6 +43,8 @@ class ApiGateway {
   const size_t max_connection_count_;
   std::mutex mutex_;
   std::map<Bytes, size_t> active_request_counts_;  // by the hash of the token
+  // The kernel accepts connections for a blocked server, so the followers' probes succeed.
+  ControlWatchdog watchdog_{get_system_runtime(), store_};
   std::unique_ptr<HttpServer> server_;
 };
 

@@ -14,8 +14,6 @@ namespace halograph {
 namespace {
 
 constexpr Duration kLeadershipPollInterval = std::chrono::milliseconds(20);
-// A little longer than the lease that a paused leader loses.
-constexpr Duration kControlThreadTimeout = std::chrono::seconds(5);
 constexpr Duration kPermanentSuspension = std::chrono::years(1);
 
 // Passes heartbeats to the present leader. A follower only counts their senders: a worker without a leader
@@ -94,7 +92,7 @@ class ElectedCoordinator : public Coordinator {
         stop_condition_(environment_.runtime.make_condition_variable()) {
     environment_.network.set_service_handler(Service::kControl, control_handler_);
     if (options_.cluster.coordinators.size() > 1) {
-      watchdog_.start_watching(kControlThreadTimeout);
+      watchdog_.start_watching(kWatchdogTimeout);
     }
     control_thread_ = environment_.runtime.start_thread("control", [this] { run_terms(); });
   }

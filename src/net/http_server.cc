@@ -30,6 +30,7 @@ constexpr size_t kBytesPerIdleTimeout = 64 << 10;
 constexpr size_t kMaxUncountedBodyBytes = 1 << 20;
 constexpr auto kDrainTimeout = std::chrono::seconds(1);
 constexpr auto kAcceptRetryInterval = std::chrono::milliseconds(50);
+constexpr auto kProgressInterval = std::chrono::milliseconds(500);
 
 // The nonempty parts of `text`.
 std::vector<std::string_view> split_text(std::string_view text, char separator) {
@@ -206,6 +207,9 @@ class BeastServer final : public HttpServer {
       : options_(std::move(options)), handler_(std::move(handler)), tls_context_(make_tls_context(options_)) {
     open_acceptor();
     asio::co_spawn(io_context_, accept_connections(), asio::detached);
+    if (options_.record_progress) {
+      asio::co_spawn(io_context_, report_progress(), asio::detached);
+    }
     io_thread_ = std::thread([this] { io_context_.run(); });
   }
 
@@ -231,6 +235,14 @@ class BeastServer final : public HttpServer {
     } catch (const boost::system::system_error& error) {
       throw_error(ErrorCode::kIo, "listen on {}: {}", format_address({options_.host, options_.port}),
                   error.code().message());
+    }
+  }
+
+  awaitable<void> report_progress() {
+    for (;;) {
+      options_.record_progress();
+      asio::steady_timer timer(io_context_, kProgressInterval);
+      co_await timer.async_wait(use_awaitable);
     }
   }
 

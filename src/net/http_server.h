@@ -54,6 +54,9 @@ struct HttpServerOptions {
   Duration transfer_timeout = std::chrono::seconds(5);
   // Between the requests of a connection, and for each 64 KiB of a body in either direction.
   Duration idle_timeout = std::chrono::seconds(60);
+  // If set, the thread that accepts, reads and writes calls it twice per second, even if all handlers are
+  // busy.
+  std::function<void()> record_progress;
 };
 
 // The destructor closes every connection and waits for running handlers.

@@ -1,4 +1,5 @@
-// Keeps a coordinator whose control thread is blocked, as by a write to its log, from holding the lease.
+// Keeps a coordinator from holding the lease while a thread that a leader needs is blocked, as by a write to
+// its log.
 #pragma once
 
 #include <atomic>
@@ -9,7 +10,10 @@
 
 namespace halograph {
 
-// Its thread neither logs nor does I/O. The references must outlive it.
+// A little longer than the lease that a paused leader loses.
+inline constexpr Duration kWatchdogTimeout = std::chrono::seconds(5);
+
+// Watches one thread. Its own thread neither logs nor does I/O. The references must outlive it.
 class ControlWatchdog {
  public:
   ControlWatchdog(Runtime& runtime, MetadataStore& store)
@@ -18,10 +22,10 @@ class ControlWatchdog {
   // From then on, the coordinator resigns and does not campaign while it has made no progress for `timeout`.
   void start_watching(Duration timeout);
 
-  // For the control thread.
+  // For the watched thread.
   void record_progress() { progress_time_ = runtime_.get_time(); }
 
-  // For work of the control thread that may be slow but always ends, such as a request to the store.
+  // For work of the watched thread that may be slow but always ends, such as a request to the store.
   template <typename Function>
   auto run_bounded_operation(const Function& function) {
     progress_time_ = kNoDeadline;

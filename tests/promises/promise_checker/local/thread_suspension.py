@@ -19,10 +19,10 @@ def call_ptrace(request: int, thread_id: int) -> None:
 
 
 @contextlib.contextmanager
-def suspend_thread(pid: int, name: str) -> Iterator[None]:
+def suspend_thread(pid: int, name: str, index: int = 0) -> Iterator[None]:
+    """`index` selects among the threads of that name, in the order of their start."""
     paths = Path(f"/proc/{pid}/task").glob("*/comm")
-    # Threads that it starts inherit its name, and are listed after it.
-    thread_id = next(int(path.parent.name) for path in paths if read_thread_name(path) == name)
+    thread_id = [int(path.parent.name) for path in paths if read_thread_name(path) == name][index]
     call_ptrace(PTRACE_SEIZE, thread_id)
     call_ptrace(PTRACE_INTERRUPT, thread_id)
     os.waitpid(thread_id, WAIT_FOR_THREADS)
