@@ -15,6 +15,15 @@ has_python_packages() {
 
 # Sets $python to an environment from conda-forge in $python_prefix or, without micromamba, to Debian's.
 install_python() {
+  # Scripts may run side by side.
+  {
+    flock 9
+    install_missing_python
+    flock --unlock 9
+  } 9<"${BASH_SOURCE[0]}"
+}
+
+install_missing_python() {
   python="$python_prefix/bin/python"
   if has_python_packages; then
     return

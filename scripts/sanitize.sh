@@ -1,26 +1,31 @@
 #!/usr/bin/env bash
-# Builds the binary with each set of sanitizers, and trains short jobs on a local cluster under them.
+# Builds the binary with each set of sanitizers, and runs short jobs and mutated requests under them.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/packages.sh
+source scripts/python.sh
 
 prepare_build
 scratch_directory=$(mktemp --directory)
 trap 'rm -rf "$scratch_directory"' EXIT
 
-# Runs $binary. A worker that a sanitizer ends looks like a crashed one, and its job recovers. So the reports
-# in $directory decide, beside $expected_status.
-check_command() {
+# A worker that a sanitizer ends looks like a crashed one, and its job recovers. So the reports in $directory
+# decide, beside $expected_status.
+check_process() {
   local exit_status=0
-  timeout 600 "$binary" "$@" || exit_status=$?
+  timeout 600 "$@" || exit_status=$?
   if compgen -G "$directory/report.*" >/dev/null; then
     cat "$directory"/report.* >&2
     exit_status=1
   fi
   if ((exit_status != ${expected_status:-0})); then
-    echo "Failed: $binary $*, with exit status $exit_status" >&2
+    echo "Failed: $*, with exit status $exit_status" >&2
     return 1
   fi
+}
+
+check_command() {
+  check_process "$binary" "$@"
 }
 
 # $1 is the value of -fsanitize=.
@@ -50,6 +55,11 @@ check_sanitizers() {
   # The first evaluation has scores that are not finite.
   expected_status=3 check_command "${train[@]}" --workers 2 --threads 1 --learning-rate 1e30 \
     --evaluation-interval 1 --output "$directory/diverged"
+  if [[ $1 == address* ]]; then
+    install_python
+    HALOGRAPH_BINARY=$PWD/$binary HALOGRAPH_TEST_TIMEOUT_FACTOR=4 check_process "$python" -m pytest --quiet \
+      --numprocesses 4 --basetemp "$directory/tests" -k mutated tests/e2e/access
+  fi
 }
 
 check_sanitizers thread &
