@@ -346,8 +346,9 @@ class ReturningShareTest : public RunningJobTest {
       const float share = get_job().record.layout().relative_speeds(1);
       const float cpu_seconds = 0.1F * processor_slowdown * std::lerp(fixed_share, 1.0F, share);
       set_step_timing("a", ++step_, 0.1).set_cpu_seconds(0.1);
-      set_step_timing("b", step_, (share < min_starved_share ? 1 : starvation) * cpu_seconds)
-          .set_cpu_seconds(cpu_seconds);
+      const float busy_seconds = (share < min_starved_share ? 1 : starvation) * cpu_seconds;
+      set_step_timing("b", step_, busy_seconds).set_cpu_seconds(cpu_seconds);
+      delayed_step_count_ += busy_seconds > 0.11 ? 1 : 0;
       advance_seconds(1);
       if (const std::optional<Move> move = get_job().generation.move) {
         shares.push_back(static_cast<float>(move->targets.at(1).relative_speed));
@@ -362,11 +363,12 @@ class ReturningShareTest : public RunningJobTest {
   }
 
   Step step_ = 0;
+  int delayed_step_count_ = 0;
 };
 
 TEST_F(ReturningShareTest, StarvedWorkerGetsItsShareBackAlthoughFixedCostsMakeItLookSlow) {
   ASSERT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/4), ElementsAre(Lt(0.2)));
-  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/1), ElementsAre(0.3F, 1));
+  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/1), ElementsAre(0.3F, 0.7F, 1));
 }
 
 TEST_F(ReturningShareTest, StarvationThatASmallShareHidesIsFoundWithoutDelayingAStep) {
@@ -377,13 +379,24 @@ TEST_F(ReturningShareTest, StarvationThatASmallShareHidesIsFoundWithoutDelayingA
               ElementsAre(0.3F));
 }
 
-// A known issue: see docs/known-issues.md.
 TEST_F(ReturningShareTest, StarvationThatTheTrialShareHidesReturnsNoWholeShare) {
   ASSERT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/10, /*fixed_share=*/0),
               ElementsAre(Lt(0.1)));
-  const std::vector<float> shares = list_new_shares(/*processor_slowdown=*/1, /*starvation=*/3,
-                                                    /*fixed_share=*/0, /*min_starved_share=*/0.33);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(shares, testing::Each(Lt(1))), "shares");
+  EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/3, /*fixed_share=*/0,
+                              /*min_starved_share=*/0.33),
+              testing::Each(Lt(1)));
+}
+
+TEST_F(ReturningShareTest, TrialSharesThatOneOtherProcessStarvesAreWithdrawnSoonAndBecomeRare) {
+  ASSERT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/2, /*fixed_share=*/0),
+              ElementsAre(0.36F));
+  for (int repetition = 0; repetition < 6; ++repetition) {
+    delayed_step_count_ = 0;
+    EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/2, /*fixed_share=*/0,
+                                /*min_starved_share=*/0.5),
+                testing::Each(Lt(1)));
+    EXPECT_LE(delayed_step_count_, repetition == 0 ? 60 : 15);
+  }
 }
 
 TEST_F(ReturningShareTest, ProcessorThatHasRecoveredGetsItsShareBackInSteps) {

@@ -246,7 +246,7 @@ TEST_F(StragglerDetectorTest, RelievedWorkerKeepsItsShareUntilItRecovers) {
   EXPECT_THAT(get_speeds(), ElementsAre(0.3, 1, 1, 1));
   timings_[0].busy_seconds = 0.33 * kBusySeconds;
   run_steps(20);
-  EXPECT_THAT(get_speeds(), Each(1));
+  EXPECT_THAT(get_speeds(), ElementsAre(0.7, 1, 1, 1));
 }
 
 // Retransmissions, or the many exchanges of a deep synchronous job, make a step last many round trips.
@@ -271,20 +271,35 @@ TEST_F(StragglerDetectorTest, EndOfStarvationRestoresAShareWithHighFixedCosts) {
                  .cpu_seconds = kBusySeconds / 3,
                  .expected_seconds = 0.1,
                  .planned_speed = 0.1,
-                 .was_only_starved = true};
+                 .slowdown_source = SlowdownSource::kStarvation};
   run_steps(20);
   EXPECT_THAT(get_speeds(), ElementsAre(0.1, 1, 1, 1));
   timings_[0].busy_seconds = timings_[0].cpu_seconds;
   run_steps(12);
   EXPECT_THAT(get_speeds(), ElementsAre(0.3, 1, 1, 1));
-  detector_ = {};
-  timings_[0] = {.busy_seconds = 0.55 * kBusySeconds,
-                 .cpu_seconds = 0.55 * kBusySeconds,
-                 .expected_seconds = 0.3,
-                 .planned_speed = 0.3,
-                 .was_only_starved = true};
-  run_steps(12);
-  EXPECT_THAT(get_speeds(), Each(1));
+  for (const auto& [share, next_share] : {std::pair(0.3, 0.7), std::pair(0.7, 1.0)}) {
+    detector_ = {};
+    const double seconds = std::lerp(0.36, 1.0, share) * kBusySeconds;
+    timings_[0] = {.busy_seconds = seconds,
+                   .cpu_seconds = seconds,
+                   .expected_seconds = share,
+                   .planned_speed = share,
+                   .slowdown_source = SlowdownSource::kStarvation};
+    run_steps(12);
+    EXPECT_THAT(get_speeds(), ElementsAre(next_share, 1, 1, 1));
+  }
+}
+
+// The times are those of a worker that shares its core with one busy loop.
+TEST_F(StragglerDetectorTest, TrialShareIsWithdrawnIfStarvationDelaysStepsSlightly) {
+  set_all(&PartitionTiming::cpu_seconds, kBusySeconds);
+  timings_[0] = {.busy_seconds = 1.2 * kBusySeconds,
+                 .cpu_seconds = 0.7 * kBusySeconds,
+                 .expected_seconds = 0.7,
+                 .planned_speed = 0.7,
+                 .slowdown_source = SlowdownSource::kStarvation};
+  run_steps(70);
+  EXPECT_THAT(get_speeds(), ElementsAre(DoubleNear(0.42, 1e-9), 1, 1, 1));
 }
 
 TEST_F(StragglerDetectorTest, StarvedWorkerOnAFastCoreHasNotRecovered) {

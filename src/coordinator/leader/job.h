@@ -226,8 +226,8 @@ struct Job : DurableRecord<proto::JobRecord> {
   // Optional moves wait until then, for longer after each one.
   Instant next_move_time;
   uint32_t recent_move_count = 0;
-  // As in SpeedEstimate::is_only_starved, at the latest such move. A new leader assumes slow processors.
-  std::set<std::string> starved_workers;
+  // By worker, at the latest such move. They are not stored.
+  std::map<std::string, SlowdownSource> slowdown_sources;
   // Why the members on a draining machine cannot move.
   std::string drain_error;
 

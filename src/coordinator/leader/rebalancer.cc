@@ -79,20 +79,26 @@ bool does_move_repay_cost(const Job& job, const SpeedEstimate& estimate, std::sp
           estimate.critical_seconds * step_count > kReturnMargin * move_seconds);
 }
 
-// Each move doubles the wait for the next one, so a flapping worker causes few. A quiet period resets it.
+// Whether a worker gets a larger share, but not yet the whole one.
+bool has_trial_share(const Job& job, const SpeedEstimate& estimate) {
+  return !std::ranges::equal(
+      estimate.speeds, list_planned_speeds(job),
+      [](double speed, double planned_speed) { return speed <= planned_speed || speed == 1; });
+}
+
+// Each move doubles the wait for the next one, so a flapping worker causes few. A quiet period resets it. A
+// trial share may delay every step, so that wait begins only after the move that raises or withdraws it.
 void begin_optional_move(ClusterState& state, Job& job, const SpeedEstimate& estimate, Move move) {
-  job.starved_workers.clear();
-  for (PartitionId partition = 0; partition < estimate.is_only_starved.size(); ++partition) {
-    if (estimate.is_only_starved[partition]) {
-      job.starved_workers.insert(get_member_name(job, partition));
-    }
+  job.slowdown_sources.clear();
+  for (PartitionId partition = 0; partition < estimate.slowdown_sources.size(); ++partition) {
+    job.slowdown_sources[get_member_name(job, partition)] = estimate.slowdown_sources[partition];
   }
   const Timeouts timeouts = get_timeouts(state);
   if (state.now > job.next_move_time + timeouts.expiry) {
     job.recent_move_count = 0;
   }
-  job.next_move_time =
-      state.now + compute_backoff(timeouts.failure, timeouts.max_backoff, job.recent_move_count++);
+  const Duration backoff = compute_backoff(timeouts.failure, timeouts.max_backoff, job.recent_move_count++);
+  job.next_move_time = state.now + (has_trial_share(job, estimate) ? timeouts.failure : backoff);
   begin_move(state, job, std::move(move));
 }
 

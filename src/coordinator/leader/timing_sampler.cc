@@ -51,11 +51,12 @@ std::vector<PartitionTiming> describe_partitions(const ClusterState& state, cons
     const double expected_seconds =
         compute_expected_seconds(layout, index, get_training_density(partitions[index]));
     const double min_seconds = compute_expected_seconds(layout, index, min_density);
+    const auto source = job.slowdown_sources.find(worker.info.name());
     timings.push_back(
         {.expected_seconds = expected_seconds,
          .max_overestimate = min_seconds > 0 ? std::max(expected_seconds / min_seconds, 1.0) : 1,
          .planned_speed = layout.relative_speeds(index),
-         .was_only_starved = job.starved_workers.contains(worker.info.name()),
+         .slowdown_source = source == job.slowdown_sources.end() ? SlowdownSource::kUnknown : source->second,
          .core_set_index = usage.worker_count > 1 ? std::optional(usage.index) : std::nullopt,
          .is_oversubscribed = usage.thread_count > worker.info.core_count()});
   }

@@ -11,6 +11,9 @@
 
 namespace halograph {
 
+// What alone explains why a worker computes slowly. Both together are kUnknown.
+enum class SlowdownSource : uint8_t { kUnknown, kStarvation, kProcessor };
+
 // One step of one partition, and what the leader knows of its worker.
 struct PartitionTiming {
   // As in proto::StepTiming.
@@ -26,8 +29,8 @@ struct PartitionTiming {
   double max_overestimate = 1;
   // The speed of its worker, at most 1, for which the partition map was balanced.
   double planned_speed = 1;
-  // As SpeedEstimate::is_only_starved, when its share was reduced.
-  bool was_only_starved = false;
+  // Of the slowdown for which its share was reduced.
+  SlowdownSource slowdown_source = SlowdownSource::kUnknown;
   // Equal for workers that share their cores. Absent for a worker that shares them with no other.
   std::optional<size_t> core_set_index;
   // The cluster's jobs run more threads on those cores than there are cores.

@@ -1,6 +1,7 @@
 #include "coordinator/policy/straggler_detector.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 #include <ranges>
 
@@ -46,10 +47,14 @@ constexpr double kSpeedMargin = 0.72;
 // It gets its whole share back once its speed exceeds that margin, and a larger one once its busy time is
 // below this share of the median.
 constexpr double kRecoveredBusyRatio = 0.5;
-// A small share fits into a CPU quota or between another process's time slices, so it shows neither. A share
-// below the first of these rises at most to the second.
-constexpr double kMinObservableShare = 0.2;
-constexpr double kTrialShare = 0.3;
+// A share that fits into a CPU quota, or between other processes' time slices, hides them. So it rises in
+// steps: a share below `share_bound` to at most `trial_share`. The last trial needs more than the half of a
+// core that one other process leaves. A slow processor shows at any share, and needs no trial.
+struct ShareLimit {
+  double share_bound;
+  double trial_share;
+};
+constexpr std::array<ShareLimit, 2> kShareLimits = {{{0.2, 0.3}, {0.6, 0.7}}};
 // A starved worker needs up to this many times the CPU time, to refill its caches after each stop.
 constexpr double kMaxStarvedCpuRatio = 2;
 
@@ -89,22 +94,33 @@ bool is_computing_slowly(const Window& window, PartitionId partition, double slo
 }
 
 // A CPU quota stops a worker in bursts, also while it waits for its network thread, so some steps look
-// normal.
-bool is_throttled(const Window& window, PartitionId partition) {
+// normal. So do those of a trial share, which is too large as soon as starvation makes it the last to finish.
+bool is_throttled(const Window& window, PartitionId partition, double planned_speed) {
+  const bool is_last_trial = planned_speed > kShareLimits.back().share_bound && planned_speed < 1;
   const auto is_starved = [&](const StepSample& sample) {
     const PartitionObservation& step = sample.partitions[partition];
-    return std::min(step.starvation, step.slowdown) > kThrottledRatio &&
-           step.critical_seconds > kThrottledStepShare * sample.step_seconds;
+    const double ratio = std::min(step.starvation, step.slowdown);
+    return (ratio > kThrottledRatio && step.critical_seconds > kThrottledStepShare * sample.step_seconds) ||
+           (is_last_trial && ratio > 1 / kSpeedMargin && step.critical_seconds == sample.critical_seconds);
   };
   return 2 * std::ranges::count_if(window, is_starved) > std::ssize(window);
 }
 
 // Fixed costs inflate the CPU time of a reduced share, so only a whole one shows the processor's speed.
-bool is_only_starved(const Window& window, PartitionId partition, const PartitionTiming& timing) {
+SlowdownSource find_slowdown_source(const Window& window, PartitionId partition,
+                                    const PartitionTiming& timing) {
+  const bool is_whole_share = timing.planned_speed == 1;
+  if (is_sustained(window, partition,
+                   [](const PartitionObservation& step) { return step.starvation < 1 / kSpeedMargin; })) {
+    return is_whole_share || timing.slowdown_source == SlowdownSource::kProcessor ? SlowdownSource::kProcessor
+                                                                                  : SlowdownSource::kUnknown;
+  }
   const double starvation = compute_observed_median(window, partition, &PartitionObservation::starvation);
   const double slowdown = compute_observed_median(window, partition, &PartitionObservation::slowdown);
-  return starvation > kStarvedRatio &&
-         (timing.planned_speed < 1 ? timing.was_only_starved : slowdown < kMaxStarvedCpuRatio * starvation);
+  const bool is_only_starved = is_whole_share
+                                   ? starvation > kStarvedRatio && slowdown < kMaxStarvedCpuRatio * starvation
+                                   : timing.slowdown_source == SlowdownSource::kStarvation;
+  return is_only_starved ? SlowdownSource::kStarvation : SlowdownSource::kUnknown;
 }
 
 // Fixed costs make a small partition look slow, and so does a processor that is still slow. Unless the
@@ -116,14 +132,19 @@ double estimate_recovered_speed(const Window& window, PartitionId partition, con
       return step.slowdown < slowdown && step.starvation <= kStarvedRatio;
     });
   };
-  const double busy_ratio = timing.was_only_starved ? kSpeedMargin : kRecoveredBusyRatio;
+  const bool was_only_starved = timing.slowdown_source == SlowdownSource::kStarvation;
+  const double busy_ratio = was_only_starved ? kSpeedMargin : kRecoveredBusyRatio;
   if (timing.planned_speed == 1 ||
       !is_slowdown_below(std::max(busy_ratio / timing.planned_speed, 1 / kSpeedMargin))) {
     return timing.planned_speed;
   }
   const double slowdown = compute_observed_median(window, partition, &PartitionObservation::slowdown);
-  const double speed = timing.was_only_starved || slowdown < 1 / kSpeedMargin ? 1 : kSpeedMargin / slowdown;
-  return timing.planned_speed < kMinObservableShare ? std::min(speed, kTrialShare) : speed;
+  const double speed = was_only_starved || slowdown < 1 / kSpeedMargin ? 1 : kSpeedMargin / slowdown;
+  const auto* limit =
+      std::ranges::upper_bound(kShareLimits, timing.planned_speed, {}, &ShareLimit::share_bound);
+  return limit == kShareLimits.end() || timing.slowdown_source == SlowdownSource::kProcessor
+             ? speed
+             : std::min(speed, limit->trial_share);
 }
 
 double estimate_speed(const Window& window, PartitionId partition, StragglerCause cause,
@@ -222,22 +243,22 @@ SpeedEstimate StragglerDetector::estimate_speeds() const {
   };
   SpeedEstimate estimate;
   for (PartitionId partition = 0; partition < latest_timings_.size(); ++partition) {
+    const PartitionTiming& timing = latest_timings_[partition];
     const double long_window_slowdown =
         std::min(kLongWindowSlowdown,
                  kSlowdownOverBaseline * baseline_slowdowns_[partition].get_value_or(kLongWindowSlowdown));
     const bool is_slow = is_computing_slowly(window, partition, kShortWindowSlowdown) ||
                          is_computing_slowly(long_window, partition, long_window_slowdown) ||
                          is_computing_slowly(longest_window, partition, kLongestWindowSlowdown) ||
-                         is_throttled(long_window, partition);
+                         is_throttled(long_window, partition, timing.planned_speed);
     const StragglerCause cause = is_slow ? StragglerCause::kCompute
                                  : are_steps_slow && is_sustained(window, partition, has_slow_link)
                                      ? StragglerCause::kNetwork
                                      : StragglerCause::kNone;
     estimate.causes.push_back(cause);
-    const PartitionTiming& timing = latest_timings_[partition];
     estimate.speeds.push_back(estimate_speed(window, partition, cause, timing));
-    estimate.is_only_starved.push_back(is_slow ? is_only_starved(window, partition, timing)
-                                               : timing.was_only_starved);
+    estimate.slowdown_sources.push_back(is_slow ? find_slowdown_source(window, partition, timing)
+                                                : timing.slowdown_source);
   }
   estimate.critical_seconds = compute_median_of(window, &StepSample::critical_seconds);
   estimate.healthy_critical_seconds = compute_healthy_critical_seconds(window, estimate.causes);

@@ -15,8 +15,7 @@ struct SpeedEstimate {
   // By partition. A speed differs from the planned one only if the evidence is sustained.
   std::vector<double> speeds;
   std::vector<StragglerCause> causes;
-  // Whether starvation alone explains the present or latest slowdown, and so the processor is not slow.
-  std::vector<bool> is_only_starved;
+  std::vector<SlowdownSource> slowdown_sources;  // of the present or latest slowdown
   // The part of a step that the slowest worker determines, with and without the stragglers.
   double critical_seconds = 0;
   double healthy_critical_seconds = 0;
