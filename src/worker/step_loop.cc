@@ -150,8 +150,10 @@ void StepLoop::wait_while_paused() {
 void StepLoop::run_step() {
   Runtime& runtime = context_.runtime;
   const Instant start_time = runtime.get_time();
-  if (is_checkpoint_due(context_.run.get_controls())) {
-    wait_for_commit();
+  if (const RunControls start_controls = context_.run.get_controls(); is_checkpoint_due(start_controls)) {
+    // A shutdown needs a further checkpoint after the pending one, which the rows of further steps would
+    // delay.
+    wait_for_commit(/*is_required=*/start_controls.is_shutting_down);
   }
   const RunControls controls = context_.run.get_controls();
   const StepRequests local_requests{.checkpoint = is_checkpoint_due(controls),
@@ -225,11 +227,8 @@ bool StepLoop::is_checkpoint_pending(const RunControls& controls) const {
          !is_stop_step(get_step() + 1);
 }
 
-void StepLoop::wait_for_commit() {
-  const RunControls start_controls = context_.run.get_controls();
-  // A shutdown needs a further checkpoint after this one, which the rows of further steps would delay.
-  const bool is_required = start_controls.is_shutting_down;
-  if (!is_checkpoint_pending(start_controls) ||
+void StepLoop::wait_for_commit(bool is_required) {
+  if (!is_checkpoint_pending(context_.run.get_controls()) ||
       (std::exchange(has_waited_for_commit_, true) && !is_required)) {
     return;
   }
@@ -316,7 +315,7 @@ void StepLoop::save_final_checkpoint() {
   const Instant start_time = context_.runtime.get_time();
   const PartitionId partition = context_.mesh.get_partition();
   CheckpointWriter& writer = context_.checkpoint_writer;
-  wait_for_commit();
+  wait_for_commit(/*is_required=*/false);  // The other members may already have abandoned that checkpoint.
   writer.begin_checkpoint(get_step(), CheckpointKind::kFinal);
   writer.expedite_checkpoint();
   Bytes cache_state = context_.trainer.take_snapshot(writer.take_spare_buffer()).cache_state;

@@ -48,8 +48,8 @@ class StepLoop {
   Duration get_checkpoint_period(const RunControls& controls) const;
   bool is_checkpoint_due(const RunControls& controls) const;
   bool is_checkpoint_pending(const RunControls& controls) const;
-  // Waits, once per checkpoint and for a bounded time, until the pending checkpoint is saved.
-  void wait_for_commit();
+  // Waits until the pending checkpoint is saved: unless `is_required`, only once and for a bounded time.
+  void wait_for_commit(bool is_required);
   // Returns the history piece that the checkpoint adds, if any. `kind` is not kFinal.
   std::vector<PiecePayload> begin_checkpoint(CheckpointKind kind);
   // Returns once the first step is saved, so that no generation continues from a step that can be lost.

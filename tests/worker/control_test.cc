@@ -206,6 +206,22 @@ TEST_F(WorkerControlTest, AShutdownRunsNoStepsWhileAnEarlierCheckpointIsPending)
   EXPECT_GT(wait_for_receipt_after(5), step);
 }
 
+// The other members replace the pending checkpoint with the final one, so it is never saved.
+TEST_F(WorkerControlTest, AShutdownInTheLastStepDoesNotWaitForAnEarlierCheckpoint) {
+  config_.staleness = 0;
+  start_workers();
+  run_until_checkpoint(config_.steps - 1);
+  gate_.close_gate({.sender = 1, .receiver = 0});
+  update_directives([](proto::Directive& directive) { directive.set_pause_at_checkpoint(false); });
+  ASSERT_TRUE(wait_until([&] { return gate_.get_held_frame_count() > 0; }));
+
+  nodes_[1].worker->request_shutdown();
+  ASSERT_TRUE(wait_until([&] { return get_heartbeat(1).is_shutting_down(); }));
+  gate_.open_gate();
+
+  EXPECT_TRUE(wait_for_manifest(config_.steps).is_final());
+}
+
 TEST_F(WorkerControlTest, AShutdownEndsAtItsTimeoutOrWhenNoCoordinatorIsLeft) {
   config_.steps = kUnreachableStepCount;
   options_.shutdown_timeout = 1h;
