@@ -14,10 +14,15 @@ constexpr uint64_t kSampledRowCount = 1 << 21;
 constexpr uint64_t kMinSampleCount = 32;
 constexpr uint64_t kMaxSampleCount = 512;
 
-// Returns the share of the shard's pairs that are cut, and adds their distinct sources to the sums of the
-// owners. The shard stands for `represented_pair_count` pairs.
+struct SampledEndpoints {
+  SampledSum cut_pairs;
+  SampledSum sent_sources;
+};
+
+// Returns the share of the shard's pairs that are cut. It adds them to the sum of the shard's partition, and
+// their distinct sources to those of the owners. The shard stands for `represented_pair_count` pairs.
 double measure_cut_pairs(const Dataset& dataset, const PartitionMap& map, ShardId shard,
-                         double represented_pair_count, std::span<SampledSum> sent_counts) {
+                         double represented_pair_count, std::span<SampledEndpoints> sums) {
   ThreadPool pool(1);
   auto sources = dataset.read_shard_targets({&shard, 1}, pool).pairs.sources;
   std::ranges::sort(sources);
@@ -32,8 +37,10 @@ double measure_cut_pairs(const Dataset& dataset, const PartitionMap& map, ShardI
   }
   const auto pair_count = static_cast<double>(sources.size());
   for (const auto& [owner, source_count] : source_counts) {
-    sent_counts[owner].add_term(source_count, represented_pair_count / pair_count);
+    sums[owner].sent_sources.add_term(source_count, represented_pair_count / pair_count);
   }
+  sums[map.shard_partitions[shard]].cut_pairs.add_term(cut_count,
+                                                       std::max(represented_pair_count / pair_count, 1.0));
   return cut_count / pair_count;
 }
 
@@ -50,7 +57,7 @@ void add_pair_counts(const Dataset& dataset, const PartitionMap& map, std::span<
   // A shard represents those of sample_count evenly spaced pairs that it holds.
   const auto count_samples = [&](uint64_t pair_count) { return pair_count * sample_count / info.pair_count; };
   double cut_share = 0;
-  std::vector<SampledSum> sent_counts(partitions.size());
+  std::vector<SampledEndpoints> sums(partitions.size());
   uint64_t first_pair = 0;
   for (ShardId shard = 0; shard < map.shard_partitions.size(); ++shard) {
     const uint64_t pair_count = dataset.count_shard_pairs(shard);
@@ -58,17 +65,20 @@ void add_pair_counts(const Dataset& dataset, const PartitionMap& map, std::span<
     if (const uint64_t weight = count_samples(first_pair + pair_count) - count_samples(first_pair);
         weight > 0 && partitions.size() > 1) {
       const double share = static_cast<double>(weight) / static_cast<double>(sample_count);
-      cut_share += share * measure_cut_pairs(dataset, map, shard,
-                                             share * static_cast<double>(info.pair_count), sent_counts);
+      cut_share +=
+          share * measure_cut_pairs(dataset, map, shard, share * static_cast<double>(info.pair_count), sums);
     }
     first_pair += pair_count;
   }
   for (size_t index = 0; index < partitions.size(); ++index) {
     PartitionSize& partition = partitions[index];
     partition.sent_endpoint_count =
-        std::min<uint64_t>(static_cast<uint64_t>(sent_counts[index].estimate_sum()),
+        std::min<uint64_t>(static_cast<uint64_t>(sums[index].sent_sources.estimate_sum()),
                            partition.node_count * (partitions.size() - 1));
-    partition.cut_pair_count = static_cast<uint64_t>(cut_share * static_cast<double>(partition.pair_count));
+    // A partition may have too few samples of its own.
+    const auto pair_count = static_cast<double>(partition.pair_count);
+    partition.cut_pair_count = static_cast<uint64_t>(
+        std::min(std::max(sums[index].cut_pairs.estimate_sum(), cut_share * pair_count), pair_count));
   }
 }
 

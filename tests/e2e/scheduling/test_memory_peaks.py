@@ -61,6 +61,19 @@ def test_owner_of_the_sources_of_all_pairs_stays_within_the_reservation(tmp_path
     )
 
 
+def test_owner_of_the_only_pairs_with_distant_sources_stays_within_the_reservation(tmp_path):
+    node_count, generator = 120_000, np.random.default_rng(1)
+    arrays = make_ring_arrays(node_count, 4)
+    del arrays["labels"]
+    distant_pairs = np.stack([np.arange(node_count), generator.integers(0, 200, node_count)])
+    arrays["edge_label_index"] = np.hstack([np.tile(arrays["edge_index"], 4), distant_pairs])
+    arrays["edge_labels"] = generator.normal(size=arrays["edge_label_index"].shape[1])
+
+    assert_training_within_reservation(
+        tmp_path, arrays, "--workers 8 --hidden 128 --layers 2 --decoder dot --steps 3"
+    )
+
+
 def make_arrays_with_a_core(node_count):
     """Every node also reads two nodes of the first sixteenth of the graph."""
     arrays, generator = make_ring_arrays(node_count, 16), np.random.default_rng(1)
