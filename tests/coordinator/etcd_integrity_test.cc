@@ -216,7 +216,27 @@ TEST(EtcdIntegrityTest, ValueThatOnlyOneMemberHasIsNotConfirmed) {
                     {get_etcd_client_url(cluster.get_config().coordinators[0]),
                      fmt::format("http://127.0.0.1:{}", empty_member->get_port())},
                     1s);
-  EXPECT_THROW(client.confirm_on_two_members(kStoredKey, "20"), Error);
+  EXPECT_THROW(client.confirm_on_two_members(kStoredKey, "20", [](const Bytes&) { return false; }), Error);
+}
+
+TEST(EtcdIntegrityTest, ConfirmationEndsOnceAMemberShowsALaterTerm) {
+  EtcdTestCluster cluster(3);
+  cluster.start_all_stores();
+  // The lease may expire on a busy machine, and a follower confirms nothing.
+  std::string message;
+  wait_until("a confirmation that fails", [&] {
+    EtcdStore& store = cluster.get_store(cluster.wait_for_leader());
+    const uint64_t term = store.get_leadership().value_or(Leadership{}).term;
+    cluster.make_client(0).run_transaction({}, {{{kTermKey, StorePosition{{term + 1, 0}}.format_value()}}});
+    try {
+      store.read_prefix("");
+    } catch (const Error& error) {
+      message = error.what();
+    }
+    return message.find("confirm") != std::string::npos;
+  });
+
+  EXPECT_THAT(message, testing::HasSubstr("a later term began"));
 }
 
 TEST(EtcdIntegrityTest, SoleCoordinatorDeletesADamagedLeaderKey) {

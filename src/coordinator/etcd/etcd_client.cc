@@ -190,11 +190,17 @@ std::optional<EtcdValue> EtcdClient::read_value(const std::string& key, uint64_t
   return EtcdValue{get_bytes(entry, "value"), get_integer(entry, "lease")};
 }
 
-void EtcdClient::confirm_on_two_members(const std::string& key, const Bytes& value_prefix) {
+bool EtcdClient::confirm_on_two_members(const std::string& key, const Bytes& value_prefix,
+                                        const std::function<bool(const Bytes&)>& is_superseding) {
   std::optional<size_t> first_index;
+  bool is_superseded = false;
   call_method("kv/range", {{"key", encode_base64(key)}}, {}, [&](size_t url_index, const json& response) {
-    if (url_index == first_index || !response.contains("kvs") ||
-        !get_bytes(response["kvs"].at(0), "value").starts_with(value_prefix)) {
+    const Bytes value = response.contains("kvs") ? get_bytes(response["kvs"].at(0), "value") : "";
+    is_superseded = is_superseding(value);
+    if (is_superseded) {
+      return true;
+    }
+    if (url_index == first_index || !value.starts_with(value_prefix)) {
       throw_error(ErrorCode::kUnavailable, "fewer than two etcd members confirm the latest write of {}", key);
     }
     if (!first_index) {
@@ -207,6 +213,7 @@ void EtcdClient::confirm_on_two_members(const std::string& key, const Bytes& val
     }
     return true;
   });
+  return !is_superseded;
 }
 
 EtcdRange EtcdClient::find_prefix_range(const std::string& prefix) {

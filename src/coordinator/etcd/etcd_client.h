@@ -73,8 +73,10 @@ class EtcdClient {
 
   // Linearizable reads.
   std::optional<EtcdValue> read_value(const std::string& key, uint64_t revision = 0);
-  // Returns once two members have a value of `key` that starts with `value_prefix`.
-  void confirm_on_two_members(const std::string& key, const Bytes& value_prefix);
+  // Returns true once two members have a value of `key` that starts with `value_prefix`, and false as soon as
+  // one has a value that `is_superseding`.
+  bool confirm_on_two_members(const std::string& key, const Bytes& value_prefix,
+                              const std::function<bool(const Bytes&)>& is_superseding);
   // The keys with `prefix` at the current revision.
   EtcdRange find_prefix_range(const std::string& prefix);
   // Returns `range` with its key_count, and with the current revision in place of 0.

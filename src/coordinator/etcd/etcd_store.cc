@@ -105,7 +105,7 @@ class GatewayStore final : public EtcdStore {
                    .max_observation_gap = convert_to_duration(cluster_.failure_timeout_seconds),
                    .get_restart_count =
                        [this] { return supervisor_ ? supervisor_->get_cluster_restart_count() : 0; },
-                   .confirm_position = [this](const Bytes& position) { confirm_position(position); },
+                   .confirm_position = std::bind_front(&GatewayStore::confirm_position, this),
                    // Without a member of its own, a coordinator may reach only one, and a commit needs two.
                    .may_campaign = [this] { return !supervisor_ || !supervisor_->is_member_waiting(); }}),
         mirror_(read_client_, keys_.data_prefix, keys_.leader_key),
@@ -202,9 +202,14 @@ class GatewayStore final : public EtcdStore {
 
  private:
   // One member's response proves no write, because a damaged member may be the only one that applied it.
-  void confirm_position(const Bytes& position_prefix) {
-    if (supervisor_ && cluster_.coordinators.size() > 1) {
-      replica_client_.confirm_on_two_members(keys_.term_key, position_prefix);
+  void confirm_position(uint64_t term, const Bytes& position_prefix) {
+    // This coordinator may win the next election, and cannot lead until this call has ended.
+    const auto has_later_term = [&](const Bytes& value) {
+      return StorePosition::parse_value(value).value_or(StorePosition{}).commit.term > term;
+    };
+    if (supervisor_ && cluster_.coordinators.size() > 1 &&
+        !replica_client_.confirm_on_two_members(keys_.term_key, position_prefix, has_later_term)) {
+      throw_error(ErrorCode::kUnavailable, "a later term began before term={} had confirmed its write", term);
     }
   }
 
@@ -212,7 +217,7 @@ class GatewayStore final : public EtcdStore {
   std::map<std::string, Bytes> load_data(uint64_t own_term) {
     // The campaign is confirmed here, where a slow member does not delay the renewal of the lease.
     if (own_term != 0) {
-      confirm_position(fmt::format("{} ", own_term));
+      confirm_position(own_term, fmt::format("{} ", own_term));
     }
     std::map<std::string, Bytes> data = read_verified_data(own_term);
     entry_hashes_.clear();

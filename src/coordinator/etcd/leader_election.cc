@@ -157,7 +157,7 @@ bool LeaderElection::commit_writes(uint64_t term, std::vector<EtcdWrite> writes,
     if (is_promotion_pending.value_or(true)) {
       data_client_.run_transaction({}, {{{options_.keys.promotion_key + "-barrier", ""}}});
     }
-    options_.confirm_position(position);
+    options_.confirm_position(term, position);
   } catch (const Error&) {
     resign_leadership(term);
     throw;

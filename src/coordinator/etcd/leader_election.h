@@ -28,8 +28,9 @@ struct ElectionOptions {
   // Both as in ContinuityTracker.
   Duration max_observation_gap{};
   std::function<uint64_t()> get_restart_count;
-  // Receives the value of the term key after each commit, and throws if the commit must not be confirmed.
-  std::function<void(const Bytes&)> confirm_position = [](const Bytes&) {};
+  // Receives the term and the value of the term key after each commit, and throws if the commit must not be
+  // confirmed.
+  std::function<void(uint64_t, const Bytes&)> confirm_position = [](uint64_t, const Bytes&) {};
   std::function<bool()> may_campaign = [] { return true; };
 };
 
