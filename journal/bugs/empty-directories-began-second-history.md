@@ -15,8 +15,12 @@ An independent test found two faults in the first version. A new cluster with re
 | A time limit after `cluster init` | It depends on clocks, and is wrong within the limit |
 | The marker moves into the state directory at the first start | A first attempt that is abandoned and emptied would use it up |
 
-**Cost.** A restore on empty directories needs one more command. The systemd unit lets a coordinator write its credentials directory. Two gaps remain: coordinators delete the marker up to a second after the cluster has formed, and an administrator who uses only the HTTP API keeps the original, which a later `user add` or a new installation of the coordinators uses again.
+**The marker outlived the first confirmed changes.** Coordinators deleted it up to a second after the cluster had formed, so the original case failed on some hosts. A follower that was down kept its copy, the documented `rsync` brought it back, and a later `user add` used the administrator's original.
 
-The original case ends its cluster within about a second of its start, so it can meet the first gap: it failed on one host, and passed on another.
+Deleting it in the leader before the first confirmation would have left the followers' copies. Instead each coordinator *claims* its copy before it starts its etcd member: it writes the cluster's ID into its state directory, and then into `credentials/bootstrap-claim.NAME`. The marker is valid only beside the first file, and the claim stays. etcd forms only once all three run, so every copy is claimed before anything is confirmed. `user add` passes `only_if_new`, which a leader with a used claim refuses. This is the fourth option above after all: an abandoned attempt costs one command, which the error names.
 
-**Test.** `tests/e2e/metadata/test_bootstrap.py` and `RemovalReplacesABootstrapOnlyIfAListNamesTheMachine`.
+**Cost.** A restore on empty directories needs one more command, and so does a first attempt whose coordinators were emptied. The systemd unit lets a coordinator write its credentials directory.
+
+**Open.** A coordinator that is installed anew from an administrator's directory that still has the marker, and leads an empty store beside empty workers, has only the bytes of a new cluster. So does one that has never started beside an external etcd. The first file also lasts for up to a second after the cluster has formed, which matters only if the store and all workers are emptied in that second while the coordinator's directory is not.
+
+**Test.** `tests/e2e/metadata/test_bootstrap.py` and `RemovalReplacesABootstrapOnlyIfAListNamesTheMachine`. `test_marker_on_a_reinstalled_coordinator_begins_no_second_history` is expected to fail.

@@ -8,10 +8,21 @@ namespace halograph {
 namespace {
 
 constexpr const char* kMarkerFileName = "bootstrap";
+constexpr const char* kClaimFilePrefix = "bootstrap-claim.";
+
+// Another cluster may have used the same directories before.
+bool has_cluster_id(const std::filesystem::path& path, const ClusterConfig& cluster) {
+  return std::filesystem::exists(path) && read_file(path) == cluster.cluster_id;
+}
 
 }  // namespace
 
 void create_bootstrap_marker(const std::filesystem::path& credentials_directory) {
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(credentials_directory)) {
+    if (path.filename().string().starts_with(kClaimFilePrefix)) {
+      std::filesystem::remove(path);
+    }
+  }
   write_file_atomically(credentials_directory / kMarkerFileName, "");
 }
 
@@ -24,6 +35,29 @@ void remove_bootstrap_marker(const std::filesystem::path& credentials_directory)
   if (has_bootstrap_marker(credentials_directory)) {
     std::filesystem::remove(credentials_directory / kMarkerFileName);
     sync_directory(credentials_directory);
+  }
+}
+
+BootstrapClaim::BootstrapClaim(const ClusterConfig& cluster, const std::string& coordinator_name,
+                               const std::filesystem::path& state_directory)
+    : credentials_directory_(cluster.credentials_directory),
+      state_path_(state_directory / kMarkerFileName),
+      has_marker_(has_bootstrap_marker(credentials_directory_)) {
+  const std::filesystem::path claim_path = credentials_directory_ / (kClaimFilePrefix + coordinator_name);
+  if (has_marker_ && !has_cluster_id(claim_path, cluster)) {
+    // In this order, a crash between the writes leaves the marker valid.
+    write_file_atomically(state_path_, cluster.cluster_id);
+    write_file_atomically(claim_path, cluster.cluster_id);
+  }
+  is_claimed_ = has_cluster_id(claim_path, cluster);
+  is_open_ = has_cluster_id(state_path_, cluster);
+}
+
+void BootstrapClaim::record_bootstrap() {
+  if (is_open_.exchange(false)) {
+    remove_bootstrap_marker(credentials_directory_);
+    std::filesystem::remove(state_path_);
+    sync_directory(state_path_.parent_path());
   }
 }
 

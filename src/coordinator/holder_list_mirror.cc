@@ -5,7 +5,6 @@
 #include "common/checksum.h"
 #include "common/coordinator_registry.h"
 #include "common/files.h"
-#include "coordinator/bootstrap_marker.h"
 #include "coordinator/leader/state_persistence.h"
 
 namespace halograph {
@@ -36,14 +35,13 @@ proto::HolderList read_list(const std::filesystem::path& path, const std::string
 }  // namespace
 
 HolderListMirror::HolderListMirror(const ClusterConfig& cluster, MetadataStore& store,
-                                   const std::filesystem::path& directory)
+                                   BootstrapClaim& bootstrap_claim, const std::filesystem::path& directory)
     : store_(store),
+      bootstrap_claim_(bootstrap_claim),
       registry_(cluster.registry),
       cluster_id_(cluster.cluster_id),
       path_(directory / "machine_list"),
-      credentials_directory_(cluster.credentials_directory),
       poll_interval_(convert_to_duration(std::min(cluster.failure_timeout_seconds / 10, 1.0))),
-      may_bootstrap_(has_bootstrap_marker(credentials_directory_)),
       list_(read_list(path_, cluster.cluster_id)),
       loop_(get_system_runtime(), "holder-list") {
   loop_.start_loop([this] { return update_copy(); });
@@ -66,9 +64,8 @@ Instant HolderListMirror::update_copy() {
   } catch (const Error& error) {
     spdlog::debug("cannot read the list of holders: {}", error.what());
   }
-  if (may_bootstrap_ && list.header().has_confirmed_version()) {
-    remove_bootstrap_marker(credentials_directory_);
-    may_bootstrap_ = false;
+  if (list.header().has_confirmed_version()) {
+    bootstrap_claim_.record_bootstrap();
   }
   const auto get_order = [](const proto::MetadataHeader& header) {
     return std::pair(get_version_key(header.version()), header.has_confirmed_version());

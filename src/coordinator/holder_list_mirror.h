@@ -5,39 +5,35 @@
 // cluster.registry, and end the validity of the bootstrap marker.
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <mutex>
 
 #include "common/background_loop.h"
 #include "common/cluster_config.h"
 #include "control.pb.h"
+#include "coordinator/bootstrap_marker.h"
 #include "coordinator/interfaces/metadata_store.h"
 
 namespace halograph {
 
-// Thread-safe. Reads `store`, which must outlive it, on its own thread.
+// Thread-safe. Uses `store` and `bootstrap_claim`, which must outlive it, on its own thread.
 class HolderListMirror {
  public:
-  HolderListMirror(const ClusterConfig& cluster, MetadataStore& store,
+  HolderListMirror(const ClusterConfig& cluster, MetadataStore& store, BootstrapClaim& bootstrap_claim,
                    const std::filesystem::path& directory);
 
   // The latest list that the store has had, or an empty one.
   proto::HolderList get_list();
 
-  // Whether this process started with a bootstrap marker, and the store has had no confirmed holders since.
-  bool may_bootstrap() const { return may_bootstrap_; }
-
  private:
   Instant update_copy();
 
   MetadataStore& store_;
+  BootstrapClaim& bootstrap_claim_;
   const std::shared_ptr<CoordinatorRegistry> registry_;
   const std::string cluster_id_;
   const std::filesystem::path path_;
-  const std::filesystem::path credentials_directory_;
   const Duration poll_interval_;
-  std::atomic<bool> may_bootstrap_;
   std::mutex mutex_;
   proto::HolderList list_;
   BackgroundLoop loop_;

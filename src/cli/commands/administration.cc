@@ -111,7 +111,8 @@ void add_user(ApiClient& client, const AdministrationFlags& flags) {
   }
   // Coordinators ignore their copies of the marker if their credentials are read-only.
   if (has_bootstrap_marker(client.get_cluster_config().credentials_directory)) {
-    bootstrap_cluster(client, flags);
+    client.send_json("POST", "/v1/bootstrap", {{"only_if_new", true}});
+    record_completed_bootstrap(client);
   }
   const std::string token = client.send_json("POST", "/v1/users", body).at("token");
   if (flags.output_directory.empty()) {

@@ -1,5 +1,6 @@
 // The `coordinator` command.
 #include "coordinator/coordinator.h"
+#include "coordinator/bootstrap_marker.h"
 
 #include <malloc.h>
 #include <spdlog/spdlog.h>
@@ -134,6 +135,7 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   const DirectoryLock directory_lock(arguments.directory);
   options.cluster.registry = std::make_shared<CoordinatorRegistry>(options.cluster, arguments.directory);
   throw_if_replaced(options.cluster, self);
+  BootstrapClaim bootstrap_claim(options.cluster, arguments.name, arguments.directory);
   const std::unique_ptr<EtcdStore> store =
       start_etcd_store({.cluster = options.cluster,
                         .coordinator_name = arguments.name,
@@ -143,15 +145,16 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   const std::unique_ptr<Network> network =
       make_tcp_network({options.cluster.credentials_directory,
                         format_address({get_listen_host(self.host), self.control_port}), self.host});
-  HolderListMirror holder_list_mirror(options.cluster, *store, arguments.directory);
+  HolderListMirror holder_list_mirror(options.cluster, *store, bootstrap_claim, arguments.directory);
   DatasetProbe dataset_probe(options);
   const std::unique_ptr<Coordinator> coordinator = start_coordinator(
-      options, {get_system_runtime(), *network, *store, open_dataset_for_planning, get_wall_time,
-                [&] { return holder_list_mirror.get_list(); }, is_api_reachable,
-                std::bind_front(&DatasetProbe::can_others_read_dataset, &dataset_probe),
-                std::bind_front(&DatasetProbe::probe_archive, &dataset_probe),
-                std::bind_front(&DatasetProbe::has_other_dataset_version, &dataset_probe), can_start_thread,
-                [&] { return holder_list_mirror.may_bootstrap(); }});
+      options,
+      {get_system_runtime(), *network, *store, open_dataset_for_planning, get_wall_time,
+       [&] { return holder_list_mirror.get_list(); }, is_api_reachable,
+       std::bind_front(&DatasetProbe::can_others_read_dataset, &dataset_probe),
+       std::bind_front(&DatasetProbe::probe_archive, &dataset_probe),
+       std::bind_front(&DatasetProbe::has_other_dataset_version, &dataset_probe), can_start_thread,
+       [&] { return bootstrap_claim.may_bootstrap(); }, [&] { return bootstrap_claim.is_marker_used(); }});
   ApiGateway gateway(options, *coordinator, *store, dataset_probe);
   spdlog::info("coordinator {} of machine {} serves the API at {}", arguments.name, machine,
                format_address({self.host, self.http_port}));

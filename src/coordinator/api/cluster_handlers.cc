@@ -237,10 +237,13 @@ ApiResponse handle_remove_machine(ApiCall& call) {
 }
 
 ApiResponse handle_bootstrap_cluster(ApiCall& call) {
+  const bool is_permitted =
+      !get_json_boolean(call.parse_json_body({"only_if_new"}), "only_if_new").value_or(false) ||
+      !call.get_environment().is_bootstrap_marker_used();
   // The permission must not outlast a request that fails.
   call.access_state(
-      [](ClusterState& state) {
-        const bool had_permission = std::exchange(state.rollback_guard.may_bootstrap, true);
+      [&](ClusterState& state) {
+        const bool had_permission = std::exchange(state.rollback_guard.may_bootstrap, is_permitted);
         advance_holder_change(state);
         state.rollback_guard.may_bootstrap = had_permission;
         require_initialized_store(state);

@@ -66,6 +66,8 @@ struct CoordinatorEnvironment {
   std::function<bool()> can_start_thread = [] { return true; };
   // Whether an empty store is a new cluster's. See coordinator/bootstrap_marker.h. It does not block.
   std::function<bool()> may_bootstrap = [] { return true; };
+  // Whether this coordinator knows that a copy of the marker elsewhere is outdated. It does not block.
+  std::function<bool()> is_bootstrap_marker_used = [] { return false; };
 };
 
 }  // namespace halograph

@@ -95,10 +95,41 @@ def test_administrator_removes_the_marker_of_a_cluster_that_has_formed(start_clu
     assert not marker.exists()
 
 
-@pytest.mark.xfail(reason="a copy of the marker equals a new cluster's", strict=True, raises=AssertionError)
-def test_marker_that_is_deployed_again_begins_no_second_history(start_cluster):
+def restore_marker_beside_empty_directories(start_cluster):
+    """As after a crash before the marker was deleted, or when the credentials are copied again."""
     cluster = start_cluster("--failure-timeout", 2, machines=3)
     empty_directories(cluster)
     (cluster.directory / "credentials/bootstrap").touch()
+    return cluster
+
+
+def test_marker_that_is_deployed_again_begins_no_second_history(start_cluster):
+    cluster = restore_marker_beside_empty_directories(start_cluster)
     restart_processes(cluster, FIRST_NODES)
     assert get_job_list_reply(cluster).status == 503
+    result = cluster.run_command("user", "add", "ada", "--retry-timeout", 1, exit_status=5)
+    assert "halograph bootstrap" in result.stderr
+    assert get_job_list_reply(cluster).status == 503
+
+
+@pytest.mark.xfail(reason="every file equals a new cluster's", strict=True, raises=AssertionError)
+def test_marker_on_a_reinstalled_coordinator_begins_no_second_history(start_cluster):
+    cluster = restore_marker_beside_empty_directories(start_cluster)
+    (cluster.directory / "credentials/bootstrap-claim.coordinator-0").unlink()
+    restart_processes(cluster, FIRST_NODES)
+    assert get_job_list_reply(cluster).status == 503
+
+
+@pytest.mark.private_namespaces
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_marker_is_valid_only_for_the_directory_of_the_first_start(tmp_path, is_emptied):
+    """No worker runs at first, so nothing deletes the marker."""
+    with deploy_cluster(tmp_path / "lab", ["127.0.0.1"], tmp_path, "--failure-timeout", 2) as cluster:
+        get_first_reply(cluster, "/v1/health")
+        kill_processes(cluster, ["coordinator-0"])
+        if is_emptied:
+            shutil.rmtree(get_directory(cluster, "coordinator-0"))
+        cluster.restart_process("coordinator-0")
+        for name in FIRST_NODES[1:]:
+            cluster.start_node(name)
+        assert get_job_list_reply(cluster).status == (503 if is_emptied else 200)
