@@ -21,18 +21,15 @@ class ContinuityTrackerTest : public testing::Test {
     return tracker_.get_min_continuous_term() <= 10;
   }
 
-  ContinuityTracker tracker_{/*lease_duration=*/4s, /*max_gap=*/10s};
+  ContinuityTracker tracker_{/*max_gap=*/10s};
   Instant now_;
 };
 
 TEST_F(ContinuityTrackerTest, LeaderKeyThatNeverChangedMayComeFromAnOldCopy) {
-  observe_commit(5, 3s);
+  for (int count = 0; count < 100; ++count) {
+    observe_commit(5, 3s);
+  }
   EXPECT_FALSE(is_next_term_continuous({10, 5}));
-}
-
-TEST_F(ContinuityTrackerTest, LeaderKeyThatOutlivesItsLeaseBelongsToALiveLeader) {
-  observe_commit(5, 9s);
-  EXPECT_TRUE(is_next_term_continuous({10, 5}));
 }
 
 TEST_F(ContinuityTrackerTest, UnseenLastCommitsAreNoRollback) {

@@ -13,8 +13,7 @@ namespace halograph {
 class ContinuityTracker {
  public:
   // The store may have been replaced within any `max_gap` without an observation.
-  ContinuityTracker(Duration lease_duration, Duration max_gap)
-      : lease_duration_(lease_duration), max_gap_(max_gap) {}
+  explicit ContinuityTracker(Duration max_gap) : max_gap_(max_gap) {}
 
   // The leader key shows `commit`, of a term that began when the store was at `previous_commit`.
   // `restart_count` rises whenever the store is started from its directories.
@@ -22,10 +21,10 @@ class ContinuityTracker {
     const CommitId successor = commit_ && commit.term == commit_->term ? commit : previous_commit;
     if (!commit_ || successor.term != commit_->term || successor < *commit_ ||
         restart_count != restart_count_ || now - observation_time_ >= max_gap_) {
-      // An old copy holds the leader key of its time too, until that lease expires.
+      // An old copy holds the leader key of its time too. etcd renews every lease at each start and election,
+      // so only a further commit shows that its leader runs.
       min_continuous_term_ = commit.term + 1;
-      discontinuity_time_ = now;
-    } else if (commit > *commit_ || now - discontinuity_time_ > 2 * lease_duration_) {
+    } else if (commit > *commit_) {
       min_continuous_term_ = std::min(min_continuous_term_, commit.term);
     }
     commit_ = commit;
@@ -37,12 +36,10 @@ class ContinuityTracker {
   uint64_t get_min_continuous_term() const { return min_continuous_term_; }
 
  private:
-  const Duration lease_duration_;
   const Duration max_gap_;
   std::optional<CommitId> commit_;
   uint64_t restart_count_ = 0;
   Instant observation_time_;
-  Instant discontinuity_time_;
   uint64_t min_continuous_term_ = 0;
 };
 

@@ -58,7 +58,7 @@ LeaderElection::LeaderElection(ElectionOptions options)
       http_client_(options_.client_options),
       election_client_(http_client_, options_.list_urls, kElectionRequestTimeout),
       data_client_(http_client_, options_.list_urls, kDataRequestTimeout),
-      continuity_(options_.lease_duration, options_.max_observation_gap),
+      continuity_(options_.max_observation_gap),
       thread_(get_system_runtime().start_thread("etcd-election", [this] { run_election(); })) {}
 
 LeaderElection::~LeaderElection() {
