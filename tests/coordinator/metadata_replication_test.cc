@@ -1,5 +1,7 @@
 // The holders' copies, the confirmation of changes, and changes of the holders.
 
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "tests/coordinator/holder_fixture.h"
@@ -236,10 +238,17 @@ TEST_F(HolderShutdownTest, ClusterThatIsStoppedMachineByMachineKeepsTheLastThree
   }
 }
 
-TEST_F(HolderTest, NewMachinesThatStoreNothingAreDroppedUntilTheyDo) {
-  start_machines(3);
-  blocked_holders_ = {"x", "y", "z"};
-  start_workers({"x", "y", "z"});
+// "x", "y" and "z" are next holders beside "a", "b" and "c", and store nothing.
+class BlockedNextHoldersTest : public HolderTest {
+ protected:
+  BlockedNextHoldersTest() {
+    start_machines(3);
+    blocked_holders_ = {"x", "y", "z"};
+    start_workers({"x", "y", "z"});
+  }
+};
+
+TEST_F(BlockedNextHoldersTest, NewMachinesThatStoreNothingAreDroppedUntilTheyDo) {
   ASSERT_FALSE(add_user("ada"));
   advance_seconds(25);
   EXPECT_EQ(get_holder_names(), "abc");
@@ -251,10 +260,7 @@ TEST_F(HolderTest, NewMachinesThatStoreNothingAreDroppedUntilTheyDo) {
   EXPECT_EQ(get_holder_names(), "abcx");
 }
 
-TEST_F(HolderTest, NewLeaderDropsNextHoldersThatStoreNothing) {
-  start_machines(3);
-  blocked_holders_ = {"x", "y", "z"};
-  start_workers({"x", "y", "z"});
+TEST_F(BlockedNextHoldersTest, NewLeaderDropsNextHoldersThatStoreNothing) {
   start_term();
   reconnect_workers({"a", "b", "c", "x", "y", "z"});
   advance_seconds(12);
@@ -262,16 +268,22 @@ TEST_F(HolderTest, NewLeaderDropsNextHoldersThatStoreNothing) {
   EXPECT_EQ(get_holder_names(), "abc");
 }
 
-TEST_F(HolderTest, FailoverAfterARestartOfTheStoreDropsNoNextHolders) {
-  start_machines(3);
-  blocked_holders_ = {"x", "y", "z"};
-  start_workers({"x", "y", "z"});
+TEST_F(BlockedNextHoldersTest, FailoverAfterARestartOfTheStoreDropsNoNextHolders) {
   for (const bool is_store_continuous : {false, true}) {
     start_term(is_store_continuous);
     reconnect_workers({"a", "b", "c", "x", "y", "z"});
     advance_seconds(100);
     EXPECT_THAT(describe_missing_holders(state_), HasSubstr("waits for machines [x, y, z]"));
   }
+}
+
+// Expected to fail (docs/known-issues.md): a lost commit may have promoted the next holders.
+TEST_F(BlockedNextHoldersTest, ChangeIsConfirmedAfterARestartBesideNextHoldersThatStoreNothing) {
+  start_term(/*is_store_continuous=*/false);
+  reconnect_workers({"a", "b", "c", "x", "y", "z"});
+  advance_seconds(100);
+  const bool is_confirmed = add_user("ada");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_confirmed), "is_confirmed");
 }
 
 TEST_F(RunningJobTest, StepIsSavedOnlyOnceTheHoldersHaveStoredItsConfirmation) {

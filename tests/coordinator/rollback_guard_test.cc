@@ -1,4 +1,6 @@
 // What a leader does after a restart of its store.
+#include <gtest/gtest-spi.h>
+
 #include "tests/coordinator/holder_fixture.h"
 
 namespace halograph {
@@ -7,6 +9,11 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Key;
+
+void expect_active_guard(const ClusterState& state, const std::string& description) {
+  ASSERT_TRUE(state.rollback_guard.is_active);
+  EXPECT_THAT(describe_rollback_guard(state), HasSubstr(description));
+}
 
 class RollbackGuardTest : public HolderTest {
  protected:
@@ -32,9 +39,31 @@ class RollbackGuardTest : public HolderTest {
     ASSERT_FALSE(state_.rollback_guard.is_active);
     start_workers({"c"});
     advance_seconds(1000);
-    ASSERT_TRUE(state_.rollback_guard.is_active);
-    EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("machines [c] (workers [c]) hold confirmed"));
+    expect_active_guard(state_, "machines [c] (workers [c]) hold confirmed");
     EXPECT_TRUE(metadata_copies_.at("c").contains("users/ada"));
+  }
+
+  // "c" is drained, so it has only the list of the holders "a" and "b".
+  void start_two_holders_and_drained_machine() {
+    change_record(state_).add_draining_machines("c");
+    start_machines(3);
+    ASSERT_EQ(get_holder_names(), "ab");
+  }
+
+  // The store is emptied, and "x" and "y" are its holders.
+  void begin_second_history() {
+    restart_on_store({});
+    start_workers({"x", "y"});
+    ASSERT_EQ(get_holder_names(), "xy");
+  }
+
+  // "a" and "b" return with a job that the second history lacks.
+  void start_two_histories_with_jobs() {
+    start_machines(2);
+    submit_job(5);
+    begin_second_history();
+    submit_job(5, {}, "later-job");
+    start_workers({"a", "b"});
   }
 
   // Only "a" and "c" store the user "ada". The store and "a" then return to their earlier state, and "b"
@@ -54,8 +83,7 @@ class RollbackGuardTest : public HolderTest {
 TEST_F(RollbackGuardTest, NoTimeoutReplacesAReply) {
   hide_change_on_c();
   advance_seconds(1000);
-  ASSERT_TRUE(state_.rollback_guard.is_active);
-  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("waits for machines [c]"));
+  expect_active_guard(state_, "waits for machines [c]");
   start_workers({"c"});
   adopt_later_copy();
   reconnect_workers({"a", "b", "c"});
@@ -108,18 +136,14 @@ TEST_F(RollbackGuardTest, ReplacedHoldersRevealTheirSuccessors) {
   start_workers({"a", "b"});
   adopt_later_copy();
   reconnect_workers({"a", "b"});
-  ASSERT_TRUE(state_.rollback_guard.is_active);
-  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("waits for machines [c, d]"));
+  expect_active_guard(state_, "waits for machines [c, d]");
 }
 
 TEST_F(RollbackGuardTest, EmptiedStoreLearnsTheHoldersFromAnyWorker) {
-  change_record(state_).add_draining_machines("c");
-  start_machines(3);
-  ASSERT_EQ(get_holder_names(), "ab");
+  start_two_holders_and_drained_machine();
   restart_on_store({});
   start_workers({"c", "x", "y"});
-  ASSERT_TRUE(state_.rollback_guard.is_active);
-  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("waits for machines [a, b]"));
+  expect_active_guard(state_, "waits for machines [a, b]");
   remove_machine("a");
   remove_machine("b");
   advance_seconds(3);
@@ -139,8 +163,7 @@ TEST_F(RollbackGuardTest, EmptiedStoreAcceptsNoJobBeforeLiveWorkersCanConnect) {
 }
 
 TEST_F(RollbackGuardTest, RemovalReplacesABootstrapOnlyIfAListNamesTheMachine) {
-  change_record(state_).add_draining_machines("c");
-  start_machines(3);
+  start_two_holders_and_drained_machine();
   const auto restart_without_marker = [&](const std::map<std::string, Bytes>& store) {
     restart_on_store(store);
     state_.rollback_guard.may_bootstrap = false;
@@ -176,9 +199,7 @@ TEST_F(RollbackGuardTest, HistoryWithoutJobsOrUsersGivesWayToAnEarlierOne) {
   start_machines(2);
   add_user("ada");
   submit_job(5);
-  restart_on_store({});
-  start_workers({"x", "y"});
-  ASSERT_EQ(get_holder_names(), "xy");
+  begin_second_history();
   start_workers({"a"});
   adopt_later_copy();
   reconnect_workers({"x", "y", "a", "b"});
@@ -190,13 +211,11 @@ TEST_F(RollbackGuardTest, HistoryWithoutJobsOrUsersGivesWayToAnEarlierOne) {
 TEST_F(RollbackGuardTest, HistoryWithOnlyUsersIsNeitherOverwrittenNorMerged) {
   start_machines(2);
   add_user("ada");
-  restart_on_store({});
-  start_workers({"x", "y"});
+  begin_second_history();
   ASSERT_TRUE(add_user("bob"));
   start_workers({"a", "b"});
   advance_seconds(1000);
-  ASSERT_TRUE(state_.rollback_guard.is_active);
-  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("machines [a, b] (workers [a, b]) hold confirmed"));
+  expect_active_guard(state_, "machines [a, b] (workers [a, b]) hold confirmed");
   EXPECT_TRUE(metadata_copies_.at("a").contains("users/ada"));
   EXPECT_THAT(state_.users, ElementsAre(Key("bob")));
 }
@@ -227,23 +246,20 @@ TEST_F(RollbackGuardTest, ListOfAWorkerWithoutACopyRevealsAHiddenHistory) {
   restart_on_store(store);
   start_workers({"a"});
   start_workers({"d"});
-  ASSERT_TRUE(state_.rollback_guard.is_active);
-  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("lacks confirmed changes that machines [a, c]"));
+  expect_active_guard(state_, "lacks confirmed changes that machines [a, c]");
   remove_machine("c");
   EXPECT_FALSE(state_.rollback_guard.is_active);
 }
 
 TEST_F(RollbackGuardTest, StoreIsNotServedEmptyWhileAListNamesALostVersion) {
-  change_record(state_).add_draining_machines("c");
-  start_machines(3);
+  start_two_holders_and_drained_machine();
   ASSERT_TRUE(add_user("ada"));
   restart_on_store({});
   heartbeats_.erase("a");
   heartbeats_.erase("b");
   start_workers({"c", "a", "b"});
   advance_seconds(1000);
-  ASSERT_TRUE(state_.rollback_guard.is_active);
-  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("lacks confirmed changes that machines [a, b]"));
+  expect_active_guard(state_, "lacks confirmed changes that machines [a, b]");
   ASSERT_TRUE(does_guard_await_machine(state_, "a"));
   remove_machine("a");
   EXPECT_TRUE(!state_.rollback_guard.is_active && state_.users.empty());
@@ -263,12 +279,7 @@ TEST_F(RollbackGuardTest, ListOfAVersionThatWasNeverConfirmedHaltsNothing) {
 }
 
 TEST_F(RollbackGuardTest, RemovalOfADivergedMachineOutlastsAFailover) {
-  start_machines(2);
-  submit_job(5);
-  restart_on_store({});
-  start_workers({"x", "y"});
-  submit_job(5, {}, "later-job");
-  start_workers({"a", "b"});
+  start_two_histories_with_jobs();
   remove_machine("a");
   start_term();
   reconnect_workers({"x", "y", "b", "a"});
@@ -326,15 +337,9 @@ TEST_F(RollbackGuardTest, PartsOfDifferentCopiesAreNeverMixed) {
 }
 
 TEST_F(RollbackGuardTest, SecondHistoryIsNotOverwrittenBeforeItIsGivenUp) {
-  start_machines(2);
-  submit_job(5);
-  restart_on_store({});
-  start_workers({"x", "y"});
-  submit_job(5, {}, "later-job");
-  start_workers({"a", "b"});
+  start_two_histories_with_jobs();
   advance_seconds(1000);
-  ASSERT_TRUE(state_.rollback_guard.is_active);
-  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("machines [a, b] (workers [a, b]) hold confirmed"));
+  expect_active_guard(state_, "machines [a, b] (workers [a, b]) hold confirmed");
   EXPECT_TRUE(metadata_copies_.at("a").contains("jobs/job"));
   remove_machine("a");
   remove_machine("b");
@@ -544,6 +549,18 @@ class UpgradedStoreTest : public RunningJobTest {
     start_workers({"a", "b"});
     advance_seconds(11);
   }
+
+  // Upgrades without worker "c", which starts once the store has evicted the tombstones up to
+  // `evicted_sequence_number`. It has a manifest of a job that the store lacks.
+  void start_late_worker(uint64_t evicted_sequence_number, uint64_t submission_sequence_number) {
+    heartbeats_["c"];
+    upgrade_on_store(store_);
+    change_record(state_).set_evicted_sequence_number(evicted_sequence_number);
+    edit_stored_job("c").set_job_id("unknown-job");
+    edit_stored_job("c").set_manifest_step(20);
+    edit_stored_job("c").set_submission_sequence_number(submission_sequence_number);
+    start_workers({"c"});
+  }
 };
 
 TEST_F(UpgradedStoreTest, StoreThatLacksASavedStepOrItsJobIsNotServed) {
@@ -555,8 +572,7 @@ TEST_F(UpgradedStoreTest, StoreThatLacksASavedStepOrItsJobIsNotServed) {
   for (const auto& store : {store_without_step, store_without_job}) {
     upgrade_on_store(store);
     EXPECT_EQ(get_directive("a").retentions_size(), 0);
-    ASSERT_TRUE(state_.rollback_guard.is_active);
-    EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("manifests of jobs [job]"));
+    expect_active_guard(state_, "manifests of jobs [job]");
   }
   upgrade_on_store(latest_store);
   EXPECT_FALSE(state_.rollback_guard.is_active);
@@ -565,8 +581,7 @@ TEST_F(UpgradedStoreTest, StoreThatLacksASavedStepOrItsJobIsNotServed) {
 TEST_F(UpgradedStoreTest, StoreThatLacksAGenerationIsNotServed) {
   edit_stored_job("a").set_highest_generation(get_job().record.generation() + 1);
   upgrade_on_store(store_);
-  ASSERT_TRUE(state_.rollback_guard.is_active);
-  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("manifests of jobs [job]"));
+  expect_active_guard(state_, "manifests of jobs [job]");
 }
 
 TEST_F(UpgradedStoreTest, LateWorkerWithALaterManifestKeepsItsFiles) {
@@ -577,30 +592,27 @@ TEST_F(UpgradedStoreTest, LateWorkerWithALaterManifestKeepsItsFiles) {
   edit_stored_job("c").set_manifest_step(20);
   start_workers({"c"});
   EXPECT_EQ(get_directive("c").retentions_size(), 0);
-  ASSERT_TRUE(state_.rollback_guard.is_active);
-  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("manifests of jobs [job]"));
+  expect_active_guard(state_, "manifests of jobs [job]");
 }
 
 TEST_F(UpgradedStoreTest, LateWorkerWithAJobWhoseTombstoneWasEvictedHaltsNothing) {
-  heartbeats_["c"];
-  upgrade_on_store(store_);
-  change_record(state_).set_evicted_sequence_number(1);
-  edit_stored_job("c").set_job_id("deleted-job");
-  edit_stored_job("c").set_manifest_step(20);
-  start_workers({"c"});
+  start_late_worker(/*evicted_sequence_number=*/1, /*submission_sequence_number=*/0);
   EXPECT_FALSE(state_.rollback_guard.is_active);
 }
 
 TEST_F(UpgradedStoreTest, LateWorkerKeepsAnUnknownJobThatFollowsEveryEvictedTombstone) {
-  heartbeats_["c"];
-  upgrade_on_store(store_);
-  change_record(state_).set_evicted_sequence_number(20'000);
-  edit_stored_job("c").set_job_id("later-job");
-  edit_stored_job("c").set_manifest_step(20);
-  edit_stored_job("c").set_submission_sequence_number(40'000);
-  start_workers({"c"});
+  start_late_worker(/*evicted_sequence_number=*/20'000, /*submission_sequence_number=*/40'000);
   EXPECT_EQ(get_directive("c").retentions_size(), 0);
-  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("manifests of jobs [later-job]"));
+  expect_active_guard(state_, "manifests of jobs [unknown-job]");
+}
+
+// Expected to fail (docs/known-issues.md): the job equals one that was deleted.
+TEST_F(UpgradedStoreTest, LateWorkerKeepsAJobOfTheLostStoreAfterLaterTombstonesWereEvicted) {
+  start_late_worker(/*evicted_sequence_number=*/50'000, /*submission_sequence_number=*/40'000);
+  const proto::Directive directive = get_directive("c");
+  const bool is_deleted = std::ranges::any_of(directive.retentions(),
+                                              [](const auto& retention) { return retention.is_deleted(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
 }
 
 TEST_F(UpgradedStoreTest, HistoryThatBeganEmptyReplacesNeitherTheStoreNorAList) {
@@ -610,8 +622,7 @@ TEST_F(UpgradedStoreTest, HistoryThatBeganEmptyReplacesNeitherTheStoreNorAList) 
   start_workers({"x", "y"});
   ASSERT_FALSE(state_.rollback_guard.is_active);
   start_workers({"a"});
-  ASSERT_TRUE(state_.rollback_guard.is_active);
-  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr("machines [a] (workers [a]) hold confirmed"));
+  expect_active_guard(state_, "machines [a] (workers [a]) hold confirmed");
 
   load_earlier_store(earlier_store);
   start_workers({"x", "y", "a", "b"});
