@@ -8,6 +8,6 @@
 
 The first version accepted such a status from any member. An independent test then blocked all ports of one coordinator: it was invited instead of a healthy one, and nothing could be committed. A sent status now counts only where no restart is possible without it, that is among two members. The same test found an older fault: the blocked coordinator saw all three logs and started as the source, and its member then joined the restart of the other two. A source now waits until another supervisor has reached it, or has asked for its status.
 
-**Cost.** Each such exchange takes up to a second. A coordinator with an empty directory has no recorded members, so it cannot be the peer of a blocked source.
+**Cost.** Each such exchange takes up to a second.
 
 **Test.** `test_overlapping_restarts_end_although_the_supervisor_port_of_the_third_is_blocked` and `test_coordinator_that_accepts_no_connection_is_omitted_from_a_restart`.

@@ -10,4 +10,4 @@
 
 **After a failover.** A leader could not abandon an inherited change of holders, because a commit that a rollback has lost may have completed it. That needs a restart of the store, so the store now records whether it has restarted since the change began. If not, the successor may abandon the change: the result equals an abandonment that its predecessor committed just before failing. If the store does restart within that pause, the error still names the machines to repair or remove, since they may hold the only record of later changes.
 
-**Test.** `NewMachinesThatStoreNothingAreDroppedUntilTheyDo`, `HoldersThatStopStoringAreReplaced`, `NewLeaderDropsNextHoldersThatStoreNothing`, `FailoverAfterARestartOfTheStoreDropsNoNextHolders` and `ErrorNamesAHolderThatStoresNothing`.
+**Test.** `NewMachinesThatStoreNothingAreDroppedUntilTheyDo`, `HoldersThatStopStoringAreReplaced`, `NewLeaderDropsNextHoldersThatStoreNothing`, `FailoverAfterARestartOfTheStoreDropsNoNextHolders` and `ErrorNamesAHolderThatStoresNothing`. `ChangeIsConfirmedAfterARestartBesideNextHoldersThatStoreNothing` is expected to fail.

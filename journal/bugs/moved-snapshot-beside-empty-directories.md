@@ -1,11 +1,11 @@
-# A moved coordinator's snapshot beside two empty directories gets no quorum (open)
+# A moved coordinator's snapshot beside two empty directories got no quorum
 
 **Found** by an independent random test of replacements and snapshots. A replaced coordinator is restored, on its new host, from a snapshot from before the replacement, and the other two start with empty directories. There was no leader for the 90 s of the test, and the error names no remedy.
 
-**Cause.** `has_log_lost_its_voters` keeps the log, because two of its voters still have their addresses. They have no directories, though, and `join_with_empty_directory` gives them the source's former address, so neither can join.
+**Cause.** The source discarded its log only if fewer than two of its voters still had their addresses. Here two had, but no directories, and an empty member must dial the source's former address to join.
 
-**Possible fix,** not built. Discard the log if its own member has moved and no peer has a directory of that etcd cluster. Such a log lacks confirmed changes anyway.
+**Fix.** A source that has moved, or has no unmoved voter to invite, [replaces the members in its log](no-leader-while-a-coordinator-catches-up.md). That supersedes three [earlier rules](snapshot-before-replacement-has-no-quorum.md): the discard of such a log, the start of a peer's directory with a former address, and the update of that address after the restart. Widening the discard would have been one more special case.
 
-**Workaround.** Stop the moved coordinator, empty its directory and start it. The holders then restore the store.
+**Cost.** None measured. The snapshot is now kept, so it can stand in for lost holders.
 
-**Test,** expected to fail: `test_moved_coordinator_restarts_from_a_snapshot_beside_two_empty_directories`. It passes with a snapshot from after the replacement.
+**Test.** `test_moved_coordinator_restarts_from_a_snapshot_beside_two_empty_directories`.

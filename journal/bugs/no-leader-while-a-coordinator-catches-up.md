@@ -1,17 +1,25 @@
-# Two running coordinators have no leader while one of them catches up (open)
+# Two running coordinators had no leader while one of them caught up
 
-**Found** by an independent test of the metadata. A coordinator fails seconds after another has restarted. Nothing is saved until it returns.
+**Found** by an independent test of the metadata. A coordinator failed seconds after another had restarted. Nothing was saved until it returned.
 
-**Cause.** A restarted member is never trusted, so it is removed and joins as a learner. Until its promotion etcd has two voters, and the loss of either ends the quorum.
+**Cause.** A restarted member is never trusted, so it is removed and joins as a learner. Until its promotion etcd has two voters, the loss of either ends the quorum, and etcd changes its members only with one.
 
-**Options.** The survivor and the learner are a unique majority of the coordinators, so a fix exists. None of these was built.
-
-| Option | Obstacle |
+| Rejected | Why |
 |---|---|
 | The two create an empty etcd cluster, and the holders restore it | It discards the only running copy of an intact store. If the holders' disks are lost, or the first start after an upgrade has made no copy yet, an outage becomes a loss |
-| `--force-new-cluster` on the survivor | It keeps the cluster's ID, so the absent member's log could later outrank a history that it does not share. Every rule for restarts also assumes two voters |
-| The survivor copies its keys into a new cluster | It is safe. But the copy must be durable and resumable, and nobody may campaign before it is complete |
+| `--force-new-cluster` on the survivor | It drops the entries after the recorded commit index, which etcd does not flush, although the database may have applied them. The member then has a quorum alone |
+| The survivor copies its keys into a new cluster | A restarted etcd serves no read without a quorum. Logs of two clusters are not comparable, so the absent member's could later outrank the copy |
+| The learner takes the absent voter's ID | That voter may only be cut off, and two processes would share one vote |
 
-**What holds.** No data is at risk, training steps continue, and the error names the coordinator to start.
+**Fix.** Two coordinators now restart without the third whether or not the log lists both. If the source's replay shows no voter that it can invite, `replace_log_members` appends committed entries to its stopped member's log: the removal of every other member, its own present address, and a new voter at the peer. The peer joins with an empty directory, as an emptied member always did. A member that runs beside the other coordinator's, and has no quorum for 30 s, stops for this. The first version stopped only a learner. A random test then left a replaced voter running beside its successor, after the survivor had failed too, and neither stopped.
 
-**Test,** expected to fail: `test_two_running_coordinators_confirm_a_change_although_one_has_not_caught_up`.
+**Why it is safe.**
+
+- Of two voters, each has every committed entry, and the whole log is kept.
+- The new cluster has two voters too. Each coordinator runs one member, so no two quorums exist at a time.
+- The entries have a new term. The absent voter could not reach that term without the survivor's vote, so its log is behind in any later comparison. If it still runs, the survivor tells it of its removal, and it joins as a learner.
+- If the survivor's directory is old, commits are lost, as in any restart without the third coordinator. It counts as a restart of the store, so the leader serves only after the holders have replied.
+
+**Cost.** There is no leader for 20 to 60 s, instead of until the voter returns. Until the peer has caught up, the survivor has the only running copy beside the holders'. A coordinator with an old directory and one without a member no longer wait over 15 s for the third, so they depend on the holders. The supervisor now writes etcd's log format, which it only read before.
+
+**Test.** `TwoVotersTest`, `ReplacementOverridesTheRemovalOfItsOwnMember` and `test_two_running_coordinators_confirm_a_change_although_one_has_not_caught_up`.

@@ -119,12 +119,7 @@ TEST_P(EtcdRollbackTest, PlainEtcdRollsBackFrom20To10) {
   for (const int index : {a_, b_, c_}) {
     members[index] = cluster_.start_plain_member(index, /*is_new_cluster=*/true);
   }
-  // An empty member joins only if another one has the cluster version, which etcd commits in the background.
-  wait_until("the cluster version on C", [&] {
-    const std::string url = get_etcd_peer_url(cluster_.get_config().coordinators[c_]) + "/version";
-    return cluster_.get_http_client().send_request({.url = url}).body.find(R"("etcdcluster":"3.)") !=
-           std::string::npos;
-  });
+  cluster_.wait_for_cluster_version(c_);
   write_saved_step("10");
   back_up_directory_of_b();
   members[c_].reset();

@@ -140,6 +140,13 @@ void EtcdTestCluster::wait_for_voters(const std::vector<int>& indices) {
              [&] { return std::ranges::all_of(indices, is_settled); });
 }
 
+void EtcdTestCluster::wait_for_cluster_version(int index) {
+  wait_until("the cluster version", [&] {
+    const std::string url = get_etcd_peer_url(config_.coordinators.at(index)) + "/version";
+    return http_client_->send_request({.url = url}).body.find(R"("etcdcluster":"3.)") != std::string::npos;
+  });
+}
+
 int EtcdTestCluster::find_raft_leader(int asked_index) {
   int leader_index = -1;
   wait_until("a Raft leader", [&] {

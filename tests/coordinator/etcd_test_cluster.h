@@ -48,6 +48,8 @@ class EtcdTestCluster {
   int wait_for_leader();
   // Waits until exactly these coordinators vote and have recorded that.
   void wait_for_voters(const std::vector<int>& indices);
+  // An empty member joins only if another one has the cluster version, which etcd commits in the background.
+  void wait_for_cluster_version(int index);
   int find_raft_leader(int asked_index);
 
   // Through whichever store leads, with retries.

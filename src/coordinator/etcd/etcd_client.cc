@@ -318,12 +318,6 @@ void EtcdClient::remove_member(uint64_t member_id) {
   call_method_ignoring(ErrorCode::kNotFound, "cluster/member/remove", format_id(member_id));
 }
 
-void EtcdClient::update_peer_url(uint64_t member_id, const std::string& peer_url) {
-  json request = format_id(member_id);
-  request["peerURLs"] = json::array({peer_url});
-  call_method("cluster/member/update", request);
-}
-
 void EtcdClient::commit_large_entry() {
   constexpr size_t kLargeEntryBytes = 16 << 10;
   // The deletion of an absent key changes no revision.

@@ -109,7 +109,6 @@ class EtcdClient {
   // Throws kConflict until the learner has caught up.
   void promote_learner(uint64_t member_id);
   void remove_member(uint64_t member_id);
-  void update_peer_url(uint64_t member_id, const std::string& peer_url);
 
   // A client of only the member that answered last. Its calls wait the whole `timeout` for one attempt.
   EtcdClient make_member_client(Duration timeout);

@@ -31,7 +31,7 @@ struct EtcdStoreOptions {
 };
 
 // With three supervised members, no committed write is lost while at most one of their directories is empty
-// or old at a time, unless another is absent from a restart. That case, a sole member, or an external cluster
+// or old at a time, unless another has missed a restart. That case, a sole member, or an external cluster
 // can roll back without the store noticing.
 class EtcdStore : public MetadataStore {
  public:

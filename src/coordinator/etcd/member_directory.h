@@ -1,33 +1,15 @@
 // What a supervised etcd member has on disk.
 #pragma once
 
-#include <compare>
 #include <cstdint>
 #include <filesystem>
 #include <map>
 #include <optional>
 #include <string>
 
+#include "coordinator/etcd/raft_log.h"
+
 namespace halograph {
-
-// The end of a Raft log, ordered as Raft compares logs in an election.
-struct LogPosition {
-  uint64_t term = 0;
-  uint64_t index = 0;
-
-  auto operator<=>(const LogPosition&) const = default;
-};
-
-struct MemberLog {
-  uint64_t cluster_id = 0;
-  uint64_t member_id = 0;
-  // Zero if the directory holds no log.
-  LogPosition position;
-
-  bool is_empty() const { return position == LogPosition{}; }
-  // Term 1 holds only the initial members, and precedes the first election.
-  bool has_data() const { return position.term > 1; }
-};
 
 // etcd member IDs, of voters and learners, by coordinator name.
 using MemberIds = std::map<std::string, uint64_t>;
@@ -40,8 +22,8 @@ class MemberDirectory {
   // etcd's --data-dir.
   std::filesystem::path get_data_path() const { return current_path_ / "data"; }
 
-  // Reads etcd's write-ahead log up to its first invalid record. The member must not be running.
-  MemberLog read_log() const;
+  // The member must not be running.
+  MemberLog read_log() const { return read_raft_log(get_data_path()); }
 
   // Empty if none were written, or if the file is damaged.
   MemberIds read_member_ids() const;

@@ -70,7 +70,6 @@ void MemberMaintenance::run_checks(const std::vector<EtcdMember>& members) {
     failed_probe_count_ = 0;
   }
   const EtcdMemberStatus status = client_.get_member_status();
-  update_own_address(status.member_id, members);
   // Of two voters, only the one with the uncommitted entries could win an election.
   if (status.member_id == status.leader_id &&
       std::ranges::count(members, false, &EtcdMember::is_learner) >= 3) {
@@ -111,17 +110,6 @@ bool MemberMaintenance::probe_large_commit() {
     }
   }
   return failed_large_probe_count_ < kMaxFailedLargeProbeCount;
-}
-
-// A directory from before a replacement of the coordinator has its earlier address.
-void MemberMaintenance::update_own_address(uint64_t member_id, const std::vector<EtcdMember>& members) {
-  const auto member = std::ranges::find(members, member_id, &EtcdMember::id);
-  if (member != members.end() && is_member_replaced(cluster_, *member) &&
-      find_coordinator(cluster_, *member).name == coordinator_.name &&
-      !is_coordinator_replaced(cluster_, coordinator_)) {
-    spdlog::info("moving the etcd member from {} to {}", member->peer_url, get_etcd_peer_url(coordinator_));
-    client_.update_peer_url(member_id, get_etcd_peer_url(coordinator_));
-  }
 }
 
 // Throws if the probe fails, which skips the other checks: they need commits too.

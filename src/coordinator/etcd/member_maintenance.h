@@ -36,7 +36,6 @@ class MemberMaintenance {
   bool probe_large_commit();
 
  private:
-  void update_own_address(uint64_t member_id, const std::vector<EtcdMember>& members);
   void probe_commit(uint64_t commit_index);
   void limit_database_size(const EtcdMemberStatus& status, const std::vector<EtcdMember>& members);
   bool has_space_for_copy(uint64_t byte_count);

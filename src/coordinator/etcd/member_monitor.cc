@@ -64,11 +64,7 @@ void record_members(SupervisedMember& member, const std::vector<EtcdMember>& mem
       member_ids[find_coordinator(member.cluster, other).name] = other.id;
     }
   }
-  if (member_ids != member.get_status().member_ids) {
-    member.directory.set_learner_mark(false);
-    member.directory.write_member_ids(member_ids);
-    member.update_status([&](SupervisorStatus& status) { status.member_ids = member_ids; });
-  }
+  member.record_member_ids(member_ids);
 }
 
 // Such a coordinator may have outdated addresses of both others, or may not reach this supervisor's port.
@@ -94,7 +90,7 @@ bool check_member(SupervisedMember& member, MemberMaintenance& maintenance, Inst
     if (member.has_waiting_member(kQuorumTimeoutWithWaitingPeer) && !maintenance.probe_large_commit()) {
       return false;
     }
-    member.quorum_time = get_system_runtime().get_time();
+    member.record_quorum();
     // The last initial member of a cluster may still start, as long as it has not been replaced.
     const bool is_bootstrap_incomplete = members.size() == member.cluster.coordinators.size() &&
                                          std::ranges::none_of(members, &EtcdMember::is_learner) &&
@@ -180,14 +176,14 @@ bool should_stop_member(const SupervisedMember& member, const SupervisorStatuses
         return statuses.contains(coordinator.name) ||
                (!member_ids.empty() && !member_ids.contains(coordinator.name));
       });
-  const auto is_waiting_member = [&](const auto& entry) {
-    return entry.second.wait_id != 0 && member_ids.contains(entry.first);
-  };
-  if (member.may_omit_third() && std::ranges::any_of(statuses, is_waiting_member)) {
-    return true;
-  }
   const bool has_waiting_peer =
       std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.wait_id != 0; });
+  // The other member may run and yet give no quorum, as a learner or one that was replaced.
+  if (member.may_omit_third() &&
+      (has_waiting_peer ||
+       time_without_quorum > extend_duration(member.removal_timeout, member.stop_count))) {
+    return true;
+  }
   // A paused member is kept for as long as the others keep it.
   const Duration timeout = std::max(kQuorumTimeout, member.removal_timeout);
   return can_compare_logs &&

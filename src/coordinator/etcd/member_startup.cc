@@ -221,12 +221,11 @@ bool is_outdated_voter(const SupervisedMember& member, const SupervisorStatuses&
 // Returns the members once they are current and have stopped changing, or none if the process ends. etcd
 // lists earlier members during the replay, and a peer that is listed with another ID discards its
 // directory.
-std::vector<EtcdMember> wait_for_log_replay(SupervisedMember& member, const SupervisorStatuses& statuses) {
+std::vector<EtcdMember> replay_log(SupervisedMember& member,
+                                   const std::function<bool(const EtcdMember&)>& is_outdated) {
   Runtime& runtime = get_system_runtime();
   const Instant deadline = runtime.get_time() + kLogReplayTimeout;
-  const auto is_outdated = [&](const EtcdMember& other) {
-    return is_outdated_voter(member, statuses, other);
-  };
+  start_process(member, list_coordinators(member.cluster));
   std::vector<EtcdMember> members;
   while (member.process->is_running() && member.stop_signal.sleep_for(kSupervisorWaitInterval)) {
     // A member that never answers is blocked, as by its disk.
@@ -242,25 +241,60 @@ std::vector<EtcdMember> wait_for_log_replay(SupervisedMember& member, const Supe
   return {};
 }
 
-// Whether fewer than two voters still have their addresses, so that the log may never get a quorum. A
-// replacement needs both other coordinators to vote at their present addresses, so such a log also lacks
-// confirmed changes, which only the holders or a later log can restore.
-bool has_log_lost_its_voters(SupervisedMember& member, const std::vector<EtcdMember>& members) {
-  const MemberIds recorded_ids = member.get_status().member_ids;
-  const CoordinatorTable table = get_coordinator_table(member.cluster);
-  // The recorded ID names the coordinator, because another may have moved to its address. An unfinished
-  // replay lists members that are not recorded.
-  const auto has_moved = [&](const EtcdMember& voter) {
-    const auto entry = std::ranges::find(recorded_ids, voter.id, &MemberIds::value_type::second);
-    return entry != recorded_ids.end() &&
-           std::ranges::any_of(table.replaced_coordinators, [&](const CoordinatorConfig& coordinator) {
-             return coordinator.name == entry->first && get_etcd_peer_url(coordinator) == voter.peer_url &&
-                    voter.peer_url != get_etcd_peer_url(get_coordinator_config(member.cluster, entry->first));
-           });
+// Returns the end of `statuses` if no other coordinator waits.
+SupervisorStatuses::iterator select_restart_peer(const SupervisedMember& member, SupervisorStatuses& statuses,
+                                                 const std::vector<EtcdMember>& members) {
+  const uint64_t own_id = statuses.at(member.self.name).log.member_id;
+  const bool has_moved = std::ranges::any_of(members, [&](const EtcdMember& other) {
+    return other.id == own_id && other.peer_url != get_etcd_peer_url(member.self);
+  });
+  for (const EtcdMember& other : members) {
+    // A learner may be a replacement whose address this coordinator has not read yet.
+    const auto entry =
+        other.is_learner ? statuses.end() : statuses.find(find_coordinator(member.cluster, other).name);
+    if (entry == statuses.end() || has_moved || is_member_replaced(member.cluster, other)) {
+      continue;
+    }
+    entry->second.is_voter = true;
+    // Such a peer would discard its directory, perhaps only because these members are outdated.
+    if (entry->second.log.member_id != other.id) {
+      entry->second.log = {};
+    }
+  }
+  auto peer = statuses.end();
+  for (auto entry = statuses.begin(); entry != statuses.end(); ++entry) {
+    if (entry->first != member.self.name && entry->second.wait_id != 0 &&
+        (peer == statuses.end() || is_preferred_restart_peer(entry->second, peer->second))) {
+      peer = entry;
+    }
+  }
+  return peer;
+}
+
+// Makes the source and a new member at `peer` the only voters, which etcd could do only with a quorum. Every
+// quorum still needs two coordinators, and each runs one member, so the removed voters cannot have another.
+// Returns false if that is not possible, or if the peer has stopped waiting.
+bool replace_other_members(SupervisedMember& member, const SupervisorStatuses& statuses,
+                           const std::vector<EtcdMember>& members, const CoordinatorConfig& peer) {
+  const EtcdMember own_member{statuses.at(member.self.name).log.member_id, get_etcd_peer_url(member.self)};
+  const auto entry = std::ranges::find(members, own_member.id, &EtcdMember::id);
+  if (entry == members.end() || entry->is_learner ||
+      member.fetch_status_of(peer, member.get_status_timeout(peer.name))
+              .value_or(SupervisorReport{})
+              .wait_id != statuses.at(peer.name).wait_id) {
+    return false;
+  }
+  spdlog::warn("replacing the other etcd members with one on {}, because they give this one no quorum",
+               peer.name);
+  member.process.reset();
+  const EtcdMember new_member{generate_nonzero_id(), get_etcd_peer_url(peer)};
+  replace_log_members(member.directory.get_data_path(), members, own_member, new_member);
+  member.record_member_ids({{member.self.name, own_member.id}, {peer.name, new_member.id}});
+  ++member.cluster_restart_count;
+  const auto is_outdated = [&](const EtcdMember& other) {
+    return other != own_member && other != new_member;
   };
-  std::vector<EtcdMember> voters = members;
-  std::erase_if(voters, std::mem_fn(&EtcdMember::is_learner));
-  return std::erase_if(voters, has_moved) > 0 && voters.size() < 2;
+  return !replay_log(member, is_outdated).empty();
 }
 
 // A peer that cannot reach this supervisor's port reads and confirms the invitation through its requests.
@@ -277,43 +311,21 @@ void send_invitation(SupervisedMember& member, const CoordinatorConfig& peer) {
   }
 }
 
-// Returns false if the directory is useless, and has been discarded.
-bool start_as_source(SupervisedMember& member, SupervisorStatuses statuses) {
+void start_as_source(SupervisedMember& member, SupervisorStatuses statuses) {
   end_wait(member);
   ++member.cluster_restart_count;
-  start_process(member, list_coordinators(member.cluster));
-  const std::vector<EtcdMember> members = wait_for_log_replay(member, statuses);
-  if (has_log_lost_its_voters(member, members)) {
-    spdlog::warn("discarding the etcd directory, because too many of its members have been replaced since");
-    member.process.reset();
-    discard_directory(member);
-    return false;
+  const std::vector<EtcdMember> members =
+      replay_log(member, [&](const EtcdMember& other) { return is_outdated_voter(member, statuses, other); });
+  const auto entry = select_restart_peer(member, statuses, members);
+  if (entry == statuses.end()) {
+    return;
   }
-  auto peer = statuses.end();
-  for (const EtcdMember& other : members) {
-    // A learner may be a replacement whose address this coordinator has not read yet.
-    if (other.is_learner) {
-      continue;
-    }
-    const auto entry = statuses.find(find_coordinator(member.cluster, other).name);
-    // Such a peer would discard its directory, perhaps only because these members are outdated.
-    if (entry != statuses.end() && entry->second.log.member_id != other.id) {
-      entry->second.log = {};
-    }
-    // Nobody can connect to a member that is listed at a replaced address, so two such have no quorum.
-    if (entry != statuses.end() && is_member_replaced(member.cluster, other)) {
-      entry->second.has_failed_start = true;
-    }
-    if (entry != statuses.end() && entry->first != member.self.name &&
-        (peer == statuses.end() || is_preferred_restart_peer(entry->second, peer->second))) {
-      peer = entry;
-    }
+  const CoordinatorConfig peer = get_coordinator_config(member.cluster, entry->first);
+  if (entry->second.is_voter || replace_other_members(member, statuses, members, peer)) {
+    member.update_status(
+        [&](SupervisorStatus& status) { status.invited_wait_ids = {entry->second.wait_id}; });
+    send_invitation(member, peer);
   }
-  if (peer != statuses.end()) {
-    member.update_status([&](SupervisorStatus& status) { status.invited_wait_ids = {peer->second.wait_id}; });
-    send_invitation(member, get_coordinator_config(member.cluster, peer->first));
-  }
-  return true;
 }
 
 bool start_as_restart_peer(SupervisedMember& member, const CoordinatorConfig& source,
@@ -332,19 +344,13 @@ bool start_as_restart_peer(SupervisedMember& member, const CoordinatorConfig& so
     start_process(member, list_coordinators(member.cluster), source_status->new_cluster_token);
     return true;
   }
-  // A directory from before a replacement of this coordinator has a member at its earlier address.
-  const auto is_in_directory = [&](const EtcdMember& other) {
-    return other.id == status.log.member_id &&
-           find_coordinator(member.cluster, other).name == member.self.name;
-  };
-  const bool can_keep_directory =
-      !status.log.is_empty() && !status.is_damaged && std::ranges::any_of(members, is_in_directory);
-  if (!can_keep_directory && member.find_own_member(members) == nullptr) {
+  const EtcdMember* own_member = member.find_own_member(members);
+  if (own_member == nullptr) {
     return false;
   }
   ++member.cluster_restart_count;
   spdlog::info("restarting etcd from the log of {}", source.name);
-  if (can_keep_directory) {
+  if (!status.log.is_empty() && !status.is_damaged && own_member->id == status.log.member_id) {
     start_process(member, list_coordinators(member.cluster));
   } else {
     join_with_empty_directory(member, members);
@@ -396,10 +402,7 @@ bool start_member_safely(SupervisedMember& member) {
     }
     if (select_restart_source(statuses, member.may_omit_third()) == member.self.name &&
         can_deliver_invitation(member)) {
-      if (status.log.has_data()) {
-        return start_as_source(member, statuses);
-      }
-      create_cluster(member, statuses);
+      status.log.has_data() ? start_as_source(member, statuses) : create_cluster(member, statuses);
       return true;
     }
     if (!member.directory.has_space_for_new_member()) {

@@ -39,13 +39,6 @@ bool has_both_of_two_members(const SupervisorStatuses& waiting, const Supervisor
          count_usable_logs(waiting, source.log.cluster_id) == count_usable_logs(waiting);
 }
 
-bool can_restart_with_two(const SupervisorStatuses& statuses, const SupervisorStatus& source) {
-  return statuses.size() == 2 && has_usable_log(source) && !source.is_learner && !source.is_removed &&
-         std::ranges::all_of(statuses, [&](const auto& entry) {
-           return entry.second.wait_id != 0 && source.member_ids.contains(entry.first);
-         });
-}
-
 // If the other two have restarted without it, the log of `name` may be longer than theirs and yet differ.
 bool is_omitted_by_both_others(const SupervisorStatuses& waiting, const std::string& name) {
   return std::ranges::count_if(waiting, [&](const auto& entry) {
@@ -69,17 +62,21 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
   if (waiting.empty() || (has_damage && std::ranges::count_if(waiting, is_loss) > 1)) {
     return std::nullopt;
   }
+  // Only a voter records members, and of two coordinators the source must be a voter.
+  const bool omits_third = may_omit_third && statuses.size() == 2 && waiting.size() == 2;
+  const auto is_eligible = [&](const SupervisorStatus& status) {
+    return has_usable_log(status) && !status.is_learner && !(omits_third && status.member_ids.empty());
+  };
   // Positions are comparable only within a cluster; a copy from an earlier cluster is outvoted. A learner's
   // committed entries are in both voters' logs, and a member that has recorded no members may be a learner.
   const auto& [name, source] = *std::ranges::max_element(waiting, {}, [&](const auto& entry) {
     const SupervisorStatus& status = entry.second;
-    return std::tuple(
-        has_usable_log(status) && !status.is_learner && !is_omitted_by_both_others(waiting, entry.first),
-        count_usable_logs(waiting, status.log.cluster_id), get_useful_position(status),
-        !status.member_ids.empty(), !status.has_failed_start);
+    return std::tuple(is_eligible(status) && !is_omitted_by_both_others(waiting, entry.first),
+                      count_usable_logs(waiting, status.log.cluster_id), get_useful_position(status),
+                      !status.member_ids.empty(), !status.has_failed_start);
   });
   if (waiting.size() == kCoordinatorCount || has_both_of_two_members(waiting, source) ||
-      (may_omit_third && can_restart_with_two(statuses, source))) {
+      (omits_third && is_eligible(source) && !source.is_removed)) {
     return name;
   }
   return std::nullopt;
@@ -87,8 +84,8 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
 
 bool is_preferred_restart_peer(const SupervisorStatus& left, const SupervisorStatus& right) {
   const auto get_rank = [](const SupervisorStatus& status) {
-    return std::tuple(!status.is_relayed, !status.is_removed, !status.is_damaged && !status.has_failed_start,
-                      status.log.position);
+    return std::tuple(!status.is_relayed, !(status.is_voter && status.is_removed), !status.has_failed_start,
+                      status.is_voter, !status.is_damaged, status.log.position);
   };
   return get_rank(left) > get_rank(right);
 }

@@ -39,6 +39,8 @@ struct SupervisorStatus {
   bool is_rebuilt = false;
   // Not sent: only a third supervisor reaches this one, so the two members could not form a quorum.
   bool is_relayed = false;
+  // Not sent: the source's log lists this coordinator and the source as voters, at their present addresses.
+  bool is_voter = false;
 };
 
 // By coordinator name, of the supervisors that answered.
@@ -48,7 +50,7 @@ using SupervisorStatuses = std::map<std::string, SupervisorStatus>;
 // is empty, old or damaged. Nothing if a member that has not answered, or still runs, may be the only one
 // with some entry. If all logs are empty, the result is the member that creates the cluster.
 //
-// With `may_omit_third`, two members restart without a third that has not answered. If one of their
+// With `may_omit_third`, two coordinators restart without a third that has not answered. If one of their
 // directories is empty or old, that can lose the last commits, which the leader then restores from the
 // metadata's holders.
 std::optional<std::string> select_restart_source(const SupervisorStatuses& statuses,

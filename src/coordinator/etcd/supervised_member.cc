@@ -85,6 +85,29 @@ void SupervisedMember::update_status(const std::function<void(SupervisorStatus&)
   change_status(status_);
 }
 
+void SupervisedMember::record_member_ids(const MemberIds& member_ids) {
+  if (member_ids != get_status().member_ids) {
+    directory.set_learner_mark(false);
+    directory.write_member_ids(member_ids);
+    update_status([&](SupervisorStatus& status) { status.member_ids = member_ids; });
+  }
+}
+
+void SupervisedMember::record_quorum() {
+  quorum_time = get_system_runtime().get_time();
+  const std::lock_guard lock(mutex_);
+  unreachable_supervisors_.clear();
+}
+
+// The sender's etcd ports may be blocked too, so it counts as absent unless it is one of only two members. A
+// supervisor without a record has to trust the sender's, if it reaches nobody else.
+std::optional<uint64_t> SupervisedMember::find_required_member_id(const SupervisorRequest& request) const {
+  const MemberIds& member_ids =
+      status_.member_ids.empty() && is_isolated() ? request.member_ids : status_.member_ids;
+  const auto entry = member_ids.find(request.name);
+  return member_ids.size() == 2 && entry != member_ids.end() ? std::optional(entry->second) : std::nullopt;
+}
+
 std::optional<SupervisorReport> SupervisedMember::handle_status_request(const SupervisorRequest& request) {
   const std::optional<CoordinatorConfig> sender = find_coordinator_config(cluster, request.name);
   if (sender && request.verifies_address) {
@@ -108,16 +131,14 @@ std::optional<SupervisorReport> SupervisedMember::handle_status_request(const Su
   const bool is_same_wait = status_.wait_id != 0 && own_entry != fetched_statuses_.end() &&
                             own_entry->second.wait_id == status_.wait_id;
   SupervisorReport report{status_, is_same_wait ? fetched_statuses_ : SupervisorStatuses()};
+  report.is_isolated = is_isolated();
   const auto entry = unreachable_supervisors_.find(request.name);
-  const auto member_id = status_.member_ids.find(request.name);
-  // The sender's etcd ports may be blocked too, so it counts as absent unless it is one of only two members.
-  if (entry == unreachable_supervisors_.end() || entry->second.status_nonce == 0 ||
-      status_.member_ids.size() != 2 || member_id == status_.member_ids.end()) {
+  const std::optional<uint64_t> member_id = find_required_member_id(request);
+  if (entry == unreachable_supervisors_.end() || entry->second.status_nonce == 0 || !member_id) {
     return report;
   }
   // No address vouches for the sender, which may be a machine that was replaced.
-  if (request.status_nonce == entry->second.status_nonce &&
-      member_id->second == request.status.log.member_id) {
+  if (request.status_nonce == entry->second.status_nonce && member_id == request.status.log.member_id) {
     entry->second = {.status = request.status};
   }
   report.status_nonce = entry->second.status_nonce;
@@ -135,6 +156,14 @@ std::optional<SupervisorReport> SupervisedMember::fetch_status_of(const Coordina
   lock.unlock();
   std::optional<SupervisorReport> report =
       fetch_supervisor_status(http_client, cluster, other, timeout, request);
+  // It would neither learn of a restart nor commit, so the other two restart without it.
+  if (report && report->is_isolated && std::ranges::any_of(fetched_statuses_, [&](const auto& entry) {
+        return entry.first != self.name && entry.first != other.name;
+      })) {
+    lock.lock();
+    unreachable_supervisors_.erase(other.name);
+    return std::nullopt;
+  }
   if (report && report->status_nonce != 0) {
     request.status_nonce = report->status_nonce;
     request.status = get_status();
@@ -160,8 +189,8 @@ bool SupervisedMember::may_send_status(const std::string& name) {
   const std::lock_guard lock(mutex_);
   const auto supervisor = unreachable_supervisors_.find(name);
   const auto request = received_requests_.find(name);
-  return status_.member_ids.size() == 2 && supervisor != unreachable_supervisors_.end() &&
-         supervisor->second.status_nonce != 0 && request != received_requests_.end() &&
+  return supervisor != unreachable_supervisors_.end() && supervisor->second.status_nonce != 0 &&
+         request != received_requests_.end() && find_required_member_id(request->second) &&
          !request->second.has_quorum &&
          get_system_runtime().get_time() - request->second.receive_time < kPeerRequestTimeout;
 }

@@ -59,9 +59,12 @@ class SupervisedMember {
   void record_progress() { progress_time_ = get_system_runtime().get_time(); }
   // The other supervisors see all changes of one call together.
   void update_status(const std::function<void(SupervisorStatus&)>& change_status);
+  // Stores them in the directory and in the status, unless they are there.
+  void record_member_ids(const MemberIds& member_ids);
+  void record_quorum();
   // Also tells `other` the coordinators' addresses, and the members that this supervisor has recorded.
   // A supervisor whose port is unreachable answers with a request of its own. Either way, the status was read
-  // during this call.
+  // during this call. An isolated supervisor counts as absent while the third answers.
   std::optional<SupervisorReport> fetch_status_of(const CoordinatorConfig& other, Duration timeout,
                                                   bool has_quorum = false);
   // The latest request of that coordinator's supervisor, unless it is old.
@@ -115,6 +118,10 @@ class SupervisedMember {
   };
 
   bool may_send_status(const std::string& name);
+  // These two need mutex_.
+  bool is_isolated() const { return unreachable_supervisors_.size() == 2; }
+  // The member whose log the sender of `request` must have for its own status to count, or nothing.
+  std::optional<uint64_t> find_required_member_id(const SupervisorRequest& request) const;
 
   std::atomic<Instant> progress_time_ = get_system_runtime().get_time();
   Instant third_absence_time_ = kNoDeadline;

@@ -79,6 +79,7 @@ std::unique_ptr<HttpServer> serve_supervisor_status(
         json body = static_cast<const SupervisorStatus&>(*report);
         body["peer_statuses"] = report->peer_statuses;
         body["status_nonce"] = report->status_nonce;
+        body["is_isolated"] = report->is_isolated;
         return HttpResponse{.body = format_padded_message(body)};
       });
 }
@@ -97,7 +98,7 @@ std::optional<SupervisorReport> fetch_supervisor_status(HttpClient& client, cons
   }
   return SupervisorReport{status->get<SupervisorStatus>(),
                           status->value("peer_statuses", SupervisorStatuses()),
-                          status->value("status_nonce", uint64_t{0})};
+                          status->value("status_nonce", uint64_t{0}), status->value("is_isolated", false)};
 }
 
 std::vector<EtcdMember> fetch_applied_members(HttpClient& client, const CoordinatorConfig& coordinator,

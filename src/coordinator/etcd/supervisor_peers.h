@@ -20,6 +20,8 @@ struct SupervisorReport : SupervisorStatus {
   SupervisorStatuses peer_statuses;
   // Nonzero if it cannot reach the port of the requesting supervisor, and now awaits its status.
   uint64_t status_nonce = 0;
+  // Its member has no quorum, and its latest requests to both other supervisors have failed.
+  bool is_isolated = false;
 };
 
 // What a request tells of the supervisor that sends it, whose own port may be unreachable. It may be

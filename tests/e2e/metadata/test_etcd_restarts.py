@@ -26,10 +26,6 @@ COORDINATORS = ["coordinator-0", "coordinator-1", "coordinator-2"]
 FAULTY_GROUP_ID = 4321
 
 
-class OutageError(Exception):
-    """Distinguishes an expected outage from a timeout or failed assertion in a test's set-up."""
-
-
 @pytest.fixture
 def cluster(start_cluster):
     cluster = start_cluster(machines=3, coordinators=3)
@@ -47,14 +43,6 @@ def wait_for_commit(cluster, indices, timeout=120):
             return send_request(url, "POST", "/v1/users", **options).status == 200
 
     wait_until(lambda: any(map(add_user, indices)), "a confirmed change", timeout)
-
-
-def require_end_of_outage(cluster, indices):
-    """The timeout exceeds the 30 s for which a restart may wait for an absent coordinator."""
-    try:
-        wait_for_commit(cluster, indices, timeout=40)
-    except TimeoutError as error:
-        raise OutageError(f"no coordinator with an index in {list(indices)} confirmed a change") from error
 
 
 def count_voters(cluster):
@@ -190,6 +178,19 @@ def test_overlapping_restarts_end_although_the_supervisor_port_of_the_third_is_b
     wait_for_commit(cluster, range(3))
 
 
+def test_emptied_member_of_two_restarts_although_the_supervisor_port_of_the_other_is_blocked(cluster):
+    kill_processes(cluster, ["coordinator-2"])
+    wait_for_members(cluster, COORDINATORS[:2])
+    add_firewall(f"tcp dport {cluster.config['coordinators'][0]['etcd_supervisor_port']} reject;")
+    kill_processes(cluster, ["coordinator-1"])
+    shutil.rmtree(get_directory(cluster, "coordinator-1"))
+
+    cluster.restart_process("coordinator-1")
+
+    wait_for_members(cluster, COORDINATORS[:2])
+    wait_for_commit(cluster, [0, 1])
+
+
 def test_coordinator_that_accepts_no_connection_is_omitted_from_a_restart(cluster):
     ports = [str(port) for key, port in cluster.config["coordinators"][0].items() if key.endswith("_port")]
     # Paused supervisors remove no member, so all three remain voters.
@@ -204,8 +205,6 @@ def test_coordinator_that_accepts_no_connection_is_omitted_from_a_restart(cluste
     wait_for_commit(cluster, [1, 2])
 
 
-# Not strict: if status requests time out under load, the others may count it as absent.
-@pytest.mark.xfail(strict=False, raises=OutageError, reason="the others wait for it, because it answers them")
 def test_coordinator_that_opens_no_connection_is_omitted_from_a_restart(cluster):
     rejoin_coordinator(cluster, "coordinator-0", group=FAULTY_GROUP_ID)
     wait_for_members(cluster, COORDINATORS)
@@ -220,7 +219,7 @@ def test_coordinator_that_opens_no_connection_is_omitted_from_a_restart(cluster)
     cluster.resume_process("coordinator-0")
     restart_processes(cluster, COORDINATORS[1:])
 
-    require_end_of_outage(cluster, [1, 2])
+    wait_for_commit(cluster, [1, 2])
 
 
 def take_snapshot(cluster):
@@ -259,12 +258,10 @@ def test_coordinator_restarts_from_a_snapshot_beside_two_empty_replacements(clus
     assert cluster.send_request("GET", "/v1/jobs", token=token).status == 200
 
 
-# Not strict: a slow replay of the log may list only two voters, and the log is then discarded.
-@pytest.mark.xfail(strict=False, raises=OutageError, reason="the empty peers dial its former address")
 def test_moved_coordinator_restarts_from_a_snapshot_beside_two_empty_directories(cluster):
     token = restore_snapshot_after_replacements(cluster, (0,), emptied_indices=(1, 2))
 
-    require_end_of_outage(cluster, range(3))
+    wait_for_commit(cluster, range(3))
     assert cluster.send_request("GET", "/v1/jobs", token=token).status == 200
 
 
@@ -278,10 +275,8 @@ def test_coordinators_restart_from_a_snapshot_after_one_has_moved_to_the_address
     restore_directories(cluster, COORDINATORS)
     restart_processes(cluster, COORDINATORS)
 
-    wait_until(
-        lambda: "discarding the etcd" in cluster.get_log_path("coordinator-0").read_text(), "the discard"
-    )
     wait_for_commit(cluster, range(3))
+    wait_until(lambda: count_voters(cluster) == 3, "three voters at the present addresses")
 
 
 @pytest.mark.parametrize("replaced_indices", [(1,), (2, 1), (0, 1)], ids=str)

@@ -6,7 +6,6 @@ import shutil
 import signal
 import time
 
-import pytest
 from e2e_support import EndlessJob, is_process_running, send_request, wait_until
 from e2e_support.store_faults import get_directory, kill_coordinator, wait_for_members
 
@@ -279,7 +278,6 @@ def test_two_voters_wait_for_a_failed_one_and_name_it(start_cluster):
     wait_for_members(cluster, cluster.get_process_names("coordinator"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_two_running_coordinators_confirm_a_change_although_one_has_not_caught_up(start_cluster):
     cluster = start_cluster(coordinators=3)
     fail_one_of_two_voters(cluster)
@@ -293,7 +291,4 @@ def test_two_running_coordinators_confirm_a_change_although_one_has_not_caught_u
             )
         return False
 
-    wait_until(
-        lambda: names_the_voter(cluster, 0) or confirm_change(), "a leader, or an error that names the voter"
-    )
-    assert confirm_change()
+    wait_until(confirm_change, "a confirmed change", 120)
