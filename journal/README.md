@@ -250,11 +250,12 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [dashboard-filter](bugs/dashboard-filter.md) | The dashboard's filter answered "None." although jobs matched |
 | [dashboard-worker-counts](bugs/dashboard-worker-counts.md) | The dashboard's counts of workers did not add up |
 | [defragmentation-crashed-etcd](bugs/defragmentation-crashed-etcd.md) | A defragmentation without enough space crashed etcd after every start |
-| [deposed-leader-delays-failover](bugs/deposed-leader-delays-failover.md) | A deposed leader delays the next failover (open) |
+| [deposed-leader-delays-failover](bugs/deposed-leader-delays-failover.md) | A deposed leader delayed the next failover |
 | [derivation-ignores-column-flags](bugs/derivation-ignores-column-flags.md) | `prepare DATASET --redraw-split` ignored `--sample-weight-column` |
 | [dip-after-an-alarm](bugs/dip-after-an-alarm.md) | A job that ends just after an alarm can be almost 2 points behind |
 | [directed-model-accepts-added-reverses](bugs/directed-model-accepts-added-reverses.md) | A model of a directed graph accepted a dataset with added reverse edges |
 | [directory-locks-without-flock](bugs/directory-locks-without-flock.md) | Directory locks excluded nothing on a file system without `flock` |
+| [distant-pair-sources-exceeded-reservation](bugs/distant-pair-sources-exceeded-reservation.md) | The owner of pairs with distant sources used twice its reservation |
 | [drain-stalls-job-with-update](bugs/drain-stalls-job-with-update.md) | A drain stopped a job whose pending update the other machines could not hold |
 | [drain-waited-for-stalled-job](bugs/drain-waited-for-stalled-job.md) | A drain never ended while a job on its machine lacked a worker |
 | [drain-waits-for-other-job](bugs/drain-waits-for-other-job.md) | A drain never ended while another job held the remaining workers |
@@ -268,11 +269,13 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [empty-directories-began-second-history](bugs/empty-directories-began-second-history.md) | A cluster whose running nodes were all empty began a second history |
 | [empty-history-replaced-upgraded-store](bugs/empty-history-replaced-upgraded-store.md) | An empty history overwrote the intact store of 0.3.0 |
 | [empty-label-column-removes-edges](bugs/empty-label-column-removes-edges.md) | An empty `Label` column left link prediction without edges |
+| [empty-member-beside-blocked-supervisor-port](bugs/empty-member-beside-blocked-supervisor-port.md) | An emptied member of two could not restart beside a blocked supervisor port |
 | [empty-row-shifts-nodes](bugs/empty-row-shifts-nodes.md) | A row of missing values shifted the nodes of a table without IDs |
 | [empty-store-served-despite-lists](bugs/empty-store-served-despite-lists.md) | An empty store was served although a worker listed lost holders |
 | [equal-numbers-as-categories](bugs/equal-numbers-as-categories.md) | `0.5` and `0.50` became two categories |
 | [excuses-of-fault-tests-were-too-wide](bugs/excuses-of-fault-tests-were-too-wide.md) | Excuses of the fault tests were wider than their reasons |
 | [export-deleted-last-history-copy](bugs/export-deleted-last-history-copy.md) | A repeated export deleted the last copy of a job's history |
+| [export-hides-a-later-archive](bugs/export-hides-a-later-archive.md) | An export hid a later archive of its job |
 | [export-omitted-requested-scores](bugs/export-omitted-requested-scores.md) | `export --embeddings` omitted the scores that the job had requested |
 | [external-etcd-failover-awaits-lease](bugs/external-etcd-failover-awaits-lease.md) | With an external etcd, a killed leader was replaced only when its lease ended |
 | [failed-allocation-stopped-holder](bugs/failed-allocation-stopped-holder.md) | One failed allocation stopped a holder for good |
@@ -328,7 +331,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [missing-history-hid-incomplete-archive](bugs/missing-history-hid-incomplete-archive.md) | A missing history piece hid that a step was not archived |
 | [model-state-copies-exceed-reservation](bugs/model-state-copies-exceed-reservation.md) | Copies of the model state exceeded the reservation in recoveries and whitened jobs |
 | [move-prefetch-exceeds-reservation](bugs/move-prefetch-exceeds-reservation.md) | Members exceeded their reservation while a move was prepared |
-| [moved-snapshot-beside-empty-directories](bugs/moved-snapshot-beside-empty-directories.md) | A moved coordinator's snapshot beside two empty directories gets no quorum (open) |
+| [moved-snapshot-beside-empty-directories](bugs/moved-snapshot-beside-empty-directories.md) | A moved coordinator's snapshot beside two empty directories got no quorum |
 | [negative-loss-exported-early-model](bugs/negative-loss-exported-early-model.md) | A negative loss made a job export an earlier, worse model |
 | [negative-nan-broke-metrics](bugs/negative-nan-broke-metrics.md) | One job made `/metrics` unparsable |
 | [nested-json-crashed-workers](bugs/nested-json-crashed-workers.md) | Nested JSON in an upload crashed workers |
@@ -338,7 +341,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [new-map-skipped-dropout-noise-limit](bugs/new-map-skipped-dropout-noise-limit.md) | A job on a new partition map used stale rows above the limit on dropout noise |
 | [next-job-replaced-retained-memory](bugs/next-job-replaced-retained-memory.md) | A smaller job replaced a paused worker's retained memory |
 | [no-constant-warning-with-ranking-metrics](bugs/no-constant-warning-with-ranking-metrics.md) | A useless link model got no warning with `--metric mrr` |
-| [no-leader-while-a-coordinator-catches-up](bugs/no-leader-while-a-coordinator-catches-up.md) | Two running coordinators have no leader while one of them catches up (open) |
+| [no-leader-while-a-coordinator-catches-up](bugs/no-leader-while-a-coordinator-catches-up.md) | Two running coordinators had no leader while one of them caught up |
 | [node-label-names-on-edges](bugs/node-label-names-on-edges.md) | The nodes' `label_names.txt` named the classes of edges |
 | [node-lists-split-the-edges](bugs/node-lists-split-the-edges.md) | Link prediction split the edges by lists of nodes |
 | [node-text-column-changes-edge-task](bugs/node-text-column-changes-edge-task.md) | A text column of the nodes turned an edge regression into a classification |
@@ -350,7 +353,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [one-worker-received-all-replicas](bugs/one-worker-received-all-replicas.md) | One worker received the second replicas of a whole rack |
 | [only-categorical-features](bugs/only-categorical-features.md) | Categorical columns could not be the only features |
 | [open-uploads-stopped-checkpoints](bugs/open-uploads-stopped-checkpoints.md) | One user's unfinished uploads stopped other jobs' checkpoints |
-| [outbound-firewall-prevents-etcd-restart](bugs/outbound-firewall-prevents-etcd-restart.md) | A coordinator that cannot open connections keeps two healthy ones from restarting (open) |
+| [outbound-firewall-prevents-etcd-restart](bugs/outbound-firewall-prevents-etcd-restart.md) | A coordinator that cannot open connections kept two healthy ones from restarting |
 | [outdated-dataset-on-all-participants](bugs/outdated-dataset-on-all-participants.md) | A job succeeded on an outdated copy of its dataset |
 | [pair-array-rows-follow-sorted-ids](bugs/pair-array-rows-follow-sorted-ids.md) | An array of pairs indexed the sorted IDs instead of the node table |
 | [pair-features-exceed-memory-limit](bugs/pair-features-exceed-memory-limit.md) | `prepare` exceeded `--memory-limit` when many pairs copied the features of few edges |
@@ -364,6 +367,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [parquet-parts-in-byte-order](bugs/parquet-parts-in-byte-order.md) | Parquet parts were read in byte order |
 | [parquet-strings-and-durations-as-numbers](bugs/parquet-strings-and-durations-as-numbers.md) | Strings and durations became numbers in edge labels, pair features and sample weights |
 | [parquet-unused-column-taken-for-split](bugs/parquet-unused-column-taken-for-split.md) | An unused Parquet column with the value "train" was refused without a remedy |
+| [planning-of-pairs-over-http](bugs/planning-of-pairs-over-http.md) | Planning an edge task over HTTP is slow |
 | [plateau-after-early-end](bugs/plateau-after-early-end.md) | A plateau that began after the start cost several points |
 | [predict-drops-edges-of-link-input](bugs/predict-drops-edges-of-link-input.md) | `predict` with a link model removed 15% of the edges of input files |
 | [predict-edges-of-unlabeled-dataset](bugs/predict-edges-of-unlabeled-dataset.md) | `predict` did not score the edges of a dataset without pairs |
@@ -391,6 +395,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [restart-waited-for-early-machine](bugs/restart-waited-for-early-machine.md) | A cluster that was stopped machine by machine needed one that stopped early |
 | [restarts-multiplied-model-replicas](bugs/restarts-multiplied-model-replicas.md) | A rolling restart doubled the replicas of finished jobs' weights |
 | [restore-test-raced-with-its-own-jobs](bugs/restore-test-raced-with-its-own-jobs.md) | A test of archives raced with the job that it had restored |
+| [restored-leader-key-passed-for-live-leader](bugs/restored-leader-key-passed-for-live-leader.md) | A restored store counted as continuous if its leader key lasted for 8 s |
 | [resume-exceeds-job-limit](bugs/resume-exceeds-job-limit.md) | `resume` exceeded the limit of 1,000 unfinished jobs |
 | [returned-holder-caused-cache-rebuild](bugs/returned-holder-caused-cache-rebuild.md) | Caches were rebuilt although a returned worker held them |
 | [reverse-of-test-link-is-trained](bugs/reverse-of-test-link-is-trained.md) | The reverse of a test link stayed a training link |
@@ -404,6 +409,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [shared-activation-refused-as-encoder](bugs/shared-activation-refused-as-encoder.md) | `load_model` refused an encoder whose activation is a default argument or a global |
 | [shared-crash-discards-victims-steps](bugs/shared-crash-discards-victims-steps.md) | One crash made a job of a lower priority lose its survivors' steps |
 | [shrunk-job-never-grows-back](bugs/shrunk-job-never-grows-back.md) | A shrunk job never grew back if memory was tight |
+| [shutdown-in-last-step-deadlocked](bugs/shutdown-in-last-step-deadlocked.md) | SIGTERM during the last step hung the job |
 | [shutdown-lost-steps-silently](bugs/shutdown-lost-steps-silently.md) | A shutdown gave up unsaved steps without a warning |
 | [shutdown-starved-pending-checkpoint](bugs/shutdown-starved-pending-checkpoint.md) | A job kept training after SIGTERM, and starved its pending checkpoint |
 | [sigterm-after-a-saved-step-lost-the-next](bugs/sigterm-after-a-saved-step-lost-the-next.md) | SIGTERM just after a saved step lost the next one |
@@ -413,7 +419,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [single-class-scored-as-class-zero](bugs/single-class-scored-as-class-zero.md) | `predict` scored labels of a single text class as the model's class 0 |
 | [slow-etcd-prevented-elections](bugs/slow-etcd-prevented-elections.md) | No leader was elected while etcd's disks were slow |
 | [slow-link-is-never-replaced](bugs/slow-link-is-never-replaced.md) | A member with a lossy or delayed link was never replaced |
-| [slow-worker-got-whole-share-back](bugs/slow-worker-got-whole-share-back.md) | A worker that was still slow got its whole share back (partly open) |
+| [slow-worker-got-whole-share-back](bugs/slow-worker-got-whole-share-back.md) | A worker that was still slow got its whole share back |
 | [slurm-coordinator-crash](bugs/slurm-coordinator-crash.md) | `train.sbatch` gave up after its coordinator crashed |
 | [slurm-crashed-spare-stopped-saves](bugs/slurm-crashed-spare-stopped-saves.md) | `train.sbatch` saved nothing after its spares crashed |
 | [slurm-deleted-unarchived-steps](bugs/slurm-deleted-unarchived-steps.md) | `train.sbatch` deleted the only replicas of saved steps |

@@ -48,6 +48,29 @@ std::optional<std::filesystem::path> find_latest_archive_entry(FileSystem& file_
   return job_ids.empty() ? std::nullopt : find_latest_archive_entry(file_system, path / job_ids.front());
 }
 
+// `path` may also be the job's archive, or the directory of that, which then may have a later checkpoint.
+std::optional<StoredCheckpoint> read_run_directory(FileSystem& file_system,
+                                                   const std::filesystem::path& path) {
+  std::optional<StoredCheckpoint> exported =
+      read_checkpoint_directory(file_system, path / kExportedCheckpointName);
+  if (!exported) {
+    return std::nullopt;
+  }
+  const proto::Manifest& manifest = exported->manifest;
+  const std::string exported_name = get_archive_entry_name(manifest.step(), manifest.generation());
+  for (const std::filesystem::path& archive : {path, path / manifest.job_id()}) {
+    const std::vector<std::string> entries = list_archive_entries(file_system, archive);
+    if (!entries.empty() && is_older_archive_entry(exported_name, entries.back())) {
+      std::optional<StoredCheckpoint> archived =
+          read_checkpoint_directory(file_system, archive / entries.back());
+      if (archived && archived->manifest.job_id() == manifest.job_id()) {
+        return archived;
+      }
+    }
+  }
+  return exported;
+}
+
 // No step needs a history piece, so a damaged one must not make the backup useless.
 void drop_damaged_history(FileSystem& file_system, StoredCheckpoint& checkpoint) {
   auto& pieces = *checkpoint.manifest.mutable_pieces();
@@ -94,7 +117,7 @@ void write_checkpoint_manifest(FileSystem& file_system, const std::filesystem::p
 StoredCheckpoint locate_stored_checkpoint(FileSystem& file_system, const std::filesystem::path& path) {
   std::optional<StoredCheckpoint> checkpoint = read_checkpoint_directory(file_system, path);
   if (!checkpoint) {
-    checkpoint = read_checkpoint_directory(file_system, path / kExportedCheckpointName);
+    checkpoint = read_run_directory(file_system, path);
   }
   if (const auto entry = checkpoint ? std::nullopt : find_latest_archive_entry(file_system, path)) {
     checkpoint = read_checkpoint_directory(file_system, *entry);

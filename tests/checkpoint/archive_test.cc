@@ -143,6 +143,23 @@ TEST_F(ArchiveTest, FindsAnExportedCheckpointAndNamesAMissingPiece) {
   EXPECT_EQ(find_step("run"), 10);
 }
 
+TEST_F(ArchiveTest, FindsTheLaterOfAnExportAndTheArchiveOfItsJob) {
+  archive_checkpoint(20);
+  for (const std::filesystem::path path : {"archive/job-1", "archive"}) {
+    for (const auto& [job_id, step, expected_step] :
+         {std::tuple("job-1", 10, 20), std::tuple("job-1", 30, 30), std::tuple("job-2", 10, 10)}) {
+      const std::filesystem::path directory = path / kExportedCheckpointName;
+      file_system_.remove_path(directory);
+      create_durable_directory(file_system_, directory);
+      proto::Manifest manifest = make_manifest(step);
+      manifest.set_job_id(job_id);
+      write_checkpoint_manifest(file_system_, directory, manifest);
+      EXPECT_EQ(locate_stored_checkpoint(file_system_, path).manifest.step(), expected_step) << path;
+      EXPECT_EQ(locate_stored_checkpoint(file_system_, directory).manifest.step(), step);
+    }
+  }
+}
+
 // Calls `after_next_rename` once.
 class InterruptedFileSystem final : public MemoryFileSystem {
  public:
