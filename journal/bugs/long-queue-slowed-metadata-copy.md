@@ -6,4 +6,4 @@
 
 **Fix.** The interval begins when the checks end, which leaves 0.1 s for round trips between two of them. The checks still take time in proportion to the queue.
 
-**Test.** None in the suite: only elapsed time shows the fault. The original case now passes in 86 s with 14,001 jobs, but its copies have only 31 MiB since [jobs share their dataset's description](sweep-stored-class-names-per-job.md). So this fix was not measured by itself, and no whole cluster has been restored above 2 GiB.
+**Test.** `ChecksThatOutlastTheirIntervalAreNotPartOfEveryIteration`, in which only the checks advance the clock. The original case no longer reaches its size, since [jobs share their dataset's description](sweep-stored-class-names-per-job.md), so the fix's gain was not measured by itself. [A run with large settings](metadata-copy-handled-whole.md) replaced that case.

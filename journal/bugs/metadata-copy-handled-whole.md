@@ -12,4 +12,8 @@
 
 **Cost.** Those 14 MiB are still in no reservation. A rewrite reads the file three times. A restore takes one round trip per 256 KiB. The first start after an upgrade still parses the single large record of 0.4.0 whole.
 
-**Test.** Once, outside the suite, a copy of 2,172 MiB was rewritten and read back with all its entries, in 15 MiB of memory. A whole cluster has not been restored at that size. The suite has `CopyIsSentInBoundedParts`, `CopyAndUpdatesAreWrittenInBoundedRecords`, `TransferContinuesAtTheLatestPartOrElseBeginsAgain`, `CopyThatBeginsWithAnEmptyRecordIsDamaged` and `PartsOfDifferentCopiesAreNeverMixed`.
+**Test.** Once, outside the suite, a copy of 2,172 MiB was rewritten and read back with all its entries, in 15 MiB of memory.
+
+A whole cluster was restored once too, with one coordinator and two holders on four busy cores. Jobs now share their dataset's description, so 13,000 queued jobs got 180 KiB of `class_weights` each, within every limit. The copies had 2,324 MiB, and kept that size when both holders restarted. After the coordinator's directory was emptied, the API served again in 436 s, with all 13,001 jobs and 16 users, and confirmed a further change. The coordinator peaked at 13.8 GiB and the restarted holders at 39 MiB. One commit of the adoption timed out, perhaps behind a defragmentation, and the next term wrote only the missing keys.
+
+The suite has `CopyIsSentInBoundedParts`, `CopyAndUpdatesAreWrittenInBoundedRecords`, `TransferContinuesAtTheLatestPartOrElseBeginsAgain`, `CopyThatBeginsWithAnEmptyRecordIsDamaged` and `PartsOfDifferentCopiesAreNeverMixed`.

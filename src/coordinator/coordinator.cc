@@ -176,7 +176,11 @@ class ElectedCoordinator : public Coordinator {
   const CoordinatorEnvironment environment_;
   const std::shared_ptr<ControlHandler> control_handler_ =
       std::make_shared<ControlHandler>(environment_.runtime, options_.cluster);
-  ReachabilityMonitor reachability_monitor_{options_.cluster, environment_, control_handler_->get_contacts()};
+  ReachabilityMonitor reachability_monitor_{
+      options_.cluster, environment_, control_handler_->get_contacts(), [this] {
+        const std::shared_ptr<Leader> leader = control_handler_->get_leader();
+        return leader ? leader->get_awaited_holders() : Holders();
+      }};
   PlannerPool planners_{environment_.runtime};
   DatasetTasks dataset_tasks_{environment_.runtime};
   ControlWatchdog watchdog_{environment_.runtime, environment_.store};

@@ -23,9 +23,16 @@ int64_t count_exclusive_workers(const proto::FollowerStatus& follower, const pro
 }  // namespace
 
 // A leader that only one machine's workers reach can save nothing, however many they are.
-bool is_more_reachable(const proto::FollowerStatus& follower, const proto::FollowerStatus& leader) {
+bool is_more_reachable(const proto::FollowerStatus& follower, const proto::FollowerStatus& leader,
+                       const Holders& awaited_holders) {
   const auto is_other_machine = [&](const std::string& machine) { return machine != leader.machines(0); };
+  const auto reaches_only_follower = [&](const auto& holder) {
+    const uint64_t hash = compute_hash(holder.first);
+    return std::ranges::count(follower.worker_hashes(), hash) >
+           std::ranges::count(leader.worker_hashes(), hash);
+  };
   return count_exclusive_workers(follower, leader) > leader.worker_count() ||
+         std::ranges::any_of(awaited_holders, reaches_only_follower) ||
          (leader.machines_size() == 1 && std::ranges::any_of(follower.machines(), is_other_machine));
 }
 
@@ -53,10 +60,12 @@ proto::FollowerStatus ContactRecord::get_status() {
 }
 
 ReachabilityMonitor::ReachabilityMonitor(const ClusterConfig& cluster,
-                                         const CoordinatorEnvironment& environment, ContactRecord& contacts)
+                                         const CoordinatorEnvironment& environment, ContactRecord& contacts,
+                                         std::function<Holders()> get_awaited_holders)
     : cluster_(cluster),
       environment_(environment),
       contacts_(contacts),
+      get_awaited_holders_(std::move(get_awaited_holders)),
       failure_timeout_(convert_to_duration(cluster.failure_timeout_seconds)),
       follower_time_(environment.runtime.get_time()),
       loop_(environment.runtime, "reachability") {
@@ -123,9 +132,10 @@ std::string ReachabilityMonitor::diagnose_control_port() {
     fault_time_ = kNoDeadline;
   }
   for (const auto& [name, follower] : followers_) {
-    if (follower.status && is_more_reachable(*follower.status, own_status)) {
-      return fmt::format("{} workers reach {}, and {} reach this coordinator; check its control port",
-                         follower.status->worker_count(), name, own_status.worker_count());
+    if (follower.status && is_more_reachable(*follower.status, own_status, get_awaited_holders_())) {
+      return fmt::format(
+          "{} workers reach {}, and {} reach this coordinator; check its control port and links",
+          follower.status->worker_count(), name, own_status.worker_count());
     }
   }
   return "";

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -14,12 +15,15 @@
 
 #include "common/background_loop.h"
 #include "coordinator/interfaces/coordinator_environment.h"
+#include "coordinator/policy/replica_index.h"
 #include "net/connection_inbox.h"
 
 namespace halograph {
 
-// Whether the follower would be a better leader, judging by the workers that reach each coordinator.
-bool is_more_reachable(const proto::FollowerStatus& follower, const proto::FollowerStatus& leader);
+// Whether the follower would be a better leader, judging by the workers that reach each coordinator. The
+// leader confirms nothing without some of `awaited_holders`.
+bool is_more_reachable(const proto::FollowerStatus& follower, const proto::FollowerStatus& leader,
+                       const Holders& awaited_holders = {});
 
 // Which workers reach this coordinator, and whether it reaches the leader. Thread-safe; no method blocks.
 class ContactRecord {
@@ -48,7 +52,7 @@ class ContactRecord {
 class ReachabilityMonitor {
  public:
   ReachabilityMonitor(const ClusterConfig& cluster, const CoordinatorEnvironment& environment,
-                      ContactRecord& contacts);
+                      ContactRecord& contacts, std::function<Holders()> get_awaited_holders);
   ~ReachabilityMonitor();
 
  private:
@@ -72,6 +76,7 @@ class ReachabilityMonitor {
   const ClusterConfig& cluster_;
   const CoordinatorEnvironment& environment_;
   ContactRecord& contacts_;
+  const std::function<Holders()> get_awaited_holders_;
   const Duration failure_timeout_;
   const std::shared_ptr<ConnectionInbox> inbox_ = std::make_shared<ConnectionInbox>([] {});
   std::map<std::string, Follower> followers_;

@@ -84,6 +84,7 @@ TEST_F(RollbackGuardTest, NoTimeoutReplacesAReply) {
   hide_change_on_c();
   advance_seconds(1000);
   expect_active_guard(state_, "waits for machines [c]");
+  EXPECT_THAT(list_awaited_metadata_holders(state_), ElementsAre(Key("c")));
   start_workers({"c"});
   adopt_later_copy();
   reconnect_workers({"a", "b", "c"});

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "coordinator/leader/leader.h"
 #include "coordinator/leader/worker_sessions.h"
 #include "coordinator/reachability_monitor.h"
 #include "tests/coordinator/leader_fixture.h"
@@ -176,6 +177,12 @@ TEST(ReachabilityTest, OnlyWorkersThatMissTheLeaderCountForAFollower) {
   EXPECT_TRUE(is_more_reachable(make_status(2, 3), /*leader=*/make_status(0, 2)));
 }
 
+TEST(ReachabilityTest, OneAwaitedHolderThatMissesTheLeaderCountsForAFollower) {
+  const proto::FollowerStatus leader = make_status(0, 10);
+  EXPECT_TRUE(is_more_reachable(make_status(9, 2), leader, {{"10", "10"}}));
+  EXPECT_FALSE(is_more_reachable(make_status(9, 2), leader, {{"9", "9"}, {"11", "11"}}));
+}
+
 struct LeadingStore final : MetadataStore {
   std::optional<Leadership> get_leadership() override {
     handle_poll();
@@ -210,12 +217,57 @@ TEST(ReachabilityTest, ALeaderWithUnreadInputDoesNotJudgeItsControlPort) {
   };
   const CoordinatorEnvironment environment{get_system_runtime(), network, store};
   ContactRecord contacts(get_system_runtime(), /*failure_timeout=*/1h);
-  const ReachabilityMonitor monitor(cluster, environment, contacts);
+  const ReachabilityMonitor monitor(cluster, environment, contacts, [] { return Holders(); });
   // These checks span two failure timeouts.
   ASSERT_TRUE(wait_until([&] { return check_count > 40; }));
   EXPECT_FALSE(store.has_resigned);
   input_delay = Duration{};
   EXPECT_TRUE(wait_until([&] { return store.has_resigned.load(); }));
+}
+
+struct ManualClockRuntime final : Runtime {
+  Instant get_time() override { return time; }
+  void sleep_for(Duration duration) override { time += duration; }
+  std::unique_ptr<Thread> start_thread(const std::string& name, std::function<void()> body) override {
+    return get_system_runtime().start_thread(name, std::move(body));
+  }
+  std::unique_ptr<ConditionVariable> make_condition_variable() override {
+    return get_system_runtime().make_condition_variable();
+  }
+  uint64_t generate_random_number() override { return 1; }
+
+  Instant time = get_system_runtime().get_time();
+};
+
+// A holder gets one part of its copy per iteration.
+TEST(LeaderLoopTest, ChecksThatOutlastTheirIntervalAreNotPartOfEveryIteration) {
+  ManualClockRuntime runtime;
+  int check_count = 0;
+  FakeNetwork network;
+  network.get_input_delay = [&] {
+    ++check_count;
+    runtime.sleep_for(1s);
+    return Duration{};
+  };
+  LeadingStore store;
+  const CoordinatorEnvironment environment{.runtime = runtime,
+                                           .network = network,
+                                           .store = store,
+                                           .get_wall_time = [] { return 0.0; },
+                                           .get_holder_list = [] { return proto::HolderList(); }};
+  ControlWatchdog watchdog(get_system_runtime(), store);
+  PlannerPool planners(get_system_runtime());
+  const auto leader =
+      std::make_shared<Leader>(CoordinatorOptions{}, environment, watchdog, planners, 1, std::nullopt);
+  int iteration_count = 0;
+  store.handle_poll = [&] {
+    ++iteration_count < 20 ? leader->post_close(std::make_shared<FakeConnection>()) : leader->stop_term();
+  };
+
+  leader->run_term();
+
+  EXPECT_EQ(iteration_count, 20);
+  EXPECT_EQ(check_count, 1);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/reconciler.h"
+#include "coordinator/leader/rollback_guard.h"
 #include "coordinator/leader/state_persistence.h"
 
 namespace halograph {
@@ -87,6 +88,11 @@ void Leader::hand_over_term(std::string reason) {
     environment_.store.suspend_campaigns(Timeouts::kHandover);
     throw Error(ErrorCode::kUnavailable, reason);
   });
+}
+
+Holders Leader::get_awaited_holders() {
+  const std::lock_guard lock(mutex_);
+  return awaited_holders_;
 }
 
 void Leader::post_heartbeat(const std::shared_ptr<Connection>& connection, proto::Heartbeat heartbeat) {
@@ -187,6 +193,9 @@ void Leader::run_iteration() {
   sessions_->send_changed_directives();
   if (is_check_due) {
     sessions_->send_periodic_directives();
+    Holders holders = list_awaited_metadata_holders(state_);
+    const std::lock_guard lock(mutex_);
+    awaited_holders_ = std::move(holders);
   }
   start_layout_plans();
   // With a long queue the checks outlast their interval, and every round trip to a worker would wait for

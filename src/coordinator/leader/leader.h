@@ -40,6 +40,9 @@ class Leader : public std::enable_shared_from_this<Leader> {
   // Ends the term, and lets another coordinator win the election.
   void hand_over_term(std::string reason);
 
+  // list_awaited_metadata_holders as of the latest periodic check. It does not block.
+  Holders get_awaited_holders();
+
   // For the network's thread. They do not block.
   void post_heartbeat(const std::shared_ptr<Connection>& connection, proto::Heartbeat heartbeat);
   void post_close(const std::shared_ptr<Connection>& connection);
@@ -89,6 +92,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   std::unique_ptr<ConditionVariable> event_condition_;
   std::unique_ptr<ConditionVariable> commit_condition_;
   std::vector<Event> events_;
+  Holders awaited_holders_;
   bool is_ended_ = false;
   bool is_loop_ended_ = false;
 };

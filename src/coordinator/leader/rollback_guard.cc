@@ -537,6 +537,13 @@ std::string describe_rollback_guard(const ClusterState& state) {
       describe_workers(workers));
 }
 
+Holders list_awaited_metadata_holders(const ClusterState& state) {
+  if (state.rollback_guard.is_active) {
+    return list_required_holders(state);
+  }
+  return describe_missing_holders(state).empty() ? Holders() : list_metadata_holders(state);
+}
+
 bool does_guard_await_machine(const ClusterState& state, const std::string& machine) {
   if (!state.rollback_guard.is_active) {
     return false;

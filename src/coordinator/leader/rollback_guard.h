@@ -25,6 +25,9 @@ void update_rollback_guard(ClusterState& state);
 // What the active guard waits for, and the remedy.
 std::string describe_rollback_guard(const ClusterState& state);
 
+// The holders for which the guard waits, or all holders while they have no write quorum.
+Holders list_awaited_metadata_holders(const ClusterState& state);
+
 // Whether the active guard waits for `machine`, or for an administrator to give up what it has or had.
 bool does_guard_await_machine(const ClusterState& state, const std::string& machine);
 

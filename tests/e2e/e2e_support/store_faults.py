@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 import ssl
+import subprocess
 from collections.abc import Iterable
 from http.client import HTTPSConnection
 from pathlib import Path
@@ -37,6 +38,15 @@ def kill_processes(cluster: LocalCluster, names: Iterable[str]) -> None:
 def restart_processes(cluster: LocalCluster, names: Iterable[str]) -> None:
     for name in names:
         cluster.restart_process(name)
+
+
+def add_firewall(input_rules: str, output_rules: str = "") -> None:
+    """For a test in private namespaces."""
+    chains = (
+        f"chain {hook} {{ type filter hook {hook} priority 0; {rules} }};"
+        for hook, rules in (("input", input_rules), ("output", output_rules))
+    )
+    subprocess.run(["nft", f"table ip faults {{ {' '.join(chains)} }}"], check=True)
 
 
 def back_up_directories(cluster: LocalCluster, names: list[str]) -> None:

@@ -5,11 +5,11 @@ import contextlib
 import json
 import os
 import shutil
-import subprocess
 
 import pytest
 from e2e_support import is_process_running, run_halograph, send_request, wait_until
 from e2e_support.store_faults import (
+    add_firewall,
     back_up_directories,
     call_etcd,
     get_directory,
@@ -68,14 +68,6 @@ def rejoin_coordinator(cluster, name, **options):
     cluster.get_log_path(name).unlink()
     cluster.restart_process(name, **options)
     wait_until(lambda: "caught up and votes" in cluster.get_log_path(name).read_text(), "the promotion", 60)
-
-
-def add_firewall(input_rules, output_rules=""):
-    chains = (
-        f"chain {hook} {{ type filter hook {hook} priority 0; {rules} }};"
-        for hook, rules in (("input", input_rules), ("output", output_rules))
-    )
-    subprocess.run(["nft", f"table ip faults {{ {' '.join(chains)} }}"], check=True)
 
 
 def replace_coordinator(cluster, index, host, *flags):

@@ -10,9 +10,10 @@ import subprocess
 import pytest
 from e2e_support import send_request, wait_until
 from e2e_support.external_etcd import ExternalEtcd
-from e2e_support.store_faults import kill_processes, restart_processes
+from e2e_support.store_faults import add_firewall, kill_processes, restart_processes
 
 PROCESS_LIMIT = 150
+CUT_GROUP_ID = 4321
 
 
 def find_leader(url):
@@ -84,3 +85,27 @@ def test_leader_that_cannot_start_a_thread_resigns(start_cluster, request):
         request.addfinalizer(process.kill)
 
     wait_until(lambda: has_other_leader(cluster, leader), "another leader", 60)
+
+
+@pytest.mark.private_namespaces
+def test_leader_resigns_if_its_write_quorum_reaches_only_a_follower(start_cluster):
+    """Half of the six workers still reach the leader, and a change needs four."""
+    cluster = start_cluster("--failure-timeout", 2, machines=6, coordinators=3)
+    cut_workers = cluster.get_process_names("worker")[:3]
+    kill_processes(cluster, cut_workers)
+    for name in cut_workers:
+        cluster.restart_process(name, group=CUT_GROUP_ID)
+
+    def has_six_holders():
+        workers = cluster.get_json("/v1/workers")["workers"]
+        return sum(worker["holds_metadata"] and worker["state"] == "idle" for worker in workers) == 6
+
+    cluster.run_command("user", "add", "ada")
+    wait_until(has_six_holders, "six live holders")
+    leader = cluster.get_json("/v1/health")["leader"]
+    (port,) = (entry["control_port"] for entry in cluster.config["coordinators"] if entry["name"] == leader)
+
+    add_firewall("", f"meta skgid {CUT_GROUP_ID} tcp dport {port} drop;")
+
+    wait_until(lambda: has_other_leader(cluster, leader), "another leader", 60)
+    cluster.run_command("user", "add", "bob")
