@@ -11,7 +11,7 @@
 | The survivor copies its keys into a new cluster | A restarted etcd serves no read without a quorum. Logs of two clusters are not comparable, so the absent member's could later outrank the copy |
 | The learner takes the absent voter's ID | That voter may only be cut off, and two processes would share one vote |
 
-**Fix.** Two coordinators now restart without the third whether or not the log lists both. If the source's replay shows no voter that it can invite, `replace_log_members` appends committed entries to its stopped member's log: the removal of every other member, its own present address, and a new voter at the peer. The peer joins with an empty directory, as an emptied member always did. A member that runs beside the other coordinator's, and has no quorum for 30 s, stops for this. The first version stopped only a learner. A random test then left a replaced voter running beside its successor, after the survivor had failed too, and neither stopped.
+**Fix.** Two coordinators now restart without the third whether or not the log lists both. If the source's replay shows no voter that it can invite, `replace_log_members` appends committed entries to its stopped member's log: the removal of every other member, its own present address, and a new voter at the peer. The peer joins with an empty directory, as an emptied member always did. A member that runs beside the other coordinator's, and has no quorum for 30 s, stops for this. The first version stopped only a learner. A random test then left a replaced voter running beside its successor, after the survivor had failed too, and neither stopped. It also showed a survivor that had forgotten the commit of its peer's removal, and invited that member again and again, so a peer that has seen its removal counts as no voter.
 
 **Why it is safe.**
 
@@ -22,4 +22,4 @@
 
 **Cost.** There is no leader for 20 to 60 s, instead of until the voter returns. Until the peer has caught up, the survivor has the only running copy beside the holders'. A coordinator with an old directory and one without a member no longer wait over 15 s for the third, so they depend on the holders. The supervisor now writes etcd's log format, which it only read before.
 
-**Test.** `TwoVotersTest`, `ReplacementOverridesTheRemovalOfItsOwnMember` and `test_two_running_coordinators_confirm_a_change_although_one_has_not_caught_up`.
+**Test.** `TwoVotersTest`, `ForgottenRemovalTest` and `test_two_running_coordinators_confirm_a_change_although_one_has_not_caught_up`.

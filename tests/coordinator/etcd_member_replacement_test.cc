@@ -87,28 +87,65 @@ TEST_F(TwoVotersTest, RunningLearnerReplacesAVoterThatIsOnlyPaused) {
   EXPECT_TRUE(voter->was_removed());
 }
 
-// The member has one of two votes, so its log has its own removal.
-TEST(RaftLogTest, ReplacementOverridesTheRemovalOfItsOwnMember) {
-  EtcdTestCluster cluster(3);
-  const std::vector<CoordinatorConfig>& coordinators = cluster.get_config().coordinators;
-  const MemberDirectory directory(cluster.get_directory(0));
-  std::array processes{cluster.start_plain_member(0, /*is_new_cluster=*/true),
-                       cluster.start_plain_member(1, /*is_new_cluster=*/true)};
-  cluster.wait_for_cluster_version(0);
-  const std::vector<EtcdMember> members = cluster.make_client(0).list_members();
-  const EtcdMember own_member{directory.read_log().member_id, get_etcd_peer_url(coordinators[0])};
-  const EtcdMember peer{7, get_etcd_peer_url(coordinators[2])};
-  cluster.make_client(1).run_transaction({}, {{{kStoredKey, "20"}}});
-  cluster.make_client(1).remove_member(own_member.id);
-  processes = {};
+// Members 0 and 2 have committed saved=20 and a removal, but etcd does not flush a commit index alone.
+class ForgottenRemovalTest : public testing::Test {
+ protected:
+  void remove_member_and_crash(int removed_index) {
+    const std::array processes{cluster_.start_plain_member(0, /*is_new_cluster=*/true),
+                               cluster_.start_plain_member(2, /*is_new_cluster=*/true)};
+    cluster_.wait_for_cluster_version(0);
+    EtcdClient client = cluster_.make_client(2 - removed_index);
+    members_ = client.list_members();
+    for (const EtcdMember& member : members_) {
+      member_ids_[find_coordinator(cluster_.get_config(), member).name] = member.id;
+    }
+    client.run_transaction({}, {{{kStoredKey, "20"}}});
+    client.remove_member(member_ids_.at(coordinators_[removed_index].name));
+  }
 
-  replace_log_members(directory.get_data_path(), members, own_member, peer);
+  EtcdTestCluster cluster_{3, /*member_removal_timeout=*/4s};
+  const std::vector<CoordinatorConfig>& coordinators_ = cluster_.get_config().coordinators;
+  const MemberDirectory directory_{cluster_.get_directory(0)};
+  std::vector<EtcdMember> members_;
+  MemberIds member_ids_;
+};
 
-  directory.write_member_ids({{coordinators[0].name, own_member.id}, {coordinators[2].name, peer.id}});
-  cluster.start_store(0);
-  cluster.start_store(2);
-  cluster.wait_for_voters({0, 2});
-  EXPECT_EQ(cluster.make_client(2).read_value(kStoredKey).value().bytes, "20");
+TEST_F(ForgottenRemovalTest, PeerThatHasSeenItsRemovalIsReplaced) {
+  remove_member_and_crash(2);
+  directory_.write_member_ids(member_ids_);
+  const SupervisorStatus status{.wait_id = 1,
+                                .log = {directory_.read_log().cluster_id,
+                                        member_ids_.at(coordinators_[2].name),
+                                        {.term = 1, .index = 1}},
+                                .is_removed = true};
+  const std::unique_ptr<HttpServer> supervisor =
+      serve_supervisor_status(cluster_.get_config(), coordinators_[2],
+                              [&](const SupervisorRequest&) { return SupervisorReport{status}; });
+
+  cluster_.start_store(0);
+
+  std::optional<SupervisorReport> source;
+  wait_until("the invitation", [&] {
+    source = fetch_supervisor_status(cluster_.get_http_client(), cluster_.get_config(), coordinators_[0], 10s,
+                                     {.name = coordinators_[2].name, .is_waiting = true});
+    return source && source->invited_wait_ids.contains(status.wait_id);
+  });
+  EXPECT_NE(source.value().member_ids.at(coordinators_[2].name), status.log.member_id);
+}
+
+TEST_F(ForgottenRemovalTest, ReplacementOverridesTheRemovalOfItsOwnMember) {
+  remove_member_and_crash(0);
+  const EtcdMember own_member{member_ids_.at(coordinators_[0].name), get_etcd_peer_url(coordinators_[0])};
+  const EtcdMember peer{7, get_etcd_peer_url(coordinators_[2])};
+
+  replace_log_members(directory_.get_data_path(), members_, own_member, peer);
+
+  directory_.write_member_ids({{coordinators_[0].name, own_member.id}, {coordinators_[2].name, peer.id}});
+  std::filesystem::remove_all(cluster_.get_directory(2));
+  cluster_.start_store(0);
+  cluster_.start_store(2);
+  cluster_.wait_for_voters({0, 2});
+  EXPECT_EQ(cluster_.make_client(2).read_value(kStoredKey).value().bytes, "20");
 }
 
 }  // namespace

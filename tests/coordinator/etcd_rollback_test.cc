@@ -477,6 +477,23 @@ TEST(EtcdRestartRulesTest, OmitsTheThirdBesideAnotherMemberIdOnlyIfThatMemberHas
   EXPECT_EQ(select_restart_source(statuses), "a");
 }
 
+TEST(EtcdRestartRulesTest, TwoRecordedMembersDoNotRestartWhileTheThirdIsASource) {
+  SupervisorStatuses statuses = {
+      {"a", make_waiting_status({2, 10}, {{"a", 1}, {"b", 2}})}, {"b", make_waiting_status({})}, {"c", {}}};
+  EXPECT_EQ(select_restart_source(statuses), "a");
+  statuses["c"].is_source = true;
+  EXPECT_EQ(select_restart_source(statuses), std::nullopt);
+}
+
+TEST(EtcdRestartRulesTest, TwoCoordinatorsRestartFromTheLogOfAVoter) {
+  SupervisorStatuses statuses = {{"a", make_waiting_status({2, 10}, {{"a", 1}, {"b", 2}})},
+                                 {"c", make_waiting_status({2, 11})}};
+  EXPECT_EQ(select_restart_source(statuses), std::nullopt);
+  EXPECT_EQ(select_restart_source(statuses, /*may_omit_third=*/true), "a");
+  statuses["a"] = make_waiting_status({});
+  EXPECT_EQ(select_restart_source(statuses, /*may_omit_third=*/true), std::nullopt);
+}
+
 TEST(EtcdRestartRulesTest, OmitsOnlyAThirdThatDoesNotAnswer) {
   const MemberIds three_members = {{"a", 1}, {"b", 2}, {"c", 3}};
   SupervisorStatuses statuses = {{"a", make_waiting_status({2, 20}, three_members)},

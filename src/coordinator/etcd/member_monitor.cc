@@ -96,6 +96,7 @@ bool check_member(SupervisedMember& member, MemberMaintenance& maintenance, Inst
                                          std::ranges::none_of(members, &EtcdMember::is_learner) &&
                                          !std::ranges::all_of(members, &EtcdMember::has_started);
     member.update_status([&](SupervisorStatus& status) {
+      status.is_source = false;
       if (status.new_cluster_token == 0 || !is_bootstrap_incomplete) {
         status.invited_wait_ids.clear();
       }

@@ -18,8 +18,11 @@ constexpr Duration kLogReplayTimeout = std::chrono::seconds(60);
 constexpr Duration kInvitationTimeout = std::chrono::seconds(15);
 constexpr Duration kWriteProbeInterval = std::chrono::seconds(5);
 
-void end_wait(SupervisedMember& member) {
-  member.update_status([](SupervisorStatus& status) { status.wait_id = 0; });
+void end_wait(SupervisedMember& member, bool is_source = false) {
+  member.update_status([&](SupervisorStatus& status) {
+    status.wait_id = 0;
+    status.is_source = is_source;
+  });
 }
 
 void start_process(SupervisedMember& member, const std::vector<CoordinatorConfig>& initial_members,
@@ -255,11 +258,13 @@ SupervisorStatuses::iterator select_restart_peer(const SupervisedMember& member,
     if (entry == statuses.end() || has_moved || is_member_replaced(member.cluster, other)) {
       continue;
     }
-    entry->second.is_voter = true;
+    SupervisorStatus& status = entry->second;
     // Such a peer would discard its directory, perhaps only because these members are outdated.
-    if (entry->second.log.member_id != other.id) {
-      entry->second.log = {};
+    if (status.log.member_id != other.id) {
+      status.log = {};
     }
+    // etcd does not flush a commit index alone, so each restart would commit that removal again.
+    status.is_voter = !status.is_removed || status.log.member_id != other.id;
   }
   auto peer = statuses.end();
   for (auto entry = statuses.begin(); entry != statuses.end(); ++entry) {
@@ -312,7 +317,7 @@ void send_invitation(SupervisedMember& member, const CoordinatorConfig& peer) {
 }
 
 void start_as_source(SupervisedMember& member, SupervisorStatuses statuses) {
-  end_wait(member);
+  end_wait(member, /*is_source=*/true);
   ++member.cluster_restart_count;
   const std::vector<EtcdMember> members =
       replay_log(member, [&](const EtcdMember& other) { return is_outdated_voter(member, statuses, other); });

@@ -75,7 +75,10 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
                       count_usable_logs(waiting, status.log.cluster_id), get_useful_position(status),
                       !status.member_ids.empty(), !status.has_failed_start);
   });
-  if (waiting.size() == kCoordinatorCount || has_both_of_two_members(waiting, source) ||
+  // The third stops waiting when it is selected. An older record must not then give a second source.
+  const bool has_source =
+      std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.is_source; });
+  if (waiting.size() == kCoordinatorCount || (!has_source && has_both_of_two_members(waiting, source)) ||
       (omits_third && is_eligible(source) && !source.is_removed)) {
     return name;
   }
@@ -84,8 +87,8 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
 
 bool is_preferred_restart_peer(const SupervisorStatus& left, const SupervisorStatus& right) {
   const auto get_rank = [](const SupervisorStatus& status) {
-    return std::tuple(!status.is_relayed, !(status.is_voter && status.is_removed), !status.has_failed_start,
-                      status.is_voter, !status.is_damaged, status.log.position);
+    return std::tuple(!status.is_relayed, !status.has_failed_start, status.is_voter, !status.is_damaged,
+                      status.log.position);
   };
   return get_rank(left) > get_rank(right);
 }

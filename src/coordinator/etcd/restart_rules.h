@@ -19,6 +19,8 @@ struct SupervisorStatus {
   // The wait_id of the one supervisor that may start its member to give this one a quorum, or of all that
   // create the cluster.
   std::set<uint64_t> invited_wait_ids;
+  // The member was started as the source of a restart, and has had no quorum since.
+  bool is_source = false;
   // With an invitation: nonzero if it is to create the cluster. It is random, so that a directory of an
   // earlier cluster is recognized.
   uint64_t new_cluster_token = 0;
@@ -39,7 +41,8 @@ struct SupervisorStatus {
   bool is_rebuilt = false;
   // Not sent: only a third supervisor reaches this one, so the two members could not form a quorum.
   bool is_relayed = false;
-  // Not sent: the source's log lists this coordinator and the source as voters, at their present addresses.
+  // Not sent: the source's log lists this coordinator and the source as voters, at their present addresses,
+  // and this one has not seen its removal.
   bool is_voter = false;
 };
 

@@ -59,6 +59,7 @@ class Supervisor final : public EtcdSupervisor {
       }
       member_.update_status([](SupervisorStatus& status) {
         status.wait_id = 0;
+        status.is_source = false;
         status.invited_wait_ids.clear();
       });
       member_.process.reset();

@@ -13,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberLog, cluster_id, member_id, position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorStatus, wait_id, invited_wait_ids,
                                                 new_cluster_token, log, is_damaged, is_learner, is_removed,
-                                                member_ids, has_failed_start, is_rebuilt)
+                                                member_ids, has_failed_start, is_rebuilt, is_source)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorRequest, name, is_waiting, has_quorum, member_ids,
                                                 verifies_address, status_nonce, status)
 
