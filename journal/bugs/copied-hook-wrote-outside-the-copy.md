@@ -6,13 +6,10 @@
 
 **Cause.** `copy_module` gave each cloned function its own cells. It also duplicated a container that the hook still reached in the original.
 
-**Fix.** Clones share a cell wherever their originals do, and every function that shares a cell with a clone is cloned. A copy that still reaches one of the original's containers of tensors is refused.
+**First fix.** Clones share a cell wherever their originals do, and every function that shares a cell with a clone is cloned. A copy that still reached one of the original's containers of tensors was refused. That left three faults. A hook that set an attribute of a global object did not update the copy, and refusing such objects would have refused the common global namespace of options. A function whose default argument was also an attribute was cloned, so the copy could not be pickled. And a dict that only two closures shared was duplicated for one of them.
 
-**Cost.** That refusal also covers a global dict of constant tensors that the module both stores and reads by its global name.
+**Fix.** One invariant replaces that refusal: the copy never reaches both an object and its duplicate. `copy_module` copies, walks the result, and copies again while sharing whatever it still reached in the original. Only a reference to the original's submodules, parameters or buffers is refused. A function that is not local is cloned only if it refers to those.
 
-**Tests.** `test_copies_of_closures_share_their_variables` and `test_container_of_tensors_that_a_copy_would_not_update_is_refused`.
+**Cost.** Two loaded models share such an object, as two instances would share a global one. A module that has one is copied at least twice.
 
-**Still open.**
-
-- A hook that sets an attribute of a global object, which the module also stores, does not update the copy. Refusing such objects would also refuse the common global namespace of options with a tensor of class weights. `test_copy_sees_what_a_hook_stores_in_a_global_object` is expected to fail.
-- A function whose default argument is also a mutable attribute of the module is cloned, so the copy cannot be pickled. No fix was tried. `test_copy_can_be_pickled_if_a_default_argument_is_an_attribute` is expected to fail.
+**Tests.** `test_copies_of_closures_share_their_variables`, the three `test_copy_sees_what_a_hook_stores_` tests, and `test_copy_can_be_pickled_if_a_default_argument_is_an_attribute`. The test of the former refusal now requires the right output.

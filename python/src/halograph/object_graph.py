@@ -9,7 +9,7 @@ import dis
 import functools
 import sys
 import types
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -146,73 +146,83 @@ def is_stateless_activation(module: torch.nn.Module) -> bool:
     return is_activation and not module.state_dict() and not isinstance(module, torch.nn.RReLU)
 
 
-def contains_tensor(container: Any) -> bool:
-    objects = walk_objects({"container": container}, leaf_types=(types.FunctionType, type))
-    return any(isinstance(value, torch.Tensor) for _, value in objects)
+def refers_to_any(value: Any, object_ids: Container[int]) -> bool:
+    """Ignores global variables, which no copy can replace."""
+    return any(id(item) in object_ids for _, item in walk_objects({"": value}, skipped_names=["__globals__"]))
 
 
-def copy_module(module: torch.nn.Module) -> torch.nn.Module:
-    """deepcopy alone shares functions, so a lambda that refers to `self` would use the original module."""
-    submodules = [submodule for submodule in module.modules() if not is_stateless_activation(submodule)]
-    originals = {id(value) for value in [*submodules, *module.parameters(), *module.buffers()]}
+def duplicate_objects(module: torch.nn.Module, original_ids: set[int], memo: dict[int, Any]) -> None:
+    """Completes deepcopy's `memo`, which initially maps the objects that stay shared to themselves."""
+    shared_ids = set(memo)
     # The mutable objects that deepcopy duplicates.
-    copied_ids = originals | {
+    copied_ids = original_ids | {
         id(value)
         for _, value in walk_objects({"module": module}, leaf_types=(types.FunctionType, type))
         if isinstance(value, dict | list | set | collections.deque | torch.Tensor)
         or (has_user_attributes(value) and not isinstance(value, type))
     }
-
-    def refers_to_original(function: types.FunctionType) -> bool:
-        objects = walk_objects({"function": function}, skipped_names=["__globals__"])
-        return any(id(value) in copied_ids for _, value in objects)
-
-    memo: dict[int, Any] = {}
-    functions: dict[int, types.FunctionType] = {}
+    copied_ids -= shared_ids
+    functions: list[types.FunctionType] = []
     pending: dict[int, types.FunctionType] = {}
-    # Clones share a variable wherever their originals do.
-    cells: dict[int, types.CellType] = collections.defaultdict(types.CellType)
     for _, value in walk_objects({"module": module}):
         if isinstance(value, torch.Tensor) and not value.is_leaf:
-            memo[id(value)] = value.detach().clone()
-        elif isinstance(value, types.FunctionType):
+            memo.setdefault(id(value), value.detach().clone())
+        elif isinstance(value, types.FunctionType) and id(value) not in shared_ids:
             pending[id(value)] = value
-    # Any other function keeps its identity, on which pickle and comparisons depend.
-    selected = [function for function in pending.values() if refers_to_original(function)]
-    while selected:
+    # Any other function keeps its identity, on which comparisons depend, and pickle unless it is local.
+    while selected := [
+        function
+        for function in pending.values()
+        if refers_to_any(function, copied_ids if "<" in function.__qualname__ else original_ids)
+        or any(memo.get(id(cell), cell) is not cell for cell in function.__closure__ or ())
+    ]:
         for function in selected:
-            functions[id(function)] = pending.pop(id(function))
-            closure = tuple(cells[id(cell)] for cell in function.__closure__ or ())
+            functions.append(pending.pop(id(function)))
+            copied_ids.add(id(function))
+            # Clones share a variable wherever their originals do.
+            closure = tuple(
+                memo.setdefault(id(cell), types.CellType()) for cell in function.__closure__ or ()
+            )
             memo[id(function)] = types.FunctionType(function.__code__, function.__globals__, closure=closure)
-        selected = [
-            function
-            for function in pending.values()
-            if any(id(cell) in cells for cell in function.__closure__ or ())
-        ]
-    result = copy.deepcopy(module, memo)
+    copy.deepcopy(module, memo)
 
     def copy_variable(value: Any) -> Any:
         is_bound = isinstance(value, types.MethodType | functools.partial | list | tuple | dict)
-        return copy.deepcopy(value, memo) if is_bound else memo.get(id(value), value)
+        is_copied = is_bound and refers_to_any(value, copied_ids)
+        return copy.deepcopy(value, memo) if is_copied else memo.get(id(value), value)
 
-    for key, function in functions.items():
-        clone = functools.update_wrapper(memo[key], function)
+    for function in functions:
+        clone = memo[id(function)]
+        functools.update_wrapper(clone, function)
         clone.__dict__ = {name: copy_variable(value) for name, value in vars(function).items()}
-        memo[key].__defaults__ = copy_variable(function.__defaults__)
-        memo[key].__kwdefaults__ = copy_variable(function.__kwdefaults__)
-        for cell, new_cell in zip(function.__closure__ or (), memo[key].__closure__ or (), strict=True):
-            for value in list_members(cell).values():
-                new_cell.cell_contents = copy_variable(value)
-    # The copy runs no constructor, whose default arguments and global variables may be submodules.
-    for path, value in walk_objects({"encoder": result}, skipped_names=["__init__"]):
-        if id(value) in originals:
-            raise ValueError(
-                f"{path} refers to the original module, so a copy would use its weights; use self"
-            )
-        is_container = isinstance(value, dict | list | set | collections.deque)
-        if is_container and id(value) in copied_ids and contains_tensor(value):
-            raise ValueError(
-                f"{path} refers to a container of tensors in the original module, so a copy would not see "
-                "changes to it; access it only through the module"
-            )
-    return result
+        clone.__defaults__ = copy_variable(function.__defaults__)
+        clone.__kwdefaults__ = copy_variable(function.__kwdefaults__)
+        for cell in function.__closure__ or ():
+            for value in list_members(cell).values() if id(cell) not in shared_ids else ():
+                memo[id(cell)].cell_contents = copy_variable(value)
+
+
+def copy_module(module: torch.nn.Module) -> torch.nn.Module:
+    """deepcopy alone shares functions, so a lambda that refers to `self` would use the original module.
+
+    The copy never reaches both an object and its duplicate, because it could write one and read the other. An
+    object that it would reach in the original, as by a global name, is therefore shared instead.
+    """
+    submodules = [submodule for submodule in module.modules() if not is_stateless_activation(submodule)]
+    original_ids = {id(value) for value in [*submodules, *module.parameters(), *module.buffers()]}
+    shared_objects: dict[int, Any] = {}
+    while True:
+        memo = dict(shared_objects)
+        duplicate_objects(module, original_ids, memo)
+        result: torch.nn.Module = memo[id(module)]
+        shared_count = len(shared_objects)
+        # The copy runs no constructor, whose default arguments and global variables may be submodules.
+        for path, value in walk_objects({"encoder": result}, skipped_names=["__init__"]):
+            if id(value) in original_ids:
+                raise ValueError(
+                    f"{path} refers to the original module, so a copy would use its weights; use self"
+                )
+            if memo.get(id(value), value) is not value:
+                shared_objects[id(value)] = value
+        if len(shared_objects) == shared_count:
+            return result

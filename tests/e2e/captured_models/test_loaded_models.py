@@ -108,20 +108,35 @@ def test_copies_of_closures_share_their_variables():
     torch.testing.assert_close(model.get_output(), expected)
 
 
-def test_container_of_tensors_that_a_copy_would_not_update_is_refused():
+def test_copy_sees_what_a_hook_stores_through_a_helper_object():
     encoder = Network()
     encoder.outputs = {}
     recorder = types.SimpleNamespace(outputs=encoder.outputs)
     encoder.layer.register_forward_hook(lambda _, __, output: recorder.outputs.update(layer=output))
     encoder(FEATURES, EDGE_INDEX)
-    with pytest.raises(ValueError, match="outputs refers to a container of tensors"):
-        torch_models.build_model({}, encoder)
+    model = torch_models.build_model({}, encoder)
+    expected = model(-FEATURES, EDGE_INDEX)
+    torch.testing.assert_close(model.outputs["layer"], expected)
+
+
+def make_storing_hook(outputs):
+    return lambda _, __, output: outputs.update(layer=output)
+
+
+def test_copy_sees_what_a_hook_stores_in_a_container_outside_the_module():
+    encoder, outputs = Network(), {}
+    encoder.layer.register_forward_hook(make_storing_hook(outputs))
+    encoder.get_output = lambda: outputs["layer"] + encoder.layer.bias
+    with torch.no_grad():
+        encoder(FEATURES, EDGE_INDEX)
+    model = torch_models.build_model({}, encoder)
+    expected = model(-FEATURES, EDGE_INDEX) + model.layer.bias
+    torch.testing.assert_close(model.get_output(), expected)
 
 
 GLOBAL_STATE = types.SimpleNamespace(output=None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook writes to the original's object")
 def test_copy_sees_what_a_hook_stores_in_a_global_object():
     encoder = Network()
     encoder.state = GLOBAL_STATE
@@ -136,7 +151,6 @@ def scale_by_options(rows, options={"factor": 2}):  # noqa: B006
     return options["factor"] * rows
 
 
-@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="the function is cloned")
 def test_copy_can_be_pickled_if_a_default_argument_is_an_attribute():
     encoder = Network()
     encoder.function, encoder.options = scale_by_options, scale_by_options.__defaults__[0]
