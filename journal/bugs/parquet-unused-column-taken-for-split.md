@@ -12,4 +12,4 @@
 
 **Test.** `test_incomplete_column_is_unused_beside_a_named_split`.
 
-**Still open.** If all parts have an edge column whose only value is "train", and no other split, `prepare` takes it for the split, and there are no validation or test links. No fix was tried. `test_edge_column_with_one_value_is_no_split` is expected to fail.
+The same retest found that such a column [became the split](uniform-column-became-split.md) if all parts had it.

@@ -35,6 +35,9 @@ NUMBERS_PATTERN = re.compile(
 )
 # It matches parent_id and parentId, but not amount_paid.
 ID_NAME_PATTERN = re.compile(r"((?<![A-Za-z])(?i:id)|(?<=[a-z])I[dD])$")
+SPLIT_VALUE_PATTERN = re.compile(
+    r"\s*(train(ing)?|val(id(ation)?)?|dev|test(ing)?|unlabeled)\s*", re.IGNORECASE
+)
 FEATURE_REMEDY = "convert it, leave it out with ignore_columns, or select the features with feature_columns"
 
 
@@ -206,6 +209,25 @@ def find_first_values(parts: Sequence[TablePart], name: str) -> list[str]:
     return []
 
 
+def may_be_split_value(value: str) -> bool:
+    return value.lower() in MISSING_SPELLINGS or bool(SPLIT_VALUE_PATTERN.fullmatch(value))
+
+
+def list_distinct_values(parts: Sequence[TablePart], name: str) -> list[str]:
+    """Returns a column's values in the format of the sample, with the names of splits first.
+
+    The search ends at the first value that cannot belong to a split.
+    """
+    values: set[str] = set()
+    parts = [part for part in parts if name in part.schema.names]
+    for batch in (batch for part in parts for batch in part.read_batches(SEARCH_ROW_COUNT, [name])):
+        values.update(read_sample_values(pc.unique(batch[name])))
+        if not all(map(may_be_split_value, values)):
+            break
+    splits = {value.lower() for value in values if SPLIT_VALUE_PATTERN.fullmatch(value)}
+    return [*sorted(splits), *sorted(value for value in values if value.lower() not in splits)]
+
+
 def find_unreadable_columns(parts: Sequence[TablePart]) -> dict[str, bool]:
     """Tells for each column that is not numbers, strings or lists of them whether it contains numbers."""
     element_types = {
@@ -246,6 +268,13 @@ def write_sample(parts: Sequence[TablePart], headers: Mapping[str, str], path: P
         column_type = column_types[name]
         if has_only_missing_values(values) and not is_list_type(column_type):
             values = (find_first_values(parts, name) + values)[:row_count]
+        # Only all rows show whether a column that begins like a split is one.
+        if (
+            is_text_type(column_type)
+            and not has_only_missing_values(values)
+            and all(map(may_be_split_value, values))
+        ):
+            values = (list_distinct_values(parts, name) + values)[:row_count]
         # Without any value, the type tells what a column holds. A column of only NaN is empty.
         if has_only_missing_values(values) and not pa.types.is_null(column_type):
             if is_text_type(column_type):

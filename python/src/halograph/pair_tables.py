@@ -10,9 +10,9 @@ import pyarrow as pa
 
 from .column_types import contains_numbers, is_number_type, is_text_type
 from .errors import InputError
-from .node_columns import join_lines
+from .node_columns import has_only_missing_values, join_lines, list_distinct_values, may_be_split_value
 from .parquet_table import Column, ParquetTable, Role, is_unnamed_index
-from .table_parts import SAMPLE_ROW_COUNT, TablePart, add_column, find_column_types
+from .table_parts import TablePart, add_column, find_column_types
 
 # `prepare` gives a column of such a name its role whatever its values, so it must be readable in every part.
 DEFAULT_NAME_PATTERNS = {
@@ -20,31 +20,17 @@ DEFAULT_NAME_PATTERNS = {
     Role.SPLIT: "splits?|set|subset|(train|val|valid|validation|test)mask",
 }
 
-SPLIT_VALUE_PATTERN = re.compile(
-    r"\s*(train(ing)?|val(id(ation)?)?|dev|test(ing)?|unlabeled)\s*", re.IGNORECASE
-)
-# The spellings of a missing value in `prepare`, which puts such a row in no split.
-MISSING_VALUES = {b"", b"na", b"n/a", b"#n/a", b"<na>", b"nan", b"null", b"none", b"?", b"\\n"}
-
 
 def is_incomplete_split(parts: Sequence[TablePart], name: str) -> bool:
     """Whether some part lacks a column whose values `prepare` would take for a split."""
     parts = [part for part in parts if part.row_count > 0]
     if all(name in part.schema.names for part in parts):
         return False
-    values = [
-        value
-        for part in parts
-        if name in part.schema.names and is_text_type(part.schema.field(name).type)
-        for value in next(part.read_batches(SAMPLE_ROW_COUNT, [name]))
-        .column(name)
-        .cast(pa.large_binary())
-        .to_pylist()
-        if value and value.strip().lower() not in MISSING_VALUES
+    parts = [
+        part for part in parts if name in part.schema.names and is_text_type(part.schema.field(name).type)
     ]
-    return bool(values) and all(
-        SPLIT_VALUE_PATTERN.fullmatch(value.decode(errors="replace")) for value in values
-    )
+    values = list_distinct_values(parts, name)
+    return not has_only_missing_values(values) and all(map(may_be_split_value, values))
 
 
 def list_default_columns(parts: Sequence[TablePart], role: Role, used_names: Collection[str]) -> list[Column]:

@@ -125,13 +125,15 @@ void select_sample_weight_column(NodeTables& tables, const std::string& selector
   }
 }
 
-void select_split_columns(NodeTable& nodes, const TableOptions& options) {
+void select_split_columns(NodeTable& nodes, const TableOptions& options, ImportContext& context) {
   const Table& table = nodes.table;
   std::vector<size_t> feature_columns = match_columns(table, options.feature_columns);
   std::ranges::sort(feature_columns);
   for (const size_t column : list_unused_columns(nodes)) {
     if (const std::optional<Split> split =
-            recognize_split_column(table, column, std::ranges::binary_search(feature_columns, column))) {
+            recognize_split_column(table, column, std::ranges::binary_search(feature_columns, column));
+        split &&
+        (!options.split_column.empty() || !is_false_split(table, column, "--split-column", context))) {
       nodes.split_columns[column] = *split;
     }
   }
@@ -142,13 +144,14 @@ void select_split_columns(NodeTable& nodes, const TableOptions& options) {
 
 // Selects the columns of splits and labels in every table, so that none becomes a feature. Returns the table
 // whose labels count, or null.
-const NodeTable* select_target_columns(NodeTables& tables, const TableOptions& options) {
+const NodeTable* select_target_columns(NodeTables& tables, const TableOptions& options,
+                                       ImportContext& context) {
   const NodeTable* label_table = find_flag_table(tables, "labels", "--label-columns", options.label_columns);
   for (NodeTable& nodes : tables.tables) {
     if (&nodes == label_table) {
       nodes.label_columns = select_columns(nodes.table, "--label-columns", options.label_columns);
     }
-    select_split_columns(nodes, options);
+    select_split_columns(nodes, options, context);
     if (!nodes.label_columns.empty()) {
       continue;
     }
@@ -339,8 +342,9 @@ ColumnRole make_id_role(const std::string& role, const TableOptions& options) {
 
 // Selects the labels, features and splits. `has_feature_count` is true if a model gives the feature count.
 void select_value_columns(NodeTables& tables, const TableOptions& options, bool needs_features,
-                          bool has_feature_count, ImportFindings& findings) {
-  const NodeTable* label_table = select_target_columns(tables, options);
+                          bool has_feature_count, ImportContext& context) {
+  ImportFindings& findings = context.findings;
+  const NodeTable* label_table = select_target_columns(tables, options, context);
   const NodeTable* split_table = find_flag_table(tables, "splits", "--split-column", {options.split_column});
   const NodeTable* feature_table =
       find_flag_table(tables, "features", "--feature-columns", options.feature_columns);
@@ -444,7 +448,7 @@ NodeTables open_node_tables(TableOptions options, ImportContext& context) {
   select_sample_weight_column(tables, options.sample_weight_column);
   const bool needs_features = !context.has_output("features.npy");
   const bool has_feature_count = context.min_sparse_feature_count != 0;
-  select_value_columns(tables, options, needs_features, has_feature_count, context.findings);
+  select_value_columns(tables, options, needs_features, has_feature_count, context);
   // Where nothing else lists every node, the IDs of ignored labels still add the isolated ones.
   if (context.ignores_labels && !options.labels_file.empty() && tables.find_node_list() == nullptr &&
       !context.has_output("features.npy")) {

@@ -178,7 +178,9 @@ PairTargetColumns select_pair_targets(Table& table, std::span<const size_t> used
   for (const size_t column : list_candidate_columns(table, list_used_columns())) {
     if (const std::optional<Split> split =
             recognize_split_column(table, column, /*is_selected_feature=*/false)) {
-      targets.splits[column] = *split;
+      if (context.ignores_labels || !is_false_split(table, column, "--edge-split-column", context)) {
+        targets.splits[column] = *split;
+      }
     } else if (may_hold_split(table, column) && !context.ignores_labels) {
       table.refuse_table(
           ": column {} may be a split; name masks train_mask, valid_mask and test_mask, give one column the "

@@ -37,6 +37,21 @@ std::optional<Split> parse_split(std::string_view text, Split mask_split) {
   return entry == kSplits.end() ? std::nullopt : std::optional(entry->second);
 }
 
+// Results of parse_split.
+using SplitValues = std::set<std::optional<Split>>;
+
+SplitValues collect_sampled_values(const Table& table, size_t column) {
+  SplitValues values;
+  for (const std::vector<std::string>& row : table.get_layout().sample_rows) {
+    values.insert(parse_split(row[column], Split::kNone));
+  }
+  return values;
+}
+
+size_t count_splits(const SplitValues& values) {
+  return values.size() - values.count(std::nullopt) - values.count(Split::kNone);
+}
+
 Split parse_row_split(const Row& row, const std::map<size_t, Split>& split_columns) {
   Split result = Split::kNone;
   for (const auto& [column, mask_split] : split_columns) {
@@ -93,15 +108,32 @@ std::optional<Split> recognize_split_column(const Table& table, size_t column, b
   return split;
 }
 
+bool is_false_split(const Table& table, size_t column, std::string_view flag, ImportContext& context) {
+  SplitValues values = collect_sampled_values(table, column);
+  // The Python package cannot represent a column by a sample of one row.
+  if (count_splits(values) != 1 || table.get_layout().sample_rows.size() == 1 ||
+      table.get_role() == "splits" || has_column_name(table, column, kSplitColumnRules[0].names) ||
+      has_split_name(table, column) || table.accepts_ambiguous_input()) {
+    return false;
+  }
+  table.read_rows<SplitValues>(
+      context,
+      [&](const Row& row, SplitValues& batch) {
+        batch.insert(parse_split(row.fields[column], Split::kNone));
+      },
+      [&](SplitValues& batch) { values.merge(batch); }, std::vector{column});
+  if (count_splits(values) == 1 && values.contains(Split::kNone) && !values.contains(std::nullopt)) {
+    table.refuse_table(": column {} names only one split, so it may be none; pass {} with it or with none",
+                       table.describe_column(column), flag);
+  }
+  return count_splits(values) == 1;
+}
+
 bool may_hold_split(const Table& table, size_t column) {
   constexpr size_t kMaxDistinctCount = 5;
-  std::set<Split> splits;
-  for (const std::vector<std::string>& row : table.get_layout().sample_rows) {
-    splits.insert(parse_split(row[column], Split::kNone).value_or(Split::kNone));
-  }
-  splits.erase(Split::kNone);
-  return splits.size() > 1 || (has_split_name(table, column) &&
-                               describe_values(table, column).distinct_count <= kMaxDistinctCount);
+  return count_splits(collect_sampled_values(table, column)) > 1 ||
+         (has_split_name(table, column) &&
+          describe_values(table, column).distinct_count <= kMaxDistinctCount);
 }
 
 Split SplitColumns::parse_row(const Row& row) {

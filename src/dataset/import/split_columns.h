@@ -19,6 +19,11 @@ std::string_view get_split_name(Split split);
 // `is_selected_feature` needs an unmistakable name.
 std::optional<Split> recognize_split_column(const Table& table, size_t column, bool is_selected_feature);
 
+// Whether the rows show that `column` is no split, although recognize_split_column has inferred one from the
+// sampled values: they name only one split, as in a column of vehicles. Throws kInvalidArgument, naming
+// `flag`, if the other rows have no value, because those may be held out.
+bool is_false_split(const Table& table, size_t column, std::string_view flag, ImportContext& context);
+
 // Whether a column has the name of a split or mask and few values, or the names of two splits as values.
 bool may_hold_split(const Table& table, size_t column);
 

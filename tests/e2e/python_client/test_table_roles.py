@@ -147,11 +147,44 @@ def test_incomplete_column_is_unused_beside_a_named_split():
     assert read_dataset(dataset.directory).manifest["train_count"] == (edges.split == "train").sum()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the column is taken for the split")
 def test_edge_column_with_one_value_is_no_split():
     edges = ENDPOINTS.assign(vehicle="train")
     dataset = halograph.prepare_parquet("dataset", nodes=NODES, edges=edges, task="link-prediction")
     assert read_dataset(dataset.directory).manifest["test_count"] > 0
+
+
+def prepare_with_column(table, file_format, make_values):
+    """Returns the manifest. `make_values` gets the row count, which exceeds the sample of a table."""
+    ids = np.arange(1000)
+    tables = {
+        "nodes": pandas.DataFrame({"id": ids, "size": ids % 7, "label": ids % 3}),
+        "edges": pandas.DataFrame({"source": ids, "destination": (ids * 7 + 1) % len(ids), "label": ids % 3}),
+    }
+    if make_values:
+        tables[table]["vehicle"] = make_values(len(ids))
+    flags = {"edge_label_columns": "label"} if table == "edges" else {}
+    if file_format == "parquet":
+        return read_dataset(halograph.prepare_parquet("dataset", **tables, **flags).directory).manifest
+    for name, frame in tables.items():
+        frame.to_csv(f"{name}.csv", index=False)
+    dataset = halograph.prepare_files("edges.csv", "dataset", nodes="nodes.csv", **flags)
+    return read_dataset(dataset.directory).manifest
+
+
+@pytest.mark.parametrize("file_format", ["csv", "parquet"])
+@pytest.mark.parametrize("table", ["nodes", "edges"])
+def test_all_rows_decide_whether_a_column_is_a_split(table, file_format):
+    def prepare(first_value, last_value):
+        return prepare_with_column(
+            table, file_format, lambda count: [first_value] * (count - 9) + [last_value] * 9
+        )
+
+    expected = prepare_with_column(table, file_format, None)["checksum"]
+    for values in [("train", "train"), ("train", "tram"), ("dev", "dev")]:
+        assert prepare(*values)["checksum"] == expected
+    assert prepare("train", "test")["test_count"] == 9
+    with pytest.raises(halograph.InputError, match=r"vehicle.* names only one split"):
+        prepare("train", None)
 
 
 def test_time_is_one_category_in_parts_of_any_resolution():
