@@ -1,7 +1,13 @@
-# A replay does not repeat a new partition map at the job's last step (open)
+# A replay did not repeat a new partition map at the job's last step
 
-**Found** by an independent load test. A cancelled job is resumed on another worker count, with `steps` equal to its saved step, so only its final evaluation runs on the new map. Its replay ends on the previous map. The digests are equal, but `workers` differs, and the final losses differ by about 1e-9.
+**Found by** an independent load test. A cancelled job was resumed on another worker count, with `steps` equal to its saved step, so only its final evaluation ran on the new map. Its replay ended on the previous map. The digests were equal, but `workers` differed, and the final losses differed by about 1e-9.
 
-**Cause.** Not traced to a line. The replay succeeds at that step without the segment that `advance_replay` would start there.
+**Wrong guess.** That the leader declared success before it started the last segment.
 
-**Test,** expected to fail: `test_replay_repeats_a_new_map_at_the_last_step`. It passes if the resumed job runs 5 more steps.
+**Cause.** The history records a map with the first update that uses it, and no update used this one. The replay had no such segment.
+
+**Fix.** The export of a finished job adds `result_partition_map` to the history's last line if the manifest's map differs from the last recorded one. This also works for the jobs of earlier releases, after a new export. The replay makes it a last segment, and workers stop for a segment before the final evaluation too. A replay with another `steps` or stopping rule omits the segment, because its restart would not end at that step.
+
+**Cost.** One more checkpoint and restart in such a replay.
+
+**Test.** `test_replay_repeats_a_new_map_at_the_last_step`, which was expected to fail.

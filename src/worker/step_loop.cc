@@ -111,6 +111,9 @@ void StepLoop::run_to_completion() {
     wait_while_paused();
     run_step();
   }
+  if (is_stop_step(get_step())) {
+    wait_while_paused();
+  }
   save_final_checkpoint();
 }
 
@@ -180,8 +183,8 @@ void StepLoop::run_step() {
   // The report shows the step before a receipt can, so a saved step is never ahead of it.
   report_step();
   CheckpointTimer& timer = context_.checkpoint_timer;
-  const bool takes_snapshot =
-      requests.checkpoint && !requests.checkpoint_pending && !context_.trainer.is_finished();
+  const bool takes_snapshot = requests.checkpoint && !requests.checkpoint_pending &&
+                              (!context_.trainer.is_finished() || is_stop_step(get_step()));
   if (takes_snapshot) {
     save_checkpoint(controls, timer.get_elapsed_time() + measurement.step_time);
   }

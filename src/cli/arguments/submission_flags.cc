@@ -147,6 +147,9 @@ Submission SubmissionFlags::read_submission(const std::string& model_checksum) c
         settings);
   }
   submission.config = job_flags_.make_config(settings, submission.checkpoint || submission.replay);
+  if (submission.replay) {
+    schedule_result_map(submission.config, *submission.replay);
+  }
   submission.scheduling = job_flags_.read_scheduling_settings();
   return submission;
 }

@@ -28,6 +28,7 @@ void add_history_line(const json& line, Step step, PartitionMap& map, Replay& re
     replay.partition_maps.emplace_back(format_partition_map(map, previous))["first_step"] = step;
     replay.worker_count = std::max<int>(replay.worker_count, map.partition_count);
   }
+  replay.result_map = line.value("result_partition_map", json());
   if (line.contains("participation")) {
     throw_error(ErrorCode::kInvalidArgument,
                 "it has the participation record of a quorum, which only the job's own release can replay");
@@ -131,14 +132,30 @@ Replay read_replay(const std::filesystem::path& run_directory) {
   return replay;
 }
 
+void schedule_result_map(const JobConfig& config, Replay& replay) {
+  const JobConfig original = parse_job_config(replay.settings);
+  // Only these settings end the job again when it restarts at the record's last step.
+  if (replay.result_map.is_null() || config.steps != original.steps ||
+      config.target_metric != original.target_metric ||
+      config.early_stopping_evaluations != original.early_stopping_evaluations) {
+    return;
+  }
+  json& last_map = replay.partition_maps.back();
+  const Step step = last_map.at("end_step");
+  last_map.erase("end_step");
+  replay.partition_maps.emplace_back(replay.result_map)["first_step"] = step;
+}
+
 json list_remaining_replay_maps(const StoredCheckpoint& checkpoint) {
   const proto::Manifest& manifest = checkpoint.manifest;
   // Only the manifests of exports and archives have maps, not those in the workers' directories.
   const json maps = manifest.replay_maps_json().empty()
                         ? select_maps_from_step(read_all_maps(checkpoint), manifest.step())
                         : parse_json(manifest.replay_maps_json(), "replay_maps_json");
-  const bool is_complete = maps.empty() || (manifest.is_final() && !maps.back().contains("next_step") &&
-                                            manifest.step() >= maps.back().value("end_step", Step{0}));
+  const bool is_complete =
+      maps.empty() ||
+      (manifest.is_final() && !maps.back().contains("next_step") &&
+       manifest.step() >= maps.back().value("end_step", maps.back().at("first_step").get<Step>()));
   return is_complete ? json::array() : maps;
 }
 

@@ -86,6 +86,7 @@ void write_history(ApiClient& client, const SavedJob& job, const std::filesystem
     earlier_history.open(earlier_directory / kHistoryFileName);
   }
   Step last_step = 0;
+  nlohmann::json last_map;
   const auto write_record = [&](const proto::StepRecord& record) {
     for (std::string line; last_step + 1 < record.step() && std::getline(earlier_history, line);) {
       const auto earlier_record = nlohmann::json::parse(line, nullptr, /*allow_exceptions=*/false);
@@ -98,9 +99,23 @@ void write_history(ApiClient& client, const SavedJob& job, const std::filesystem
       if (step.is_number_integer() && step > last_step) {
         writer.write_line(line);
         last_step = step;
+        last_map = earlier_record.value("partition_map", last_map);
       }
     }
-    writer.write_line(format_step_record(record).dump());
+    nlohmann::ordered_json line = format_step_record(record);
+    if (line.contains("partition_map")) {
+      last_map = line.at("partition_map");
+    }
+    // A job that is resumed at its last step computes its result on a map that no update has used.
+    if (record.step() == job.state.step() && job.manifest.is_final() && !last_map.is_null()) {
+      const proto::PartitionMap& map = job.manifest.partition_map();
+      const nlohmann::json result_map = {{"partition_count", map.partition_count()},
+                                         {"shard_partitions", map.shard_partitions()}};
+      if (result_map != last_map) {
+        line["result_partition_map"] = result_map;
+      }
+    }
+    writer.write_line(line.dump());
     last_step = record.step();
   };
   FileSystem& file_system = get_system_file_system();

@@ -19,10 +19,6 @@ from e2e_support import (
 MODEL = ("--hidden", 8, "--threads", 1, "--checkpoint-interval", 20, "--synchronous-steps", 0)
 
 
-class SummaryMismatchError(Exception):
-    """Distinguishes an expected difference from a timeout or failed assertion in a test's set-up."""
-
-
 def submit_job(cluster, dataset, *flags):
     return cluster.run_command("submit", dataset, *flags).stdout.strip()
 
@@ -93,10 +89,13 @@ def test_shortened_replay_is_extended_along_its_record(shared_cluster, small_dat
     cluster.run_command("wait", replay_id)
 
 
-@pytest.mark.xfail(strict=True, raises=SummaryMismatchError, reason="the replay ends on the previous map")
-def test_replay_repeats_a_new_map_at_the_last_step(shared_cluster, small_dataset, tmp_path):
+@pytest.mark.parametrize("evaluation_interval", [1, 100_000])
+def test_replay_repeats_a_new_map_at_the_last_step(
+    evaluation_interval, shared_cluster, small_dataset, tmp_path
+):
     cluster = shared_cluster
-    job = EndlessJob(cluster, small_dataset, 3, "--hidden", 8, "--rebalance", "off")
+    flags = ("--hidden", 8, "--rebalance", "off", "--evaluation-interval", evaluation_interval)
+    job = EndlessJob(cluster, small_dataset, 3, *flags)
     job.advance_steps(20)
     saved_step = len(job.stop_and_export(tmp_path / "cancelled").read_history())
     cluster.run_command("resume", job.job_id, "--workers", 2, "--steps", saved_step)
@@ -108,11 +107,13 @@ def test_replay_repeats_a_new_map_at_the_last_step(shared_cluster, small_dataset
     replay = cluster.finish_job(replay_id, tmp_path / "replay")
     assert replay.read_digest() == original.read_digest()
     for key in ("workers", "train_loss", "validation_loss", "test_loss"):
-        actual, expected = replay.read_summary()[key], original.read_summary()[key]
-        if actual != expected:
-            raise SummaryMismatchError(
-                f"the replay has {key}={actual}, and the original has {key}={expected}"
-            )
+        assert replay.read_summary()[key] == original.read_summary()[key], key
+    assert (
+        replay.read_history()[-1]["result_partition_map"]
+        == original.read_history()[-1]["result_partition_map"]
+    )
+    longer_id = submit_job(cluster, small_dataset, "--replay", original.path, "--steps", saved_step + 5)
+    assert cluster.finish_job(longer_id, tmp_path / "longer").read_summary()["steps"] == saved_step
 
 
 def test_replay_of_an_unfinished_whitened_job_has_its_last_model(shared_cluster, small_dataset, tmp_path):
