@@ -8,9 +8,9 @@
 
 An independent retest found two faults in the first version. It waited without a deadline for a worker that sent heartbeats but received no directive. And a late answer failed a job whose shared dataset had been updated after its start. The wait now ends after one failure timeout, and a different checksum counts only if a second round still finds the job's own.
 
-**Limit.** A machine that is down during the comparison, or does not open its copy within that timeout, is no evidence. No running process then knows of its version. The comparison is not repeated when it returns, because copies may be updated while a job runs.
+**Limit.** A machine that is down during the comparison, or does not open its copy within that timeout, is no evidence. No running process then knows of its version. The comparison is not repeated when it returns, because copies may be updated while a job runs. Waiting for it would let one failed machine stop every job. `test_job_fails_if_only_a_stopped_worker_has_a_newer_version` is expected to fail.
 
-A submission with a checksum, which `submit` sends if it can read the path, still trains on that version although a worker has another. Versions have no order, so such a worker looks like one that missed an update, which must stop no job.
+A command that sends a checksum [was exempt at first](submitters-dataset-was-outdated.md).
 
 **Cost.** Each worker opens the dataset once per such submission. A short job's success can wait one failure timeout for a silent worker or a blocked disk. The job's record has one more field.
 

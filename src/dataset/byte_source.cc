@@ -1,6 +1,7 @@
 #include "dataset/byte_source.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "common/dataset_roots.h"
 #include "dataset/http_source.h"
@@ -28,6 +29,15 @@ class DirectorySource final : public ByteSource {
   void read_range(const RangeRequest& request) const override {
     open_file(request.file_name).read_at(request.offset, request.output);
     request.verify_output();
+  }
+
+  double read_modification_time(const std::string& file_name) const override {
+    const std::filesystem::path path = directory_ / file_name;
+    struct stat status{};
+    if (::stat(path.c_str(), &status) != 0) {
+      throw_system_error("stat", path.native());
+    }
+    return static_cast<double>(status.st_mtim.tv_sec) + 1e-9 * static_cast<double>(status.st_mtim.tv_nsec);
   }
 
   // A range stays in the L2 cache while it is verified and decoded.

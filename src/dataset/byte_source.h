@@ -34,6 +34,9 @@ class ByteSource {
   // Fills `request.output` and returns only after `request.verify_output` has accepted it.
   virtual void read_range(const RangeRequest& request) const = 0;
 
+  // Seconds since the Unix epoch, or 0 if the source has no such time.
+  virtual double read_modification_time(const std::string& /*file_name*/) const { return 0; }
+
   // Callers merge adjacent ranges up to about this length.
   virtual uint64_t get_preferred_range_bytes() const = 0;
 

@@ -82,6 +82,10 @@ class ShardedDataset final : public Dataset {
 
   const DatasetInfo& get_info() const override { return manifest_.info; }
 
+  double read_modification_time() const override {
+    return source_->read_modification_time(kManifestFileName);
+  }
+
   ShardData read_shard_edges(std::span<const ShardId> shards, ThreadPool& pool) const override {
     const std::vector<ShardPosition> positions = compute_positions(shards);
     ShardData data;

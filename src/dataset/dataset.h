@@ -100,6 +100,9 @@ class Dataset {
 
   virtual const DatasetInfo& get_info() const = 0;
 
+  // When this copy's manifest was written, in seconds since the Unix epoch; 0 for a URL.
+  virtual double read_modification_time() const { return 0; }
+
   // Reads only `shards`, which are in ascending order.
   virtual ShardData read_shards(std::span<const ShardId> shards, ThreadPool& pool) const = 0;
 

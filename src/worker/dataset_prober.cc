@@ -36,6 +36,7 @@ void DatasetProber::fill_heartbeat(const proto::ProbeOrder& order, proto::Heartb
     answer.set_location(request.location());
     answer.set_request_number(result.request_number);
     answer.set_checksum(result.checksum);
+    answer.set_modification_time(result.modification_time);
   }
 }
 
@@ -74,7 +75,8 @@ void DatasetProber::update_probe(const proto::ProbeOrder& order, const std::stri
 DatasetProber::Result DatasetProber::probe_dataset(const std::string& location,
                                                    const std::vector<std::string>& roots) const {
   try {
-    return {.checksum = environment_.open_dataset(location, {.roots = roots})->get_info().checksum};
+    const std::unique_ptr<Dataset> dataset = environment_.open_dataset(location, {.roots = roots});
+    return {.checksum = dataset->get_info().checksum, .modification_time = dataset->read_modification_time()};
   } catch (const Error& error) {
     return {error.get_code() == ErrorCode::kCorruption ? "" : error.what()};
   } catch (const std::exception& error) {

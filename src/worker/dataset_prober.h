@@ -27,6 +27,7 @@ class DatasetProber {
   struct Result {
     std::string error;
     std::string checksum;
+    double modification_time = 0;
     uint64_t request_number = 0;  // of the latest version request before the probe began
   };
 

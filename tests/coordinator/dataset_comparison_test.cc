@@ -35,10 +35,12 @@ class DatasetComparisonTest : public RunningJobTest {
     EXPECT_EQ(get_progress()["state"], "running");
   }
 
-  void send_answer(const std::string& name, const std::string& checksum, uint64_t request_age = 0) {
+  void send_answer(const std::string& name, const std::string& checksum, uint64_t request_age = 0,
+                   double modification_time = 100) {
     auto& versions = *heartbeats_.at(name).mutable_dataset_versions();
     versions = get_directive(name).probe_order().version_requests();
     versions.at(0).set_checksum(checksum);
+    versions.at(0).set_modification_time(modification_time);
     versions.at(0).set_request_number(versions.at(0).request_number() - request_age);
     advance_seconds(1);
   }
@@ -49,6 +51,20 @@ TEST_F(DatasetComparisonTest, JobFailsIfAnIdleWorkerHasAnotherVersion) {
   send_answer("a", "first");
   EXPECT_EQ(get_progress()["state"], "failed");
   EXPECT_THAT(get_reason(), HasSubstr("checksum second on worker c, expected first"));
+}
+
+TEST_F(DatasetComparisonTest, OlderCopyIsIgnoredIfTheLatestVersionIsRequired) {
+  change_record(state_, get_job()).set_dataset_modification_time(100);
+  send_answer("c", "second", /*request_age=*/0, /*modification_time=*/99);
+  EXPECT_EQ(get_progress()["state"], "succeeded");
+}
+
+TEST_F(DatasetComparisonTest, EarliestCopyDatesTheVersionOfTheJob) {
+  change_record(state_, get_job()).set_dataset_modification_time(300);
+  send_answer("c", "second", /*request_age=*/0, /*modification_time=*/200);
+  send_answer("a", "first");
+  EXPECT_EQ(get_progress()["state"], "failed");
+  EXPECT_THAT(get_reason(), HasSubstr("that worker's copy is not older"));
 }
 
 TEST_F(DatasetComparisonTest, AnswerToAnEarlierRequestIsIgnored) {

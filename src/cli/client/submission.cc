@@ -156,6 +156,7 @@ nlohmann::json make_submission_body(ApiClient& client, const Submission& submiss
   }
   if (!checksum.empty()) {
     body["dataset_checksum"] = checksum;
+    body["requires_latest_dataset"] = !submission.accepts_outdated_dataset && !submission.replay;
   }
   if (submission.replay) {
     body["partition_maps"] =

@@ -17,6 +17,8 @@ struct Submission {
   std::string dataset_location;
   // If empty, that of the client's own copy is expected, if it has one.
   std::string dataset_checksum;
+  // Whether the job evaluates an earlier job on its dataset. A newer version elsewhere is then no error.
+  bool accepts_outdated_dataset = false;
   int worker_count = 0;
   std::string name;
   JobConfig config;

@@ -275,10 +275,16 @@ void run_predict_command(const PredictFlags& flags) {
   ResultSelection selection = flags.selection;
   // Links are ranked by their scores.
   selection.has_scores |= training.is_link_prediction;
-  SavedJob job =
-      run_inference(environment->get_client(),
-                    {location, graph.checksum, flags.worker_count, "predict", spec, weights, selection},
-                    staging.get_path());
+  SavedJob job = run_inference(environment->get_client(),
+                               {.dataset_location = location,
+                                .dataset_checksum = graph.checksum,
+                                .worker_count = flags.worker_count,
+                                .job_name = "predict",
+                                .spec = spec,
+                                .weights = weights,
+                                .selection = selection,
+                                .accepts_outdated_dataset = false},
+                               staging.get_path());
   job.dataset.is_link_prediction = training.is_link_prediction;
   write_named_results(job, training.label_names, staging.get_path());
 

@@ -44,6 +44,7 @@ SavedJob run_inference(ApiClient& client, const InferenceRequest& request,
   TemporaryJob temporary_job(
       client, {.dataset_location = request.dataset_location,
                .dataset_checksum = request.dataset_checksum,
+               .accepts_outdated_dataset = request.accepts_outdated_dataset,
                .worker_count = request.worker_count,
                .name = request.job_name,
                .config = make_inference_config(request.spec.config, request.selection),

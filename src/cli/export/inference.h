@@ -21,6 +21,8 @@ struct InferenceRequest {
   ResultSelection selection;
   // Whether a job that stalls on its dataset is deleted. That throws ApiConditionError, as a refusal does.
   bool abandons_stalled_dataset = false;
+  // As in Submission.
+  bool accepts_outdated_dataset = true;
 };
 
 // Downloads the .npy files of the nodes into `directory`, then deletes the job and returns it. Throws

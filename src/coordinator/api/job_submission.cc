@@ -44,6 +44,7 @@ constexpr size_t kMaxConfigBytes = (size_t{64} << 10) + program::kMaxProgramByte
 struct Submission {
   std::string dataset_location;
   std::string expected_dataset_checksum;  // empty for any
+  bool requires_latest_dataset = false;
   uint32_t worker_count = 0;
   std::string name;
   json settings;  // only those of the request
@@ -60,6 +61,7 @@ struct Submission {
 
   // From the dataset.
   std::string dataset_checksum;
+  double dataset_modification_time = 0;
   std::shared_ptr<const std::string> dataset_info_json;  // the same for all jobs of a sweep
   SelectionMetric selection_metric;
   proto::Layout layout;
@@ -99,6 +101,7 @@ Submission parse_submission(const ApiCall& call, json body) {
   }
   return {.dataset_location = *dataset,
           .expected_dataset_checksum = get_json_string(body, "dataset_checksum", kMaxNameBytes).value_or(""),
+          .requires_latest_dataset = get_json_boolean(body, "requires_latest_dataset").value_or(false),
           .worker_count = static_cast<uint32_t>(*worker_count),
           .name = get_json_string(body, "name", kMaxNameBytes).value_or(""),
           .settings = config,
@@ -274,8 +277,10 @@ std::vector<Submission> examine_locations(ApiCall& call, const std::vector<Submi
         read_dataset(environment, location, {.expected_checksum = checksum, .roots = roots}, controls,
                      [&](const Dataset& dataset) {
                        const auto info_json = serialize_dataset_info(dataset.get_info());
+                       const double modification_time = dataset.read_modification_time();
                        for (Submission& submission : submissions) {
                          submission.dataset_info_json = info_json;
+                         submission.dataset_modification_time = modification_time;
                          ++controls.read_block_count;  // Restarts the inactivity timeout.
                          prefix_errors(submission.error_prefix,
                                        [&] { plan_submission(dataset, submission); });
@@ -295,22 +300,29 @@ std::vector<Submission> examine_locations(ApiCall& call, const std::vector<Submi
       }));
 }
 
-bool is_dataset_version_assumed(const Submission& submission) {
-  return submission.expected_dataset_checksum.empty() && !is_checkpoint_upload(submission) &&
-         !is_http_url(submission.dataset_location);
+// A checkpoint determines the version, and all machines read the same copy of a URL.
+bool needs_dataset_comparison(const Submission& submission) {
+  return (submission.expected_dataset_checksum.empty() || submission.requires_latest_dataset) &&
+         !is_checkpoint_upload(submission) && !is_http_url(submission.dataset_location);
 }
 
-// Without a checksum from the client, nothing says which of two versions is meant: a majority may be outdated
-// too.
+bool is_dataset_version_assumed(const Submission& submission) {
+  return needs_dataset_comparison(submission) && submission.expected_dataset_checksum.empty();
+}
+
+// The coordinators' part of coordinator/leader/dataset_comparison.h.
 void require_unambiguous_dataset(const ApiCall& call, const Submission& submission) {
-  if (is_dataset_version_assumed(submission) &&
-      call.get_environment().has_other_dataset_version(submission.dataset_location,
-                                                       submission.dataset_checksum)) {
+  const bool counts_older_copies = is_dataset_version_assumed(submission);
+  if (needs_dataset_comparison(submission) &&
+      call.get_environment().has_other_dataset_version(
+          submission.dataset_location, submission.dataset_checksum,
+          counts_older_copies ? -std::numeric_limits<double>::infinity()
+                              : submission.dataset_modification_time)) {
     throw_error(ErrorCode::kConflict,
-                "the machines have different versions of dataset {}: it has checksum {} on {}, but not on "
-                "another coordinator; update every copy, or select a version with dataset_checksum, which "
-                "submit sends if it can read that path",
-                submission.dataset_location, submission.dataset_checksum, call.get_options().name);
+                "the machines have different versions of dataset {}: it has checksum {} on {}, but another "
+                "coordinator's copy differs{}; update every copy, or give each version its own path",
+                submission.dataset_location, submission.dataset_checksum, call.get_options().name,
+                counts_older_copies ? "" : " and is not older");
   }
 }
 
@@ -361,7 +373,10 @@ Job& accept_submission(ClusterState& state, const ApiCall& call, const Submissio
   record.set_dataset_location(submission.dataset_location);
   record.set_dataset_checksum(submission.dataset_checksum);
   record.set_is_dataset_version_assumed(is_dataset_version_assumed(submission));
-  record.set_awaits_dataset_comparison(record.is_dataset_version_assumed());
+  record.set_awaits_dataset_comparison(needs_dataset_comparison(submission));
+  if (record.awaits_dataset_comparison() && !record.is_dataset_version_assumed()) {
+    record.set_dataset_modification_time(submission.dataset_modification_time);
+  }
   set_dataset_info(state, job, *submission.dataset_info_json);
   record.set_selection_metric(submission.selection_metric.key);
   record.set_is_higher_metric_better(submission.selection_metric.is_higher_better);

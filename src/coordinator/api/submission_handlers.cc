@@ -99,17 +99,17 @@ ApiResponse make_submission_response(json reply, const SubmissionResult& result)
 
 ApiResponse handle_submit_job(ApiCall& call) {
   const json body =
-      call.parse_json_body({"dataset", "dataset_checksum", "workers", "name", "config",
-                            "initial_state_upload", "partition_maps", "priority", "time_limit"});
+      call.parse_json_body({"dataset", "dataset_checksum", "requires_latest_dataset", "workers", "name",
+                            "config", "initial_state_upload", "partition_maps", "priority", "time_limit"});
   const SubmissionResult result =
       submit_jobs(call, {std::vector<json>(1, body), compute_checksum(body.dump())});
   return make_submission_response({{"job_id", result.job_ids.front()}}, result);
 }
 
 ApiResponse handle_submit_sweep(ApiCall& call) {
-  const json body = call.parse_json_body({"dataset", "dataset_checksum", "workers", "name", "config",
-                                          "initial_state_upload", "partition_maps", "priority", "time_limit",
-                                          "sweep", "jobs"});
+  const json body = call.parse_json_body({"dataset", "dataset_checksum", "requires_latest_dataset", "workers",
+                                          "name", "config", "initial_state_upload", "partition_maps",
+                                          "priority", "time_limit", "sweep", "jobs"});
   const SubmissionResult result = submit_jobs(
       call, {.bodies = expand_sweep(body), .checksum = compute_sweep_checksum(body), .is_sweep = true});
   return make_submission_response({{"sweep_id", result.sweep_id}, {"job_ids", result.job_ids}}, result);

@@ -22,9 +22,10 @@ bool answer_probe(const HttpServerRequest& request, const std::vector<std::strin
         {request.body, request.query.at("marker_id"), request.query.at("creates_marker") == "true"}, roots);
   }
   if (request.query.contains("leader_checksum")) {
-    return open_dataset(resolve_allowed_location("dataset", request.body, roots), {.roots = roots})
-               ->get_info()
-               .checksum != request.query.at("leader_checksum");
+    const std::unique_ptr<Dataset> dataset =
+        open_dataset(resolve_allowed_location("dataset", request.body, roots), {.roots = roots});
+    return dataset->get_info().checksum != request.query.at("leader_checksum") &&
+           dataset->read_modification_time() >= std::stod(request.query.at("min_modification_time"));
   }
   const DatasetOptions options{
       .expected_checksum = request.query.at("checksum"), .roots = roots, .request_timeout = kProbeTimeout};
@@ -47,10 +48,12 @@ bool DatasetProbe::can_others_read_dataset(const std::string& location,
   return !answers.empty() && std::ranges::count(answers, false) == 0;
 }
 
-bool DatasetProbe::has_other_dataset_version(const std::string& path, const std::string& checksum) {
-  return std::ranges::count(
-             collect_answers("/version-probe?leader_checksum=" + encode_url_component(checksum), path),
-             true) > 0;
+bool DatasetProbe::has_other_dataset_version(const std::string& path, const std::string& checksum,
+                                             double min_modification_time) {
+  const std::string path_and_query =
+      fmt::format("/version-probe?leader_checksum={}&min_modification_time={:.9f}",
+                  encode_url_component(checksum), min_modification_time);
+  return std::ranges::count(collect_answers(path_and_query, path), true) > 0;
 }
 
 std::vector<bool> DatasetProbe::probe_archive(const ArchiveProbe& probe) {

@@ -20,7 +20,8 @@ class DatasetProbe {
   bool can_others_read_dataset(const std::string& location, const std::string& expected_checksum);
 
   // As CoordinatorEnvironment::has_other_dataset_version.
-  bool has_other_dataset_version(const std::string& path, const std::string& checksum);
+  bool has_other_dataset_version(const std::string& path, const std::string& checksum,
+                                 double min_modification_time);
 
   // As CoordinatorEnvironment::probe_archive.
   std::vector<bool> probe_archive(const ArchiveProbe& probe);

@@ -58,10 +58,10 @@ struct CoordinatorEnvironment {
   std::function<std::vector<bool>(const ArchiveProbe& probe)> probe_archive = [](const ArchiveProbe&) {
     return std::vector<bool>();
   };
-  // Whether another coordinator answers that its dataset at `path` does not have `checksum`. It blocks for a
-  // few seconds at most.
-  std::function<bool(const std::string& path, const std::string& checksum)> has_other_dataset_version =
-      [](const std::string&, const std::string&) { return false; };
+  // Whether another coordinator answers that its dataset at `path` does not have `checksum`, and was not
+  // modified before `min_modification_time`. It blocks for a few seconds at most.
+  std::function<bool(const std::string& path, const std::string& checksum, double min_modification_time)>
+      has_other_dataset_version = [](const std::string&, const std::string&, double) { return false; };
   // Whether this process is below its limit of threads. Each connection of the API needs one.
   std::function<bool()> can_start_thread = [] { return true; };
   // Whether an empty store is a new cluster's. See coordinator/bootstrap_marker.h. It does not block.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/worker_exclusion.h"
@@ -24,17 +25,34 @@ const proto::DatasetVersion* find_current_answer(const Worker& worker, const Job
   return answer == worker.dataset_versions.end() ? nullptr : &*answer;
 }
 
+// An outdated version may have been copied to some machines late, so its earliest copy dates it.
+double compute_min_conflicting_time(const ClusterState& state, const Job& job) {
+  if (!job.record.has_dataset_modification_time()) {
+    return -std::numeric_limits<double>::infinity();
+  }
+  double time = job.record.dataset_modification_time();
+  for (const auto& [name, worker] : state.workers) {
+    const proto::DatasetVersion* answer = find_current_answer(worker, job);
+    if (answer != nullptr && answer->checksum() == job.record.dataset_checksum()) {
+      time = std::min(time, answer->modification_time());
+    }
+  }
+  return time;
+}
+
 std::string describe_mismatch(const Job& job, const std::string& worker, const std::string& checksum) {
   return fmt::format(
-      "the machines have different versions of dataset {}: it has checksum {} on worker {}, expected {}; "
-      "update every copy and submit the job again, or select a version with dataset_checksum",
-      job.record.dataset_location(), checksum, worker, job.record.dataset_checksum());
+      "the machines have different versions of dataset {}: it has checksum {} on worker {}, expected {}{}; "
+      "update every copy and submit the job again, or give each version its own path",
+      job.record.dataset_location(), checksum, worker, job.record.dataset_checksum(),
+      job.record.has_dataset_modification_time() ? ", and that worker's copy is not older" : "");
 }
 
 void compare_job_dataset(ClusterState& state, Job& job) {
   DatasetComparison& comparison = job.dataset_comparison;
   comparison.start_time = std::min(comparison.start_time, state.now);
   const std::string& checksum = job.record.dataset_checksum();
+  const double min_conflicting_time = compute_min_conflicting_time(state, job);
   bool is_complete = true;
   for (const auto& [name, worker] : state.workers) {
     const proto::DatasetVersion* answer = find_current_answer(worker, job);
@@ -42,7 +60,8 @@ void compare_job_dataset(ClusterState& state, Job& job) {
       // A worker of an earlier release ignores the request.
       is_complete &= worker.status == WorkerStatus::kLost || !has_leader_build(worker);
     } else if (comparison.mismatch_error.empty()) {
-      if (!answer->checksum().empty() && answer->checksum() != checksum) {
+      if (!answer->checksum().empty() && answer->checksum() != checksum &&
+          answer->modification_time() >= min_conflicting_time) {
         comparison = {state.now, describe_mismatch(job, name, answer->checksum()),
                       take_sequence_number(state)};
         return;

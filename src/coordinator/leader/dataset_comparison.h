@@ -1,9 +1,12 @@
-// Compares all workers' copies of a dataset after a submission without a checksum.
+// Compares all workers' copies of a dataset after a submission that selects no version.
 //
-// Nothing says which of two versions such a submission means, so the job fails if any copy differs. It trains
-// meanwhile, so that a slow disk delays no start, but does not succeed before every worker has answered or
-// the failure timeout has passed. A different checksum may also follow an update of all copies since the
-// submission, so the job fails only if a second round of requests still finds its own version.
+// Without a checksum, nothing says which of two versions is meant, so the job fails if any copy differs. With
+// requires_latest_dataset, the checksum is that of the client's copy, which may be outdated too. A different
+// copy then fails the job unless it is older, and so has merely missed an update.
+//
+// The job trains meanwhile, so that a slow disk delays no start, but does not succeed before every worker has
+// answered or the failure timeout has passed. A different checksum may also follow an update of all copies
+// since the submission, so the job fails only if a second round of requests still finds its own version.
 #pragma once
 
 #include <vector>

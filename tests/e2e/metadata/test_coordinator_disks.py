@@ -2,13 +2,27 @@
 
 import base64
 import contextlib
+import os
 import shutil
 import subprocess
 
 import pytest
 from e2e_support import EndlessJob, make_community_graph, prepare_graph, wait_until
-from e2e_support.disks import hide_directory, mount_tmpfs, resize_tmpfs, unshare_mounts
-from e2e_support.store_faults import call_etcd, get_directory, kill_coordinator, wait_for_members
+from e2e_support.disks import (
+    hide_directory,
+    mount_tmpfs,
+    resize_tmpfs,
+    run_in_mount_namespace,
+    unshare_mounts,
+    wait_for_workers,
+)
+from e2e_support.store_faults import (
+    call_etcd,
+    get_directory,
+    kill_coordinator,
+    kill_processes,
+    wait_for_members,
+)
 
 pytestmark = pytest.mark.private_namespaces
 
@@ -113,11 +127,25 @@ def test_archive_that_no_two_coordinators_share_is_refused_without_a_failover(
     assert cluster.get_json("/v1/health")["leader"] == leader
 
 
-def mount_outdated_copy(cluster, names, dataset, directory):
-    outdated_dataset = prepare_graph(make_community_graph(node_count=500), directory)
+def mount_other_version(cluster, names, dataset, directory, age_seconds):
+    other_dataset = prepare_graph(make_community_graph(node_count=500), directory)
+    modification_time = (dataset / "dataset.json").stat().st_mtime_ns - age_seconds * 10**9
+    os.utime(other_dataset / "dataset.json", ns=(modification_time, modification_time))
     for name in names:
-        namespace = f"--mount=/proc/{cluster.processes[name]['pid']}/ns/mnt"
-        subprocess.run(["nsenter", namespace, "mount", "--bind", outdated_dataset, dataset], check=True)
+        run_in_mount_namespace(cluster, name, "mount", "--bind", other_dataset, dataset)
+
+
+def mount_outdated_copy(cluster, names, dataset, directory):
+    mount_other_version(cluster, names, dataset, directory, age_seconds=60)
+
+
+def give_worker_other_version(cluster, dataset, directory, age_seconds):
+    name = cluster.get_process_names("worker")[-1]
+    unshare_mounts(cluster, [name])
+    hide_directory(cluster, name, dataset, "ro")
+    mount_other_version(cluster, [name], dataset, directory, age_seconds)
+    wait_for_workers(cluster, len(cluster.get_process_names("worker")))
+    return name
 
 
 @pytest.mark.parametrize("outdated", ["leader", "followers"])
@@ -178,6 +206,48 @@ def test_job_does_not_succeed_on_an_outdated_dataset_while_an_idle_worker_has_th
     error = cluster.run_command("wait", job_id, exit_status=3).stderr
     assert "different versions" in error
     assert updated_worker in error
+
+
+@pytest.mark.parametrize("age_seconds", [-60, 0])
+def test_submitted_job_fails_if_a_worker_has_a_version_that_is_not_older(
+    age_seconds, cluster, small_dataset, tmp_path
+):
+    updated_worker = give_worker_other_version(cluster, small_dataset, tmp_path, age_seconds)
+
+    job_id = cluster.submit_job(small_dataset, 1, "--steps", 1)
+
+    error = cluster.run_command("wait", job_id, exit_status=3).stderr
+    assert "different versions" in error
+    assert updated_worker in error
+
+
+def test_submitted_job_ignores_a_worker_that_missed_an_update(cluster, small_dataset, tmp_path):
+    give_worker_other_version(cluster, small_dataset, tmp_path, age_seconds=60)
+    cluster.run_command("wait", cluster.submit_job(small_dataset, 1, "--steps", 1))
+
+
+def test_newer_version_on_a_coordinator_refuses_only_new_work(cluster, small_dataset, tmp_path):
+    job_id = cluster.submit_job(small_dataset, 1, "--steps", 1)
+    cluster.run_command("wait", job_id)
+    followers = set(cluster.get_process_names("coordinator")) - {cluster.get_json("/v1/health")["leader"]}
+    mount_other_version(cluster, [min(followers)], small_dataset, tmp_path, age_seconds=-60)
+
+    run = tmp_path / "run"
+    cluster.run_command("export", job_id, "--scores", "--checkpoint", "--output", run)
+    for flag in ("--resume-from", "--replay"):
+        cluster.run_command("wait", cluster.run_command("submit", small_dataset, flag, run).stdout.strip())
+    for arguments in (
+        ["submit", small_dataset],
+        ["predict", run, small_dataset, "--output", tmp_path / "predictions"],
+    ):
+        error = cluster.run_command(*arguments, "--workers", 1, exit_status=1).stderr
+        assert "different versions of dataset" in error
+
+
+@pytest.mark.xfail(strict=True, reason="no running process knows of the newer version")
+def test_job_fails_if_only_a_stopped_worker_has_a_newer_version(cluster, small_dataset, tmp_path):
+    kill_processes(cluster, [give_worker_other_version(cluster, small_dataset, tmp_path, age_seconds=-60)])
+    cluster.run_command("wait", cluster.submit_job(small_dataset, 1, "--steps", 1), exit_status=3)
 
 
 def test_job_ignores_an_outdated_copy_of_the_dataset_on_the_leader(cluster, small_dataset, tmp_path):
