@@ -12,6 +12,7 @@
 #include "model/class_weights.h"
 #include "model/loss_function.h"
 #include "model/metric_sums.h"
+#include "model/program_spec.h"
 
 namespace halograph {
 namespace {
@@ -22,6 +23,7 @@ class ValueLoss final : public Loss {
   ValueLoss(const ModelSpec& spec, NodeTargets targets, std::span<const LocalRowId> training_rows,
             StaticExchange& exchange)
       : is_regression_(spec.task == Task::kRegression),
+        has_probability_scores_(has_probability_scores(spec)),
         output_count_(spec.output_count),
         function_(spec.config),
         layout_(spec),
@@ -162,18 +164,20 @@ class ValueLoss final : public Loss {
       return;
     }
     const bool is_actual = target > 0;
-    const bool is_predicted = score > 0;
+    const float logit = has_probability_scores_ ? convert_to_logit(score) : score;
+    const bool is_predicted = logit > 0;
     double* counts = &totals[MetricLayout::get_class_offset(output)];
     counts[MetricLayout::kLabeled] += 1;
     counts[MetricLayout::kActual] += static_cast<int>(is_actual);
     counts[MetricLayout::kPredicted] += static_cast<int>(is_predicted);
     counts[MetricLayout::kTruePositive] += static_cast<int>(is_actual && is_predicted);
     if (layout_.get_ranking_count() > 0) {
-      totals[layout_.get_histogram_offset(output, is_actual) + layout_.find_bin(score)] += 1;
+      totals[layout_.get_histogram_offset(output, is_actual) + layout_.find_bin(logit)] += 1;
     }
   }
 
   bool is_regression_;
+  bool has_probability_scores_;
   size_t output_count_;
   LossFunction function_;
   MetricLayout layout_;

@@ -24,6 +24,8 @@ using program::ValueId;
 program::PartitionGraph take_partition_graph(const ModelSpec& spec, LocalGraph& graph) {
   if (!uses_edge_weights(spec)) {
     graph.edge_weights = LargeVector<float>();
+  } else if (graph.edge_weights.empty()) {
+    graph.edge_weights.assign(graph.edge_sources.size(), 1);  // See Preparation::has_unit_weights.
   }
   return {graph.halo_count,
           std::move(graph.input_node_ids),

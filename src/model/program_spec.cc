@@ -1,6 +1,8 @@
 #include "model/program_spec.h"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 
 #include "common/error.h"
 #include "model/layer_program.h"
@@ -95,6 +97,15 @@ void validate_program_spec(const ModelSpec& spec) {
         ErrorCode::kInvalidArgument,
         "the captured model has its own loss, so the settings loss and class_weights would have no effect");
   }
+}
+
+bool has_probability_scores(const ModelSpec& spec) {
+  return spec.program && !spec.pairs && spec.program->has_probability_scores;
+}
+
+float convert_to_logit(float probability) {
+  return std::log(std::max(probability, std::numeric_limits<float>::min())) -
+         std::log(std::max(1 - probability, std::numeric_limits<float>::epsilon() / 4));
 }
 
 std::vector<std::string> describe_unused_inputs(const ModelSpec& spec) {

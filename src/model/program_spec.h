@@ -17,6 +17,12 @@ void attach_program(ModelSpec& spec);
 // Throws kInvalidArgument unless the program fits the dataset and the settings.
 void validate_program_spec(const ModelSpec& spec);
 
+// Whether the scores of a multilabel task are probabilities instead of logits.
+bool has_probability_scores(const ModelSpec& spec);
+
+// Also finite and increasing for a `probability` of 0, or of 1 and above.
+float convert_to_logit(float probability);
+
 // One sentence for each input of the dataset that the program does not read.
 std::vector<std::string> describe_unused_inputs(const ModelSpec& spec);
 

@@ -8,6 +8,7 @@
 #include "program/exchange_placement.h"
 #include "program/operators.h"
 #include "program/simplification.h"
+#include "program/value_ranges.h"
 
 namespace halograph::program {
 namespace {
@@ -90,6 +91,7 @@ std::vector<ValueId> CompiledProgram::list_used_values(bool has_training) const 
 
 CompiledProgram compile_program(Program source) {
   CompiledProgram program{std::move(source)};
+  program.has_probability_scores = is_probability(program.graph, program.evaluation.scores);
   std::vector<ValueId> roots = {program.evaluation.scores, program.evaluation.losses,
                                 program.evaluation.embeddings, program.training.scores,
                                 program.training.losses};

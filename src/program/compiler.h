@@ -24,6 +24,9 @@ struct CompiledProgram : Program {
   // neighbors anyway.
   std::vector<uint32_t> cached_point_widths;
 
+  // Of the evaluation's scores; see is_probability.
+  bool has_probability_scores = false;
+
   // The width of the input with `opcode`, or 0 if the program does not read it.
   uint32_t get_input_width(Opcode opcode) const;
 

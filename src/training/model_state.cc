@@ -174,6 +174,9 @@ ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& stored_dat
                   dataset.is_link_prediction && !dataset.has_training_negatives};
   }
   attach_program(spec);
+  // A built-in model computes the same without weights as with weights of 1.
+  spec.dataset_has_edge_weights |=
+      is_captured(config) && spec.config.edge_weights && dataset.preparation.has_unit_weights;
   spec.config = resolve_optimizer_defaults(spec);
   return config.recompute_activations == "on" ? enable_recomputation(std::move(spec)) : spec;
 }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/pages.h"
+#include "model/program_spec.h"
 #include "training.pb.h"
 
 namespace halograph {
@@ -23,8 +24,8 @@ Bytes encode_predictions(const ModelSpec& spec, std::span<const float> scores) {
       }
       break;
     case Task::kMultilabel:
-      for (const float logit : scores) {
-        writer.write_value<uint8_t>(logit > 0);
+      for (const bool are_probabilities = has_probability_scores(spec); const float score : scores) {
+        writer.write_value<uint8_t>((are_probabilities ? convert_to_logit(score) : score) > 0);
       }
       break;
     case Task::kRegression:

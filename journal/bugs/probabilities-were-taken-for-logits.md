@@ -1,0 +1,15 @@
+# A captured model that ended in a sigmoid predicted 1 for every label
+
+**Found by** an independent test of the clients. With `binary_cross_entropy` as its loss, the model trained correctly, but its predictions, F1 and best step were those of a constant.
+
+**Cause.** A multilabel task compared every score with 0.
+
+**Fix.** The compiler bounds the scores by interval arithmetic. If they are positive or within [0, 1] for all inputs and weights, predictions and metrics use their logits. That also covers a clamp, a complement and a softmax. The threshold 0 was meaningless for all of these, whereas it stays for a ReLU. The scores and the loss are unchanged.
+
+Testing the sample graph's scores was rejected, because small logits are often within [0, 1] too. A refusal would have met a common model, and the runs of 0.4.0.
+
+**Limit.** The bounds are conservative. A probability that they cannot prove, or a log-probability, still has the threshold 0.
+
+**Cost.** Two logarithms per evaluated label of such a model.
+
+**Test.** `test_threshold_of_the_labels_suits_the_range_of_the_scores`.

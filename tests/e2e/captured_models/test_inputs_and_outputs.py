@@ -1,0 +1,97 @@
+"""Captured models whose scores are probabilities, or whose edge weights are not stored."""
+
+import halograph
+import numpy as np
+import pytest
+from e2e_support import RunDirectory, run_halograph
+
+torch = pytest.importorskip("torch")
+geometric = pytest.importorskip("torch_geometric")
+
+pytestmark = pytest.mark.usefixtures("python_package_environment")
+
+NODE_COUNT = 400
+GENERATOR = torch.Generator().manual_seed(0)
+FEATURES = torch.randn(NODE_COUNT, 3, generator=GENERATOR)
+EDGE_INDEX = torch.randint(NODE_COUNT, (2, 1200), generator=GENERATOR).unique(dim=1)
+LABELS = (FEATURES[:, :2] + FEATURES[:, 2:] / 4 > 0.5).float()
+TEST_NODES = np.arange(200, NODE_COUNT)
+
+
+class Classifier(torch.nn.Module):
+    def __init__(self, activate):
+        super().__init__()
+        self.layer, self.activate = torch.nn.Linear(3, 2), activate
+        with torch.no_grad():
+            self.layer.weight.copy_(8 * torch.eye(2, 3))
+            self.layer.bias.fill_(-4)
+
+    def forward(self, x):
+        return self.activate(self.layer(x))
+
+
+@pytest.mark.parametrize(
+    ("activate", "threshold"),
+    [
+        (torch.sigmoid, 0.5),
+        (lambda x: x.sigmoid().clamp(1e-7, 1 - 1e-7), 0.5),
+        (lambda x: 1 - (-x).sigmoid(), 0.5),
+        (lambda x: (x / 50 + 0.5).clamp(0, 1), 0.5),
+        (lambda x: torch.stack([x, -x], dim=2).softmax(2)[:, :, 0], 0.5),
+        (lambda x: x * x.sigmoid(), 0),
+        (torch.relu, 0),
+        (torch.tanh, 0),
+    ],
+)
+def test_threshold_of_the_labels_suits_the_range_of_the_scores(activate, threshold):
+    splits = {"train_index": np.arange(100), "valid_index": np.arange(100, 200), "test_index": TEST_NODES}
+    dataset = halograph.prepare_arrays(
+        "dataset", edge_index=EDGE_INDEX, features=FEATURES, labels=LABELS, task="multilabel", **splits
+    )
+    data = geometric.data.Data(FEATURES, EDGE_INDEX, y=LABELS)
+    model = halograph.export_model(
+        Classifier(activate), data, "model", loss=lambda scores, y: (scores - y).square().mean(1)
+    )
+
+    run = halograph.train_model(dataset, "run", model=model, workers=1, steps=1, scores=True)
+
+    expected = run.read_scores() > threshold
+    assert 0.2 < expected.mean() < 0.4
+    np.testing.assert_array_equal(run.read_predictions(), expected)
+    assert run.read_summary()["test_accuracy"] == pytest.approx(
+        (expected == LABELS.numpy())[TEST_NODES].mean()
+    )
+
+
+class WeightedNetwork(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layer = geometric.nn.GraphConv(3, 2)
+
+    def forward(self, x, edge_index, edge_weight):
+        return self.layer(x, edge_index, 1 + edge_weight)
+
+
+def test_dataset_of_a_matrix_of_ones_has_weights_for_a_captured_model(tmp_path):
+    ones, labels = torch.ones(EDGE_INDEX.shape[1]), LABELS[:, 0].long()
+    weighted = halograph.prepare_arrays(
+        "weighted", edge_index=EDGE_INDEX, edge_weight=ones.cumsum(0) % 3, features=FEATURES, labels=labels
+    )
+    matrix = geometric.utils.to_scipy_sparse_matrix(EDGE_INDEX, num_nodes=NODE_COUNT).tocsr()
+    arrays = {f"adj_{name}": getattr(matrix, name) for name in ("data", "indices", "indptr", "shape")}
+    np.savez("graph.npz", **arrays, x=FEATURES, y=labels)
+    unweighted = halograph.prepare_files("graph.npz", "ones")
+    model = halograph.export_model(
+        WeightedNetwork(), geometric.data.Data(FEATURES, EDGE_INDEX, edge_weight=ones), "model"
+    )
+
+    for name, dataset in {"first": weighted, "second": unweighted}.items():
+        run = halograph.train_model(dataset, name, model=model, workers=2, steps=2)
+        run_halograph(
+            "predict", name, unweighted.directory, "--scores", "--output", tmp_path / f"{name}-scores"
+        )
+
+        expected = run.load_model(encoder=WeightedNetwork())(FEATURES, EDGE_INDEX, ones).detach()
+        np.testing.assert_allclose(
+            RunDirectory(tmp_path / f"{name}-scores").read_array("scores"), expected, atol=1e-4
+        )
