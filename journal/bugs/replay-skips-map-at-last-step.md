@@ -6,7 +6,7 @@
 
 **Cause.** The history records a map with the first update that uses it, and no update used this one. The replay had no such segment.
 
-**Fix.** The export of a finished job adds `result_partition_map` to the history's last line if the manifest's map differs from the last recorded one. This also works for the jobs of earlier releases, after a new export. The replay makes it a last segment, and workers stop for a segment before the final evaluation too. A replay with another `steps` or stopping rule omits the segment, because its restart would not end at that step.
+**Fix.** The export of a finished job adds `result_partition_map` to the history's last line if the manifest's map differs from the last recorded one. This also works for the jobs of earlier releases, after a new export. The replay makes it a last segment, and workers stop for a segment before the final evaluation too. The restart at that step needed [another fix](replay-restarted-at-its-last-step.md).
 
 **Cost.** One more checkpoint and restart in such a replay.
 

@@ -127,6 +127,11 @@ class PartitionTrainer final : public Trainer {
     return totals.requests;
   }
 
+  void end_replay() override {
+    is_finished_ =
+        is_finished_ || continue_after_step(spec_, /*has_replay_ended=*/true, state_).is_finished();
+  }
+
   std::optional<SurvivorState> get_survivor_state() const override {
     if (!is_state_resumable_) {
       return previous_state_;

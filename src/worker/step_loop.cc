@@ -107,6 +107,9 @@ void StepLoop::run_to_completion() {
     report.set_is_step_in_progress(true);
   });
   context_.notify_change();
+  if (first_step_ > 0 && first_step_ == context_.run.get_assignment().replay_end_step()) {
+    context_.trainer.end_replay();
+  }
   while (!context_.trainer.is_finished()) {
     wait_while_paused();
     run_step();

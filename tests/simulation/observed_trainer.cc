@@ -133,6 +133,7 @@ class ObservedTrainer final : public Trainer {
   }
 
   Bytes serialize_model_state() const override { return trainer_->serialize_model_state(); }
+  void end_replay() override { trainer_->end_replay(); }
   bool is_finished() const override { return trainer_->is_finished(); }
   const proto::ModelState& get_model_state() const override { return trainer_->get_model_state(); }
   std::optional<HistorySegment> seal_history(int64_t min_record_count) override {

@@ -17,6 +17,13 @@ namespace {
 
 using nlohmann::json;
 
+// `map` is the previous one, and is updated.
+void add_partition_map(const json& item, Step first_step, PartitionMap& map, Replay& replay) {
+  const PartitionMap previous = std::exchange(map, parse_partition_map(item, map));
+  replay.partition_maps.emplace_back(format_partition_map(map, previous))["first_step"] = first_step;
+  replay.worker_count = std::max<int>(replay.worker_count, map.partition_count);
+}
+
 // `line` describes update `step`. `map` is that of the previous line, and is updated.
 void add_history_line(const json& line, Step step, PartitionMap& map, Replay& replay) {
   if (line.at("step") != step + 1) {
@@ -24,11 +31,8 @@ void add_history_line(const json& line, Step step, PartitionMap& map, Replay& re
                 line.at("step").dump());
   }
   if (line.contains("partition_map")) {
-    const PartitionMap previous = std::exchange(map, parse_partition_map(line.at("partition_map"), map));
-    replay.partition_maps.emplace_back(format_partition_map(map, previous))["first_step"] = step;
-    replay.worker_count = std::max<int>(replay.worker_count, map.partition_count);
+    add_partition_map(line.at("partition_map"), step, map, replay);
   }
-  replay.result_map = line.value("result_partition_map", json());
   if (line.contains("participation")) {
     throw_error(ErrorCode::kInvalidArgument,
                 "it has the participation record of a quorum, which only the job's own release can replay");
@@ -110,6 +114,9 @@ Replay read_replay(const std::filesystem::path& run_directory) {
     for (std::string line; std::getline(history >> std::ws, line); ++step) {
       const json record = parse_json(line, "the line");
       add_history_line(record, step, map, replay);
+      if (record.contains("result_partition_map") && step + 1 == summary.at("steps")) {
+        add_partition_map(record.at("result_partition_map"), step + 1, map, replay);
+      }
       if (best_model_spec && step + 1 < summary.at("steps")) {
         require_scheduled_evaluation(record, *best_model_spec, forecast);
       }
@@ -132,30 +139,16 @@ Replay read_replay(const std::filesystem::path& run_directory) {
   return replay;
 }
 
-void schedule_result_map(const JobConfig& config, Replay& replay) {
-  const JobConfig original = parse_job_config(replay.settings);
-  // Only these settings end the job again when it restarts at the record's last step.
-  if (replay.result_map.is_null() || config.steps != original.steps ||
-      config.target_metric != original.target_metric ||
-      config.early_stopping_evaluations != original.early_stopping_evaluations) {
-    return;
-  }
-  json& last_map = replay.partition_maps.back();
-  const Step step = last_map.at("end_step");
-  last_map.erase("end_step");
-  replay.partition_maps.emplace_back(replay.result_map)["first_step"] = step;
-}
-
 json list_remaining_replay_maps(const StoredCheckpoint& checkpoint) {
   const proto::Manifest& manifest = checkpoint.manifest;
   // Only the manifests of exports and archives have maps, not those in the workers' directories.
   const json maps = manifest.replay_maps_json().empty()
                         ? select_maps_from_step(read_all_maps(checkpoint), manifest.step())
                         : parse_json(manifest.replay_maps_json(), "replay_maps_json");
-  const bool is_complete =
-      maps.empty() ||
-      (manifest.is_final() && !maps.back().contains("next_step") &&
-       manifest.step() >= maps.back().value("end_step", maps.back().at("first_step").get<Step>()));
+  // Up to release 0.4.0, a replay kept its maps if it was cancelled at its last step and then extended.
+  const bool is_complete = maps.empty() || manifest.step() > maps.back().value("end_step", manifest.step()) ||
+                           (manifest.is_final() && !maps.back().contains("next_step") &&
+                            manifest.step() >= maps.back().value("end_step", Step{0}));
   return is_complete ? json::array() : maps;
 }
 

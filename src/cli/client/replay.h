@@ -9,7 +9,6 @@
 #include "checkpoint/checkpoint_directory.h"
 #include "common/bytes.h"
 #include "common/ids.h"
-#include "common/job_config.h"
 #include "training.pb.h"
 
 namespace halograph {
@@ -23,15 +22,10 @@ struct Replay {
   std::optional<Step> averaged_result_step;
   // All of them, in the form of a submission's partition_maps.
   nlohmann::json partition_maps = nlohmann::json::array();
-  // The map on which the job computed its result, or null if it is that of the last update.
-  nlohmann::json result_map;
 };
 
 // Reads summary.json and history.jsonl. Throws kInvalidArgument unless they describe every step.
 Replay read_replay(const std::filesystem::path& run_directory);
-
-// Appends replay.result_map to replay.partition_maps, unless `config` ends the replay otherwise than its job.
-void schedule_result_map(const JobConfig& config, Replay& replay);
 
 // The model state carries all maps, so this bounds only the job's record.
 constexpr size_t kMaxSubmittedMapCount = 8;

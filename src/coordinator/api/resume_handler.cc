@@ -162,6 +162,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
     if (job.record.generation() != record.generation()) {
       throw_error(ErrorCode::kConflict, "another request resumed job {} meanwhile", record.job_id());
     }
+    if (config.steps > job.config.steps) {
+      clear_completed_replay(state, job);
+    }
     set_job_config(state, job, config);
     if (resumption.sets_archive) {
       replace_archive(state, job, resumption);

@@ -32,6 +32,7 @@ proto::Assignment make_assignment(const ClusterState& state, const Job& job, Gen
   assignment.set_generation(generation);
   assignment.set_partition(partition);
   assignment.set_stop_step(get_replay_stop_step(job));
+  assignment.set_replay_end_step(get_replay_end_step(job));
   assignment.set_config_json(job.record.config_json());
   assignment.set_recomputes_activations(job.record.layout().recomputes_activations());
   assignment.set_has_diverged_states(job.record.has_diverged_states());

@@ -56,10 +56,16 @@ Step get_replay_stop_step(const Job& job) {
   return segments.empty() || is_end_marker(segments[0]) ? 0 : segments[0].first_step();
 }
 
-void clear_completed_replay(ClusterState& state, Job& job) {
+Step get_replay_end_step(const Job& job) {
   const auto& segments = job.record.replay_segments();
-  if (segments.empty() ||
-      (is_end_marker(*segments.rbegin()) && get_saved_step(job) >= segments.rbegin()->first_step())) {
+  return !segments.empty() && is_end_marker(*segments.rbegin()) ? segments.rbegin()->first_step() : 0;
+}
+
+void clear_completed_replay(ClusterState& state, Job& job) {
+  const Step end_step = get_replay_end_step(job);
+  if (end_step > 0
+          ? get_saved_step(job) >= end_step
+          : job.record.replay_segments().empty() && job.record.state() == proto::JobRecord::SUCCEEDED) {
     change_record(state, job).clear_is_replay();
     change_record(state, job).clear_replay_segments();
   }

@@ -21,7 +21,10 @@ std::string format_replay_maps(const Job& job);
 // The value of Assignment.stop_step.
 Step get_replay_stop_step(const Job& job);
 
-// Makes a succeeded replay an ordinary job, unless its record has further steps for an extension.
+// The value of Assignment.replay_end_step.
+Step get_replay_end_step(const Job& job);
+
+// Makes a replay that has succeeded or is extended an ordinary job, unless its record has further steps.
 void clear_completed_replay(ClusterState& state, Job& job);
 
 // Requeues the job with its next segment if it has saved that segment's first step, and returns whether it

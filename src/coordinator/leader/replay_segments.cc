@@ -61,7 +61,10 @@ std::vector<proto::ReplaySegment> plan_replay_segments(const nlohmann::json& par
     const bool has_next_step = !segments.empty() && partition_maps.back().contains("next_step");
     if (has_next_step || (!segments.empty() && partition_maps.back().contains("end_step"))) {
       const Step step = partition_maps.back().at(has_next_step ? "next_step" : "end_step");
-      validate_first_step(step, segments, start_step);
+      // A last map may serve only the final evaluation.
+      if (has_next_step || step != segments.back().first_step() || step < start_step) {
+        validate_first_step(step, segments, start_step);
+      }
       segments.emplace_back().set_first_step(step);  // see is_end_marker in job_replay.cc
       segments.back().set_is_deferred(has_next_step);
     }

@@ -112,8 +112,31 @@ def test_replay_repeats_a_new_map_at_the_last_step(
         replay.read_history()[-1]["result_partition_map"]
         == original.read_history()[-1]["result_partition_map"]
     )
-    longer_id = submit_job(cluster, small_dataset, "--replay", original.path, "--steps", saved_step + 5)
-    assert cluster.finish_job(longer_id, tmp_path / "longer").read_summary()["steps"] == saved_step
+
+
+@pytest.mark.parametrize("is_extended", [False, True])
+def test_replay_is_resumed_after_a_cancellation_at_its_last_step(
+    is_extended, start_cluster, small_dataset, tmp_path
+):
+    cluster = start_cluster(machines=3)
+    job = EndlessJob(cluster, small_dataset, 2, "--hidden", 8, "--rebalance", "off")
+    job.advance_steps(20)
+    last_step = len(job.stop_and_export(tmp_path / "cancelled").read_history())
+    cluster.run_command("resume", job.job_id, "--workers", 3, "--steps", last_step)
+    original = cluster.finish_job(job.job_id, tmp_path / "original")
+    # The replay then waits at its last step for the third worker.
+    cluster.run_command("drain", "machine-2")
+    replay_id = submit_job(cluster, small_dataset, "--replay", original.path, "--steps", last_step + 5)
+    cluster.wait_for_saved_step(replay_id, last_step)
+    cluster.run_command("cancel", replay_id)
+    cluster.run_command("drain", "machine-2", "--undo")
+
+    cluster.run_command("resume", replay_id, *(["--steps", last_step + 10] if is_extended else []))
+
+    replay = cluster.finish_job(replay_id, tmp_path / "replay", "--checkpoint")
+    assert replay.read_summary()["steps"] == last_step + (10 if is_extended else 0)
+    copy_id = submit_job(cluster, small_dataset, "--resume-from", replay.path, "--steps", last_step + 15)
+    assert cluster.finish_job(copy_id, tmp_path / "copy").read_summary()["steps"] == last_step + 15
 
 
 def test_replay_of_an_unfinished_whitened_job_has_its_last_model(shared_cluster, small_dataset, tmp_path):
