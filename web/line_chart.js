@@ -25,8 +25,9 @@ function createScale(minimum, maximum, start, end, minimumInterval = 0) {
 function createValueScale(values) {
   const minimum = Math.min(...values);
   const maximum = Math.max(...values);
-  const padding = Math.max((maximum - minimum) * 0.05, maximum * 0.005) || 1;
-  return createScale(Math.max(minimum - padding, 0), maximum + padding, HEIGHT - MARGIN.bottom, MARGIN.top);
+  const padding = Math.max((maximum - minimum) * 0.05, Math.abs(maximum) * 0.005) || 1;
+  const lowerBound = minimum < 0 ? minimum - padding : Math.max(minimum - padding, 0);
+  return createScale(lowerBound, maximum + padding, HEIGHT - MARGIN.bottom, MARGIN.top);
 }
 
 function createAxes(xScale, yScale, width, formatValue) {
@@ -105,7 +106,7 @@ function extractSeries({ label, history, key }, index) {
   };
 }
 
-// Each of `sources` has a label, a history and the key of a metric, which is never negative. The chart of one
+// Each of `sources` has a label, a history and the key of a metric. The chart of one
 // job also marks the fresh steps of its `history` and its `savedStep`. A source's `hasValues` says that values
 // exist, whether or not its history has them.
 export function renderLineChart(container, title, formatValue, sources, options = {}) {

@@ -352,6 +352,14 @@ def test_regression_job_shows_its_error_and_guard_decisions(browser, mock_coordi
     assert (get_fact(browser, "Validation MAE"), get_fact(browser, "Exchange")) == ("2.5", "fresh")
 
 
+def test_negative_loss_is_within_the_chart(browser, mock_coordinator):
+    mock_coordinator.replies[f"/v1/jobs/{JOB_ID}/history"]["history"] = [
+        {"step": step, "loss": -8 - step / 1000, "exchange_mode": "stale"} for step in range(1, 201)
+    ]
+    sign_in(browser, mock_coordinator.url, "token", JOB_ID)
+    browser.wait_for_text("#loss-chart svg", "8.1")
+
+
 def test_outage_keeps_the_data_and_marks_it_out_of_date(browser, mock_coordinator):
     sign_in(browser, mock_coordinator.url, "token", JOB_ID)
     browser.wait_for_text("#data-age", "Live")
