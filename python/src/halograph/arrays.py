@@ -4,7 +4,7 @@ import contextlib
 import math
 import re
 import sys
-from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence, Set
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -119,6 +119,11 @@ def write_layout(
     options: Mapping[str, object],
 ) -> Iterator[Path]:
     """Yields a directory with a file for each value that is not None. Errors name the key of such a file."""
+    for name, lines in names.items():
+        if isinstance(lines, Mapping | Set | str):
+            raise InputError(
+                f"{name} is a {type(lines).__name__}, expected a sequence in the order of the indices"
+            )
     label_key = "labels" if arrays.get("edge_labels") is None else "edge_labels"
     labels = arrays[label_key]
     if label_key == "edge_labels" and (is_text_array(labels) or is_text_array(arrays["labels"])):

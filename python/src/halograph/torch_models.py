@@ -57,6 +57,13 @@ def restore_units(values: Tensor, scalings: Scalings) -> Tensor:
     return result
 
 
+def refuse_layerwise_inference(*_arguments: object, **_options: object) -> None:
+    raise NotImplementedError(
+        "inference and inference_per_layer bypass this model's standardization, edge inputs and other "
+        "additions to its layers; call the model on each subgraph instead"
+    )
+
+
 class ExtendedGNN(BasicGNN):  # type: ignore[misc]
     """Adds the options that PyTorch Geometric's model classes lack. The other weights keep their keys.
 
@@ -66,6 +73,8 @@ class ExtendedGNN(BasicGNN):  # type: ignore[misc]
     ``input_projection`` starts with ``lin_in``, ReLU and dropout. With ``standardization``, features and
     regression outputs are in the user's units.
     """
+
+    inference_per_layer = refuse_layerwise_inference
 
     def __init__(
         self,
@@ -376,6 +385,14 @@ def build_model(description: Mapping[str, Any], encoder: torch.nn.Module | None 
     the job's standardization.
     """
     model = build_encoder(description) if encoder is None else copy_encoder(description, encoder)
+    # Both of PyTorch Geometric's methods call the layers directly, with only x and edge_index.
+    needs_forward = (
+        description.get("uses_edge_weights")
+        or "edge_dim" in description.get("arguments", {})
+        or any(description.get("standardization", {}).values())
+    )
+    if isinstance(model, BasicGNN) and needs_forward:
+        model.inference_per_layer = refuse_layerwise_inference
     if "pair_decoder" in description:
         model.add_module("pair_decoder", PairDecoder(**description["pair_decoder"]))
     return model

@@ -255,3 +255,22 @@ def test_saved_script_converts_inputs_and_outputs(tmp_path):
     for function in (script.forward, model):
         scores = function(INCOMPLETE_FEATURES, EDGE_INDEX, edge_attr=edge_attr)
         torch.testing.assert_close(scores, torch.tensor(run.read_scores()), rtol=0, atol=0.1)
+
+
+@pytest.mark.parametrize(
+    ("arrays", "options"),
+    [
+        ({"features": 60 + 15 * FEATURES}, {}),
+        ({"features": FEATURES - 5, "edge_weight": 1 + torch.arange(300) % 3}, {"model": "gcn"}),
+    ],
+    ids=["standardized", "weighted"],
+)
+def test_layerwise_inference_that_would_omit_a_part_of_the_model_is_refused(arrays, options):
+    dataset = halograph.prepare_arrays("dataset", edge_index=EDGE_INDEX, labels=DATA.y, **arrays)
+    models = [
+        halograph.train_model(dataset, "run", **JOB_OPTIONS, **options).load_model(),
+        torch_models.build_model(STANDARDIZED, geometric.nn.GCN(3, 4, 2, 3)),
+    ]
+    for model in models:
+        with pytest.raises(NotImplementedError, match="call the model"):
+            pickle.loads(pickle.dumps(model)).inference_per_layer(0, FEATURES, EDGE_INDEX, batch_size=100)

@@ -6,6 +6,7 @@ import itertools
 import json
 import random
 import types
+from concurrent.futures import ThreadPoolExecutor
 
 import halograph
 import numpy as np
@@ -410,3 +411,16 @@ def test_rewritten_assertion_does_not_lead_to_the_state_of_the_test_runner(reque
     objects = halograph.object_graph.walk_objects({"function": check_width})
 
     assert not any(value is request.config for _, value in objects)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change equals one by forward")
+def test_change_of_another_thread_outlasts_an_export(tmp_path):
+    options, new_writer = types.SimpleNamespace(writer=None), object()
+
+    def wait_for_other_thread(_, x):
+        with ThreadPoolExecutor() as executor:
+            executor.submit(setattr, options, "writer", new_writer)
+        return x
+
+    halograph.export_model(Network(wait_for_other_thread), DATA, tmp_path)
+    assert options.writer is new_writer

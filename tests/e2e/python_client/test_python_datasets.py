@@ -74,6 +74,8 @@ def test_arrays_with_text_labels_keep_their_names_in_the_results(small_graph, sm
         ({"node_ids": [7, 8, 7]}, "node_ids: rows 0 and 2 are both '7'"),
         ({"node_ids": ["a", "b\nc"]}, "node_ids: row 1"),
         ({"node_ids": [7, 8]}, r"^node_ids.*2"),
+        ({"labels": [0, 1, 0], "label_names": {"b": 1, "a": 0}}, "label_names is a dict"),
+        ({"node_ids": {"a", "b", "c"}}, "node_ids is a set"),
     ],
 )
 def test_invalid_arrays_are_refused_by_name_and_leave_no_files(tmp_path, changes, message):
