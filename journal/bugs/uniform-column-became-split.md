@@ -4,9 +4,7 @@
 
 **Cause.** A column of any name was a split if its first 200 values were names of splits. The sample cannot demand two of them, because a table may be sorted by its split.
 
-**Fix.** If the sample of a column without a split's name has only one split, `is_false_split` reads the whole column. With still only one, the column is unused. If its other rows are empty, they may be held out, so `prepare` refuses and names the flag. For Parquet nodes, the Python package puts the column's distinct values in the sample from which the binary assigns the roles.
-
-**Limit.** A first Parquet part of a single row cannot hold two values, so such a column of nodes is still a split.
+**Fix.** If the sample of a column without a split's name has only one split, `erase_false_splits` reads the whole column. With still only one, the column is unused. If its other rows are empty, they may be held out, so `prepare` refuses and names the flag, unless another column has the other splits. The first version lacked that exception, which an existing test showed. For Parquet nodes, the Python package puts the column's distinct values in the sample from which the binary assigns the roles.
 
 **Cost.** One more pass over such a column. To resume a node task that 0.4.0 trained on it, select it with `--split-column`.
 

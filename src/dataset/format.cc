@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/json_parser.h"
+#include "common/text.h"
 #include "dataset/preparation_migration.h"
 
 namespace halograph {
@@ -57,6 +58,8 @@ constexpr const char* kEndpointNamesKey = "endpoint_names";
 constexpr const char* kReversedEndpointsKey = "has_reversed_endpoint_columns";
 constexpr const char* kUnitWeightsKey = "has_unit_weights";
 constexpr const char* kUnlinkedRowsKey = "has_unlinked_rows";
+constexpr size_t kMaxMissingLabelBytes = 1000;
+constexpr const char* kMissingLabelKey = "missing_label";
 constexpr const char* kLinkLabelColumnKey = "link_label_column";
 constexpr const char* kMatrixFirstIdKey = "matrix_first_id";
 constexpr const char* kMissingFeaturesKey = "missing_features";
@@ -104,6 +107,9 @@ nlohmann::json format_preparation(const Preparation& preparation) {
   if (preparation.link_label_column) {
     object[kLinkLabelColumnKey] = *preparation.link_label_column;
   }
+  if (!preparation.missing_label.empty()) {
+    object[kMissingLabelKey] = abbreviate_text(preparation.missing_label, kMaxMissingLabelBytes);
+  }
   if (preparation.matrix_first_id) {
     object[kMatrixFirstIdKey] = *preparation.matrix_first_id;
   }
@@ -121,6 +127,7 @@ void read_preparation(const nlohmann::json& object, DatasetInfo& info) {
   read_key(kEndpointNamesKey, preparation.endpoint_columns.names);
   read_key(kReversedEndpointsKey, preparation.endpoint_columns.is_reversed);
   read_key(kUnitWeightsKey, preparation.has_unit_weights);
+  read_key(kMissingLabelKey, preparation.missing_label);
   read_key(kMissingFeaturesKey, preparation.missing_features);
   read_key(kFeatureReplacementsKey, preparation.feature_replacements);
   read_key(kEdgeFeatureReplacementsKey, preparation.edge_feature_replacements);

@@ -56,6 +56,8 @@ struct Preparation {
   // For link prediction, the name of the edge table's column of labels. It is empty if a column had a default
   // name of labels but was not read as such, and absent without either column or up to 0.4.0.
   std::optional<std::string> link_label_column;
+  // The value of --missing-label; empty without that flag, and up to 0.4.0.
+  std::string missing_label;
   // --undirected may have been given although is_symmetric and has_unequal_reverse_edges are false.
   bool is_direction_unknown = false;
   // An empty `missing_features` or an absent replacement may only be unrecorded.

@@ -1,5 +1,7 @@
 #include "dataset/preparation_migration.h"
 
+#include <algorithm>
+
 #include "common/error.h"
 
 namespace halograph {
@@ -92,6 +94,19 @@ void check_missing_value_policy_is_known(const DatasetInfo& training, const Data
                 "the graph has missing features, and a model of release 0.2.0 does not record whether it was "
                 "trained with --missing-features zero; pass the input files with that flag if it was, and "
                 "otherwise with --missing-features mean, or pass --allow-mismatch");
+  }
+}
+
+void check_replacements_are_recorded(const DatasetInfo& training, const DatasetInfo& graph) {
+  if (graph.preparation.is_imputation_unknown && graph.preparation.feature_replacements.columns.empty() &&
+      graph.checksum != training.checksum &&
+      std::ranges::any_of(training.preparation.feature_replacements.columns,
+                          &ReplacementRecord::Column::is_used)) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "the model's training input had missing features, and a dataset of release 0.2.0 or earlier does not "
+        "record what replaced its own; pass the input files instead, or --allow-mismatch if none was "
+        "missing");
   }
 }
 

@@ -30,4 +30,7 @@ void check_direction_is_known(const DatasetInfo& training, const DatasetInfo& gr
 // `graph` has means where `training` may have got zeros.
 void check_missing_value_policy_is_known(const DatasetInfo& training, const DatasetInfo& graph);
 
+// Throws kInvalidArgument if `graph` probably had missing features, but has no record of them.
+void check_replacements_are_recorded(const DatasetInfo& training, const DatasetInfo& graph);
+
 }  // namespace halograph

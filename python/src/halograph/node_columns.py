@@ -274,7 +274,10 @@ def write_sample(parts: Sequence[TablePart], headers: Mapping[str, str], path: P
             and not has_only_missing_values(values)
             and all(map(may_be_split_value, values))
         ):
-            values = (list_distinct_values(parts, name) + values)[:row_count]
+            distinct_values = list_distinct_values(parts, name)
+            # The binary takes a single row for the start of a split.
+            is_single_value = row_count == len(distinct_values) == 1
+            values = ["text"] if is_single_value else (distinct_values + values)[:row_count]
         # Without any value, the type tells what a column holds. A column of only NaN is empty.
         if has_only_missing_values(values) and not pa.types.is_null(column_type):
             if is_text_type(column_type):

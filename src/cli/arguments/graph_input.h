@@ -23,6 +23,7 @@ class GraphInput {
   // Adds the positional argument and the flags of prepare.
   void add_to_command(CLI::App& command);
 
+  const std::string& get_location() const { return location_; }
   bool is_prepared() const;
   // Whether make_dataset derives a dataset from the prepared one.
   bool replaces_pairs() const;

@@ -147,9 +147,6 @@ Submission SubmissionFlags::read_submission(const std::string& model_checksum) c
         settings);
   }
   submission.config = job_flags_.make_config(settings, submission.checkpoint || submission.replay);
-  if (submission.replay) {
-    schedule_result_map(submission.config, *submission.replay);
-  }
   submission.scheduling = job_flags_.read_scheduling_settings();
   return submission;
 }
@@ -207,8 +204,16 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   options = repeat_preparation(training, std::move(options));
   options.is_fine_tuning = !submission.checkpoint && !submission.replay;
   options.may_list_negatives = options.is_fine_tuning && may_have_listed_negatives(training);
+  // A captured model of nodes may become the encoder of an edge task.
+  const bool may_get_decoder = is_captured(submission.config) && training.pair_count == 0;
+  if (options.is_fine_tuning && !has_new_output_layer_ && !may_get_decoder && !options.task &&
+      training.feature_count > 0) {
+    options.task = training.task;
+    options.import_options.is_link_prediction = training.is_link_prediction;
+  }
   if (has_new_output_layer_) {
     options.model_class_names.clear();
+    options.import_options.tables.model_missing_label.clear();
   }
   // The columns may hold other quantities than the model's.
   if (allows_mismatch_) {
@@ -318,8 +323,18 @@ void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_fro
   if (!allows_mismatch_ && training.feature_count > 0) {
     check_feature_names(training, graph);
     check_edge_feature_names(spec, training, graph);
+    check_endpoint_names(training, graph);
     if (!has_new_output_layer_) {
       check_label_names(training, graph);
+    }
+    // A built-in model's input files have its task, unless --task names another.
+    if (!has_new_output_layer_ && !submission.replay && (!is_from_input_files || is_captured(spec.config)) &&
+        (graph.pair_count > 0) == (training.pair_count > 0) && graph.task != training.task) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "the dataset's task is {}, but that of --initial-weights is {}; prepare it with --task, or pass "
+          "--new-output-layer or --allow-mismatch",
+          get_task_name(graph.task), get_task_name(training.task));
     }
   }
   if (!allows_mismatch_ && (training.feature_count > 0 || is_result_file(initial_weights_path_))) {

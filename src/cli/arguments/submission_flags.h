@@ -23,6 +23,7 @@ class SubmissionFlags {
   // Whether a flag or the --config file has the job setting `name`.
   bool has_setting(const std::string& name) const { return job_flags_.read_settings().contains(name); }
 
+  const std::string& get_initial_weights_path() const { return initial_weights_path_; }
   bool has_initial_weights() const { return !initial_weights_path_.empty(); }
 
   // The names of the given settings, except the automatic ones. Their values do not depend on the dataset.

@@ -38,6 +38,7 @@ struct PredictFlags {
 void check_graph_matches_training(const DatasetInfo& training, const DatasetInfo& graph, bool is_prepared) {
   check_feature_names(training, graph);
   check_value_rules(training, graph);
+  check_endpoint_names(training, graph);
   // The direction of input files follows the training graph or a flag.
   if (is_prepared) {
     check_reverse_edges(training, graph);
@@ -141,14 +142,11 @@ JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, c
   }
   config.steps = 0;
   adapt_job_settings(training, graph, config);
-  // A built-in model computes the same without weights as with weights of 1.
-  const bool has_unit_weights = graph.preparation.has_unit_weights;
   config.edge_weights =
-      config.edge_weights && training.has_edge_weights && (!has_unit_weights || is_captured(config));
+      config.edge_weights && training.has_edge_weights && !graph.preparation.has_unit_weights;
   if (config.edge_weights && !graph.has_edge_weights) {
     throw_error(ErrorCode::kInvalidArgument,
-                "the model was trained with edge weights, but the graph has none{}",
-                has_unit_weights ? "; pass the input files instead of a dataset" : "");
+                "the model was trained with edge weights, but the graph has none");
   }
   return config;
 }

@@ -72,6 +72,8 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
   }
   options.model_matrix_first_id = training.preparation.matrix_first_id;
   options.model_link_label_column = training.preparation.link_label_column;
+  options.import_options.tables.model_missing_label = training.preparation.missing_label;
+  options.model_endpoint_names = training.preparation.endpoint_columns.names;
   options.keeps_unit_weights = training.has_edge_weights;
   options.rules = training.preparation.rules;
   // Any other split would call some of the model's training nodes test nodes.
@@ -95,6 +97,21 @@ bool may_have_listed_negatives(const DatasetInfo& training) {
   // Without a record, a given split may have had negatives only outside training.
   return training.is_link_prediction && training.preparation.has_unlinked_rows.value_or(
                                             training.has_training_negatives || !training.split_seed);
+}
+
+void check_endpoint_names(const DatasetInfo& training, const DatasetInfo& graph) {
+  for (const size_t end : {0, 1}) {
+    const std::string& name = graph.preparation.endpoint_columns.names[end];
+    const std::array<std::string, 2>& model_names = training.preparation.endpoint_columns.names;
+    if (!name.empty() && name == model_names[1 - end] && name != model_names[end] &&
+        (!graph.is_symmetric || graph.pair_count > 0)) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "column {:?} is the edges' {}, but was their other endpoint in the model's training input; select "
+          "the endpoints with --source-column and --destination-column, or pass --allow-mismatch",
+          name, end == 0 ? "source" : "destination");
+    }
+  }
 }
 
 void check_reverse_edges(const DatasetInfo& training, const DatasetInfo& graph) {
@@ -128,6 +145,7 @@ void check_preparation_is_known(const DatasetInfo& training, const DatasetInfo& 
 void check_missing_value_replacements(const ModelSpec& spec, const DatasetInfo& training,
                                       const DatasetInfo& graph) {
   check_missing_value_policy_is_known(training, graph);
+  check_replacements_are_recorded(training, graph);
   compare_replacements("feature", training.preparation.feature_replacements,
                        graph.preparation.feature_replacements);
   if (reads_edge_feature_columns(spec)) {

@@ -20,6 +20,9 @@ bool may_have_listed_negatives(const DatasetInfo& training);
 // from --undirected.
 void check_reverse_edges(const DatasetInfo& training, const DatasetInfo& graph);
 
+// Throws kInvalidArgument if a column that was the source in `training` is the destination, or the reverse.
+void check_endpoint_names(const DatasetInfo& training, const DatasetInfo& graph);
+
 // For a `graph` that was prepared from input files with `flags`. Throws kInvalidArgument if it may lack
 // reverse edges or zeros for missing features that `training` got, and no flag decides that.
 void check_preparation_is_known(const DatasetInfo& training, const DatasetInfo& graph,

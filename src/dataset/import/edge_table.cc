@@ -147,7 +147,8 @@ std::array<size_t, 2> select_endpoint_columns(const EdgeTable& edges, const Colu
     }
     return {*source, *destination};
   }
-  if (!source && !destination && (table.has_header() ? columns.size() == 2 : columns.size() >= 2)) {
+  const bool has_positional_endpoints = !table.has_header() || table.get_layout().has_unnamed_endpoints;
+  if (!source && !destination && (has_positional_endpoints ? columns.size() >= 2 : columns.size() == 2)) {
     check_names_agree_with_positions(table, columns[0], columns[1]);
     return {columns[0], columns[1]};
   }
@@ -310,10 +311,10 @@ std::vector<std::string> list_edge_selectors(std::span<const std::string> select
   return edge_selectors;
 }
 
-EndpointColumns describe_endpoint_columns(const EdgeTable& edges, const TableOptions& options) {
+EndpointColumns describe_endpoint_columns(const EdgeTable& edges, const ColumnRole& source) {
   // A job's record has these names.
   constexpr size_t kMaxNameBytes = 256;
-  EndpointColumns columns{.is_reversed = !options.source_column.empty() &&
+  EndpointColumns columns{.is_reversed = !source.selector.empty() &&
                                          edges.endpoint_columns[0] > edges.endpoint_columns[1]};
   if (edges.table.has_header()) {
     std::ranges::transform(list_column_names(edges.table, edges.endpoint_columns), columns.names.begin(),
@@ -324,12 +325,10 @@ EndpointColumns describe_endpoint_columns(const EdgeTable& edges, const TableOpt
   return columns;
 }
 
-// Returns the selectors that give `pairs` the direction of the edges, or empty ones for the defaults.
-std::array<std::string, 2> match_edge_endpoints(const Table& pairs, const EdgeConventions& conventions,
-                                                const TableOptions& options) {
-  const std::array<std::string, 2>& edge_names = conventions.endpoint_columns.names;
-  const EdgeTable* edges = conventions.edges;
-  const std::vector<std::string>& names = pairs.get_layout().column_names;
+// Returns a selector for each of `edge_names`, which is empty if `table` lacks that column.
+std::array<std::string, 2> find_named_columns(const Table& table,
+                                              const std::array<std::string, 2>& edge_names) {
+  const std::vector<std::string>& names = table.get_layout().column_names;
   std::array<std::string, 2> selectors;
   for (size_t index = 0; index < selectors.size(); ++index) {
     auto name = std::ranges::find(names, edge_names[index]);
@@ -339,6 +338,15 @@ std::array<std::string, 2> match_edge_endpoints(const Table& pairs, const EdgeCo
       selectors[index] = make_position_selector(name - names.begin());
     }
   }
+  return selectors;
+}
+
+// Returns the selectors that give `pairs` the direction of the edges, or empty ones for the defaults.
+std::array<std::string, 2> match_edge_endpoints(const Table& pairs, const EdgeConventions& conventions,
+                                                const TableOptions& options) {
+  const EdgeTable* edges = conventions.edges;
+  const std::vector<std::string>& names = pairs.get_layout().column_names;
+  std::array<std::string, 2> selectors = find_named_columns(pairs, conventions.endpoint_columns.names);
   const std::array has_default_names = {ColumnRole{"", "", kSourceNames}.is_named_in(names),
                                         ColumnRole{"", "", kDestinationNames}.is_named_in(names)};
   if (selectors[0].empty() != selectors[1].empty() && !has_default_names[selectors[0].empty() ? 0 : 1]) {
@@ -376,8 +384,8 @@ bool is_default_endpoint_name(std::string_view name) {
 }
 
 EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
-  const ColumnRole source{"--source-column", options.source_column, kSourceNames};
-  const ColumnRole destination{"--destination-column", options.destination_column, kDestinationNames};
+  ColumnRole source{"--source-column", options.source_column, kSourceNames};
+  ColumnRole destination{"--destination-column", options.destination_column, kDestinationNames};
   const ColumnRole weight{"--weight-column", options.weight_column, kWeightNames};
   EdgeTable edges{Table(options.edges_file, make_endpoint_format("edges", source, destination, options))};
   const Table& table = edges.table;
@@ -390,6 +398,12 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
         " has {} columns, so it may be an adjacency matrix or a transposed edge list of shape [2, E]; "
         "write one edge per row, or select the endpoints with --source-column and --destination-column",
         table.get_column_count());
+  }
+  if (const auto selectors = find_named_columns(table, context.model_endpoint_names);
+      source.selector.empty() && destination.selector.empty() && !selectors[0].empty() &&
+      !selectors[1].empty() && selectors[0] != selectors[1]) {
+    source.selector = selectors[0];
+    destination.selector = selectors[1];
   }
   edges.ignored_columns =
       select_columns(table, "--ignore-columns", list_edge_selectors(options.ignored_columns));
@@ -404,7 +418,7 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   }
   assign_columns(edges, {source, destination, weight}, options, context);
   read_vocabularies(table, edges.feature_columns, edges.vocabularies, context);
-  context.findings.endpoint_columns = describe_endpoint_columns(edges, options);
+  context.findings.endpoint_columns = describe_endpoint_columns(edges, source);
   return edges;
 }
 

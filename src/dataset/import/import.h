@@ -70,6 +70,8 @@ struct TableOptions {
   std::vector<std::string> roles_with_comment_header;
   // The label that means unlabeled, besides an empty field.
   std::string missing_label;
+  // Its default, from a model's training input. Unlike a flag, it need not apply to this input.
+  std::string model_missing_label;
   bool has_comments = true;
   bool has_text_ids = false;
   bool has_text_labels = false;
@@ -79,6 +81,10 @@ struct TableOptions {
   // Reads as release 0.4.0 did what is now refused as ambiguous, and the category Nan as missing. No flag
   // sets it, because only the checksum of an earlier dataset can confirm such a reading.
   bool accepts_ambiguous_input = false;
+
+  const std::string& get_missing_label() const {
+    return missing_label.empty() ? model_missing_label : missing_label;
+  }
 
   bool operator==(const TableOptions&) const = default;
 };
@@ -164,6 +170,7 @@ struct ImportContext {
   bool is_direction_stated = false;
   // Whether the input is for a link model whose edge list may have had rows with label 0.
   bool may_list_negatives = false;
+  std::array<std::string, 2> model_endpoint_names;  // As in PrepareOptions.
   // That model's Preparation::link_label_column.
   std::optional<std::string> model_link_label_column;
   // As in ImportOptions.

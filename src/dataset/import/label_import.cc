@@ -142,11 +142,12 @@ void write_label_names(const Table& table, std::span<const std::string> names, c
 }  // namespace
 
 bool is_missing_label(std::string_view text, const TableOptions& options) {
-  if (options.missing_label.empty()) {
+  const std::string& marker = options.get_missing_label();
+  if (marker.empty()) {
     return false;
   }
   const std::optional<double> number = options.has_text_labels ? std::nullopt : parse_number(text);
-  return text == options.missing_label || (number && number == parse_number(options.missing_label));
+  return text == marker || (number && number == parse_number(marker));
 }
 
 LabelColumns::LabelColumns(const Table& table, const std::vector<size_t>& columns, TableOptions options,
@@ -155,6 +156,11 @@ LabelColumns::LabelColumns(const Table& table, const std::vector<size_t>& column
       columns_(columns),
       options_(std::move(options)),
       is_flag_unused_(!options_.missing_label.empty()) {
+  if (options_.missing_label.empty() && !options_.model_missing_label.empty()) {
+    context.findings.notes.push_back(
+        fmt::format("--missing-label {} is implied by the model's training input.",
+                    quote_text(options_.model_missing_label)));
+  }
   // For a model whose class names are numbers, a number is a name and not a class index.
   options_.has_text_labels |=
       columns.size() == 1 && std::ranges::any_of(context.model_class_names, [](const std::string& name) {
@@ -182,7 +188,7 @@ LabelColumns::LabelColumns(const Table& table, const std::vector<size_t>& column
 
 void LabelColumns::parse_row(const Row& row, std::vector<float>& values) const {
   for (const size_t column : columns_) {
-    if (class_indices_.empty() && options_.missing_label.empty()) {
+    if (class_indices_.empty() && options_.get_missing_label().empty()) {
       values.push_back(row.parse_optional_value(column));
     } else if (const std::string_view text = row.fields[column]; is_unlabeled(text, options_)) {
       if (is_flag_unused_ && !text.empty()) {

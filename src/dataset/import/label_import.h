@@ -9,7 +9,7 @@
 
 namespace halograph {
 
-// Whether `text` is options.missing_label. A number matches in any spelling, such as -999 and -999.0.
+// Whether `text` is options.get_missing_label(). A number matches in any spelling, such as -999 and -999.0.
 bool is_missing_label(std::string_view text, const TableOptions& options);
 
 // Text labels are numbered in byte order, unless all are in context.model_class_names.

@@ -131,11 +131,12 @@ void select_split_columns(NodeTable& nodes, const TableOptions& options, ImportC
   std::ranges::sort(feature_columns);
   for (const size_t column : list_unused_columns(nodes)) {
     if (const std::optional<Split> split =
-            recognize_split_column(table, column, std::ranges::binary_search(feature_columns, column));
-        split &&
-        (!options.split_column.empty() || !is_false_split(table, column, "--split-column", context))) {
+            recognize_split_column(table, column, std::ranges::binary_search(feature_columns, column))) {
       nodes.split_columns[column] = *split;
     }
+  }
+  if (options.split_column.empty()) {
+    erase_false_splits(table, nodes.split_columns, "--split-column", context);
   }
   if (table.get_role() == "splits" && nodes.split_columns.empty() && options.split_column.empty()) {
     nodes.split_columns[select_only_other_column(nodes, "has split names", "--split-column")] = Split::kNone;
@@ -159,6 +160,12 @@ const NodeTable* select_target_columns(NodeTables& tables, const TableOptions& o
     const std::string names = fmt::format("labels?|target|class|category{}", has_coordinates ? "" : "|y");
     std::ranges::copy_if(list_unused_columns(nodes), std::back_inserter(nodes.label_columns),
                          [&](size_t column) { return has_column_name(nodes.table, column, names); });
+    // An edge task has no labels of nodes that a feature could give away.
+    if (has_pair_targets(options, context)) {
+      const std::vector<size_t> features = match_columns(nodes.table, options.feature_columns);
+      std::erase_if(nodes.label_columns,
+                    [&](size_t column) { return std::ranges::count(features, column) > 0; });
+    }
     if (options.label_columns.empty() &&
         (label_table == nullptr ? !nodes.label_columns.empty() : &nodes == label_table)) {
       check_one_column(nodes.table, nodes.label_columns, "--label-columns");

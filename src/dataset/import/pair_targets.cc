@@ -178,15 +178,16 @@ PairTargetColumns select_pair_targets(Table& table, std::span<const size_t> used
   for (const size_t column : list_candidate_columns(table, list_used_columns())) {
     if (const std::optional<Split> split =
             recognize_split_column(table, column, /*is_selected_feature=*/false)) {
-      if (context.ignores_labels || !is_false_split(table, column, "--edge-split-column", context)) {
-        targets.splits[column] = *split;
-      }
+      targets.splits[column] = *split;
     } else if (may_hold_split(table, column) && !context.ignores_labels) {
       table.refuse_table(
           ": column {} may be a split; name masks train_mask, valid_mask and test_mask, give one column the "
           "values train, valid and test, or pass --edge-split-column with another column or none",
           table.describe_column(column));
     }
+  }
+  if (!context.ignores_labels) {
+    erase_false_splits(table, targets.splits, "--edge-split-column", context);
   }
   return targets;
 }
@@ -284,7 +285,7 @@ PairTargetWriter::PairTargetWriter(const Table& table, const PairTargetColumns& 
 float PairTargetWriter::parse_link_label(const Row& row) const {
   const size_t column = columns_.labels.back();
   std::optional<double> label = row.fields.find_number(column);
-  if (!label || !options_.missing_label.empty()) {
+  if (!label || !options_.get_missing_label().empty()) {
     const std::string_view text = row.fields[column];
     label = is_missing_value(text) || is_missing_label(text, options_) ? NAN : parse_number_or_boolean(text);
   }

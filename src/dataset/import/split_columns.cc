@@ -108,25 +108,36 @@ std::optional<Split> recognize_split_column(const Table& table, size_t column, b
   return split;
 }
 
-bool is_false_split(const Table& table, size_t column, std::string_view flag, ImportContext& context) {
-  SplitValues values = collect_sampled_values(table, column);
+void erase_false_splits(const Table& table, std::map<size_t, Split>& columns, std::string_view flag,
+                        ImportContext& context) {
   // The Python package cannot represent a column by a sample of one row.
-  if (count_splits(values) != 1 || table.get_layout().sample_rows.size() == 1 ||
-      table.get_role() == "splits" || has_column_name(table, column, kSplitColumnRules[0].names) ||
-      has_split_name(table, column) || table.accepts_ambiguous_input()) {
-    return false;
+  if (table.get_layout().sample_rows.size() == 1 || table.get_role() == "splits" ||
+      table.accepts_ambiguous_input()) {
+    return;
   }
-  table.read_rows<SplitValues>(
-      context,
-      [&](const Row& row, SplitValues& batch) {
-        batch.insert(parse_split(row.fields[column], Split::kNone));
-      },
-      [&](SplitValues& batch) { values.merge(batch); }, std::vector{column});
-  if (count_splits(values) == 1 && values.contains(Split::kNone) && !values.contains(std::nullopt)) {
+  bool has_partial_column = false;
+  std::erase_if(columns, [&](const auto& entry) {
+    const size_t column = entry.first;
+    SplitValues values = collect_sampled_values(table, column);
+    if (count_splits(values) != 1 || has_column_name(table, column, kSplitColumnRules[0].names) ||
+        has_split_name(table, column)) {
+      return false;
+    }
+    table.read_rows<SplitValues>(
+        context,
+        [&](const Row& row, SplitValues& batch) {
+          batch.insert(parse_split(row.fields[column], Split::kNone));
+        },
+        [&](SplitValues& batch) { values.merge(batch); }, std::vector{column});
+    const bool is_partial =
+        count_splits(values) == 1 && values.contains(Split::kNone) && !values.contains(std::nullopt);
+    has_partial_column |= is_partial;
+    return count_splits(values) == 1 && !is_partial;
+  });
+  if (has_partial_column && columns.size() == 1) {
     table.refuse_table(": column {} names only one split, so it may be none; pass {} with it or with none",
-                       table.describe_column(column), flag);
+                       table.describe_column(columns.begin()->first), flag);
   }
-  return count_splits(values) == 1;
 }
 
 bool may_hold_split(const Table& table, size_t column) {

@@ -19,10 +19,11 @@ std::string_view get_split_name(Split split);
 // `is_selected_feature` needs an unmistakable name.
 std::optional<Split> recognize_split_column(const Table& table, size_t column, bool is_selected_feature);
 
-// Whether the rows show that `column` is no split, although recognize_split_column has inferred one from the
-// sampled values: they name only one split, as in a column of vehicles. Throws kInvalidArgument, naming
-// `flag`, if the other rows have no value, because those may be held out.
-bool is_false_split(const Table& table, size_t column, std::string_view flag, ImportContext& context);
+// Erases from `columns`, which has results of recognize_split_column, those that have no split's name and
+// whose rows name only one split, such as a column of vehicles. One whose other rows are empty stays, because
+// those may be held out; if no other is left, that throws kInvalidArgument and names `flag`.
+void erase_false_splits(const Table& table, std::map<size_t, Split>& columns, std::string_view flag,
+                        ImportContext& context);
 
 // Whether a column has the name of a split or mask and few values, or the names of two splits as values.
 bool may_hold_split(const Table& table, size_t column);

@@ -255,6 +255,12 @@ bool starts_with_column_numbers(std::span<const Fields> rows) {
   return true;
 }
 
+// Whether the header rows[0] is such as 0,1,distance.
+bool has_unnamed_endpoints(std::span<const Fields> rows, const TableFormat& format) {
+  return (format.role == "edges" || format.role == "pairs") && !format.accepts_ambiguous_input &&
+         count_used_fields(rows[0]) > 2 && !is_number(rows[0][2]) && starts_with_column_numbers(rows);
+}
+
 // As ClickHouse, SQL databases and data frames spell them, with any parameters.
 bool is_type_name(const std::string& field) {
   constexpr size_t kMaxMatchedLength = 32;
@@ -434,6 +440,12 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
     // Numbers say nothing about the columns, so a table with such a header is treated as one without.
     if (!starts_with_number(rows[0]) || is_known_header(rows[0], format)) {
       layout.column_names.assign(rows[0].begin(), rows[0].begin() + count_used_fields(rows[0]));
+    } else if (has_unnamed_endpoints(rows, format)) {
+      layout.has_unnamed_endpoints = true;
+      // A number as a name would also match a position and a node ID.
+      layout.column_names = {"column 1", "column 2"};
+      layout.column_names.insert(layout.column_names.end(), rows[0].begin() + 2,
+                                 rows[0].begin() + count_used_fields(rows[0]));
     }
     // Concatenated files repeat their header.
     const bool is_named = !layout.column_names.empty();

@@ -40,6 +40,8 @@ struct TableLayout {
   // Empty without a header. A header of numbers gives no names.
   std::string header_line;
   std::vector<std::string> column_names;
+  // The header numbers the first two columns of edges or pairs, and names the others.
+  bool has_unnamed_endpoints = false;
   // The last comments above the first row, without their prefix.
   std::vector<std::string> preamble_comments;
   // Lines are numbered from 1.

@@ -242,6 +242,9 @@ class Derivation {
     targets.split_seed = manifest_.info.split_seed;
     targets.open_sample_weights(import_directory_);
     describe_targets(targets, manifest_.info, findings_.notes);
+    if (const TableOptions& tables = options_.import_options.tables; !tables.labels_file.empty()) {
+      manifest_.info.preparation.missing_label = tables.get_missing_label();
+    }
     if (!targets.sample_weights && options_.import_options.tables.labels_file.empty()) {
       manifest_.info.has_sample_weights = parent_.get_info().has_sample_weights;
       return targets;
@@ -267,6 +270,7 @@ class Derivation {
     for (const RowFileNames& file : list_row_files(parent)) {
       omit_files({file.rows, file.blocks, kPairNodesFileName});
     }
+    manifest_.info.preparation.missing_label = options.import_options.tables.get_missing_label();
     fs::path pair_directory = import_directory_;
     std::optional<uint64_t> link_split_seed;
     if (options.import_options.is_link_prediction) {

@@ -252,6 +252,7 @@ Preparation describe_preparation(const PrepareOptions& options, const ImportFind
       .has_unit_weights = findings.has_unit_weights && !info.has_edge_weights,
       .has_unlinked_rows = findings.has_unlinked_rows,
       .link_label_column = findings.link_label_column,
+      .missing_label = options.import_options.tables.get_missing_label(),
       .derived_missing_features = options.derived_missing_features,
       .vocabularies = findings.vocabularies,
       .endpoint_columns = findings.endpoint_columns,

@@ -113,3 +113,77 @@ def test_initial_weights_compute_the_requested_outputs_in_the_units_of_training(
     )
 
     np.testing.assert_allclose(scored.read_array(), run.read_array(), rtol=1e-5)
+
+
+@pytest.mark.parametrize("is_derived", [False, True])
+def test_missing_label_of_training_is_implied(is_derived, tmp_path):
+    graph = write_tables(
+        tmp_path / "graph", label=np.where(NODE_IDS % 5 == 0, -999, FEATURES.prod(axis=1) % 1 + 60)
+    )
+    if is_derived:
+        run_halograph("prepare", graph, "--output", tmp_path / "parent")
+        source, flags = tmp_path / "parent", ["--labels", graph / "nodes.csv", "--redraw-split"]
+    else:
+        source, flags = graph, []
+    run_halograph("prepare", source, *flags, "--missing-label=-999", "--output", tmp_path / "dataset")
+    run = train_graph(tmp_path / "dataset", tmp_path / "run", 1, *JOB)
+    weights = ("--initial-weights", run.path / "model.safetensors")
+
+    run_halograph("predict", run.path, graph, "--output", tmp_path / "predicted")
+    tuned = train_graph(graph, tmp_path / "tuned", 1, *JOB, *weights)
+    replaced = train_graph(graph, tmp_path / "replaced", 1, *JOB, *weights, "--new-output-layer")
+
+    expected = run.read_summary()["test_rmse"]
+    assert RunDirectory(tmp_path / "predicted").read_summary()["test_rmse"] == pytest.approx(
+        expected, rel=1e-3
+    )
+    assert tuned.read_summary()["test_rmse"] < 10
+    assert replaced.read_summary()["validation_rmse"] > 100
+    arrays = tmp_path / "arrays"
+    arrays.mkdir()
+    np.save(arrays / "edge_index.npy", np.array(EDGES).T)
+    np.save(arrays / "features.npy", FEATURES)
+    run_halograph("predict", run.path, arrays, "--output", tmp_path / "unlabeled")
+
+
+def test_endpoints_have_the_names_of_the_training_input(tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    write_rows(graph / "edges.csv", "upstream,downstream", EDGES)
+    run = train_graph(graph, tmp_path / "run", 1, *JOB)
+    write_rows(graph / "edges.csv", "downstream,upstream", EDGES[:, ::-1])
+
+    predicted = RunDirectory(tmp_path / "predicted")
+    run_halograph("predict", run.path, graph, "--scores", "--output", predicted.path)
+
+    np.testing.assert_allclose(predicted.read_array("scores"), run.read_array("scores"), atol=1e-4)
+    run_halograph("prepare", graph, "--output", tmp_path / "reversed")
+    write_rows(graph / "edges.csv", "downstream,origin_gauge", EDGES[:, ::-1])
+    for source in (tmp_path / "reversed", graph):
+        command = ("predict", run.path, source, "--output", tmp_path / "refused")
+        assert "other endpoint" in run_halograph(*command, exit_status=1).stderr
+    run_halograph(*command, "--allow-mismatch")
+
+
+@pytest.mark.parametrize("task", ["regression", "link-prediction"])
+def test_initial_weights_imply_their_task(task, tmp_path):
+    graph = write_tables(tmp_path / "graph", crashes=LABELS % 2, stalls=NODE_IDS % 2, label=None)
+    flags = (*JOB, "--label-columns=crashes,stalls") if task == "regression" else JOB
+    run = train_graph(graph, tmp_path / "run", 1, *flags, "--task", task)
+    weights = ("--initial-weights", run.path / "model.safetensors")
+
+    tuned = train_graph(graph, tmp_path / "tuned", 1, *flags, *weights)
+
+    assert tuned.read_summary()["dataset_checksum"] == run.read_summary()["dataset_checksum"]
+    if task == "regression":
+        run_halograph("prepare", graph, flags[-1], "--output", tmp_path / "multilabel")
+        command = (
+            "train",
+            tmp_path / "multilabel",
+            "--workers=1",
+            *JOB,
+            *weights,
+            "--output",
+            tmp_path / "other",
+        )
+        assert "task is multilabel" in run_halograph(*command, exit_status=1).stderr
+        run_halograph(*command, "--new-output-layer")

@@ -226,3 +226,20 @@ def test_file_that_may_split_the_links_needs_a_flag(tmp_path):
 def test_endpoint_is_no_weight(tmp_path, flag):
     graph = write_edges(tmp_path, ENDPOINT_COLUMNS)
     assert f"{flag} selects the edge's source or destination" in read_refusal(graph, LINKS, flag, 2)
+
+
+@pytest.mark.parametrize("prefix", ["", "n"])
+def test_names_after_numbered_endpoints_select_the_columns(prefix, tmp_path):
+    rows = [(0, 1), (1, 0), *((node, (node * 3 + 1) % 40) for node in range(1, 40))]
+    edges = pd.DataFrame([(f"{prefix}{source}", f"{prefix}{target}") for source, target in rows])
+    path, flags = tmp_path / "edges.csv", ["--text-ids" if prefix else "--header=edges"]
+    edges.assign(distance=edges.index + 0.5).to_csv(path, index=False)
+
+    stored = import_graph(path, *flags)
+    assert stored.edge_weight is None
+    assert stored.edge_index.shape == (2, len(rows))
+    reversed_graph = import_graph(path, *flags, "--source-column=2", "--destination-column=1")
+    assert reversed_graph.manifest["feature_name_hashes"]["preparation"]["has_reversed_endpoint_columns"]
+    assert import_graph(path, *flags, "--edge-feature-columns=distance").manifest["edge_feature_count"] == 1
+    edges.assign(weight=edges.index + 0.5).to_csv(path, index=False)
+    assert import_graph(path, *flags).edge_weight.max() == len(rows) - 0.5

@@ -233,3 +233,10 @@ def test_flag_confirms_that_an_archive_has_no_features(graph):
 def test_negative_number_in_parentheses_is_no_vector(graph, negative_count):
     balances = [f"({node + 1})" if node < negative_count else node % 7 for node in NODE_IDS]
     assert '"(1)"' in read_refusal(write_tables(graph, balance=balances))
+
+
+def test_edge_task_may_select_a_feature_with_a_default_name_of_labels(tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    assert "is a label and a feature" in read_refusal(graph, "--feature-columns=speed,label")
+    stored = import_graph(graph, "--feature-columns=speed,label", "--task=link-prediction")
+    np.testing.assert_array_equal(stored.features[:, 1], LABELS)

@@ -187,6 +187,13 @@ def test_all_rows_decide_whether_a_column_is_a_split(table, file_format):
         prepare("train", None)
 
 
+@pytest.mark.parametrize(("last_value", "is_split"), [("train", False), ("test", True)])
+def test_later_parts_decide_whether_a_column_of_a_single_row_is_a_split(last_value, is_split):
+    nodes = NODES.assign(label=NODES.index % 3, vehicle=["train"] * (NODE_COUNT - 1) + [last_value])
+    dataset = halograph.prepare_parquet("dataset", nodes=[nodes[:1], nodes[1:]], edges=ENDPOINTS)
+    assert (read_dataset(dataset.directory).manifest["validation_count"] == 0) == is_split
+
+
 def test_time_is_one_category_in_parts_of_any_resolution():
     nodes = NODES.assign(opened=pandas.to_datetime(["2020-01-01", "2021-01-01"] * (NODE_COUNT // 2)))
     parts = [

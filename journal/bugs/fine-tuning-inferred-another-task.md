@@ -1,0 +1,11 @@
+# Fine-tuning inferred another task than the model's
+
+**Found by** an independent test of the clients. A regression of two counts, whose later values were 0 and 1, became a multilabel job without a warning. A link model was refused with a message about a tensor's shape.
+
+**Cause.** Unlike `predict`, `--initial-weights` inferred the task from the new labels.
+
+**Fix.** Without `--new-output-layer` or `--task`, input files get the model's task, and a dataset of another task is refused. A captured model of nodes may become the encoder of an edge task, so it implies none, and its input files are checked like a dataset.
+
+**Cost.** Such a change of the task needs a flag.
+
+**Test.** `test_initial_weights_imply_their_task`.

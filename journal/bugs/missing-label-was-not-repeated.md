@@ -1,0 +1,13 @@
+# `predict` and fine-tuning read the training input's missing label as a target
+
+**Found by** an independent test of the clients. After `train --missing-label=-999`, `predict` on the same files reported an RMSE of 468 instead of 1.16, and `--initial-weights` trained on the marker.
+
+**Cause.** The dataset and the model did not record that flag.
+
+**Fix.** Both record it, and it is the default for the label tables of the model's later input, with a note. It is dropped with `--new-output-layer`, whose labels are another quantity. Passing it as the flag itself was rejected, because the flag is an error for arrays.
+
+**Limit.** A model of 0.4.0 has no record, and still needs the flag.
+
+**Cost.** One optional key in dataset.json, outside its checksum.
+
+**Test.** `test_missing_label_of_training_is_implied`.

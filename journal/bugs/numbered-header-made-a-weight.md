@@ -1,0 +1,11 @@
+# Below the header `0,1,distance`, the distance became the edge weight
+
+**Found by** an independent test of the clients. pandas writes that header for an array of edges with an added column.
+
+**Cause.** A header that starts with a number gave no names, so the third column was the weight by its position.
+
+**Fix.** A table of edges or pairs keeps the names after `0,1`, and its endpoints still go by position. The numbers do not become names, because they would also match positions and node IDs.
+
+**Cost.** A third column with another name than a weight's now needs `--weight-column`.
+
+**Test.** `test_names_after_numbered_endpoints_select_the_columns`.

@@ -1,0 +1,13 @@
+# `predict` reversed the edges of a table whose endpoint columns were in another order
+
+**Found by** an independent test of the clients. After training on `upstream,downstream`, the same edges as `downstream,upstream` had an accuracy of 0.49 instead of 0.997.
+
+**Cause.** The model recorded the endpoints' names, but only tables of pairs followed them.
+
+**Fix.** They are the default endpoints of the model's later edge tables. If one of them is still the other endpoint, as in a prepared dataset, the input is refused without `--allow-mismatch`.
+
+**Limit.** A model of 0.4.0 has no record.
+
+**Cost.** None.
+
+**Test.** `test_endpoints_have_the_names_of_the_training_input`.
