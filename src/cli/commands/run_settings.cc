@@ -64,7 +64,7 @@ nlohmann::json describe_inputs(const Submission& submission, const DatasetInfo& 
                                   dataset.edge_feature_name_hashes.ordered,
                                   dataset.edge_feature_name_hashes.exact})},
           {"the checksum of the label names", compute_json_checksum(dataset.label_names)},
-          {"the checksum of --initial-weights", initial_state.empty() ? "" : compute_checksum(initial_state)},
+          {kInitialWeightsKey, initial_state.empty() ? "" : compute_checksum(initial_state)},
           {kResumedChecksumKey, checkpoint ? get_model_checksum(*checkpoint) : ""}};
 }
 

@@ -13,6 +13,7 @@ namespace halograph {
 constexpr const char* kLearningRateKey = "--learning-rate";
 constexpr const char* kArchiveDirectoryKey = "--archive-directory";
 constexpr const char* kDatasetChecksumKey = "the dataset's checksum";
+constexpr const char* kInitialWeightsKey = "the checksum of --initial-weights";
 constexpr const char* kResumedChecksumKey = "the checksum of --resume-from";
 // Present once --resume has changed the learning rate.
 constexpr const char* kChangedRateKey = "has_changed_learning_rate";

@@ -56,7 +56,12 @@ class TrainingRun {
       : flags_(flags),
         run_directory_(flags.export_options.output_directory),
         state_(run_directory_),
-        settings_(read_run_settings(run_directory_)) {}
+        settings_(read_run_settings(run_directory_)) {
+    if (flags.input.is_prepared() &&
+        is_same_directory(flags.input.get_location(), state_.get_dataset_directory())) {
+      state_.keep_dataset();
+    }
+  }
 
   void run_to_end(Submission submission) {
     const bool overwrites = flags_.export_options.overwrites;
@@ -65,6 +70,8 @@ class TrainingRun {
                   run_directory_.native());
     }
     const bool is_finished = has_results_of_run();
+    const bool awaits_best_export = is_finished && flags_.exports_best && state_.is_best_export_pending();
+    const bool keeps_results = is_finished && (!overwrites || awaits_best_export);
     if (!state_.has_unfinished_job() && !is_finished && !overwrites) {
       check_no_other_results(run_directory_, /*job_id=*/"", flags_.export_options.has_checkpoint);
     }
@@ -77,18 +84,22 @@ class TrainingRun {
     bool continues =
         !settings_.empty() && can_continue_run(describe_known_settings(submission, flags_.submission));
     const nlohmann::json settings = attach_dataset(
-        submission,
-        make_dataset(submission, continues && (state_.has_unfinished_job() || (is_finished && !overwrites))));
-    continues = continues && can_continue_run(settings);
+        submission, make_dataset(submission, continues && (state_.has_unfinished_job() || keeps_results)));
+    nlohmann::json compared_settings = settings;
+    if ((state_.has_unfinished_job() || awaits_best_export) && has_replaced_initial_weights()) {
+      compared_settings.erase(kInitialWeightsKey);
+    }
+    continues = continues && can_continue_run(compared_settings);
 
-    if (continues && is_finished && !overwrites) {
+    if (continues && keeps_results) {
       if (flags_.export_options.has_checkpoint && !is_result_file(run_directory_ / kExportedCheckpointName)) {
         throw_error(
             ErrorCode::kConflict,
             "the finished run in {} has no checkpoint; omit --checkpoint, or pass --overwrite to train again",
             run_directory_.native());
       }
-      print_notice("This run has already finished; pass --overwrite to repeat it.");
+      print_notice("This run has already finished{}.",
+                   overwrites ? ", except for --export-best" : "; pass --overwrite to repeat it");
     } else if (continues && state_.has_unfinished_job() &&
                !(overwrites && settings_.contains(kChangedRateKey))) {
       request_learning_rate(settings.at(kLearningRateKey));
@@ -99,6 +110,7 @@ class TrainingRun {
     }
     if (flags_.exports_best) {
       export_best_results(submission);
+      state_.set_best_export_pending(false);
     }
     print_result();
   }
@@ -120,6 +132,15 @@ class TrainingRun {
     const std::filesystem::path path = run_directory_ / kSummaryFileName;
     return std::filesystem::is_regular_file(path) ? nlohmann::json(compute_checksum(read_file(path)))
                                                   : nullptr;
+  }
+
+  // Whether --initial-weights is in RUN_DIR, and the run has written its own results there.
+  bool has_replaced_initial_weights() const {
+    return flags_.submission.has_initial_weights() &&
+           is_same_directory(
+               std::filesystem::absolute(flags_.submission.get_initial_weights_path()).parent_path(),
+               run_directory_) &&
+           settings_.value(kReplacedSummaryKey, compute_summary_checksum()) != compute_summary_checksum();
   }
 
   bool may_replace_results() const {
@@ -336,6 +357,7 @@ class TrainingRun {
     }
     options.overwrites = may_replace_results();
     export_job(cluster.get_client(), job_id, options);
+    state_.set_best_export_pending(flags_.exports_best);
     state_.mark_finished(job_id);
   }
 

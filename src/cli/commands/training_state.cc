@@ -15,6 +15,9 @@ constexpr const char* kFinishedName = "finished";
 constexpr const char* kClusterName = "cluster";
 constexpr const char* kDatasetName = "dataset";
 constexpr const char* kEarlierRunName = "earlier-run";
+constexpr const char* kPendingBestExportName = "pending-best-export";
+// In the dataset's directory.
+constexpr const char* kKeepMarkerName = ".keep";
 
 // Does nothing if `source_directory` has no such entry.
 void move_entry(const char* name, const fs::path& source_directory, const fs::path& destination_directory) {
@@ -66,8 +69,10 @@ TrainingState::~TrainingState() {
     restore_or_remove_earlier_run();
     if (has_unfinished_job()) {
       lock_.remove_entries({kSettingsName, kClusterName, kDatasetName});
+    } else if (fs::exists(get_dataset_directory() / kKeepMarkerName)) {
+      lock_.remove_entries({kSettingsName, kFinishedName, kPendingBestExportName, kDatasetName});
     } else if (fs::exists(directory_ / kSettingsName)) {
-      lock_.remove_entries({kSettingsName, kFinishedName});
+      lock_.remove_entries({kSettingsName, kFinishedName, kPendingBestExportName});
     } else {
       lock_.remove_directory();
     }
@@ -99,6 +104,10 @@ void TrainingState::begin_new_run() const {
   }
 }
 
+void TrainingState::keep_dataset() const {
+  write_file_atomically(get_dataset_directory() / kKeepMarkerName, "");
+}
+
 void TrainingState::adopt_new_dataset() const {
   if (fs::exists(directory_ / kEarlierRunName)) {
     move_entry(kDatasetName, directory_, directory_ / kEarlierRunName);
@@ -125,6 +134,16 @@ void TrainingState::write_settings(const nlohmann::json& settings) const {
 
 void TrainingState::mark_finished(const std::string& job_id) const {
   write_file_atomically(directory_ / kFinishedName, job_id);
+}
+
+bool TrainingState::is_best_export_pending() const { return fs::exists(directory_ / kPendingBestExportName); }
+
+void TrainingState::set_best_export_pending(bool is_pending) const {
+  if (is_pending) {
+    write_file_atomically(directory_ / kPendingBestExportName, "");
+  } else {
+    fs::remove(directory_ / kPendingBestExportName);
+  }
 }
 
 void TrainingState::remove_cluster() const { fs::remove_all(get_cluster_directory()); }

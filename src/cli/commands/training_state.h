@@ -37,11 +37,17 @@ class TrainingState {
   // Sets the earlier run aside. It returns, also after a crash, unless write_settings follows.
   void begin_new_run() const;
 
+  // Keeps the run's dataset beyond its end, because it was a command's input.
+  void keep_dataset() const;
+
   // Makes the new dataset that of the run.
   void adopt_new_dataset() const;
 
   void write_settings(const nlohmann::json& settings) const;
   void mark_finished(const std::string& job_id) const;
+  // Whether the command that trained the run has yet to complete its --export-best.
+  bool is_best_export_pending() const;
+  void set_best_export_pending(bool is_pending) const;
   void remove_cluster() const;
   void remove_run() const;
 

@@ -349,3 +349,38 @@ def test_the_hint_for_the_best_model_omits_resume(small_dataset, tmp_path):
     (tmp_path / ".halograph-staging").unlink()
     assert "with --export-best and without --resume" in run_halograph(*train, "--resume").stdout
     run_halograph(*train, "--export-best")
+
+
+def test_the_dataset_of_a_run_is_kept_once_it_was_the_input(tmp_path):
+    graph, run = write_tables(tmp_path / "graph"), tmp_path / "run"
+    blocking_file = run / ".halograph-staging"  # The failed export leaves the run unfinished.
+    run.mkdir()
+    blocking_file.touch()
+    flags = (*MODEL, "--steps", 2, "--output", run)
+    run_halograph("train", graph, *flags, exit_status=1)
+    blocking_file.unlink()
+
+    for other_flags in ([], ["--export-best"], ["--overwrite"]):
+        run_halograph("train", run / ".halograph/dataset", *flags, *other_flags)
+        assert (run / ".halograph/dataset/dataset.json").exists()
+
+
+def test_fine_tuning_in_place_is_not_repeated_after_a_failure_of_export_best(small_dataset, tmp_path):
+    flags = ("--hidden", 8, "--steps", 2)
+    run = train_graph(small_dataset, tmp_path / "run", 1, *flags)
+    flags += ("--initial-weights", run.path / "model.safetensors", "--overwrite", "--export-best")
+    blocking_file = run.path / "best/.halograph-staging"
+    blocking_file.parent.mkdir()
+    blocking_file.touch()
+    first_digest = run.read_digest()
+    run_halograph(
+        "train", small_dataset, "--workers=1", "--threads=1", *flags, "--output", run.path, exit_status=1
+    )
+    tuned_digest = run.read_digest()
+    assert tuned_digest != first_digest
+    blocking_file.unlink()
+
+    assert train_graph(small_dataset, run.path, 1, *flags).read_digest() == tuned_digest
+
+    assert (run.path / "best/model.safetensors").exists()
+    assert train_graph(small_dataset, run.path, 1, *flags).read_digest() != tuned_digest
