@@ -1,6 +1,5 @@
 // The targets of copies, and of repeated attempts.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "checkpoint/manifest.h"
 #include "coordinator/leader/replica_status.h"
@@ -233,7 +232,6 @@ TEST_F(RetainedCheckpointTest, RollingRestartAddsNoReplicaOfTheWeights) {
   EXPECT_GE(state_.replicas.get_piece_holders(kJobId, model).size(), holders.size());
 }
 
-// An expected failure: see docs/known-issues.md.
 TEST_F(RetainedCheckpointTest, CrashesAddNoReplicaOfTheWeights) {
   start_workers({"e", "f", "g", "h"});
   execute_orders();
@@ -245,8 +243,7 @@ TEST_F(RetainedCheckpointTest, CrashesAddNoReplicaOfTheWeights) {
     start_workers({name});
   }
   execute_orders();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.replicas.get_piece_holders(kJobId, model).size(), holders.size()),
-                          "holders.size()");
+  EXPECT_EQ(state_.replicas.get_piece_holders(kJobId, model).size(), holders.size());
 }
 
 TEST_F(RetainedCheckpointTest, CachesInOneOfTwoRacksAreUnderReplicated) {

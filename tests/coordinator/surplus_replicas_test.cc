@@ -1,7 +1,9 @@
 // Which replicas the leader deletes after a lost holder has returned.
 #include <gmock/gmock.h>
 
+#include "checkpoint/manifest.h"
 #include "coordinator/leader/download_leases.h"
+#include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/replica_status.h"
 #include "tests/coordinator/replica_fixture.h"
 
@@ -34,6 +36,16 @@ class SurplusReplicaTest : public RetainedCheckpointTest {
     return replicas;
   }
 
+  // Takes no time.
+  void confirm_replicas(std::initializer_list<std::string> names) {
+    repair_job_replicas(state_, get_job());
+    for (const std::string& name : names) {
+      *heartbeats_.at(name).mutable_verified_pieces() = get_directive(name).pieces_to_verify();
+      send_heartbeat(name);
+    }
+    repair_job_replicas(state_, get_job());
+  }
+
   void expect_surplus_on_returned_holder() {
     EXPECT_THAT(list_surplus_replicas(),
                 ElementsAre("a 10 cache-0", "a 10 cache-1", "a 20 cache-0", "a 20 cache-1"));
@@ -57,6 +69,32 @@ TEST_F(SurplusReplicaTest, TheDeletionWaitsUntilTheKeptReplicasAreVerified) {
   execute_orders();
   expect_surplus_on_returned_holder();
   EXPECT_THAT(get_directive("b").pieces_to_verify(), IsEmpty());
+}
+
+TEST_F(SurplusReplicaTest, AConfirmationExpiresWhileAnotherHolderVerifies) {
+  start_workers({"a"});
+  confirm_replicas({"b"});
+  state_.now += std::chrono::seconds(2);
+  advance_seconds(1);
+  confirm_replicas({"c", "d"});
+  EXPECT_THAT(list_surplus_replicas(), IsEmpty());
+  confirm_replicas({"b"});
+  expect_surplus_on_returned_holder();
+}
+
+TEST_F(SurplusReplicaTest, AConfirmationJustifiesNoLaterDecision) {
+  start_workers({"a"});
+  confirm_replicas({"b", "c", "d"});
+  expect_surplus_on_returned_holder();
+  // The last heartbeats of the kept holders still have their confirmations.
+  state_.now += std::chrono::milliseconds(1);
+  start_workers({"e"});
+  *edit_stored_job("e").mutable_pieces() = pieces_;
+  send_heartbeat("e");
+  confirm_replicas({});
+  expect_surplus_on_returned_holder();
+  confirm_replicas({"b", "c", "d"});
+  EXPECT_THAT(list_surplus_replicas(), testing::SizeIs(8));
 }
 
 TEST_F(SurplusReplicaTest, AReplicaWhoseDeletionIsPendingDoesNotCompleteADrain) {
@@ -121,6 +159,48 @@ TEST_F(SurplusReplicaTest, ADownloadDefersTheDeletion) {
   remove_download_lease(state_, download);
   execute_orders();
   expect_surplus_on_returned_holder();
+}
+
+// Eight machines hold every piece. The save of two members gives the model at most six replicas.
+class SurplusWeightsTest : public SurplusReplicaTest {
+ protected:
+  SurplusWeightsTest() {
+    start_workers({"a", "e", "f", "g", "h"});
+    for (auto& [name, heartbeat] : heartbeats_) {
+      *edit_stored_job(name).mutable_pieces() = pieces_;
+      send_heartbeat(name);
+    }
+  }
+
+  size_t count_model_replicas() {
+    execute_orders();
+    return state_.replicas.get_piece_holders(kJobId, *find_piece(*get_job().manifest, kModelPieceName))
+        .size();
+  }
+};
+
+TEST_F(SurplusWeightsTest, TheDeletionWaitsUntilFiveMachinesHaveConfirmedTheirs) {
+  unverified_worker_ = "h";
+  EXPECT_EQ(count_model_replicas(), 8);
+  unverified_worker_.clear();
+  EXPECT_EQ(count_model_replicas(), 6);
+}
+
+TEST_F(SurplusWeightsTest, NoneIsDeletedWhileTheyAreOnFourMachines) {
+  for (const auto& [name, machine] : {std::pair{"e", "a"}, {"f", "b"}, {"g", "c"}, {"h", "d"}}) {
+    lose_worker(name);
+    heartbeats_.at(name).mutable_worker()->set_machine(machine);
+    send_heartbeat(name);
+  }
+  EXPECT_EQ(count_model_replicas(), 8);
+}
+
+TEST_F(SurplusWeightsTest, AResumedJobKeepsThem) {
+  enqueue_job(state_, get_job(), state_.now);
+  commit_changes();
+  report_step(get_member_name(get_job(), 0), 21);
+  report_step(get_member_name(get_job(), 1), 21);
+  EXPECT_EQ(count_model_replicas(), 8);
 }
 
 }  // namespace

@@ -9,6 +9,8 @@
 namespace halograph::simulation {
 namespace {
 
+constexpr size_t kIrreplaceableMachineCount = 5;
+
 bool is_irreplaceable(const proto::Piece& piece) {
   return piece.name() == kModelPieceName || is_history_piece(piece);
 }
@@ -65,11 +67,12 @@ void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) 
     if (!machines.empty()) {
       machines.merge(durability_checker_.list_recently_damaged_machines(stored, kMaxDeletionDelay));
     }
-    if (is_irreplaceable(stored.piece) || machines.size() < 2) {
+    if (machines.size() < (is_irreplaceable(stored.piece) ? kIrreplaceableMachineCount : 2)) {
       report_violation("retention", "{} deletes the intact, retained {}, which is no surplus replica",
                        worker.name, file_name);
     }
-    record_event("surplus replica deleted");
+    record_event(is_irreplaceable(stored.piece) ? "surplus irreplaceable replica deleted"
+                                                : "surplus replica deleted");
   }
   jobs_[stored.job_id].deleted_files.try_emplace(file_name,
                                                  cluster_.get_etcd().list_revoked_commits(stored.job_id));
@@ -154,7 +157,6 @@ std::string RetentionChecker::find_unrepaired_piece() {
 }
 
 std::string RetentionChecker::find_unspread_piece(const std::set<std::string>& excluded_machines) {
-  constexpr size_t kIrreplaceableMachineCount = 5;
   std::map<std::string, std::string> machine_racks;
   std::set<std::string> running_machines;
   for (const Node* worker : cluster_.get_workers()) {

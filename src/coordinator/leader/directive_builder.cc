@@ -159,11 +159,9 @@ void add_repairs(const ClusterState& state, const Job& job, const Worker& worker
   }
   if (const auto entry = job.repair.pieces_to_verify.find(worker.info.name());
       entry != job.repair.pieces_to_verify.end()) {
-    for (const proto::Piece& piece : entry->second) {
+    for (const proto::JobPiece& order : entry->second) {
       if (directive.pieces_to_verify_size() < kMaxVerificationCount) {
-        proto::JobPiece& order = *directive.add_pieces_to_verify();
-        order.set_job_id(job.record.job_id());
-        *order.mutable_piece() = piece;
+        *directive.add_pieces_to_verify() = order;
       }
     }
   }

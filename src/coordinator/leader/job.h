@@ -14,6 +14,7 @@
 #include "coordinator/leader/grace_period.h"
 #include "coordinator/policy/commit_tracker.h"
 #include "coordinator/policy/placement.h"
+#include "coordinator/policy/replica_index.h"
 #include "coordinator/policy/straggler_detector.h"
 #include "dataset/partition/partition_map.h"
 #include "metadata.pb.h"
@@ -180,13 +181,22 @@ struct GenerationStatus {
   bool is_sampled_step_fresh = false;
 };
 
+// Asks the holders that keep a piece to confirm it, before its other replicas are deleted.
+struct VerificationRequest {
+  // A change of either is a new decision.
+  Holders holders;
+  Holders kept_holders;
+  Instant time;
+};
+
 // The files that the leader wants on more machines.
 struct RepairStatus {
   Instant start_time;
   uint32_t deferral_count = 0;  // how often the repair timed out while other jobs waited
   std::set<std::string> manifest_targets;
-  std::map<std::string, std::vector<proto::Piece>> piece_copies;      // by target worker
-  std::map<std::string, std::vector<proto::Piece>> pieces_to_verify;  // by holder
+  std::map<std::string, std::vector<proto::Piece>> piece_copies;         // by target worker
+  std::map<std::string, std::vector<proto::JobPiece>> pieces_to_verify;  // by holder
+  std::map<std::string, VerificationRequest> verification_requests;      // by file name
   // By the piece's checksum. Unlike start_time, they outlast a commit.
   std::map<std::string, Instant> copy_start_times;
 };

@@ -93,6 +93,8 @@ HolderRequest make_piece_request(const ClusterState& state, const Job& job, cons
   };
   if (!request.policy.is_irreplaceable) {
     request.hash_key += piece.name();
+  }
+  if (!request.policy.is_irreplaceable || !is_job_unfinished(job)) {
     sort_holders_by_preference(state, job, piece, request.holders);
   }
   return request;
@@ -261,11 +263,10 @@ void erase_ended_copy_times(RepairStatus& repair) {
 }
 
 void mark_copy_targets_outdated(ClusterState& state, const Job& job) {
-  for (const auto* orders : {&job.repair.piece_copies, &job.repair.pieces_to_verify}) {
-    for (const auto& [worker, pieces] : *orders) {
-      state.pending.outdated_workers.insert(worker);
-    }
-  }
+  const auto outdated_workers =
+      std::inserter(state.pending.outdated_workers, state.pending.outdated_workers.end());
+  std::ranges::copy(job.repair.piece_copies | std::views::keys, outdated_workers);
+  std::ranges::copy(job.repair.pieces_to_verify | std::views::keys, outdated_workers);
 }
 
 // Returns a finished job whose copies do not end to the backlog, so that other jobs are repaired meanwhile.
@@ -307,14 +308,15 @@ bool is_restart_expected(const ClusterState& state) {
 void repair_job_replicas(ClusterState& state, Job& job, const ReplicaPlacement& placement) {
   mark_copy_targets_outdated(state, job);
   job.repair.piece_copies.clear();
-  job.repair.pieces_to_verify.clear();
+  reset_verification_orders(state, job);
   bool is_complete = true;
   const bool awaits_restart =
       !is_job_unfinished(job) && !has_unsaved_commit(job) && is_restart_expected(state);
   for (proto::Piece& piece : list_needed_pieces(state, job).pieces) {
     // No event returns a job to the backlog when a disk has room again.
     is_complete = is_complete && !can_improve_placement(state, job, placement, piece);
-    // The last replica of an irreplaceable piece would stay as a surplus once that worker is back.
+    // The fifth replica of an irreplaceable piece is not worth a copy that is surplus once that worker is
+    // back.
     const ReplicaPolicy policy = get_replica_policy(piece);
     if (!awaits_restart || !policy.is_irreplaceable ||
         !spans_machines(state.replicas.get_piece_holders(job.record.job_id(), piece),

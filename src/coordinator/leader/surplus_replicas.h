@@ -1,4 +1,4 @@
-// Frees the replicas of caches and results that repairs leave behind.
+// Frees the replicas of pieces that repairs leave behind.
 #pragma once
 
 #include <string>
@@ -12,9 +12,13 @@ namespace halograph {
 void sort_holders_by_preference(const ClusterState& state, const Job& job, const proto::Piece& piece,
                                 std::vector<std::string>& holders);
 
-// Orders the deletion of the replicas of `piece` outside of `intended_holders`, once each of those holds it
-// and has verified it. Spares irreplaceable pieces, unsaved ones, and those that a download or a starting
-// generation may be reading.
+// Call it before each pass over the job's pieces.
+void reset_verification_orders(const ClusterState& state, Job& job);
+
+// Orders the deletion of the replicas of `piece` outside of `intended_holders`, once each of those has
+// confirmed it since that decision, and within Timeouts::verification. Spares unsaved pieces, and those that
+// a download or a starting generation may be reading. An irreplaceable piece loses replicas only while its
+// job is finished, and keeps as many as its save could have given it.
 void release_surplus_replicas(ClusterState& state, Job& job, const proto::Piece& piece,
                               const Holders& intended_holders);
 

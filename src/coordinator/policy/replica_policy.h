@@ -12,7 +12,7 @@ constexpr size_t kSavedMachineCount = 2;
 
 struct ReplicaPolicy {
   size_t machine_count = kSavedMachineCount;
-  // Such a file is also spread over the names of machines without a rack, and keeps its surplus replicas.
+  // Such a file is also spread over the names of machines without a rack, and keeps some surplus replicas.
   bool is_irreplaceable = false;
 };
 
