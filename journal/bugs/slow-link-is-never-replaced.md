@@ -8,6 +8,6 @@
 
 **Cost.** Not measured.
 
-**Still open.** In a job of two workers, both ends measure the same round trip. Replacing each end with a spare in turn would keep the digest, but was not built: its only evidence would be the job's own earlier round trip, and a busy host raises that too. In a larger job, the median worker tells the two apart. `SpareReplacesAnEndOfTheOnlyLinkOnceItIsSlow` is expected to fail.
+**Left open, and [fixed later](slow-link-of-two-workers.md).** In a job of two workers, both ends measure the same round trip. Replacing each end with a spare in turn would keep the digest, but was not built: its only evidence would be the job's own earlier round trip, and a busy host raises that too. In a larger job, the median worker tells the two apart.
 
 **Test.** `StragglerDetectorTest.LinkIsSlowAlthoughAStepLastsManyOfItsRoundTrips` and `RoundTripTest`.

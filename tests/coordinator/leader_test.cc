@@ -478,20 +478,6 @@ TEST_F(RunningJobTest, RecoveredWorkerGetsItsShardsBackForASmallLoss) {
   EXPECT_THAT(get_job().generation.move.value().cause, HasSubstr("worker b has recovered"));
 }
 
-// Expected to fail (docs/known-issues.md): both ends of the only link measure the same round trip.
-TEST_F(RunningJobTest, SpareReplacesAnEndOfTheOnlyLinkOnceItIsSlow) {
-  start_workers({"c"});
-  for (Step step = 1; step <= 130; ++step) {
-    for (const std::string name : {"a", "b"}) {
-      proto::StepTiming& timing = set_step_timing(name, step, 0.01);
-      timing.set_wait_seconds(step > 30 ? 1 : 0.001);
-      timing.set_round_trip_seconds(step > 30 ? 0.2 : 0.001);
-    }
-    advance_seconds(1);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.workers.at("c").job_id, kJobId), "job_id");
-}
-
 TEST_F(RunningJobTest, MoveOffASlowLinkPausesBeforeTheShardsAreRead) {
   start_workers({"c"});
   for (Step step = 1; step <= 45; ++step) {

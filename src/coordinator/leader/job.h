@@ -137,6 +137,12 @@ struct DatasetComparison {
   uint64_t request_number = 0;
 };
 
+// See single_link.h.
+struct SlowLink {
+  std::vector<std::string> first_ends;  // the members when it became slow, by partition
+  Instant last_slow_time = kNoDeadline;
+};
+
 // The events of the present stall.
 struct StallLog {
   std::string logged_reason;
@@ -238,6 +244,7 @@ struct Job : DurableRecord<proto::JobRecord> {
   uint32_t recent_move_count = 0;
   // By worker, at the latest such move. They are not stored.
   std::map<std::string, SlowdownSource> slowdown_sources;
+  SlowLink slow_link;
   // Why the members on a draining machine cannot move.
   std::string drain_error;
 

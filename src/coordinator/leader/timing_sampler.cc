@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/leader/single_link.h"
+
 namespace halograph {
 namespace {
 
@@ -113,6 +115,7 @@ void sample_step_timings(const ClusterState& state, Job& job) {
         fill_measurements(*report, recent.step(), timings[index]);
       }
     }
+    attribute_single_link(state, job, timings);
     generation.straggler_detector.add_step(recent.step(), state.now, timings);
   }
 }

@@ -1,0 +1,13 @@
+# A job of two workers kept a member with a lossy link
+
+**Found** while [the same bug of larger jobs](slow-link-is-never-replaced.md) was fixed.
+
+**Cause.** A link is slow relative to the median worker's. Both ends of a job's only link measure the same round trip.
+
+**Fix.** If both members wait three times as long as they compute, and their round trip exceeds 10 ms and six times their wait for a core, a spare replaces one end. If the link stays slow, a spare replaces the other. If it is still slow, the network is the cause, and nothing moves until the link has been fast for three failure timeouts. The comparison with the wait for a core answers the earlier objection that a busy host raises the round trip too. Without a spare nothing moves, because a guess should not change the job's numbers.
+
+With 40% packet loss on one member, a job of 230 to 300 steps/s fell below 1. It was fast again after about 50 s if the first guess was right, and 100 s otherwise, with one run each.
+
+**Cost.** A wrong guess costs a move, and excludes a healthy worker for one failure timeout. A job on a uniformly slow network makes two useless moves, and two more after a failover.
+
+**Test.** `SpareReplacesAnEndOfTheOnlyLinkOnceItIsSlow` and `SingleLinkTest`.

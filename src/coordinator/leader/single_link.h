@@ -1,0 +1,18 @@
+// Finds the end at fault if the only link of a job of two workers is slow.
+//
+// Both ends measure the same round trip, and there is no third worker to compare them with. So each in turn
+// is presented to the straggler detector as the slow one, and a spare replaces it, which keeps the partition
+// map. If the link between the two spares is slow too, the network is the cause, and they stay.
+#pragma once
+
+#include <span>
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+// If the link determines the time of the step of `timings`, clears the round trip of the end that is not
+// the present suspect.
+void attribute_single_link(const ClusterState& state, Job& job, std::span<PartitionTiming> timings);
+
+}  // namespace halograph
