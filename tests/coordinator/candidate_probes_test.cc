@@ -87,6 +87,23 @@ TEST_F(CandidateProbeTest, BrokenLinkExcludesAllIsolatedWorkersOfTheSuspectsMach
   EXPECT_EQ(get_member_name(get_job(), 1), "d");
 }
 
+TEST_F(CandidateProbeTest, IsolationMustLastToExcludeAMemberWhoseLinksHaveNeverOpened) {
+  lose_worker("d");
+  lose_worker("b");
+  ASSERT_EQ(get_member_name(get_job(), 1), "c");
+  fail_link_probe("c");
+  for (const char* name : {"a", "c"}) {
+    edit_run(name).set_phase(proto::RunReport::LOADING);
+  }
+  advance_seconds(20);
+  edit_run("a").add_unreachable_partitions(1);
+  advance_seconds(19);
+  EXPECT_THAT(get_reason(), HasSubstr("cannot reach each other"));
+  EXPECT_FALSE(state_.workers.at("c").faults.is_excluded);
+  advance_seconds(2);
+  EXPECT_THAT(state_.workers.at("c").faults.cause, HasSubstr("the workers of other machines"));
+}
+
 TEST_F(CandidateProbeTest, MemberThatCannotSaveExcludesAllIsolatedWorkersOfItsMachine) {
   state_.workers.at("c").info.set_machine("b");
   edit_run("b").set_checkpoint_error("connection timed out");

@@ -132,6 +132,7 @@ void apply_probe_errors(ClusterState& state, Worker& worker, const proto::ProbeE
   if (errors.dataset_errors_size() < worker.probe_errors.dataset_errors_size()) {
     worker.status_time = state.now;
   }
+  worker.isolation_time = errors.is_isolated() ? std::min(worker.isolation_time, state.now) : kNoDeadline;
   worker.probe_errors = errors;
 }
 

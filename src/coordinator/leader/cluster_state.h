@@ -75,6 +75,7 @@ struct Worker {
   proto::DiskSpace disk_space;
   std::string hang_reason;
   proto::ProbeErrors probe_errors;
+  Instant isolation_time = kNoDeadline;  // since when all its link probes have failed
   google::protobuf::RepeatedPtrField<proto::DatasetVersion> dataset_versions;
   google::protobuf::RepeatedPtrField<proto::JobPiece> verified_pieces;
   // Null unless the worker is live. Up to release 0.3.0, workers report none.

@@ -115,6 +115,13 @@ bool has_silent_member(const ClusterState& state, const Job& job) {
   return false;
 }
 
+// Until a generation has trained, its links may only be slow to open, and a probe waits behind them.
+bool is_isolation_confirmed(const ClusterState& state, const Job& job, const Worker& suspect) {
+  return suspect.probe_errors.is_isolated() &&
+         (job.generation.has_trained ||
+          has_lasted(state, suspect.isolation_time, get_timeouts(state).slow_evidence));
+}
+
 // A machine may be a whole rack, so its workers that reach a peer stay.
 void exclude_isolated_workers(ClusterState& state, const std::string& machine) {
   for (auto& [name, worker] : state.workers) {
@@ -134,7 +141,7 @@ void exclude_overdue_members(ClusterState& state, const Job& job) {
   std::set<std::string> isolated_machines;
   for (const BrokenLink& link : find_broken_links(state, job)) {
     if (const Worker& suspect = state.workers.at(get_member_name(job, link.suspect));
-        suspect.probe_errors.is_isolated()) {
+        is_isolation_confirmed(state, job, suspect)) {
       isolated_machines.insert(suspect.info.machine());
     }
   }
