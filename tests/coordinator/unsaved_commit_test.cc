@@ -224,6 +224,23 @@ TEST_F(UnsavedCommitTest, StepWhoseCacheIsLostIsSavedWithoutCaches) {
   EXPECT_THAT(get_job().manifest->pieces(), ElementsAre(testing::Property(&proto::Piece::name, "model")));
 }
 
+TEST_F(UnsavedCommitTest, CachesAreDroppedAlthoughALaterGenerationHasRestoredThem) {
+  send_receipts(20);
+  start_workers({"a", "b"});
+  ASSERT_EQ(get_directive("a").assignment().restore_manifest().step(), 20);
+  ASSERT_TRUE(get_job().record.restores_caches());
+  const Generation generation = get_job().record.generation();
+  for (const char* name : {"a", "b"}) {
+    remove_pieces(name, 20, "cache-1");
+    report_step(name, 21);
+  }
+  store_ordered_manifests();
+  advance_seconds(4);
+  EXPECT_EQ(get_saved_step(get_job()), 20);
+  EXPECT_EQ(get_job().manifest->pieces_size(), 1);
+  EXPECT_EQ(get_job().record.generation(), generation);
+}
+
 TEST_F(UnsavedCommitTest, LaterCheckpointReplacesACommitThatRepairCannotComplete) {
   send_receipts(20);
   remove_pieces("a", 20, "cache-1");

@@ -9,7 +9,13 @@ from unittest.mock import Mock, PropertyMock
 import pytest
 from promise_checker.auditor import PIECE_HEADER, Auditor
 from promise_checker.checks.changes import check_changes
-from promise_checker.checks.checkpoints import check_deletions, compute_deletion_deadline, find_checkpoints
+from promise_checker.checks.checkpoints import (
+    SavedCheckpoint,
+    check_deletions,
+    check_survivor_checkpoint,
+    compute_deletion_deadline,
+    find_checkpoints,
+)
 from promise_checker.checks.graceful_stops import check_graceful_stops, check_shutdown_times
 from promise_checker.checks.holdings import Holdings
 from promise_checker.checks.replies import may_conflict
@@ -85,6 +91,36 @@ def test_only_outages_of_both_holders_at_once_justify_a_cache_rebuild(second_sta
 
     holdings = SimpleNamespace(by_job_and_step={("job", 5): copies})
     assert was_cache_lost(Evidence(faults, 0), holdings, job, 5, 2) == is_justified
+
+
+@pytest.mark.parametrize(
+    ("saved_generation", "next_generation", "start_time", "is_valid"),
+    [(2, 3, 15, True), (2, 3, 25, False), (2, 2, 25, True), (2, 1, 15, False), (1, 3, 15, False)],
+)
+def test_only_a_generation_from_before_the_loss_of_the_caches_may_begin_with_stale_rows(
+    saved_generation, next_generation, start_time, is_valid
+):
+    event = {"time": start_time, "message": "generation 3 starts at step 1 on 2 workers"}
+    history = [{"generation": number, "max_staleness": 4} for number in (saved_generation, next_generation)]
+    job = JobEvidence(
+        "job",
+        {"failure_timeout": 1, "config": {}},
+        result={"history": history},
+        requests=[make_reply("logs", 30, events=[event])],
+    )
+    copies = [
+        SimpleNamespace(name="cache-0", generation=2, machine=name, stored_time=1, loss_time=16)
+        for name in "ab"
+    ]
+    holdings = SimpleNamespace(
+        by_job_and_step={("job", 1): copies}, transient_by_job_and_step={("job", 1): []}
+    )
+    evidence = SimpleNamespace(clock_tolerance=0, find_faults=lambda *_: [{"damages_disk": True}])
+    checkpoint = SavedCheckpoint("job", [{"step": 1, "generation": 2, "pieces": []}], 20, 20)
+
+    report = Report()
+    check_survivor_checkpoint(evidence, holdings, job, checkpoint, report)
+    assert (not report.violations) == is_valid
 
 
 @pytest.mark.parametrize(

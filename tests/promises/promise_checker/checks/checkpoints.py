@@ -9,7 +9,7 @@ from ..records import Record
 from ..report import Promise, Report
 from .holdings import Holding, Holdings
 from .replies import get_saved_step
-from .results import was_cache_lost
+from .results import find_restore_time, was_cache_lost
 
 # In failure timeouts. It is several times the longest outage of a worker in a run on one host.
 DELETION_TIMEOUT = 20
@@ -126,13 +126,20 @@ def check_survivor_checkpoint(
     saved_entries = history[checkpoint.step - 1 : checkpoint.step]
     next_entries = history[checkpoint.step : checkpoint.step + 1]
     is_from_survivors = any(entry["generation"] < manifest["generation"] for entry in saved_entries)
-    next_generation = manifest["generation"] + (0 if is_from_survivors else 1)
+
+    def is_valid_next_entry(entry: Record) -> bool:
+        generation = entry["generation"]
+        # Caches that are dropped after the commit may be in the memory of a generation that began earlier.
+        may_have_caches = not is_from_survivors and (
+            generation == manifest["generation"]
+            or find_restore_time(job, generation) <= checkpoint.first_time
+        )
+        return bool(generation >= manifest["generation"] and (entry["max_staleness"] == 0 or may_have_caches))
+
     report.check_promise(
         Promise.SURVIVOR_CHECKPOINT,
         (is_from_survivors or was_cache_lost_before_save(evidence, holdings, job, checkpoint))
-        and all(
-            entry["generation"] >= next_generation and entry["max_staleness"] == 0 for entry in next_entries
-        ),
+        and all(map(is_valid_next_entry, next_entries)),
         f"{job.job_id} saved step {checkpoint.step} without caches in generation {manifest['generation']},",
         f"and its history has {saved_entries + next_entries}",
     )
