@@ -17,3 +17,5 @@ The leader also allows no deletion while the saved weights have no live holder, 
 **Cost.** A job whose committed weights are away for three failure timeouts repeats the steps since its saved one.
 
 **Test.** `UnsavedCommitTest`, and `SavedStepSurvivesTheLossOfALaterCommit`, whose fault destroys a piece between a commit and its save. The retention checker now requires later weights on some disk before a saved step's last replica is deleted.
+
+**The simulation finds it in 0.4.0.** The changes of commit cb9b66ec to `tests/simulation` alone were applied to 11fad055. `SavedStepSurvivesTheLossOfALaterCommit` then failed in 36 of its 40 seeds. In 33, a piece of a step that was reported as saved was on no disk: 23 models, 7 caches and 3 history pieces. In 3, a worker deleted the last replica of the saved weights while no disk had later ones.

@@ -33,8 +33,9 @@ void CacheChecker::sample_workers() {
 bool CacheChecker::is_unreachable(const Node& worker) {
   const Fabric& fabric = cluster_.get_fabric();
   const std::string leader = cluster_.get_etcd().get_leader_name();
-  return worker.process == nullptr || worker.process->is_paused() || !worker.disk.can_read() ||
-         !fabric.can_deliver(worker.name, leader) || !fabric.can_deliver(leader, worker.name);
+  return worker.process == nullptr || worker.is_exiting || worker.process->is_paused() ||
+         !worker.disk.can_read() || !fabric.can_deliver(worker.name, leader) ||
+         !fabric.can_deliver(leader, worker.name);
 }
 
 void CacheChecker::handle_new_file(Node& worker, const StoredPiece& stored) {

@@ -117,7 +117,9 @@ class FaultInjector {
   bool roll_back_shared_disk(Node& worker);
   bool lose_every_metadata_copy(Node& worker);
   bool damage_every_cache(Node& worker);
+  Nodes draw_cache_holders(Node& worker);
   bool interrupt_cache_holders(Node& worker);
+  bool terminate_blocked_cache_holders(Node& worker);
   bool lose_unsaved_commit(Node& worker);
   std::optional<StoredPiece> find_unsaved_model();
 

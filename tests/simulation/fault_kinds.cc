@@ -111,6 +111,11 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"loss of every copy of the metadata", &FaultInjector::lose_every_metadata_copy, 1, {}, UINT64_MAX},
       {"loss of every cache", &FaultInjector::damage_every_cache, 1, {}, UINT64_MAX},
       {"outage of a cache's holders", &FaultInjector::interrupt_cache_holders, 1, {}, UINT64_MAX},
+      {"blocked exit of a cache's holders",
+       &FaultInjector::terminate_blocked_cache_holders,
+       1,
+       {},
+       UINT64_MAX},
       {"loss of an unsaved commit", &FaultInjector::lose_unsaved_commit, 1, {}, UINT64_MAX},
   };
   return kinds;
@@ -459,21 +464,35 @@ bool FaultInjector::damage_every_cache(Node& /*worker*/) {
 }
 
 // They leave at once, so that no repair intervenes, and each returns at its own time.
-bool FaultInjector::interrupt_cache_holders(Node& worker) {
+FaultInjector::Nodes FaultInjector::draw_cache_holders(Node& worker) {
   const std::vector<StoredPiece> pieces = worker.disk.list_durable_pieces("cache-");
   if (pieces.empty()) {
-    return false;
+    return {};
   }
   const StoredPiece stored = random_.draw_element(pieces);
-  for (Node* holder : cluster_.get_workers()) {
-    if (holder->disk.has_durable_piece(stored)) {
-      const auto inject =
-          random_.draw_element<Injection>({&FaultInjector::kill_worker, &FaultInjector::kill_worker,
-                                           &FaultInjector::pause_worker, &FaultInjector::isolate_machine});
-      (this->*inject)(*holder);
-    }
+  Nodes holders = cluster_.get_workers();
+  std::erase_if(holders, [&](Node* holder) { return !holder->disk.has_durable_piece(stored); });
+  return holders;
+}
+
+bool FaultInjector::interrupt_cache_holders(Node& worker) {
+  const Nodes holders = draw_cache_holders(worker);
+  for (Node* holder : holders) {
+    const auto inject =
+        random_.draw_element<Injection>({&FaultInjector::kill_worker, &FaultInjector::kill_worker,
+                                         &FaultInjector::pause_worker, &FaultInjector::isolate_machine});
+    (this->*inject)(*holder);
   }
-  return true;
+  return !holders.empty();
+}
+
+bool FaultInjector::terminate_blocked_cache_holders(Node& worker) {
+  const Nodes holders = draw_cache_holders(worker);
+  for (Node* holder : holders) {
+    block_disk(*holder);
+  }
+  request_shutdown(holders);
+  return !holders.empty();
 }
 
 // Of a checkpoint that the store has as committed, and whose manifest fewer than two machines have.

@@ -103,7 +103,7 @@ void SimulatedCluster::start_node(Node& node) {
   spdlog::info("starting {} on {}", node.name, node.machine);
   Process& process = processes_.emplace_back(scheduler_, node.name);
   node.process = &process;
-  node.is_shutdown_requested = false;
+  node.is_shutdown_requested = node.is_exiting = false;
   // A restarted worker sometimes gets the port that its predecessor had.
   const int port = kControlPort + (node.is_coordinator ? 0 : scheduler_.get_random().draw_integer(0, 2));
   Network& network = fabric_.attach_process(process, node.name, port);
@@ -136,6 +136,7 @@ void SimulatedCluster::run_worker(Node& node, Process& process, Network& network
     }
     worker.request_shutdown();
     worker.wait_for_shutdown(kNoDeadline);
+    node.is_exiting = true;
   }
   record_event("worker exited after SIGTERM");
   stop_node(node, /*loses_power=*/false);

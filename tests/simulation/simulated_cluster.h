@@ -42,6 +42,8 @@ struct Node {
   int dataset_damage_count = 0;
   int dataset_blockage_count = 0;
   bool is_shutdown_requested = false;
+  // The process has stopped serving, and ends once none of its threads waits for the disk.
+  bool is_exiting = false;
 };
 
 struct ClusterHooks {

@@ -170,6 +170,19 @@ TEST(SimulationTest, MissingLinksExcludeOnlyTheirCommonEnd) {
                 {"link took over 10 s to open", "state recovering"});
 }
 
+// The spares' probes open their links first, so the members may have none for over a failure timeout.
+TEST(SimulationTest, LinksThatQueueBehindProbesExcludeNoWorker) {
+  std::vector<Scenario> scenarios = draw_scenarios(kFirstSlowLinkSeed, kFirstSlowLinkSeed + 29);
+  for (Scenario& scenario : scenarios) {
+    scenario.machine_count = scenario.worker_count = 10;
+    scenario.link_open_time = 60s / 9;
+    JobScenario& job = scenario.jobs[0];
+    job.worker_count = 8;
+    job.config.steps = job.submitted_step_count = 3;
+  }
+  expect_events(scenarios, {"state stalled"});
+}
+
 void expect_retained_checkpoints(uint64_t first_seed, const std::vector<std::string>& events) {
   expect_events(draw_scenarios(first_seed, first_seed + kStorageSeedCount - 1), events);
 }
@@ -248,6 +261,25 @@ std::vector<Scenario> draw_outages(const std::string& fault_kind, Duration durat
 TEST(SimulationTest, PauseOfTwoSecondsCausesNoRecovery) {
   EXPECT_FALSE(
       expect_no_violation(draw_outages("pause of a worker", 2s, 3)).contains("graph kept in memory"));
+}
+
+// The steps are short, so the wait limit is at its minimum. Half of the jobs have a spare.
+TEST(SimulationTest, PausesOfTwoSecondsReplaceNoMemberOfAJobWithTheDefaultSettings) {
+  std::vector<Scenario> scenarios = draw_outages("pause of a worker", 2s, 3);
+  scenarios.resize(4);
+  for (Scenario& scenario : scenarios) {
+    JobScenario& job = scenario.jobs[0];
+    job.config = {.hidden = 32, .steps = 200, .seed = job.config.seed, .threads = 1};
+    job.submitted_step_count = job.config.steps;
+    job.worker_count += static_cast<int>(scenario.seed % 2);
+    scenario.graph_kind = GraphKind::kSlowlyLearned;
+    scenario.step_time = 1s;
+    scenario.fault_mix = FaultMix::kBrief;
+    scenario.fault_count = 6;
+    scenario.delays_faults_until_saved = false;
+    scenario.max_fault_interval = 1s;
+  }
+  expect_events(scenarios, {"fault: pause of a worker", "row used at the bound"});
 }
 
 TEST(SimulationTest, CutOfUpToTwoSecondsCausesNoRecovery) {
@@ -410,8 +442,8 @@ TEST(SimulationTest, LostCachesAreRebuilt) {
 }
 
 // Spares could run the job at once, so only the caches make it wait.
-TEST(SimulationTest, CachesAreRebuiltOnlyAfterTheWaitLimit) {
-  std::vector<Scenario> scenarios = draw_selected_scenarios(24);
+std::vector<Scenario> draw_cache_outages(const std::string& fault_kind, uint64_t seed_count) {
+  std::vector<Scenario> scenarios = draw_selected_scenarios(seed_count);
   for (Scenario& scenario : scenarios) {
     scenario.machine_count = scenario.worker_count = 7;
     scenario.jobs.resize(1);
@@ -428,12 +460,22 @@ TEST(SimulationTest, CachesAreRebuiltOnlyAfterTheWaitLimit) {
     job.submitted_step_count = job.config.steps;
     scenario.step_time = 1s;
     scenario.fault_mix = FaultMix::kAny;
-    scenario.fault_kind = "outage of a cache's holders";
+    scenario.fault_kind = fault_kind;
     scenario.fault_count = 3;
     scenario.delays_faults_until_saved = true;
     scenario.max_fault_interval = 20s;
   }
-  expect_events(scenarios, {"unreachable caches were rebuilt", "history continues across a recovery"});
+  return scenarios;
+}
+
+TEST(SimulationTest, CachesAreRebuiltOnlyAfterTheWaitLimit) {
+  expect_events(draw_cache_outages("outage of a cache's holders", 24),
+                {"unreachable caches were rebuilt", "history continues across a recovery"});
+}
+
+TEST(SimulationTest, CachesOfHoldersThatCannotFinishTheirExitAreRebuilt) {
+  expect_events(draw_cache_outages("blocked exit of a cache's holders", 12),
+                {"unreachable caches were rebuilt"});
 }
 
 // Every worker is a member, and the only checkpoint is the final one, so each fault destroys its segments.
