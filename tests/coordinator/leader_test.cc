@@ -1,6 +1,5 @@
 // The leader's decisions in orders of events that real processes rarely produce.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "checkpoint/retention.h"
 #include "coordinator/api/job_admission.h"

@@ -73,6 +73,8 @@ void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) 
     }
     record_event(is_irreplaceable(stored.piece) ? "surplus irreplaceable replica deleted"
                                                 : "surplus replica deleted");
+    // Enough replicas remain, so the checkpoints of a resumed job may list such a history piece.
+    return;
   }
   jobs_[stored.job_id].deleted_files.try_emplace(file_name,
                                                  cluster_.get_etcd().list_revoked_commits(stored.job_id));
