@@ -4,6 +4,6 @@
 
 **Cause.** The loss charged the worker with its assigned job, which it had never loaded.
 
-**Fix.** The loss charges the larger of that and what the worker already retained. It costs nothing. By the code, a worker that still reports, but whose training thread hangs in the earlier job, can still be undercharged.
+**Fix.** The loss charges the larger of that and what the worker already retained. It costs nothing. [A later fix](next-job-started-before-the-release.md) covers a worker that still reports, but whose training thread hangs in the earlier job.
 
 **Test.** `SilentMemberTest.KeepsTheMemoryOfAnEarlierLargerJobAfterItsLoss`.

@@ -96,7 +96,7 @@ void JobRunner::fill_heartbeat(proto::Heartbeat& heartbeat) {
   hang_detector_.add_sample(now, is_waiting, environment_.get_compute_progress());
   hang_detector_.add_checkpoint_sample(now, checkpoint_writer_.get_activity_deadline());
   heartbeat.set_hang_reason(hang_detector_.get_hang_reason());
-  heartbeat.set_is_job_loaded(!job_id_.empty());
+  heartbeat.set_loaded_job_id(job_id_);
 }
 
 Instant JobRunner::run_latest_assignment() {

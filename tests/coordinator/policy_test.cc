@@ -188,13 +188,13 @@ TEST(PlacementTest, SpreadsOverMachinesAndPrefersReliableWorkersOfOneInstruction
   EXPECT_THAT(select_workers({2}, candidates, {}), ElementsAre("a0", "b0"));
   EXPECT_THAT(select_workers({3}, candidates, {}), ElementsAre("a0", "a1", "b0"));
   EXPECT_THAT(select_workers({4}, candidates, {}), ElementsAre("a0", "a1", "b0", "c0"));
-  EXPECT_THAT(select_workers({1, 0, "avx2"}, candidates, {}), ElementsAre("d0"));
+  EXPECT_THAT(select_workers({1, {}, "avx2"}, candidates, {}), ElementsAre("d0"));
 }
 
 TEST(PlacementTest, WorkersOfAHostShareItsMemory) {
   const std::vector<PlacementCandidate> candidates = {{"a", "a", "host"}, {"b", "b", "host"}};
-  EXPECT_THAT(select_workers({2, 50}, candidates, {{"host", 100}}), SizeIs(2));
-  EXPECT_THAT(select_workers({2, 51}, candidates, {{"host", 100}}), SizeIs(1));
+  EXPECT_THAT(select_workers({2, {50}}, candidates, {{"host", 100}}), SizeIs(2));
+  EXPECT_THAT(select_workers({2, {51}}, candidates, {{"host", 100}}), SizeIs(1));
 }
 
 TEST(ReplicaPlannerTest, StripeTargetsAreAsSafeAsTheReplicaTargetAndEvenlyLoaded) {

@@ -159,7 +159,7 @@ JobConfig predict_resolved_config(const ClusterState& state, const JobConfig& co
 void require_memory_for_layout(const ClusterState& state, const proto::Layout& layout) {
   const ClusterCapacity capacity(state);
   const size_t partition_count = layout.partition_map().partition_count();
-  const size_t fitting_count = capacity.count_fitting_workers(layout.worker_memory_bytes());
+  const size_t fitting_count = capacity.count_fitting_workers(get_min_memory_demand(layout));
   // A cluster that lacks workers may gain them, so the job then waits unless no present host fits even one.
   const bool is_refused = capacity.get_worker_count() >= partition_count
                               ? fitting_count < partition_count

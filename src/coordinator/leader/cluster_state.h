@@ -54,6 +54,8 @@ struct Worker {
   // The reservation of the job that its process has loaded, until it reports that it has freed that memory,
   // or is known to have ended. See get_unreleasable_memory_bytes.
   uint64_t retained_memory_bytes = 0;
+  std::string loaded_job_id;
+  Instant reservation_time;  // of its latest heartbeat as a member of that job
   WorkerFaults faults;
   std::vector<uint64_t> cached_partition_hashes;  // as in proto::WorkerRecord, the latest first
 

@@ -74,6 +74,7 @@ struct Outage {
   std::string shrink_error;
   // The member whose crash began the outage, while that counts as its fault.
   std::string suspected_worker;
+  std::string memory_delay;  // as from find_memory_delay, if only that delays the recovery
 };
 
 // See worker_request.h.

@@ -54,9 +54,9 @@ void shrink_queued_job(ClusterState& state, Job& job, const proto::Layout& layou
   cancel_move(state, job);
   job.next_move_time = state.now + get_timeouts(state).grace_period;
   if (job.record.state() == proto::JobRecord::QUEUED && error.empty() &&
-      capacity.count_fitting_workers(job.record.layout().worker_memory_bytes()) <
+      capacity.count_fitting_workers(get_min_memory_demand(job.record.layout())) <
           job.record.layout().partition_map().partition_count() &&
-      capacity.count_fitting_workers(layout.worker_memory_bytes()) >=
+      capacity.count_fitting_workers(get_min_memory_demand(layout)) >=
           layout.partition_map().partition_count()) {
     *change_record(state, job).mutable_layout() = layout;
     proto::JobTotals& totals = *change_record(state, job).mutable_totals();
@@ -103,10 +103,11 @@ void update_memory_reservation(ClusterState& state, Job& job, const proto::Layou
     }
     // A reservation above the members' memory would also refuse every equal spare.
     if (has_memory_for_layout(state, job, workers, layout)) {
-      change_record(state, job).mutable_layout()->set_worker_memory_bytes(layout.worker_memory_bytes());
-      change_record(state, job)
-          .mutable_layout()
-          ->set_activation_memory_bytes(layout.activation_memory_bytes());
+      proto::Layout& stored_layout = *change_record(state, job).mutable_layout();
+      stored_layout.set_worker_memory_bytes(layout.worker_memory_bytes());
+      stored_layout.set_activation_memory_bytes(layout.activation_memory_bytes());
+      *stored_layout.mutable_sorted_memory_bytes() = layout.sorted_memory_bytes();
+      *stored_layout.mutable_sorted_full_memory_bytes() = layout.sorted_full_memory_bytes();
     } else {
       add_job_event(state, job,
                     fmt::format("this release would reserve {} per worker, which its workers do not have; if "
@@ -183,7 +184,8 @@ void advance_move(ClusterState& state, Job& job) {
     abandon_move(state, job, "one of its workers is no longer available");
   } else if (!job.stall_reason.empty()) {
     abandon_move(state, job, job.stall_reason);
-  } else if (move.phase == Move::Phase::kPreparing && is_move_prepared(state, job)) {
+  } else if (move.phase == Move::Phase::kPreparing && is_move_prepared(state, job) &&
+             find_memory_delay(state, job, move.workers, move.layout).empty()) {
     move.phase = Move::Phase::kSaving;
     add_job_event(state, job,
                   fmt::format("the move is prepared; pausing at step {} or soon after",

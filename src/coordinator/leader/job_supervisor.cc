@@ -160,6 +160,11 @@ void restart_generation(ClusterState& state, Job& job, const std::vector<std::st
     release_workers_if_needed(state, job);
     return;
   }
+  if (const std::string reason = find_memory_delay(state, job, workers, layout); !reason.empty()) {
+    job.generation.outage->memory_delay = reason;
+    set_stall_reason(state, job, cause + "; " + reason);
+    return;
+  }
   proto::JobTotals& totals = *change_record(state, job).mutable_totals();
   totals.set_recovery_count(totals.recovery_count() + 1);
   if (!is_same_partition_map(layout.partition_map(), job.record.layout().partition_map())) {
@@ -219,6 +224,7 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
 
 void recover_job(ClusterState& state, Job& job, const Fault& fault) {
   const std::optional<WorkerRequest> previous_request = std::exchange(job.generation.worker_request, {});
+  job.generation.outage->memory_delay.clear();
   GracePeriod& grace_period = job.generation.outage->grace_period;
   // The return of a worker restarts the period, but the wait until then still counts towards the next outage.
   job.wait_expiry_time =

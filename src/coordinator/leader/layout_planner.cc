@@ -61,21 +61,29 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
   const ModelSpec recomputing_spec = enable_recomputation(spec);
   const ModelCosts model(spec);
   const ModelCosts recomputing_model(recomputing_spec);
-  uint64_t reserved_bytes = 0;
-  uint64_t recomputing_bytes = 0;
+  const uint64_t replay_bytes = estimate_replay_record_bytes(model, replay_state_bytes);
+  std::vector<uint64_t> full_bytes;
+  std::vector<uint64_t> recomputing_bytes;
   for (PartitionId partition = 0; partition < map.partition_count; ++partition) {
     const ResourceEstimate estimate = estimate_resources(model, sizes[partition], job_layout);
     layout.add_expected_seconds(static_cast<float>(estimate.core_seconds_per_step));
     layout.add_training_seconds(static_cast<float>(estimate.training_core_seconds));
     layout.add_relative_speeds(targets.empty() ? 1 : static_cast<float>(targets[partition].relative_speed));
-    recomputing_bytes =
-        std::max(recomputing_bytes,
-                 estimate_resources(recomputing_model, sizes[partition], job_layout).reserved_memory_bytes);
-    reserved_bytes = std::max(reserved_bytes, estimate.reserved_memory_bytes);
+    full_bytes.push_back(estimate.reserved_memory_bytes + replay_bytes);
+    recomputing_bytes.push_back(
+        estimate_resources(recomputing_model, sizes[partition], job_layout).reserved_memory_bytes +
+        replay_bytes);
   }
-  const uint64_t min_bytes = std::min(reserved_bytes, recomputing_bytes);
-  layout.set_worker_memory_bytes(min_bytes + estimate_replay_record_bytes(model, replay_state_bytes));
-  layout.set_activation_memory_bytes(reserved_bytes - min_bytes);
+  std::ranges::sort(full_bytes, std::greater());
+  std::ranges::sort(recomputing_bytes, std::greater());
+  const bool can_save_memory = recomputing_bytes.front() < full_bytes.front();
+  const std::vector<uint64_t>& min_bytes = can_save_memory ? recomputing_bytes : full_bytes;
+  layout.set_worker_memory_bytes(min_bytes.front());
+  layout.set_activation_memory_bytes(full_bytes.front() - min_bytes.front());
+  layout.mutable_sorted_memory_bytes()->Add(min_bytes.begin(), min_bytes.end());
+  if (can_save_memory) {
+    layout.mutable_sorted_full_memory_bytes()->Add(full_bytes.begin(), full_bytes.end());
+  }
   return layout;
 }
 

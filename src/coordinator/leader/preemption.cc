@@ -83,7 +83,7 @@ bool has_draining_member(const ClusterState& state, const Job& job) {
 
 bool can_run_after_drain(const ClusterState& state, const Job& job) {
   const proto::Layout& layout = get_target_layout(job);
-  return ClusterCapacity(state, job).count_fitting_workers(layout.worker_memory_bytes()) >=
+  return ClusterCapacity(state, job).count_fitting_workers(get_min_memory_demand(layout)) >=
          layout.partition_map().partition_count();
 }
 

@@ -234,10 +234,10 @@ bool consider_growth(ClusterState& state, Job& job, const SpeedEstimate& estimat
   if (spares.empty()) {
     // Each worker needs less after the growth. This is a lower bound, and apply_move_layout tests the
     // estimate.
-    spares =
-        select_idle_workers(state, job, added_count, members,
-                            {.worker_memory_bytes = job.record.layout().worker_memory_bytes() *
-                                                    members.size() / job.record.requested_worker_count()});
+    const uint64_t min_bytes = get_min_memory_demand(job.record.layout()).get_bytes(members.size() - 1);
+    spares = select_idle_workers(
+        state, job, added_count, members,
+        {.memory = MemoryDemand{min_bytes * members.size() / job.record.requested_worker_count()}});
   }
   for (const std::string& name : spares) {
     if (!has_recent_fault(state, state.workers.at(name))) {

@@ -55,10 +55,10 @@ std::string find_start_error(const ClusterState& state, const Job& job, const Cl
     return fmt::format("the job needs {} workers, but the cluster has {} usable ones{}", partition_count,
                        capacity.get_worker_count(), describe_first_exclusion(state, job));
   }
-  const uint64_t memory_bytes = job.record.layout().worker_memory_bytes();
-  if (const size_t count = capacity.count_fitting_workers(memory_bytes); count < partition_count) {
+  const MemoryDemand memory = get_min_memory_demand(job.record.layout());
+  if (const size_t count = capacity.count_fitting_workers(memory); count < partition_count) {
     return fmt::format("the job needs {} workers with {} of memory each, but only {} have that much",
-                       partition_count, format_byte_count(memory_bytes), count);
+                       partition_count, format_byte_count(memory.largest_bytes), count);
   }
   const std::string error = describe_missing_instruction_set(state, job);
   return error.empty() ? plan_queued_restore(state, job).error : error;
@@ -116,7 +116,7 @@ void handle_worker_shortage(ClusterState& state, Job& job, size_t fitting_count)
 
 void examine_queued_job(ClusterState& state, Job& job, const ClusterCapacity& capacity) {
   attribute_common_crash(state, job);
-  const size_t fitting_count = capacity.count_fitting_workers(job.record.layout().worker_memory_bytes());
+  const size_t fitting_count = capacity.count_fitting_workers(get_min_memory_demand(job.record.layout()));
   update_queue_grace_period(state, job, fitting_count);
   set_stall_reason(state, job, find_start_error(state, job, capacity));
   handle_worker_shortage(state, job, fitting_count);
@@ -128,7 +128,9 @@ void wait_for_new_estimate(ClusterState& state, Job& job) {
   job.queue_reason = job.generation.move->cause;
 }
 
-bool try_start_job(ClusterState& state, Job& job) {
+// `memory_delay` is that of an earlier job, or is set to this one's. No later job starts meanwhile, because a
+// preempted one would take its memory back.
+bool try_start_job(ClusterState& state, Job& job, std::string& memory_delay) {
   std::vector<std::string> workers(get_planned_partition_count(job));
   if (!fill_vacancies(state, job, workers)) {
     return false;
@@ -141,6 +143,14 @@ bool try_start_job(ClusterState& state, Job& job) {
     change_record(state, job).mutable_layout()->clear_version();
     mark_job_changed(state, job);
     wait_for_new_estimate(state, job);
+    return false;
+  }
+  if (memory_delay.empty()) {
+    memory_delay = find_memory_delay(state, job, workers, job.record.layout());
+  }
+  if (!memory_delay.empty()) {
+    job.queue_position = 1;
+    job.queue_reason = memory_delay;
     return false;
   }
   const bool is_recovery = has_job_run(job);
@@ -238,7 +248,7 @@ void apply_decision(ClusterState& state, SchedulingInput& input, const Schedulin
 
 // A job that cannot start after all, as while its memory is estimated again, keeps its turn: its workers stay
 // idle for the rest of this pass.
-void start_entry(ClusterState& state, SchedulingInput& input, size_t index) {
+void start_entry(ClusterState& state, SchedulingInput& input, size_t index, std::string& memory_delay) {
   SchedulingEntry& entry = input.entries[index];
   entry.phase = SchedulingPhase::kUnpreemptible;
   input.idle_worker_count -= entry.worker_count;
@@ -252,7 +262,7 @@ void start_entry(ClusterState& state, SchedulingInput& input, size_t index) {
     if (count_workers_to_add(state, job) > 0 && try_begin_resize(state, job)) {
       set_overtake_count(state, job, 0);
     }
-  } else if (try_start_job(state, job)) {
+  } else if (try_start_job(state, job, memory_delay)) {
     set_overtake_count(state, job, 0);
     entry.phase = SchedulingPhase::kWithinSlice;
   }
@@ -264,8 +274,12 @@ void schedule_queued_jobs(ClusterState& state) {
   const ClusterCapacity capacity(state);
   const bool has_dataset_error = std::ranges::any_of(
       state.workers, [](const auto& item) { return !item.second.probe_errors.dataset_errors().empty(); });
+  std::string memory_delay;
   for (const std::string& job_id : state.unfinished_job_ids) {
     Job& job = state.jobs.at(job_id);
+    if (job.generation.outage && memory_delay.empty()) {
+      memory_delay = job.generation.outage->memory_delay;
+    }
     if (job.record.state() != proto::JobRecord::QUEUED || has_final_manifest(job)) {
       continue;
     }
@@ -288,7 +302,7 @@ void schedule_queued_jobs(ClusterState& state) {
     const proto::Layout& layout = is_requesting_workers(job) ? job.record.layout() : get_target_layout(job);
     return !select_workers_for_layout(state, job, layout, released_job_ids).empty();
   };
-  input.start_entry = [&](size_t index) { start_entry(state, input, index); };
+  input.start_entry = [&](size_t index) { start_entry(state, input, index, memory_delay); };
   const UsageMap usage = read_usage(state);
   while (true) {
     const SchedulingDecision decision = decide_schedule(input, usage);
@@ -305,7 +319,7 @@ bool is_any_job_waiting_for_workers(const ClusterState& state) {
     const proto::Layout& layout = get_target_layout(job);
     return is_job_in_queue(job) ||
            (count_workers_to_add(state, job) > 0 &&
-            ClusterCapacity(state, job).count_fitting_workers(layout.worker_memory_bytes()) >=
+            ClusterCapacity(state, job).count_fitting_workers(get_min_memory_demand(layout)) >=
                 layout.partition_map().partition_count());
   });
 }

@@ -214,7 +214,7 @@ MetadataWrite make_worker_write(const ClusterState& state, const std::string& na
   record.mutable_cached_partition_hashes()->Assign(worker->cached_partition_hashes.begin(),
                                                    worker->cached_partition_hashes.end());
   record.set_is_lost(worker->status == WorkerStatus::kLost);
-  record.set_retained_memory_bytes(get_unreleasable_memory_bytes(state, *worker));
+  record.set_retained_memory_bytes(worker->retained_memory_bytes);
   record.set_fault_count(worker->faults.fault_count);
   record.set_broken_link_count(worker->faults.broken_link_count);
   record.set_is_excluded(worker->faults.is_excluded);

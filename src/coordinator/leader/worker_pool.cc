@@ -28,57 +28,6 @@ std::vector<uint64_t> compute_partition_hashes(const Job& job) {
   return hashes;
 }
 
-// The workers of a pool share the memory of a host, or the limit of a cgroup.
-struct MemoryLimit {
-  std::string pool;
-  uint64_t byte_count = 0;
-};
-
-// Each pool contains the next one.
-std::vector<MemoryLimit> list_memory_limits(const proto::WorkerInfo& info) {
-  std::vector<MemoryLimit> limits = {{info.host_id(), info.memory_bytes()}};
-  const auto add_cgroup = [&](uint64_t cgroup_id, uint64_t byte_count) {
-    limits.push_back({fmt::format("{}/{}", info.host_id(), cgroup_id), byte_count});
-  };
-  for (const proto::WorkerInfo::CgroupLimit& limit : info.outer_cgroup_limits()) {
-    add_cgroup(limit.cgroup_id(), limit.memory_limit_bytes());
-  }
-  if (info.memory_limit_bytes() > 0) {
-    add_cgroup(info.memory_cgroup_id(), info.memory_limit_bytes());
-  }
-  return limits;
-}
-
-void subtract_memory(const Worker& worker, uint64_t byte_count, std::map<std::string, uint64_t>& free_bytes) {
-  for (const MemoryLimit& limit : list_memory_limits(worker.info)) {
-    uint64_t& pool_bytes = free_bytes[limit.pool];
-    pool_bytes -= std::min(pool_bytes, byte_count);
-  }
-}
-
-// By pool, without what `job` itself and the jobs `released_job_ids` reserve. A lost member keeps its
-// reservation, because it gets its partition back when it returns.
-std::map<std::string, uint64_t> compute_free_memory(const ClusterState& state, const Job& job,
-                                                    const std::set<std::string>& released_job_ids = {}) {
-  std::map<std::string, uint64_t> free_bytes;
-  for (const auto& [name, worker] : state.workers) {
-    if (worker.status != WorkerStatus::kLost) {
-      for (MemoryLimit& limit : list_memory_limits(worker.info)) {
-        free_bytes.emplace(std::move(limit.pool), limit.byte_count);
-      }
-    }
-  }
-  for (const auto& [name, worker] : state.workers) {
-    const bool is_released = worker.job_id == job.record.job_id() || released_job_ids.contains(worker.job_id);
-    if (const uint64_t byte_count = std::max(get_unreleasable_memory_bytes(state, worker),
-                                             is_released ? 0 : compute_worker_reservation(state, worker));
-        byte_count > 0) {
-      subtract_memory(worker, byte_count, free_bytes);
-    }
-  }
-  return free_bytes;
-}
-
 PlacementCandidate make_candidate(const ClusterState& state, const Worker& worker) {
   const proto::WorkerInfo& info = worker.info;
   PlacementCandidate candidate = {info.name(), info.machine(), "", info.instruction_set(),
@@ -92,17 +41,38 @@ PlacementCandidate make_candidate(const ClusterState& state, const Worker& worke
   return candidate;
 }
 
-PlacementRequest make_placement_request(const Job& job, const proto::Layout& layout, size_t worker_count) {
+PlacementRequest make_placement_request(const Job& job, MemoryDemand memory, size_t worker_count) {
   return {.worker_count = worker_count,
-          .worker_memory_bytes = layout.worker_memory_bytes(),
+          .memory = memory,
           .instruction_set = job.record.members().empty() ? "" : job.record.members(0).instruction_set()};
 }
 
+// `request` then asks for further workers beside `workers`.
 void subtract_worker_memory(const ClusterState& state, const std::vector<std::string>& workers,
-                            const proto::Layout& layout, std::map<std::string, uint64_t>& free_bytes) {
+                            PlacementRequest& request, std::map<std::string, uint64_t>& free_bytes) {
   for (const std::string& name : workers) {
-    subtract_memory(state.workers.at(name), layout.worker_memory_bytes(), free_bytes);
+    for (const MemoryLimit& limit : list_memory_limits(state.workers.at(name).info)) {
+      uint64_t& pool_bytes = free_bytes[limit.pool];
+      pool_bytes -= std::min(pool_bytes, request.memory.get_bytes(request.pool_worker_counts[limit.pool]++));
+    }
   }
+}
+
+bool has_free_memory(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
+                     MemoryDemand memory) {
+  std::vector<PlacementCandidate> candidates;
+  candidates.reserve(workers.size());
+  for (const std::string& name : workers) {
+    candidates.push_back(make_candidate(state, state.workers.at(name)));
+  }
+  return select_workers({workers.size(), memory}, candidates, compute_free_memory(state, job)).size() ==
+         workers.size();
+}
+
+bool must_recompute_activations(const ClusterState& state, const Job& job,
+                                const std::vector<std::string>& workers, const proto::Layout& layout) {
+  return layout.activation_memory_bytes() > 0 &&
+         !has_free_memory(state, job, workers, get_memory_demand(layout, /*recomputes_activations=*/false));
 }
 
 // That of the partition's latest member, or empty if the job has not run on this many partitions.
@@ -233,12 +203,10 @@ std::vector<std::string> select_idle_workers(const ClusterState& state, const Jo
   std::ranges::stable_partition(candidates, &PlacementCandidate::has_cached_shards);
   // Neighboring partitions then share a machine.
   std::ranges::stable_sort(candidates, {}, &PlacementCandidate::machine);
-  proto::Layout layout;
-  layout.set_worker_memory_bytes(
-      spare_request.worker_memory_bytes.value_or(job.record.layout().worker_memory_bytes()));
   std::map<std::string, uint64_t> free_bytes = compute_free_memory(state, job);
-  subtract_worker_memory(state, kept_workers, layout, free_bytes);
-  PlacementRequest request = make_placement_request(job, layout, worker_count);
+  PlacementRequest request = make_placement_request(
+      job, spare_request.memory.value_or(get_min_memory_demand(job.record.layout())), worker_count);
+  subtract_worker_memory(state, kept_workers, request, free_bytes);
   request.link_failure_counts = job.failed_placements.link_failure_counts;
   request.rejects_failed_links = can_shrink(job);
   for (const std::string& name : kept_workers) {
@@ -271,10 +239,10 @@ std::vector<std::string> select_workers_for_layout(const ClusterState& state, co
     }
   }
   const size_t partition_count = layout.partition_map().partition_count();
-  PlacementRequest request = make_placement_request(job, layout, partition_count);
+  PlacementRequest request = make_placement_request(job, get_min_memory_demand(layout), partition_count);
   std::map<std::string, uint64_t> free_bytes = compute_free_memory(state, job, released_job_ids);
   std::vector<std::string> workers = select_workers(request, members, free_bytes);
-  subtract_worker_memory(state, workers, layout, free_bytes);
+  subtract_worker_memory(state, workers, request, free_bytes);
   request.worker_count -= workers.size();
   std::ranges::move(select_workers(request, others, std::move(free_bytes)), std::back_inserter(workers));
   return workers.size() == partition_count ? workers : std::vector<std::string>();
@@ -295,50 +263,19 @@ void record_cached_partitions(ClusterState& state, const Job& job) {
 
 bool has_memory_for_layout(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
                            const proto::Layout& layout) {
-  std::vector<PlacementCandidate> candidates;
-  candidates.reserve(workers.size());
-  for (const std::string& name : workers) {
-    candidates.push_back(make_candidate(state, state.workers.at(name)));
-  }
-  return select_workers({workers.size(), layout.worker_memory_bytes()}, candidates,
-                        compute_free_memory(state, job))
-             .size() == workers.size();
+  return has_free_memory(state, job, workers, get_min_memory_demand(layout));
 }
 
 void choose_recomputation(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
                           proto::Layout& layout) {
-  proto::Layout full_layout;
-  full_layout.set_worker_memory_bytes(layout.worker_memory_bytes() + layout.activation_memory_bytes());
-  layout.set_recomputes_activations(layout.activation_memory_bytes() > 0 &&
-                                    !has_memory_for_layout(state, job, workers, full_layout));
+  layout.set_recomputes_activations(must_recompute_activations(state, job, workers, layout));
 }
 
-uint64_t get_reserved_memory_bytes(const proto::Layout& layout) {
-  return layout.worker_memory_bytes() +
-         (layout.recomputes_activations() ? 0 : layout.activation_memory_bytes());
-}
-
-uint64_t compute_worker_reservation(const ClusterState& state, const Worker& worker) {
-  if (worker.job_id.empty()) {
-    return 0;
-  }
-  const Job& job = state.jobs.at(worker.job_id);
-  const std::optional<Move>& move = job.generation.move;
-  const uint64_t present_bytes = get_reserved_memory_bytes(job.record.layout());
-  // The next generation recomputes activations if it must.
-  return move && move->layout.worker_memory_bytes() > present_bytes &&
-                 std::ranges::count(move->workers, worker.info.name()) > 0
-             ? move->layout.worker_memory_bytes()
-             : present_bytes;
-}
-
-// A silent member still has its job's reservation.
-uint64_t get_unreleasable_memory_bytes(const ClusterState& state, const Worker& worker) {
-  const bool is_silent =
-      worker.job_id.empty() && has_lasted(state, worker.heartbeat_time, get_timeouts(state).report);
-  return worker.status != WorkerStatus::kLive || !worker.hang_reason.empty() || is_silent
-             ? worker.retained_memory_bytes
-             : 0;
+std::string find_memory_delay(const ClusterState& state, const Job& job,
+                              const std::vector<std::string>& workers, const proto::Layout& layout) {
+  return describe_pending_release(
+      state, job, workers,
+      get_memory_demand(layout, must_recompute_activations(state, job, workers, layout)));
 }
 
 std::map<std::string, uint32_t> compute_core_shares(const ClusterState& state) {
@@ -387,14 +324,13 @@ ClusterCapacity::ClusterCapacity(const ClusterState& state, const Job& job) {
   }
 }
 
-size_t ClusterCapacity::count_fitting_workers(uint64_t worker_memory_bytes) const {
+size_t ClusterCapacity::count_fitting_workers(MemoryDemand memory) const {
   size_t worker_count = 0;
   std::vector<size_t> inner_counts(pools_.size());
   for (size_t index = pools_.size(); index-- > 0;) {
     const MemoryPool& pool = pools_[index];
     (pool.outer_index ? inner_counts[*pool.outer_index] : worker_count) +=
-        std::min(pool.worker_count + inner_counts[index],
-                 pool.memory_bytes / std::max<uint64_t>(worker_memory_bytes, 1));
+        memory.count_fitting_workers(pool.memory_bytes, pool.worker_count + inner_counts[index]);
   }
   return worker_count;
 }

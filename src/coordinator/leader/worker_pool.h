@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/leader/cluster_state.h"
+#include "coordinator/leader/memory_accounting.h"
 
 namespace halograph {
 
@@ -24,8 +25,8 @@ struct SpareRequest {
   // Of equally reliable workers, those are preferred that have one of these partitions cached.
   std::set<uint64_t> partition_hashes;
   std::string instruction_set;  // required, unless it is empty
-  // For each kept and selected worker, instead of that of the job's layout.
-  std::optional<uint64_t> worker_memory_bytes;
+  // Of the kept and selected workers, instead of that of the job's layout.
+  std::optional<MemoryDemand> memory;
 };
 
 // Up to `worker_count` idle workers for `job`, beside `kept_workers`, whose hosts have the memory.
@@ -54,14 +55,9 @@ bool has_memory_for_layout(const ClusterState& state, const Job& job, const std:
 void choose_recomputation(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
                           proto::Layout& layout);
 
-// What each member of a job with `layout` takes from its pool.
-uint64_t get_reserved_memory_bytes(const proto::Layout& layout);
-
-// What the worker's job needs on it, now or after its pending move.
-uint64_t compute_worker_reservation(const ClusterState& state, const Worker& worker);
-
-// The worker's retained_memory_bytes, unless it can be expected to free them when it is told to.
-uint64_t get_unreleasable_memory_bytes(const ClusterState& state, const Worker& worker);
+// Why a generation with `layout` must not start on `workers` yet, or empty. See describe_pending_release.
+std::string find_memory_delay(const ClusterState& state, const Job& job,
+                              const std::vector<std::string>& workers, const proto::Layout& layout);
 
 // Each worker's cores divided by the workers that share them. Workers that are lost count too, so a crash
 // does not change a job's threads.
@@ -83,8 +79,8 @@ class ClusterCapacity {
   size_t get_worker_count() const { return worker_count_; }
   uint64_t get_largest_memory_limit() const { return largest_memory_limit_; }
 
-  // How many workers can each have `worker_memory_bytes` at once.
-  size_t count_fitting_workers(uint64_t worker_memory_bytes) const;
+  // How many workers can have their `memory` at once.
+  size_t count_fitting_workers(MemoryDemand memory) const;
 
  private:
   struct MemoryPool {

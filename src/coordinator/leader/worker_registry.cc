@@ -71,13 +71,18 @@ void apply_storage_status(ClusterState& state, Worker& worker, const proto::Hear
 // `charged_bytes` are the unreleasable ones before this heartbeat.
 void apply_memory_status(ClusterState& state, Worker& worker, const proto::Heartbeat& heartbeat,
                          uint64_t charged_bytes) {
-  if (!heartbeat.is_job_loaded()) {
+  const uint64_t retained_bytes = worker.retained_memory_bytes;
+  worker.loaded_job_id = heartbeat.loaded_job_id();
+  if (worker.loaded_job_id.empty()) {
     worker.retained_memory_bytes = 0;
-  } else if (worker.partition) {
+  } else if (worker.partition && worker.loaded_job_id == worker.job_id) {
     worker.retained_memory_bytes = compute_worker_reservation(state, worker);
+    worker.reservation_time = state.now;
+  }
+  if (worker.retained_memory_bytes != retained_bytes) {
+    state.pending.changed_workers.insert(worker.info.name());
   }
   if (get_unreleasable_memory_bytes(state, worker) != charged_bytes) {
-    state.pending.changed_workers.insert(worker.info.name());
     mark_membership_changed(state);
   }
 }

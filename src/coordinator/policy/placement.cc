@@ -45,11 +45,12 @@ std::vector<std::string> select_workers(const PlacementRequest& request,
     }
   };
   std::ranges::for_each(request.kept_machines, add_machine);
+  std::map<std::string, size_t> ranks = request.pool_worker_counts;
   const auto has_memory = [&](const std::string& pool) {
-    return free_memory_bytes[pool] >= request.worker_memory_bytes;
+    return free_memory_bytes[pool] >= request.memory.get_bytes(ranks[pool]);
   };
   const auto take_memory = [&](const std::string& pool) {
-    free_memory_bytes[pool] -= request.worker_memory_bytes;
+    free_memory_bytes[pool] -= request.memory.get_bytes(ranks[pool]++);
   };
   std::set<size_t> indices;
   for (const uint32_t max_failure_count : {0U, 1U, request.rejects_failed_links ? 1U : UINT32_MAX}) {

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/policy/memory_demand.h"
+
 namespace halograph {
 
 struct PlacementCandidate {
@@ -27,7 +29,7 @@ using LinkFailureCounts = std::map<std::string, std::map<std::string, uint32_t>>
 
 struct PlacementRequest {
   size_t worker_count = 0;
-  uint64_t worker_memory_bytes = 0;
+  MemoryDemand memory;
   // Preferred, because another one changes the job's numbers. Empty means the most common one.
   std::string instruction_set;
   // A candidate comes last if its machine has had link failures with a selected one or one of kept_machines.
@@ -35,6 +37,8 @@ struct PlacementRequest {
   std::vector<std::string> kept_machines;
   // It is then not selected at all after two. A single one may have been the fault of one worker.
   bool rejects_failed_links = false;
+  // By pool: the job's workers whose memory has already been subtracted.
+  std::map<std::string, size_t> pool_worker_counts;
 };
 
 // Returns up to request.worker_count of `candidates`, spread evenly over machines so that few of them fail

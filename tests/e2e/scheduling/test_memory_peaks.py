@@ -35,13 +35,17 @@ def assert_training_within_reservation(directory, arrays, flags):
     assert summary["peak_worker_memory_bytes"] <= summary["estimated_worker_memory_bytes"]
 
 
-def read_peak_bytes(cluster):
-    """The highest peak of the running workers."""
+def list_peak_bytes(cluster):
     statuses = (
         Path(f"/proc/{cluster.processes[name]['pid']}/status").read_text()
         for name in cluster.get_process_names("worker")
     )
-    return max(int(re.search(r"VmHWM:\s*(\d+)", status)[1]) for status in statuses) << 10
+    return [int(re.search(r"VmHWM:\s*(\d+)", status)[1]) << 10 for status in statuses]
+
+
+def read_peak_bytes(cluster):
+    """The highest peak of the running workers."""
+    return max(list_peak_bytes(cluster))
 
 
 def get_reserved_bytes(cluster, job_id):
@@ -158,9 +162,7 @@ def test_paused_member_of_a_cancelled_job_keeps_its_memory(start_cluster, reques
 
 
 @pytest.mark.private_namespaces
-@pytest.mark.xfail(strict=True, **KNOWN_ISSUE)
 def test_host_admits_a_job_whose_partitions_fit_together(start_cluster, request, tmp_path):
-    """Every worker reserves the memory of the largest partition, as in the main job on 1,000 workers."""
     dataset = prepare_arrays(tmp_path, make_arrays_with_a_core(96_000))
     flags = (
         "--workers",
@@ -179,7 +181,10 @@ def test_host_admits_a_job_whose_partitions_fit_together(start_cluster, request,
     announce_memory_limit(request, 1.1 * total_bytes)
     cluster = start_cluster(workers_per_machine=8)
 
-    cluster.run_command("submit", dataset, *flags)
+    job_id = cluster.run_command("submit", dataset, *flags).stdout.strip()
+    cluster.wait_for_progress(job_id, lambda progress: progress["step"] >= 2)
+
+    assert sum(list_peak_bytes(cluster)) <= total_bytes
 
 
 def test_owner_of_rows_that_all_partitions_read_stays_within_the_reservation(tmp_path):
