@@ -23,7 +23,7 @@ The least busy times of a step on that graph, in ms, one run each on a loaded ho
 | GCN | 3.9 | 1.0 to 1.4 | No |
 | GAT | 28 | 17 to 19 | No |
 
-**Limit.** With `--hidden 256` the last layer transforms all rows first, which the estimate does not follow. It then overestimates the dense partition. An independent retest showed that this hid a worker that ran for a quarter of the time. Starvation needs no estimate, so it now counts as the slowdown, up to what the estimate would give with the job's lowest density. A slow processor can still hide there.
+**Limit.** With `--hidden 256` the last layer transforms all rows first, which the estimate does not follow. It then overestimates the dense partition. An independent retest showed that this hid a worker that ran for a quarter of the time. Starvation needs no estimate, so it now counts as the slowdown, up to what the estimate would give with the job's lowest density. A slow processor [needed a measurement of its own](slow-processor-hid-behind-training-nodes.md).
 
 **Cost.** Four bytes per partition in a job's layout. A job that 0.4.0 planned keeps its old estimate until its partition map changes.
 

@@ -8,6 +8,7 @@
 #include "collective/all_to_all.h"
 #include "kernels/instruction_set.h"
 #include "model/activation_schedule.h"
+#include "model/architecture.h"
 #include "model/optimizer.h"
 #include "model/tile_scheduler.h"
 #include "model/whitening_layout.h"
@@ -180,11 +181,10 @@ double estimate_core_seconds(const JobShape& job) {
   const double input_weights = std::min(job.weights, 2 * job.features * job.hidden);
   const double halo_products =
       job.points * job.hidden * job.hidden * (job.is_stale && job.spec.config.correction ? 2 : 1);
-  // The loss skips the other nodes, and so can the last layer of a convolution.
+  // The loss skips the other nodes, and so can the last layer.
   const double loss_rows = job.owned_rows * job.training_share;
-  const double output_weights = job.spec.pairs || !job.is_convolution
-                                    ? 0
-                                    : std::min(job.weights - input_weights, 2 * job.hidden * job.outputs);
+  const double output_weights =
+      std::min(job.weights - input_weights, static_cast<double>(job.model.output_weight_count));
   const double multiply_adds = job.owned_rows * (3 * (job.weights - output_weights) - input_weights) +
                                loss_rows * 3 * output_weights + job.received.all * halo_products;
   const double coded_values =
@@ -241,6 +241,24 @@ double estimate_model_state_bytes(const ModelCosts& model) {
          get_whitening_sizes(model.spec).state_bytes;
 }
 
+// Attention needs the last layer's products of all sources, and a decoder those of all endpoints.
+size_t count_output_weights(const ModelSpec& spec) {
+  if (spec.pairs || spec.program ||
+      !(is_linear_in_neighbors(spec.config) ||
+        get_architecture(spec).edge_features == EdgeFeatureUse::kMessages)) {
+    return 0;
+  }
+  const std::string layer_prefix = format_layer_key(static_cast<int>(spec.config.layers) - 1, "");
+  const std::string head_prefix = std::string(kHeadName) + ".";
+  size_t weight_count = 0;
+  for (const TensorLayout& tensor : get_tensor_layouts(spec)) {
+    if (tensor.key.starts_with(layer_prefix) || tensor.key.starts_with(head_prefix)) {
+      weight_count += tensor.element_count;
+    }
+  }
+  return weight_count;
+}
+
 }  // namespace
 
 ExchangeCounts bound_exchange_counts(const PartitionSize& partition, double training_share) {
@@ -277,7 +295,10 @@ ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& 
   return estimate_resources(ModelCosts(spec), partition, layout, counts);
 }
 
-ModelCosts::ModelCosts(const ModelSpec& model_spec) : spec(model_spec), weight_count(get_weight_count(spec)) {
+ModelCosts::ModelCosts(const ModelSpec& model_spec)
+    : spec(model_spec),
+      weight_count(get_weight_count(spec)),
+      output_weight_count(count_output_weights(spec)) {
   if (const auto& compiled = spec.program) {
     const bool has_steps = spec.config.steps != 0;
     evaluation_cost = program::compute_pass_cost(compiled->graph, compiled->evaluation_schedule);

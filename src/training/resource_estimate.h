@@ -56,6 +56,7 @@ struct ModelCosts {
 
   const ModelSpec& spec;
   size_t weight_count;
+  size_t output_weight_count;  // those that a step may apply to the training nodes alone
   // Only of a program. The step of a job without steps is its evaluation.
   std::optional<program::PassCost> step_cost;
   program::PassCost evaluation_cost;

@@ -188,7 +188,7 @@ void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
   StepLoop({environment_.runtime, run, *graph_->trainer, mesh, checkpoint_writer_,
             graph_->pool->get_thread_count(), config.checkpoint_interval, options_.checkpoint_period,
             options_.history_piece_record_count, options_.min_cache_segment_bytes, checkpoint_timer_,
-            notify_change_, environment_.get_thread_times})
+            notify_change_, environment_.get_thread_times, environment_.measure_reference_time})
       .run_to_completion();
 }
 

@@ -112,6 +112,7 @@ void StepLoop::run_to_completion() {
   }
   while (!context_.trainer.is_finished()) {
     wait_while_paused();
+    report_reference_time();
     run_step();
   }
   if (is_stop_step(get_step())) {
@@ -343,6 +344,17 @@ void StepLoop::save_final_checkpoint() {
   });
   writer.add_pieces(std::move(payloads), /*is_last=*/true);
   context_.notify_change();
+}
+
+void StepLoop::report_reference_time() {
+  constexpr std::chrono::milliseconds kMinInterval{250};
+  if (const Instant now = context_.runtime.get_time(); now >= next_reference_time_) {
+    next_reference_time_ = now + kMinInterval;
+    const auto seconds = static_cast<float>(convert_to_seconds(context_.measure_reference_time()));
+    context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
+      report.set_reference_seconds(seconds);
+    });
+  }
 }
 
 // One update, because a heartbeat attributes the summary to the report's step.

@@ -32,6 +32,7 @@ struct StepLoopContext {
   // Called after a change that the leader waits for.
   std::function<void()> notify_change;
   std::function<ThreadTimes()> get_thread_times;
+  std::function<Duration()> measure_reference_time;
 };
 
 class StepLoop {
@@ -57,6 +58,7 @@ class StepLoop {
   void save_checkpoint(const RunControls& controls, Duration time_since_snapshot);
   void save_final_checkpoint();
   void report_step();
+  void report_reference_time();
   PiecePayload make_model_payload(Bytes model_state) const;
   PiecePayload make_cache_payload(Bytes cache_state) const;
   void report_checkpoint_cost(double cost_seconds);
@@ -66,6 +68,7 @@ class StepLoop {
   Step first_step_;
   std::optional<Step> snapshot_step_;  // the latest of this run
   bool has_waited_for_commit_ = false;
+  Instant next_reference_time_ = Instant::min();
 };
 
 }  // namespace halograph

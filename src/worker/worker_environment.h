@@ -62,6 +62,8 @@ struct WorkerEnvironment {
   std::function<void(proto::WorkerInfo&)> describe_cores = [](proto::WorkerInfo& /*info*/) {};
   // The totals of the calling thread.
   std::function<ThreadTimes()> get_thread_times = [] { return ThreadTimes{}; };
+  // As in processor_speed.h, or 0 if unknown.
+  std::function<Duration()> measure_reference_time = [] { return Duration{}; };
   std::function<ComputeProgress()> get_compute_progress = read_compute_progress;
 };
 

@@ -1,5 +1,4 @@
 // The work per partition with which the leader compares its workers' busy times.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "coordinator/leader/layout_planner.h"
@@ -10,7 +9,7 @@ namespace halograph {
 namespace {
 
 // Four partitions of a grid with 172 classes. A quarter of its nodes are training nodes.
-proto::Layout make_grid_layout(int64_t hidden) {
+proto::Layout make_grid_layout(int64_t hidden, const std::string& model = "sage") {
   constexpr uint32_t kSide = 64;
   constexpr uint32_t kNodeCount = kSide * kSide;
   const PreparedGraph graph(kNodeCount, make_grid_endpoints(kSide));
@@ -25,7 +24,7 @@ proto::Layout make_grid_layout(int64_t hidden) {
   const TemporaryDirectory directory;
   prepare_dataset({.input_path = input_directory, .output_directory = directory.get_path() / "dataset"});
   const std::unique_ptr<Dataset> dataset = open_dataset(directory.get_path() / "dataset");
-  return make_layout(*dataset, resolve_job_config({.layers = 2, .hidden = hidden}, 1),
+  return make_layout(*dataset, resolve_job_config({.model = model, .layers = 2, .hidden = hidden}, 1),
                      compute_partition_map(*dataset, 4));
 }
 
@@ -45,6 +44,7 @@ class ExpectedWorkTest : public LeaderTest {
         set_step_timing(name, step_, name == "a" ? 0.35 : 0.1)
             .set_cpu_seconds(name == "a" ? cpu_seconds : 0.1F);
         edit_run(name).mutable_recent_steps(0)->set_is_fresh(is_fresh_);
+        edit_run(name).set_reference_seconds(name == "a" ? 1e-5F * processor_slowdown_ : 1e-5F);
         edit_run(name).set_training_density(name == training_worker ? 4 : 0);
       }
       advance_seconds(1);
@@ -54,6 +54,7 @@ class ExpectedWorkTest : public LeaderTest {
 
   Step step_ = 0;
   bool is_fresh_ = false;
+  float processor_slowdown_ = 1;  // of worker "a"
 };
 
 TEST_F(ExpectedWorkTest, DependsOnWhereTheTrainingNodesAre) {
@@ -66,12 +67,18 @@ TEST_F(ExpectedWorkTest, StarvedOwnerOfTheTrainingNodesIsNamed) {
   EXPECT_TRUE(is_first_worker_named(/*training_worker=*/"a", /*cpu_seconds=*/0.12));
 }
 
-// Expected to fail (docs/known-issues.md): in such a fresh step, a healthy owner is 1.4 times as busy.
+// In such a fresh step, a healthy owner is 1.4 times as busy.
 TEST_F(ExpectedWorkTest, SlowProcessorOfTheOwnerOfTheTrainingNodesIsNamed) {
   *change_record(state_, get_job()).mutable_layout() = make_grid_layout(/*hidden=*/256);
   is_fresh_ = true;
-  const bool is_named = is_first_worker_named(/*training_worker=*/"a");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_named), "is_named");
+  processor_slowdown_ = 3.5 / 1.4;
+  EXPECT_TRUE(is_first_worker_named(/*training_worker=*/"a"));
+}
+
+// Both linear maps of its last layer, and its head, skip the other nodes.
+TEST_F(ExpectedWorkTest, HealthyOwnerOfTheTrainingNodesIsNotNamedWithGin) {
+  *change_record(state_, get_job()).mutable_layout() = make_grid_layout(/*hidden=*/256, "gin");
+  EXPECT_FALSE(is_first_worker_named(/*training_worker=*/"a"));
 }
 
 }  // namespace

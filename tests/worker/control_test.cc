@@ -159,6 +159,14 @@ TEST_F(WorkerControlTest, EachMemberReportsItsDensityOfTrainingNodes) {
   }
 }
 
+TEST_F(WorkerControlTest, EachMemberReportsTheSpeedOfItsProcessor) {
+  start_workers();
+  run_until_checkpoint(1);
+  for (const size_t index : members_) {
+    EXPECT_GT(get_heartbeat(index).run().reference_seconds(), 0);
+  }
+}
+
 TEST_F(WorkerControlTest, AShutdownSavesACheckpointAndWaitsForTheLeader) {
   config_.steps = kUnreachableStepCount;
   start_workers();

@@ -15,6 +15,7 @@
 #include "tests/support/wait_until.h"
 #include "tests/worker/delaying_mesh.h"
 #include "tests/worker/scripted_leader.h"
+#include "worker/processor_speed.h"
 #include "worker/worker.h"
 
 namespace halograph {
@@ -72,6 +73,7 @@ class WorkerFixture : public NetworkFixture {
     environment.make_peer_mesh = [this](ConnectionPool& pool, Runtime& runtime, MeshMembership membership) {
       return std::make_unique<DelayingMesh>(make_peer_mesh(pool, runtime, std::move(membership)), gate_);
     };
+    environment.measure_reference_time = measure_reference_time;
     node.worker = std::make_unique<Worker>(options, environment);
     ASSERT_TRUE(
         wait_until([&] { return get_heartbeat(index).worker().address() == node.network->get_address(); }));

@@ -22,6 +22,7 @@
 #include "net/tcp_network.h"
 #include "worker/directory_ownership.h"
 #include "worker/operating_system.h"
+#include "worker/processor_speed.h"
 
 namespace halograph {
 namespace {
@@ -185,6 +186,7 @@ void run_worker(const WorkerArguments& arguments) {
   environment.release_freed_pages = release_freed_pages;
   environment.describe_cores = describe_cores;
   environment.get_thread_times = read_thread_times;
+  environment.measure_reference_time = measure_reference_time;
   WorkerOptions options = make_worker_options(arguments, cluster);
   options.info.set_transfer_url(
       fmt::format("{}://{}", is_loopback_host(listen_host) ? "http" : "https",

@@ -75,6 +75,7 @@ void fill_measurements(const proto::RunReport& report, Step step, PartitionTimin
   timing.cpu_seconds = measured.cpu_seconds();
   timing.run_queue_seconds = measured.run_queue_seconds();
   timing.round_trip_seconds = measured.round_trip_seconds();
+  timing.reference_seconds = report.reference_seconds();
 }
 
 // Returns null unless every partition has reported a step.

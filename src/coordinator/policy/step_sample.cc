@@ -94,6 +94,7 @@ std::optional<StepSample> make_step_sample(Step step, Instant time, std::span<co
                                     return timing.busy_seconds + timing.wait_seconds;
                                   })};
 
+  const double median_reference_seconds = compute_median_of(timings, &PartitionTiming::reference_seconds);
   const double median_seconds = compute_median(own_seconds);
   const double min_busy_seconds =
       std::max(median_seconds + kMinimumDelaySeconds, kBusyStepShare * sample.step_seconds);
@@ -104,10 +105,12 @@ std::optional<StepSample> make_step_sample(Step step, Instant time, std::span<co
       std::max({kRoundTripRatio * compute_median_of(timings, &PartitionTiming::round_trip_seconds),
                 kMinimumDelaySeconds, kRoundTripStepShare * usual_step_seconds});
   for (size_t index = 0; index < timings.size(); ++index) {
-    // Starvation needs no estimate, so it decides within that one's uncertainty.
+    // Starvation and the processor's speed need no estimate, so they decide within that one's uncertainty.
+    const double processor_slowdown =
+        std::max(divide_or_zero(timings[index].reference_seconds, median_reference_seconds), 1.0);
     PartitionObservation observation{
         .critical_seconds = busy_seconds[index],
-        .slowdown = std::clamp(starvations[index], slowdowns[index],
+        .slowdown = std::clamp(starvations[index] * processor_slowdown, slowdowns[index],
                                slowdowns[index] * timings[index].max_overestimate),
         .starvation = starvations[index]};
     const double threshold = observation.starvation > kStarvedRatio ? kStarvedSlowdown : kStragglerSlowdown;

@@ -22,6 +22,8 @@ struct PartitionTiming {
   double cpu_seconds = 0;
   double run_queue_seconds = 0;
   double round_trip_seconds = 0;
+  // As in proto::RunReport, or 0 if unknown.
+  double reference_seconds = 0;
 
   // Proportional to the partition's work.
   double expected_seconds = 1;
