@@ -27,7 +27,6 @@ constexpr double kBytesPerListedEdge = 5;
 // While edges are condensed, and then as a term of a sum, of its transpose and of the set-up log.
 constexpr double kSetupBytesPerCutEdge = 30;
 constexpr double kBytesPerCondensedCutEdge = 24;
-constexpr double kPredictorBytesPerSavedByte = 10;  // with two copies in snapshots
 
 // A worker holds the sent and the received frames of a round, and at times those of the next round.
 double count_frame_copies(const JobShape& job) { return job.is_upper_bound ? 3 : 2; }
@@ -235,9 +234,18 @@ double get_retained_bytes(double byte_count) {
   return should_release_pages(static_cast<size_t>(byte_count)) ? 0 : byte_count;
 }
 
+// For each phase, a predictor has a bf16 sample with its fp32 projection, plain and packed, and two square
+// matrices, which do not shrink with a small partition. Two snapshots and a restore have the sample too.
+double estimate_predictor_bytes(const JobShape& job) {
+  constexpr double kBytesPerSampleByte = 1 + 2 * 2 + 3;
+  const double sample_bytes = job.get_saved_predictor_bytes();
+  const double matrix_count = sample_bytes > 0 ? 2 * job.exchanged_points * job.phases : 0;
+  return kBytesPerSampleByte * sample_bytes + 4 * matrix_count * job.hidden * job.hidden;
+}
+
 // The snapshot and the predictors, whose memory outlasts a stale period.
 double estimate_saved_state_bytes(const JobShape& job) {
-  return job.get_saved_cache_bytes() + kPredictorBytesPerSavedByte * job.get_saved_predictor_bytes();
+  return job.get_saved_cache_bytes() + estimate_predictor_bytes(job);
 }
 
 PassKind get_last_step_kind(const JobShape& job) {

@@ -9,8 +9,6 @@ import pytest
 from e2e_support import EndlessJob, RunDirectory, run_halograph, wait_until
 from e2e_support.disks import mount_tmpfs
 
-KNOWN_ISSUE = {"raises": AssertionError, "reason": "docs/known-issues.md"}
-
 
 def make_ring_arrays(node_count, feature_count):
     nodes, generator = np.arange(node_count), np.random.default_rng(0)
@@ -258,7 +256,6 @@ def test_survivors_of_a_crash_stay_within_the_reservation(start_cluster, tmp_pat
     assert read_peak_bytes(cluster) <= get_reserved_bytes(cluster, job.job_id)
 
 
-@pytest.mark.xfail(strict=False, **KNOWN_ISSUE)
 def test_job_with_a_high_staleness_stays_within_its_reservation_in_a_recovery(start_cluster, tmp_path):
     """The drift predictors have a sample for each phase, and make up most of the cache state."""
     arrays = make_ring_arrays(1000, 16)
