@@ -14,6 +14,12 @@ namespace halograph {
 // A larger log is discarded, because a partition of that size loads for much longer than the others set up.
 constexpr size_t kMaxSetupLogBytes = size_t{128} << 20;
 
+// The log has each sent row's features, and often their aggregate too. If those are much wider than the
+// hidden rows, it would be a large part of a worker's memory, so only a small one is kept.
+constexpr size_t get_max_setup_log_bytes(int64_t feature_count, int64_t hidden_width) {
+  return feature_count > 2 * hidden_width ? size_t{4} << 20 : kMaxSetupLogBytes;
+}
+
 // The messages that one partition sent to the others during its set-up. Not thread-safe.
 class SetupLog {
  public:

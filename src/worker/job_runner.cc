@@ -305,6 +305,7 @@ void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& confi
   if (config.trace_rows) {
     trainer_options.write_trace_line = [this](std::string_view line) { trace_writer_.write_line(line); };
   }
+  graph.setup_log = SetupLog(get_max_setup_log_bytes(shards.dataset.feature_count, config.hidden));
   graph.setup_log.record_setup(mesh, is_building, [&](Transport& transport) {
     graph.trainer = environment_.make_trainer(trainer_options, shards.dataset, std::move(shards.data),
                                               transport, *graph.pool);

@@ -304,7 +304,6 @@ def test_job_with_more_weights_than_activations_stays_within_its_reservation(tmp
     assert_within_reservation(tmp_path, arrays, *flags.split())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_synchronous_job_with_a_high_cut_needs_no_more_memory_than_in_0_3_0(tmp_path):
     # Three runs of this job with that release peaked at 349 to 362 MiB.
     released_peak_bytes = 362 << 20
