@@ -1,4 +1,5 @@
 #include "model/program_model.h"
+#include "model/index_inputs.h"
 
 #include <algorithm>
 #include <numeric>
@@ -22,6 +23,7 @@ using program::Opcode;
 using program::ValueId;
 
 program::PartitionGraph take_partition_graph(const ModelSpec& spec, LocalGraph& graph) {
+  validate_index_inputs(spec, graph);
   if (!uses_edge_weights(spec)) {
     graph.edge_weights = LargeVector<float>();
   } else if (graph.edge_weights.empty()) {

@@ -41,7 +41,7 @@ Column: TypeAlias = tuple[str, Role]
 
 
 def is_unnamed_index(name: str) -> bool:
-    return re.fullmatch(r"__index_level_\d+__", name) is not None
+    return re.fullmatch(r"__index_level_\d+__|__null_dask_index__", name) is not None
 
 
 class ParquetTable:

@@ -177,6 +177,8 @@ struct ImportContext {
   bool ignores_labels = false;
   bool allows_similar_categories = false;
   bool is_link_prediction = false;
+  // Whether the task is known to be multilabel or regression.
+  bool has_numeric_targets = false;
   // Whether --feature-columns is given.
   bool selects_features = false;
   bool refuses_missing_features = false;

@@ -169,6 +169,14 @@ LabelColumns::LabelColumns(const Table& table, const std::vector<size_t>& column
   const std::map<std::string, std::string> label_classes =
       columns.size() == 1 ? find_class_names(table, columns[0], options_, context)
                           : std::map<std::string, std::string>();
+  const auto is_boolean = [](const auto& entry) { return parse_boolean(entry.first).has_value(); };
+  if (context.has_numeric_targets && !label_classes.empty() &&
+      std::ranges::all_of(label_classes, is_boolean)) {
+    for (const std::string& label : std::views::keys(label_classes)) {
+      class_indices_[label] = parse_boolean(label) == true ? 1 : 0;
+    }
+    return;
+  }
   std::set<std::string> sorted_names;
   std::ranges::copy(std::views::values(label_classes), std::inserter(sorted_names, sorted_names.end()));
   std::vector<std::string> class_names(sorted_names.begin(), sorted_names.end());

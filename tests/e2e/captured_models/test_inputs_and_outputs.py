@@ -1,4 +1,4 @@
-"""Captured models whose scores are probabilities, or whose edge weights are not stored."""
+"""Captured models with probabilities as scores, edge weights that are not stored, or indices as inputs."""
 
 import halograph
 import numpy as np
@@ -95,3 +95,61 @@ def test_dataset_of_a_matrix_of_ones_has_weights_for_a_captured_model(tmp_path):
         np.testing.assert_allclose(
             RunDirectory(tmp_path / f"{name}-scores").read_array("scores"), expected, atol=1e-4
         )
+
+
+class LookupNetwork(torch.nn.Module):
+    def __init__(self, look_up):
+        super().__init__()
+        self.table, self.look_up = torch.nn.Embedding(40, 1), look_up
+
+    def forward(self, x, edge_index, edge_attr):
+        edge_values = self.look_up(self.table, edge_attr[:, 1])
+        return self.look_up(self.table, x[:, 1]) + geometric.utils.scatter(
+            edge_values, edge_index[1], 0, len(x)
+        )
+
+
+@pytest.mark.parametrize(
+    "look_up",
+    [
+        lambda table, index: table(index),
+        lambda table, index: table.weight[index],
+        lambda table, index: torch.nn.functional.one_hot(index, 40).float() @ table.weight,
+        pytest.param(
+            lambda table, index: table(39 - index),
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="only inputs are checked"
+            ),
+        ),
+    ],
+    ids=["embedding", "index", "one_hot", "computed"],
+)
+def test_index_outside_its_table_fails_the_job(look_up):
+    def make_indices(row_count, entry_count):
+        rows = torch.arange(row_count)
+        return torch.stack([rows % 2 - 1, rows % entry_count], dim=1)
+
+    def train(name, node_entry_count=40, edge_entry_count=40, **options):
+        x, edge_attr = (
+            make_indices(NODE_COUNT, node_entry_count),
+            make_indices(EDGE_INDEX.shape[1], edge_entry_count),
+        )
+        dataset = halograph.prepare_arrays(
+            f"{name}-dataset",
+            edge_index=EDGE_INDEX,
+            features=x,
+            edge_features=edge_attr,
+            labels=FEATURES[:, 0],
+        )
+        return halograph.train_model(dataset, name, model="model", workers=2, steps=1, **options)
+
+    data = geometric.data.Data(
+        make_indices(NODE_COUNT, 40), EDGE_INDEX, make_indices(EDGE_INDEX.shape[1], 40)
+    )
+    halograph.export_model(LookupNetwork(look_up), data, "model")
+
+    train("valid")
+    with pytest.raises(halograph.HalographError, match="column 1 of x in a table of 40 entries"):
+        train("standardized", standardize=True)
+    with pytest.raises(halograph.HalographError, match=r"column 1 of edge_attr .* has the value 40"):
+        train("unknown", edge_entry_count=41)

@@ -274,3 +274,9 @@ def test_layerwise_inference_that_would_omit_a_part_of_the_model_is_refused(arra
     for model in models:
         with pytest.raises(NotImplementedError, match="call the model"):
             pickle.loads(pickle.dumps(model)).inference_per_layer(0, FEATURES, EDGE_INDEX, batch_size=100)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch runs no hook for a direct call")
+def test_direct_call_of_forward_applies_the_standardization():
+    model = torch_models.build_model(STANDARDIZED, Network())
+    torch.testing.assert_close(model.forward(FEATURES, EDGE_INDEX), model(FEATURES, EDGE_INDEX))

@@ -35,3 +35,12 @@ def test_missing_label_matches_numbers_or_is_reported(graph):
     assert "matches no label" in run_prepare(graph, "--missing-label=-99")
     np.save(graph / "labels.npy", targets)
     assert "is an array" in read_refusal(graph, "--missing-label=-999")
+
+
+@pytest.mark.parametrize("task", ["multilabel", "regression"])
+def test_boolean_column_is_one_and_zero_in_a_task_without_classes(task, tmp_path):
+    checksums = [
+        import_graph(write_tables(tmp_path / "graph", label=values), "--task", task).manifest["checksum"]
+        for values in (LABELS == 1, (LABELS == 1).astype(int))
+    ]
+    assert checksums[0] == checksums[1]

@@ -194,6 +194,11 @@ def test_later_parts_decide_whether_a_column_of_a_single_row_is_a_split(last_val
     assert (read_dataset(dataset.directory).manifest["validation_count"] == 0) == is_split
 
 
+def test_unnamed_index_of_dask_is_no_feature():
+    nodes = NODES.assign(__null_dask_index__=NODES.index % 50)
+    assert halograph.prepare_parquet("dataset", nodes=nodes, edges=ENDPOINTS).feature_count == 1
+
+
 def test_time_is_one_category_in_parts_of_any_resolution():
     nodes = NODES.assign(opened=pandas.to_datetime(["2020-01-01", "2021-01-01"] * (NODE_COUNT // 2)))
     parts = [

@@ -115,6 +115,12 @@ class Recorder:
         for (mode, name), index in self._roots.items():
             program.setdefault(mode, {})[name] = positions[index]
         program |= {"tensors": entries, "values": values}
+        if indices := [
+            [positions[value], column, entry_count]
+            for (value, column), entry_count in sorted(self._context.entry_counts.items())
+            if value in positions
+        ]:
+            program["indices"] = indices
         final_tensors = list(self._get_tensors().values())
         return Recording(
             program, self._graph, self._context.dropout_masks, initial_tensors, final_tensors, self._outputs

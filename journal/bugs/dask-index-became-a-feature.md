@@ -1,0 +1,11 @@
+# Dask's unnamed index became a feature
+
+**Found by** an independent test of the clients, as a lead.
+
+**Cause.** Only pandas' name for an unnamed index was known, and Dask stores it as `__null_dask_index__`.
+
+**Fix.** Both names are ignored.
+
+**Cost.** None.
+
+**Test.** `test_unnamed_index_of_dask_is_no_feature`.
