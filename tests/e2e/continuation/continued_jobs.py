@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 import pytest
+from e2e_support import wait_until
 
 MODEL = ("--hidden", 16, "--rebalance", "off", "--evaluation-interval", 5, "--synchronous-steps", 8)
 WHITENED = ("--optimizer", "whitened", "--early-stopping-evaluations", 1_000_000)
@@ -64,6 +65,11 @@ class Jobs:
     def export_queued_job(self, *flags):
         """The cluster lacks the workers, so the job never starts."""
         job_id = self.cluster.submit_job(self.dataset, 5, *flags)
+        # The upload is saved only after the reply.
+        wait_until(
+            lambda: self.cluster.send_request("GET", f"/v1/jobs/{job_id}/checkpoint").status == 200,
+            "the saved upload",
+        )
         run = self.export_job(job_id)
         self.cluster.run_command("cancel", job_id)
         return run
