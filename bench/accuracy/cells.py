@@ -64,8 +64,8 @@ class Cell:
     # Every evaluated step from this one on counts as a last step. With None, only the job's own does.
     first_compared_step: int | None = 100
     seed_count: int = 3
-    # Whether the cell fails if one of its jobs reads no stale row, and so cannot show their effect.
-    requires_stale_rows: bool = False
+    # The cell fails if fewer of its jobs read stale rows, because the others cannot show their effect.
+    min_stale_job_share: float = 0
 
     def is_judged(self) -> bool:
         return self.section != "ablations"
@@ -162,8 +162,15 @@ def list_narrow_model_cells() -> list[Cell]:
 
 def list_slow_cells() -> list[Cell]:
     """Jobs that are near a plateau at the end of their start, or whose accuracy then rises steeply."""
+    stale_widths = {"plateau-after-start": 16} | {f"upstream-sums-{cut}": 32 for cut in (2, 10, 18)}
     return [
-        Cell("slow", graph, {"hidden": width, "steps": 600}, seed_count=10)
+        Cell(
+            "slow",
+            graph,
+            {"hidden": width, "steps": 600, "evaluation_interval": 1},
+            seed_count=10,
+            min_stale_job_share=0.7 if stale_widths.get(graph) == width else 0,
+        )
         for width in (16, 32)
         for graph in PLATEAU_GENERATORS | UPSTREAM_SUM_GENERATORS
     ]
@@ -178,7 +185,7 @@ def list_exchange_cells() -> list[Cell]:
     changes: list[tuple[Settings, Moves]] = [(variant, ()) for variant in variants]
     changes += [({"staleness": 4}, ((200, 10),)), ({}, rebuilds)]
     return [
-        Cell("exchange", STALE_GRAPH, {**MAIN_JOB, **variant}, 16, moves, requires_stale_rows=True)
+        Cell("exchange", STALE_GRAPH, {**MAIN_JOB, **variant}, 16, moves, min_stale_job_share=1)
         for variant, moves in changes
     ]
 
@@ -188,7 +195,7 @@ def list_last_step_cells() -> list[Cell]:
     settings = {**MAIN_JOB, "steps": 1000, "evaluation_interval": 4}
     worker_counts = itertools.cycle((64, 16, 64, 1000, 16))
     return [
-        Cell("last-steps", graph, settings, next(worker_counts), seed_count=1, requires_stale_rows=True)
+        Cell("last-steps", graph, settings, next(worker_counts), seed_count=1, min_stale_job_share=1)
         for graph in LAST_STEP_SEEDS
     ]
 
@@ -229,7 +236,7 @@ def list_ablation_cells() -> list[Cell]:
 def list_cells() -> list[Cell]:
     return [
         *(Cell("defaults", graph) for graph in (*GENERATORS, *RAW_DATA_GENERATORS, *EXTERNAL_GRAPHS)),
-        Cell("defaults", STAND_IN, MAIN_JOB, 64, requires_stale_rows=True),
+        Cell("defaults", STAND_IN, MAIN_JOB, 64, min_stale_job_share=1),
         *list_raw_data_cells(),
         *list_model_cells(),
         *list_large_graph_cells(),

@@ -50,10 +50,15 @@ def run_references(runner: Runner, job: Job) -> list[Outcome]:
     return [runner.run_job(reference) for reference in references]
 
 
+def compute_gap(score: float, reference_scores: list[float]) -> float:
+    """After a rollback, a job has the score of its first reference, and no effect of stale rows is left."""
+    return 0 if score == reference_scores[0] else score - max(reference_scores)
+
+
 def measure_final_gaps(runner: Runner, job: Job) -> dict[str, float]:
     outcomes = (runner.run_job(job), *run_references(runner, job))
     scores, *expected = (runner.graphs[job.graph].get_scores(outcome["metrics"]) for outcome in outcomes)
-    return {split: scores[split] - max(run[split] for run in expected) for split in scores}
+    return {split: compute_gap(scores[split], [run[split] for run in expected]) for split in scores}
 
 
 def list_scores(runner: Runner, cell: Cell, outcome: Outcome) -> Scores:
@@ -83,7 +88,7 @@ def compare_job(runner: Runner, cell: Cell, seed: int) -> Comparison:
     outcome = runner.run_job(job)
     scores, *expected = (list_scores(runner, cell, run) for run in (outcome, *run_references(runner, job)))
     gaps = {
-        key: scores[key] - max(run[key] for run in expected if key in run)
+        key: compute_gap(scores[key], [run[key] for run in expected if key in run])
         for key in scores
         if key in expected[0]
     }

@@ -47,5 +47,5 @@ class CellResult:
         return sum(comparison.fresh_share < 1 for comparison in self.comparisons)
 
     def is_failure(self) -> bool:
-        lacks_stale_rows = self.cell.requires_stale_rows and self.count_stale_jobs() < len(self.comparisons)
+        lacks_stale_rows = self.count_stale_jobs() < self.cell.min_stale_job_share * len(self.comparisons)
         return lacks_stale_rows or bool(self.list_misses())

@@ -4,6 +4,7 @@ import fcntl
 import hashlib
 import json
 import os
+import random
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import astuple, dataclass
@@ -73,5 +74,6 @@ class Runner:
 def map_on_cores(run_task: Callable[[Task], Result], tasks: Iterable[Task]) -> Iterator[Result]:
     # A job's threads wake each other often, which is cheapest on one core. Children inherit the affinity.
     cores = list(os.sched_getaffinity(0))
+    random.shuffle(cores)  # Concurrent callers with few tasks would otherwise share one core.
     with ThreadPoolExecutor(len(cores), initializer=lambda: os.sched_setaffinity(0, [cores.pop()])) as pool:
         yield from pool.map(run_task, tasks)

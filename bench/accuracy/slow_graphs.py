@@ -1,15 +1,16 @@
 """Graphs with small features, on which a model is still learning at the end of its synchronous start."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
 
-from bench.accuracy.graphs import Graph
+from bench.accuracy.graphs import Graph, Values
 
 
 def generate_parity_beside_easy_bits(
-    random: np.random.Generator, easy_bit_count: int, easy_feature_scale: float
+    random: np.random.Generator, easy_bit_count: int, easy_feature_scale: float | Values
 ) -> Graph:
     """A label has `easy_bit_count` bits that equal a feature, and the parity of two features and a majority.
 
@@ -25,6 +26,12 @@ def generate_parity_beside_easy_bits(
     features = np.hstack([2.0 * bits - 1, easy_feature_scale * (2 * easy_bits - 1)])
     partition = random.integers(0, 2, node_count)
     return Graph(sources.ravel(), np.repeat(nodes, 3), features, labels, nodes, partition)
+
+
+def generate_plateau_after_start(random: np.random.Generator) -> Graph:
+    """The easy bits are learned one after another until about step 200. The cut is 10%."""
+    graph = generate_parity_beside_easy_bits(random, 5, np.array([0.2, 0.07, 0.04, 0.03, 0.03]))
+    return replace(graph, partition=graph.labeled_nodes // 100 % 4)
 
 
 def generate_upstream_sums(random: np.random.Generator, block_size: int) -> Graph:
@@ -46,3 +53,4 @@ PLATEAU_GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     name: partial(generate_parity_beside_easy_bits, easy_bit_count=bit_count, easy_feature_scale=scale)
     for name, bit_count, scale in (("early-plateau", 5, 0.2), ("late-plateau", 5, 0.07))
 }
+PLATEAU_GENERATORS["plateau-after-start"] = generate_plateau_after_start

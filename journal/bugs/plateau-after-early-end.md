@@ -14,6 +14,6 @@ The early end also harmed jobs without a plateau. On `upstream-sums-77`, whose a
 
 **Cost.** The main job has 64 more fresh steps; see [its times](../stale-evidence.md#the-main-job).
 
-**Still open.** A plateau that begins well after the start cannot be seen in it, and by the above, reacting later is too late. One of 100 narrow jobs on `upstream-sums` ended 10.7 points behind that way. `test_job_whose_plateau_begins_long_after_its_start_is_within_the_limit` is expected to fail.
+**What remained.** A plateau that begins well after the start cannot be seen in it, and by the above, reacting later is too late. [A rollback](late-plateau-missed-accuracy.md) later fixed that.
 
-**Tests.** `test_job_whose_plateau_begins_late_in_its_start_has_the_bits_of_its_reference`, `test_default_job_whose_stale_rows_raise_an_alarm_can_be_within_the_limit` and `SynchronousStartTest.APlateauThatBeginsInItsSecondHalfKeepsTheJobSynchronous`.
+**Tests.** `test_job_whose_plateau_begins_late_in_its_start_has_the_bits_of_its_reference`, `test_default_job_whose_stale_rows_raise_an_alarm_is_within_the_limit_at_any_last_step` and `SynchronousStartTest.APlateauThatBeginsInItsSecondHalfKeepsTheJobSynchronous`.

@@ -93,9 +93,17 @@ struct AccuracyParameters {
   // At the end of the start, the validation loss must differ from the training loss by at most this share of
   // the latter (journal/stale-evidence.md).
   double max_generalization_gap = 0.05;
-  // The loss must then also fall by this share of itself per time scale. The smoothed loss shows a plateau
-  // only about a time scale after it begins (journal/bugs/plateau-after-early-end.md).
-  double min_steady_decrease = 0.06;
+  // The model must then be in the last phase of its learning: the loss falls by this share of itself per time
+  // scale, and only that share of its initial value is left. A slower job has yet to choose among minima. The
+  // main job has 35 to 52%, and 24 to 35% (journal/bugs/late-plateau-missed-accuracy.md).
+  double min_steady_decrease = 0.25;
+  double max_remaining_loss_share = 0.4;
+  // The length of the speculative period, which bounds the passes of a rollback.
+  int speculative_time_scales = 8;
+  // The baseline of the loss must fall by this share of itself in each of its intervals. The main job's last
+  // has 10%, and plateaus under 2%. In a shorter interval, dropout and alarms can hide the decrease.
+  int interval_time_scales = 2;
+  double min_interval_decrease = 0.04;
 };
 
 }  // namespace halograph

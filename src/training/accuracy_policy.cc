@@ -15,11 +15,6 @@ namespace {
 // The end_step of a suspension that never ends. Adding a period of reduced limits to it does not overflow.
 constexpr Step kPermanentEndStep = Step{1} << 62;
 
-double get_max_averaging_rate(const OptimizerTraits& traits, double step_count) {
-  const double span = std::max(1 / traits.averaging_rate, traits.min_averaged_step_share * step_count);
-  return 1 / std::min(span, step_count);
-}
-
 Step get_synchronous_step_count(const JobConfig& config, const OptimizerTraits& traits,
                                 const AccuracyParameters& parameters) {
   if (config.synchronous_steps != kAutomatic) {
@@ -51,6 +46,13 @@ double estimate_dropout_noise(const JobConfig& config, double cut_edge_share) {
 // Denoising omits only the last mask before a point. Deeper models and the other layer types have more.
 bool can_denoise_rows(const JobConfig& config) {
   return config.correction && config.layers == 3 && is_linear_in_neighbors(config);
+}
+
+std::string describe_slow_decrease(double min_decrease) {
+  return fmt::format(
+      "the model may be near a plateau, because the training loss now falls by less than {:.1f}% per quarter "
+      "of the synchronous start",
+      100 * min_decrease);
 }
 
 }  // namespace
@@ -136,32 +138,76 @@ bool AccuracyPolicy::needs_evaluated_losses() const {
   return may_stay_synchronous_ && is_warming_up() && step_ + 1 == state_.stale_rows().end_step();
 }
 
+UpdateDecision AccuracyPolicy::make_synchronous_decision(Step step) const {
+  const auto step_count = static_cast<double>(step + 1);
+  const double span = std::max(1 / traits_.averaging_rate, traits_.min_averaged_step_share * step_count);
+  return {.averaging_rate = 1 / std::min(span, step_count)};
+}
+
 UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) {
   const ExchangeMode mode = get_mode();
   const bool is_synchronous = is_warming_up();
+  const bool was_speculative = is_speculative();
   const Step step = step_++;
   signals_.add_step(step, observation);
-  UpdateDecision decision = {.averaging_rate = get_max_averaging_rate(traits_, static_cast<double>(step_)),
-                             .compensation_gain = update_compensation_gain(mode)};
+  UpdateDecision decision = make_synchronous_decision(step);
+  decision.compensation_gain = update_compensation_gain(mode);
   if (!is_enabled_) {
     return decision;
   }
   if (!is_synchronous && step_ > parameters_.initial_step_count) {
-    decision.learning_rate_factor = update_learning_rate_factor();
+    decision.learning_rate_factor = was_speculative ? 1 : update_learning_rate_factor();
     decision.averaging_rate =
         std::min(decision.averaging_rate, std::max(parameters_.min_averaging_rate, compute_trend_share()));
   }
-  if (const std::string excess = describe_permanent_excess(is_synchronous, observation.evaluated_losses);
-      !excess.empty()) {
+  std::string excess = describe_permanent_excess(is_synchronous, observation.evaluated_losses);
+  if (excess.empty() && was_speculative) {
+    excess = update_speculation(observation.schedule_factor);
+  }
+  if (!excess.empty()) {
     // A job that was damped and averaged remains so, unless those have lost their loss scale.
-    const bool is_guarded = !is_synchronous && signals_.has_loss_scale();
+    const bool is_guarded = !is_synchronous && !was_speculative && signals_.has_loss_scale();
+    state_.clear_speculation();
     state_.mutable_stale_rows()->set_end_step(kPermanentEndStep);
     state_.mutable_stale_rows()->set_backoff(is_guarded ? parameters_.max_backoff : 0);
     decision.description = "stays fresh: " + excess;
-  } else if (has_stale_rows_) {
+    return decision;
+  }
+  if (may_stay_synchronous_ && is_synchronous && !is_warming_up()) {
+    start_speculation();
+  }
+  if (has_stale_rows_) {
     decision.description = update_mode(mode);
   }
   return decision;
+}
+
+void AccuracyPolicy::start_speculation() {
+  proto::SpeculationState& speculation = *state_.mutable_speculation();
+  speculation.set_end_step(step_ + std::lround(parameters_.speculative_time_scales * get_time_scale()));
+  speculation.set_interval_start_loss(signals_.get_state().baseline_loss());
+}
+
+// A loss that levels off may be on a plateau, whose end the stale steps have already shifted. A spike needs
+// damping, which synchronous training lacks (journal/bugs/late-plateau-missed-accuracy.md).
+std::string AccuracyPolicy::update_speculation(double schedule_factor) {
+  if (signals_.get_loss_rise() > parameters_.max_loss_rise) {
+    return "the training loss has a spike soon after the synchronous start";
+  }
+  proto::SpeculationState& speculation = *state_.mutable_speculation();
+  speculation.set_interval_length(speculation.interval_length() + schedule_factor);
+  if (speculation.interval_length() >= parameters_.interval_time_scales * get_time_scale()) {
+    const double loss = signals_.get_state().baseline_loss();
+    if (loss > (1 - parameters_.min_interval_decrease) * speculation.interval_start_loss()) {
+      return describe_slow_decrease(parameters_.min_interval_decrease / parameters_.interval_time_scales);
+    }
+    speculation.clear_interval_length();
+    speculation.set_interval_start_loss(loss);
+  }
+  if (step_ >= speculation.end_step()) {
+    state_.clear_speculation();
+  }
+  return {};
 }
 
 // In steps, for an automatic synchronous start.
@@ -227,10 +273,14 @@ std::string AccuracyPolicy::describe_missing_evidence(std::optional<EvaluatedLos
                        losses->validation_loss, losses->train_loss, 100 * parameters_.max_generalization_gap);
   }
   if (!signals_.is_decrease_steady(parameters_.min_steady_decrease / get_time_scale())) {
+    return describe_slow_decrease(parameters_.min_steady_decrease);
+  }
+  if (const proto::StepSignalsState& signals = signals_.get_state();
+      signals.previous_loss() > parameters_.max_remaining_loss_share * signals.initial_loss()) {
     return fmt::format(
-        "the training loss is near a plateau, because it now falls by less than {:.1f}% per quarter of the "
-        "synchronous start",
-        100 * parameters_.min_steady_decrease);
+        "the model has most of its learning ahead, because the training loss is still {:.1f}% of its initial "
+        "value (limit {:.1f}%)",
+        100 * signals.previous_loss() / signals.initial_loss(), 100 * parameters_.max_remaining_loss_share);
   }
   return {};
 }

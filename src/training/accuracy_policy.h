@@ -6,6 +6,9 @@
 // policy suspends them with a backoff. A job that returns from fresh rows first has reduced limits. The
 // policy also damps loss spikes and controls the weight average.
 //
+// The first steps after an automatic start are speculative. If the loss then levels off or has a spike, the
+// job becomes synchronous for good, and the trainer rolls back: it repeats those steps with fresh rows.
+//
 // It reads all-reduced values only, so every partition makes the same decisions. None of them
 // depends on config.steps, so an extended job equals one that was longer from the start.
 #pragma once
@@ -40,7 +43,7 @@ inline bool needs_cut_edge_share(const JobConfig& config) {
   return may_stay_synchronous(config) || (config.staleness > 0 && config.dropout > 0);
 }
 
-// Whether the policy has decided never to end the synchronous start, so that it damps no spike.
+// Whether the policy has decided that the job trains as with --staleness 0, so that it damps no spike.
 bool stays_synchronous(const proto::ModelState& model_state);
 
 class AccuracyPolicy {
@@ -65,6 +68,12 @@ class AccuracyPolicy {
   // Whether the next observation must have evaluated_losses. Only the last of the synchronous start does.
   bool needs_evaluated_losses() const;
 
+  // Whether a later observation may still make stays_synchronous true for the steps since the start.
+  bool is_speculative() const { return state_.has_speculation(); }
+
+  // The decision of --staleness 0 for the update that follows the pass of `step`.
+  UpdateDecision make_synchronous_decision(Step step) const;
+
   // Follows the reduction of every step and precedes its update. It may change get_mode().
   UpdateDecision observe_step(const StepObservation& observation);
 
@@ -83,6 +92,9 @@ class AccuracyPolicy {
   std::string describe_permanent_excess(bool is_synchronous, std::optional<EvaluatedLosses> losses) const;
   // The part of that which applies only during the synchronous start.
   std::string describe_missing_evidence(std::optional<EvaluatedLosses> losses) const;
+  void start_speculation();
+  // Returns why the speculation has failed, or nothing.
+  std::string update_speculation(double schedule_factor);
   // The pass was at `mode`.
   std::string update_mode(ExchangeMode mode);
   void suspend_stale_rows();

@@ -63,11 +63,16 @@ bool is_average_lagging(const ContinuationFacts& facts) {
 
 proto::ResultModel select_result_model(const JobConfig& config, const ContinuationFacts& facts,
                                        StopReason stop_reason) {
+  // The export of an unfinished job has the average, so its replay returns that too.
+  const bool is_finished = stop_reason != StopReason::kNone && stop_reason != StopReason::kReplayEnd;
+  // Nothing shows yet that the stale steps were harmless. But other weights might not reach the target.
+  if (facts.has_speculative_steps && is_finished && stop_reason != StopReason::kTargetMetric &&
+      !returns_best_model(config)) {
+    return proto::SYNCHRONOUS_MODEL;
+  }
   if (facts.has_best_model && (returns_best_model(config) || ends_in_undamped_spike(config, facts))) {
     return proto::BEST_MODEL;
   }
-  // The export of an unfinished job has the average, so its replay returns that too.
-  const bool is_finished = stop_reason != StopReason::kNone && stop_reason != StopReason::kReplayEnd;
   return is_finished && may_return_unaveraged_model(config) && is_average_lagging(facts)
              ? proto::UNAVERAGED_MODEL
              : proto::LAST_MODEL;
@@ -77,15 +82,18 @@ bool changes_schedule_length(const JobConfig& applied, const JobConfig& config) 
   return config.learning_rate_schedule == "cosine" && config.steps != applied.steps;
 }
 
+bool repeats_learning_rates(const JobConfig& applied, const JobConfig& config) {
+  return config.learning_rate == applied.learning_rate && !changes_schedule_length(applied, config);
+}
+
 // Whether `config` would have computed and evaluated the same steps as `applied`, without stopping sooner.
 bool repeats_steps(const JobConfig& applied, const JobConfig& config) {
   const auto get_limit = [](const JobConfig& settings) {
     return settings.early_stopping_evaluations == 0 ? INT64_MAX : settings.early_stopping_evaluations;
   };
   // A target adds evaluations, each of which may select the result.
-  return config.learning_rate == applied.learning_rate && config.threads == applied.threads &&
-         !changes_schedule_length(applied, config) && config.target_metric == applied.target_metric &&
-         get_limit(config) >= get_limit(applied);
+  return repeats_learning_rates(applied, config) && config.threads == applied.threads &&
+         config.target_metric == applied.target_metric && get_limit(config) >= get_limit(applied);
 }
 
 std::string describe_stopping_rule(const JobConfig& config) {
@@ -141,13 +149,14 @@ Continuation plan_continuation(const JobConfig& config, const ContinuationFacts&
   const bool overrides_rule =
       stop_reason == StopReason::kNone && apply_stopping_rule(config, facts) != StopReason::kNone;
   const proto::ResultModel model = select_result_model(config, facts, stop_reason);
-  const bool overrides_model = facts.repeats_averaged_result && model == proto::UNAVERAGED_MODEL;
+  const bool overrides_model = facts.repeats_averaged_result && is_outside_history(model);
   return {.refusal = find_refusal(applied, config, facts, stop_reason),
           .stop_reason = stop_reason,
           .result_model = overrides_model ? proto::LAST_MODEL : model,
           .keeps_result = stop_reason != StopReason::kNone && config == applied,
           .is_comparable =
-              facts.step == 0 || (repeats_steps(applied, config) && !overrides_rule && !overrides_model)};
+              facts.step == 0 || (repeats_steps(applied, config) && !overrides_rule && !overrides_model),
+          .repeats_learning_rates = repeats_learning_rates(applied, config)};
 }
 
 void require_accepted(const Continuation& continuation) {
@@ -174,6 +183,10 @@ bool returns_best_model(const JobConfig& config) {
 // Without the guard, only the whitened optimizer averages, and that average is part of its algorithm.
 bool may_return_unaveraged_model(const JobConfig& config) {
   return is_guard_enabled(config) && !returns_best_model(config);
+}
+
+bool is_outside_history(proto::ResultModel model) {
+  return model == proto::UNAVERAGED_MODEL || model == proto::SYNCHRONOUS_MODEL;
 }
 
 std::string_view get_stop_reason_name(StopReason reason) {

@@ -43,6 +43,7 @@ struct ContinuationFacts {
   // These decide Continuation::result_model.
   bool has_best_model = false;
   bool stays_synchronous = false;
+  bool has_speculative_steps = false;
   bool repeats_averaged_result = false;
   std::optional<double> train_loss;
   std::optional<double> best_train_loss;
@@ -59,6 +60,8 @@ struct Continuation {
   bool keeps_result = false;
   // False if a job that had these settings from step 0 may have other weights, or may have ended earlier.
   bool is_comparable = true;
+  // Whether these settings give every earlier step the learning rate that it had.
+  bool repeats_learning_rates = true;
 
   bool is_finished() const { return stop_reason != StopReason::kNone; }
   bool has_stopped_early() const { return is_finished() && stop_reason != StopReason::kSteps; }
@@ -77,6 +80,9 @@ bool returns_best_model(const JobConfig& config);
 
 // Whether ContinuationFacts::final_scores can affect the result.
 bool may_return_unaveraged_model(const JobConfig& config);
+
+// Whether no record of the history describes this kind of result.
+bool is_outside_history(proto::ResultModel model);
 
 // The value of stop_reason in the API; empty for kNone.
 std::string_view get_stop_reason_name(StopReason reason);

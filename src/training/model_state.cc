@@ -62,6 +62,7 @@ ContinuationFacts collect_facts(const ModelSpec& spec, const proto::ModelState& 
       .replay_phase = state.replay_record().empty() ? ReplayPhase::kNone : ReplayPhase::kRunning,
       .has_best_model = !state.best_weights().empty(),
       .stays_synchronous = stays_synchronous(state),
+      .has_speculative_steps = state.has_rollback_state() && state.rollback_state().step() < state.step(),
       .repeats_averaged_result =
           state.has_averaged_result_step() && state.averaged_result_step() == state.step(),
       .best_train_loss = find_metric(state.best_metrics(), "train_loss")};
@@ -84,12 +85,19 @@ Continuation apply_continuation(const JobConfig& config, const ContinuationFacts
     state.clear_result_model();
     state.clear_final_metrics();
   }
+  // A rollback would repeat earlier steps at the new rates.
+  if (!continuation.repeats_learning_rates) {
+    state.clear_rollback_state();
+  }
   return continuation;
 }
 
 ByteView get_result_weights(const proto::ModelState& state) {
   if (state.result_model() == proto::UNAVERAGED_MODEL) {
     return view_bytes(std::span(state.training_weights().data(), state.training_weights().size()));
+  }
+  if (state.result_model() == proto::SYNCHRONOUS_MODEL) {
+    return state.synchronous_weights();
   }
   return state.result_model() == proto::BEST_MODEL ? state.best_weights() : state.weights();
 }
@@ -280,6 +288,11 @@ Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, p
   return apply_continuation(spec.config, facts, state);
 }
 
+bool needs_synchronous_weights(const ModelSpec& spec, const proto::ModelState& state) {
+  return state.synchronous_weights().empty() &&
+         plan_continuation(spec.config, collect_facts(spec, state)).result_model == proto::SYNCHRONOUS_MODEL;
+}
+
 void record_result_model(const ModelSpec& spec, proto::ModelState& state, const FinalScores& scores) {
   *state.mutable_applied_settings() = make_applied_settings(spec.config);
   ContinuationFacts facts = collect_facts(spec, state);
@@ -290,7 +303,7 @@ void record_result_model(const ModelSpec& spec, proto::ModelState& state, const 
 }
 
 void promote_result_to_best_model(const ModelSpec& spec, proto::ModelState& state) {
-  if (state.result_model() == proto::UNAVERAGED_MODEL) {
+  if (is_outside_history(state.result_model())) {
     update_best_model(spec, get_result_weights(state),
                       {state.final_metrics().begin(), state.final_metrics().end()}, state);
   }

@@ -47,11 +47,14 @@ Continuation continue_from_checkpoint(const ModelSpec& spec, proto::ModelState& 
 // Follows each step and its evaluation.
 Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, proto::ModelState& state);
 
+// Whether the result of a finished job is state.synchronous_weights, and `state` lacks them.
+bool needs_synchronous_weights(const ModelSpec& spec, const proto::ModelState& state);
+
 // Sets the result_model of a finished job whose last step has its metrics.
 void record_result_model(const ModelSpec& spec, proto::ModelState& state, const FinalScores& scores = {});
 
-// Makes an unaveraged result the best model if its selection metric is better. Only for a `state` that is
-// exported, because a continuation needs the best model of the history.
+// Makes a result outside the history the best model if its selection metric is better. Only for a `state`
+// that is exported, because a continuation needs the best model of the history.
 void promote_result_to_best_model(const ModelSpec& spec, proto::ModelState& state);
 
 // Absent if `metrics` lack `key`, or if its value is NaN.

@@ -12,6 +12,7 @@
 #include "model/optimizer.h"
 #include "model/tile_scheduler.h"
 #include "model/whitening_layout.h"
+#include "training/accuracy_policy.h"
 #include "training/job_shape.h"
 #include "training/memory_estimate.h"
 #include "training/pair_estimate.h"
@@ -259,6 +260,17 @@ size_t count_output_weights(const ModelSpec& spec) {
   return weight_count;
 }
 
+// The rollback state, and the weights that a rollback computes from it, are as large as the rest of the model
+// state. They are in the trainer's state, in a checkpoint's copies and in the survivors'.
+double bound_rollback_bytes(const ModelCosts& model, const JobShape& job) {
+  constexpr double kCopyCount = 3 + kSurvivorStateCopyCount;
+  const JobConfig& config = model.spec.config;
+  const bool may_speculate =
+      job.is_stale && may_stay_synchronous(config) && get_architecture(model.spec).tolerates_stale_rows &&
+      static_cast<double>(config.steps) >= AccuracyParameters().min_synchronous_step_count;
+  return may_speculate ? kCopyCount * estimate_model_state_bytes(model) : 0;
+}
+
 }  // namespace
 
 ExchangeCounts bound_exchange_counts(const PartitionSize& partition, double training_share) {
@@ -329,8 +341,9 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
   return {
       .memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(job) + fixed_bytes + pairs.memory_bytes),
       .reserved_memory_bytes = static_cast<uint64_t>(
-          kMemoryMarginFactor * (bound_memory_bytes(model, partition, layout) + fixed_bytes + max_pair_bytes +
-                                 kSurvivorStateCopyCount * model_state_bytes) +
+          kMemoryMarginFactor *
+              (bound_memory_bytes(model, partition, layout) + fixed_bytes + max_pair_bytes +
+               kSurvivorStateCopyCount * model_state_bytes + bound_rollback_bytes(model, job)) +
           kBytesPerConnection * connection_count),
       .checkpoint_bytes = static_cast<uint64_t>(model_state_bytes + job.get_saved_predictor_bytes() +
                                                 job.get_saved_cache_bytes()),

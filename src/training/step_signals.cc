@@ -75,6 +75,9 @@ void StepSignals::add_step(Step step, const StepObservation& observation) {
   }
   loss_rise_ = 0;
   if (!is_initial) {
+    if (!state_.has_initial_loss()) {
+      state_.set_initial_loss(loss);
+    }
     const double noise = parameters_.noise_margin * state_.average_step_increase();
     // One step's dropout masks can raise its loss by any amount, so the previous step must confirm a rise.
     const double confirmed_loss = dropout_ > 0 ? std::min(loss, state_.previous_loss()) : loss;

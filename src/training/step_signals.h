@@ -26,6 +26,8 @@ struct StepObservation {
   std::optional<EvaluatedLosses> evaluated_losses;
   // Whether these values are of a fresh pass that replaced a non-finite one of the stale mode.
   bool is_repeated_pass = false;
+  // The share of config.learning_rate that the schedule gives this step's update.
+  double schedule_factor = 1;
 };
 
 class StepSignals {

@@ -11,6 +11,7 @@
 #include "exchange/stale_exchange.h"
 #include "exchange/static_exchange.h"
 #include "model/negative_pairs.h"
+#include "model/update_scales.h"
 #include "training/cut_edge_share.h"
 #include "training/evaluation_schedule.h"
 #include "training/evaluator.h"
@@ -103,6 +104,12 @@ class PartitionTrainer final : public Trainer {
         is_evaluation_scheduled(spec_.config, state_.target_forecast(), next_step)) {
       previous_state_ = get_survivor_state();
     }
+    const bool rolls_back = state_.has_rollback_state() && stays_synchronous(state_);
+    if (rolls_back) {
+      // state_ is unchanged, so that it remains a survivor state.
+      updater_.emplace(repeat_speculative_steps());
+      weights_digest_ = compute_weights_digest(updater_->get_model_weights());
+    }
     const std::optional<EvaluatedLosses> evaluated_losses =
         policy_.needs_evaluated_losses() ? evaluator_->compute_losses(updater_->get_model_weights())
                                          : std::nullopt;
@@ -114,6 +121,10 @@ class PartitionTrainer final : public Trainer {
       totals = compute_gradient(requests);
     }
     is_state_resumable_ = false;
+    if (rolls_back) {
+      state_.set_discarded_step_count(state_.step() - state_.rollback_state().step());
+      state_.clear_rollback_state();
+    }
     const UpdateDecision decision = update_weights(totals, evaluated_losses, repeats_pass);
     record_step(totals, decision);
     const bool has_replay_ended = replay_verifier_->verify_step(state_);
@@ -162,6 +173,10 @@ class PartitionTrainer final : public Trainer {
 
   Bytes compute_results() override {
     release_caches();
+    if (needs_synchronous_weights(spec_, state_)) {
+      state_.mutable_synchronous_weights()->assign(
+          view_bytes(repeat_speculative_steps().get_model_weights()));
+    }
     record_arithmetic_change(arithmetic_hash_, state_);
     record_build(state_.step(), state_);
     return encode_node_results(spec_, input_node_ids_, evaluator_->evaluate_result(), input_pair_ids_);
@@ -196,12 +211,27 @@ class PartitionTrainer final : public Trainer {
     require_accepted(continuation);
     is_finished_ = continuation.is_finished();
     replay_verifier_.emplace(state_.replay_record());
+    validate_rollback_state();
     updater_.emplace(spec_, *optimizer_, state_);
     const std::vector<float>& weights = updater_->get_parameters().weights;
     policy_.restore_state(state_,
                           /*is_pretrained=*/state_.step() == 0 && weights != make_initial_weights(spec_));
     weights_digest_ = compute_weights_digest(updater_->get_model_weights());
     reduction_.emplace(weights.size(), spec_.config);
+  }
+
+  // Throws kCorruption now, instead of at a rollback.
+  void validate_rollback_state() const {
+    if (!state_.has_rollback_state()) {
+      return;
+    }
+    if (const Step step = state_.rollback_state().step();
+        step < 0 || step > state_.step() || step != state_.rollback_state().optimizer_step_count()) {
+      throw_error(ErrorCode::kCorruption,
+                  "rollback_state has step={}, expected its optimizer_step_count and 0 to {}", step,
+                  state_.step());
+    }
+    const WeightUpdater updater(spec_, *optimizer_, state_.rollback_state());
   }
 
   int count_cached_points() const {
@@ -232,17 +262,41 @@ class PartitionTrainer final : public Trainer {
     return true;
   }
 
-  // Leaves the whole graph's gradient of the current step in reduction_.
+  // Returns the weights that synchronous training has at the current step. The passes are not traced.
+  WeightUpdater repeat_speculative_steps() {
+    WeightUpdater updater(spec_, *optimizer_, state_.rollback_state());
+    for (Step step = state_.rollback_state().step(); step < state_.step(); ++step) {
+      const StepTotals totals = compute_gradient(updater, step, {}, nullptr);
+      require_finite_pass(totals, step);
+      apply_update(updater, step, totals, policy_.make_synchronous_decision(step));
+    }
+    return updater;
+  }
+
+  // Until its first stale pass, a job has the optimizer's weights of synchronous training.
+  void update_rollback_state() {
+    if (!policy_.is_speculative() && !stays_synchronous(state_)) {
+      state_.clear_rollback_state();
+    } else if (policy_.get_mode() == ExchangeMode::kStale && !state_.has_rollback_state()) {
+      state_.mutable_rollback_state()->set_step(state_.step());
+      updater_->store_state(*state_.mutable_rollback_state());
+    }
+  }
+
   StepTotals compute_gradient(StepRequests requests) {
-    const Step step = state_.step();
-    const RowTrace* trace = trace_ ? &*trace_ : nullptr;
+    return compute_gradient(*updater_, state_.step(), requests, trace_ ? &*trace_ : nullptr);
+  }
+
+  // Leaves the whole graph's gradient in reduction_.
+  StepTotals compute_gradient(const WeightUpdater& updater, Step step, StepRequests requests,
+                              const RowTrace* trace) {
     fresh_exchange_->start_pass(step, TrafficClass::kBoundary, trace);
     if (stale_exchange_) {
       stale_exchange_->start_pass(step, trace);
     }
     const Boundary boundary = {*fresh_exchange_, stale_exchange_.get(), policy_.should_denoise_rows()};
     reduction_->set_statistic_count(optimizer_->get_statistic_count(step));
-    const std::span<const float> weights = updater_->get_parameters().weights;
+    const std::span<const float> weights = updater.get_parameters().weights;
     const double loss = model_->compute_gradient(weights, step, boundary, reduction_->get_gradient(),
                                                  reduction_->get_statistics());
     max_staleness_ = stale_exchange_ ? stale_exchange_->get_max_staleness() : 0;
@@ -256,22 +310,34 @@ class PartitionTrainer final : public Trainer {
     return std::isfinite(totals.loss) && are_all_finite(reduction_->get_gradient());
   }
 
+  void require_finite_pass(const StepTotals& totals, Step step) {
+    if (!is_pass_finite(totals)) {
+      throw_non_finite(std::isfinite(totals.loss) ? "gradient" : "loss", step + 1, totals.loss);
+    }
+  }
+
   // Applies the gradient that compute_gradient has left.
+  void apply_update(WeightUpdater& updater, Step step, const StepTotals& totals,
+                    const UpdateDecision& decision) {
+    updater.apply_update({reduction_->get_gradient(), reduction_->get_statistics(), totals.loss}, decision);
+    const Parameters& parameters = updater.get_parameters();
+    if (!are_all_finite(parameters.weights) || !are_all_finite(parameters.optimizer.second_moments)) {
+      throw_non_finite("update", step + 1, totals.loss);
+    }
+  }
+
   UpdateDecision update_weights(const StepTotals& totals, std::optional<EvaluatedLosses> evaluated_losses,
                                 bool is_repeated_pass) {
-    if (!is_pass_finite(totals)) {
-      throw_non_finite(std::isfinite(totals.loss) ? "gradient" : "loss", state_.step() + 1, totals.loss);
-    }
+    const Step step = state_.step();
+    require_finite_pass(totals, step);
+    const double schedule_factor = get_learning_rate(spec_.config, step) / spec_.config.learning_rate;
     UpdateDecision decision = policy_.observe_step({.loss = totals.loss,
                                                     .curvatures = totals.effects.curvatures,
                                                     .has_stale_rows = !is_fresh_pass(),
                                                     .evaluated_losses = evaluated_losses,
-                                                    .is_repeated_pass = is_repeated_pass});
-    updater_->apply_update({reduction_->get_gradient(), reduction_->get_statistics(), totals.loss}, decision);
-    const Parameters& parameters = updater_->get_parameters();
-    if (!are_all_finite(parameters.weights) || !are_all_finite(parameters.optimizer.second_moments)) {
-      throw_non_finite("update", state_.step() + 1, totals.loss);
-    }
+                                                    .is_repeated_pass = is_repeated_pass,
+                                                    .schedule_factor = schedule_factor});
+    apply_update(*updater_, step, totals, decision);
     weights_digest_ = compute_weights_digest(updater_->get_model_weights());
     return decision;
   }
@@ -287,6 +353,7 @@ class PartitionTrainer final : public Trainer {
 
   // A stale period starts with empty caches, which its first pass fills.
   void apply_exchange_mode() {
+    update_rollback_state();
     if (policy_.get_mode() == ExchangeMode::kFresh) {
       release_caches();
     } else if (!stale_exchange_) {
@@ -305,6 +372,7 @@ class PartitionTrainer final : public Trainer {
 
   void record_step(const StepTotals& totals, const UpdateDecision& decision) {
     state_.set_step(state_.step() + 1);
+    state_.clear_synchronous_weights();
     updater_->store_state(state_);
     policy_.store_state(state_);
     history_.take_records(state_);

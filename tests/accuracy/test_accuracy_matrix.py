@@ -12,9 +12,11 @@ from bench.accuracy.cells import Cell
 from bench.accuracy.comparison import (
     compare_cells,
     equals_reference,
+    list_scores,
     make_reference,
     measure_final_gaps,
     measure_reference_spread,
+    run_references,
 )
 from bench.accuracy.datasets import PreparedGraph
 from bench.accuracy.graphs import write_graph
@@ -23,9 +25,6 @@ from bench.accuracy.results import CellResult, Comparison
 from bench.accuracy.runner import Job, Runner
 
 SHORT_JOB = {"hidden": 32, "steps": 150}
-KNOWN_MISS = pytest.mark.xfail(
-    reason="docs/known-issues.md; the gap depends on the instruction set", strict=False, raises=AssertionError
-)
 
 
 @pytest.fixture(scope="module")
@@ -50,6 +49,17 @@ def measure_gap(runner, graph, worker_count, settings):
 def assert_has_bits_of_reference(runner, job):
     assert runner.prepare_graph(job.graph)
     assert runner.run_job(job)["evaluations"] == runner.run_job(make_reference(job))["evaluations"]
+
+
+def assert_stale_steps_are_within_limit(runner, job):
+    """Judges the history, because a default job this short returns the weights of its reference."""
+    assert runner.prepare_graph(job.graph)
+    outcome = runner.run_job(job)
+    cell = Cell("last-steps", job.graph)
+    scores, *expected = (list_scores(runner, cell, run) for run in (outcome, *run_references(runner, job)))
+
+    assert outcome["fresh_step_count"] == 129
+    assert min(scores[key] - run[key] for run in expected for key in scores) > -1
 
 
 def assert_within_limit_with_either_start(runner, cell):
@@ -103,11 +113,8 @@ def test_job_reads_stale_rows_after_its_start_on_a_graph_that_plain_staleness_fa
 
 @pytest.mark.parametrize("variant", [{}, {"dropout": 0.01}, {"precision": "int16", "wire_bits": 4}])
 def test_default_job_with_evidence_reads_stale_rows_and_is_within_the_limit(runner, variant):
-    settings = {"hidden": 32, "steps": 180, **variant}
-    result = run_cell(runner, Cell("last-steps", "upstream-sums-2", settings, seed_count=1))
-
-    assert result.get_worst_gap() > -1
-    assert result.get_fresh_share() == 129 / 180
+    settings = {"hidden": 32, "steps": 180, "evaluation_interval": 10, "seed": 0, **variant}
+    assert_stale_steps_are_within_limit(runner, Job("upstream-sums-2", 4, settings))
 
 
 def test_each_reduced_format_changes_the_stale_steps_of_a_default_job(runner):
@@ -119,18 +126,22 @@ def test_each_reduced_format_changes_the_stale_steps_of_a_default_job(runner):
     assert len({runner.run_job(job)["losses"][-1] for job in jobs}) == len(variants)
 
 
-def test_default_job_whose_stale_rows_raise_an_alarm_can_be_within_the_limit(runner):
-    """Some other seeds miss for a few steps; see the next test."""
-    cell = Cell("last-steps", "upstream-sums-18", {"hidden": 32, "steps": 200}, seed_count=1)
-    result = run_cell(runner, cell, first_seed=7)
+def test_default_job_that_ends_just_after_an_alarm_has_the_result_of_its_reference(runner):
+    """The stale steps' own weights are 1.4 points behind at this step."""
+    assert runner.prepare_graph("upstream-sums-18")
+    job = Job("upstream-sums-18", 4, {"hidden": 32, "steps": 165, "seed": 8})
+    outcome = runner.run_job(job)
+
+    assert outcome["guard_decisions"][-1][1].startswith("switches to fresh")
+    assert outcome["metrics"] == runner.run_job(make_reference(job))["metrics"]
+
+
+def test_default_job_whose_stale_rows_raise_an_alarm_is_within_the_limit_at_any_last_step(runner):
+    settings = {"hidden": 32, "steps": 200, "evaluation_interval": 1}
+    result = run_cell(runner, Cell("last-steps", "upstream-sums-18", settings, seed_count=1), first_seed=7)
 
     assert result.get_worst_gap() > -1
     assert 129 / 200 < result.get_fresh_share() < 1
-
-
-@KNOWN_MISS
-def test_default_job_that_ends_just_after_an_alarm_is_within_the_limit(runner):
-    assert measure_gap(runner, "upstream-sums-18", 4, {"hidden": 32, "steps": 165, "seed": 8}) > -1
 
 
 def test_job_on_half_of_the_validation_nodes_of_purchases_is_within_the_limit(tmp_path):
@@ -154,11 +165,8 @@ def test_job_that_moves_to_a_high_cut_after_its_start_stays_fresh_from_its_next_
 
 def test_main_job_reads_stale_rows_in_every_step_after_its_start(runner):
     """On a graph this small, some seeds lack the evidence. This one has it with a margin."""
-    settings = {**SHORT_JOB, "dropout": 0.1}
-    result = run_cell(runner, Cell("large", "road-sensor-200k", settings, 8, seed_count=1), first_seed=3)
-
-    assert result.get_worst_gap() > -1
-    assert result.get_fresh_share() == 129 / settings["steps"]
+    settings = {**SHORT_JOB, "dropout": 0.1, "evaluation_interval": 10, "seed": 3}
+    assert_stale_steps_are_within_limit(runner, Job("road-sensor-200k", 8, settings))
 
 
 def test_job_with_denoised_rows_is_within_the_limit(runner):
@@ -215,12 +223,26 @@ def test_job_whose_plateau_begins_late_in_its_start_has_the_bits_of_its_referenc
     assert_has_bits_of_reference(runner, Job(graph, 2, {"hidden": 16, "steps": 140, "seed": seed}))
 
 
-@KNOWN_MISS
+@pytest.mark.parametrize(("seed", "step_count"), [(1, 430), (7, 340)])
+def test_job_that_reaches_a_plateau_with_stale_rows_returns_to_the_bits_of_its_reference(
+    runner, seed, step_count
+):
+    """Without the rollback, these jobs end 2.8 and 2.9 points behind."""
+    assert runner.prepare_graph("plateau-after-start")
+    job = Job("plateau-after-start", 4, {"hidden": 16, "steps": step_count, "seed": seed})
+    outcome, expected = runner.run_job(job), runner.run_job(make_reference(job))
+
+    _, (decision_step, decision) = outcome["guard_decisions"]
+    assert "plateau" in decision
+    assert outcome["fresh_step_count"] < step_count
+    assert outcome["losses"][decision_step:] == expected["losses"][decision_step:]
+    assert outcome["metrics"] == expected["metrics"]
+
+
 def test_job_whose_plateau_begins_long_after_its_start_is_within_the_limit(runner):
     assert measure_gap(runner, "upstream-sums-10", 4, {"hidden": 16, "steps": 560, "seed": 80005}) > -1
 
 
-@KNOWN_MISS
 def test_job_that_ends_while_its_accuracy_rises_steeply_is_within_the_limit(runner):
     assert measure_gap(runner, "upstream-sums-10", 4, {"hidden": 16, "steps": 270, "seed": 80020}) > -1
 
@@ -279,9 +301,9 @@ def make_result(gaps, fresh_share=0.5, **cell_fields):
 
 
 def test_cell_fails_with_any_miss_or_without_its_required_stale_rows():
-    assert not make_result([0, 0, -0.9], requires_stale_rows=True).is_failure()
+    assert not make_result([0, 0, -0.9], min_stale_job_share=1).is_failure()
     assert make_result([1] * 9 + [-1.1]).is_failure()
-    assert make_result([0, 0, 0], fresh_share=1, requires_stale_rows=True).is_failure()
+    assert make_result([0, 0, 0], fresh_share=1, min_stale_job_share=0.1).is_failure()
 
 
 def make_mock_runner(get_accuracy):

@@ -181,7 +181,9 @@ def test_gin_whose_start_shows_no_instability_is_within_the_limit(tmp_path):
     flags = ("--nodes", 100_000, "--features", 16, "--output", tmp_path / "graph")
     run_halograph("generate", "road-sensor", *flags)
     run_halograph("prepare", tmp_path / "graph", "--output", tmp_path / "dataset")
-    flags = ("--model", "gin", "--hidden", 16, "--dropout", 0.05, "--steps", 80)
+    flags = ("--model", "gin", "--hidden", 16, "--dropout", 0.05, "--steps", 500)
 
     # This seed's loss first rises after step 64. With stale rows from there, it ended 1.1 points behind.
-    assert_stays_synchronous(*train_both_modes(tmp_path / "dataset", tmp_path, 4, *flags))
+    run, synchronous = train_both_modes(tmp_path / "dataset", tmp_path, 4, *flags)
+    assert_stays_synchronous(run, synchronous)
+    assert "this kind of model" in run.read_history()[0]["guard_decision"]

@@ -86,10 +86,13 @@ Scenario observe_losses(std::function<double(Step)> get_loss) {
   return [get_loss = std::move(get_loss)](Step step) { return StepObservation{get_loss(step), {0, 0}}; };
 }
 
-// The loss falls by 9% per 32 steps, so that a default synchronous start sees no plateau.
+// It falls by 28% per 32 steps, which lets a default job use stale rows.
+double get_steady_loss(Step step) { return std::pow(0.99, step); }
+
+// The speculative period of a default job ends at step 384.
 Scenario observe_falling_losses(std::function<double(Step)> get_factor) {
   return observe_losses([get_factor = std::move(get_factor)](Step step) {
-    return std::pow(0.997, step - 300) * get_factor(step);
+    return get_steady_loss(step - 400) * get_factor(step);
   });
 }
 
@@ -112,18 +115,18 @@ TEST(ExchangeModeTest, NoticesCurvatureOrARisingLossLateInALongJob) {
 }
 
 TEST(ExchangeModeTest, ARiseOfASmallLossIsAnAlarmOnlyWithoutDropout) {
-  const Scenario scenario = observe_falling_losses([](Step step) { return step >= 200 ? 0.0026 : 0.002; });
+  const Scenario scenario = observe_falling_losses([](Step step) { return step >= 400 ? 0.0026 : 0.002; });
   for (const JobConfig& config : {JobConfig{}, JobConfig{.synchronous_steps = 128}}) {
-    EXPECT_THAT(run_configured_policy(220, scenario, config).decisions,
-                ElementsAre(Pair(127, kReturnsToStale), Pair(200, HasSubstr("training loss has risen"))));
+    EXPECT_THAT(run_configured_policy(420, scenario, config).decisions,
+                ElementsAre(Pair(127, kReturnsToStale), Pair(400, HasSubstr("training loss has risen"))));
   }
-  EXPECT_THAT(run_configured_policy(220, scenario, {.dropout = 0.1}).decisions,
+  EXPECT_THAT(run_configured_policy(420, scenario, {.dropout = 0.1}).decisions,
               ElementsAre(Pair(127, kReturnsToStale)));
 }
 
 TEST(ExchangeModeTest, TheCurvatureLimitOfADefaultJobFollowsASmallLossUnlessDropoutAddsNoise) {
   const Scenario scenario = [](Step step) {
-    const double loss = 0.2 * std::pow(0.997, step - 200);
+    const double loss = 0.2 * get_steady_loss(step - 200);
     return StepObservation{loss, {0, step >= 200 ? 0.015 * loss : 0}};
   };
   for (const double dropout : {0.0, 0.01}) {
@@ -191,7 +194,7 @@ TEST(SynchronousStartTest, DampingAndAveragingBeginAfterItAndContinueInLaterFres
 }
 
 TEST(SynchronousStartTest, AnUpdateThatRaisesTheLossKeepsTheJobSynchronous) {
-  const Scenario scenario = observe_falling_losses([](Step step) { return step % 128 == 127 ? 1.004 : 1; });
+  const Scenario scenario = observe_falling_losses([](Step step) { return step % 128 == 127 ? 1.0111 : 1; });
   for (const bool has_stale_rows : {true, false}) {
     const PolicyRun run = run_configured_policy(7'000, scenario, {}, {}, has_stale_rows);
     EXPECT_THAT(run.decisions, ElementsAre(Pair(127, StartsWith("stays fresh: a synchronous update"))));
@@ -202,12 +205,12 @@ TEST(SynchronousStartTest, AnUpdateThatRaisesTheLossKeepsTheJobSynchronous) {
 }
 
 TEST(SynchronousStartTest, InitialAndLaterIncreasesDoNotKeepTheJobSynchronous) {
-  const std::map<Step, double> losses = {{8, 1.1}, {200, 1.5}, {210, 1.5}};
+  const std::map<Step, double> losses = {{8, 1.1}, {400, 1.5}, {410, 1.5}};
   const Scenario scenario =
       observe_falling_losses([&](Step step) { return losses.contains(step) ? losses.at(step) : 1; });
   EXPECT_THAT(
-      run_configured_policy(300, scenario, {}).decisions,
-      ElementsAre(Pair(127, kReturnsToStale), Pair(200, kSwitchesToFresh), Pair(239, kReturnsToStale)));
+      run_configured_policy(500, scenario, {}).decisions,
+      ElementsAre(Pair(127, kReturnsToStale), Pair(400, kSwitchesToFresh), Pair(439, kReturnsToStale)));
 }
 
 TEST(SynchronousStartTest, APlateauKeepsTheJobSynchronousEvenIfItEndsDuringTheStart) {
@@ -226,7 +229,7 @@ TEST(SynchronousStartTest, APlateauKeepsTheJobSynchronousEvenIfItEndsDuringTheSt
               ElementsAre(Pair(175, kReturnsToStale)));
 }
 
-TEST(SynchronousStartTest, APlateauIsRelativeToTheLossAndTheTimeScaleAndCountsOnlyDuringTheStart) {
+TEST(SynchronousStartTest, APlateauIsRelativeToTheLossAndTheTimeScaleAndCountsOnlyUntilTheSpeculationEnds) {
   const auto list_decisions = [](double ratio, Step end_step, const OptimizerTraits& traits = {}) {
     const Scenario scenario =
         observe_losses([=](Step step) { return std::pow(ratio, std::min(step, end_step)); });
@@ -234,10 +237,10 @@ TEST(SynchronousStartTest, APlateauIsRelativeToTheLossAndTheTimeScaleAndCountsOn
   };
   const auto stays_fresh = ElementsAre(Pair(_, HasSubstr("plateau")));
   EXPECT_THAT(list_decisions(0.99, 80), stays_fresh);
-  EXPECT_THAT(list_decisions(0.99, 128), ElementsAre(Pair(127, kReturnsToStale)));
+  EXPECT_THAT(list_decisions(0.99, 384), ElementsAre(Pair(127, kReturnsToStale)));
   EXPECT_THAT(list_decisions(0.9, 700), ElementsAre(Pair(127, kReturnsToStale)));
-  EXPECT_THAT(list_decisions(0.9995, 700), stays_fresh);
-  EXPECT_THAT(list_decisions(0.9995, 700, {.time_scale = 160}), ElementsAre(Pair(639, kReturnsToStale)));
+  EXPECT_THAT(list_decisions(0.998, 700), stays_fresh);
+  EXPECT_THAT(list_decisions(0.998, 700, {.time_scale = 160}), ElementsAre(Pair(639, kReturnsToStale)));
 }
 
 // Each loss is multiplied by its ratio in every step.
@@ -291,17 +294,20 @@ Scenario observe_generalization(std::function<double(Step)> get_loss, double val
   };
 }
 
-// It falls by 10% per 32 steps.
-double get_steady_loss(Step step) { return std::pow(0.997, step); }
-
 TEST(SynchronousStartTest, ItEndsOnlyWithEveryKindOfEvidence) {
   EXPECT_THAT(run_configured_policy(130, observe_generalization(get_steady_loss), {}).decisions,
               ElementsAre(Pair(127, kReturnsToStale)));
-  const auto get_slow_loss = [](Step step) { return std::pow(0.9985, step); };
-  const auto get_fluctuating_loss = [](Step step) { return get_steady_loss(step) + (step == 9 ? 0.004 : 0); };
+  const auto get_slow_loss = [](Step step) { return std::pow(0.9925, step); };
+  const auto get_late_loss = [](Step step) {
+    return std::pow(0.997, step) * get_steady_loss(std::max<Step>(step - 100, 0));
+  };
+  const auto get_fluctuating_loss = [](Step step) {
+    return get_steady_loss(step) + (step == 9 ? 0.0102 : 0);
+  };
   for (const Scenario& scenario :
        {observe_generalization(get_steady_loss, 1.06), observe_generalization(get_steady_loss, 0.94),
-        observe_generalization(get_fluctuating_loss), observe_generalization(get_slow_loss)}) {
+        observe_generalization(get_fluctuating_loss), observe_generalization(get_slow_loss),
+        observe_generalization(get_late_loss)}) {
     EXPECT_THAT(run_configured_policy(130, scenario, {}).modes, Each(ExchangeMode::kFresh));
   }
 }
@@ -321,10 +327,10 @@ TEST(ExchangeModeTest, ALossThatBecomesNegativeEndsStaleRowsDampingAndAveraging)
 TEST(ExchangeModeTest, TheScaleOfALossOtherThanTheCrossEntropyChangesNoDecision) {
   const auto run_scaled_job = [](int exponent) {
     const Scenario scenario = [=](Step step) {
-      const double loss = std::ldexp(get_steady_loss(step) * (step == 300 ? 1.2 : 1), exponent);
+      const double loss = std::ldexp(get_steady_loss(step) * (step == 450 ? 1.2 : 1), exponent);
       return StepObservation{loss, {0, step == 200 ? loss : 0}};
     };
-    const PolicyRun run = run_configured_policy(400, scenario, {.dropout = 0.1, .loss = "focal"});
+    const PolicyRun run = run_configured_policy(500, scenario, {.dropout = 0.1, .loss = "focal"});
     return std::tuple(run.decisions, run.factors, run.averaging_rates, run.gains);
   };
   EXPECT_THAT(std::get<0>(run_scaled_job(0)), testing::Contains(Pair(200, kSwitchesToFresh)));
@@ -393,6 +399,43 @@ TEST(SynchronousStartTest, APlateauThatBeginsInItsSecondHalfKeepsTheJobSynchrono
     EXPECT_THAT(run_configured_policy(130, scenario, {}).decisions,
                 ElementsAre(Pair(testing::Gt(plateau_step), HasSubstr("plateau"))));
   }
+}
+
+TEST(SpeculationTest, ALossThatLevelsOffMakesTheJobSynchronous) {
+  const auto list_decisions = [](Step slow_step, double slow_ratio) {
+    const Scenario scenario = observe_losses([=](Step step) {
+      return get_steady_loss(std::min(step, slow_step)) *
+             std::pow(slow_ratio, std::max<Step>(step - slow_step, 0));
+    });
+    return run_configured_policy(1'000, scenario, {}).decisions;
+  };
+  const auto returns_to_stale = Pair(127, kReturnsToStale);
+  const auto reports_plateau = testing::ContainsRegex("^stays fresh: .*plateau");
+  EXPECT_THAT(list_decisions(128, 0.9993), ElementsAre(returns_to_stale));
+  EXPECT_THAT(list_decisions(128, 0.9995), ElementsAre(returns_to_stale, Pair(255, reports_plateau)));
+  EXPECT_THAT(list_decisions(128, 1), ElementsAre(returns_to_stale, Pair(191, reports_plateau)));
+  EXPECT_THAT(list_decisions(310, 1), ElementsAre(returns_to_stale, Pair(383, reports_plateau)));
+  EXPECT_THAT(list_decisions(384, 1), ElementsAre(returns_to_stale));
+}
+
+TEST(SpeculationTest, ASpikeMakesTheJobSynchronousAndIsNotDamped) {
+  const PolicyRun run = run_configured_policy(
+      500, observe_falling_losses([](Step step) { return step % 200 == 0 ? 1.2 : 1; }), {});
+  EXPECT_THAT(run.decisions,
+              ElementsAre(Pair(127, kReturnsToStale),
+                          Pair(200, StartsWith("stays fresh: the training loss has a spike"))));
+  EXPECT_THAT(run.factors, Each(1));
+  EXPECT_THAT(std::span(run.modes).subspan(201), Each(ExchangeMode::kFresh));
+  EXPECT_THAT(std::span(run.averaging_rates).subspan(201), Each(1));
+}
+
+TEST(SpeculationTest, ALossThatLevelsOffWithTheLearningRateIsNoPlateau) {
+  const Scenario scenario = [](Step step) {
+    return StepObservation{.loss = get_steady_loss(std::min<Step>(step, 200)),
+                           .curvatures = {0, 0},
+                           .schedule_factor = step < 200 ? 1 : 0.1};
+  };
+  EXPECT_THAT(run_configured_policy(500, scenario, {}).decisions, ElementsAre(Pair(127, kReturnsToStale)));
 }
 
 TEST(ExchangeModeTest, FailedReturnsBecomeRarer) {

@@ -180,6 +180,26 @@ TEST(ContinuationTest, OnlyAFinishedJobWithTheGuardReturnsTheUnaveragedModel) {
             proto::BEST_MODEL);
 }
 
+TEST(ContinuationTest, AJobThatEndsInItsSpeculativePeriodReturnsSynchronousWeightsUnlessItReachedATarget) {
+  ContinuationFacts facts = {.step = 50,
+                             .metric = 0.5,
+                             .evaluations_since_best = 3,
+                             .has_best_model = true,
+                             .has_speculative_steps = true};
+  const auto select_model = [&](const JobConfig& config) {
+    return plan_continuation(config, facts).result_model;
+  };
+  EXPECT_EQ(select_model({.steps = 50}), proto::SYNCHRONOUS_MODEL);
+  EXPECT_EQ(select_model({.steps = 60, .early_stopping_evaluations = 3}), proto::SYNCHRONOUS_MODEL);
+  EXPECT_EQ(select_model({.steps = 60, .target_metric = 0.5}), proto::LAST_MODEL);
+  EXPECT_EQ(select_model({.optimizer = "whitened", .steps = 50, .early_stopping_evaluations = 3}),
+            proto::BEST_MODEL);
+  facts.replay_phase = ReplayPhase::kEnded;
+  EXPECT_EQ(select_model({.steps = 60}), proto::LAST_MODEL);
+  facts.repeats_averaged_result = true;
+  EXPECT_EQ(select_model({.steps = 50}), proto::LAST_MODEL);
+}
+
 // Has a plateau of two evaluations at steps 6 and 8, and its maximum at step 10.
 Metrics get_metrics(Step step) {
   constexpr std::array kAccuracies = {0.0, 0.1, 0.3, 0.4, 0.5, 0.55, 0.45, 0.4, 0.4, 0.6, 0.7, 0.6};

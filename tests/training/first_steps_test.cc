@@ -97,6 +97,23 @@ TEST(FirstStepsTest, DropoutKeepsAJobFreshOnlyWithAHighCutAndAnAutomaticStart) {
   EXPECT_EQ(count_fresh_steps(run_job(make_memory_graph(kLowNoiseNodeCount), config, 3)), 129);
 }
 
+// The masks of a smaller graph, or those of some seeds, raise the loss during the start.
+TEST(FirstStepsTest, ADefaultJobWithDenoisedStaleRowsFollowsSynchronousTraining) {
+  const MemoryGraph graph = make_slowly_learned_graph(400'000);
+  JobConfig config = {.hidden = 16, .dropout = 0.25, .steps = 160, .evaluation_interval = 8};
+  const JobOutcome outcome = run_job(graph, config, 3);
+  config.staleness = 0;
+  const proto::ModelState expected = run_job(graph, config, 3).state;
+
+  ASSERT_EQ(count_fresh_steps(outcome), 129);
+  // With the noise of the masks, the error would exceed 0.5.
+  EXPECT_LT(outcome.state.history().rbegin()->cache_error_after_correction(), 0.25);
+  for (int index = 135; index < config.steps; index += 8) {
+    EXPECT_NEAR(outcome.state.history(index).metrics().at("validation_accuracy"),
+                expected.history(index).metrics().at("validation_accuracy"), 0.01);
+  }
+}
+
 TEST(FirstStepsTest, StaleRowsWithMuchDropoutNeedDenoisingALowCutAndAFallingLoss) {
   const auto get_last_decision = [](const JobConfig& config, double cut_edge_share, double loss_rise = 0) {
     AccuracyPolicy policy({.config = config}, {}, /*has_stale_rows=*/true, cut_edge_share);

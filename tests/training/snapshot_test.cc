@@ -113,7 +113,7 @@ TEST(GuardSnapshotTest, RestoringDenoisedRowsAcrossBothSwitchesChangesNothing) {
 }
 
 TEST(GuardSnapshotTest, RestoringAroundTheEndOfAnAutomaticSynchronousStartChangesNothing) {
-  const MemoryGraph graph = shrink_features(make_path_graph(10'000), /*scale=*/0.02F);
+  const MemoryGraph graph = make_slowly_learned_graph(20'000);
   // The start ends at the next multiple of the bound.
   const JobConfig config = {.hidden = 16, .steps = 150, .staleness = 7};
   const proto::ModelState expected = run_job(graph, config, 3).state;
@@ -125,8 +125,8 @@ TEST(GuardSnapshotTest, RestoringAroundTheEndOfAnAutomaticSynchronousStartChange
 
 // The job starts with a guard that has just gone fresh, and its rate is too low for staleness to matter.
 TEST(GuardSnapshotTest, RestoringAroundTheReturnToStaleChangesNothing) {
-  const MemoryGraph graph = make_path_graph(200);
-  const JobConfig config = {.hidden = 16, .steps = 70, .learning_rate = 1e-4};
+  const MemoryGraph graph = make_memory_graph(200);
+  const JobConfig config = {.hidden = 16, .steps = 70, .learning_rate = 1e-4, .synchronous_steps = 0};
   const ModelSpec spec = make_model_spec(config, graph.get_info());
   proto::ModelState initial_state = parse_model_state(spec, {});
   initial_state.mutable_accuracy_policy()->mutable_stale_rows()->set_end_step(40);

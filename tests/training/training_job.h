@@ -17,6 +17,7 @@ namespace halograph {
 struct JobOutcome {
   proto::ModelState state;
   std::vector<proto::NodeResults> results;  // by partition
+  std::vector<Bytes> cache_states;          // of the final checkpoint, by partition
   std::vector<std::string> trace_lines;
 
   std::vector<double> get_losses() const {
@@ -37,6 +38,15 @@ inline MemoryGraph make_path_graph(uint32_t node_count = 1'000) {
   return graph;
 }
 
+// Each node reads its two predecessors, so 15% of the edges are cut, and a fifth of the rows are cached.
+inline MemoryGraph make_banded_graph(uint32_t node_count) {
+  MemoryGraph graph = make_path_graph(node_count);
+  for (GlobalNodeId node = 2; node < graph.get_node_count(); ++node) {
+    graph.sources[node].push_back(node - 2);
+  }
+  return graph;
+}
+
 // Makes the classes separable, and the features so small that a model is still learning at the end of its
 // synchronous start.
 inline MemoryGraph shrink_features(MemoryGraph graph, float scale) {
@@ -45,6 +55,16 @@ inline MemoryGraph shrink_features(MemoryGraph graph, float scale) {
   }
   for (float& feature : graph.features) {
     feature *= scale;
+  }
+  return graph;
+}
+
+// One class is learned in the first steps, and the others around the end of the synchronous start, so that a
+// default job has the evidence for stale rows with a margin.
+inline MemoryGraph make_slowly_learned_graph(uint32_t node_count) {
+  MemoryGraph graph = shrink_features(make_banded_graph(node_count), /*scale=*/0.005F);
+  for (GlobalNodeId node = 0; node < node_count; ++node) {
+    graph.features[node * MemoryGraph::kFeatureCount] *= 10;
   }
   return graph;
 }
@@ -64,7 +84,8 @@ inline void roll_back_one_step(Trainer& trainer, Transport& transport) {
 
 inline JobOutcome run_job(const MemoryGraph& graph, const JobConfig& config, const PartitionMap& map,
                           const StepHook& before_step = nullptr) {
-  JobOutcome outcome = {.results = std::vector<proto::NodeResults>(map.partition_count)};
+  JobOutcome outcome = {.results = std::vector<proto::NodeResults>(map.partition_count),
+                        .cache_states = std::vector<Bytes>(map.partition_count)};
   std::mutex mutex;
   const TrainerOptions options = {resolve_job_config(config, 1), map, [&](std::string_view line) {
                                     const std::scoped_lock lock(mutex);
@@ -82,6 +103,7 @@ inline JobOutcome run_job(const MemoryGraph& graph, const JobConfig& config, con
       }
       trainer->run_step({});
     }
+    outcome.cache_states[partition] = trainer->take_snapshot().cache_state;
     outcome.results[partition].ParseFromString(trainer->compute_results());
     if (partition == 0) {
       outcome.state.ParseFromString(trainer->serialize_model_state());

@@ -29,6 +29,9 @@ const char* get_result_model_name(proto::ResultModel model) {
   if (model == proto::UNAVERAGED_MODEL) {
     return "unaveraged";
   }
+  if (model == proto::SYNCHRONOUS_MODEL) {
+    return "synchronous";
+  }
   return model == proto::BEST_MODEL ? "best" : "final";
 }
 

@@ -16,6 +16,7 @@ SUMMARY_COUNTS = {
     "moves": "rebalance_count",
     "cache rebuilds": "cache_rebuild_count",
     "preemptions": "preemption_count",
+    "discarded steps": "discarded_step_count",
     "comparable digests": "digest_comparable",
 }
 

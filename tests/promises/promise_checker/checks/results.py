@@ -16,7 +16,12 @@ GENERATION_START = re.compile(r"generation (\d+) starts at step \d+ on (\d+) wor
 
 
 def follows_last_step(summary: Record, last_entry: Record) -> bool:
-    """Whether the result is the last step's model, or unaveraged weights that are better on both splits."""
+    """Whether the result is the last step's model, or unaveraged weights that are better on both splits.
+
+    check_accuracy compares a synchronous result.
+    """
+    if summary["exported_model"] == "synchronous":
+        return bool(summary["config"]["synchronous_steps"] == "auto")
     if summary["exported_model"] != "unaveraged":
         return bool(summary["weights_digest"] == last_entry["weights_digest"])
     return bool(
@@ -206,6 +211,16 @@ def check_accuracy(evidence: Evidence, job: JobEvidence, summary: Record, report
     accuracy, expected = summary["validation_accuracy"], reference["summary"]["validation_accuracy"]
     message = f"{job.job_id} has validation accuracy {accuracy}, and synchronous training {expected}"
     report.check_promise(Promise.ACCURACY, accuracy >= expected - MAX_ACCURACY_GAP, message)
+    if summary["digest_comparable"] and (
+        summary["exported_model"] == "synchronous" or summary["discarded_step_count"]
+    ):
+        digest, expected = summary["weights_digest"], reference["summary"]["weights_digest"]
+        message = (
+            f"{job.job_id} has the digest {digest} after a rollback, and synchronous training {expected}"
+        )
+        report.check_promise(
+            Promise.ACCURACY, summary["exported_model"] == "best" or digest == expected, message
+        )
 
 
 def check_export_retry(evidence: Evidence, retry: Record, report: Report) -> None:

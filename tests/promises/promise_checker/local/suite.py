@@ -98,6 +98,12 @@ SCENARIOS = {
         workload="automatic",
         config={},
     ),
+    "guard-rollback": Scenario(
+        (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
+        ("discarded steps", "restarts at a stale step", "moves"),
+        workload="rollback",
+        config={},
+    ),
     "denoised": Scenario(
         (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
         ("restarts at a stale step", "cache rebuilds", "moves"),

@@ -12,7 +12,7 @@ from e2e_support import Graph, make_community_graph, make_high_cut_graph, run_ha
 from e2e_support.graphs import move_targets_to_pairs
 
 from bench.accuracy.graphs import write_graph
-from bench.accuracy.slow_graphs import UPSTREAM_SUM_GENERATORS
+from bench.accuracy.slow_graphs import PLATEAU_GENERATORS, UPSTREAM_SUM_GENERATORS
 
 from ..recorder import Workload
 
@@ -80,6 +80,10 @@ def make_slowly_learned_graph(_seed: int) -> Graph:
     return read_generated_graph(lambda path: write_graph("upstream-sums-2", path, UPSTREAM_SUM_GENERATORS))
 
 
+def make_plateau_graph(_seed: int) -> Graph:
+    return read_generated_graph(lambda path: write_graph("plateau-after-start", path, PLATEAU_GENERATORS))
+
+
 @dataclass(frozen=True)
 class Shape:
     make_graph: Callable[[int], Graph]
@@ -93,6 +97,8 @@ class Shape:
     export_model: Callable[[Path, int], Path] | None = None
 
 
+DEFAULT_GUARD_CONFIG: dict[str, Any] = {"model": "sage", "dropout": 0, "learning_rate_schedule": "constant"}
+DEFAULT_GUARD_CONFIG |= {"guard": True, "synchronous_steps": "auto", "precision": "auto", "wire_bits": 8}
 SHAPES = {
     "small": Shape(make_low_cut_graph, (400, 2000, 4000)),
     "slow-workers": Shape(
@@ -127,12 +133,9 @@ SHAPES = {
         export_model=export_attention_model,
     ),
     # An automatic start that finds the evidence for stale rows.
-    "automatic": Shape(
-        make_slowly_learned_graph,
-        (200,),
-        config={"model": "sage", "dropout": 0, "learning_rate_schedule": "constant"}
-        | {"guard": True, "synchronous_steps": "auto", "precision": "auto", "wire_bits": 8},
-    ),
+    "automatic": Shape(make_slowly_learned_graph, (200,), config=DEFAULT_GUARD_CONFIG),
+    # With this seed, the job then reaches a plateau and rolls back.
+    "rollback": Shape(make_plateau_graph, (260,), config=DEFAULT_GUARD_CONFIG | {"hidden": 16, "seed": 1}),
     # Rows that owners compute a second time, without dropout. At this dropout, that takes a cut of 3%, and
     # two partitions cut about 5% of the edges.
     "denoised": Shape(

@@ -1,0 +1,127 @@
+// Default jobs during their speculative period, which has the steps 129 to 384.
+#include <gtest/gtest.h>
+
+#include "tests/support/error_matchers.h"
+#include "tests/training/training_job.h"
+#include "training/model_state.h"
+
+namespace halograph {
+namespace {
+
+constexpr uint32_t kPartitionCount = 3;
+
+// The end of the first interval of the speculative period.
+constexpr int kDecisionStep = 192;
+
+// Makes the guard see a plateau at kDecisionStep.
+void lower_interval_start_loss(Trainer& trainer, Transport& transport) {
+  if (trainer.get_model_state().step() == kDecisionStep - 10) {
+    const Snapshot snapshot = trainer.take_snapshot();
+    proto::ModelState state;
+    state.ParseFromString(snapshot.model_state);
+    state.mutable_accuracy_policy()->mutable_speculation()->set_interval_start_loss(0);
+    EXPECT_TRUE(trainer.start_generation(transport, 1, serialize_message(state), snapshot.cache_state));
+  }
+}
+
+JobConfig make_config(Step step_count) { return {.hidden = 16, .steps = step_count}; }
+
+class RollbackTest : public testing::Test {
+ protected:
+  JobOutcome train_model(const JobConfig& config, const StepHook& before_step = nullptr) const {
+    return run_job(graph_, config, kPartitionCount, before_step);
+  }
+
+  proto::ModelState train_synchronous_model(JobConfig config) const {
+    config.staleness = 0;
+    return train_model(config).state;
+  }
+
+  // Continues from the final checkpoint of a job with `first_step_count` steps. Both jobs see the plateau.
+  proto::ModelState extend_job(Step first_step_count, const JobConfig& config) const {
+    const JobOutcome first = train_model(make_config(first_step_count), lower_interval_start_loss);
+    const auto before_step = [&](Trainer& trainer, Transport& transport) {
+      if (trainer.get_model_state().step() == 0) {
+        EXPECT_TRUE(trainer.start_generation(transport, 1, serialize_message(first.state),
+                                             first.cache_states[transport.get_partition()]));
+      }
+      lower_interval_start_loss(trainer, transport);
+    };
+    return train_model(config, before_step).state;
+  }
+
+  const MemoryGraph graph_ = make_slowly_learned_graph(20'000);
+};
+
+TEST_F(RollbackTest, AJobOnAPlateauContinuesWithTheWeightsOfSynchronousTraining) {
+  const JobConfig config = make_config(200);
+  const proto::ModelState state = train_model(config, lower_interval_start_loss).state;
+  const proto::ModelState expected = train_synchronous_model(config);
+
+  EXPECT_THAT(state.history(kDecisionStep - 1).guard_decision(), testing::HasSubstr("plateau"));
+  EXPECT_EQ(state.history(kDecisionStep - 1).max_staleness(), config.staleness);
+  for (int index = 0; index < config.steps; ++index) {
+    EXPECT_EQ(state.history(index).weights_digest() == expected.history(index).weights_digest(),
+              index < 128 || index >= kDecisionStep)
+        << "index=" << index;
+  }
+  EXPECT_EQ(state.discarded_step_count(), kDecisionStep - 128);
+  EXPECT_EQ(state.result_model(), proto::LAST_MODEL);
+  EXPECT_FALSE(state.has_rollback_state());
+}
+
+TEST_F(RollbackTest, RestoringAtEveryStepOrExtendingTheJobChangesNothing) {
+  const JobConfig config = make_config(200);
+  const proto::ModelState expected = train_model(config, lower_interval_start_loss).state;
+  const auto repeat_step = [](Trainer& trainer, Transport& transport) {
+    lower_interval_start_loss(trainer, transport);
+    roll_back_one_step(trainer, transport);
+  };
+  EXPECT_TRUE(serialize_message(train_model(config, repeat_step).state) == serialize_message(expected));
+  for (const Step step_count : {128, 150, kDecisionStep}) {
+    proto::ModelState state = extend_job(step_count, config);
+    state.clear_target_forecast();  // An extension leaves it empty instead of absent.
+    EXPECT_TRUE(serialize_message(state) == serialize_message(expected)) << "step_count=" << step_count;
+  }
+}
+
+TEST_F(RollbackTest, ItRepeatsNoStepThatHadAnotherLearningRate) {
+  JobConfig config = make_config(200);
+  config.learning_rate = 0.011;
+  EXPECT_EQ(extend_job(150, config).discarded_step_count(), kDecisionStep - 150);
+}
+
+TEST_F(RollbackTest, OnlyAJobThatEndsInItsSpeculativePeriodReturnsSynchronousWeights) {
+  for (const Step step_count : {128, 383, 384}) {
+    SCOPED_TRACE(step_count);
+    const JobConfig config = make_config(step_count);
+    const proto::ModelState state = train_model(config).state;
+    const proto::ModelState expected = train_synchronous_model(config);
+    const ModelSpec spec = make_model_spec(config, graph_.get_info());
+
+    EXPECT_EQ(state.has_rollback_state(), step_count < 384);
+    EXPECT_EQ(state.result_model() == proto::SYNCHRONOUS_MODEL, step_count == 383);
+    EXPECT_EQ(load_result_weights(spec, state) == load_result_weights(spec, expected), step_count < 384);
+    EXPECT_EQ(state.final_metrics().at("train_loss") == expected.final_metrics().at("train_loss"),
+              step_count < 384);
+  }
+}
+
+TEST_F(RollbackTest, AMalformedRollbackStateIsRefusedAtTheRestore) {
+  const auto expect_refusal = [&](const proto::ModelState& rollback_state, const char* message) {
+    proto::ModelState state = parse_model_state(make_model_spec(make_config(1), graph_.get_info()), {});
+    *state.mutable_rollback_state() = rollback_state;
+    const auto restore_state = [&](Trainer& trainer, Transport& transport) {
+      trainer.start_generation(transport, 1, serialize_message(state), {});
+    };
+    EXPECT_THAT([&] { train_model(make_config(1), restore_state); },
+                throws_error(ErrorCode::kInvalidArgument, message));
+  };
+  proto::ModelState rollback_state;
+  expect_refusal(rollback_state, "bytes of weights");
+  rollback_state.set_step(-1);
+  expect_refusal(rollback_state, "rollback_state has step=-1");
+}
+
+}  // namespace
+}  // namespace halograph
