@@ -28,9 +28,9 @@ def generate_parity_beside_easy_bits(
     return Graph(sources.ravel(), np.repeat(nodes, 3), features, labels, nodes, partition)
 
 
-def generate_plateau_after_start(random: np.random.Generator) -> Graph:
-    """The easy bits are learned one after another until about step 200. The cut is 10%."""
-    graph = generate_parity_beside_easy_bits(random, 5, np.array([0.2, 0.07, 0.04, 0.03, 0.03]))
+def generate_staged_plateau(random: np.random.Generator, feature_scales: list[float]) -> Graph:
+    """The easy bits are learned one after another, the one of the smallest scale last. The cut is 10%."""
+    graph = generate_parity_beside_easy_bits(random, len(feature_scales), np.array(feature_scales))
     return replace(graph, partition=graph.labeled_nodes // 100 % 4)
 
 
@@ -53,4 +53,11 @@ PLATEAU_GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     name: partial(generate_parity_beside_easy_bits, easy_bit_count=bit_count, easy_feature_scale=scale)
     for name, bit_count, scale in (("early-plateau", 5, 0.2), ("late-plateau", 5, 0.07))
 }
-PLATEAU_GENERATORS["plateau-after-start"] = generate_plateau_after_start
+# These plateaus begin at about step 200 and 400.
+PLATEAU_GENERATORS |= {
+    name: partial(generate_staged_plateau, feature_scales=scales)
+    for name, scales in (
+        ("plateau-after-start", [0.2, 0.07, 0.04, 0.03, 0.03]),
+        ("plateau-after-speculation", [0.2, 0.1, 0.05, 0.05, 0.04, 0.008, 0.003]),
+    )
+}
