@@ -9,4 +9,4 @@
 | The workload `denoised` | No scenario ran it. Its dropout of 0.4 and cut of 6.7% were also at the limit above which rows are denoised | `suite` has the scenario `denoised`, with a dropout of 0.6 |
 | A cluster that looks new | Simulated coordinators could always bootstrap. A job that vanished from empty nodes ended its seed without a violation, and a fault was skipped if it would cause that | The permission ends with the first submission. The excuse and the skip are gone, and `LossOfEveryCopyOfTheMetadataIsReported` requires the refusal |
 
-**Tests.** `test_only_an_error_that_outlasts_a_restart_excuses_a_rack_fault` and `test_only_few_rack_faults_may_hit_one_of_two_voters`.
+The excuse for racks and its tests were deleted when [that outage](no-leader-while-a-coordinator-catches-up.md) was fixed.

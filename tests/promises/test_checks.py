@@ -20,7 +20,7 @@ from promise_checker.checks.graceful_stops import check_graceful_stops, check_sh
 from promise_checker.checks.holdings import Holdings
 from promise_checker.checks.replies import may_conflict
 from promise_checker.checks.resources import check_resources
-from promise_checker.checks.results import check_missing_voters, was_cache_lost, was_resized
+from promise_checker.checks.results import was_cache_lost, was_resized
 from promise_checker.evidence import Evidence, JobEvidence, load_records
 from promise_checker.local.driver import FaultDriver
 from promise_checker.local.network import enter_namespaces
@@ -287,35 +287,6 @@ def test_driver_accepts_only_a_delay_by_exclusions_that_end_by_themselves(
     else:
         driver._wait_for_saved_steps()
         assert workers[1]["state"] == "idle"
-
-
-@pytest.mark.parametrize(("error_seconds", "is_excused"), [(0, False), (40, False), (90, True)])
-def test_only_an_error_that_outlasts_a_restart_excuses_a_rack_fault(monkeypatch, error_seconds, is_excused):
-    recorder = SimpleNamespace(save_count=0)
-    clock = SimpleNamespace(seconds=0)
-
-    def is_etcd_waiting_for(_nodes):
-        clock.seconds += 10
-        has_error = clock.seconds <= error_seconds
-        recorder.save_count += not has_error
-        return has_error
-
-    monkeypatch.setattr("promise_checker.local.driver.time", SimpleNamespace(monotonic=lambda: clock.seconds))
-    cluster = SimpleNamespace(is_etcd_waiting_for=is_etcd_waiting_for)
-    driver = FaultDriver(SimpleNamespace(cluster=cluster, random=None), [recorder], [], 0)
-    assert driver._wait_for_save_or_missing_voter([]) == is_excused
-
-
-@pytest.mark.parametrize(
-    ("outage_count", "fault_count", "is_violation"),
-    [(1, 1, False), (2, 3, True), (3, 8, False), (4, 8, True)],
-)
-def test_only_few_rack_faults_may_hit_one_of_two_voters(outage_count, fault_count, is_violation):
-    fault = {"kind": "lose_rack", "start_time": 0, "may_stop_voter": True}
-    faults = [fault | {"awaits_voter": index < outage_count} for index in range(fault_count)]
-    report = Report()
-    check_missing_voters(SimpleNamespace(records={"fault": faults}), report)
-    assert (Promise.JOBS_FINISH in report.violations) == is_violation
 
 
 def make_request(method, path, time, body, status=200, request_body=None):

@@ -255,21 +255,6 @@ def check_early_export(job: JobEvidence, export: Record, report: Report) -> None
     )
 
 
-def check_missing_voters(evidence: Evidence, report: Report) -> None:
-    """The known outage needs a fault within seconds of a coordinator's restart, so it must stay rare."""
-    faults = [fault for fault in evidence.records["fault"] if fault.get("may_stop_voter")]
-    outages = [fault for fault in faults if fault["awaits_voter"]]
-    for fault in outages:
-        report.undecided_counts[Promise.JOBS_FINISH] += 1
-        report.notes.append(
-            f"known issue: {fault['kind']} at {fault['start_time']:.3f} hit one of two voters"
-        )
-    max_outage_count = 1 + len(faults) // 4
-    if len(outages) > max_outage_count:
-        message = f"{len(outages)} of {len(faults)} rack faults hit one of two voters"
-        report.check_promise(Promise.JOBS_FINISH, False, f"{message}, expected at most {max_outage_count}")
-
-
 def check_results(evidence: Evidence, holdings: Holdings, report: Report) -> None:
     for export in evidence.records["early_export"]:
         check_early_export(evidence.jobs[export["job_id"]], export, report)
@@ -277,7 +262,6 @@ def check_results(evidence: Evidence, holdings: Holdings, report: Report) -> Non
         check_export_retry(evidence, retry, report)
     for incident in evidence.records["incident"]:
         report.check_promise(Promise.JOBS_FINISH, False, incident["message"])
-    check_missing_voters(evidence, report)
     cancelled_job_ids = {record["job_id"] for record in evidence.records["cancellation"]}
     for job in evidence.jobs.values():
         last_progress = [reply["body"] for reply in job.get_replies("progress")[-1:]]

@@ -1,7 +1,6 @@
 """Injects a seeded sequence of faults, and waits for the jobs to recover between them."""
 
 import contextlib
-import math
 import subprocess
 import time
 from collections.abc import Iterator, Sequence
@@ -10,7 +9,7 @@ from typing import Any
 from e2e_support import wait_until
 
 from ..recorder import JobRecorder
-from .cluster import COORDINATOR_COUNT, EXPECTS_GRACEFUL_STOPS, FAILURE_TIMEOUT, Node
+from .cluster import EXPECTS_GRACEFUL_STOPS, FAILURE_TIMEOUT, Node
 from .fault_catalog import ALL_FAULTS
 from .faults import Targets
 
@@ -18,9 +17,6 @@ RECOVERY_TIMEOUT = 180
 # docs/design/scheduling.md: 43 minutes with a failure timeout of 10 s.
 MAX_EXCLUSION_BACKOFF = 256 * FAILURE_TIMEOUT
 READMISSION_POLL_INTERVAL = 0.2
-# A restart without an absent coordinator shows the same error as a missing voter, for 30 s
-# (docs/design/metadata.md). The rest is for the election and two saves.
-MISSING_VOTER_TIMEOUT = 60
 
 
 class FaultDriver:
@@ -79,7 +75,6 @@ class FaultDriver:
         fault = ALL_FAULTS[name]
         duration = self._random.uniform(*fault.durations)
         delay = self._random.uniform(0, duration)
-        lacks_voter = fault.may_stop_voter and self._cluster.count_voters() < COORDINATOR_COUNT
         start_time = time.time()
         with contextlib.contextmanager(fault.inject)(self._targets) as nodes:
             self._affected_machines.update(node.machine for node in nodes)
@@ -90,8 +85,7 @@ class FaultDriver:
             time.sleep(delay)
             yield
             time.sleep(duration - delay)
-            awaits_voter = lacks_voter and self._wait_for_save_or_missing_voter(nodes)
-            if fault.lasts_until_recovery and not awaits_voter:
+            if fault.lasts_until_recovery:
                 self._wait_for_saved_steps(nodes)
         self._cluster.writer.write_record(
             "fault",
@@ -101,31 +95,8 @@ class FaultDriver:
             end_time=time.time(),
             damages_disk=fault.damages_disk,
             is_graceful=fault.is_graceful and EXPECTS_GRACEFUL_STOPS,
-            may_stop_voter=fault.may_stop_voter,
-            awaits_voter=awaits_voter,
             frozen_workers=[node.name for node in nodes if fault.freezes_disk],
         )
-
-    def _wait_for_save_or_missing_voter(self, faulty_nodes: list[Node]) -> bool:
-        """Returns True for the known issue that one of only two voters is among `faulty_nodes`."""
-        recorder = self._recorders[0]
-        expected_count = recorder.save_count + 2
-        first_error_time = math.inf
-
-        def has_lasting_error() -> bool:
-            nonlocal first_error_time
-            if not self._cluster.is_etcd_waiting_for(faulty_nodes):
-                return False
-            now = time.monotonic()
-            first_error_time = min(first_error_time, now)
-            return now - first_error_time >= MISSING_VOTER_TIMEOUT
-
-        wait_until(
-            lambda: recorder.save_count >= expected_count or has_lasting_error(),
-            f"two saved steps, or an error that names the missing voter for {MISSING_VOTER_TIMEOUT} s",
-            RECOVERY_TIMEOUT,
-        )
-        return recorder.save_count < expected_count
 
     def _wait_for_recovery(self) -> None:
         self._cluster.start_nodes(self._cluster.nodes)

@@ -67,8 +67,6 @@ class Fault:
     may_lose_cache: bool = False
     # Whether it also lasts until every job has saved new steps, as they would if the machine were dead.
     lasts_until_recovery: bool = False
-    # Whether it keeps a coordinator away until that recovery.
-    may_stop_voter: bool = False
     # Whether jobs save a checkpoint first, so that it must cost no step.
     is_graceful: bool = False
 
@@ -180,15 +178,13 @@ OPTIONAL_FAULTS = {
         damages_disk=True,
         needs_namespaces=True,
         lasts_until_recovery=True,
-        may_stop_voter=True,
     ),
-    "lose_rack": Fault(lose_rack, SHORT, damages_disk=True, lasts_until_recovery=True, may_stop_voter=True),
+    "lose_rack": Fault(lose_rack, SHORT, damages_disk=True, lasts_until_recovery=True),
     "isolate_rack": Fault(
         lambda t: isolate_machines(t, draw_rack(t)),
         SHORT,
         needs_namespaces=True,
         lasts_until_recovery=True,
-        may_stop_voter=True,
     ),
     "silence_busy_worker": Fault(
         lambda t: pause_nodes([draw_busy_worker(t, t.cluster.workers)]), SHORT, lasts_until_recovery=True
