@@ -13,6 +13,8 @@
 
 **Fix.** Two coordinators now restart without the third whether or not the log lists both. If the source's replay shows no voter that it can invite, `replace_log_members` appends committed entries to its stopped member's log: the removal of every other member, its own present address, and a new voter at the peer. The peer joins with an empty directory, as an emptied member always did. A member that runs beside the other coordinator's, and has no quorum for 30 s, stops for this. The first version stopped only a learner. A random test then left a replaced voter running beside its successor, after the survivor had failed too, and neither stopped. It also showed a survivor that had forgotten the commit of its peer's removal, and invited that member again and again, so a peer that has seen its removal counts as no voter.
 
+An independent test found that the new voter may be unable to run etcd, as on a read-only disk. The source then kept inviting it, although the healthy voter had returned. Its status does not show every such fault, so the source now counts its invitations, and turns to the other peer after two.
+
 **Why it is safe.**
 
 - Of two voters, each has every committed entry, and the whole log is kept.

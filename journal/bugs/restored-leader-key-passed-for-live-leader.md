@@ -4,8 +4,8 @@
 
 **Cause.** A follower took a leader key that outlasted two leases as proof of a running leader, so its own term was a failover, which waits for no holder. But etcd renews every lease at each start and election.
 
-**Fix.** Only a commit that the follower observes is such a proof. Periodic empty commits of an idle leader would have kept the shortcut, but would make an idle cluster write to its disks.
+**Fix.** Only a commit that the follower observes is such a proof. The first version stopped there. A further independent test showed that an idle cluster then took every failover after a rolling restart for a power cut, and waited for a read quorum. So a follower that lacks the proof says so in its status, and the leader makes an empty commit. Periodic commits were rejected, because an idle cluster would never stop writing.
 
-**Cost.** A coordinator that has seen no commit since its start treats its first term as a restart of the store. If the leader's workers failed with it, that failover takes a failure timeout longer.
+**Cost.** One or two commits after a follower's start. A failover within about a second of that start counts as a restart of the store.
 
-**Test.** `LeaderKeyThatNeverChangedMayComeFromAnOldCopy`. It replaces a test that asserted the fault.
+**Test.** `LeaderKeyThatNeverChangedMayComeFromAnOldCopy`, which replaces a test that asserted the fault, and `IdleLeaderCommitsOnlyForAFollowerThatHasSeenNoCommit`.

@@ -55,6 +55,7 @@ proto::FollowerStatus ContactRecord::get_status() {
     status.mutable_machines()->Assign(machines.begin(), machines.end());
   }
   status.set_unreachable_api_term(unreachable_api_term_);
+  status.set_min_continuous_term(min_continuous_term_);
   status.set_can_start_thread(can_start_thread_);
   return status;
 }
@@ -89,12 +90,14 @@ Instant ReachabilityMonitor::check_reachability() {
     highest_worker_count_ = 0;
     fault_time_ = kNoDeadline;
     contacts_.set_can_start_thread(environment_.can_start_thread());
+    contacts_.set_min_continuous_term(leadership ? leadership->min_continuous_term : 0);
     if (leadership) {
       probe_leader(*leadership);
     }
     return next_check_time;
   }
   query_followers(leadership->leader_name);
+  prove_continuity(leadership->term);
   // At first the followers also count workers that reached them before this term, and that may have died
   // since.
   std::string fault = now - follower_time_ >= failure_timeout_ / 2 ? diagnose_control_port() : "";
@@ -112,6 +115,21 @@ Instant ReachabilityMonitor::check_reachability() {
     environment_.store.resign_leadership(leadership->term);
   }
   return next_check_time;
+}
+
+// Only a commit shows a follower that the leader's key is not from a restored store. Without one, its
+// failover would wait for the holders like a restart.
+void ReachabilityMonitor::prove_continuity(uint64_t term) {
+  if (std::ranges::any_of(followers_, [&](const auto& entry) {
+        return entry.second.status && entry.second.status->min_continuous_term() > term;
+      })) {
+    try {
+      environment_.store.commit_writes(term, {});
+    } catch (const Error& error) {
+      spdlog::warn("an empty commit of term {} failed: {}", term, error.what());
+      environment_.store.resign_leadership(term);
+    }
+  }
 }
 
 void ReachabilityMonitor::probe_leader(const Leadership& leadership) {

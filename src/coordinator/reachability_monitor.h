@@ -34,6 +34,7 @@ class ContactRecord {
   void record_heartbeat(const proto::WorkerInfo& worker);
 
   void set_unreachable_api_term(uint64_t term) { unreachable_api_term_ = term; }
+  void set_min_continuous_term(uint64_t term) { min_continuous_term_ = term; }
   void set_can_start_thread(bool can_start_thread) { can_start_thread_ = can_start_thread; }
 
   // Counts the workers with a heartbeat in the last half of a failure timeout.
@@ -45,6 +46,7 @@ class ContactRecord {
   std::mutex mutex_;
   std::map<std::pair<std::string, std::string>, Instant> heartbeat_times_;  // by machine and worker
   std::atomic<uint64_t> unreachable_api_term_ = 0;
+  std::atomic<uint64_t> min_continuous_term_ = 0;
   std::atomic<bool> can_start_thread_ = false;
 };
 
@@ -67,6 +69,7 @@ class ReachabilityMonitor {
   void receive_answers();
   void probe_leader(const Leadership& leadership);
   void query_followers(const std::string& own_name);
+  void prove_continuity(uint64_t term);
   // Each returns why a follower would be a better leader, or an empty string.
   std::string diagnose_control_port();
   std::string diagnose_http_port(uint64_t term);

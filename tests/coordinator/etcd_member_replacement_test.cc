@@ -17,6 +17,20 @@ using namespace std::chrono_literals;
 constexpr auto& wait_until = EtcdTestCluster::wait_until;
 constexpr const char* kStoredKey = "halograph/test/data/saved";
 
+std::unique_ptr<HttpServer> serve_fixed_status(const EtcdTestCluster& cluster, int index,
+                                               const SupervisorStatus& status) {
+  return serve_supervisor_status(cluster.get_config(), cluster.get_config().coordinators.at(index),
+                                 [status](const SupervisorRequest&) { return SupervisorReport{status}; });
+}
+
+// Of coordinator 0, which starts as a source only once another supervisor has reached it.
+SupervisorStatus fetch_status_as_peer(EtcdTestCluster& cluster) {
+  const ClusterConfig& config = cluster.get_config();
+  return fetch_supervisor_status(cluster.get_http_client(), config, config.coordinators[0], 10s,
+                                 {.name = config.coordinators[2].name, .is_waiting = true})
+      .value_or(SupervisorReport{});
+}
+
 // Coordinators 0 and 1 are the only voters, and only they have saved=20.
 class TwoVotersTest : public testing::Test {
  protected:
@@ -65,12 +79,11 @@ TEST_F(TwoVotersTest, LastWriteOutlastsAPowerCutAndTheReplacement) {
 }
 
 TEST_F(TwoVotersTest, RunningLearnerReplacesAVoterThatIsOnlyPaused) {
-  // This supervisor records no learner, which is therefore never promoted.
-  cluster_.stop_store(1);
-  std::unique_ptr<HttpServer> supervisor =
-      serve_supervisor_status(cluster_.get_config(), cluster_.get_config().coordinators[1],
-                              [](const SupervisorRequest&) { return SupervisorReport{}; });
-  const std::unique_ptr<MemberProcess> voter = cluster_.start_plain_member(1, /*is_new_cluster=*/false);
+  // These supervisors record no learner, which is therefore never promoted.
+  cluster_.kill_all_stores();
+  std::array supervisors{serve_fixed_status(cluster_, 0, {}), serve_fixed_status(cluster_, 1, {})};
+  std::array voters{cluster_.start_plain_member(0, /*is_new_cluster=*/false),
+                    cluster_.start_plain_member(1, /*is_new_cluster=*/false)};
   cluster_.start_store(2);
   wait_until("the learner", [&] {
     return std::ranges::any_of(cluster_.make_client(0, 2s).list_members(), [](const EtcdMember& member) {
@@ -78,13 +91,36 @@ TEST_F(TwoVotersTest, RunningLearnerReplacesAVoterThatIsOnlyPaused) {
     });
   });
 
-  voter->send_signal(SIGSTOP);
-  supervisor.reset();
+  voters[1]->send_signal(SIGSTOP);
+  supervisors[1].reset();
+  wait_until("the stop of the learner", [&] { return cluster_.find_member_pid(2) == 0; });
+  voters[0].reset();
+  supervisors[0].reset();
+  cluster_.start_store(0);
   expect_continuation_without_coordinator_1();
 
-  voter->send_signal(SIGCONT);
-  wait_until("the exit of the replaced voter", [&] { return !voter->is_running(); });
-  EXPECT_TRUE(voter->was_removed());
+  voters[1]->send_signal(SIGCONT);
+  wait_until("the exit of the replaced voter", [&] { return !voters[1]->is_running(); });
+  EXPECT_TRUE(voters[1]->was_removed());
+}
+
+TEST_F(TwoVotersTest, VoterReturnsAfterItsReplacementByAPeerThatNeverStarts) {
+  cluster_.stop_store(1);
+  std::atomic<uint64_t> wait_id = 1;
+  // It waits again after each invitation.
+  const auto handle_request = [&](const SupervisorRequest& request) {
+    wait_id += !request.is_waiting && request.member_ids.contains("coordinator-2") ? 1 : 0;
+    return SupervisorReport{{.wait_id = wait_id}};
+  };
+  const std::unique_ptr<HttpServer> supervisor =
+      serve_supervisor_status(cluster_.get_config(), cluster_.get_config().coordinators[2], handle_request);
+  wait_until("the replacement",
+             [&] { return fetch_status_as_peer(cluster_).member_ids.contains("coordinator-2"); });
+
+  cluster_.start_store(1);
+
+  cluster_.wait_for_voters({0, 1});
+  EXPECT_EQ(cluster_.read_value("saved"), "20");
 }
 
 // Members 0 and 2 have committed saved=20 and a removal, but etcd does not flush a commit index alone.
@@ -118,19 +154,13 @@ TEST_F(ForgottenRemovalTest, PeerThatHasSeenItsRemovalIsReplaced) {
                                         member_ids_.at(coordinators_[2].name),
                                         {.term = 1, .index = 1}},
                                 .is_removed = true};
-  const std::unique_ptr<HttpServer> supervisor =
-      serve_supervisor_status(cluster_.get_config(), coordinators_[2],
-                              [&](const SupervisorRequest&) { return SupervisorReport{status}; });
+  const std::unique_ptr<HttpServer> supervisor = serve_fixed_status(cluster_, 2, status);
 
   cluster_.start_store(0);
 
-  std::optional<SupervisorReport> source;
-  wait_until("the invitation", [&] {
-    source = fetch_supervisor_status(cluster_.get_http_client(), cluster_.get_config(), coordinators_[0], 10s,
-                                     {.name = coordinators_[2].name, .is_waiting = true});
-    return source && source->invited_wait_ids.contains(status.wait_id);
-  });
-  EXPECT_NE(source.value().member_ids.at(coordinators_[2].name), status.log.member_id);
+  wait_until("the invitation",
+             [&] { return fetch_status_as_peer(cluster_).invited_wait_ids.contains(status.wait_id); });
+  EXPECT_NE(directory_.read_member_ids().at(coordinators_[2].name), status.log.member_id);
 }
 
 TEST_F(ForgottenRemovalTest, ReplacementOverridesTheRemovalOfItsOwnMember) {

@@ -193,36 +193,60 @@ struct LeadingStore final : MetadataStore {
   bool confirm_leadership(uint64_t /*term*/) override { return true; }
   std::map<std::string, Bytes> read_prefix(const std::string& /*prefix*/) override { return {}; }
   bool commit_writes(uint64_t /*term*/, const std::vector<MetadataWrite>& /*writes*/) override {
+    ++commit_count;
     return true;
   }
 
   std::function<void()> handle_poll;
   std::atomic<bool> has_resigned = false;
+  std::atomic<int> commit_count = 0;
 };
 
-TEST(ReachabilityTest, ALeaderWithUnreadInputDoesNotJudgeItsControlPort) {
-  ClusterConfig cluster;
-  cluster.failure_timeout_seconds = 0.2;
-  cluster.coordinators.emplace_back().name = "follower";
-  std::atomic<Duration> input_delay{1s};
-  std::atomic<int> check_count = 0;
-  FakeNetwork network;
-  network.get_input_delay = [&] { return input_delay.load(); };
-  LeadingStore store;
-  store.handle_poll = [&] {
-    if (check_count++ > 0) {
-      network.last_handler->handle_message(network.connections.back(),
-                                           make_status(0, 10).SerializeAsString());
-    }
-  };
-  const CoordinatorEnvironment environment{get_system_runtime(), network, store};
-  ContactRecord contacts(get_system_runtime(), /*failure_timeout=*/1h);
-  const ReachabilityMonitor monitor(cluster, environment, contacts, [] { return Holders(); });
+// The monitor of a leader with one follower, which ten workers reach.
+class MonitorTest : public testing::Test {
+ protected:
+  MonitorTest() {
+    cluster_.failure_timeout_seconds = 0.2;
+    cluster_.coordinators.emplace_back().name = "follower";
+    network_.get_input_delay = [this] { return input_delay_.load(); };
+    store_.handle_poll = [this] {
+      proto::FollowerStatus status = make_status(0, 10);
+      status.set_min_continuous_term(min_continuous_term_);
+      if (check_count_++ > 0) {
+        network_.last_handler->handle_message(network_.connections.back(), status.SerializeAsString());
+      }
+    };
+    monitor_.emplace(cluster_, environment_, contacts_, [] { return Holders(); });
+  }
+
   // These checks span two failure timeouts.
-  ASSERT_TRUE(wait_until([&] { return check_count > 40; }));
-  EXPECT_FALSE(store.has_resigned);
-  input_delay = Duration{};
-  EXPECT_TRUE(wait_until([&] { return store.has_resigned.load(); }));
+  bool wait_for_checks() {
+    return wait_until([this] { return check_count_ > 40; });
+  }
+
+  ClusterConfig cluster_;
+  std::atomic<Duration> input_delay_{1s};
+  std::atomic<uint64_t> min_continuous_term_ = 1;
+  std::atomic<int> check_count_ = 0;
+  FakeNetwork network_;
+  LeadingStore store_;
+  const CoordinatorEnvironment environment_{get_system_runtime(), network_, store_};
+  ContactRecord contacts_{get_system_runtime(), /*failure_timeout=*/1h};
+  std::optional<ReachabilityMonitor> monitor_;
+};
+
+TEST_F(MonitorTest, ALeaderWithUnreadInputDoesNotJudgeItsControlPort) {
+  ASSERT_TRUE(wait_for_checks());
+  EXPECT_FALSE(store_.has_resigned);
+  input_delay_ = Duration{};
+  EXPECT_TRUE(wait_until([&] { return store_.has_resigned.load(); }));
+}
+
+TEST_F(MonitorTest, IdleLeaderCommitsOnlyForAFollowerThatHasSeenNoCommit) {
+  ASSERT_TRUE(wait_for_checks());
+  EXPECT_EQ(store_.commit_count, 0);
+  min_continuous_term_ = 2;
+  EXPECT_TRUE(wait_until([&] { return store_.commit_count > 0; }));
 }
 
 struct ManualClockRuntime final : Runtime {

@@ -245,7 +245,7 @@ std::vector<EtcdMember> replay_log(SupervisedMember& member,
 }
 
 // Returns the end of `statuses` if no other coordinator waits.
-SupervisorStatuses::iterator select_restart_peer(const SupervisedMember& member, SupervisorStatuses& statuses,
+SupervisorStatuses::iterator select_restart_peer(SupervisedMember& member, SupervisorStatuses& statuses,
                                                  const std::vector<EtcdMember>& members) {
   const uint64_t own_id = statuses.at(member.self.name).log.member_id;
   const bool has_moved = std::ranges::any_of(members, [&](const EtcdMember& other) {
@@ -268,6 +268,7 @@ SupervisorStatuses::iterator select_restart_peer(const SupervisedMember& member,
   }
   auto peer = statuses.end();
   for (auto entry = statuses.begin(); entry != statuses.end(); ++entry) {
+    entry->second.invitation_count = member.invitation_counts[entry->first];
     if (entry->first != member.self.name && entry->second.wait_id != 0 &&
         (peer == statuses.end() || is_preferred_restart_peer(entry->second, peer->second))) {
       peer = entry;
@@ -329,6 +330,7 @@ void start_as_source(SupervisedMember& member, SupervisorStatuses statuses) {
   if (entry->second.is_voter || replace_other_members(member, statuses, members, peer)) {
     member.update_status(
         [&](SupervisorStatus& status) { status.invited_wait_ids = {entry->second.wait_id}; });
+    ++member.invitation_counts[peer.name];
     send_invitation(member, peer);
   }
 }

@@ -86,9 +86,11 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
 }
 
 bool is_preferred_restart_peer(const SupervisorStatus& left, const SupervisorStatus& right) {
+  // A peer may fail for a reason that its status does not show. It gets two attempts, because a slow one is
+  // no reason to replace a voter.
   const auto get_rank = [](const SupervisorStatus& status) {
-    return std::tuple(!status.is_relayed, !status.has_failed_start, status.is_voter, !status.is_damaged,
-                      status.log.position);
+    return std::tuple(!status.is_relayed, -(status.invitation_count / 2), !status.has_failed_start,
+                      status.is_voter, !status.is_damaged, status.log.position);
   };
   return get_rank(left) > get_rank(right);
 }

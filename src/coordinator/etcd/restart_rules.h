@@ -44,6 +44,8 @@ struct SupervisorStatus {
   // Not sent: the source's log lists this coordinator and the source as voters, at their present addresses,
   // and this one has not seen its removal.
   bool is_voter = false;
+  // Not sent: how often the source has invited it since its last quorum.
+  int invitation_count = 0;
 };
 
 // By coordinator name, of the supervisors that answered.

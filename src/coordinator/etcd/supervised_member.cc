@@ -95,6 +95,7 @@ void SupervisedMember::record_member_ids(const MemberIds& member_ids) {
 
 void SupervisedMember::record_quorum() {
   quorum_time = get_system_runtime().get_time();
+  invitation_counts.clear();
   const std::lock_guard lock(mutex_);
   unreachable_supervisors_.clear();
 }

@@ -97,6 +97,7 @@ class SupervisedMember {
   Instant quorum_time = get_system_runtime().get_time();
   int failed_start_count = 0;
   int stop_count = 0;
+  std::map<std::string, int> invitation_counts;  // by peer
   // As of the last stop.
   bool is_learner = false;
   bool is_removed = false;
