@@ -2,9 +2,9 @@
 
 import contextlib
 import os
-import re
 import shutil
 import signal
+import socket
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -116,13 +116,20 @@ class Browser:
 @contextlib.contextmanager
 def run_browser(directory: Path) -> Iterator[Browser]:
     log_path = directory / "chromedriver.log"
-    with log_path.open("wb") as log:
-        driver = subprocess.Popen(["chromedriver", "--port=0"], stdout=log, stderr=log, process_group=0)
-    try:
-        match = wait_until(
-            lambda: re.search(r"successfully on port (\d+)\.", log_path.read_text()), "ChromeDriver to listen"
-        )
-        yield Browser(f"http://127.0.0.1:{match[1]}", directory / "profile")
-    finally:
-        os.killpg(driver.pid, signal.SIGKILL)
-        driver.wait()
+    # With port 0, ChromeDriver draws a port that is free for IPv6, and exits if it is in use for IPv4.
+    with socket.socket() as reservation, log_path.open("wb") as log:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        port = reservation.getsockname()[1]
+        driver = subprocess.Popen(["chromedriver", f"--port={port}"], stdout=log, stderr=log, process_group=0)
+        try:
+            wait_until(
+                lambda: "successfully" in log_path.read_text() or driver.poll() is not None,
+                "ChromeDriver to listen",
+            )
+            assert driver.poll() is None, log_path.read_text()
+            yield Browser(f"http://127.0.0.1:{port}", directory / "profile")
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(driver.pid, signal.SIGKILL)
+            driver.wait()
