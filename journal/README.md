@@ -209,6 +209,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | File | Bug |
 |---|---|
 | [absent-last-class-dropped-metrics](bugs/absent-last-class-dropped-metrics.md) | A graph without the model's last class got no metrics, and could not be fine-tuned on |
+| [accuracy-checks-lost-strictness](bugs/accuracy-checks-lost-strictness.md) | Five accuracy checks had become weaker |
 | [announced-uploads-blocked-other-users](bugs/announced-uploads-blocked-other-users.md) | Two request headers blocked every user's uploads |
 | [automatic-settings-refused-backups](bugs/automatic-settings-refused-backups.md) | A job's own flags could not restore its backup |
 | [backup-needed-every-file](bugs/backup-needed-every-file.md) | One missing cache or results file made a whole backup unusable |
@@ -217,8 +218,10 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [blocked-http-server-keeps-the-lease](bugs/blocked-http-server-keeps-the-lease.md) | A leader whose HTTP server was blocked kept its lease |
 | [blocked-supervisor-port-prevented-restart](bugs/blocked-supervisor-port-prevented-restart.md) | Overlapping restarts never ended beside a blocked supervisor port |
 | [blocked-supervisor-prevents-etcd-restart](bugs/blocked-supervisor-prevents-etcd-restart.md) | A coordinator with a hung disk prevented the other two from restarting etcd |
+| [boolean-label-refused-as-multilabel](bugs/boolean-label-refused-as-multilabel.md) | `--task multilabel` refused one column of true and false |
 | [branch-on-graph-size](bugs/branch-on-graph-size.md) | A branch on the node count was captured as the small graph's branch |
 | [broken-link-preempts-useless-victim](bugs/broken-link-preempts-useless-victim.md) | A job with a broken link kept preempting a job on the machine that it could not reach |
+| [browser-driver-port-in-use](bugs/browser-driver-port-in-use.md) | The browser tests could fail to start their driver |
 | [cancel-discarded-survivors-steps](bugs/cancel-discarded-survivors-steps.md) | `cancel` discarded the steps that survivors were about to save |
 | [cancellation-freed-paused-members-memory](bugs/cancellation-freed-paused-members-memory.md) | The end of a job freed the memory of a paused or hung member |
 | [cancelled-job-showed-discarded-step](bugs/cancelled-job-showed-discarded-step.md) | A cancelled job showed the figures of a discarded step |
@@ -243,16 +246,20 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [coordinator-never-rejoins-etcd](bugs/coordinator-never-rejoins-etcd.md) | A restarted coordinator never rejoined etcd if it could not ask both other supervisors |
 | [copied-hook-wrote-outside-the-copy](bugs/copied-hook-wrote-outside-the-copy.md) | A loaded model read activations that its hook no longer updated |
 | [costly-plan-blocks-dataset](bugs/costly-plan-blocks-dataset.md) | Planning a large program for many workers made every submission on its dataset fail |
+| [crashes-multiplied-model-replicas](bugs/crashes-multiplied-model-replicas.md) | Each crash of a holder added a replica of a finished job's weights |
 | [crashing-machine-blocks-shrink](bugs/crashing-machine-blocks-shrink.md) | Two workers that crashed at every start stalled a job that could have shrunk |
 | [dashboard-cancel-dialog](bugs/dashboard-cancel-dialog.md) | The cancel dialog offered to keep a job that was being cancelled |
 | [dashboard-comparison-values](bugs/dashboard-comparison-values.md) | A comparison of jobs showed misleading values |
 | [dashboard-fallback-notice](bugs/dashboard-fallback-notice.md) | The dashboard's notice of another coordinator never ended |
 | [dashboard-filter](bugs/dashboard-filter.md) | The dashboard's filter answered "None." although jobs matched |
+| [dashboard-negative-loss](bugs/dashboard-negative-loss.md) | The dashboard drew a negative loss outside its chart |
 | [dashboard-worker-counts](bugs/dashboard-worker-counts.md) | The dashboard's counts of workers did not add up |
+| [dask-index-became-a-feature](bugs/dask-index-became-a-feature.md) | Dask's unnamed index became a feature |
 | [defragmentation-crashed-etcd](bugs/defragmentation-crashed-etcd.md) | A defragmentation without enough space crashed etcd after every start |
 | [deposed-leader-delays-failover](bugs/deposed-leader-delays-failover.md) | A deposed leader delayed the next failover |
 | [derivation-ignores-column-flags](bugs/derivation-ignores-column-flags.md) | `prepare DATASET --redraw-split` ignored `--sample-weight-column` |
-| [dip-after-an-alarm](bugs/dip-after-an-alarm.md) | A job that ends just after an alarm can be almost 2 points behind |
+| [dip-after-an-alarm](bugs/dip-after-an-alarm.md) | A job that ends just after an alarm could be almost 2 points behind |
+| [direct-forward-bypasses-conversions](bugs/direct-forward-bypasses-conversions.md) | `forward` of a loaded captured model bypasses its standardization (open) |
 | [directed-model-accepts-added-reverses](bugs/directed-model-accepts-added-reverses.md) | A model of a directed graph accepted a dataset with added reverse edges |
 | [directory-locks-without-flock](bugs/directory-locks-without-flock.md) | Directory locks excluded nothing on a file system without `flock` |
 | [distant-pair-sources-exceeded-reservation](bugs/distant-pair-sources-exceeded-reservation.md) | The owner of pairs with distant sources used twice its reservation |
@@ -285,6 +292,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [faulty-read-of-holder-list](bugs/faulty-read-of-holder-list.md) | One faulty read of a list of holders halted a new cluster for good |
 | [feature-columns-none-refused](bugs/feature-columns-none-refused.md) | The advice `--feature-columns none` was refused for DGL, OGB and `.npz` input |
 | [fine-tuning-ignored-link-label-column](bugs/fine-tuning-ignored-link-label-column.md) | `--initial-weights` trained on a link model's negatives as links |
+| [fine-tuning-inferred-another-task](bugs/fine-tuning-inferred-another-task.md) | Fine-tuning inferred another task than the model's |
 | [first-row-becomes-header](bugs/first-row-becomes-header.md) | A first row of text IDs was dropped as a header |
 | [floor-hid-curvature](bugs/floor-hid-curvature.md) | The floor of the loss scale hid an oscillation from the curvature alarm |
 | [fork-of-one-change](bugs/fork-of-one-change.md) | A hidden rollback of exactly one change went unnoticed |
@@ -300,12 +308,16 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [idempotency-key-ended-with-job](bugs/idempotency-key-ended-with-job.md) | One idempotency key gave two jobs |
 | [index-of-pairs-read-last](bugs/index-of-pairs-read-last.md) | Pairs with the source in their index were reversed |
 | [inference-dropped-job-settings](bugs/inference-dropped-job-settings.md) | `export --scores` reported other metrics than `export` |
+| [interrupted-export-best-trained-again](bugs/interrupted-export-best-trained-again.md) | After an interrupted `--export-best`, `train --overwrite` trained again |
 | [interruption-dropped-statistics](bugs/interruption-dropped-statistics.md) | After an interruption, the summary counted only the last part of the job |
 | [job-retries-machine-without-data-file](bugs/job-retries-machine-without-data-file.md) | A job kept retrying the one machine that still could not read a data file |
 | [job-succeeded-without-results](bugs/job-succeeded-without-results.md) | A job succeeded although the leader knew that its results were lost |
 | [late-instability-missed-accuracy](bugs/late-instability-missed-accuracy.md) | Training that became unstable after the start missed by several points |
+| [late-plateau-missed-accuracy](bugs/late-plateau-missed-accuracy.md) | A plateau or a steep rise after the start cost up to 44 points |
 | [later-header-among-text-ids](bugs/later-header-among-text-ids.md) | With `--text-ids`, a later header with other names became an edge |
 | [layer-types-missed-accuracy](bugs/layer-types-missed-accuracy.md) | A narrow GIN and a narrow captured GAT missed despite the evidence |
+| [layerwise-inference-omitted-standardization](bugs/layerwise-inference-omitted-standardization.md) | Layer-wise inference of a loaded model omitted its standardization |
+| [leader-without-its-holders-kept-term](bugs/leader-without-its-holders-kept-term.md) | A leader that was cut off from its holders kept its term |
 | [leader-without-threads-keeps-leading](bugs/leader-without-threads-keeps-leading.md) | A leader that could not start a thread kept leading, and answered no request |
 | [limits-of-the-restart-rule](bugs/limits-of-the-restart-rule.md) | Three losses and outages that no restart rule can prevent (open) |
 | [link-direction-leak-in-symmetric-list](bugs/link-direction-leak-in-symmetric-list.md) | The direction of a pair still revealed its label in a partly symmetric list |
@@ -320,15 +332,18 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [loaded-model-could-not-be-scripted](bugs/loaded-model-could-not-be-scripted.md) | `torch.jit.script` failed on a loaded model that converts its inputs |
 | [long-queue-slowed-metadata-copy](bugs/long-queue-slowed-metadata-copy.md) | A long queue slowed a holder's copy to one part per check |
 | [long-settings-broke-list](bugs/long-settings-broke-list.md) | One job's long setting made `list` unreadable for every user |
+| [lookup-of-invalid-index-gave-zeros](bugs/lookup-of-invalid-index-gave-zeros.md) | A captured `nn.Embedding` gave zeros for standardized indices |
 | [lost-commit-deleted-saved-step](bugs/lost-commit-deleted-saved-step.md) | A step without any replica was reported as saved, and the saved weights were deleted |
 | [machine-that-opens-no-connection-stopped-saves](bugs/machine-that-opens-no-connection-stopped-saves.md) | A machine that could open no connection stopped a job's saves |
 | [malformed-state-was-retried](bugs/malformed-state-was-retried.md) | A job with a malformed initial state stalled instead of failing |
+| [mapping-as-label-names](bugs/mapping-as-label-names.md) | A dictionary as `label_names` gave the classes other names |
 | [matrix-excused-misses](bugs/matrix-excused-misses.md) | The accuracy matrix excused nearly every miss, and few of its jobs were stale |
 | [matrix-market-pairs-off-by-one](bugs/matrix-market-pairs-off-by-one.md) | Pairs beside a Matrix Market file were off by one |
 | [mean-over-no-edges-fails-job](bugs/mean-over-no-edges-fails-job.md) | A mean over an empty set of edges failed the job |
 | [memory-error-failed-job](bugs/memory-error-failed-job.md) | One flipped bit in a worker's best weights failed the job |
 | [metadata-copy-handled-whole](bugs/metadata-copy-handled-whole.md) | Holders read, rewrote and sent their copy in one piece |
 | [missing-history-hid-incomplete-archive](bugs/missing-history-hid-incomplete-archive.md) | A missing history piece hid that a step was not archived |
+| [missing-label-was-not-repeated](bugs/missing-label-was-not-repeated.md) | `predict` and fine-tuning read the training input's missing label as a target |
 | [model-state-copies-exceed-reservation](bugs/model-state-copies-exceed-reservation.md) | Copies of the model state exceeded the reservation in recoveries and whitened jobs |
 | [move-prefetch-exceeds-reservation](bugs/move-prefetch-exceeds-reservation.md) | Members exceeded their reservation while a move was prepared |
 | [moved-snapshot-beside-empty-directories](bugs/moved-snapshot-beside-empty-directories.md) | A moved coordinator's snapshot beside two empty directories got no quorum |
@@ -340,11 +355,13 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [new-leader-freed-hung-workers-memory](bugs/new-leader-freed-hung-workers-memory.md) | A new leader counted a hung worker's memory as free |
 | [new-map-skipped-dropout-noise-limit](bugs/new-map-skipped-dropout-noise-limit.md) | A job on a new partition map used stale rows above the limit on dropout noise |
 | [next-job-replaced-retained-memory](bugs/next-job-replaced-retained-memory.md) | A smaller job replaced a paused worker's retained memory |
+| [next-job-started-before-the-release](bugs/next-job-started-before-the-release.md) | A job started on memory that an ended job still held |
 | [no-constant-warning-with-ranking-metrics](bugs/no-constant-warning-with-ranking-metrics.md) | A useless link model got no warning with `--metric mrr` |
 | [no-leader-while-a-coordinator-catches-up](bugs/no-leader-while-a-coordinator-catches-up.md) | Two running coordinators had no leader while one of them caught up |
 | [node-label-names-on-edges](bugs/node-label-names-on-edges.md) | The nodes' `label_names.txt` named the classes of edges |
 | [node-lists-split-the-edges](bugs/node-lists-split-the-edges.md) | Link prediction split the edges by lists of nodes |
 | [node-text-column-changes-edge-task](bugs/node-text-column-changes-edge-task.md) | A text column of the nodes turned an edge regression into a classification |
+| [numbered-header-made-a-weight](bugs/numbered-header-made-a-weight.md) | Below the header `0,1,distance`, the distance became the edge weight |
 | [numeric-column-name-as-position](bugs/numeric-column-name-as-position.md) | A column flag took a numeric name as a position |
 | [numeric-name-range-as-positions](bugs/numeric-name-range-as-positions.md) | A range of numeric column names was read as positions |
 | [old-leader-changes-missed-holders](bugs/old-leader-changes-missed-holders.md) | The changes of a 0.3.0 leader never reached the holders |
@@ -372,9 +389,11 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [predict-drops-edges-of-link-input](bugs/predict-drops-edges-of-link-input.md) | `predict` with a link model removed 15% of the edges of input files |
 | [predict-edges-of-unlabeled-dataset](bugs/predict-edges-of-unlabeled-dataset.md) | `predict` did not score the edges of a dataset without pairs |
 | [predict-evaluates-links-that-are-edges](bugs/predict-evaluates-links-that-are-edges.md) | `predict` evaluated links that carried messages |
+| [predict-reversed-named-endpoints](bugs/predict-reversed-named-endpoints.md) | `predict` reversed the edges of a table whose endpoint columns were in another order |
 | [predict-selected-other-edges](bugs/predict-selected-other-edges.md) | `predict` used other rows of a labeled edge list than training |
 | [predictor-state-grew-by-doubling](bugs/predictor-state-grew-by-doubling.md) | A high staleness exceeded the reservation |
 | [prefetch-missed-dataset-cache](bugs/prefetch-missed-dataset-cache.md) | A worker downloaded its next partition twice |
+| [probabilities-were-taken-for-logits](bugs/probabilities-were-taken-for-logits.md) | A captured model that ended in a sigmoid predicted 1 for every label |
 | [product-of-parameters-uses-stale-operand](bugs/product-of-parameters-uses-stale-operand.md) | A product of two parameters used the previous pass's operand |
 | [progress-overstated-what-was-known](bugs/progress-overstated-what-was-known.md) | The progress named a wrong step and a wrong remaining time |
 | [python-client-gives-up-on-gateway-error](bugs/python-client-gives-up-on-gateway-error.md) | The Python client did not retry a proxy's 502 or 504 |
@@ -388,7 +407,8 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [replaced-coordinator-resolves-itself](bugs/replaced-coordinator-resolves-itself.md) | A replaced coordinator that resolved its host name to itself removed its successor's member |
 | [replay-from-copied-replicas-failed](bugs/replay-from-copied-replicas-failed.md) | A replay could not continue from the workers' copied files |
 | [replay-record-exceeds-reservation](bugs/replay-record-exceeds-reservation.md) | The replay of a long job exceeded its reservation |
-| [replay-skips-map-at-last-step](bugs/replay-skips-map-at-last-step.md) | A replay does not repeat a new partition map at the job's last step (open) |
+| [replay-restarted-at-its-last-step](bugs/replay-restarted-at-its-last-step.md) | A replay that restarted at its last step ran past its record |
+| [replay-skips-map-at-last-step](bugs/replay-skips-map-at-last-step.md) | A replay did not repeat a new partition map at the job's last step |
 | [replay-takes-other-instruction-set](bugs/replay-takes-other-instruction-set.md) | A crash failed a replay on mixed instruction sets |
 | [replica-target-stayed-in-own-rack](bugs/replica-target-stayed-in-own-rack.md) | After 3 s without another rack, both replicas stayed in the job's own rack |
 | [request-mark-in-later-transaction](bugs/request-mark-in-later-transaction.md) | A repeated request failed although it had taken effect |
@@ -404,8 +424,10 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [saved-weights-had-two-replicas](bugs/saved-weights-had-two-replicas.md) | The weights of a step that was just saved had only two replicas |
 | [score-column-of-other-rows](bugs/score-column-of-other-rows.md) | `predictions.csv` had other pairs' scores |
 | [scrub-read-page-cache](bugs/scrub-read-page-cache.md) | The scrub read small files from the page cache |
+| [selected-feature-refused-as-label](bugs/selected-feature-refused-as-label.md) | An edge task refused a selected node feature that was named `class` |
 | [sender-blamed-for-unreachable-targets](bugs/sender-blamed-for-unreachable-targets.md) | A healthy member was excluded after three unreachable replica targets |
 | [sent-rows-exceed-reservation](bugs/sent-rows-exceed-reservation.md) | A worker whose rows or pair sources many others read exceeded its reservation |
+| [set-up-log-of-wide-features](bugs/set-up-log-of-wide-features.md) | A synchronous job with wide features needed more memory than in 0.3.0 |
 | [shared-activation-refused-as-encoder](bugs/shared-activation-refused-as-encoder.md) | `load_model` refused an encoder whose activation is a default argument or a global |
 | [shared-crash-discards-victims-steps](bugs/shared-crash-discards-victims-steps.md) | One crash made a job of a lower priority lose its survivors' steps |
 | [shrunk-job-never-grows-back](bugs/shrunk-job-never-grows-back.md) | A shrunk job never grew back if memory was tight |
@@ -419,6 +441,9 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [single-class-scored-as-class-zero](bugs/single-class-scored-as-class-zero.md) | `predict` scored labels of a single text class as the model's class 0 |
 | [slow-etcd-prevented-elections](bugs/slow-etcd-prevented-elections.md) | No leader was elected while etcd's disks were slow |
 | [slow-link-is-never-replaced](bugs/slow-link-is-never-replaced.md) | A member with a lossy or delayed link was never replaced |
+| [slow-link-of-two-workers](bugs/slow-link-of-two-workers.md) | A job of two workers kept a member with a lossy link |
+| [slow-links-looked-isolated](bugs/slow-links-looked-isolated.md) | Workers whose links were slow to open were excluded as isolated |
+| [slow-processor-hid-behind-training-nodes](bugs/slow-processor-hid-behind-training-nodes.md) | A slow processor was not named if its partition had the training nodes |
 | [slow-worker-got-whole-share-back](bugs/slow-worker-got-whole-share-back.md) | A worker that was still slow got its whole share back |
 | [slurm-coordinator-crash](bugs/slurm-coordinator-crash.md) | `train.sbatch` gave up after its coordinator crashed |
 | [slurm-crashed-spare-stopped-saves](bugs/slurm-crashed-spare-stopped-saves.md) | `train.sbatch` saved nothing after its spares crashed |
@@ -437,6 +462,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [stalled-queue-blocks-leader](bugs/stalled-queue-blocks-leader.md) | One worker's crash blocked the leader for seconds if many jobs were queued |
 | [step-records-exhausted-leader-memory](bugs/step-records-exhausted-leader-memory.md) | Reading step records took gigabytes in the leader, and failed for large models |
 | [string-view-ends-interpreter](bugs/string-view-ends-interpreter.md) | An Arrow table with a `string_view` column ended the interpreter |
+| [submitters-dataset-was-outdated](bugs/submitters-dataset-was-outdated.md) | A job succeeded on the submitter's outdated copy of its dataset |
 | [survivors-adopted-diverged-weights](bugs/survivors-adopted-diverged-weights.md) | Survivors adopted one worker's corrupted weights |
 | [survivors-discarded-steps-after-move](bugs/survivors-discarded-steps-after-move.md) | Survivors discarded their steps after a move |
 | [sweep-ignored-malformed-config](bugs/sweep-ignored-malformed-config.md) | A sweep whose `config` was no object trained the default settings |
@@ -451,9 +477,11 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [time-column-becomes-weight](bugs/time-column-becomes-weight.md) | Unix times became edge weights beside a label column |
 | [time-limit-counts-outage](bugs/time-limit-counts-outage.md) | The time limit counted the time in which a job had no worker |
 | [train-deleted-its-own-input](bugs/train-deleted-its-own-input.md) | `train --overwrite` deleted the checkpoint or weights from which it started |
+| [train-deleted-the-runs-dataset](bugs/train-deleted-the-runs-dataset.md) | `train` deleted the run's dataset, which was its input |
 | [train-kept-run-of-other-names](bugs/train-kept-run-of-other-names.md) | `train` kept a finished run after its categories were renamed |
 | [training-nodes-made-false-stragglers](bugs/training-nodes-made-false-stragglers.md) | Healthy workers were excluded when the training nodes lay in one region |
-| [two-simulation-seeds-fail](bugs/two-simulation-seeds-fail.md) | Two of 5,000 new simulation seeds fail (open) |
+| [two-simulation-seeds-fail](bugs/two-simulation-seeds-fail.md) | Two of 5,000 new simulation seeds failed |
+| [uniform-column-became-split](bugs/uniform-column-became-split.md) | A column whose only value was "train" became the split |
 | [unit-matrix-refused](bugs/unit-matrix-refused.md) | `predict` refused an adjacency matrix whose entries were all 1 |
 | [unlabeled-negatives-become-links](bugs/unlabeled-negatives-become-links.md) | Rows `u v 0` without a header became links |
 | [unreachable-idle-machine-delayed-saves](bugs/unreachable-idle-machine-delayed-saves.md) | An idle machine that reached only the leader delayed every save |
