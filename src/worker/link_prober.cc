@@ -10,26 +10,39 @@ LinkProber::LinkProber(Network& network, Runtime& runtime, Duration timeout)
 }
 
 void LinkProber::update_probe(const proto::ProbeOrder& order, Duration interval, proto::ProbeErrors& errors) {
-  const Instant now = runtime_.get_time();
-  const bool has_passed =
-      order.peer_addresses().empty() || std::ranges::any_of(connections_, [](const auto& connection) {
-        return connection->get_phase() != ConnectionPhase::kConnecting;
-      });
-  if (has_passed || (!connections_.empty() && now >= start_time_ + timeout_)) {
-    is_isolated_ = !has_passed;
-    close_connections();
-  }
-  if (connections_.empty() && now >= start_time_ + interval) {
-    for (const std::string& address : order.peer_addresses()) {
-      start_time_ = now;
-      connections_.push_back(network_.open_connection(address, Service::kProbe, inbox_));
+  errors.set_is_isolated(
+      advance_probe(peer_probe_, {order.peer_addresses().begin(), order.peer_addresses().end()}, interval));
+  std::erase_if(link_end_probes_, [&](const auto& item) {
+    return std::ranges::count(order.link_end_addresses(), item.first) == 0;
+  });
+  for (const std::string& address : order.link_end_addresses()) {
+    if (advance_probe(link_end_probes_[address], {address}, interval)) {
+      errors.add_unreachable_link_ends(address);
     }
   }
-  errors.set_is_isolated(is_isolated_);
 }
 
-void LinkProber::close_connections() {
-  for (const std::shared_ptr<Connection>& connection : std::exchange(connections_, {})) {
+bool LinkProber::advance_probe(Probe& probe, const std::vector<std::string>& addresses, Duration interval) {
+  const Instant now = runtime_.get_time();
+  const bool has_passed =
+      addresses.empty() || std::ranges::any_of(probe.connections, [](const auto& connection) {
+        return connection->get_phase() != ConnectionPhase::kConnecting;
+      });
+  if (has_passed || (!probe.connections.empty() && now >= probe.start_time + timeout_)) {
+    probe.has_failed = !has_passed;
+    probe.close_connections();
+  }
+  if (probe.connections.empty() && now >= probe.start_time + interval) {
+    for (const std::string& address : addresses) {
+      probe.start_time = now;
+      probe.connections.push_back(network_.open_connection(address, Service::kProbe, inbox_));
+    }
+  }
+  return probe.has_failed;
+}
+
+void LinkProber::Probe::close_connections() {
+  for (const std::shared_ptr<Connection>& connection : std::exchange(connections, {})) {
     connection->close_connection();
   }
 }

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/worker_pool.h"
 #include "tests/coordinator/leader_fixture.h"
 
 namespace halograph {
@@ -19,6 +20,7 @@ class FailedAttemptsTest : public LeaderTest {
       proto::WorkerInfo& info = *heartbeats_[name].mutable_worker();
       info.set_name(name);
       info.set_machine(name.substr(0, 1));
+      info.set_address(name + ":7000");
       info.set_host_id(name);
       info.set_incarnation(info.incarnation() + 1);
       info.set_core_count(1);
@@ -176,6 +178,97 @@ std::vector<std::string> list_groups() {
 
 INSTANTIATE_TEST_SUITE_P(Groups, CutBetweenGroupsTest,
                          testing::Combine(testing::ValuesIn(list_groups()), testing::Bool()));
+
+// 36 machines, of which the ten with a digit as their name are cut off from the others.
+class WideCutTest : public FailedAttemptsTest {
+ protected:
+  WideCutTest() {
+    for (const char name : std::string("0123456789abcdefghijklmnopqrstuvwxyz")) {
+      add_workers({std::string(1, name)});
+    }
+  }
+
+  bool is_cut(const std::string& first, const std::string& second) const {
+    return is_cut_present_ && (first < "a") != (second < "a");
+  }
+
+  void answer_probes() {
+    for (auto& [name, heartbeat] : heartbeats_) {
+      heartbeat.clear_probe_errors();
+      for (const std::string& address : state_.workers.at(name).probe_order.link_end_addresses()) {
+        if (is_cut(name, address)) {
+          heartbeat.mutable_probe_errors()->add_unreachable_link_ends(address);
+        }
+      }
+    }
+  }
+
+  // A generation notices only its first broken link.
+  bool report_first_broken_link() {
+    answer_probes();
+    const std::vector<std::string> members = list_members();
+    const auto peer =
+        std::ranges::find_if(members, [&](const std::string& name) { return is_cut(members[0], name); });
+    for (const std::string& name : members) {
+      edit_run(name).clear_unreachable_partitions();
+    }
+    if (peer != members.end()) {
+      edit_run(members[0]).add_unreachable_partitions(peer - members.begin());
+    }
+    return peer != members.end();
+  }
+
+  int run_until_connected() {
+    return run_until_healthy([&] { return report_first_broken_link(); });
+  }
+
+  void train_until_move(int max_second_count) {
+    for (int second = 0; second < max_second_count && !get_job().generation.move; ++second) {
+      get_job().failures = {};  // as after a commit
+      answer_probes();
+      ++step_;
+      for (const std::string& name : list_members()) {
+        set_step_timing(name, step_, 1);
+      }
+      advance_seconds(1);
+    }
+  }
+
+  bool is_cut_present_ = true;
+  Step step_ = 0;
+};
+
+TEST_F(WideCutTest, JobLeavesTheSmallerSideAndGrowsBackOnceTheCutHeals) {
+  submit_job(35);
+  EXPECT_LT(run_until_connected(), 120);
+  EXPECT_THAT(list_members(),
+              testing::AllOf(testing::Each(testing::Ge("a")), testing::SizeIs(testing::Gt(23))));
+  change_record_in_memory(get_job()).set_requested_worker_count(list_members().size());
+  train_until_move(600);
+  EXPECT_FALSE(is_worker_compatible(state_.workers.at("5"), get_job()));
+
+  is_cut_present_ = false;
+  change_record_in_memory(get_job()).set_requested_worker_count(35);
+  answer_probes();
+  train_until_move(200);
+  EXPECT_THAT(get_job().generation.move.value().workers, testing::SizeIs(35));
+}
+
+TEST_F(WideCutTest, JobThatCannotShrinkMovesToTheLargerSide) {
+  submit_job(20, {.steps = 100'000, .rebalance = false});
+  EXPECT_LT(run_until_connected(), 120);
+  EXPECT_THAT(list_members(), testing::AllOf(testing::Each(testing::Ge("a")), testing::SizeIs(20)));
+}
+
+TEST_F(WideCutTest, JobForgetsACutWhoseEndIsLost) {
+  submit_job(35);
+  run_until_connected();
+  const std::string end =
+      std::max(get_job().network_cut.ends.at(0).worker(), get_job().network_cut.ends.at(1).worker());
+  lose_worker(end);
+  advance_seconds(1);
+  EXPECT_TRUE(is_worker_compatible(state_.workers.at("5"), get_job()));
+}
 
 TEST_F(FailedAttemptsTest, JobContinuesWithoutAMachineWhoseWorkersKeepCrashing) {
   add_workers({"a", "b", "c", "x0", "x1", "x2", "x3"});

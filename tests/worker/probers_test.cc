@@ -31,6 +31,25 @@ TEST_F(ProberTest, WorkerIsIsolatedUntilOnePeerAcceptsAConnection) {
   EXPECT_TRUE(wait_until([&] { return !is_isolated(); }));
 }
 
+TEST_F(ProberTest, EachLinkEndHasItsOwnResultWhileItIsOrdered) {
+  const std::unique_ptr<Network> network = make_network();
+  const std::unique_ptr<Network> peer = make_network();
+  LinkProber prober(*network, get_system_runtime(), /*timeout=*/100ms);
+  proto::ProbeOrder order;
+  const auto list_unreachable_ends = [&] {
+    proto::ProbeErrors errors;
+    prober.update_probe(order, /*interval=*/0s, errors);
+    EXPECT_FALSE(errors.is_isolated());
+    return std::vector(errors.unreachable_link_ends().begin(), errors.unreachable_link_ends().end());
+  };
+  const std::string closed_address = make_network()->get_address();
+  order.add_link_end_addresses(peer->get_address());
+  order.add_link_end_addresses(closed_address);
+  EXPECT_TRUE(wait_until([&] { return list_unreachable_ends() == std::vector{closed_address}; }));
+  order.clear_link_end_addresses();
+  EXPECT_TRUE(list_unreachable_ends().empty());
+}
+
 TEST_F(ProberTest, BlockedDatasetHoldsOneThreadAndFailsUntilItOpens) {
   const std::unique_ptr<Network> network = make_network();
   std::promise<void> unblock;

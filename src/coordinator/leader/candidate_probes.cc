@@ -68,6 +68,9 @@ std::set<std::string> list_suspected_datasets(const ClusterState& state) {
 
 void add_job(const Job& job, proto::ProbeOrder& order) {
   add_dataset(job.record.dataset_location(), order);
+  for (const proto::Member& end : job.network_cut.ends) {
+    order.add_link_end_addresses(end.address());
+  }
   const auto has_silent_peer = [](const PartitionStatus& status) {
     return status.report && !status.report->silent_partitions().empty();
   };

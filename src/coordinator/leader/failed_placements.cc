@@ -6,6 +6,7 @@
 
 #include "common/backoff.h"
 #include "coordinator/leader/link_diagnosis.h"
+#include "coordinator/leader/network_cut.h"
 
 namespace halograph {
 
@@ -24,6 +25,7 @@ void record_failed_links(const ClusterState& state, Job& job) {
     placements.link_expiry_time = state.now + compute_backoff(timeouts.link_opening, timeouts.max_backoff,
                                                               placements.link_expiry_count);
   }
+  locate_network_cut(state, job);
 }
 
 void avoid_crashed_workers(const ClusterState& state, Job& job) {
@@ -44,10 +46,11 @@ std::string describe_avoided_worker(const Worker& worker, const Job& job) {
   return entry != avoided_workers.end() &&
                  (entry->second.size() > 1 || entry->second.contains(worker.info.name()))
              ? fmt::format("workers of machine {} crashed whenever they started the job", entry->first)
-             : "";
+             : describe_separated_worker(worker, job);
 }
 
 void remove_expired_placement_failures(const ClusterState& state, Job& job) {
+  remove_expired_network_cut(state, job);
   FailedPlacements& placements = job.failed_placements;
   if (state.now >= placements.worker_expiry_time) {
     placements.avoided_workers.clear();

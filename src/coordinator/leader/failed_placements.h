@@ -8,7 +8,8 @@
 
 namespace halograph {
 
-// Counts the generation once for each pair of machines between which it has a broken link.
+// Counts the generation once for each pair of machines between which it has a broken link, and looks
+// for a cut between groups of machines.
 void record_failed_links(const ClusterState& state, Job& job);
 
 // Call it when a crash starts the job's backoff, which outlasts the exclusion of each crashed worker. A job

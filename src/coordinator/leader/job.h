@@ -105,6 +105,13 @@ struct FailedPlacements {
   Instant worker_expiry_time;
 };
 
+// See network_cut.h.
+struct NetworkCut {
+  std::vector<proto::Member> ends;  // none or two
+  Instant probe_time;               // since when they are probed
+  std::set<std::string> separated_workers;
+};
+
 // Crashes and failed runs without progress in between: no commit, and no step above `highest_step`.
 struct FailureSeries {
   uint32_t failure_count = 0;
@@ -237,6 +244,7 @@ struct Job : DurableRecord<proto::JobRecord> {
   Instant wait_expiry_time;
   FailureSeries failures;
   FailedPlacements failed_placements;
+  NetworkCut network_cut;
   DatasetComparison dataset_comparison;
   // The highest that a partition reported at the latest commit.
   double checkpoint_cost_seconds = 0;
