@@ -8,6 +8,8 @@
 
 With 40% packet loss on one member, a job of 230 to 300 steps/s fell below 1. It was fast again after about 50 s if the first guess was right, and 100 s otherwise, with one run each.
 
-**Cost.** A wrong guess costs a move, and excludes a healthy worker for one failure timeout. A job on a uniformly slow network makes two useless moves, and two more after a failover.
+**Regression.** The first version looked for the spare only when it sampled a step. An independent retest ran several such jobs beside one spare on a uniformly slow network: the first took the spare, and the others shrank to one worker, which changed their digests. Each trial also excluded a healthy worker, for longer each time. The move itself is now refused unless it keeps the partition map and the instruction sets, and it excludes no worker.
+
+**Cost.** A wrong guess costs a move. The worker at fault stays available to other jobs. A job on a uniformly slow network makes two useless moves, and two more after a failover.
 
 **Test.** `SpareReplacesAnEndOfTheOnlyLinkOnceItIsSlow` and `SingleLinkTest`.

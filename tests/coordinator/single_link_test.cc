@@ -27,9 +27,10 @@ class SingleLinkTest : public RunningJobTest {
     return {get_member_name(get_job(), 0), get_member_name(get_job(), 1)};
   }
 
-  // Trains for five minutes. The link is slow while one of `slow_workers` is a member.
-  void train_job(const std::set<std::string>& slow_workers, float run_queue_seconds = 0) {
-    for (int second = 0; second < 300; ++second) {
+  // The link is slow while one of `slow_workers` is a member.
+  void train_job(const std::set<std::string>& slow_workers, float run_queue_seconds = 0,
+                 int second_count = 300) {
+    for (int second = 0; second < second_count; ++second) {
       const std::vector<std::string> members = list_members();
       const bool is_slow = slow_workers.contains(members[0]) || slow_workers.contains(members[1]);
       ++step_;
@@ -84,6 +85,25 @@ TEST_F(SingleLinkTest, SlowNetworkCostsTwoMoves) {
   train_job({"a", "b", "c", "d"});
   EXPECT_EQ(get_job().record.generation(), 3);
   EXPECT_EQ(get_job().record.members_size(), 2);
+  for (const auto& [name, worker] : state_.workers) {
+    EXPECT_EQ(worker.faults.fault_count, 0) << name;
+  }
+}
+
+TEST_F(SingleLinkTest, SpareThatIsGoneAtTheDecisionDoesNotShrinkTheJob) {
+  start_workers({"c"});
+  train_job({"b"}, /*run_queue_seconds=*/0, /*second_count=*/11);
+  ASSERT_FALSE(get_job().generation.move);
+  submit_job(1, {}, "other");
+  train_job({"b"}, /*run_queue_seconds=*/0, /*second_count=*/1);
+  EXPECT_FALSE(get_job().generation.move);
+}
+
+TEST_F(SingleLinkTest, SpareWithAnotherInstructionSetIsNotTried) {
+  change_record_in_memory(get_job()).mutable_members(1)->set_instruction_set("avx2");
+  start_workers({"c"});
+  train_job({"b"});
+  EXPECT_EQ(get_job().record.generation(), 1);
 }
 
 TEST_F(SingleLinkTest, BusyHostMovesNothing) {

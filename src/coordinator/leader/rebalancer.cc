@@ -11,6 +11,7 @@
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/preemption.h"
 #include "coordinator/leader/scheduler.h"
+#include "coordinator/leader/single_link.h"
 #include "coordinator/leader/timing_sampler.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
@@ -270,8 +271,12 @@ void consider_stragglers(ClusterState& state, Job& job, const SpeedEstimate& est
     move.layout = job.record.layout();
   }
   move.has_slow_link = std::ranges::count(estimate.causes, StragglerCause::kNetwork) > 0;
+  const bool is_speculative = is_move_speculative(job, move);
+  if (is_speculative && !does_move_keep_digest(state, job, move)) {
+    return;
+  }
   for (const std::string& name : list_members(job)) {
-    if (std::ranges::count(move.workers, name) == 0) {
+    if (!is_speculative && std::ranges::count(move.workers, name) == 0) {
       move.stragglers.insert(name);
       mark_membership_changed(state);
     }

@@ -26,10 +26,13 @@ bool is_link_slow(std::span<const PartitionTiming> timings) {
                  std::max(timings[0].run_queue_seconds, timings[1].run_queue_seconds);
 }
 
-// Without one the suspect would leave, and a guess would change the job's numbers.
-bool has_stable_spare(const ClusterState& state, const Job& job, const std::string& kept_worker) {
-  const std::vector<std::string> spares = select_idle_workers(state, job, 1, {kept_worker});
-  return !spares.empty() && !has_recent_fault(state, state.workers.at(spares.front()));
+// No suspect is named unless a trial can follow.
+bool can_replace_member(const ClusterState& state, const Job& job, PartitionId partition) {
+  const std::vector<std::string> spares = select_idle_workers(
+      state, job, 1, {get_member_name(job, 1 - partition)},
+      {.instruction_set = job.record.members(static_cast<int>(partition)).instruction_set()});
+  return job.config.rebalance && !spares.empty() &&
+         !has_recent_fault(state, state.workers.at(spares.front()));
 }
 
 }  // namespace
@@ -52,9 +55,22 @@ void attribute_single_link(const ClusterState& state, Job& job, std::span<Partit
     link.first_ends = members;
   }
   const PartitionId suspect = members[1] == link.first_ends[1] ? 1 : 0;
-  if (members[suspect] == link.first_ends[suspect] && has_stable_spare(state, job, members[1 - suspect])) {
+  if (members[suspect] == link.first_ends[suspect] && can_replace_member(state, job, suspect)) {
     timings[1 - suspect].round_trip_seconds = 0;
   }
+}
+
+bool is_move_speculative(const Job& job, const Move& move) {
+  return move.has_slow_link && job.record.members_size() == 2 && !job.slow_link.first_ends.empty();
+}
+
+bool does_move_keep_digest(const ClusterState& state, const Job& job, const Move& move) {
+  return move.targets.empty() &&
+         std::ranges::equal(move.workers, job.record.members(),
+                            [&](const std::string& name, const proto::JobMember& member) {
+                              return state.workers.at(name).info.instruction_set() ==
+                                     member.instruction_set();
+                            });
 }
 
 }  // namespace halograph
