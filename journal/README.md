@@ -494,4 +494,5 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [waiting-high-job-disables-reservations](bugs/waiting-high-job-disables-reservations.md) | While a job of a higher priority waited, no other job got a reservation |
 | [weight-decay-lost-accuracy](bugs/weight-decay-lost-accuracy.md) | With layer normalization and weight decay, a default job was 3 points behind |
 | [whole-graph-sum-loses-digits](bugs/whole-graph-sum-loses-digits.md) | A mean over millions of nodes lost its digits |
+| [wide-cut-kept-restarting](bugs/wide-cut-kept-restarting.md) | A cut between two large groups of machines restarted a job for 125 failure timeouts |
 | [wrong-mtu-prevents-etcd-restart](bugs/wrong-mtu-prevents-etcd-restart.md) | A link that drops large packets prevented a restart of etcd |
