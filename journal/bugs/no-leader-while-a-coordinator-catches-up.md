@@ -15,6 +15,8 @@
 
 An independent test found that the new voter may be unable to run etcd, as on a read-only disk. The source then kept inviting it, although the healthy voter had returned. Its status does not show every such fault, so the source now counts its invitations, and turns to the other peer after two.
 
+It also found two ways in which an outdated log won, so that only the holders restored the store. The replaced voter keeps its record of two members, and restarted at once beside an emptied survivor. Such a record now counts without the wait for the third only if another coordinator confirms it. And each interrupted replacement raised the term of a log that had committed nothing, above that of a later history. The term now comes from the wall clock, so the later replacement wins.
+
 **Why it is safe.**
 
 - Of two voters, each has every committed entry, and the whole log is kept.
@@ -22,6 +24,6 @@ An independent test found that the new voter may be unable to run etcd, as on a 
 - The entries have a new term. The absent voter could not reach that term without the survivor's vote, so its log is behind in any later comparison. If it still runs, the survivor tells it of its removal, and it joins as a learner.
 - If the survivor's directory is old, commits are lost, as in any restart without the third coordinator. It counts as a restart of the store, so the leader serves only after the holders have replied.
 
-**Cost.** There is no leader for 20 to 60 s, instead of until the voter returns. Until the peer has caught up, the survivor has the only running copy beside the holders'. A coordinator with an old directory and one without a member no longer wait over 15 s for the third, so they depend on the holders. The supervisor now writes etcd's log format, which it only read before.
+**Cost.** There is no leader for 20 to 60 s, instead of until the voter returns. Until the peer has caught up, the survivor has the only running copy beside the holders'. A coordinator with an old directory and one without a member no longer wait over 15 s for the third, so they depend on the holders. So does a replaced voter beside an emptied survivor. An emptied member of two now waits those 15 s. The supervisor now writes etcd's log format, which it only read before.
 
 **Test.** `TwoVotersTest`, `ForgottenRemovalTest` and `test_two_running_coordinators_confirm_a_change_although_one_has_not_caught_up`.

@@ -123,6 +123,21 @@ TEST_F(TwoVotersTest, VoterReturnsAfterItsReplacementByAPeerThatNeverStarts) {
   EXPECT_EQ(cluster_.read_value("saved"), "20");
 }
 
+TEST_F(TwoVotersTest, LaterReplacementOutranksRepeatedEarlierOnes) {
+  cluster_.kill_all_stores();
+  const auto replace_members = [&](int index) {
+    const MemberDirectory directory(cluster_.get_directory(index));
+    replace_log_members(directory.get_data_path(), {}, {directory.read_log().member_id}, {.id = 7});
+    return directory.read_log().position;
+  };
+  replace_members(0);
+  const LogPosition position = replace_members(0);
+  // Real replacements are seconds apart.
+  get_system_runtime().sleep_for(10ms);
+
+  EXPECT_GT(replace_members(1), position);
+}
+
 // Members 0 and 2 have committed saved=20 and a removal, but etcd does not flush a commit index alone.
 class ForgottenRemovalTest : public testing::Test {
  protected:

@@ -27,6 +27,9 @@ void PrintTo(Loss loss, std::ostream* output) { *output << (loss == Loss::kEmpty
 
 class EtcdRollbackTest : public testing::TestWithParam<Loss> {
  protected:
+  // By default, C must remain a member however long it is paused for the writes of commit_20_without_c.
+  explicit EtcdRollbackTest(Duration member_removal_timeout = 1h) : cluster_(3, member_removal_timeout) {}
+
   // Makes A the Raft leader.
   void start_with_saved_10() {
     cluster_.start_all_stores();
@@ -103,8 +106,7 @@ class EtcdRollbackTest : public testing::TestWithParam<Loss> {
     expect_20_on({0, 1, 2});
   }
 
-  // C must remain a member however long it is paused for the writes of commit_20_without_c.
-  EtcdTestCluster cluster_{3, /*member_removal_timeout=*/1h};
+  EtcdTestCluster cluster_;
   int a_ = 0;
   int b_ = 1;
   int c_ = 2;
@@ -192,7 +194,13 @@ TEST_P(EtcdRollbackTest, KeepsTheWriteWhenAllThreeRestartAtOnce) {
   expect_20_on({0, 1, 2});
 }
 
-TEST_P(EtcdRollbackTest, KeepsTheWriteWithCPermanentlyDown) {
+// Beside an empty directory, a restart waits half of the removal timeout for the third coordinator.
+class AbsentThirdTest : public EtcdRollbackTest {
+ protected:
+  AbsentThirdTest() : EtcdRollbackTest(/*member_removal_timeout=*/6s) {}
+};
+
+TEST_P(AbsentThirdTest, KeepsTheWriteWithCPermanentlyDown) {
   start_with_saved_10();
   cluster_.stop_store(c_);
   cluster_.wait_for_voters({a_, b_});
@@ -221,6 +229,9 @@ TEST_P(EtcdRollbackTest, WaitsForAMemberThatRejoinedAfterTheCopyWasMade) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Losses, EtcdRollbackTest, testing::Values(Loss::kEmpty, Loss::kOldCopy),
+                         testing::PrintToStringParamName());
+
+INSTANTIATE_TEST_SUITE_P(Losses, AbsentThirdTest, testing::Values(Loss::kEmpty, Loss::kOldCopy),
                          testing::PrintToStringParamName());
 
 TEST(EtcdCreationTest, EveryMemberVotesFromTheStart) {
@@ -483,6 +494,15 @@ TEST(EtcdRestartRulesTest, TwoRecordedMembersDoNotRestartWhileTheThirdIsASource)
   EXPECT_EQ(select_restart_source(statuses), "a");
   statuses["c"].is_source = true;
   EXPECT_EQ(select_restart_source(statuses), std::nullopt);
+}
+
+TEST(EtcdRestartRulesTest, RecordOfTwoMembersBesideAnEmptyDirectoryMayBeThatOfAReplacedVoter) {
+  SupervisorStatuses statuses = {{"a", make_waiting_status({2, 10}, {{"a", 1}, {"b", 2}})},
+                                 {"b", make_waiting_status({})}};
+  EXPECT_EQ(select_restart_source(statuses), std::nullopt);
+  EXPECT_EQ(select_restart_source(statuses, /*may_omit_third=*/true), "a");
+  statuses["c"].member_ids = {{"b", 2}, {"c", 3}};
+  EXPECT_EQ(select_restart_source(statuses, /*may_omit_third=*/true), std::nullopt);
 }
 
 TEST(EtcdRestartRulesTest, TwoCoordinatorsRestartFromTheLogOfAVoter) {

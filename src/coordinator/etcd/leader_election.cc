@@ -21,12 +21,6 @@ constexpr Duration kLeaseMargin = 200ms;
 
 Instant get_time() { return get_system_runtime().get_time(); }
 
-// The wall clock usually keeps terms rising even if the stored one has been lost.
-uint64_t select_next_term(uint64_t previous_term) {
-  const uint64_t milliseconds = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-  return std::max<uint64_t>(milliseconds, previous_term + 1);
-}
-
 }  // namespace
 
 std::optional<LeaderElection::LeaderRecord> LeaderElection::LeaderRecord::parse_value(

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "common/files.h"
+#include "coordinator/etcd/store_position.h"
 #include "etcd_log.pb.h"
 
 namespace halograph {
@@ -177,7 +178,8 @@ void replace_log_members(const fs::path& data_path, const std::vector<EtcdMember
   const std::set<fs::path> paths = list_log_files(data_path);
   LogPosition position = read_raft_log(data_path).position;
   LogContents contents = read_log_contents(paths);
-  position.term = std::max(position.term, contents.highest_term) + 1;
+  // This log may never get a quorum. One that another coordinator continues later must then outrank it.
+  position.term = select_next_term(std::max(position.term, contents.highest_term));
   // The replay may have been unfinished, and has not applied the last entries. etcd ignores the removal of an
   // absent member.
   std::set<uint64_t> removed_ids;

@@ -39,6 +39,20 @@ bool has_both_of_two_members(const SupervisorStatuses& waiting, const Supervisor
          count_usable_logs(waiting, source.log.cluster_id) == count_usable_logs(waiting);
 }
 
+// Whether the third coordinator may have continued, or be continuing, without the recorded member `name`. A
+// voter that was replaced keeps its record, so another coordinator must confirm it.
+bool may_record_be_outdated(const SupervisorStatuses& statuses, const std::string& name) {
+  const auto confirms_record = [&](const auto& entry) {
+    const SupervisorStatus& status = entry.second;
+    const bool is_third = !statuses.at(name).member_ids.contains(entry.first);
+    return entry.first != name && (status.member_ids.empty() ? is_third || !status.log.is_empty()
+                                                             : status.member_ids.contains(name));
+  };
+  // The third stops waiting when it is selected.
+  return std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.is_source; }) ||
+         std::ranges::none_of(statuses, confirms_record);
+}
+
 // If the other two have restarted without it, the log of `name` may be longer than theirs and yet differ.
 bool is_omitted_by_both_others(const SupervisorStatuses& waiting, const std::string& name) {
   return std::ranges::count_if(waiting, [&](const auto& entry) {
@@ -75,10 +89,8 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
                       count_usable_logs(waiting, status.log.cluster_id), get_useful_position(status),
                       !status.member_ids.empty(), !status.has_failed_start);
   });
-  // The third stops waiting when it is selected. An older record must not then give a second source.
-  const bool has_source =
-      std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.is_source; });
-  if (waiting.size() == kCoordinatorCount || (!has_source && has_both_of_two_members(waiting, source)) ||
+  if (waiting.size() == kCoordinatorCount ||
+      (has_both_of_two_members(waiting, source) && !may_record_be_outdated(statuses, name)) ||
       (omits_third && is_eligible(source) && !source.is_removed)) {
     return name;
   }

@@ -16,6 +16,12 @@ StoreKeys::StoreKeys(const ClusterConfig& cluster)
       commit_key(fmt::format("halograph/{}/election/commit", cluster.cluster_id)),
       promotion_key(fmt::format("halograph/{}/election/promotion", cluster.cluster_id)) {}
 
+uint64_t select_next_term(uint64_t previous_term) {
+  const uint64_t milliseconds =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  return std::max<uint64_t>(milliseconds, previous_term + 1);
+}
+
 std::optional<StorePosition> StorePosition::parse_value(const Bytes& value) {
   std::istringstream fields(value);
   StorePosition position;

@@ -32,6 +32,9 @@ struct CommitId {
   auto operator<=>(const CommitId&) const = default;
 };
 
+// The wall clock usually keeps terms rising even if `previous_term` is not the latest one.
+uint64_t select_next_term(uint64_t previous_term);
+
 struct StorePosition {
   CommitId commit;
   // The sum of compute_entry_hash over the data. Release 0.2.0 reads and writes only the term.

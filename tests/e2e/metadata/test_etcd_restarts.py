@@ -179,7 +179,6 @@ def test_emptied_member_of_two_restarts_although_the_supervisor_port_of_the_othe
 
     cluster.restart_process("coordinator-1")
 
-    wait_for_members(cluster, COORDINATORS[:2])
     wait_for_commit(cluster, [0, 1])
 
 
