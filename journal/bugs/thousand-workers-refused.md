@@ -10,4 +10,4 @@ An earlier attempt reached its first checkpoint, and then failed in the script, 
 
 **Uneven partitions.** Every worker reserved what the largest partition needs, and the host used 53 of the reserved 115 GiB. So a job whose partitions fit together could still be refused. Now a job's *k* workers in one pool reserve the memory of its *k* largest partitions. That is the sum on one host, and holds for any assignment. Each worker's own partition would be tighter on several hosts, but placement, spares and the exchange of partitions after a failed run would all have to solve a bin packing. It costs up to two numbers per partition in a job's layout. The tests are `test_host_admits_a_job_whose_partitions_fit_together` and `UnevenPartitionsTest`; the main job was not run again.
 
-**Still open.** With 31 workers per core, the leader changed once without a fault, and five manifests took long enough to show the job as `stalled`. The causes were not traced.
+**Still open.** With 31 workers per core, the leader changed once without a fault, and five manifests took long enough to show the job as `stalled`. The causes [are unknown](overloaded-host-silences-workers.md).

@@ -11,6 +11,13 @@ WORKER_COUNT = int(os.environ.get("HALOGRAPH_TEST_WORKER_COUNT", "12"))
 HOST = "10.77.0.1"
 
 
+def prepare_road_graph(directory, nodes_per_worker, feature_count):
+    flags = ("--nodes", nodes_per_worker * WORKER_COUNT, "--features", feature_count)
+    run_halograph("generate", "road-sensor", *flags, "--output", directory / "input")
+    run_halograph("prepare", directory / "input", "--output", directory / "dataset")
+    return directory / "dataset"
+
+
 @pytest.mark.xfail(
     100 * len(os.sched_getaffinity(0)) < WORKER_COUNT,
     reason="with over 100 workers per core, other load may silence a healthy worker for the failure timeout",
@@ -19,18 +26,7 @@ HOST = "10.77.0.1"
 @pytest.mark.private_namespaces
 def test_job_loses_no_healthy_worker_with_a_killed_leader_a_paused_leader_and_a_killed_worker(tmp_path):
     add_local_address(HOST)
-    dataset = tmp_path / "dataset"
-    run_halograph(
-        "generate",
-        "road-sensor",
-        "--nodes",
-        200 * WORKER_COUNT,
-        "--features",
-        16,
-        "--output",
-        tmp_path / "input",
-    )
-    run_halograph("prepare", tmp_path / "input", "--output", dataset)
+    dataset = prepare_road_graph(tmp_path, nodes_per_worker=200, feature_count=16)
     with deploy_cluster(tmp_path / "lab", [HOST] * 3, dataset) as cluster:
         # With an equal share among hundreds of busy threads, etcd could not renew a lease.
         for index in range(WORKER_COUNT + 1):
@@ -93,3 +89,18 @@ def test_job_loses_no_healthy_worker_with_a_killed_leader_a_paused_leader_and_a_
             if f"worker {killed_worker} " not in line
         ] == []
         assert cluster.search_coordinator_logs(" is excluded: ") == []
+
+
+@pytest.mark.skipif("HALOGRAPH_TEST_WORKER_COUNT" not in os.environ, reason="it needs hundreds of workers")
+@pytest.mark.xfail(WORKER_COUNT >= 1000, raises=AssertionError, reason="docs/known-issues.md", strict=False)
+def test_main_job_on_one_host_keeps_its_leader_and_saves_without_a_stall(start_cluster, tmp_path):
+    dataset = prepare_road_graph(tmp_path, nodes_per_worker=20_000, feature_count=32)
+    cluster = start_cluster(machines=WORKER_COUNT, coordinators=3)
+    job_id = cluster.submit_job(dataset, WORKER_COUNT, "--threads", 1, "--hidden", 32, "--steps", 1_000_000)
+    for step in range(10, 101, 10):
+        cluster.wait_for_progress(job_id, lambda progress, step=step: progress["step"] >= step)
+        cluster.run_command("checkpoint", job_id)
+
+    logs = [cluster.get_log_path(name).read_text() for name in cluster.get_process_names("coordinator")]
+    assert "".join(logs).count("leading term") == 1
+    assert "stalled" not in cluster.run_command("logs", job_id).stdout

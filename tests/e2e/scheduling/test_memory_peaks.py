@@ -273,3 +273,18 @@ def test_job_with_a_high_staleness_stays_within_its_reservation_in_a_recovery(st
     job.save_checkpoint()
 
     assert read_peak_bytes(cluster) <= get_reserved_bytes(cluster, job.job_id)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="docs/known-issues.md")
+def test_holder_of_the_metadata_of_many_jobs_stays_within_its_reservation(start_cluster, tmp_path):
+    dataset = prepare_arrays(tmp_path, make_ring_arrays(24, 2))
+    cluster = start_cluster()
+    job = EndlessJob(cluster, dataset, 2, "--hidden", 2)
+    # The cluster has too few workers, so none of these jobs starts.
+    body = {"dataset": str(dataset), "workers": 3, "sweep": {"seed": list(range(500))}}
+    for index in range(4):
+        reply = cluster.send_request("POST", "/v1/sweeps", body=body, headers={"Idempotency-Key": str(index)})
+        cluster.run_command("cancel", reply.parse_json()["sweep_id"])
+    job.save_checkpoint()
+
+    assert read_peak_bytes(cluster) <= get_reserved_bytes(cluster, job.job_id)
