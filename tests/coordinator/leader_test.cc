@@ -383,7 +383,7 @@ TEST_F(ReturningShareTest, StarvationThatTheTrialShareHidesReturnsNoWholeShare) 
               ElementsAre(Lt(0.1)));
   EXPECT_THAT(list_new_shares(/*processor_slowdown=*/1, /*starvation=*/3, /*fixed_share=*/0,
                               /*min_starved_share=*/0.33),
-              testing::Each(Lt(1)));
+              testing::AllOf(testing::Contains(0.7F), testing::Each(Lt(1))));
 }
 
 TEST_F(ReturningShareTest, TrialSharesThatOneOtherProcessStarvesAreWithdrawnSoonAndBecomeRare) {
@@ -395,6 +395,7 @@ TEST_F(ReturningShareTest, TrialSharesThatOneOtherProcessStarvesAreWithdrawnSoon
                                 /*min_starved_share=*/0.5),
                 testing::Each(Lt(1)));
     EXPECT_LE(delayed_step_count_, repetition == 0 ? 60 : 15);
+    EXPECT_TRUE(repetition > 0 || delayed_step_count_ > 0);
   }
 }
 

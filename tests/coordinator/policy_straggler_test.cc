@@ -247,6 +247,10 @@ TEST_F(StragglerDetectorTest, RelievedWorkerKeepsItsShareUntilItRecovers) {
   timings_[0].busy_seconds = 0.33 * kBusySeconds;
   run_steps(20);
   EXPECT_THAT(get_speeds(), ElementsAre(0.7, 1, 1, 1));
+  detector_ = {};
+  timings_[0] = {.busy_seconds = 0.77 * kBusySeconds, .expected_seconds = 0.7, .planned_speed = 0.7};
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), Each(1));
 }
 
 // Retransmissions, or the many exchanges of a deep synchronous job, make a step last many round trips.
@@ -300,6 +304,25 @@ TEST_F(StragglerDetectorTest, TrialShareIsWithdrawnIfStarvationDelaysStepsSlight
                  .slowdown_source = SlowdownSource::kStarvation};
   run_steps(70);
   EXPECT_THAT(get_speeds(), ElementsAre(DoubleNear(0.42, 1e-9), 1, 1, 1));
+}
+
+// The owner of the training nodes is three times as busy as the others, and its work is overestimated.
+TEST_F(StragglerDetectorTest, OnlyASustainedReferenceTimeMovesOverestimatedWork) {
+  set_all(&PartitionTiming::cpu_seconds, kBusySeconds);
+  set_all(&PartitionTiming::reference_seconds, 1e-5);
+  timings_[0] = {.busy_seconds = 3 * kBusySeconds,
+                 .cpu_seconds = 3 * kBusySeconds,
+                 .expected_seconds = 10,
+                 .max_overestimate = 10};
+  for (int step = 0; step < 300; ++step) {
+    timings_[0].reference_seconds = step % 2 == 0 ? 4e-5 : 1.5e-5;
+    run_steps(1);
+    ASSERT_EQ(detector_.get_cause(0), StragglerCause::kNone);
+    ASSERT_THAT(get_speeds(), Each(1));
+  }
+  timings_[0].reference_seconds = 3e-5;
+  run_steps(70);
+  EXPECT_THAT(get_speeds(), ElementsAre(DoubleNear(0.24, 1e-9), 1, 1, 1));
 }
 
 TEST_F(StragglerDetectorTest, StarvedWorkerOnAFastCoreHasNotRecovered) {
