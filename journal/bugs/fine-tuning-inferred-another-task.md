@@ -6,6 +6,8 @@
 
 **Fix.** Without `--new-output-layer` or `--task`, input files get the model's task, and a dataset of another task is refused. A captured model of nodes may become the encoder of an edge task, so it implies none, and its input files are checked like a dataset.
 
+An independent retest found that such a run could then not be resumed or replayed with its own flags. `--resume-from` and `--replay` now imply the task too.
+
 **Cost.** Such a change of the task needs a flag.
 
 **Test.** `test_initial_weights_imply_their_task`.

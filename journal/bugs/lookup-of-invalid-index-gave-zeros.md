@@ -8,6 +8,8 @@
 
 **Limit.** An index that the module computes, such as `x[:, 0] - 1`, is not checked, and neither is a program that 0.4.0 exported.
 
+An independent retest found a refusal of `table[index]` with a masked -1, which PyTorch counts from the end. Programs now do so too, and accept such indices. See `test_negative_index_of_a_tensor_counts_from_the_end`.
+
 **Cost.** One optional key in program.json, and one pass over each such column.
 
 **Tests.** `test_index_outside_its_table_fails_the_job`, whose case `computed` is expected to fail.

@@ -8,6 +8,8 @@
 
 **Limit.** A model of 0.4.0 has no record.
 
+The first version let the model's names override the default names. An independent retest showed that `from,to` then selected opening hours beside `source,destination`, and that `dst,src` refused pairs without a header. Default names now decide first. A table without a header is refused without flags if training had reversed the positions. `test_default_names_of_endpoints_decide_as_in_training` and `test_reversed_positions_of_endpoints_must_be_repeated` show these.
+
 **Cost.** None.
 
 **Test.** `test_endpoints_have_the_names_of_the_training_input`.

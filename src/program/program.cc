@@ -89,9 +89,9 @@ class ProgramReader {
     if (input.opcode != Opcode::kFeatures && input.opcode != Opcode::kEdgeFeatures) {
       refuse_program("has the indices {:.200}, expected those of features or edge_features", entry.dump());
     }
-    program_.index_inputs.push_back({input.opcode,
-                                     read_integer(entry.at(1), "the index column", 0, input.width),
-                                     read_integer(entry.at(2), "the entry count", 1, kMaxElementCount + 1)});
+    program_.index_inputs.push_back(
+        {input.opcode, read_integer(entry.at(1), "the index column", 0, input.width),
+         read_integer(entry.at(2), "the entry count", 1, kMaxElementCount + 1), entry.at(3).get<bool>()});
   }
 
   void read_tensor(const json& entry) {

@@ -36,6 +36,7 @@ struct IndexInput {
   Opcode opcode = Opcode::kFeatures;  // or kEdgeFeatures
   uint32_t column = 0;
   uint32_t entry_count = 0;
+  bool may_be_negative = false;  // Such an index counts from the end.
 };
 
 struct Program {

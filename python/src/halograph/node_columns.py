@@ -275,6 +275,8 @@ def write_sample(parts: Sequence[TablePart], headers: Mapping[str, str], path: P
             and all(map(may_be_split_value, values))
         ):
             distinct_values = list_distinct_values(parts, name)
+            if not all(map(may_be_split_value, distinct_values)):
+                distinct_values = ["train", "test"]  # It stays a split, so that the other value is an error.
             # The binary takes a single row for the start of a split.
             is_single_value = row_count == len(distinct_values) == 1
             values = ["text"] if is_single_value else (distinct_values + values)[:row_count]

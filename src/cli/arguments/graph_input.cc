@@ -103,10 +103,7 @@ std::string GraphInput::make_dataset(const std::filesystem::path& scratch_direct
     return resolve_location(scratch_directory);
   }
   const DatasetInfo info = open_dataset(location)->get_info();
-  const bool has_unchanged_rules = !info.is_link_prediction && info.edge_feature_count == 0 &&
-                                   info.preparation.vocabularies.is_empty() &&
-                                   !options.replaced_edge_features;
-  if (info.checksum == expected_checksum || has_unchanged_rules || repeats_earlier_dataset()) {
+  if (info.checksum == expected_checksum || repeats_earlier_dataset()) {
     return location;
   }
   if (info.is_link_prediction) {

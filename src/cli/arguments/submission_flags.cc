@@ -23,6 +23,13 @@
 namespace halograph {
 namespace {
 
+void imply_task(const DatasetInfo& training, PrepareOptions& options) {
+  if (!options.task && training.feature_count > 0) {
+    options.task = training.task;
+    options.import_options.is_link_prediction = training.is_link_prediction;
+  }
+}
+
 void attach_replay_record(Submission& submission) {
   if (is_captured(submission.config) && submission.initial_model_state.empty()) {
     throw_error(ErrorCode::kInvalidArgument,
@@ -187,8 +194,9 @@ void SubmissionFlags::check_inputs_are_kept(const Submission& submission,
 PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submission,
                                                       PrepareOptions options) const {
   if (submission.checkpoint && !submission.checkpoint->manifest.input_description().empty()) {
-    return repeat_preparation(parse_input_description(submission.checkpoint->manifest.input_description()),
-                              std::move(options));
+    const DatasetInfo training = parse_input_description(submission.checkpoint->manifest.input_description());
+    imply_task(training, options);
+    return repeat_preparation(training, std::move(options));
   }
   std::filesystem::path weights_path = initial_weights_path_;
   if (submission.checkpoint) {
@@ -206,14 +214,17 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   options.may_list_negatives = options.is_fine_tuning && may_have_listed_negatives(training);
   // A captured model of nodes may become the encoder of an edge task.
   const bool may_get_decoder = is_captured(submission.config) && training.pair_count == 0;
-  if (options.is_fine_tuning && !has_new_output_layer_ && !may_get_decoder && !options.task &&
-      training.feature_count > 0) {
-    options.task = training.task;
-    options.import_options.is_link_prediction = training.is_link_prediction;
+  if (!options.is_fine_tuning || (!has_new_output_layer_ && !may_get_decoder)) {
+    imply_task(training, options);
   }
   if (has_new_output_layer_) {
     options.model_class_names.clear();
-    options.import_options.tables.model_missing_label.clear();
+  }
+  TableOptions& tables = options.import_options.tables;
+  if (options.is_fine_tuning &&
+      (has_new_output_layer_ || allows_mismatch_ ||
+       (may_get_decoder && (options.import_options.is_link_prediction || tables.selects_pair_targets())))) {
+    tables.model_missing_label.clear();
   }
   // The columns may hold other quantities than the model's.
   if (allows_mismatch_) {

@@ -19,6 +19,8 @@ constexpr const char* kResumedChecksumKey = "the checksum of --resume-from";
 constexpr const char* kChangedRateKey = "has_changed_learning_rate";
 // The checksum of the summary.json that the run may replace, because it began with --overwrite.
 constexpr const char* kReplacedSummaryKey = "replaced_summary_checksum";
+// The name of --initial-weights, if the run's results will replace that file.
+constexpr const char* kInitialWeightsPathKey = "initial_weights_path";
 // Absent up to release 0.2.0.
 constexpr const char* kReleaseKey = "release";
 

@@ -134,12 +134,15 @@ class TrainingRun {
                                                   : nullptr;
   }
 
-  // Whether --initial-weights is in RUN_DIR, and the run has written its own results there.
+  std::string compute_initial_weights_path() const {
+    const std::string& path = flags_.submission.get_initial_weights_path();
+    return path.empty() ? "" : std::filesystem::relative(path, run_directory_).native();
+  }
+
+  // Whether the run has written one of its results over its own --initial-weights.
   bool has_replaced_initial_weights() const {
-    return flags_.submission.has_initial_weights() &&
-           is_same_directory(
-               std::filesystem::absolute(flags_.submission.get_initial_weights_path()).parent_path(),
-               run_directory_) &&
+    const std::filesystem::path path = compute_initial_weights_path();
+    return !path.empty() && path == settings_.value(kInitialWeightsPathKey, "") &&
            settings_.value(kReplacedSummaryKey, compute_summary_checksum()) != compute_summary_checksum();
   }
 
@@ -253,6 +256,10 @@ class TrainingRun {
     settings_[kReleaseKey] = get_version();
     if (flags_.export_options.overwrites) {
       settings_[kReplacedSummaryKey] = compute_summary_checksum();
+      if (const std::string path = compute_initial_weights_path();
+          path == kModelFileName || path == kBestModelFileName) {
+        settings_[kInitialWeightsPathKey] = path;
+      }
     }
     state_.begin_new_run();
   }

@@ -138,6 +138,11 @@ void check_names_agree_with_positions(const Table& table, size_t source, size_t 
 std::array<size_t, 2> select_endpoint_columns(const EdgeTable& edges, const ColumnRole& source_role,
                                               const ColumnRole& destination_role) {
   const Table& table = edges.table;
+  if (table.get_layout().has_unnamed_endpoints && source_role.selector.empty() &&
+      destination_role.selector.empty() &&
+      std::ranges::none_of(list_used_columns(edges), [](size_t column) { return column < 2; })) {
+    return {0, 1};
+  }
   const std::optional<size_t> source = find_column(table, source_role);
   const std::optional<size_t> destination = find_column(table, destination_role);
   const std::vector<size_t> columns = list_other_columns(table, list_used_columns(edges));
@@ -147,8 +152,7 @@ std::array<size_t, 2> select_endpoint_columns(const EdgeTable& edges, const Colu
     }
     return {*source, *destination};
   }
-  const bool has_positional_endpoints = !table.has_header() || table.get_layout().has_unnamed_endpoints;
-  if (!source && !destination && (has_positional_endpoints ? columns.size() >= 2 : columns.size() == 2)) {
+  if (!source && !destination && (table.has_header() ? columns.size() == 2 : columns.size() >= 2)) {
     check_names_agree_with_positions(table, columns[0], columns[1]);
     return {columns[0], columns[1]};
   }
@@ -341,6 +345,24 @@ std::array<std::string, 2> find_named_columns(const Table& table,
   return selectors;
 }
 
+// Gives the roles, which have no selectors, those of a model's training input.
+void repeat_endpoint_columns(const Table& table, const EndpointColumns& model, ColumnRole& source,
+                             ColumnRole& destination) {
+  const std::vector<std::string>& names = table.get_layout().column_names;
+  if (source.is_named_in(names) && destination.is_named_in(names)) {
+    return;
+  }
+  const std::array<std::string, 2> selectors = find_named_columns(table, model.names);
+  if (!selectors[0].empty() && !selectors[1].empty() && selectors[0] != selectors[1]) {
+    source.selector = selectors[0];
+    destination.selector = selectors[1];
+  } else if (model.is_reversed && model.names[0].empty() && !table.has_header()) {
+    table.refuse_table(
+        ": the destination preceded the source in the model's training input; select the endpoints with "
+        "--source-column and --destination-column");
+  }
+}
+
 // Returns the selectors that give `pairs` the direction of the edges, or empty ones for the defaults.
 std::array<std::string, 2> match_edge_endpoints(const Table& pairs, const EdgeConventions& conventions,
                                                 const TableOptions& options) {
@@ -399,11 +421,8 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
         "write one edge per row, or select the endpoints with --source-column and --destination-column",
         table.get_column_count());
   }
-  if (const auto selectors = find_named_columns(table, context.model_endpoint_names);
-      source.selector.empty() && destination.selector.empty() && !selectors[0].empty() &&
-      !selectors[1].empty() && selectors[0] != selectors[1]) {
-    source.selector = selectors[0];
-    destination.selector = selectors[1];
+  if (source.selector.empty() && destination.selector.empty()) {
+    repeat_endpoint_columns(table, context.model_endpoint_columns, source, destination);
   }
   edges.ignored_columns =
       select_columns(table, "--ignore-columns", list_edge_selectors(options.ignored_columns));

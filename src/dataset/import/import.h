@@ -72,6 +72,8 @@ struct TableOptions {
   std::string missing_label;
   // Its default, from a model's training input. Unlike a flag, it need not apply to this input.
   std::string model_missing_label;
+  // Reads a header such as 0,1,distance as none, for a model whose training input had no known header.
+  bool ignores_names_after_numbers = false;
   bool has_comments = true;
   bool has_text_ids = false;
   bool has_text_labels = false;
@@ -84,6 +86,10 @@ struct TableOptions {
 
   const std::string& get_missing_label() const {
     return missing_label.empty() ? model_missing_label : missing_label;
+  }
+
+  bool selects_pair_targets() const {
+    return !pairs_file.empty() || (!edge_label_columns.empty() && edge_label_columns[0] != "none");
   }
 
   bool operator==(const TableOptions&) const = default;
@@ -170,7 +176,7 @@ struct ImportContext {
   bool is_direction_stated = false;
   // Whether the input is for a link model whose edge list may have had rows with label 0.
   bool may_list_negatives = false;
-  std::array<std::string, 2> model_endpoint_names;  // As in PrepareOptions.
+  EndpointColumns model_endpoint_columns;  // As in PrepareOptions.
   // That model's Preparation::link_label_column.
   std::optional<std::string> model_link_label_column;
   // As in ImportOptions.

@@ -140,8 +140,7 @@ std::string PairTargetColumns::describe_roles(const Table& table) const {
 }
 
 bool has_pair_targets(const TableOptions& options, const ImportContext& context) {
-  return context.is_link_prediction || !options.pairs_file.empty() ||
-         (!options.edge_label_columns.empty() && options.edge_label_columns[0] != kNoColumn);
+  return context.is_link_prediction || options.selects_pair_targets();
 }
 
 PairTargetColumns select_pair_targets(Table& table, std::span<const size_t> used_columns,

@@ -129,10 +129,8 @@ void erase_false_splits(const Table& table, std::map<size_t, Split>& columns, st
           batch.insert(parse_split(row.fields[column], Split::kNone));
         },
         [&](SplitValues& batch) { values.merge(batch); }, std::vector{column});
-    const bool is_partial =
-        count_splits(values) == 1 && values.contains(Split::kNone) && !values.contains(std::nullopt);
-    has_partial_column |= is_partial;
-    return count_splits(values) == 1 && !is_partial;
+    has_partial_column |= count_splits(values) == 1 && values.contains(Split::kNone);
+    return values.size() == 1;
   });
   if (has_partial_column && columns.size() == 1) {
     table.refuse_table(": column {} names only one split, so it may be none; pass {} with it or with none",

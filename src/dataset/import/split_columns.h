@@ -19,9 +19,9 @@ std::string_view get_split_name(Split split);
 // `is_selected_feature` needs an unmistakable name.
 std::optional<Split> recognize_split_column(const Table& table, size_t column, bool is_selected_feature);
 
-// Erases from `columns`, which has results of recognize_split_column, those that have no split's name and
-// whose rows name only one split, such as a column of vehicles. One whose other rows are empty stays, because
-// those may be held out; if no other is left, that throws kInvalidArgument and names `flag`.
+// Erases from `columns`, which has results of recognize_split_column, those that have no split's name and the
+// same value in every row, such as a column of vehicles. If the only one left has one split and empty rows,
+// it throws kInvalidArgument and names `flag`.
 void erase_false_splits(const Table& table, std::map<size_t, Split>& columns, std::string_view flag,
                         ImportContext& context);
 

@@ -472,7 +472,8 @@ TableFormat make_table_format(const std::string& role, const TableOptions& optio
                      .has_comment_header = std::ranges::count(options.roles_with_comment_header, role) > 0,
                      .has_comments = options.has_comments,
                      .skips_part_checks = options.skips_part_checks,
-                     .accepts_ambiguous_input = options.accepts_ambiguous_input};
+                     .accepts_ambiguous_input = options.accepts_ambiguous_input,
+                     .ignores_names_after_numbers = options.ignores_names_after_numbers};
   if (!options.delimiter.empty()) {
     format.delimiter = kDelimiters.at(options.delimiter);
   }

@@ -258,7 +258,8 @@ bool starts_with_column_numbers(std::span<const Fields> rows) {
 // Whether the header rows[0] is such as 0,1,distance.
 bool has_unnamed_endpoints(std::span<const Fields> rows, const TableFormat& format) {
   return (format.role == "edges" || format.role == "pairs") && !format.accepts_ambiguous_input &&
-         count_used_fields(rows[0]) > 2 && !is_number(rows[0][2]) && starts_with_column_numbers(rows);
+         !format.ignores_names_after_numbers && count_used_fields(rows[0]) > 2 && !is_number(rows[0][2]) &&
+         starts_with_column_numbers(rows);
 }
 
 // As ClickHouse, SQL databases and data frames spell them, with any parameters.

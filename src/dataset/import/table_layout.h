@@ -23,6 +23,7 @@ struct TableFormat {
   bool skips_part_checks = false;
   // As in TableOptions.
   bool accepts_ambiguous_input = false;
+  bool ignores_names_after_numbers = false;
   // Whether a later row of column names is data, unless it repeats the header exactly.
   bool has_names_as_data = false;
   // A list of IDs has one column, so a space does not separate fields.

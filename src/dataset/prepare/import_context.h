@@ -32,7 +32,7 @@ inline ImportContext make_import_context(const PrepareOptions& options,
           .rules = options.rules,
           .is_direction_stated = options.is_undirected.has_value(),
           .may_list_negatives = options.may_list_negatives,
-          .model_endpoint_names = options.model_endpoint_names,
+          .model_endpoint_columns = options.model_endpoint_columns,
           .model_link_label_column = options.model_link_label_column,
           .ignores_labels = options.import_options.ignores_labels,
           .allows_similar_categories = options.import_options.tables.allows_similar_categories ||

@@ -33,8 +33,8 @@ struct PrepareOptions {
   // As in ImportContext.
   bool may_list_negatives = false;
   std::optional<std::string> model_link_label_column;
-  // The default source and destination of an edge table that has both names.
-  std::array<std::string, 2> model_endpoint_names;
+  // They select the endpoints of an edge table for which neither flags nor default names do.
+  EndpointColumns model_endpoint_columns;
   // Sparse features get at least this many columns, although the highest indices may not occur.
   uint32_t min_sparse_feature_count = 0;
   // The names of this many last features are not recorded, as a model has none for them.

@@ -4,6 +4,7 @@ import halograph
 import numpy as np
 import pytest
 from e2e_support import RunDirectory, run_halograph
+from e2e_support.tables import EDGES, write_rows, write_tables
 
 torch = pytest.importorskip("torch")
 geometric = pytest.importorskip("torch_geometric")
@@ -153,3 +154,30 @@ def test_index_outside_its_table_fails_the_job(look_up):
         train("standardized", standardize=True)
     with pytest.raises(halograph.HalographError, match=r"column 1 of edge_attr .* has the value 40"):
         train("unknown", edge_entry_count=41)
+
+
+def test_negative_index_of_a_tensor_counts_from_the_end():
+    x, edge_attr = (
+        torch.arange(2 * count).reshape(-1, 2) % 41 - 1 for count in (NODE_COUNT, EDGE_INDEX.shape[1])
+    )
+    module = LookupNetwork(lambda table, index: table.weight[index])
+    dataset = halograph.prepare_arrays(
+        "dataset", edge_index=EDGE_INDEX, features=x, edge_features=edge_attr, labels=FEATURES[:, 0]
+    )
+    model = halograph.export_model(module, geometric.data.Data(x, EDGE_INDEX, edge_attr), "model")
+    run = halograph.train_model(dataset, "run", model=model, workers=1, steps=1, scores=True)
+    expected = run.load_model(encoder=module)(x, EDGE_INDEX, edge_attr).detach()
+    np.testing.assert_allclose(run.read_scores(), expected, atol=1e-4)
+
+
+def test_missing_label_of_a_node_model_does_not_apply_to_edges(tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    data = geometric.data.Data(FEATURES[:, :2], EDGE_INDEX)
+    model = halograph.export_model(geometric.nn.GraphSAGE(2, 3, 1), data, "model")
+    flags = ("--workers=1", "--steps=1", "--model", model)
+    run_halograph("train", graph, *flags, "--missing-label=0", "--task=multiclass", "--output=nodes")
+    edges = [(source, target, (source + target) % 3) for source, target in EDGES]
+    write_rows(graph / "edges.csv", "source,target,delay", edges)
+
+    flags += ("--edge-label-columns=delay", "--initial-weights=nodes/model.safetensors")
+    assert "--missing-label" not in run_halograph("train", graph, *flags, "--output=edges").stderr

@@ -112,6 +112,8 @@ def test_replay_repeats_a_new_map_at_the_last_step(
         replay.read_history()[-1]["result_partition_map"]
         == original.read_history()[-1]["result_partition_map"]
     )
+    longer_id = submit_job(cluster, small_dataset, "--replay", original.path, "--steps", saved_step + 5)
+    assert cluster.finish_job(longer_id, tmp_path / "longer").read_summary()["steps"] == saved_step
 
 
 @pytest.mark.parametrize("is_extended", [False, True])

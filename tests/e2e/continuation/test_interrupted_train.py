@@ -384,3 +384,18 @@ def test_fine_tuning_in_place_is_not_repeated_after_a_failure_of_export_best(sma
 
     assert (run.path / "best/model.safetensors").exists()
     assert train_graph(small_dataset, run.path, 1, *flags).read_digest() != tuned_digest
+
+
+def test_pending_export_best_does_not_keep_a_run_from_other_weights(small_dataset, tmp_path):
+    run, flags = tmp_path / "run", ("--hidden", 8, "--steps", 2)
+    (run / "best").mkdir(parents=True)
+    for seed in (0, 1):
+        source = train_graph(small_dataset, tmp_path / str(seed), 1, *flags, "--seed", seed)
+        shutil.copy(source.path / "model.safetensors", run / f"{seed}.safetensors")
+    (run / "best/.halograph-staging").touch()
+    command = ("train", small_dataset, "--workers=1", *flags, "--overwrite", "--export-best", "--output", run)
+    digests = set()
+    for seed in (0, 1):
+        run_halograph(*command, "--initial-weights", run / f"{seed}.safetensors", exit_status=1)
+        digests.add(RunDirectory(run).read_digest())
+    assert len(digests) == 2

@@ -171,8 +171,13 @@ def test_initial_weights_imply_their_task(task, tmp_path):
     run = train_graph(graph, tmp_path / "run", 1, *flags, "--task", task)
     weights = ("--initial-weights", run.path / "model.safetensors")
 
-    tuned = train_graph(graph, tmp_path / "tuned", 1, *flags, *weights)
+    tuned = train_graph(graph, tmp_path / "tuned", 1, *flags, *weights, "--checkpoint")
 
+    train_graph(graph, tmp_path / "resumed", 1, *flags, "--resume-from", tuned.path)
+    assert (
+        train_graph(graph, tmp_path / "replay", 1, *flags, *weights, "--replay", tuned.path).read_digest()
+        == tuned.read_digest()
+    )
     assert tuned.read_summary()["dataset_checksum"] == run.read_summary()["dataset_checksum"]
     if task == "regression":
         run_halograph("prepare", graph, flags[-1], "--output", tmp_path / "multilabel")
@@ -187,3 +192,47 @@ def test_initial_weights_imply_their_task(task, tmp_path):
         )
         assert "task is multilabel" in run_halograph(*command, exit_status=1).stderr
         run_halograph(*command, "--new-output-layer")
+
+
+def test_default_names_of_endpoints_decide_as_in_training(tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    write_rows(graph / "edges.csv", "to,from", EDGES)
+    run = train_graph(graph, tmp_path / "run", 1, *JOB, "--task=link-prediction")
+    pairs = tmp_path / "pairs.csv"
+    pairs.write_text("3,4\n5,9\n")
+    command = (
+        "predict",
+        run.path,
+        graph,
+        "--pairs",
+        pairs,
+        "--output",
+        tmp_path / "predicted",
+        "--overwrite",
+    )
+    run_halograph(*command)
+    write_rows(graph / "edges.csv", "source,destination,from,to", [(*edge, 8, 17) for edge in EDGES])
+    assert "ambiguous" in run_halograph(*command, exit_status=1).stderr
+
+
+def test_reversed_positions_of_endpoints_must_be_repeated(tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    np.savetxt(graph / "edges.csv", EDGES, fmt="%d", delimiter=",")
+    flags = ("--source-column=2", "--destination-column=1")
+    run = train_graph(graph, tmp_path / "run", 1, *JOB, *flags)
+    command = ("predict", run.path, graph, "--output", tmp_path / "predicted")
+    assert "destination preceded the source" in run_halograph(*command, exit_status=1).stderr
+    run_halograph(*command, *flags)
+
+
+def test_names_after_numbered_endpoints_are_ignored_for_a_model_without_names(tmp_path):
+    """Release 0.4.0 read such a header as none."""
+    graph, rows = write_tables(tmp_path / "graph"), [(*edge, 1 + edge[0] % 3) for edge in EDGES]
+    np.savetxt(graph / "edges.csv", rows, fmt="%d", delimiter=",")
+    run = train_graph(graph, tmp_path / "run", 1, *JOB, "--no-header=edges")
+    write_rows(graph / "edges.csv", "0,1,strength", rows)
+    run_halograph("predict", run.path, graph, "--header=edges", "--output", tmp_path / "predicted")
+    assert (
+        RunDirectory(tmp_path / "predicted").read_summary()["dataset_checksum"]
+        == run.read_summary()["dataset_checksum"]
+    )

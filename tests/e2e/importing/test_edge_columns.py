@@ -241,5 +241,7 @@ def test_names_after_numbered_endpoints_select_the_columns(prefix, tmp_path):
     reversed_graph = import_graph(path, *flags, "--source-column=2", "--destination-column=1")
     assert reversed_graph.manifest["feature_name_hashes"]["preparation"]["has_reversed_endpoint_columns"]
     assert import_graph(path, *flags, "--edge-feature-columns=distance").manifest["edge_feature_count"] == 1
+    edges.assign(target=edges.index % 3).to_csv(path, index=False)
+    assert import_graph(path, *flags, "--edge-label-columns=3").manifest["pair_count"] == len(rows)
     edges.assign(weight=edges.index + 0.5).to_csv(path, index=False)
     assert import_graph(path, *flags).edge_weight.max() == len(rows) - 0.5

@@ -244,10 +244,23 @@ def test_newer_version_on_a_coordinator_refuses_only_new_work(cluster, small_dat
         assert "different versions of dataset" in error
 
 
-@pytest.mark.xfail(strict=True, reason="no running process knows of the newer version")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no running process knows of the newer version"
+)
 def test_job_fails_if_only_a_stopped_worker_has_a_newer_version(cluster, small_dataset, tmp_path):
     kill_processes(cluster, [give_worker_other_version(cluster, small_dataset, tmp_path, age_seconds=-60)])
-    cluster.run_command("wait", cluster.submit_job(small_dataset, 1, "--steps", 1), exit_status=3)
+    job_id = cluster.submit_job(small_dataset, 1, "--steps", 1)
+    if cluster.run_command("wait", job_id, exit_status=None).returncode == 0:
+        pytest.fail("the job succeeded on the outdated copy")
+
+
+def test_job_without_a_checksum_fails_even_if_the_other_version_is_older(cluster, small_dataset, tmp_path):
+    worker = give_worker_other_version(cluster, small_dataset, tmp_path, age_seconds=60)
+    body = {"dataset": str(small_dataset), "workers": 1, "config": {"steps": 1}}
+    job_id = cluster.send_request("POST", "/v1/jobs", body=body).parse_json()["job_id"]
+    error = cluster.run_command("wait", job_id, exit_status=3).stderr
+    assert "different versions" in error
+    assert worker in error
 
 
 def test_job_ignores_an_outdated_copy_of_the_dataset_on_the_leader(cluster, small_dataset, tmp_path):

@@ -344,3 +344,12 @@ with make_conversion_directory({str(tmp_path / "dataset")!r}) as directory:
 
     halograph.prepare_arrays(tmp_path / "dataset", **arrays)
     assert [path.name for path in tmp_path.iterdir()] == ["dataset"]
+
+
+def test_keys_of_a_dict_in_the_order_of_its_indices_are_names(tmp_path):
+    index_by_id = {"b": 0, "a": 1}
+    for names in (index_by_id, index_by_id.keys()):
+        dataset = halograph.prepare_arrays(
+            tmp_path / "dataset", edge_index=[[0], [1]], features=[[1], [2]], node_ids=names
+        )
+        assert dataset.read_node_ids() == ["b", "a"]

@@ -180,11 +180,13 @@ def test_all_rows_decide_whether_a_column_is_a_split(table, file_format):
         )
 
     expected = prepare_with_column(table, file_format, None)["checksum"]
-    for values in [("train", "train"), ("train", "tram"), ("dev", "dev")]:
+    for values in [("train", "train"), ("dev", "dev")]:
         assert prepare(*values)["checksum"] == expected
     assert prepare("train", "test")["test_count"] == 9
     with pytest.raises(halograph.InputError, match=r"vehicle.* names only one split"):
         prepare("train", None)
+    with pytest.raises(halograph.InputError, match=r"holdout.* is not a split"):
+        prepare("train", "holdout")
 
 
 @pytest.mark.parametrize(("last_value", "is_split"), [("train", False), ("test", True)])

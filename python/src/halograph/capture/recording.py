@@ -116,8 +116,8 @@ class Recorder:
             program.setdefault(mode, {})[name] = positions[index]
         program |= {"tensors": entries, "values": values}
         if indices := [
-            [positions[value], column, entry_count]
-            for (value, column), entry_count in sorted(self._context.entry_counts.items())
+            [positions[value], column, end, begin < 0]
+            for (value, column), (begin, end) in sorted(self._context.index_ranges.items())
             if value in positions
         ]:
             program["indices"] = indices

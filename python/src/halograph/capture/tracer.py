@@ -229,7 +229,7 @@ class FunctionMode(TorchFunctionMode):
         if func is functional.one_hot and (class_count := [*args[1:], *kwargs.values(), -1][0]) > 0:
             if index := self._tracer.find_row_symbol(args[0]):
                 with _disable_current_modes():
-                    self._tracer.context.register_index(index, class_count)
+                    self._tracer.context.register_index(index, 0, class_count)
             return (args[0].unsqueeze(-1) == torch.arange(class_count)).long()
         is_conversion = func in (Tensor.numpy, Tensor.tolist, Tensor.__array__)
         if func == TENSOR_PROPERTIES["data"].__set__ or (
