@@ -123,6 +123,21 @@ TEST_F(TwoVotersTest, VoterReturnsAfterItsReplacementByAPeerThatNeverStarts) {
   EXPECT_EQ(cluster_.read_value("saved"), "20");
 }
 
+TEST_F(TwoVotersTest, VoterThatAnswersOnlyRaftIsReplaced) {
+  cluster_.stop_store(1);
+  CoordinatorConfig coordinator = cluster_.get_config().coordinators[1];
+  coordinator.etcd_client_port = 0;  // The kernel chooses one, which nobody knows.
+  const MemberProcess voter({.credentials_directory = cluster_.get_config().credentials_directory,
+                             .data_directory = MemberDirectory(cluster_.get_directory(1)).get_data_path(),
+                             .coordinator = coordinator,
+                             .initial_members = cluster_.get_config().coordinators});
+  cluster_.make_client(0).list_members();
+
+  cluster_.start_store(2);
+
+  expect_continuation_without_coordinator_1();
+}
+
 TEST_F(TwoVotersTest, LaterReplacementOutranksRepeatedEarlierOnes) {
   cluster_.kill_all_stores();
   const auto replace_members = [&](int index) {

@@ -22,6 +22,8 @@ constexpr Duration kQuorumTimeout = 30s;
 constexpr Duration kRaftLeaderPauseDuration = 3s;
 // Requests to an unreachable coordinator take a fifth of the time.
 constexpr int kNotificationIntervalFactor = 5;
+// Includes a TLS handshake on a busy machine.
+constexpr Duration kVoterProbeTimeout = 6s;
 constexpr Duration kComparisonInterval = 5s;
 constexpr Duration kMinVerificationInterval = 10s;
 constexpr Duration kMaxVerificationInterval = 300s;
@@ -77,6 +79,26 @@ void notify_joining_coordinators(SupervisedMember& member, const std::vector<Etc
   }
 }
 
+// Raft needs connections in only one direction, but a confirmation and a learner need both voters' ports.
+bool is_other_voter_unreachable(SupervisedMember& member, const std::vector<EtcdMember>& members) {
+  const auto is_member = [&](const CoordinatorConfig& other) {
+    return std::ranges::count(members, get_etcd_peer_url(other), &EtcdMember::peer_url) > 0;
+  };
+  const auto waits_to_join = [&](const CoordinatorConfig& other) {
+    return !is_member(other) &&
+           member.find_recent_request(other.name).value_or(SupervisorRequest{}).is_waiting;
+  };
+  const auto is_unreachable = [&](const CoordinatorConfig& other) {
+    return other.name != member.self.name && is_member(other) &&
+           !is_voter_with_quorum(member.http_client, other, kVoterProbeTimeout) &&
+           probe_supervisor(member.http_client, other) != Reachability::kReachable;
+  };
+  const std::vector<CoordinatorConfig> coordinators = list_coordinators(member.cluster);
+  return members.size() == 2 &&
+         (member.has_unreachable_voter || std::ranges::any_of(coordinators, waits_to_join)) &&
+         std::ranges::any_of(coordinators, is_unreachable);
+}
+
 // Returns whether the member is a voter with a quorum.
 bool check_member(SupervisedMember& member, MemberMaintenance& maintenance, Instant& notification_time) {
   bool has_quorum = false;
@@ -88,6 +110,10 @@ bool check_member(SupervisedMember& member, MemberMaintenance& maintenance, Inst
         member.make_client({get_etcd_client_url(member.self)}).list_members();
     // The waiting member joins only if the other two commit. If they cannot, all must compare their logs.
     if (member.has_waiting_member(kQuorumTimeoutWithWaitingPeer) && !maintenance.probe_large_commit()) {
+      return false;
+    }
+    member.has_unreachable_voter = is_other_voter_unreachable(member, members);
+    if (member.has_unreachable_voter) {
       return false;
     }
     member.record_quorum();

@@ -103,6 +103,9 @@ void SupervisedMember::record_quorum() {
 // The sender's etcd ports may be blocked too, so it counts as absent unless it is one of only two members. A
 // supervisor without a record has to trust the sender's, if it reaches nobody else.
 std::optional<uint64_t> SupervisedMember::find_required_member_id(const SupervisorRequest& request) const {
+  if (has_unreachable_voter && !is_isolated()) {
+    return std::nullopt;
+  }
   const MemberIds& member_ids =
       status_.member_ids.empty() && is_isolated() ? request.member_ids : status_.member_ids;
   const auto entry = member_ids.find(request.name);

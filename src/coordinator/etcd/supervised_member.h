@@ -98,6 +98,8 @@ class SupervisedMember {
   int failed_start_count = 0;
   int stop_count = 0;
   std::map<std::string, int> invitation_counts;  // by peer
+  // The other of two voters has given a quorum, but accepted no connection, while the third waited.
+  std::atomic<bool> has_unreachable_voter = false;
   // As of the last stop.
   bool is_learner = false;
   bool is_removed = false;
