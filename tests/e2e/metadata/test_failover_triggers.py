@@ -10,7 +10,13 @@ import subprocess
 import pytest
 from e2e_support import send_request, wait_until
 from e2e_support.external_etcd import ExternalEtcd
-from e2e_support.store_faults import add_firewall, kill_processes, restart_processes
+from e2e_support.store_faults import (
+    add_firewall,
+    call_etcd,
+    kill_processes,
+    restart_processes,
+    wait_for_running_voters,
+)
 
 PROCESS_LIMIT = 150
 CUT_GROUP_ID = 4321
@@ -109,3 +115,24 @@ def test_leader_resigns_if_its_write_quorum_reaches_only_a_follower(start_cluste
 
     wait_until(lambda: has_other_leader(cluster, leader), "another leader", 60)
     cluster.run_command("user", "add", "bob")
+
+
+def test_idle_leader_proves_to_a_restarted_follower_that_it_runs(start_cluster):
+    """Otherwise that follower's failover would wait for the holders like a restart of the store."""
+    cluster = start_cluster(machines=3, coordinators=3)
+    cluster.run_command("user", "add", "ada")
+    wait_for_running_voters(cluster)
+    leader = cluster.get_json("/v1/health")["leader"]
+    follower, observer = sorted(cluster.config["coordinators"], key=lambda entry: entry["name"] == leader)[:2]
+    key = base64.b64encode(f"halograph/{cluster.config['cluster_id']}/election/commit".encode()).decode()
+
+    def read_latest_commit():
+        with contextlib.suppress(OSError, KeyError):
+            return call_etcd(cluster, observer, "kv/range", {"key": key})["kvs"][0]["value"]
+
+    kill_processes(cluster, [follower["name"]])
+    commit = wait_until(read_latest_commit, "the latest commit")
+
+    cluster.restart_process(follower["name"])
+
+    wait_until(lambda: read_latest_commit() not in (None, commit), "a further commit")
