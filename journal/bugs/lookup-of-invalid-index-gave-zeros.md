@@ -4,12 +4,12 @@
 
 **Cause.** A program looks up an entry by comparing the index with each position, and an invalid index matches none.
 
-**Fix.** The program lists the input columns that index a table, and each worker checks their values as the model gets them. One check thus covers the standardization, replaced missing values and unknown kinds. Making the result NaN instead would have given no cause, and no error in `predict`.
+**Fix.** The compiler finds the input columns that are compared with the positions of a table, and each worker checks their values as the model gets them. One check thus covers the standardization, replaced missing values and unknown kinds. Making the result NaN instead would have given no cause, and no error in `predict`.
 
-**Limit.** An index that the module computes, such as `x[:, 0] - 1`, is not checked, and neither is a program that 0.4.0 exported.
+The first version listed those columns in program.json, and the second also counted negative indices from the end. An independent retest showed that a script which exports its module again could then not resume a run of 0.4.0, because programs are compared as text. The text is now unchanged, which also covers the programs of 0.4.0.
 
-An independent retest found a refusal of `table[index]` with a masked -1, which PyTorch counts from the end. Programs now do so too, and accept such indices. See `test_negative_index_of_a_tensor_counts_from_the_end`.
+**Limit.** An index that the module computes, such as `x[:, 0] - 1`, is not checked. A negative index selects zeros, unless the example has one and the export is refused; failing the job refused modules that mask such an index. `one_hot` beyond its last class gives zeros, because its program equals that of `==`.
 
-**Cost.** One optional key in program.json, and one pass over each such column.
+**Cost.** One pass over each such column.
 
-**Tests.** `test_index_outside_its_table_fails_the_job`, whose case `computed` is expected to fail.
+**Tests.** `test_index_outside_its_table_fails_the_job` and `test_negative_index_gives_the_result_of_pytorch`, whose cases `computed` and `last` are expected to fail.

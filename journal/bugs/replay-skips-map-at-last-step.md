@@ -8,6 +8,8 @@
 
 **Fix.** The export of a finished job adds `result_partition_map` to the history's last line if the manifest's map differs from the last recorded one. This also works for the jobs of earlier releases, after a new export. The replay makes it a last segment, and workers stop for a segment before the final evaluation too. The restart at that step needed [another fix](replay-restarted-at-its-last-step.md).
 
+An independent retest found that such a replay failed after 8 or more maps. Later maps come from the model state, which dropped them at the record's last step. They now stay until the result or the next step. `test_replay_reads_a_last_map_that_its_submission_omits` shows it.
+
 **Cost.** One more checkpoint and restart in such a replay.
 
 **Test.** `test_replay_repeats_a_new_map_at_the_last_step`, which was expected to fail.

@@ -92,6 +92,7 @@ std::vector<ValueId> CompiledProgram::list_used_values(bool has_training) const 
 CompiledProgram compile_program(Program source) {
   CompiledProgram program{std::move(source)};
   program.has_probability_scores = is_probability(program.graph, program.evaluation.scores);
+  program.index_inputs = find_index_inputs(program.graph);
   std::vector<ValueId> roots = {program.evaluation.scores, program.evaluation.losses,
                                 program.evaluation.embeddings, program.training.scores,
                                 program.training.losses};

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "program/buffer_plan.h"
+#include "program/index_inputs.h"
 #include "program/program.h"
 
 namespace halograph::program {
@@ -26,6 +27,7 @@ struct CompiledProgram : Program {
 
   // Of the evaluation's scores; see is_probability.
   bool has_probability_scores = false;
+  std::vector<IndexInput> index_inputs;
 
   // The width of the input with `opcode`, or 0 if the program does not read it.
   uint32_t get_input_width(Opcode opcode) const;

@@ -76,24 +76,10 @@ class ProgramReader {
     if ((program_.training.losses == kNoValue) != (program_.evaluation.losses == kNoValue)) {
       refuse_program("has losses in only one of training and evaluation");
     }
-    const json indices = object.value("indices", json::array());
-    for (const json& entry : read_array(indices)) {
-      read_index_input(entry);
-    }
     return std::move(program_);
   }
 
  private:
-  void read_index_input(const json& entry) {
-    const Value& input = program_.graph[ids_[read_integer(entry.at(0), "the index input", 0, ids_.size())]];
-    if (input.opcode != Opcode::kFeatures && input.opcode != Opcode::kEdgeFeatures) {
-      refuse_program("has the indices {:.200}, expected those of features or edge_features", entry.dump());
-    }
-    program_.index_inputs.push_back(
-        {input.opcode, read_integer(entry.at(1), "the index column", 0, input.width),
-         read_integer(entry.at(2), "the entry count", 1, kMaxElementCount + 1), entry.at(3).get<bool>()});
-  }
-
   void read_tensor(const json& entry) {
     std::vector<Tensor>& tensors = program_.tensors;
     Tensor tensor{.key = entry.at("key"),

@@ -31,21 +31,12 @@ struct Outputs {
   ValueId embeddings = kNoValue;  // optional
 };
 
-// A column of an input whose values select among the entries of a table, as in an nn.Embedding.
-struct IndexInput {
-  Opcode opcode = Opcode::kFeatures;  // or kEdgeFeatures
-  uint32_t column = 0;
-  uint32_t entry_count = 0;
-  bool may_be_negative = false;  // Such an index counts from the end.
-};
-
 struct Program {
   std::string class_name;
   std::vector<Tensor> tensors;  // sorted by key
   ValueGraph graph;
   Outputs training;
   Outputs evaluation;
-  std::vector<IndexInput> index_inputs;  // Releases up to 0.4.0 recorded none.
 };
 
 // Throws kInvalidArgument unless `text` is a well-typed program within the limits.

@@ -172,6 +172,9 @@ class PartitionTrainer final : public Trainer {
   Bytes serialize_model_state() const override { return history_.serialize_state(state_); }
 
   Bytes compute_results() override {
+    if (state_.replay_record().empty()) {
+      state_.clear_replay_maps_json();
+    }
     release_caches();
     if (needs_synchronous_weights(spec_, state_)) {
       state_.mutable_synchronous_weights()->assign(

@@ -20,7 +20,9 @@ void check_matches_summary(const std::filesystem::path& run_directory, const Sto
   }
   const Step step = read_json_file(run_directory / kSummaryFileName).at("steps");
   const proto::Manifest& manifest = checkpoint.manifest;
-  if (job_id != manifest.job_id() || step != manifest.step()) {
+  // The job may have archived later steps.
+  const bool is_archived = checkpoint.directory != run_directory / kExportedCheckpointName;
+  if (job_id != manifest.job_id() || (is_archived ? step > manifest.step() : step != manifest.step())) {
     throw_error(
         ErrorCode::kConflict,
         "{} has the results of step {} of job {}, but the checkpoint of step {} of job {}; export again with "
@@ -73,7 +75,7 @@ StoredCheckpoint find_checkpoint_to_resume(const std::filesystem::path& director
     }
   }
   StoredCheckpoint checkpoint = locate_stored_checkpoint(file_system, directory);
-  if (checkpoint.directory == directory / kExportedCheckpointName) {
+  if (checkpoint.directory != directory && std::filesystem::exists(directory / kExportedCheckpointName)) {
     check_matches_summary(directory, checkpoint);
   }
   return drop_damaged_caches(file_system, std::move(checkpoint));

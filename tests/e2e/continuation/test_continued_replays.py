@@ -116,6 +116,27 @@ def test_replay_repeats_a_new_map_at_the_last_step(
     assert cluster.finish_job(longer_id, tmp_path / "longer").read_summary()["steps"] == saved_step
 
 
+def test_replay_reads_a_last_map_that_its_submission_omits(shared_cluster, small_dataset, tmp_path):
+    cluster = shared_cluster
+    segments = [(2 + index % 2, 2 * index) for index in range(1, 9)]
+    job_id = run_with_worker_counts(cluster, small_dataset, tmp_path / "first", segments).read_summary()[
+        "job_id"
+    ]
+    cluster.run_command("resume", job_id, "--steps", 1_000_000)
+    cluster.wait_for_progress(job_id, lambda progress: progress["step"] > 16)
+    cluster.run_command("cancel", job_id)
+    cluster.run_command(
+        "resume", job_id, "--workers", 4, "--steps", cluster.get_progress(job_id)["saved_step"]
+    )
+    original = cluster.finish_job(job_id, tmp_path / "original")
+
+    replay = cluster.finish_job(
+        submit_job(cluster, small_dataset, "--replay", original.path), tmp_path / "replay"
+    )
+
+    assert (replay.read_digest(), replay.read_summary()["workers"]) == (original.read_digest(), 4)
+
+
 @pytest.mark.parametrize("is_extended", [False, True])
 def test_replay_is_resumed_after_a_cancellation_at_its_last_step(
     is_extended, start_cluster, small_dataset, tmp_path

@@ -399,3 +399,16 @@ def test_pending_export_best_does_not_keep_a_run_from_other_weights(small_datase
         run_halograph(*command, "--initial-weights", run / f"{seed}.safetensors", exit_status=1)
         digests.add(RunDirectory(run).read_digest())
     assert len(digests) == 2
+
+
+def test_archive_that_is_older_than_the_results_beside_it_is_refused(shared_cluster, small_dataset, tmp_path):
+    cluster, archive = shared_cluster, tmp_path / "archive"
+    job_id = cluster.submit_job(small_dataset, 1, "--steps", 2, "--archive-directory", archive)
+    cluster.finish_job(job_id, archive, "--checkpoint")
+    cluster.run_command("resume", job_id, "--steps", 4)
+    cluster.run_command("wait", job_id)
+    cluster.run_command("resume", job_id, "--steps", 6, "--archive-directory", tmp_path / "other")
+    cluster.finish_job(job_id, archive)
+    error = cluster.run_command("submit", small_dataset, "--resume-from", archive, exit_status=1).stderr
+    assert "results of step 6" in error
+    assert "checkpoint of step 4" in error

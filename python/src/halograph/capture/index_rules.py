@@ -69,17 +69,8 @@ def choose_columns(call: Call, table: Symbol, axis: int, index: Symbol) -> Symbo
     """As torch.gather along an axis of columns, for an index such as the labels."""
     require_column_axes(table, axis)
     apply, axis = call.context.apply_operator, axis % table.rank
-    entry_count = table.references.shape[axis]
-    # Only the operator `[]` counts a negative index from the end.
-    first_index = -entry_count if call.name == "index" else 0
-    call.context.register_index(index, first_index, entry_count)
-    positions = torch.arange(entry_count).view(-1, *[1] * (table.rank - axis - 1))
+    positions = torch.arange(table.references.shape[axis]).view(-1, *[1] * (table.rank - axis - 1))
     is_chosen = apply("equal", index.insert_axis(axis + 1), call.context.make_constant(positions))
-    if first_index < 0:
-        is_chosen_from_end = apply(
-            "equal", index.insert_axis(axis + 1), call.context.make_constant(positions + first_index)
-        )
-        is_chosen = apply("add", is_chosen, is_chosen_from_end)
     return compute_sum(call, apply("select", is_chosen, table.insert_axis(axis), 0), axis + 1)
 
 

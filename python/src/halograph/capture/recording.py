@@ -115,12 +115,6 @@ class Recorder:
         for (mode, name), index in self._roots.items():
             program.setdefault(mode, {})[name] = positions[index]
         program |= {"tensors": entries, "values": values}
-        if indices := [
-            [positions[value], column, end, begin < 0]
-            for (value, column), (begin, end) in sorted(self._context.index_ranges.items())
-            if value in positions
-        ]:
-            program["indices"] = indices
         final_tensors = list(self._get_tensors().values())
         return Recording(
             program, self._graph, self._context.dropout_masks, initial_tensors, final_tensors, self._outputs

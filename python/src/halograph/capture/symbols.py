@@ -98,22 +98,12 @@ class SymbolicContext:
         self.dropout_masks: list[tuple[str, Tensor]] = []
         # The linear maps of the nodes' own rows. Other messages of appended self-loops have that domain too.
         self.node_maps: set[int] = set()
-        # By the value and column of an input, the range of the indices that all its tables accept.
-        self.index_ranges: dict[tuple[int, int], tuple[int, int]] = {}
         self._domains_by_size: dict[float, tuple[str, ...]] = {}
         for domains in [*((domain,) for domain in row_counts), ("edge", "node"), ("non_loop", "node")]:
             self.register_domains(domains)
 
     def count_rows(self, domains: Sequence[str]) -> int:
         return sum(self.row_counts[domain] for domain in domains)
-
-    def register_index(self, index: Symbol, begin: int, end: int) -> None:
-        """A job checks these inputs, because an index outside its table selects zeros instead of failing."""
-        for reference in index.references.flatten().tolist():
-            key = divmod(reference, COLUMN_LIMIT)
-            if self.builder.values[key[0]].operator in ("features", "edge_features"):
-                other_begin, other_end = self.index_ranges.get(key, (begin, end))
-                self.index_ranges[key] = (max(begin, other_begin), min(end, other_end))
 
     def register_domains(self, domains: tuple[str, ...]) -> None:
         """From now on, a new axis or a number of this size means the rows of `domains`."""

@@ -227,9 +227,6 @@ class FunctionMode(TorchFunctionMode):
             result = torch.native_dropout(args[0], kwargs["p"], True)[0]
             return args[0].copy_(result) if kwargs["inplace"] else result
         if func is functional.one_hot and (class_count := [*args[1:], *kwargs.values(), -1][0]) > 0:
-            if index := self._tracer.find_row_symbol(args[0]):
-                with _disable_current_modes():
-                    self._tracer.context.register_index(index, 0, class_count)
             return (args[0].unsqueeze(-1) == torch.arange(class_count)).long()
         is_conversion = func in (Tensor.numpy, Tensor.tolist, Tensor.__array__)
         if func == TENSOR_PROPERTIES["data"].__set__ or (

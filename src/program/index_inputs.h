@@ -1,0 +1,22 @@
+// The input columns with which a captured model looks up the entries of a table.
+#pragma once
+
+#include <vector>
+
+#include "program/value_graph.h"
+
+namespace halograph::program {
+
+// A lookup compares the column with each position, so any other value selects zeros instead of failing.
+struct IndexInput {
+  Opcode opcode = Opcode::kFeatures;  // or kEdgeFeatures
+  uint32_t column = 0;
+  uint32_t entry_count = 0;
+  // False for a one-hot encoding, which may be meant to give zeros beyond its last position.
+  bool selects_entry = false;
+};
+
+// `graph` is that of a program as it was captured.
+std::vector<IndexInput> find_index_inputs(const ValueGraph& graph);
+
+}  // namespace halograph::program
