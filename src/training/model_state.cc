@@ -289,8 +289,12 @@ Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, p
 }
 
 bool needs_synchronous_weights(const ModelSpec& spec, const proto::ModelState& state) {
-  return state.synchronous_weights().empty() &&
-         plan_continuation(spec.config, collect_facts(spec, state)).result_model == proto::SYNCHRONOUS_MODEL;
+  return plan_continuation(spec.config, collect_facts(spec, state)).result_model == proto::SYNCHRONOUS_MODEL;
+}
+
+bool precedes_rollback(const proto::ModelState& state) {
+  return state.has_rollback_state() &&
+         (stays_synchronous(state) || state.step() + 1 == state.applied_settings().steps());
 }
 
 void record_result_model(const ModelSpec& spec, proto::ModelState& state, const FinalScores& scores) {

@@ -47,8 +47,11 @@ Continuation continue_from_checkpoint(const ModelSpec& spec, proto::ModelState& 
 // Follows each step and its evaluation.
 Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, proto::ModelState& state);
 
-// Whether the result of a finished job is state.synchronous_weights, and `state` lacks them.
+// Whether the result of a finished job is state.synchronous_weights.
 bool needs_synchronous_weights(const ModelSpec& spec, const proto::ModelState& state);
+
+// Whether the next step, or the result after it, repeats the speculative steps.
+bool precedes_rollback(const proto::ModelState& state);
 
 // Sets the result_model of a finished job whose last step has its metrics.
 void record_result_model(const ModelSpec& spec, proto::ModelState& state, const FinalScores& scores = {});

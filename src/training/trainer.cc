@@ -176,6 +176,7 @@ class PartitionTrainer final : public Trainer {
       state_.clear_replay_maps_json();
     }
     release_caches();
+    // Earlier ones may be of another partition map than the one that a replay uses for this result.
     if (needs_synchronous_weights(spec_, state_)) {
       state_.mutable_synchronous_weights()->assign(
           view_bytes(repeat_speculative_steps().get_model_weights()));

@@ -6,6 +6,7 @@
 #include "dataset/partition/partition_map_json.h"
 
 #include "common/json_parser.h"
+#include "training/model_state.h"
 #include "training/step_summary.h"
 
 namespace halograph {
@@ -157,7 +158,12 @@ void StepLoop::wait_while_paused() {
 void StepLoop::run_step() {
   Runtime& runtime = context_.runtime;
   const Instant start_time = runtime.get_time();
-  if (const RunControls start_controls = context_.run.get_controls(); is_checkpoint_due(start_controls)) {
+  const proto::ModelState& state = context_.trainer.get_model_state();
+  if (precedes_rollback(state)) {
+    // Its passes can outlast the timeout of a cancellation or a shutdown, so the steps before them are saved.
+    wait_for_commit(/*is_required=*/true);
+  } else if (const RunControls start_controls = context_.run.get_controls();
+             is_checkpoint_due(start_controls)) {
     // A shutdown needs a further checkpoint after the pending one, which the rows of further steps would
     // delay.
     wait_for_commit(/*is_required=*/start_controls.is_shutting_down);
@@ -165,7 +171,6 @@ void StepLoop::run_step() {
   const RunControls controls = context_.run.get_controls();
   const StepRequests local_requests{.checkpoint = is_checkpoint_due(controls),
                                     .checkpoint_pending = is_checkpoint_pending(controls)};
-  const proto::ModelState& state = context_.trainer.get_model_state();
   const MeshStatistics mesh_before = context_.mesh.get_statistics();
   const ThreadTimes thread_times = context_.get_thread_times();
 
@@ -187,8 +192,9 @@ void StepLoop::run_step() {
   // The report shows the step before a receipt can, so a saved step is never ahead of it.
   report_step();
   CheckpointTimer& timer = context_.checkpoint_timer;
-  const bool takes_snapshot = requests.checkpoint && !requests.checkpoint_pending &&
-                              (!context_.trainer.is_finished() || is_stop_step(get_step()));
+  const bool takes_snapshot =
+      ((requests.checkpoint && !requests.checkpoint_pending) || precedes_rollback(state)) &&
+      (!context_.trainer.is_finished() || is_stop_step(get_step()));
   if (takes_snapshot) {
     save_checkpoint(controls, timer.get_elapsed_time() + measurement.step_time);
   }

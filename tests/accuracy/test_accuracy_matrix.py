@@ -247,6 +247,15 @@ def test_job_that_ends_while_its_accuracy_rises_steeply_is_within_the_limit(runn
     assert measure_gap(runner, "upstream-sums-10", 4, {"hidden": 16, "steps": 270, "seed": 80020}) > -1
 
 
+@pytest.mark.xfail(
+    reason="docs/known-issues.md; the gap depends on the instruction set", strict=False, raises=AssertionError
+)
+def test_job_whose_plateau_begins_after_its_speculative_period_is_within_the_limit(tmp_path):
+    runner = Runner(BINARY.parent, tmp_path, graph_directory=None, adds_test_split=True)
+    settings = {"hidden": 16, "steps": 564, "seed": 95003}
+    assert measure_gap(runner, "plateau-after-speculation", 4, settings) > -1
+
+
 def test_narrow_captured_gat_is_within_the_limit(tmp_path):
     """With stale rows, about one seed in five misses, so the job must have the bits of its reference."""
     captured = pytest.importorskip("bench.accuracy.captured")

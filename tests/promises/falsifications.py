@@ -248,6 +248,11 @@ def return_unaveraged_weights_without_lower_loss(evidence, job):
     job.result["summary"] |= {"exported_model": "unaveraged", "train_loss": train_loss}
 
 
+@expect_violation(Promise.EACH_STEP_ONCE)
+def return_synchronous_weights_without_speculative_period(evidence, job):
+    job.result["summary"]["exported_model"] = "synchronous"
+
+
 @expect_violation(Promise.ACCURACY)
 def report_rollback_without_synchronous_weights(evidence, job):
     job.result["summary"] |= {"discarded_step_count": 32, "digest_comparable": True}

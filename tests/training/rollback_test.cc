@@ -55,7 +55,12 @@ class RollbackTest : public testing::Test {
 
 TEST_F(RollbackTest, AJobOnAPlateauContinuesWithTheWeightsOfSynchronousTraining) {
   const JobConfig config = make_config(200);
-  const proto::ModelState state = train_model(config, lower_interval_start_loss).state;
+  const auto before_step = [](Trainer& trainer, Transport& transport) {
+    lower_interval_start_loss(trainer, transport);
+    const proto::ModelState& state = trainer.get_model_state();
+    EXPECT_EQ(precedes_rollback(state), state.step() == kDecisionStep);
+  };
+  const proto::ModelState state = train_model(config, before_step).state;
   const proto::ModelState expected = train_synchronous_model(config);
 
   EXPECT_THAT(state.history(kDecisionStep - 1).guard_decision(), testing::HasSubstr("plateau"));
@@ -105,6 +110,31 @@ TEST_F(RollbackTest, OnlyAJobThatEndsInItsSpeculativePeriodReturnsSynchronousWei
     EXPECT_EQ(state.final_metrics().at("train_loss") == expected.final_metrics().at("train_loss"),
               step_count < 384);
   }
+}
+
+TEST_F(RollbackTest, ARepeatedResultIsComputedOnItsOwnPartitionMapAsInAReplay) {
+  const JobConfig config = make_config(140);
+  const auto repeat_result = [&](const proto::ModelState& state) {
+    proto::ModelState result;
+    const PartitionMap map = graph_.make_partition_map(2);
+    run_partitions_in_memory(map.partition_count, [&](Transport& transport) {
+      ThreadPool pool(1);
+      const auto trainer =
+          make_trainer({resolve_job_config(config, 1), map}, graph_.get_info(),
+                       graph_.read_partition(map, transport.get_partition()), transport, pool);
+      trainer->start_generation(transport, 2, serialize_message(state), {});
+      trainer->compute_results();
+      if (transport.get_partition() == 0) {
+        result = trainer->get_model_state();
+      }
+    });
+    return result.synchronous_weights();
+  };
+  proto::ModelState state = train_model(config).state;
+  const Bytes weights = repeat_result(state);
+  EXPECT_FALSE(weights == state.synchronous_weights());
+  state.clear_synchronous_weights();
+  EXPECT_TRUE(weights == repeat_result(state));
 }
 
 TEST_F(RollbackTest, AMalformedRollbackStateIsRefusedAtTheRestore) {

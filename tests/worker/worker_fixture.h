@@ -201,7 +201,7 @@ class WorkerFixture : public NetworkFixture {
 
   std::filesystem::path get_job_path() const { return kDirectory / get_job_directory(job_id_); }
 
-  const MemoryGraph graph_ = make_memory_graph(300);
+  MemoryGraph graph_ = make_memory_graph(300);
   JobConfig config_;
   WorkerOptions options_;
   std::string job_id_ = "job";

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from ..evidence import Evidence, JobEvidence
 from ..records import Record
 from ..report import Promise, Report
+from .damping import count_undamped_steps
 from .holdings import Holdings
 from .replies import get_saved_step
 
@@ -21,7 +22,14 @@ def follows_last_step(summary: Record, last_entry: Record) -> bool:
     check_accuracy compares a synchronous result.
     """
     if summary["exported_model"] == "synchronous":
-        return bool(summary["config"]["synchronous_steps"] == "auto")
+        start_step_count = count_undamped_steps(summary["config"])
+        max_step_count = 3 * start_step_count + summary["config"]["staleness"]
+        return bool(
+            summary["config"]["synchronous_steps"] == "auto"
+            and summary["is_finished"]
+            and start_step_count < summary["steps"] < max_step_count
+            and summary["discarded_step_count"] == 0
+        )
     if summary["exported_model"] != "unaveraged":
         return bool(summary["weights_digest"] == last_entry["weights_digest"])
     return bool(
