@@ -10,6 +10,6 @@
 
 **Failed attempt.** The first version reused the test that justifies a cache rebuild. An independent review edited the records, and found that it accepted a fault after the save, a cache with one replica or none, and intact files. The reviewer's version catches all four.
 
-**A second false alarm.** The leader can also drop the caches of a commit that a later generation has already restored, as `CachesAreDroppedAlthoughALaterGenerationHasRestoredThem` shows. By the code, the next step can also be one that the survivors of the same generation saved later. That step is then stale, and the check failed although the job was right. No run had shown either. The next step must now be fresh only if its generation began after the save; `test_only_a_generation_from_before_the_loss_of_the_caches_may_begin_with_stale_rows` has both sides.
+**A second false alarm.** The leader can also drop the caches of a commit that a later generation has already restored, as `CachesAreDroppedAlthoughALaterGenerationHasRestoredThem` shows. By the code, the next step can also be one that the survivors of the same generation saved later. That step is then stale, and the check failed although the job was right. No run had shown either. The next step must now be fresh only if its generation began after the loss of a cache, or after the save. A first version knew only the save, which an independent review found too weak. `test_only_a_generation_from_before_the_loss_of_the_caches_may_begin_with_stale_rows` has both sides.
 
 **Test.** The falsification `omit_caches_without_recovery` still must be caught.

@@ -95,7 +95,14 @@ def test_only_outages_of_both_holders_at_once_justify_a_cache_rebuild(second_sta
 
 @pytest.mark.parametrize(
     ("saved_generation", "next_generation", "start_time", "is_valid"),
-    [(2, 3, 15, True), (2, 3, 25, False), (2, 2, 25, True), (2, 1, 15, False), (1, 3, 15, False)],
+    [
+        (2, 3, 15, True),
+        (2, 3, 18, False),
+        (2, 3, 25, False),
+        (2, 2, 25, True),
+        (2, 1, 15, False),
+        (1, 3, 15, False),
+    ],
 )
 def test_only_a_generation_from_before_the_loss_of_the_caches_may_begin_with_stale_rows(
     saved_generation, next_generation, start_time, is_valid

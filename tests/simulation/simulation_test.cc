@@ -207,7 +207,8 @@ TEST(SimulationTest, EightHoldersNeedNoAdministrator) {
   const EventCounts seed_counts =
       expect_events(draw_scenarios(kFirstLargeClusterSeed, kFirstLargeClusterSeed + kStorageSeedCount - 1),
                     {"fault: store rollback with a lost disk", "fault: permanent loss of a machine",
-                     "fault: power loss of all machines", "saved step survived a rollback"});
+                     "fault: power loss of all machines", "saved step survived a rollback",
+                     "surplus irreplaceable replica deleted"});
   EXPECT_FALSE(seed_counts.contains("destroyed machine removed"));
 }
 

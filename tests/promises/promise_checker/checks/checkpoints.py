@@ -92,17 +92,26 @@ def check_manifests(checkpoint: SavedCheckpoint, report: Report) -> None:
     )
 
 
+def list_cache_copies(holdings: Holdings, checkpoint: SavedCheckpoint) -> list[Holding]:
+    """Those that were stored by `first_time`, whether or not an auditor could read them."""
+    return [
+        copy
+        for source in (holdings.by_job_and_step, holdings.transient_by_job_and_step)
+        for copy in source[checkpoint.job_id, checkpoint.step]
+        if copy.name.startswith("cache-")
+        and copy.generation == checkpoint.manifests[0]["generation"]
+        and copy.stored_time <= checkpoint.first_time
+    ]
+
+
 def was_cache_lost_before_save(
     evidence: Evidence, holdings: Holdings, job: JobEvidence, checkpoint: SavedCheckpoint
 ) -> bool:
     """Whether each cache reached two machines, and faults took every replica of one, by `first_time`."""
     generation = checkpoint.manifests[0]["generation"]
     machines_by_name: dict[str, set[str]] = defaultdict(set)
-    for source in (holdings.by_job_and_step, holdings.transient_by_job_and_step):
-        for copy in source[job.job_id, checkpoint.step]:
-            is_cache = copy.name.startswith("cache-") and copy.generation == generation
-            if is_cache and copy.stored_time <= checkpoint.first_time:
-                machines_by_name[copy.name].add(copy.machine)
+    for copy in list_cache_copies(holdings, checkpoint):
+        machines_by_name[copy.name].add(copy.machine)
     # A disk fault may remove every replica of a cache before an auditor can read one.
     audited_names = {copy.name for copy in holdings.by_job_and_step[job.job_id, checkpoint.step]}
     is_lost_before_audit = any(
@@ -114,6 +123,14 @@ def was_cache_lost_before_save(
         is_lost_before_audit
         or was_cache_lost(evidence, holdings, job, checkpoint.step, generation + 1, checkpoint.first_time)
     )
+
+
+def find_cache_loss_time(holdings: Holdings, checkpoint: SavedCheckpoint) -> float:
+    """When no generation could restore the caches any more: one had no replica, or they were dropped."""
+    loss_times: dict[str, float] = defaultdict(float)  # by name
+    for copy in list_cache_copies(holdings, checkpoint):
+        loss_times[copy.name] = max(loss_times[copy.name], copy.loss_time)
+    return min([checkpoint.first_time, *loss_times.values()])
 
 
 def check_survivor_checkpoint(
@@ -132,7 +149,8 @@ def check_survivor_checkpoint(
         # Caches that are dropped after the commit may be in the memory of a generation that began earlier.
         may_have_caches = not is_from_survivors and (
             generation == manifest["generation"]
-            or find_restore_time(job, generation) <= checkpoint.first_time
+            or find_restore_time(job, generation)
+            <= find_cache_loss_time(holdings, checkpoint) + evidence.clock_tolerance
         )
         return bool(generation >= manifest["generation"] and (entry["max_staleness"] == 0 or may_have_caches))
 
