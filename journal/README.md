@@ -211,6 +211,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [absent-last-class-dropped-metrics](bugs/absent-last-class-dropped-metrics.md) | A graph without the model's last class got no metrics, and could not be fine-tuned on |
 | [accuracy-checks-lost-strictness](bugs/accuracy-checks-lost-strictness.md) | Five accuracy checks had become weaker |
 | [announced-uploads-blocked-other-users](bugs/announced-uploads-blocked-other-users.md) | Two request headers blocked every user's uploads |
+| [archive-older-than-results-was-accepted](bugs/archive-older-than-results-was-accepted.md) | `--resume-from` took an archived step that was older than the directory's results |
 | [automatic-settings-refused-backups](bugs/automatic-settings-refused-backups.md) | A job's own flags could not restore its backup |
 | [backup-needed-every-file](bugs/backup-needed-every-file.md) | One missing cache or results file made a whole backup unusable |
 | [balanced-weights-formula](bugs/balanced-weights-formula.md) | The guide gave another formula for `--class-weights balanced` |
@@ -303,6 +304,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [high-cut-missed-accuracy](bugs/high-cut-missed-accuracy.md) | With a high cut, jobs missed although they had every kind of evidence |
 | [history-gives-previous-loss](bugs/history-gives-previous-loss.md) | The progress and the history sometimes gave a step the previous step's loss |
 | [history-request-crashed-coordinators](bugs/history-request-crashed-coordinators.md) | A request for an uploaded checkpoint's history crashed the leader |
+| [holder-memory-is-not-reserved](bugs/holder-memory-is-not-reserved.md) | A holder's memory is in no reservation (open) |
 | [holders-that-store-nothing](bugs/holders-that-store-nothing.md) | Holders that could not receive the metadata stopped every save |
 | [hung-checkpoint-thread](bugs/hung-checkpoint-thread.md) | A hung checkpoint thread stopped all saves |
 | [idempotency-key-ended-with-job](bugs/idempotency-key-ended-with-job.md) | One idempotency key gave two jobs |
@@ -372,6 +374,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [open-uploads-stopped-checkpoints](bugs/open-uploads-stopped-checkpoints.md) | One user's unfinished uploads stopped other jobs' checkpoints |
 | [outbound-firewall-prevents-etcd-restart](bugs/outbound-firewall-prevents-etcd-restart.md) | A coordinator that cannot open connections kept two healthy ones from restarting |
 | [outdated-dataset-on-all-participants](bugs/outdated-dataset-on-all-participants.md) | A job succeeded on an outdated copy of its dataset |
+| [overloaded-host-silences-workers](bugs/overloaded-host-silences-workers.md) | Workers fall silent on an overloaded host (open) |
 | [pair-array-rows-follow-sorted-ids](bugs/pair-array-rows-follow-sorted-ids.md) | An array of pairs indexed the sorted IDs instead of the node table |
 | [pair-features-exceed-memory-limit](bugs/pair-features-exceed-memory-limit.md) | `prepare` exceeded `--memory-limit` when many pairs copied the features of few edges |
 | [pair-features-get-other-mean](bugs/pair-features-get-other-mean.md) | `predict --pairs` filled a missing pair feature with the dataset's mean |
@@ -420,6 +423,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [returned-holder-caused-cache-rebuild](bugs/returned-holder-caused-cache-rebuild.md) | Caches were rebuilt although a returned worker held them |
 | [reverse-of-test-link-is-trained](bugs/reverse-of-test-link-is-trained.md) | The reverse of a test link stayed a training link |
 | [rollback-after-token-rotation](bugs/rollback-after-token-rotation.md) | A rollback after a rotation of the token dropped every user |
+| [rollback-outlasted-cancellation](bugs/rollback-outlasted-cancellation.md) | A cancellation during a long rollback lost the unsaved steps |
 | [row-index-beside-unsorted-nodes](bugs/row-index-beside-unsorted-nodes.md) | A table with only a row index was matched to other nodes |
 | [saved-weights-had-two-replicas](bugs/saved-weights-had-two-replicas.md) | The weights of a step that was just saved had only two replicas |
 | [score-column-of-other-rows](bugs/score-column-of-other-rows.md) | `predictions.csv` had other pairs' scores |
@@ -470,6 +474,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [sweep-retry-duplicated-jobs](bugs/sweep-retry-duplicated-jobs.md) | A retried sweep queued jobs twice |
 | [sweep-stored-class-names-per-job](bugs/sweep-stored-class-names-per-job.md) | A sweep blocked the leader, because each job stored its dataset's class names |
 | [sweep-wait-ignored-timeout](bugs/sweep-wait-ignored-timeout.md) | `wait SWEEP --timeout` continued while jobs kept ending |
+| [synchronous-result-kept-across-maps](bugs/synchronous-result-kept-across-maps.md) | A replay had another synchronous result than a job that was resumed on other workers |
 | [tests-raced-with-limits](bugs/tests-raced-with-limits.md) | Three tests failed now and then |
 | [thousand-workers-refused](bugs/thousand-workers-refused.md) | The main job was refused on 1,000 workers of one host |
 | [thread-limit-stopped-saves](bugs/thread-limit-stopped-saves.md) | A member that could not start a thread stopped all saves |
@@ -485,6 +490,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [unit-matrix-refused](bugs/unit-matrix-refused.md) | `predict` refused an adjacency matrix whose entries were all 1 |
 | [unlabeled-negatives-become-links](bugs/unlabeled-negatives-become-links.md) | Rows `u v 0` without a header became links |
 | [unreachable-idle-machine-delayed-saves](bugs/unreachable-idle-machine-delayed-saves.md) | An idle machine that reached only the leader delayed every save |
+| [unreachable-voter-of-two-kept-its-vote](bugs/unreachable-voter-of-two-kept-its-vote.md) | One of two voters behind an inbound firewall kept the other coordinators from serving |
 | [unreadable-job-directory-stopped-worker](bugs/unreadable-job-directory-stopped-worker.md) | One damaged job directory kept a worker from starting |
 | [unusable-split-makes-negatives-edges](bugs/unusable-split-makes-negatives-edges.md) | If `predict` could not use a split, the negatives of an edge list became edges |
 | [unused-node-labels-are-validated](bugs/unused-node-labels-are-validated.md) | Edge tasks refused a node table because of its unused labels |
