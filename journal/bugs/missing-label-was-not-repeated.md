@@ -8,7 +8,7 @@
 
 **Limit.** A model of 0.4.0 has no record, and still needs the flag.
 
-An independent retest found that a captured node model's marker 0 removed the real labels 0 of an edge task. It is also dropped for a new decoder and with `--allow-mismatch`. `test_missing_label_of_a_node_model_does_not_apply_to_edges` shows it.
+An independent retest found that a captured node model's marker 0 removed the real labels 0 of an edge task. It is also dropped for a new decoder. Dropping it with `--allow-mismatch` too was undone, because that flag is advised for a renamed feature. `test_missing_label_of_a_node_model_does_not_apply_to_edges` shows it.
 
 **Cost.** One optional key in dataset.json, outside its checksum.
 

@@ -8,7 +8,7 @@
 
 **Limit.** A model of 0.4.0 has no record.
 
-The first version let the model's names override the default names. An independent retest showed that `from,to` then selected opening hours beside `source,destination`, and that `dst,src` refused pairs without a header. Default names now decide first. A table without a header is refused without flags if training had reversed the positions. `test_default_names_of_endpoints_decide_as_in_training` and `test_reversed_positions_of_endpoints_must_be_repeated` show these.
+The first version let the model's names override the default names. An independent retest showed that `from,to` then selected opening hours beside `source,destination`, and that `dst,src` refused pairs without a header. Letting default names always decide then misread `caller,callee,from,to`. They now decide only if the model's names are default names of the same roles, or absent from the table. If positions would decide and training had reversed them, the table is refused without flags. `test_default_names_of_endpoints_decide_as_in_training`, `test_selected_endpoints_of_training_precede_default_names` and `test_reversed_positions_of_endpoints_must_be_repeated` show these.
 
 **Cost.** None.
 

@@ -222,7 +222,7 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   }
   TableOptions& tables = options.import_options.tables;
   if (options.is_fine_tuning &&
-      (has_new_output_layer_ || allows_mismatch_ ||
+      (has_new_output_layer_ ||
        (may_get_decoder && (options.import_options.is_link_prediction || tables.selects_pair_targets())))) {
     tables.model_missing_label.clear();
   }

@@ -74,8 +74,9 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
   options.model_link_label_column = training.preparation.link_label_column;
   options.import_options.tables.model_missing_label = training.preparation.missing_label;
   options.model_endpoint_columns = training.preparation.endpoint_columns;
+  // Only the releases after 0.4.0 record has_added_reverse_edges.
   options.import_options.tables.ignores_names_after_numbers =
-      training.feature_count > 0 && options.model_endpoint_columns.names[0].empty();
+      training.feature_count > 0 && !training.preparation.has_added_reverse_edges.has_value();
   options.keeps_unit_weights = training.has_edge_weights;
   options.rules = training.preparation.rules;
   // Any other split would call some of the model's training nodes test nodes.

@@ -349,14 +349,17 @@ std::array<std::string, 2> find_named_columns(const Table& table,
 void repeat_endpoint_columns(const Table& table, const EndpointColumns& model, ColumnRole& source,
                              ColumnRole& destination) {
   const std::vector<std::string>& names = table.get_layout().column_names;
-  if (source.is_named_in(names) && destination.is_named_in(names)) {
+  const bool has_default_names = source.is_named_in(names) && destination.is_named_in(names);
+  // Default names have their own checks for ambiguity.
+  if (has_default_names && source.is_named_in(std::span(model.names).first(1)) &&
+      destination.is_named_in(std::span(model.names).last(1))) {
     return;
   }
   const std::array<std::string, 2> selectors = find_named_columns(table, model.names);
   if (!selectors[0].empty() && !selectors[1].empty() && selectors[0] != selectors[1]) {
     source.selector = selectors[0];
     destination.selector = selectors[1];
-  } else if (model.is_reversed && model.names[0].empty() && !table.has_header()) {
+  } else if (model.is_reversed && !has_default_names) {
     table.refuse_table(
         ": the destination preceded the source in the model's training input; select the endpoints with "
         "--source-column and --destination-column");

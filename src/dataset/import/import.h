@@ -72,7 +72,7 @@ struct TableOptions {
   std::string missing_label;
   // Its default, from a model's training input. Unlike a flag, it need not apply to this input.
   std::string model_missing_label;
-  // Reads a header such as 0,1,distance as none, for a model whose training input had no known header.
+  // Reads a header such as 0,1,distance as none, as releases up to 0.4.0 did for their models.
   bool ignores_names_after_numbers = false;
   bool has_comments = true;
   bool has_text_ids = false;

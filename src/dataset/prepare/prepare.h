@@ -33,7 +33,7 @@ struct PrepareOptions {
   // As in ImportContext.
   bool may_list_negatives = false;
   std::optional<std::string> model_link_label_column;
-  // They select the endpoints of an edge table for which neither flags nor default names do.
+  // They select the endpoints of an edge table for which no flag does.
   EndpointColumns model_endpoint_columns;
   // Sparse features get at least this many columns, although the highest indices may not occur.
   uint32_t min_sparse_feature_count = 0;

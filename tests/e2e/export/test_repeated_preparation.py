@@ -1,5 +1,7 @@
 """Input files are prepared for a model as its training input was."""
 
+import json
+
 import numpy as np
 import pytest
 from e2e_support import RunDirectory, run_halograph, train_graph
@@ -130,7 +132,9 @@ def test_missing_label_of_training_is_implied(is_derived, tmp_path):
     weights = ("--initial-weights", run.path / "model.safetensors")
 
     run_halograph("predict", run.path, graph, "--output", tmp_path / "predicted")
-    tuned = train_graph(graph, tmp_path / "tuned", 1, *JOB, *weights)
+    tuned = train_graph(
+        graph, tmp_path / "tuned", 1, *JOB, *weights, *(["--allow-mismatch"] if is_derived else [])
+    )
     replaced = train_graph(graph, tmp_path / "replaced", 1, *JOB, *weights, "--new-output-layer")
 
     expected = run.read_summary()["test_rmse"]
@@ -222,16 +226,35 @@ def test_reversed_positions_of_endpoints_must_be_repeated(tmp_path):
     run = train_graph(graph, tmp_path / "run", 1, *JOB, *flags)
     command = ("predict", run.path, graph, "--output", tmp_path / "predicted")
     assert "destination preceded the source" in run_halograph(*command, exit_status=1).stderr
+    write_rows(graph / "edges.csv", "cited,citing", EDGES)
+    assert "destination preceded the source" in run_halograph(*command, exit_status=1).stderr
     run_halograph(*command, *flags)
 
 
-def test_names_after_numbered_endpoints_are_ignored_for_a_model_without_names(tmp_path):
-    """Release 0.4.0 read such a header as none."""
+@pytest.mark.parametrize("endpoints", [("caller", "callee"), ("to", "from")])
+def test_selected_endpoints_of_training_precede_default_names(endpoints, tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    write_rows(
+        graph / "edges.csv", "caller,callee,from,to", [(*edge, *((edge + 1) % NODE_COUNT)) for edge in EDGES]
+    )
+    flags = ("--source-column", endpoints[0], "--destination-column", endpoints[1])
+    run = train_graph(graph, tmp_path / "run", 1, *JOB, *flags)
+    predicted = RunDirectory(tmp_path / "predicted")
+    run_halograph("predict", run.path, graph, "--output", predicted.path)
+    assert predicted.read_summary()["dataset_checksum"] == run.read_summary()["dataset_checksum"]
+
+
+def test_names_after_numbered_endpoints_are_ignored_only_for_a_model_of_0_4_0(tmp_path):
     graph, rows = write_tables(tmp_path / "graph"), [(*edge, 1 + edge[0] % 3) for edge in EDGES]
     np.savetxt(graph / "edges.csv", rows, fmt="%d", delimiter=",")
     run = train_graph(graph, tmp_path / "run", 1, *JOB, "--no-header=edges")
     write_rows(graph / "edges.csv", "0,1,strength", rows)
-    run_halograph("predict", run.path, graph, "--header=edges", "--output", tmp_path / "predicted")
+    command = ("predict", run.path, graph, "--header=edges", "--output", tmp_path / "predicted")
+    assert "the graph has none" in run_halograph(*command, exit_status=1).stderr
+    summary = run.read_summary()
+    del summary["dataset_info"]["feature_name_hashes"]["preparation"]["has_added_reverse_edges"]
+    (run.path / "summary.json").write_text(json.dumps(summary))
+    run_halograph(*command)
     assert (
         RunDirectory(tmp_path / "predicted").read_summary()["dataset_checksum"]
         == run.read_summary()["dataset_checksum"]
