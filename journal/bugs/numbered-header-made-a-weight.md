@@ -6,7 +6,7 @@
 
 **Fix.** A table of edges or pairs keeps the names after `0,1`, and its endpoints still go by position. The numbers do not become names, because they would also match positions and node IDs.
 
-An independent retest found that the runs and models of 0.4.0 then refused their own input, and that `0,1,target` had no source. A model of 0.4.0 or earlier keeps that reading, `train` tries the earlier rules for every task, and the numbered columns precede default names.
+An independent retest found that the runs and models of 0.4.0 then refused their own input, and that `0,1,target` had no source. A model of 0.4.0 or earlier keeps that reading, `train` tries the earlier rules for every task of an earlier release's run, and the numbered columns precede default names.
 
 **Cost.** A third column with another name than a weight's now needs `--weight-column`.
 

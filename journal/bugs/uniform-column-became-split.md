@@ -8,6 +8,6 @@
 
 The first version also ignored a column of "train" and later "tram". An independent retest showed that this dropped a sorted split of "train" and "holdout", so that is an error again.
 
-**Cost.** One more pass over such a column. A changed input of an existing run is now prepared three times for every task, to try the earlier rules.
+**Cost.** One more pass over such a column. A changed input of a checkpoint, or of an earlier release's run, is now prepared three times for every task, to try the earlier rules.
 
 **Tests.** `test_edge_column_with_one_value_is_no_split`, which was expected to fail, and `test_all_rows_decide_whether_a_column_is_a_split`.

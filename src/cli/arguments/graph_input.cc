@@ -68,8 +68,8 @@ std::string GraphInput::make_dataset(const std::filesystem::path& scratch_direct
 }
 
 std::string GraphInput::make_dataset(const std::filesystem::path& scratch_directory,
-                                     const PrepareOptions& options,
-                                     std::string_view expected_checksum) const {
+                                     const PrepareOptions& options, std::string_view expected_checksum,
+                                     bool has_current_rules) const {
   if (expected_checksum.empty()) {
     return make_dataset(scratch_directory, options);
   }
@@ -103,7 +103,7 @@ std::string GraphInput::make_dataset(const std::filesystem::path& scratch_direct
     return resolve_location(scratch_directory);
   }
   const DatasetInfo info = open_dataset(location)->get_info();
-  if (info.checksum == expected_checksum || repeats_earlier_dataset()) {
+  if (info.checksum == expected_checksum || has_current_rules || repeats_earlier_dataset()) {
     return location;
   }
   if (info.is_link_prediction) {

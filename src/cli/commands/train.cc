@@ -171,7 +171,8 @@ class TrainingRun {
         flags_.submission.adapt_prepare_options(submission, flags_.input.get_prepare_options());
     if (expected_checksum.empty()) {
       std::string location = flags_.input.make_dataset(
-          directory, options, may_continue_run ? settings_.value(kDatasetChecksumKey, "") : "");
+          directory, options, may_continue_run ? settings_.value(kDatasetChecksumKey, "") : "",
+          /*has_current_rules=*/settings_.value(kReleaseKey, "") == get_version());
       flags_.submission.check_implied_preparation(location, options);
       return location;
     }

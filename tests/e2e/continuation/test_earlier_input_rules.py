@@ -30,7 +30,7 @@ def test_links_that_revealed_no_label_give_the_earlier_dataset(rows, checksum, t
     settings = json.loads(path.read_text())
     (key,) = (key for key in settings if "dataset" in key and "checksum" in key)
     assert settings[key] != checksum
-    path.write_text(json.dumps(settings | {key: checksum}))
+    path.write_text(json.dumps(settings | {key: checksum, "release": "0.4.0"}))
     assert "already finished" in run_halograph(*command, "--output", tmp_path / "run").stderr
 
 
@@ -175,6 +175,19 @@ def test_ambiguous_input_is_accepted_if_it_gives_the_earlier_dataset(
     }
     (key,) = (key for key in settings if "dataset" in key and "checksum" in key)
     path.write_text(
-        json.dumps(settings | {key: CHECKSUMS[name], "--workers": 1, "--steps": 1, "--hidden": 8})
+        json.dumps(
+            settings | {key: CHECKSUMS[name], "release": "0.4.0", "--workers": 1, "--steps": 1, "--hidden": 8}
+        )
     )
+    assert "already finished" in run_halograph(*command).stderr
+
+
+def test_run_of_this_release_is_not_continued_under_the_earlier_rules(tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    write_rows(graph / "edges.csv", "0,1,distance", [(*edge, 1.5 + edge[0] % 3) for edge in RING])
+    command = ["train", graph, "--header=edges", *JOB_FLAGS, "--output", tmp_path / "run"]
+    run_halograph(*command, "--weight-column=distance")
+    assert "other settings" in run_halograph(*command, exit_status=1).stderr
+    path = tmp_path / "run/.halograph/settings.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"release": "0.4.0"}))
     assert "already finished" in run_halograph(*command).stderr

@@ -174,5 +174,5 @@ def test_a_new_decoder_inherits_no_preparation_of_its_edge_features(tmp_path):
     assert settings[key] != checksum
     # These follow from the dataset.
     settings = {name: value for name, value in settings.items() if "checksum of" not in name}
-    path.write_text(json.dumps(settings | {key: checksum}))
+    path.write_text(json.dumps(settings | {key: checksum, "release": "0.4.0"}))
     assert "already finished" in run_halograph("train", *same_input, *flags, "--output=earlier").stderr
