@@ -6,6 +6,8 @@
 
 **Fix.** The leader publishes the holders without which it cannot serve or confirm. It also resigns if one of those reaches a follower and not itself. A quorum computed from the stored list would have acted before the evictions, but would have repeated the quorum rules and missed a restart.
 
+An independent test then showed a holder whose inventory took 15 s. Meanwhile only the followers got its heartbeats, so each leader resigned. A coordinator now also counts a worker whose bytes arrive (`WorkerCountsWhileItsInventoryArrives`).
+
 **Cost.** The leader resigns only after it has lost those workers, so their jobs recover. If further holders are really down, one failover is in vain.
 
 **Test.** `test_leader_resigns_if_its_write_quorum_reaches_only_a_follower` and `OneAwaitedHolderThatMissesTheLeaderCountsForAFollower`.

@@ -6,6 +6,8 @@
 
 **Fix.** While the third coordinator waits, a member of two has no quorum if neither the other's client port nor its supervisor answers. It then ignores that one's sent status, unless it reaches nobody else, so the two healthy coordinators [replace that member](no-leader-while-a-coordinator-catches-up.md). Ignoring every sent status beside a third coordinator would have been simpler, but a blocked supervisor port alone would then exclude a log that may be the only current one.
 
+The first version counted any waiting third. An independent test gave that one a full disk and blocked only one direction between the voters, which stopped a cluster that had served. The third must now say that it waits for the voters, and not for its disk.
+
 **Cost.** One request per check while a coordinator waits to join.
 
-**Test.** `VoterThatAnswersOnlyRaftIsReplaced`. Only the original case, which now serves after 79 s, has a sent status.
+**Test.** `VoterThatAnswersOnlyRaftIsReplaced` and `CoordinatorThatCannotWriteItsDirectoryLacksNoVoters`. Only the original case, which now serves after 79 s, has a sent status.

@@ -56,7 +56,7 @@ class ControlHandler : public ConnectionHandler {
       return;
     }
     validate_worker_info(heartbeat.worker());
-    contacts_.record_heartbeat(heartbeat.worker());
+    contacts_.record_heartbeat(heartbeat.worker(), connection);
     // A follower answers too, because the worker may not know the leader's address.
     if (const uint64_t version = heartbeat.coordinator_table_version();
         registry_ && version > 0 && version < registry_->get_version()) {

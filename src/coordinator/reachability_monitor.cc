@@ -36,22 +36,32 @@ bool is_more_reachable(const proto::FollowerStatus& follower, const proto::Follo
          (leader.machines_size() == 1 && std::ranges::any_of(follower.machines(), is_other_machine));
 }
 
-void ContactRecord::record_heartbeat(const proto::WorkerInfo& worker) {
+void ContactRecord::record_heartbeat(const proto::WorkerInfo& worker,
+                                     const std::shared_ptr<Connection>& connection) {
   const std::lock_guard lock(mutex_);
-  heartbeat_times_[{worker.machine(), worker.name()}] = runtime_.get_time();
+  contacts_[{worker.machine(), worker.name()}] = {runtime_.get_time(), connection,
+                                                  connection->get_received_byte_count()};
 }
 
 proto::FollowerStatus ContactRecord::get_status() {
-  const Instant start_time = runtime_.get_time() - window_;
+  const Instant now = runtime_.get_time();
   const std::lock_guard lock(mutex_);
-  std::erase_if(heartbeat_times_, [&](const auto& entry) { return entry.second < start_time; });
+  for (auto& [location, contact] : contacts_) {
+    if (const std::shared_ptr<Connection> connection = contact.connection.lock()) {
+      if (const uint64_t byte_count = connection->get_received_byte_count();
+          byte_count > contact.received_byte_count) {
+        contact = {now, connection, byte_count};
+      }
+    }
+  }
+  std::erase_if(contacts_, [&](const auto& entry) { return entry.second.time < now - window_; });
   proto::FollowerStatus status;
-  status.set_worker_count(heartbeat_times_.size());
-  for (const auto& [location, heartbeat_time] : heartbeat_times_) {
+  status.set_worker_count(contacts_.size());
+  for (const auto& [location, contact] : contacts_) {
     status.add_worker_hashes(compute_hash(location.second));
   }
-  if (!heartbeat_times_.empty()) {
-    const std::set machines = {heartbeat_times_.begin()->first.first, heartbeat_times_.rbegin()->first.first};
+  if (!contacts_.empty()) {
+    const std::set machines = {contacts_.begin()->first.first, contacts_.rbegin()->first.first};
     status.mutable_machines()->Assign(machines.begin(), machines.end());
   }
   status.set_unreachable_api_term(unreachable_api_term_);

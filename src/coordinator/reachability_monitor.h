@@ -31,20 +31,27 @@ class ContactRecord {
   ContactRecord(Runtime& runtime, Duration failure_timeout)
       : runtime_(runtime), window_(failure_timeout / 2) {}
 
-  void record_heartbeat(const proto::WorkerInfo& worker);
+  void record_heartbeat(const proto::WorkerInfo& worker, const std::shared_ptr<Connection>& connection);
 
   void set_unreachable_api_term(uint64_t term) { unreachable_api_term_ = term; }
   void set_min_continuous_term(uint64_t term) { min_continuous_term_ = term; }
   void set_can_start_thread(bool can_start_thread) { can_start_thread_ = can_start_thread; }
 
-  // Counts the workers with a heartbeat in the last half of a failure timeout.
+  // Counts the workers from which a heartbeat, or a part of one, has arrived in the last half of a failure
+  // timeout. Only a leader gets inventories, which may take longer than that.
   proto::FollowerStatus get_status();
 
  private:
+  struct Contact {
+    Instant time;
+    std::weak_ptr<Connection> connection;
+    uint64_t received_byte_count = 0;
+  };
+
   Runtime& runtime_;
   const Duration window_;
   std::mutex mutex_;
-  std::map<std::pair<std::string, std::string>, Instant> heartbeat_times_;  // by machine and worker
+  std::map<std::pair<std::string, std::string>, Contact> contacts_;  // by machine and worker
   std::atomic<uint64_t> unreachable_api_term_ = 0;
   std::atomic<uint64_t> min_continuous_term_ = 0;
   std::atomic<bool> can_start_thread_ = false;

@@ -287,6 +287,29 @@ TEST(EtcdIntegrityTest, CoordinatorThatCannotWriteItsDirectoryAddsNoLearner) {
   EXPECT_EQ(std::ranges::count(cluster.make_client(0).list_members(), true, &EtcdMember::is_learner), 0);
 }
 
+// Otherwise a voter would stop its member for a coordinator that cannot replace the other one.
+TEST(EtcdIntegrityTest, CoordinatorThatCannotWriteItsDirectoryLacksNoVoters) {
+  EtcdTestCluster cluster(3);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  cluster.stop_store(2);
+  cluster.wait_for_voters({0, 1});
+  SupervisedMember third(cluster.get_config(), cluster.get_config().coordinators[2], cluster.get_directory(2),
+                         30s);
+  write_file_atomically(cluster.get_directory(2) / "probe", "");
+  // Its first attempt is then its only one.
+  third.stop_signal.request_stop();
+
+  wait_until("the reason", [&] {
+    return !start_member_safely(third) && third.get_wait_reason().find("cannot write") != std::string::npos;
+  });
+
+  EXPECT_FALSE(third.lacks_voters);
+  cluster.stop_store(1);
+  start_member_safely(third);
+  EXPECT_TRUE(third.lacks_voters);
+}
+
 // Members verify themselves every 10 s. The paused one delays each comparison with the others by 6 s.
 TEST(EtcdIntegrityTest, MismatchOnAllMembersThatEndsDuringAVerificationStopsNone) {
   EtcdTestCluster cluster(3, /*member_removal_timeout=*/1h);

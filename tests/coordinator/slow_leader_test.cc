@@ -166,7 +166,7 @@ proto::FollowerStatus make_status(int first_worker_index, int worker_count) {
     proto::WorkerInfo worker;
     worker.set_name(std::to_string(index));
     worker.set_machine(worker.name());
-    contacts.record_heartbeat(worker);
+    contacts.record_heartbeat(worker, std::make_shared<FakeConnection>());
   }
   return contacts.get_status();
 }
@@ -262,6 +262,18 @@ struct ManualClockRuntime final : Runtime {
 
   Instant time = get_system_runtime().get_time();
 };
+
+TEST(ReachabilityTest, WorkerCountsWhileItsInventoryArrives) {
+  ManualClockRuntime runtime;
+  ContactRecord contacts(runtime, /*failure_timeout=*/10s);
+  const auto connection = std::make_shared<FakeConnection>();
+  contacts.record_heartbeat({}, connection);
+  runtime.sleep_for(6s);
+  ++connection->received_byte_count;
+  EXPECT_EQ(contacts.get_status().worker_count(), 1);
+  runtime.sleep_for(6s);
+  EXPECT_EQ(contacts.get_status().worker_count(), 0);
+}
 
 // A holder gets one part of its copy per iteration.
 TEST(LeaderLoopTest, ChecksThatOutlastTheirIntervalAreNotPartOfEveryIteration) {

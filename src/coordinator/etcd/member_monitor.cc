@@ -86,7 +86,7 @@ bool is_other_voter_unreachable(SupervisedMember& member, const std::vector<Etcd
   };
   const auto waits_to_join = [&](const CoordinatorConfig& other) {
     return !is_member(other) &&
-           member.find_recent_request(other.name).value_or(SupervisorRequest{}).is_waiting;
+           member.find_recent_request(other.name).value_or(SupervisorRequest{}).lacks_voters;
   };
   const auto is_unreachable = [&](const CoordinatorConfig& other) {
     return other.name != member.self.name && is_member(other) &&

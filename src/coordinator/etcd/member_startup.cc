@@ -404,6 +404,7 @@ bool start_member_safely(SupervisedMember& member) {
       status.is_damaged ? runtime.get_time() + kDamagedDirectoryRetryInterval : kNoDeadline;
   do {
     const SupervisorStatuses statuses = member.fetch_statuses();
+    member.lacks_voters = false;
     if (const auto source = find_restart_source_for_wait(member.cluster, statuses, status.wait_id)) {
       return start_as_restart_peer(member, *source, status);
     }
@@ -428,6 +429,7 @@ bool start_member_safely(SupervisedMember& member) {
       join_as_learner(member, *members);
       return true;
     }
+    member.lacks_voters = true;
     member.set_wait_reason(describe_wait(member.cluster, statuses));
   } while (runtime.get_time() < deadline && member.stop_signal.sleep_for(kSupervisorWaitInterval));
   member.failed_start_count = 0;

@@ -157,6 +157,7 @@ std::optional<SupervisorReport> SupervisedMember::fetch_status_of(const Coordina
     entry->second = {.status_nonce = generate_nonzero_id()};
   }
   SupervisorRequest request{self.name, status_.wait_id != 0, has_quorum, status_.member_ids};
+  request.lacks_voters = request.is_waiting && lacks_voters;
   lock.unlock();
   std::optional<SupervisorReport> report =
       fetch_supervisor_status(http_client, cluster, other, timeout, request);

@@ -100,6 +100,7 @@ class SupervisedMember {
   std::map<std::string, int> invitation_counts;  // by peer
   // The other of two voters has given a quorum, but accepted no connection, while the third waited.
   std::atomic<bool> has_unreachable_voter = false;
+  bool lacks_voters = false;  // as in SupervisorRequest, of the latest attempt to join
   // As of the last stop.
   bool is_learner = false;
   bool is_removed = false;

@@ -15,7 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorStatus, wait_id, invit
                                                 new_cluster_token, log, is_damaged, is_learner, is_removed,
                                                 member_ids, has_failed_start, is_rebuilt, is_source)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorRequest, name, is_waiting, has_quorum, member_ids,
-                                                verifies_address, status_nonce, status)
+                                                verifies_address, status_nonce, status, lacks_voters)
 
 namespace {
 

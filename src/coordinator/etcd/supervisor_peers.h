@@ -37,6 +37,8 @@ struct SupervisorRequest {
   // If nonzero, `status` was read after a report with this nonce had arrived.
   uint64_t status_nonce = 0;
   SupervisorStatus status;
+  // It waits only because two voters do not both answer it, and not for its own disk.
+  bool lacks_voters = false;
 };
 
 // Without a report from `handle_request`, the request fails.
