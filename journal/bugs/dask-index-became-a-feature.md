@@ -4,7 +4,7 @@
 
 **Cause.** Only pandas' name for an unnamed index was known, and Dask stores it as `__null_dask_index__`.
 
-**Fix.** Both names are ignored, unless `id_column` selects one. An independent retest found that exception missing.
+**Fix.** Both names are ignored, unless a selection of node columns names one. An independent retest found that exception missing.
 
 **Cost.** None.
 

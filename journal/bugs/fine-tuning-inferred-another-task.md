@@ -6,7 +6,7 @@
 
 **Fix.** Without `--new-output-layer` or `--task`, input files get the model's task, and a dataset of another task is refused. A captured model of nodes may become the encoder of an edge task, so it implies none, and its input files are checked like a dataset.
 
-An independent retest found that such a run could then not be resumed or replayed with its own flags. `--resume-from` and `--replay` now imply the task too.
+An independent retest found that such a run could then not be resumed or replayed with its own flags. `--resume-from` and `--replay` now imply the task too. Another retest found that a link model turned a new column of edge labels into links, so it implies no task for such a column.
 
 **Cost.** Such a change of the task needs a flag.
 

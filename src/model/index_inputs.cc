@@ -1,5 +1,6 @@
 #include "model/index_inputs.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "common/error.h"
@@ -10,13 +11,18 @@ namespace halograph {
 void validate_index_inputs(const ModelSpec& spec, const LocalGraph& graph) {
   for (const program::IndexInput& input : spec.program->index_inputs) {
     const bool is_of_nodes = input.opcode == program::Opcode::kFeatures;
+    const auto& scalings = is_of_nodes ? spec.standardization.features : spec.standardization.edge_features;
+    if (!input.selects_entry && std::ranges::none_of(scalings, [&](const ColumnScaling& scaling) {
+          return scaling.begin <= input.column && input.column < scaling.end;
+        })) {
+      continue;
+    }
     const std::span<const float> values = is_of_nodes ? graph.features : graph.edge_features;
     const size_t width = is_of_nodes ? spec.feature_count : spec.edge_feature_count;
     for (size_t offset = input.column; input.column < width && offset < values.size(); offset += width) {
       // A negative index is valid in PyTorch, and its result may be masked.
       if (const float value = values[offset];
-          value != std::floor(value) ||
-          (input.selects_entry && value >= static_cast<float>(input.entry_count))) {
+          value != std::floor(value) || value >= static_cast<float>(input.entry_count)) {
         throw_error(
             ErrorCode::kInvalidArgument,
             "the captured model looks up column {} of {} in a table of {} entries, but it has the value {}; "

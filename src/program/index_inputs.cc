@@ -9,8 +9,15 @@ namespace halograph::program {
 std::vector<IndexInput> find_index_inputs(const ValueGraph& graph) {
   std::set<ValueId> conditions;
   for (ValueId id = 0; id < graph.get_value_count(); ++id) {
-    if (graph[id].opcode == Opcode::kSelect) {
-      const ValueId condition = graph[id].inputs[0];
+    if (graph[id].opcode != Opcode::kSumColumns) {
+      continue;
+    }
+    // A lookup is sum(select(condition, table, 0)).
+    const Value& selection = graph[graph[id].inputs[0]];
+    if (selection.opcode == Opcode::kSelect && graph[selection.inputs[1]].domain == Domain::kGlobal &&
+        graph[selection.inputs[2]].opcode == Opcode::kConstant &&
+        graph[selection.inputs[2]].attributes == std::vector{0.0}) {
+      const ValueId condition = selection.inputs[0];
       conditions.insert(graph[condition].opcode == Opcode::kView ? graph[condition].inputs[0] : condition);
     }
   }

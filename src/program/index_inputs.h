@@ -12,7 +12,7 @@ struct IndexInput {
   Opcode opcode = Opcode::kFeatures;  // or kEdgeFeatures
   uint32_t column = 0;
   uint32_t entry_count = 0;
-  // False for a one-hot encoding, which may be meant to give zeros beyond its last position.
+  // False for a one-hot encoding or another comparison, for which any value may be valid.
   bool selects_entry = false;
 };
 

@@ -4,7 +4,7 @@ import contextlib
 import math
 import re
 import sys
-from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence, Set
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -120,9 +120,14 @@ def write_layout(
 ) -> Iterator[Path]:
     """Yields a directory with a file for each value that is not None. Errors name the key of such a file."""
     for name, lines in names.items():
-        is_misordered = isinstance(lines, dict) and any(
-            not isinstance(value, int | np.integer) or value != index
-            for index, value in enumerate(lines.values())
+        # The nodes of a networkx graph are both, and their values are attributes.
+        is_misordered = (
+            isinstance(lines, Mapping)
+            and not isinstance(lines, Set)
+            and any(
+                not isinstance(value, int | np.integer) or value != index
+                for index, value in enumerate(lines.values())
+            )
         )
         if is_misordered or isinstance(lines, set | frozenset | str):
             raise InputError(

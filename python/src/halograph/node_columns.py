@@ -302,9 +302,12 @@ def select_columns(
     if len(set(names)) < len(names):
         raise InputError(f"{part.name} has several columns of the same name: {names}")
     column_types = find_column_types(parts)
-    names = [
-        name for name in column_types if not is_unnamed_index(name) or name == selections.get("id_column")
+    selected_names = [
+        item
+        for selection in selections.values()
+        for item in (selection if isinstance(selection, list | tuple) else [selection])
     ]
+    names = [name for name in column_types if not is_unnamed_index(name) or name in selected_names]
     # A flag would read a name such as "7" as a position.
     headers = {name: join_lines(f"column {name}" if name.isdigit() else name) for name in names}
     flags: dict[str, object] = {"delimiter": "comma", "header": "nodes", "no_comments": True}

@@ -214,7 +214,12 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   options.may_list_negatives = options.is_fine_tuning && may_have_listed_negatives(training);
   // A captured model of nodes may become the encoder of an edge task.
   const bool may_get_decoder = is_captured(submission.config) && training.pair_count == 0;
-  if (!options.is_fine_tuning || (!has_new_output_layer_ && !may_get_decoder)) {
+  // Other labels than those that marked a link model's links belong to another task.
+  const std::vector<std::string>& edge_labels = options.import_options.tables.edge_label_columns;
+  const bool has_other_labels = training.is_link_prediction && !edge_labels.empty() &&
+                                edge_labels[0] != "none" &&
+                                edge_labels[0] != training.preparation.link_label_column;
+  if (!options.is_fine_tuning || (!has_new_output_layer_ && !may_get_decoder && !has_other_labels)) {
     imply_task(training, options);
   }
   if (has_new_output_layer_) {

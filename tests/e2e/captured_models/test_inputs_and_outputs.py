@@ -1,5 +1,7 @@
 """Captured models with probabilities as scores, edge weights that are not stored, or indices as inputs."""
 
+import re
+
 import halograph
 import numpy as np
 import pytest
@@ -98,6 +100,10 @@ def test_dataset_of_a_matrix_of_ones_has_weights_for_a_captured_model(tmp_path):
         )
 
 
+class UnknownIndexError(Exception):
+    """A job accepted an index beyond its table."""
+
+
 def encode_index(table, index):
     return torch.nn.functional.one_hot(index, 40).float() @ table.weight
 
@@ -119,7 +125,12 @@ class LookupNetwork(torch.nn.Module):
     [
         lambda table, index: table(index),
         lambda table, index: table.weight[index],
-        encode_index,
+        pytest.param(
+            encode_index,
+            marks=pytest.mark.xfail(
+                strict=True, raises=UnknownIndexError, reason="its program equals that of =="
+            ),
+        ),
         pytest.param(
             lambda table, index: table(39 - index),
             marks=pytest.mark.xfail(
@@ -156,9 +167,12 @@ def test_index_outside_its_table_fails_the_job(look_up):
     train("valid")
     with pytest.raises(halograph.HalographError, match="column 1 of x in a table of 40 entries"):
         train("standardized", edge_entry_count=5, standardize=True)
-    if look_up is not encode_index:
-        with pytest.raises(halograph.HalographError, match=r"column 1 of edge_attr .* has the value 40"):
-            train("unknown", edge_entry_count=41)
+    try:
+        train("unknown", edge_entry_count=41)
+    except halograph.HalographError as error:
+        assert re.search(r"column 1 of edge_attr .* has the value 40", str(error))
+    else:
+        raise UnknownIndexError
 
 
 @pytest.mark.parametrize(
@@ -184,6 +198,27 @@ def test_negative_index_gives_the_result_of_pytorch(look_up):
     run = halograph.train_model(dataset, "run", model=model, workers=1, steps=1, scores=True)
     expected = run.load_model(encoder=module)(x, EDGE_INDEX, edge_attr).detach()
     np.testing.assert_allclose(run.read_scores(), expected, atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    "combine", [lambda is_level, x: is_level.float(), lambda is_level, x: x.masked_fill(is_level, 0)]
+)
+def test_comparison_with_a_range_accepts_any_value(combine):
+    class LevelNetwork(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.layer = torch.nn.Linear(4, 1)
+
+        def forward(self, x):
+            return self.layer(combine(x[:, :1] == torch.arange(4), x))
+
+    x = torch.arange(4 * NODE_COUNT).reshape(-1, 4) % 17 / 2
+    dataset = halograph.prepare_arrays("dataset", edge_index=EDGE_INDEX, features=x, labels=FEATURES[:, 0])
+    model = halograph.export_model(LevelNetwork(), geometric.data.Data(x, EDGE_INDEX), "model")
+    run = halograph.train_model(dataset, "run", model=model, workers=1, steps=1, scores=True)
+    np.testing.assert_allclose(
+        run.read_scores(), run.load_model(encoder=LevelNetwork())(x).detach(), atol=1e-4
+    )
 
 
 def test_missing_label_of_a_node_model_does_not_apply_to_edges(tmp_path):

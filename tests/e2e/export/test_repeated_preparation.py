@@ -259,3 +259,12 @@ def test_names_after_numbered_endpoints_are_ignored_only_for_a_model_of_0_4_0(tm
         RunDirectory(tmp_path / "predicted").read_summary()["dataset_checksum"]
         == run.read_summary()["dataset_checksum"]
     )
+
+
+def test_link_model_implies_no_task_for_other_edge_labels(tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    write_rows(graph / "edges.csv", "source,target,fraud", [(*edge, edge[0] % 2) for edge in EDGES])
+    run = train_graph(graph, tmp_path / "run", 1, *JOB, "--task=link-prediction", "--edge-label-columns=none")
+    command = ("train", graph, "--workers=1", *JOB, "--initial-weights", run.path / "model.safetensors")
+    command += ("--edge-label-columns=fraud", "--output", tmp_path / "tuned")
+    assert "--new-output-layer" in run_halograph(*command, exit_status=1).stderr

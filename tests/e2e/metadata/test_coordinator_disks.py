@@ -250,8 +250,10 @@ def test_newer_version_on_a_coordinator_refuses_only_new_work(cluster, small_dat
 def test_job_fails_if_only_a_stopped_worker_has_a_newer_version(cluster, small_dataset, tmp_path):
     kill_processes(cluster, [give_worker_other_version(cluster, small_dataset, tmp_path, age_seconds=-60)])
     job_id = cluster.submit_job(small_dataset, 1, "--steps", 1)
-    if cluster.run_command("wait", job_id, exit_status=None).returncode == 0:
+    exit_status = cluster.run_command("wait", job_id, exit_status=None).returncode
+    if exit_status == 0:
         pytest.fail("the job succeeded on the outdated copy")
+    assert exit_status == 3
 
 
 def test_job_without_a_checksum_fails_even_if_the_other_version_is_older(cluster, small_dataset, tmp_path):

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from collections import UserDict
 
 import halograph
 import numpy as np
@@ -75,6 +76,7 @@ def test_arrays_with_text_labels_keep_their_names_in_the_results(small_graph, sm
         ({"node_ids": ["a", "b\nc"]}, "node_ids: row 1"),
         ({"node_ids": [7, 8]}, r"^node_ids.*2"),
         ({"labels": [0, 1, 0], "label_names": {"b": 1, "a": 0}}, "label_names is a dict"),
+        ({"labels": [0, 1, 0], "label_names": UserDict(b=1, a=0)}, "label_names is a UserDict"),
         ({"node_ids": {"a", "b", "c"}}, "node_ids is a set"),
     ],
 )

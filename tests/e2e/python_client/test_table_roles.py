@@ -199,6 +199,11 @@ def test_later_parts_decide_whether_a_column_of_a_single_row_is_a_split(last_val
 def test_unnamed_index_of_dask_is_no_feature():
     nodes = NODES.assign(__null_dask_index__=NODES.index % 50)
     assert halograph.prepare_parquet("dataset", nodes=nodes, edges=ENDPOINTS).feature_count == 1
+    for flag in ("ignore_columns", "feature_columns"):
+        dataset = halograph.prepare_parquet(
+            "dataset", nodes=nodes, edges=ENDPOINTS, **{flag: ["__null_dask_index__"]}
+        )
+        assert dataset.feature_count == 1
     nodes = NODES.rename(columns={"id": "__null_dask_index__"})
     dataset = halograph.prepare_parquet(
         "dataset", nodes=nodes, edges=ENDPOINTS, id_column="__null_dask_index__"
