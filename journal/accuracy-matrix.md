@@ -326,7 +326,7 @@ The matrix generates those from road-sensor-1m to class-regions, which was added
 | class-regions | 36,000 | | Each class lies in four of the 16 partitions, and one such region has half of the labels |
 | upstream-sums | 80,000 | 2 to 77% | A directed ring with small features; the label is the largest sum two hops upstream |
 | early-plateau, late-plateau | 60,000 | 50% | A parity beside five easy bits |
-| plateau-after-start | 60,000 | 10% | The same, with easy bits that are learned until step 200 |
+| plateau-after-start, plateau-after-speculation | 60,000 | 10% | The same, with easy bits that are learned until step 200 or 400 |
 | far-signal, far-signal-half | 30,000 | 75%, 50% | Random, two in-edges per node; the label comes from three hops upstream |
 | highcut, highcut-small | 100,000, 20,000 | 50% | Heavy-tailed block model |
 | road, road-small, road-scattered | 262,144, 65,536, 25,600 | 9%, 9%, 94% | Districts on a grid with long-range sensor links |

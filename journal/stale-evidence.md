@@ -25,9 +25,9 @@ A narrow captured GAT and a narrow GIN still missed. Looking for them and for a 
 - [No floor of the loss scale without dropout](bugs/floor-hid-curvature.md).
 - [A limit of 20% on the cut](bugs/high-cut-missed-accuracy.md).
 
-[The guide](../docs/guide/accuracy.md#the-matrix) has the matrix after all of them. Its 0.4.0 column ran the main job's ten graphs for 400 steps instead of 1,000.
+After all of them, 110 of the matrix's 1,227 jobs used stale rows, against 559 with 0.4.0, which had 48 misses, six of them at the last step. [A rollback](bugs/late-plateau-missed-accuracy.md) came later.
 
-Two of its jobs still miss at earlier last steps, both with weight decay and without dropout, and so did 5 of 100 further narrow jobs. Not tried: postponing the end of the start until the accuracy has levelled off. The main job is at its steepest at step 128, so it would lose most of its stale steps.
+Two of its jobs still missed at earlier last steps, both with weight decay and without dropout, and so did 5 of 100 further narrow jobs. Not tried: postponing the end of the start until the accuracy has levelled off. The main job is at its steepest at step 128, so it would lose most of its stale steps.
 
 ## The main job
 

@@ -9,8 +9,7 @@ from bench.accuracy.runner import Job, Outcome, Runner, map_on_cores
 
 EVALUATION_INTERVAL = 10
 REFERENCE_WORKER_COUNTS = (1, 2, 4, 8, 16)
-# By step and split.
-Scores = dict[tuple[int, str], float]
+Metrics = dict[str, float]
 
 
 def make_reference(job: Job) -> Job:
@@ -50,18 +49,19 @@ def run_references(runner: Runner, job: Job) -> list[Outcome]:
     return [runner.run_job(reference) for reference in references]
 
 
-def compute_gap(score: float, reference_scores: list[float]) -> float:
-    """After a rollback, a job has the score of its first reference, and no effect of stale rows is left."""
-    return 0 if score == reference_scores[0] else score - max(reference_scores)
+def compute_gaps(runner: Runner, job: Job, metrics: Metrics, references: list[Metrics]) -> dict[str, float]:
+    """By split. After a rollback, a job is its first reference, and no effect of stale rows is left."""
+    references = references[:1] if metrics == references[0] else references
+    scores, *expected = map(runner.graphs[job.graph].get_scores, (metrics, *references))
+    return {split: scores[split] - max(run[split] for run in expected) for split in scores}
 
 
 def measure_final_gaps(runner: Runner, job: Job) -> dict[str, float]:
-    outcomes = (runner.run_job(job), *run_references(runner, job))
-    scores, *expected = (runner.graphs[job.graph].get_scores(outcome["metrics"]) for outcome in outcomes)
-    return {split: compute_gap(scores[split], [run[split] for run in expected]) for split in scores}
+    references = [outcome["metrics"] for outcome in run_references(runner, job)]
+    return compute_gaps(runner, job, runner.run_job(job)["metrics"], references)
 
 
-def list_scores(runner: Runner, cell: Cell, outcome: Outcome) -> Scores:
+def list_metrics(cell: Cell, outcome: Outcome) -> dict[int, Metrics]:
     """Step 0 stands for the result, because early stopping ends runs at different steps."""
     metrics = {0: outcome["metrics"]}
     if cell.first_compared_step is not None:
@@ -69,14 +69,13 @@ def list_scores(runner: Runner, cell: Cell, outcome: Outcome) -> Scores:
         metrics |= {
             row["step"]: row["metrics"] for row in evaluations if row["step"] >= cell.first_compared_step
         }
-    get_scores = runner.graphs[cell.graph].get_scores
-    return {(step, split): score for step in metrics for split, score in get_scores(metrics[step]).items()}
+    return metrics
 
 
 def measure_reference_spread(runner: Runner, cell: Cell, job: Job, step: int, split: str) -> float:
     jobs = (replace(make_reference(job), worker_count=count, moves=()) for count in REFERENCE_WORKER_COUNTS)
-    runs = (list_scores(runner, cell, runner.run_job(reference)) for reference in jobs)
-    scores = [run[step, split] for run in runs if (step, split) in run]
+    runs = (list_metrics(cell, runner.run_job(reference)) for reference in jobs)
+    scores = [runner.graphs[job.graph].get_score(run[step], split) for run in runs if step in run]
     return max(scores) - min(scores)
 
 
@@ -86,11 +85,14 @@ def compare_job(runner: Runner, cell: Cell, seed: int) -> Comparison:
     worker_count = cell.worker_count or runner.graphs[cell.graph].partition_count
     job = Job(cell.graph, worker_count, {**defaults, **cell.settings, "seed": seed}, cell.moves)
     outcome = runner.run_job(job)
-    scores, *expected = (list_scores(runner, cell, run) for run in (outcome, *run_references(runner, job)))
+    metrics, *expected = (list_metrics(cell, run) for run in (outcome, *run_references(runner, job)))
     gaps = {
-        key: compute_gap(scores[key], [run[key] for run in expected if key in run])
-        for key in scores
-        if key in expected[0]
+        (step, split): gap
+        for step in metrics
+        if step in expected[0]
+        for split, gap in compute_gaps(
+            runner, job, metrics[step], [run[step] for run in expected if step in run]
+        ).items()
     }
     # An evaluation describes the weight average, but a job that ends at its step may return other weights.
     result_steps = {0}
@@ -108,7 +110,7 @@ def compare_job(runner: Runner, cell: Cell, seed: int) -> Comparison:
         worst_gap=gaps[step, split],
         worst_step=step or len(outcome["losses"]),
         worst_split=split,
-        synchronous_score=expected[0][0, "validation"],
+        synchronous_score=runner.graphs[job.graph].get_score(expected[0][0]),
         fresh_share=outcome["fresh_step_count"] / len(outcome["losses"]),
         reference_spread=measure_reference_spread(runner, cell, job, step, split) if is_miss else 0,
     )

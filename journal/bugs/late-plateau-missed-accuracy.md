@@ -30,6 +30,8 @@ With new seeds on those four graphs and on five others, 238 of 320 jobs used sta
 
 **Cost.** The main job has the same digest and time as before. With 300 steps instead of 400, it takes 47 s instead of 29, which is more than the 31 to 38 s of `--staleness 0`. A rollback is one step of up to 256 passes, which a fault restarts. Fewer jobs become stale; [the guide](../../docs/guide/accuracy.md#the-matrix) counts them. The model state is 12 bytes per weight larger during the period, and a job that may enter it reserves 106 more.
 
-**What remains.** A plateau that begins after the period is still not covered. It needs a loss that falls by 25% per quarter at the end of the start and keeps falling for two more start lengths; no job that we built had one. Nothing short of the synchronous run tells it from convergence, and a period without an end would roll back every job that converges.
+**What remains.** A plateau that begins after the period is still not covered. It needs a loss that falls by 25% per quarter at the end of the start and keeps falling for two more start lengths. `plateau-after-speculation` has that, with two more easy bits of a tiny scale. Five of its 20 jobs in the matrix miss by 1.0 to 1.6 on the plateau, and among 72 wider jobs on two such graphs, the only one that kept its stale rows left its plateau late and was 40 points behind at step 1,220. `test_job_whose_plateau_begins_after_its_speculative_period_is_within_the_limit` is expected to fail.
 
-**Tests.** `test_job_that_reaches_a_plateau_with_stale_rows_returns_to_the_bits_of_its_reference`, `test_job_whose_plateau_begins_long_after_its_start_is_within_the_limit`, `test_job_that_ends_while_its_accuracy_rises_steeply_is_within_the_limit`, `test_synchronous_result_is_replayed_and_its_extension_rolls_back`, `RollbackTest`, `SpeculationTest` and the promise checker's scenario `guard-rollback`.
+Nothing short of the synchronous run tells a plateau from convergence, and a period without an end would roll back every job that converges. Not tried: ending the period only once the validation error is small. That would bound the gap, but deny stale rows to every task with a low attainable accuracy.
+
+**Tests.** `test_job_that_reaches_a_plateau_with_stale_rows_returns_to_the_bits_of_its_reference`, `test_synchronous_result_is_replayed_and_its_extension_rolls_back`, `RollbackTest`, `SpeculationTest` and the promise checker's scenario `guard-rollback`. The two original jobs now stay synchronous from step 128, in `test_job_whose_plateau_begins_long_after_its_start_is_within_the_limit` and `test_job_that_ends_while_its_accuracy_rises_steeply_is_within_the_limit`.

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 #include "common/error.h"
 #include "exchange/schedule.h"
+#include "model/adam.h"
 #include "model/architecture.h"
 #include "training/guard_state_migration.h"
 
@@ -62,6 +64,14 @@ bool stays_synchronous(const proto::ModelState& model_state) {
   return suspension.end_step() == kPermanentEndStep && suspension.backoff() == 0;
 }
 
+bool may_speculate(const ModelSpec& spec) {
+  const JobConfig& config = spec.config;
+  // The whitened optimizer has the shortest start.
+  const OptimizerTraits traits = is_whitened(config) ? OptimizerTraits{} : make_adam(spec)->get_traits();
+  return may_stay_synchronous(config) && get_architecture(spec).tolerates_stale_rows &&
+         config.steps >= get_synchronous_step_count(config, traits, {});
+}
+
 AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, bool has_stale_rows,
                                double cut_edge_share, const AccuracyParameters& parameters)
     : traits_(traits),
@@ -99,6 +109,7 @@ bool AccuracyPolicy::is_warming_up() const {
 
 void AccuracyPolicy::restore_state(const proto::ModelState& model_state, bool is_pretrained) {
   step_ = model_state.step();
+  unreported_cause_.clear();
   state_ =
       model_state.has_accuracy_policy() ? model_state.accuracy_policy() : migrate_guard_state(model_state);
   if (step_ == 0 && !model_state.has_accuracy_policy()) {
@@ -160,16 +171,15 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
     decision.averaging_rate =
         std::min(decision.averaging_rate, std::max(parameters_.min_averaging_rate, compute_trend_share()));
   }
-  std::string excess = describe_permanent_excess(is_synchronous, observation.evaluated_losses);
+  std::string excess = unreported_cause_.empty()
+                           ? describe_permanent_excess(is_synchronous, observation.evaluated_losses)
+                           : std::exchange(unreported_cause_, {});
   if (excess.empty() && was_speculative) {
     excess = update_speculation(observation.schedule_factor);
   }
   if (!excess.empty()) {
     // A job that was damped and averaged remains so, unless those have lost their loss scale.
-    const bool is_guarded = !is_synchronous && !was_speculative && signals_.has_loss_scale();
-    state_.clear_speculation();
-    state_.mutable_stale_rows()->set_end_step(kPermanentEndStep);
-    state_.mutable_stale_rows()->set_backoff(is_guarded ? parameters_.max_backoff : 0);
+    end_stale_rows(/*is_guarded=*/!is_synchronous && !was_speculative && signals_.has_loss_scale());
     decision.description = "stays fresh: " + excess;
     return decision;
   }
@@ -180,6 +190,17 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
     decision.description = update_mode(mode);
   }
   return decision;
+}
+
+void AccuracyPolicy::end_stale_rows(bool is_guarded) {
+  state_.clear_speculation();
+  state_.mutable_stale_rows()->set_end_step(kPermanentEndStep);
+  state_.mutable_stale_rows()->set_backoff(is_guarded ? parameters_.max_backoff : 0);
+}
+
+void AccuracyPolicy::abandon_speculation(std::string cause) {
+  end_stale_rows(/*is_guarded=*/false);
+  unreported_cause_ = std::move(cause);
 }
 
 void AccuracyPolicy::start_speculation() {

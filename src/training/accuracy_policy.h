@@ -46,6 +46,9 @@ inline bool needs_cut_edge_share(const JobConfig& config) {
 // Whether the policy has decided that the job trains as with --staleness 0, so that it damps no spike.
 bool stays_synchronous(const proto::ModelState& model_state);
 
+// Whether a job with stale rows and these settings can reach its speculative period.
+bool may_speculate(const ModelSpec& spec);
+
 class AccuracyPolicy {
  public:
   // With --guard off or --staleness 0, only the initial
@@ -71,6 +74,9 @@ class AccuracyPolicy {
   // Whether a later observation may still make stays_synchronous true for the steps since the start.
   bool is_speculative() const { return state_.has_speculation(); }
 
+  // Makes stays_synchronous true before the next pass, whose decision then reports `cause`.
+  void abandon_speculation(std::string cause);
+
   // The decision of --staleness 0 for the update that follows the pass of `step`.
   UpdateDecision make_synchronous_decision(Step step) const;
 
@@ -92,6 +98,7 @@ class AccuracyPolicy {
   std::string describe_permanent_excess(bool is_synchronous, std::optional<EvaluatedLosses> losses) const;
   // The part of that which applies only during the synchronous start.
   std::string describe_missing_evidence(std::optional<EvaluatedLosses> losses) const;
+  void end_stale_rows(bool is_guarded);
   void start_speculation();
   // Returns why the speculation has failed, or nothing.
   std::string update_speculation(double schedule_factor);
@@ -115,6 +122,7 @@ class AccuracyPolicy {
   bool has_excess_noise_ = false;
 
   Step step_ = 0;  // of the next pass
+  std::string unreported_cause_;
   StepSignals signals_;
   proto::AccuracyPolicyState state_;  // except its signals
 };

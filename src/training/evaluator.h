@@ -35,9 +35,11 @@ class Evaluator {
   // partition has a non-finite score.
   NodeOutputs evaluate_result();
 
+  // Records nothing. Fills `outputs` unless it is null.
+  Metrics evaluate_weights(std::span<const float> weights, NodeOutputs* outputs);
+
  private:
   void require_finite_scores(std::span<const float> scores);
-  Metrics evaluate_weights(std::span<const float> weights, NodeOutputs* outputs);
   Metrics derive_metrics(std::span<const double> sums, Step step) const;
 
   EvaluatorContext context_;

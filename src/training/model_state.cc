@@ -47,10 +47,33 @@ void copy_selection(const proto::ModelState& source, proto::ModelState& destinat
   *destination.mutable_best_metrics() = source.best_metrics();
   destination.set_evaluations_since_best(source.evaluations_since_best());
   *destination.mutable_target_forecast() = source.target_forecast();
+  destination.clear_stopping_metric();
+  if (source.has_stopping_metric()) {
+    destination.set_stopping_metric(source.stopping_metric());
+  }
   destination.clear_min_validation_loss();
   if (source.has_min_validation_loss()) {
     destination.set_min_validation_loss(source.min_validation_loss());
   }
+}
+
+// Makes early stopping count from the current best model, whichever step replaces that.
+void freeze_stopping_metric(const ModelSpec& spec, proto::ModelState& state) {
+  if (!state.has_stopping_metric()) {
+    const SelectionMetric selection = get_selection_metric(spec);
+    state.set_stopping_metric(find_metric(state.best_metrics(), selection.key)
+                                  .value_or(selection.is_higher_better ? -HUGE_VAL : HUGE_VAL));
+  }
+}
+
+// Returns whether `metric` is better.
+bool update_stopping_metric(const ModelSpec& spec, double metric, proto::ModelState& state) {
+  const bool is_better = get_selection_metric(spec).is_higher_better ? metric > state.stopping_metric()
+                                                                     : metric < state.stopping_metric();
+  if (is_better) {
+    state.set_stopping_metric(metric);
+  }
+  return is_better;
 }
 
 ContinuationFacts collect_facts(const ModelSpec& spec, const proto::ModelState& state) {
@@ -62,7 +85,7 @@ ContinuationFacts collect_facts(const ModelSpec& spec, const proto::ModelState& 
       .replay_phase = state.replay_record().empty() ? ReplayPhase::kNone : ReplayPhase::kRunning,
       .has_best_model = !state.best_weights().empty(),
       .stays_synchronous = stays_synchronous(state),
-      .has_speculative_steps = state.has_rollback_state() && state.rollback_state().step() < state.step(),
+      .has_speculative_steps = has_speculative_steps(state),
       .repeats_averaged_result =
           state.has_averaged_result_step() && state.averaged_result_step() == state.step(),
       .best_train_loss = find_metric(state.best_metrics(), "train_loss")};
@@ -84,10 +107,6 @@ Continuation apply_continuation(const JobConfig& config, const ContinuationFacts
   if (!continuation.keeps_result || state.result_model() == proto::NO_RESULT) {
     state.clear_result_model();
     state.clear_final_metrics();
-  }
-  // A rollback would repeat earlier steps at the new rates.
-  if (!continuation.repeats_learning_rates) {
-    state.clear_rollback_state();
   }
   return continuation;
 }
@@ -137,7 +156,12 @@ void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::Mod
   if (metric == metrics.end() || std::isnan(metric->second)) {
     return;
   }
-  if (update_best_model(spec, state.weights(), metrics, state)) {
+  // A step that may be discarded must not decide when the job stops.
+  if (has_speculative_steps(state)) {
+    freeze_stopping_metric(spec, state);
+    update_best_model(spec, state.weights(), metrics, state);
+  } else if (const bool is_best = update_best_model(spec, state.weights(), metrics, state);
+             state.has_stopping_metric() ? update_stopping_metric(spec, metric->second, state) : is_best) {
     state.set_evaluations_since_best(0);
   } else if (step != state.target_forecast().predicted_step()) {
     state.set_evaluations_since_best(state.evaluations_since_best() + 1);
@@ -290,6 +314,31 @@ Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, p
 
 bool needs_synchronous_weights(const ModelSpec& spec, const proto::ModelState& state) {
   return plan_continuation(spec.config, collect_facts(spec, state)).result_model == proto::SYNCHRONOUS_MODEL;
+}
+
+bool has_speculative_steps(const proto::ModelState& state) {
+  return state.has_rollback_state() && state.rollback_state().step() < state.step();
+}
+
+void confirm_speculative_steps(proto::ModelState& state) {
+  state.clear_rollback_state();
+  if (state.has_stopping_metric()) {
+    state.clear_stopping_metric();
+    state.set_evaluations_since_best(0);
+  }
+}
+
+void discard_speculative_steps(const ModelSpec& spec, std::span<const Metrics> evaluations,
+                               proto::ModelState& state) {
+  state.set_discarded_step_count(state.step() - state.rollback_state().step());
+  state.clear_rollback_state();
+  freeze_stopping_metric(spec, state);
+  for (const Metrics& metrics : evaluations) {
+    if (const std::optional<double> metric = find_metric(metrics, get_selection_metric(spec).key)) {
+      state.set_evaluations_since_best(
+          update_stopping_metric(spec, *metric, state) ? 0 : state.evaluations_since_best() + 1);
+    }
+  }
 }
 
 bool precedes_rollback(const proto::ModelState& state) {

@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "dataset/dataset.h"
@@ -49,6 +50,15 @@ Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, p
 
 // Whether the result of a finished job is state.synchronous_weights.
 bool needs_synchronous_weights(const ModelSpec& spec, const proto::ModelState& state);
+
+// Whether a rollback would repeat any step.
+bool has_speculative_steps(const proto::ModelState& state);
+
+// These end the speculative period. Early stopping counts `evaluations`, those of the repeated steps, in
+// place of the discarded ones.
+void confirm_speculative_steps(proto::ModelState& state);
+void discard_speculative_steps(const ModelSpec& spec, std::span<const Metrics> evaluations,
+                               proto::ModelState& state);
 
 // Whether the next step, or the result after it, repeats the speculative steps.
 bool precedes_rollback(const proto::ModelState& state);

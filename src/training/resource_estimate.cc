@@ -264,11 +264,7 @@ size_t count_output_weights(const ModelSpec& spec) {
 // state. They are in the trainer's state, in a checkpoint's copies and in the survivors'.
 double bound_rollback_bytes(const ModelCosts& model, const JobShape& job) {
   constexpr double kCopyCount = 3 + kSurvivorStateCopyCount;
-  const JobConfig& config = model.spec.config;
-  const bool may_speculate =
-      job.is_stale && may_stay_synchronous(config) && get_architecture(model.spec).tolerates_stale_rows &&
-      static_cast<double>(config.steps) >= AccuracyParameters().min_synchronous_step_count;
-  return may_speculate ? kCopyCount * estimate_model_state_bytes(model) : 0;
+  return job.is_stale && may_speculate(model.spec) ? kCopyCount * estimate_model_state_bytes(model) : 0;
 }
 
 }  // namespace

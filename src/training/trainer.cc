@@ -105,9 +105,10 @@ class PartitionTrainer final : public Trainer {
       previous_state_ = get_survivor_state();
     }
     const bool rolls_back = state_.has_rollback_state() && stays_synchronous(state_);
+    std::vector<Metrics> repeated_evaluations;
     if (rolls_back) {
       // state_ is unchanged, so that it remains a survivor state.
-      updater_.emplace(repeat_speculative_steps());
+      updater_.emplace(spec_, *optimizer_, repeat_speculative_steps(&repeated_evaluations));
       weights_digest_ = compute_weights_digest(updater_->get_model_weights());
     }
     const std::optional<EvaluatedLosses> evaluated_losses =
@@ -122,8 +123,7 @@ class PartitionTrainer final : public Trainer {
     }
     is_state_resumable_ = false;
     if (rolls_back) {
-      state_.set_discarded_step_count(state_.step() - state_.rollback_state().step());
-      state_.clear_rollback_state();
+      discard_speculative_steps(spec_, repeated_evaluations, state_);
     }
     const UpdateDecision decision = update_weights(totals, evaluated_losses, repeats_pass);
     record_step(totals, decision);
@@ -178,8 +178,7 @@ class PartitionTrainer final : public Trainer {
     release_caches();
     // Earlier ones may be of another partition map than the one that a replay uses for this result.
     if (needs_synchronous_weights(spec_, state_)) {
-      state_.mutable_synchronous_weights()->assign(
-          view_bytes(repeat_speculative_steps().get_model_weights()));
+      state_.set_synchronous_weights(repeat_speculative_steps(nullptr).weights());
     }
     record_arithmetic_change(arithmetic_hash_, state_);
     record_build(state_.step(), state_);
@@ -220,6 +219,11 @@ class PartitionTrainer final : public Trainer {
     const std::vector<float>& weights = updater_->get_parameters().weights;
     policy_.restore_state(state_,
                           /*is_pretrained=*/state_.step() == 0 && weights != make_initial_weights(spec_));
+    // A later rollback could not give the steps before and after this one their own rates.
+    if (has_speculative_steps(state_) && policy_.is_speculative() && !continuation.repeats_learning_rates) {
+      policy_.abandon_speculation("the learning rate changed during the speculative period");
+      policy_.store_state(state_);
+    }
     weights_digest_ = compute_weights_digest(updater_->get_model_weights());
     reduction_.emplace(weights.size(), spec_.config);
   }
@@ -266,22 +270,32 @@ class PartitionTrainer final : public Trainer {
     return true;
   }
 
-  // Returns the weights that synchronous training has at the current step. The passes are not traced.
-  WeightUpdater repeat_speculative_steps() {
-    WeightUpdater updater(spec_, *optimizer_, state_.rollback_state());
+  // Returns the parameters that synchronous training has at the current step. The passes are not traced.
+  // `evaluations` may be null, and receives those that early stopping needs.
+  proto::ModelState repeat_speculative_steps(std::vector<Metrics>* evaluations) {
+    // A resumption may have changed these.
+    ModelSpec applied_spec = spec_;
+    applied_spec.config.learning_rate = state_.applied_settings().learning_rate();
+    applied_spec.config.steps = state_.applied_settings().steps();
+    const std::unique_ptr<Optimizer> optimizer = make_optimizer(applied_spec, pool_);
+    WeightUpdater updater(spec_, *optimizer, state_.rollback_state());
     for (Step step = state_.rollback_state().step(); step < state_.step(); ++step) {
       const StepTotals totals = compute_gradient(updater, step, {}, nullptr);
       require_finite_pass(totals, step);
       apply_update(updater, step, totals, policy_.make_synchronous_decision(step));
+      if (evaluations != nullptr && spec_.config.early_stopping_evaluations > 0 &&
+          is_evaluation_scheduled(spec_.config, {}, step + 1)) {
+        evaluations->push_back(evaluator_->evaluate_weights(updater.get_model_weights(), nullptr));
+      }
     }
-    return updater;
+    proto::ModelState parameters;
+    updater.store_state(parameters);
+    return parameters;
   }
 
   // Until its first stale pass, a job has the optimizer's weights of synchronous training.
-  void update_rollback_state() {
-    if (!policy_.is_speculative() && !stays_synchronous(state_)) {
-      state_.clear_rollback_state();
-    } else if (policy_.get_mode() == ExchangeMode::kStale && !state_.has_rollback_state()) {
+  void store_rollback_state() {
+    if (policy_.is_speculative() && !state_.has_rollback_state()) {
       state_.mutable_rollback_state()->set_step(state_.step());
       updater_->store_state(*state_.mutable_rollback_state());
     }
@@ -357,10 +371,10 @@ class PartitionTrainer final : public Trainer {
 
   // A stale period starts with empty caches, which its first pass fills.
   void apply_exchange_mode() {
-    update_rollback_state();
     if (policy_.get_mode() == ExchangeMode::kFresh) {
       release_caches();
     } else if (!stale_exchange_) {
+      store_rollback_state();
       model_->release_fresh_buffers();
       const JobConfig& config = spec_.config;
       const ExchangeSettings settings = {.first_point = model_->get_first_cached_point(),
@@ -379,6 +393,9 @@ class PartitionTrainer final : public Trainer {
     state_.clear_synchronous_weights();
     updater_->store_state(state_);
     policy_.store_state(state_);
+    if (state_.has_rollback_state() && !policy_.is_speculative() && !stays_synchronous(state_)) {
+      confirm_speculative_steps(state_);
+    }
     history_.take_records(state_);
     proto::StepRecord& record = *state_.add_history();
     record.set_step(state_.step());

@@ -12,7 +12,6 @@ from bench.accuracy.cells import Cell
 from bench.accuracy.comparison import (
     compare_cells,
     equals_reference,
-    list_scores,
     make_reference,
     measure_final_gaps,
     measure_reference_spread,
@@ -55,11 +54,13 @@ def assert_stale_steps_are_within_limit(runner, job):
     """Judges the history, because a default job this short returns the weights of its reference."""
     assert runner.prepare_graph(job.graph)
     outcome = runner.run_job(job)
-    cell = Cell("last-steps", job.graph)
-    scores, *expected = (list_scores(runner, cell, run) for run in (outcome, *run_references(runner, job)))
+    scores, *expected = (
+        np.array([runner.graphs[job.graph].get_score(row["metrics"]) for row in run["evaluations"]])
+        for run in (outcome, *run_references(runner, job))
+    )
 
     assert outcome["fresh_step_count"] == 129
-    assert min(scores[key] - run[key] for run in expected for key in scores) > -1
+    assert np.min(scores - expected) > -1
 
 
 def assert_within_limit_with_either_start(runner, cell):

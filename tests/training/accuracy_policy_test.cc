@@ -297,7 +297,9 @@ Scenario observe_generalization(std::function<double(Step)> get_loss, double val
 TEST(SynchronousStartTest, ItEndsOnlyWithEveryKindOfEvidence) {
   EXPECT_THAT(run_configured_policy(130, observe_generalization(get_steady_loss), {}).decisions,
               ElementsAre(Pair(127, kReturnsToStale)));
-  const auto get_slow_loss = [](Step step) { return std::pow(0.9925, step); };
+  const auto get_slow_loss = [](Step step) {
+    return std::pow(0.98, std::min<Step>(step, 60)) * std::pow(0.9925, step);
+  };
   const auto get_late_loss = [](Step step) {
     return std::pow(0.997, step) * get_steady_loss(std::max<Step>(step - 100, 0));
   };

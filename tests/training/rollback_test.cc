@@ -3,6 +3,7 @@
 
 #include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
+#include "training/accuracy_policy.h"
 #include "training/model_state.h"
 
 namespace halograph {
@@ -13,14 +14,21 @@ constexpr uint32_t kPartitionCount = 3;
 // The end of the first interval of the speculative period.
 constexpr int kDecisionStep = 192;
 
+void change_state(Trainer& trainer, Transport& transport,
+                  const std::function<void(proto::ModelState&)>& change) {
+  const Snapshot snapshot = trainer.take_snapshot();
+  proto::ModelState state;
+  state.ParseFromString(snapshot.model_state);
+  change(state);
+  EXPECT_TRUE(trainer.start_generation(transport, 1, serialize_message(state), snapshot.cache_state));
+}
+
 // Makes the guard see a plateau at kDecisionStep.
 void lower_interval_start_loss(Trainer& trainer, Transport& transport) {
   if (trainer.get_model_state().step() == kDecisionStep - 10) {
-    const Snapshot snapshot = trainer.take_snapshot();
-    proto::ModelState state;
-    state.ParseFromString(snapshot.model_state);
-    state.mutable_accuracy_policy()->mutable_speculation()->set_interval_start_loss(0);
-    EXPECT_TRUE(trainer.start_generation(transport, 1, serialize_message(state), snapshot.cache_state));
+    change_state(trainer, transport, [](proto::ModelState& state) {
+      state.mutable_accuracy_policy()->mutable_speculation()->set_interval_start_loss(0);
+    });
   }
 }
 
@@ -90,10 +98,64 @@ TEST_F(RollbackTest, RestoringAtEveryStepOrExtendingTheJobChangesNothing) {
   }
 }
 
-TEST_F(RollbackTest, ItRepeatsNoStepThatHadAnotherLearningRate) {
-  JobConfig config = make_config(200);
-  config.learning_rate = 0.011;
-  EXPECT_EQ(extend_job(150, config).discarded_step_count(), kDecisionStep - 150);
+TEST_F(RollbackTest, ANewLearningRateOrCosineScheduleContinuesFromTheSynchronousWeights) {
+  for (const bool is_cosine : {false, true}) {
+    JobConfig first_config = make_config(is_cosine ? 1'000 : 150);
+    first_config.learning_rate_schedule = is_cosine ? "cosine" : "constant";
+    JobConfig config = first_config;
+    config.steps = 160;
+    config.learning_rate = is_cosine ? first_config.learning_rate : 0.001;
+    const auto continue_job = [&](int64_t staleness) {
+      first_config.staleness = config.staleness = staleness;
+      Bytes model_state;
+      train_model(first_config, [&](Trainer& trainer, Transport& transport) {
+        if (trainer.get_model_state().step() == 149 && transport.get_partition() == 0) {
+          model_state = trainer.serialize_model_state();
+        }
+      });
+      const auto restore_state = [&](Trainer& trainer, Transport& transport) {
+        if (trainer.get_model_state().step() == 0) {
+          trainer.start_generation(transport, 1, model_state, {});
+        }
+      };
+      return train_model(config, restore_state).state;
+    };
+    const proto::ModelState state = continue_job(8);
+    EXPECT_EQ(state.discarded_step_count(), 149 - 128);
+    EXPECT_THAT(state.history(149).guard_decision(), testing::StartsWith("stays fresh: the learning rate"));
+    EXPECT_TRUE(state.weights() == continue_job(0).weights()) << "is_cosine=" << is_cosine;
+  }
+}
+
+TEST_F(RollbackTest, EarlyStoppingCountsTheRepeatedStepsInsteadOfTheDiscardedOnes) {
+  JobConfig config = make_config(1'000);
+  config.evaluation_interval = 1;
+  config.early_stopping_evaluations = 30;
+  // No later step can beat this one, which is discarded.
+  const auto before_step = [](Trainer& trainer, Transport& transport) {
+    lower_interval_start_loss(trainer, transport);
+    if (trainer.get_model_state().step() == 140) {
+      change_state(trainer, transport, [](proto::ModelState& state) {
+        (*state.mutable_best_metrics())["validation_accuracy"] = 2;
+      });
+    }
+  };
+  const proto::ModelState state = train_model(config, before_step).state;
+  const proto::ModelState expected = train_synchronous_model(config);
+
+  EXPECT_EQ(state.discarded_step_count(), kDecisionStep - 128);
+  EXPECT_EQ(state.step(), expected.step());
+  EXPECT_TRUE(state.weights() == expected.weights());
+}
+
+TEST_F(RollbackTest, OnlyAJobThatCanEndItsStartMaySpeculate) {
+  const auto check_job = [&](const JobConfig& config) {
+    return may_speculate(make_model_spec(config, graph_.get_info()));
+  };
+  EXPECT_TRUE(check_job(make_config(128)));
+  EXPECT_FALSE(check_job(make_config(127)));
+  EXPECT_FALSE(check_job({.steps = 400, .learning_rate = 0.001}));
+  EXPECT_TRUE(check_job({.steps = 1'300, .learning_rate = 0.001}));
 }
 
 TEST_F(RollbackTest, OnlyAJobThatEndsInItsSpeculativePeriodReturnsSynchronousWeights) {

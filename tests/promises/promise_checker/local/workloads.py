@@ -133,7 +133,7 @@ SHAPES = {
         export_model=export_attention_model,
     ),
     # An automatic start that finds the evidence for stale rows.
-    "automatic": Shape(make_slowly_learned_graph, (200,), config=DEFAULT_GUARD_CONFIG),
+    "automatic": Shape(make_slowly_learned_graph, (200, 400), config=DEFAULT_GUARD_CONFIG),
     # With this seed, the job then reaches a plateau and rolls back.
     "rollback": Shape(make_plateau_graph, (260,), config=DEFAULT_GUARD_CONFIG | {"hidden": 16, "seed": 1}),
     # Rows that owners compute a second time, without dropout. At this dropout, that takes a cut of 3%, and
