@@ -271,6 +271,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [drawn-negatives-ignore-weight-scale](bugs/drawn-negatives-ignore-weight-scale.md) | A link job's validation loss depended on the unit of the sample weights |
 | [duplicate-node-ids-in-layout](bugs/duplicate-node-ids-in-layout.md) | `prepare` accepted a repeated line in `node_ids.txt` |
 | [earlier-run-refused-by-new-input-rules](bugs/earlier-run-refused-by-new-input-rules.md) | A run of 0.4.0 did not resume under the new rules for input |
+| [early-stopping-counted-discarded-steps](bugs/early-stopping-counted-discarded-steps.md) | Early stopping counted discarded steps, and ended a job 50 points behind |
 | [edge-feature-mean-depends-on-order](bugs/edge-feature-mean-depends-on-order.md) | A dataset's checksum depended on the order of its edges |
 | [edge-masks-ignored-in-link-prediction](bugs/edge-masks-ignored-in-link-prediction.md) | Link prediction replaced the masks of an edge list with a drawn split |
 | [embeddings-are-edge-features](bugs/embeddings-are-edge-features.md) | The embeddings of a captured GAT were means of its edge features |
@@ -356,6 +357,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [new-decoder-lacked-edge-features](bugs/new-decoder-lacked-edge-features.md) | `--new-output-layer` gave the new decoder no edge features |
 | [new-leader-freed-hung-workers-memory](bugs/new-leader-freed-hung-workers-memory.md) | A new leader counted a hung worker's memory as free |
 | [new-map-skipped-dropout-noise-limit](bugs/new-map-skipped-dropout-noise-limit.md) | A job on a new partition map used stale rows above the limit on dropout noise |
+| [new-rate-kept-speculative-steps](bugs/new-rate-kept-speculative-steps.md) | A resumption with another learning rate continued from unconfirmed stale steps |
 | [next-job-replaced-retained-memory](bugs/next-job-replaced-retained-memory.md) | A smaller job replaced a paused worker's retained memory |
 | [next-job-started-before-the-release](bugs/next-job-started-before-the-release.md) | A job started on memory that an ended job still held |
 | [no-constant-warning-with-ranking-metrics](bugs/no-constant-warning-with-ranking-metrics.md) | A useless link model got no warning with `--metric mrr` |
@@ -424,6 +426,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [reverse-of-test-link-is-trained](bugs/reverse-of-test-link-is-trained.md) | The reverse of a test link stayed a training link |
 | [rollback-after-token-rotation](bugs/rollback-after-token-rotation.md) | A rollback after a rotation of the token dropped every user |
 | [rollback-outlasted-cancellation](bugs/rollback-outlasted-cancellation.md) | A cancellation during a long rollback lost the unsaved steps |
+| [rollback-reserved-within-start](bugs/rollback-reserved-within-start.md) | A job that could not leave its start reserved memory for a rollback |
 | [row-index-beside-unsorted-nodes](bugs/row-index-beside-unsorted-nodes.md) | A table with only a row index was matched to other nodes |
 | [saved-weights-had-two-replicas](bugs/saved-weights-had-two-replicas.md) | The weights of a step that was just saved had only two replicas |
 | [score-column-of-other-rows](bugs/score-column-of-other-rows.md) | `predictions.csv` had other pairs' scores |

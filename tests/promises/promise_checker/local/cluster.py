@@ -3,9 +3,12 @@
 import contextlib
 import fcntl
 import glob
+import http.client
+import json
 import os
 import random
 import signal
+import ssl
 import struct
 import subprocess
 import sys
@@ -20,6 +23,7 @@ from ..records import RecordWriter, list_record_files
 from .network import CHILD_PREFIX, Network
 
 COORDINATOR_COUNT = 3
+ETCD_CLIENT_PORT = 7402
 FIRST_WORKER_PORT = 7500
 # Only above 3 s does the leader replace a silent worker before the timeout.
 FAILURE_TIMEOUT = int(os.environ.get("HALOGRAPH_PROMISES_FAILURE_TIMEOUT", "3"))
@@ -259,6 +263,19 @@ class Cluster:
             if reply.status == 200:
                 return next(node for node in self.coordinators if node.name == reply.body["leader"])
         return self.coordinators[0]
+
+    def count_voters(self) -> int:
+        """Asks the etcd member of the first coordinator. Returns 0 if that does not answer."""
+        credentials = self._directory / "credentials"
+        context = ssl.create_default_context(cafile=credentials / "ca.pem")
+        context.load_cert_chain(credentials / "node.pem", credentials / "node-key.pem")
+        address = self._addresses[self.machines[0]]
+        connection = http.client.HTTPSConnection(address, ETCD_CLIENT_PORT, timeout=5, context=context)
+        with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+            connection.request("POST", "/v3/cluster/member/list", "{}")
+            members = json.load(connection.getresponse()).get("members", [])
+            return sum("name" in member and not member.get("isLearner") for member in members)
+        return 0
 
     def get_live_worker_count(self) -> int:
         return int(self.client.retry_request("GET", "/v1/health").body["worker_count"])
