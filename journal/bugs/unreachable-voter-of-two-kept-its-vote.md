@@ -8,6 +8,6 @@
 
 The first version counted any waiting third. An independent test gave that one a full disk and blocked only one direction between the voters, which stopped a cluster that had served. The third must now say that it waits for the voters, and not for its disk.
 
-**Cost.** One request per check while a coordinator waits to join.
+**Cost.** One request per check while a coordinator waits to join. If only the leader's client and supervisor ports are blocked, it could still serve; replacing its member then stopped saves for 25 s in that test.
 
 **Test.** `VoterThatAnswersOnlyRaftIsReplaced` and `CoordinatorThatCannotWriteItsDirectoryLacksNoVoters`. Only the original case, which now serves after 79 s, has a sent status.

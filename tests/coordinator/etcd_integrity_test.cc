@@ -307,6 +307,9 @@ TEST(EtcdIntegrityTest, CoordinatorThatCannotWriteItsDirectoryLacksNoVoters) {
   EXPECT_FALSE(third.lacks_voters);
   cluster.stop_store(1);
   start_member_safely(third);
+  EXPECT_FALSE(third.lacks_voters);
+  std::filesystem::remove(cluster.get_directory(2) / "probe");
+  start_member_safely(third);
   EXPECT_TRUE(third.lacks_voters);
 }
 

@@ -197,7 +197,7 @@ TEST_P(EtcdRollbackTest, KeepsTheWriteWhenAllThreeRestartAtOnce) {
 // Beside an empty directory, a restart waits half of the removal timeout for the third coordinator.
 class AbsentThirdTest : public EtcdRollbackTest {
  protected:
-  AbsentThirdTest() : EtcdRollbackTest(/*member_removal_timeout=*/6s) {}
+  AbsentThirdTest() : EtcdRollbackTest(/*member_removal_timeout=*/GetParam() == Loss::kEmpty ? 6s : 1h) {}
 };
 
 TEST_P(AbsentThirdTest, KeepsTheWriteWithCPermanentlyDown) {

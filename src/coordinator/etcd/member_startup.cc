@@ -429,7 +429,7 @@ bool start_member_safely(SupervisedMember& member) {
       join_as_learner(member, *members);
       return true;
     }
-    member.lacks_voters = true;
+    member.lacks_voters = !member.directory.probe_write_access();
     member.set_wait_reason(describe_wait(member.cluster, statuses));
   } while (runtime.get_time() < deadline && member.stop_signal.sleep_for(kSupervisorWaitInterval));
   member.failed_start_count = 0;

@@ -180,6 +180,7 @@ def test_emptied_member_of_two_restarts_although_the_supervisor_port_of_the_othe
     cluster.restart_process("coordinator-1")
 
     wait_for_commit(cluster, [0, 1])
+    wait_for_members(cluster, COORDINATORS[:2])
 
 
 def test_coordinator_that_accepts_no_connection_is_omitted_from_a_restart(cluster):
