@@ -8,6 +8,8 @@
 
 An independent retest found that the runs and models of 0.4.0 then refused their own input, and that `0,1,target` had no source. A model of 0.4.0 or earlier keeps that reading, `train` tries the earlier rules for every task of an earlier release's run, and the numbered columns precede default names.
 
+A run that this release resumed or fine-tuned from such a model counts as new, so its later input is refused, and the error names `--weight-column`.
+
 **Cost.** A third column with another name than a weight's now needs `--weight-column`.
 
 **Test.** `test_names_after_numbered_endpoints_select_the_columns`.

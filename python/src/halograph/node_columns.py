@@ -5,7 +5,7 @@ import json
 import numbers
 import re
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -305,7 +305,9 @@ def select_columns(
     selected_names = [
         item
         for selection in selections.values()
-        for item in (selection if isinstance(selection, list | tuple) else [selection])
+        for item in (
+            selection if isinstance(selection, Collection) and not isinstance(selection, str) else [selection]
+        )
     ]
     names = [name for name in column_types if not is_unnamed_index(name) or name in selected_names]
     # A flag would read a name such as "7" as a position.

@@ -23,6 +23,11 @@
 namespace halograph {
 namespace {
 
+// Otherwise a captured model of nodes gets a new decoder, to which its classes do not apply.
+bool has_same_target_kind(const DatasetInfo& training, const DatasetInfo& dataset) {
+  return (dataset.pair_count > 0) == (training.pair_count > 0);
+}
+
 void imply_task(const DatasetInfo& training, PrepareOptions& options) {
   if (!options.task && training.feature_count > 0) {
     options.task = training.task;
@@ -214,12 +219,17 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   options.may_list_negatives = options.is_fine_tuning && may_have_listed_negatives(training);
   // A captured model of nodes may become the encoder of an edge task.
   const bool may_get_decoder = is_captured(submission.config) && training.pair_count == 0;
-  // Other labels than those that marked a link model's links belong to another task.
   const std::vector<std::string>& edge_labels = options.import_options.tables.edge_label_columns;
   const bool has_other_labels = training.is_link_prediction && !edge_labels.empty() &&
                                 edge_labels[0] != "none" &&
                                 edge_labels[0] != training.preparation.link_label_column;
-  if (!options.is_fine_tuning || (!has_new_output_layer_ && !may_get_decoder && !has_other_labels)) {
+  if (has_other_labels && options.is_fine_tuning && !has_new_output_layer_ && !options.task) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "--initial-weights predict links, and --edge-label-columns may mark links or label another task; "
+        "pass --task link-prediction, or another --task, with --new-output-layer for other outputs");
+  }
+  if (!options.is_fine_tuning || (!has_new_output_layer_ && !may_get_decoder)) {
     imply_task(training, options);
   }
   if (has_new_output_layer_) {
@@ -274,7 +284,8 @@ JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, D
       submission.replay ? submission.replay->settings : nlohmann::json::object(), job_flags_.read_settings());
   nlohmann::json architecture =
       read_architecture(initial_weights_path_, settings.value("model", nlohmann::json()) == kProgramModel);
-  if (!has_new_output_layer_ && !settings.contains("model_outputs") && training.feature_count > 0 &&
+  if (!has_new_output_layer_ && has_same_target_kind(training, dataset) &&
+      !settings.contains("model_outputs") && training.feature_count > 0 &&
       dataset.output_count < training.output_count &&
       has_classes_of_model(dataset, training.task, training.output_count)) {
     settings["model_outputs"] = format_model_outputs(training);
@@ -317,8 +328,11 @@ JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, D
       throw_error(
           ErrorCode::kInvalidArgument,
           "{}: {}. Omit a setting to get the weights' value, or pass --allow-mismatch to change the model; "
-          "--new-output-layer may change linear_head",
-          initial_weights_path_, conflict);
+          "--new-output-layer may change linear_head{}",
+          initial_weights_path_, conflict,
+          !dataset.has_edge_weights && architecture.value("edge_weights", nlohmann::json()) == true
+              ? ", and --weight-column selects edge weights"
+              : "");
     }
     print_notice("warning: {}", conflict);
   }
@@ -340,12 +354,12 @@ void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_fro
     check_feature_names(training, graph);
     check_edge_feature_names(spec, training, graph);
     check_endpoint_names(training, graph);
-    if (!has_new_output_layer_) {
+    if (!has_new_output_layer_ && has_same_target_kind(training, graph)) {
       check_label_names(training, graph);
     }
     // A built-in model's input files have its task, unless --task names another.
     if (!has_new_output_layer_ && !submission.replay && (!is_from_input_files || is_captured(spec.config)) &&
-        (graph.pair_count > 0) == (training.pair_count > 0) && graph.task != training.task) {
+        has_same_target_kind(training, graph) && graph.task != training.task) {
       throw_error(
           ErrorCode::kInvalidArgument,
           "the dataset's task is {}, but that of --initial-weights is {}; prepare it with --task, or pass "

@@ -146,7 +146,8 @@ JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, c
       config.edge_weights && training.has_edge_weights && !graph.preparation.has_unit_weights;
   if (config.edge_weights && !graph.has_edge_weights) {
     throw_error(ErrorCode::kInvalidArgument,
-                "the model was trained with edge weights, but the graph has none");
+                "the model was trained with edge weights, but the graph has none; --weight-column selects "
+                "them in a table");
   }
   return config;
 }

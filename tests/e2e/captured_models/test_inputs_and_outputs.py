@@ -232,3 +232,15 @@ def test_missing_label_of_a_node_model_does_not_apply_to_edges(tmp_path):
 
     flags += ("--edge-label-columns=delay", "--initial-weights=nodes/model.safetensors")
     assert "--missing-label" not in run_halograph("train", graph, *flags, "--output=edges").stderr
+
+
+def test_new_decoder_of_a_node_model_has_the_classes_of_the_edges(tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    data = geometric.data.Data(FEATURES[:, :2], EDGE_INDEX)
+    model = halograph.export_model(geometric.nn.GraphSAGE(2, 3, 1), data, "model")
+    flags = ("--workers=1", "--steps=1", "--scores", "--model", model)
+    run_halograph("train", graph, *flags, "--output=nodes")
+    write_rows(graph / "edges.csv", "source,target,fraud", [(*edge, sum(edge) % 2) for edge in EDGES])
+    flags += ("--edge-label-columns=fraud", "--initial-weights=nodes/model.safetensors")
+    run_halograph("train", graph, *flags, "--output=edges")
+    assert RunDirectory(tmp_path / "edges").read_array("scores").shape[1] == 2

@@ -250,7 +250,7 @@ def test_names_after_numbered_endpoints_are_ignored_only_for_a_model_of_0_4_0(tm
     run = train_graph(graph, tmp_path / "run", 1, *JOB, "--no-header=edges")
     write_rows(graph / "edges.csv", "0,1,strength", rows)
     command = ("predict", run.path, graph, "--header=edges", "--output", tmp_path / "predicted")
-    assert "the graph has none" in run_halograph(*command, exit_status=1).stderr
+    assert "has none; --weight-column" in run_halograph(*command, exit_status=1).stderr
     summary = run.read_summary()
     del summary["dataset_info"]["feature_name_hashes"]["preparation"]["has_added_reverse_edges"]
     (run.path / "summary.json").write_text(json.dumps(summary))
@@ -267,4 +267,5 @@ def test_link_model_implies_no_task_for_other_edge_labels(tmp_path):
     run = train_graph(graph, tmp_path / "run", 1, *JOB, "--task=link-prediction", "--edge-label-columns=none")
     command = ("train", graph, "--workers=1", *JOB, "--initial-weights", run.path / "model.safetensors")
     command += ("--edge-label-columns=fraud", "--output", tmp_path / "tuned")
-    assert "--new-output-layer" in run_halograph(*command, exit_status=1).stderr
+    assert "pass --task" in run_halograph(*command, exit_status=1).stderr
+    run_halograph(*command, "--new-output-layer")

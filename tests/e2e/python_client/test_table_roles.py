@@ -204,6 +204,13 @@ def test_unnamed_index_of_dask_is_no_feature():
             "dataset", nodes=nodes, edges=ENDPOINTS, **{flag: ["__null_dask_index__"]}
         )
         assert dataset.feature_count == 1
+    selection = nodes.columns[1:]
+    assert (
+        halograph.prepare_parquet(
+            "dataset", nodes=nodes.assign(__index_level_0__=0), edges=ENDPOINTS, feature_columns=selection
+        ).feature_count
+        == 2
+    )
     nodes = NODES.rename(columns={"id": "__null_dask_index__"})
     dataset = halograph.prepare_parquet(
         "dataset", nodes=nodes, edges=ENDPOINTS, id_column="__null_dask_index__"
