@@ -427,6 +427,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [rollback-after-token-rotation](bugs/rollback-after-token-rotation.md) | A rollback after a rotation of the token dropped every user |
 | [rollback-outlasted-cancellation](bugs/rollback-outlasted-cancellation.md) | A cancellation during a long rollback lost the unsaved steps |
 | [rollback-reserved-within-start](bugs/rollback-reserved-within-start.md) | A job that could not leave its start reserved memory for a rollback |
+| [rollback-state-exceeded-checkpoint](bugs/rollback-state-exceeded-checkpoint.md) | A large model's rollback state did not fit in its checkpoint |
 | [row-index-beside-unsorted-nodes](bugs/row-index-beside-unsorted-nodes.md) | A table with only a row index was matched to other nodes |
 | [saved-weights-had-two-replicas](bugs/saved-weights-had-two-replicas.md) | The weights of a step that was just saved had only two replicas |
 | [score-column-of-other-rows](bugs/score-column-of-other-rows.md) | `predictions.csv` had other pairs' scores |

@@ -10,6 +10,7 @@
 #include "model/adam.h"
 #include "model/architecture.h"
 #include "training/guard_state_migration.h"
+#include "training/state_size.h"
 
 namespace halograph {
 namespace {
@@ -50,6 +51,16 @@ bool can_denoise_rows(const JobConfig& config) {
   return config.correction && config.layers == 3 && is_linear_in_neighbors(config);
 }
 
+// Why the model cannot have a speculative period, or empty.
+std::string describe_unsuitable_model(const ModelSpec& spec) {
+  if (!get_architecture(spec).tolerates_stale_rows) {
+    return "stale rows can cost this kind of model over a point of accuracy";
+  }
+  return bound_state_array_bytes(spec, /*is_speculative=*/true) > kMaxStateArrayBytes
+             ? "a checkpoint cannot hold this model and the state for a rollback"
+             : "";
+}
+
 std::string describe_slow_decrease(double min_decrease) {
   return fmt::format(
       "the model may be near a plateau, because the training loss now falls by less than {:.1f}% per quarter "
@@ -68,7 +79,7 @@ bool may_speculate(const ModelSpec& spec) {
   const JobConfig& config = spec.config;
   // The whitened optimizer has the shortest start.
   const OptimizerTraits traits = is_whitened(config) ? OptimizerTraits{} : make_adam(spec)->get_traits();
-  return may_stay_synchronous(config) && get_architecture(spec).tolerates_stale_rows &&
+  return may_stay_synchronous(config) && describe_unsuitable_model(spec).empty() &&
          config.steps >= get_synchronous_step_count(config, traits, {});
 }
 
@@ -79,7 +90,7 @@ AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& tra
       has_stale_rows_(has_stale_rows),
       is_enabled_(is_guard_enabled(spec.config)),
       may_stay_synchronous_(may_stay_synchronous(spec.config)),
-      tolerates_stale_rows_(get_architecture(spec).tolerates_stale_rows),
+      unsuitable_model_cause_(describe_unsuitable_model(spec)),
       corrects_drift_(spec.config.correction && traits.needs_delay_compensation),
       phase_count_(get_phase_count(spec.config)),
       rate_warmup_step_count_(spec.config.warmup_steps),
@@ -266,8 +277,8 @@ std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous,
 }
 
 std::string AccuracyPolicy::describe_missing_evidence(std::optional<EvaluatedLosses> losses) const {
-  if (!tolerates_stale_rows_) {
-    return "stale rows can cost this kind of model over a point of accuracy";
+  if (!unsuitable_model_cause_.empty()) {
+    return unsuitable_model_cause_;
   }
   // Unstable training amplifies stale rows and damping alike, and their effect on the accuracy has either
   // sign (journal/damping-costs-generalization.md).

@@ -111,7 +111,7 @@ class AccuracyPolicy {
   bool has_stale_rows_;
   bool is_enabled_;
   bool may_stay_synchronous_;
-  bool tolerates_stale_rows_;  // see Architecture
+  std::string unsuitable_model_cause_;  // empty if the model may speculate
   bool corrects_drift_;
   uint32_t phase_count_;
   Step rate_warmup_step_count_;  // config.warmup_steps

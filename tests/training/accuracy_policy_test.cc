@@ -314,6 +314,18 @@ TEST(SynchronousStartTest, ItEndsOnlyWithEveryKindOfEvidence) {
   }
 }
 
+TEST(SynchronousStartTest, ItNeverEndsIfACheckpointCannotHoldTheRollbackState) {
+  // These have 33 and 60 million weights.
+  const JobConfig storable = {.layers = 3, .hidden = 4000};
+  const JobConfig oversized = {.layers = 3, .hidden = 5500};
+  const Scenario scenario = observe_generalization(get_steady_loss);
+
+  EXPECT_THAT(run_configured_policy(130, scenario, storable).decisions,
+              ElementsAre(Pair(127, kReturnsToStale)));
+  EXPECT_THAT(run_configured_policy(130, scenario, oversized).decisions,
+              ElementsAre(Pair(_, HasSubstr("a checkpoint cannot hold this model"))));
+}
+
 TEST(ExchangeModeTest, ALossThatBecomesNegativeEndsStaleRowsDampingAndAveraging) {
   const PolicyRun run =
       run_configured_policy(400, observe_generalization([](Step step) {

@@ -14,8 +14,8 @@
 #include "coordinator/leader/worker_pool.h"
 #include "dataset/byte_source.h"
 #include "model/optimizer.h"
-#include "model/whitening_layout.h"
 #include "training/job_settings.h"
+#include "training/state_size.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -71,20 +71,14 @@ std::string resolve_allowed_path(std::string_view key, const std::filesystem::pa
   return require_path_below_roots(path, real_path, roots);
 }
 
-// A checkpoint's model state is one protobuf message.
 void require_storable_model(const ModelSpec& spec) {
-  constexpr uint64_t kMaxArrayBytes = (uint64_t{2} << 30) - (uint64_t{64} << 20);
-  // The weights and two moments; two versions of the best weights; the two arrays of weight averaging.
-  const bool has_averaging = is_whitened(spec.config) || (spec.config.guard && spec.config.staleness > 0);
-  const uint64_t array_count = spec.config.steps == 0 ? 3 : has_averaging ? 7 : 5;
-  const uint64_t byte_count =
-      sizeof(float) * (array_count * get_weight_count(spec) +
-                       (is_whitened(spec.config) ? WhiteningLayout(spec).preconditioner_size : 0));
-  if (byte_count > kMaxArrayBytes) {
+  const uint64_t byte_count = bound_state_array_bytes(spec, /*is_speculative=*/false);
+  if (byte_count > kMaxStateArrayBytes) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the model has {} weights, so its checkpoint would need {}, expected at most {}; use fewer "
                 "features or a smaller hidden width",
-                get_weight_count(spec), format_byte_count(byte_count), format_byte_count(kMaxArrayBytes));
+                get_weight_count(spec), format_byte_count(byte_count),
+                format_byte_count(kMaxStateArrayBytes));
   }
 }
 
