@@ -13,3 +13,5 @@ A run that this release resumed or fine-tuned from such a model counts as new, s
 **Cost.** A third column with another name than a weight's now needs `--weight-column`.
 
 **Test.** `test_names_after_numbered_endpoints_select_the_columns`.
+
+**Open.** The header `0.0,1.0,distance` still gives no names. `test_name_after_endpoints_numbered_as_floats_is_no_weight` is expected to fail.

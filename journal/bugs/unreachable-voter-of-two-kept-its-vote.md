@@ -11,3 +11,5 @@ The first version counted any waiting third. An independent test gave that one a
 **Cost.** One request per check while a coordinator waits to join. If only the leader's client and supervisor ports are blocked, it could still serve; replacing its member then stopped saves for 25 s in that test.
 
 **Test.** `VoterThatAnswersOnlyRaftIsReplaced` and `CoordinatorThatCannotWriteItsDirectoryLacksNoVoters`. Only the original case, which now serves after 79 s, has a sent status.
+
+**Open.** With a third coordinator on a full disk, a cut of all ports in one direction between the two voters can still stop all changes, as it did before this fix. `test_voter_that_cannot_connect_to_the_other_stops_no_change_beside_a_full_disk` failed in one of its two directions. Two runs of the original case recovered after 22 and 26 s.

@@ -1,4 +1,5 @@
 // Default jobs during their speculative period, which has the steps 129 to 384.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/support/error_matchers.h"
@@ -81,6 +82,22 @@ TEST_F(RollbackTest, AJobOnAPlateauContinuesWithTheWeightsOfSynchronousTraining)
   EXPECT_EQ(state.discarded_step_count(), kDecisionStep - 128);
   EXPECT_EQ(state.result_model(), proto::LAST_MODEL);
   EXPECT_FALSE(state.has_rollback_state());
+}
+
+// A state can be saved only between steps. See docs/known-issues.md.
+TEST_F(RollbackTest, NoStepRepeatsAllSpeculativePasses) {
+  std::vector<uint64_t> byte_counts;  // of the gradients, before each step
+  train_model(make_config(kDecisionStep + 2), [&](Trainer& trainer, Transport& transport) {
+    lower_interval_start_loss(trainer, transport);
+    if (transport.get_partition() == 0) {
+      byte_counts.push_back(transport.get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kAllReduce)]);
+    }
+  });
+  const auto get_step_bytes = [&](size_t step) { return byte_counts.at(step + 1) - byte_counts.at(step); };
+
+  const uint64_t pass_count = get_step_bytes(kDecisionStep) / get_step_bytes(100);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(pass_count, 10), "pass_count");
 }
 
 TEST_F(RollbackTest, RestoringAtEveryStepOrExtendingTheJobChangesNothing) {

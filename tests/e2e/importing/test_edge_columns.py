@@ -245,3 +245,11 @@ def test_names_after_numbered_endpoints_select_the_columns(prefix, tmp_path):
     assert import_graph(path, *flags, "--edge-label-columns=3").manifest["pair_count"] == len(rows)
     edges.assign(weight=edges.index + 0.5).to_csv(path, index=False)
     assert import_graph(path, *flags).edge_weight.max() == len(rows) - 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 0,1 counts as numbered endpoints")
+def test_name_after_endpoints_numbered_as_floats_is_no_weight(tmp_path):
+    path = tmp_path / "edges.csv"
+    rows = [(node, (node * 3 + 1) % 40, node + 0.5) for node in range(40)]
+    pd.DataFrame(rows, columns=[0.0, 1.0, "distance"]).to_csv(path, index=False)
+    assert import_graph(path, "--header=edges").edge_weight is None

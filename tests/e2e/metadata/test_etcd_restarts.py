@@ -8,6 +8,7 @@ import shutil
 
 import pytest
 from e2e_support import is_process_running, run_halograph, send_request, wait_until
+from e2e_support.disks import mount_tmpfs
 from e2e_support.store_faults import (
     add_firewall,
     back_up_directories,
@@ -212,6 +213,25 @@ def test_coordinator_that_opens_no_connection_is_omitted_from_a_restart(cluster)
     restart_processes(cluster, COORDINATORS[1:])
 
     wait_for_commit(cluster, [1, 2])
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=False, reason="docs/known-issues.md")
+@pytest.mark.parametrize("index", [0, 1])
+def test_voter_that_cannot_connect_to_the_other_stops_no_change_beside_a_full_disk(cluster, index, request):
+    rejoin_coordinator(cluster, COORDINATORS[index], group=FAULTY_GROUP_ID)
+    wait_for_members(cluster, COORDINATORS)
+    kill_processes(cluster, ["coordinator-2"])
+    mount_tmpfs(request, get_directory(cluster, "coordinator-2"), "50m")
+    cluster.restart_process("coordinator-2")
+    wait_for_members(cluster, COORDINATORS[:2])
+    other = cluster.config["coordinators"][1 - index]
+    ports = [str(port) for key, port in other.items() if key.endswith("_port")]
+
+    add_firewall("", f"meta skgid {FAULTY_GROUP_ID} tcp dport {{ {', '.join(ports)} }} drop;")
+
+    log_path = cluster.get_log_path(COORDINATORS[index])
+    wait_until(lambda: "no quorum" in log_path.read_text(), "the loss of the quorum", 40)
+    wait_for_commit(cluster, [0, 1], 60)
 
 
 def take_snapshot(cluster):
