@@ -1,5 +1,6 @@
 // A recovery does not repeat the workers, links or instruction sets with which the job cannot run.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -189,7 +190,8 @@ class WideCutTest : public FailedAttemptsTest {
   }
 
   bool is_cut(const std::string& first, const std::string& second) const {
-    return is_cut_present_ && (first < "a") != (second < "a");
+    return is_cut_present_ && (smaller_side_.find(first[0]) == std::string::npos) !=
+                                  (smaller_side_.find(second[0]) == std::string::npos);
   }
 
   void answer_probes() {
@@ -234,6 +236,7 @@ class WideCutTest : public FailedAttemptsTest {
     }
   }
 
+  std::string smaller_side_ = "0123456789";
   bool is_cut_present_ = true;
   Step step_ = 0;
 };
@@ -258,6 +261,19 @@ TEST_F(WideCutTest, JobThatCannotShrinkMovesToTheLargerSide) {
   submit_job(20, {.steps = 100'000, .rebalance = false});
   EXPECT_LT(run_until_connected(), 120);
   EXPECT_THAT(list_members(), testing::AllOf(testing::Each(testing::Ge("a")), testing::SizeIs(20)));
+}
+
+// Expected failure: see journal/bugs/job-stalls-beside-the-only-side-that-fits.md.
+TEST_F(WideCutTest, JobThatCannotShrinkMovesToTheOnlySideWithEnoughWorkers) {
+  submit_job(5, {.steps = 100'000, .rebalance = false});
+  submit_job(27, {.steps = 100'000, .rebalance = false}, "other");
+  smaller_side_ = "01xyz";
+  run_until_healthy([&] {
+    answer_probes();
+    return report_cut(smaller_side_);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_members(), testing::UnorderedElementsAre("0", "1", "x", "y", "z")),
+                          "list_members");
 }
 
 TEST_F(WideCutTest, JobForgetsACutWhoseEndIsLost) {
