@@ -305,6 +305,10 @@ Continuation continue_from_checkpoint(const ModelSpec& spec, proto::ModelState& 
 
 Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, proto::ModelState& state) {
   *state.mutable_applied_settings() = make_applied_settings(spec.config);
+  if (has_speculative_steps(state)) {
+    // record_result_model overwrites the state's own settings, even if a resumption took no step.
+    *state.mutable_rollback_state()->mutable_applied_settings() = state.applied_settings();
+  }
   ContinuationFacts facts = collect_facts(spec, state);
   if (has_replay_ended) {
     facts.replay_phase = ReplayPhase::kEnded;

@@ -273,10 +273,13 @@ class PartitionTrainer final : public Trainer {
   // Returns the parameters that synchronous training has at the current step. The passes are not traced.
   // `evaluations` may be null, and receives those that early stopping needs.
   proto::ModelState repeat_speculative_steps(std::vector<Metrics>* evaluations) {
-    // A resumption may have changed these.
+    // A resumption may have changed these. rollback_state has them from the first speculative step on.
+    const proto::AppliedSettings& settings = state_.rollback_state().has_applied_settings()
+                                                 ? state_.rollback_state().applied_settings()
+                                                 : state_.applied_settings();
     ModelSpec applied_spec = spec_;
-    applied_spec.config.learning_rate = state_.applied_settings().learning_rate();
-    applied_spec.config.steps = state_.applied_settings().steps();
+    applied_spec.config.learning_rate = settings.learning_rate();
+    applied_spec.config.steps = settings.steps();
     const std::unique_ptr<Optimizer> optimizer = make_optimizer(applied_spec, pool_);
     WeightUpdater updater(spec_, *optimizer, state_.rollback_state());
     for (Step step = state_.rollback_state().step(); step < state_.step(); ++step) {

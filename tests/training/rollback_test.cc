@@ -232,5 +232,42 @@ TEST_F(RollbackTest, AMalformedRollbackStateIsRefusedAtTheRestore) {
   expect_refusal(rollback_state, "rollback_state has step=-1");
 }
 
+TEST_F(RollbackTest, ACosineJobShortenedToItsSavedStepRollsBackAtTheOriginalLearningRates) {
+  const auto shorten_and_extend_job = [&](int64_t staleness) {
+    JobConfig config = make_config(1'000);
+    config.learning_rate_schedule = "cosine";
+    config.staleness = staleness;
+    proto::ModelState state;
+    train_model(config, [&](Trainer& trainer, Transport& transport) {
+      if (trainer.get_model_state().step() == 149 && transport.get_partition() == 0) {
+        state.ParseFromString(trainer.serialize_model_state());
+      }
+    });
+    for (const Step step_count : {149, 160}) {
+      config.steps = step_count;
+      const Bytes model_state = serialize_message(state);
+      const PartitionMap map = graph_.make_partition_map(kPartitionCount);
+      run_partitions_in_memory(map.partition_count, [&](Transport& transport) {
+        ThreadPool pool(1);
+        const auto trainer =
+            make_trainer({resolve_job_config(config, 1), map}, graph_.get_info(),
+                         graph_.read_partition(map, transport.get_partition()), transport, pool);
+        trainer->start_generation(transport, 2, model_state, {});
+        while (!trainer->is_finished()) {
+          trainer->run_step({});
+        }
+        trainer->compute_results();
+        if (transport.get_partition() == 0) {
+          state.ParseFromString(trainer->serialize_model_state());
+        }
+      });
+    }
+    return state;
+  };
+  const proto::ModelState state = shorten_and_extend_job(8);
+  EXPECT_EQ(state.discarded_step_count(), 149 - 128);
+  EXPECT_TRUE(state.weights() == shorten_and_extend_job(0).weights());
+}
+
 }  // namespace
 }  // namespace halograph
