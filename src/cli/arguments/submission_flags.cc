@@ -219,15 +219,18 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   options.may_list_negatives = options.is_fine_tuning && may_have_listed_negatives(training);
   // A captured model of nodes may become the encoder of an edge task.
   const bool may_get_decoder = is_captured(submission.config) && training.pair_count == 0;
-  const std::vector<std::string>& edge_labels = options.import_options.tables.edge_label_columns;
-  const bool has_other_labels = training.is_link_prediction && !edge_labels.empty() &&
-                                edge_labels[0] != "none" &&
-                                edge_labels[0] != training.preparation.link_label_column;
-  if (has_other_labels && options.is_fine_tuning && !has_new_output_layer_ && !options.task) {
-    throw_error(
-        ErrorCode::kInvalidArgument,
-        "--initial-weights predict links, and --edge-label-columns may mark links or label another task; "
-        "pass --task link-prediction, or another --task, with --new-output-layer for other outputs");
+  TableOptions& tables = options.import_options.tables;
+  const std::vector<std::string>& edge_labels = tables.edge_label_columns;
+  const bool has_other_edge_labels = !edge_labels.empty() && edge_labels[0] != "none" &&
+                                     edge_labels[0] != training.preparation.link_label_column;
+  const bool has_node_labels =
+      !tables.label_columns.empty() && tables.label_columns[0] != "none" && !tables.selects_pair_targets();
+  if (training.is_link_prediction && (has_other_edge_labels || has_node_labels) && options.is_fine_tuning &&
+      !has_new_output_layer_ && !options.task) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "--initial-weights predict links, and {} label another task; "
+                "pass --task link-prediction, or another --task, with --new-output-layer for other outputs",
+                has_node_labels ? "--label-columns may" : "--edge-label-columns may mark links or");
   }
   if (!options.is_fine_tuning || (!has_new_output_layer_ && !may_get_decoder)) {
     imply_task(training, options);
@@ -235,11 +238,11 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   if (has_new_output_layer_) {
     options.model_class_names.clear();
   }
-  TableOptions& tables = options.import_options.tables;
   if (options.is_fine_tuning &&
       (has_new_output_layer_ ||
        (may_get_decoder && (options.import_options.is_link_prediction || tables.selects_pair_targets())))) {
     tables.model_missing_label.clear();
+    options.model_class_names.clear();
   }
   // The columns may hold other quantities than the model's.
   if (allows_mismatch_) {
@@ -301,7 +304,7 @@ JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, D
   view_config.standardize =
       parse_job_config({{"standardize", settings.value("standardize", nlohmann::json("auto"))}}).standardize;
   const DatasetInfo graph = view_dataset_info(view_config, dataset);
-  if (has_new_output_layer_) {
+  if (has_new_output_layer_ || (training.feature_count > 0 && !has_same_target_kind(training, dataset))) {
     training.standardization.targets = graph.standardization.targets;
   }
   // A captured module is the encoder alone, so it gets a decoder unless its weights have one.

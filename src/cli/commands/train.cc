@@ -83,8 +83,9 @@ class TrainingRun {
     // The settings are compared first by themselves, because preparing the input may take minutes.
     bool continues =
         !settings_.empty() && can_continue_run(describe_known_settings(submission, flags_.submission));
-    const nlohmann::json settings = attach_dataset(
-        submission, make_dataset(submission, continues && (state_.has_unfinished_job() || keeps_results)));
+    const bool may_continue_run = continues && (state_.has_unfinished_job() || keeps_results);
+    const Submission original_submission = submission;
+    nlohmann::json settings = attach_dataset(submission, make_dataset(submission, may_continue_run));
     nlohmann::json compared_settings = settings;
     if ((state_.has_unfinished_job() || awaits_best_export) && has_replaced_initial_weights()) {
       compared_settings.erase(kInitialWeightsKey);
@@ -105,6 +106,11 @@ class TrainingRun {
       request_learning_rate(settings.at(kLearningRateKey));
       run_job(submission);
     } else {
+      // The dataset may have the input rules of the earlier run, which do not apply to a new one.
+      if (may_continue_run && !flags_.input.is_prepared()) {
+        submission = original_submission;
+        settings = attach_dataset(submission, make_dataset(submission, /*may_continue_run=*/false));
+      }
       begin_new_run(settings);
       run_job(submission);
     }

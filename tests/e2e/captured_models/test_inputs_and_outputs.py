@@ -6,7 +6,7 @@ import halograph
 import numpy as np
 import pytest
 from e2e_support import RunDirectory, run_halograph
-from e2e_support.tables import EDGES, write_rows, write_tables
+from e2e_support.tables import EDGES, NODE_IDS, write_rows, write_tables
 
 torch = pytest.importorskip("torch")
 geometric = pytest.importorskip("torch_geometric")
@@ -244,3 +244,38 @@ def test_new_decoder_of_a_node_model_has_the_classes_of_the_edges(tmp_path):
     flags += ("--edge-label-columns=fraud", "--initial-weights=nodes/model.safetensors")
     run_halograph("train", graph, *flags, "--output=edges")
     assert RunDirectory(tmp_path / "edges").read_array("scores").shape[1] == 2
+
+
+def train_edges_after_nodes(directory, node_labels, edge_labels, output_count, *node_flags):
+    """Returns the run of an edge task whose encoder is a captured model of nodes. The labels are repeated."""
+    graph = write_tables(directory / "graph", label=np.resize(node_labels, len(NODE_IDS)))
+    data = geometric.data.Data(FEATURES[:, :2], EDGE_INDEX)
+    model = halograph.export_model(geometric.nn.GraphSAGE(2, output_count, 1), data, "model")
+    command = ("train", graph, "--workers=1", "--steps=1", "--scores", "--model", model)
+    run_halograph(*command, *node_flags, "--output=nodes")
+    rows = [(*edge, edge_labels[sum(edge) % len(edge_labels)]) for edge in EDGES]
+    write_rows(graph / "edges.csv", "source,target,outcome", rows)
+    command += ("--edge-label-columns=outcome", "--initial-weights=nodes/model.safetensors")
+    run_halograph(*command, "--output=edges")
+    return RunDirectory(directory / "edges")
+
+
+@pytest.mark.parametrize(
+    ("node_labels", "edge_labels", "task", "output_count"),
+    [
+        (["1", "2", "3+"], [-0.7, 0.1, 1.3, 2.5], "regression", 1),
+        (["bot", "fraud", "legit"], ["fraud", "legit"], "multiclass", 2),
+    ],
+)
+def test_new_decoder_ignores_the_class_names_of_the_nodes(
+    node_labels, edge_labels, task, output_count, tmp_path
+):
+    run = train_edges_after_nodes(tmp_path, node_labels, edge_labels, 3, "--text-labels")
+    info = run.read_summary()["dataset_info"]
+    assert (info["task"], info["output_count"]) == (task, output_count)
+
+
+def test_new_decoder_ignores_the_target_units_of_the_nodes(tmp_path):
+    prices = 300000.5 + 500 * NODE_IDS
+    run = train_edges_after_nodes(tmp_path, prices, [18.5, 20.1, 22.3], 1, "--standardize=on")
+    assert run.read_summary()["test_rmse"] < 100

@@ -12,12 +12,14 @@ JOB_FLAGS = ("--workers=1", "--steps=1", "--hidden=8")
 SPLIT_NAMES = ["train", "train", "valid", "test"]
 # Links and negatives alike have the lower ID first, so the direction reveals no label.
 ASCENDING_PAIRS = [(row, row + 5, int(row % 3 > 0), SPLIT_NAMES[row % 4]) for row in range(600)]
+# Of the dataset that release 0.4.0 prepared.
+ASCENDING_CHECKSUM = "dc1872409c37ce9cdefae9e96f6f27b6"
 
 
 @pytest.mark.parametrize(
     ("rows", "checksum"),
     [
-        (ASCENDING_PAIRS, "dc1872409c37ce9cdefae9e96f6f27b6"),
+        (ASCENDING_PAIRS, ASCENDING_CHECKSUM),
         ([*ASCENDING_PAIRS, (0, 5, 0, "test")], "d425c78e1b943fce1c50cb553828ed60"),
     ],
     ids=["ascending", "repeated_negative"],
@@ -191,3 +193,23 @@ def test_run_of_this_release_is_not_continued_under_the_earlier_rules(tmp_path):
     path = tmp_path / "run/.halograph/settings.json"
     path.write_text(json.dumps(json.loads(path.read_text()) | {"release": "0.4.0"}))
     assert "already finished" in run_halograph(*command).stderr
+
+
+def test_run_that_overwrites_an_unfinished_one_has_the_current_rules(tmp_path):
+    write_rows(tmp_path / "edges.csv", "source,target,label,split", ASCENDING_PAIRS)
+    command = ["train", tmp_path / "edges.csv", "--task=link-prediction", "--undirected", *JOB_FLAGS]
+    command += ["--output", tmp_path / "run"]
+    # This file blocks the export, so the run stays unfinished.
+    blocking_file = tmp_path / "run/.halograph-staging"
+    blocking_file.parent.mkdir()
+    blocking_file.touch()
+    assert run_halograph(*command, exit_status=None).returncode != 0
+    blocking_file.unlink()
+    path = tmp_path / "run/.halograph/settings.json"
+    settings = json.loads(path.read_text())
+    (key,) = (key for key in settings if "dataset" in key and "checksum" in key)
+    # After a change of the learning rate, --overwrite begins a new run although the settings match.
+    changes = {key: ASCENDING_CHECKSUM, "release": "0.4.0", "has_changed_learning_rate": True}
+    path.write_text(json.dumps(settings | changes))
+    run_halograph(*command, "--overwrite")
+    assert json.loads(path.read_text())[key] == settings[key]

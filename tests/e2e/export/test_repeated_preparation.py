@@ -269,3 +269,14 @@ def test_link_model_implies_no_task_for_other_edge_labels(tmp_path):
     command += ("--edge-label-columns=fraud", "--output", tmp_path / "tuned")
     assert "pass --task" in run_halograph(*command, exit_status=1).stderr
     run_halograph(*command, "--new-output-layer")
+
+
+def test_link_model_implies_no_task_for_node_labels(tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    run = train_graph(graph, tmp_path / "run", 1, *JOB, "--task=link-prediction")
+    command = ("train", graph, "--workers=1", *JOB, "--initial-weights", run.path / "model.safetensors")
+    command += ("--label-columns=label", "--output")
+    assert "pass --task" in run_halograph(*command, tmp_path / "nodes", exit_status=1).stderr
+    run_halograph(*command, tmp_path / "nodes", "--new-output-layer")
+    assert "pair_count" not in RunDirectory(tmp_path / "nodes").read_summary()["dataset_info"]
+    run_halograph(*command, tmp_path / "links", "--task=link-prediction")
