@@ -272,6 +272,8 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [duplicate-node-ids-in-layout](bugs/duplicate-node-ids-in-layout.md) | `prepare` accepted a repeated line in `node_ids.txt` |
 | [earlier-run-refused-by-new-input-rules](bugs/earlier-run-refused-by-new-input-rules.md) | A run of 0.4.0 did not resume under the new rules for input |
 | [early-stopping-counted-discarded-steps](bugs/early-stopping-counted-discarded-steps.md) | Early stopping counted discarded steps, and ended a job 50 points behind |
+| [edge-decoder-got-node-classes](bugs/edge-decoder-got-node-classes.md) | A new edge decoder got the class count of its captured node model |
+| [edge-decoder-got-node-names-and-units](bugs/edge-decoder-got-node-names-and-units.md) | A new edge decoder got the class names and target units of its captured node model |
 | [edge-feature-mean-depends-on-order](bugs/edge-feature-mean-depends-on-order.md) | A dataset's checksum depended on the order of its edges |
 | [edge-masks-ignored-in-link-prediction](bugs/edge-masks-ignored-in-link-prediction.md) | Link prediction replaced the masks of an edge list with a drawn split |
 | [embeddings-are-edge-features](bugs/embeddings-are-edge-features.md) | The embeddings of a captured GAT were means of its edge features |
@@ -314,6 +316,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [interrupted-export-best-trained-again](bugs/interrupted-export-best-trained-again.md) | After an interrupted `--export-best`, `train --overwrite` trained again |
 | [interruption-dropped-statistics](bugs/interruption-dropped-statistics.md) | After an interruption, the summary counted only the last part of the job |
 | [job-retries-machine-without-data-file](bugs/job-retries-machine-without-data-file.md) | A job kept retrying the one machine that still could not read a data file |
+| [job-stalls-beside-the-only-side-that-fits](bugs/job-stalls-beside-the-only-side-that-fits.md) | After a cut, a job stalls although one side has enough workers |
 | [job-succeeded-without-results](bugs/job-succeeded-without-results.md) | A job succeeded although the leader knew that its results were lost |
 | [late-instability-missed-accuracy](bugs/late-instability-missed-accuracy.md) | Training that became unstable after the start missed by several points |
 | [late-plateau-missed-accuracy](bugs/late-plateau-missed-accuracy.md) | A plateau or a steep rise after the start cost up to 44 points |
@@ -325,6 +328,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [limits-of-the-restart-rule](bugs/limits-of-the-restart-rule.md) | Three losses and outages that no restart rule can prevent (open) |
 | [link-direction-leak-in-symmetric-list](bugs/link-direction-leak-in-symmetric-list.md) | The direction of a pair still revealed its label in a partly symmetric list |
 | [link-direction-reveals-label](bugs/link-direction-reveals-label.md) | The order of an undirected link's endpoints revealed its label |
+| [link-model-ignored-node-labels](bugs/link-model-ignored-node-labels.md) | Fine-tuning a link model ignored `--label-columns` |
 | [link-outage-left-wrong-address](bugs/link-outage-left-wrong-address.md) | After a network outage, workers kept the address of another interface |
 | [link-splits-joined-unchecked](bugs/link-splits-joined-unchecked.md) | The results of `RandomLinkSplit` were joined with wrong labels and weights |
 | [load-model-cloned-every-function](bugs/load-model-cloned-every-function.md) | `load_model` gave the copy of an encoder clones of all its functions |
@@ -377,6 +381,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [outbound-firewall-prevents-etcd-restart](bugs/outbound-firewall-prevents-etcd-restart.md) | A coordinator that cannot open connections kept two healthy ones from restarting |
 | [outdated-dataset-on-all-participants](bugs/outdated-dataset-on-all-participants.md) | A job succeeded on an outdated copy of its dataset |
 | [overloaded-host-silences-workers](bugs/overloaded-host-silences-workers.md) | Workers fall silent on an overloaded host (open) |
+| [overwriting-run-kept-earlier-input-rules](bugs/overwriting-run-kept-earlier-input-rules.md) | A run that overwrote an unfinished one kept its input rules |
 | [pair-array-rows-follow-sorted-ids](bugs/pair-array-rows-follow-sorted-ids.md) | An array of pairs indexed the sorted IDs instead of the node table |
 | [pair-features-exceed-memory-limit](bugs/pair-features-exceed-memory-limit.md) | `prepare` exceeded `--memory-limit` when many pairs copied the features of few edges |
 | [pair-features-get-other-mean](bugs/pair-features-get-other-mean.md) | `predict --pairs` filled a missing pair feature with the dataset's mean |
@@ -438,6 +443,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [set-up-log-of-wide-features](bugs/set-up-log-of-wide-features.md) | A synchronous job with wide features needed more memory than in 0.3.0 |
 | [shared-activation-refused-as-encoder](bugs/shared-activation-refused-as-encoder.md) | `load_model` refused an encoder whose activation is a default argument or a global |
 | [shared-crash-discards-victims-steps](bugs/shared-crash-discards-victims-steps.md) | One crash made a job of a lower priority lose its survivors' steps |
+| [shortened-cosine-job-rolled-back-at-other-rates](bugs/shortened-cosine-job-rolled-back-at-other-rates.md) | A shortened cosine job rolled back at learning rates that it never had |
 | [shrunk-job-never-grows-back](bugs/shrunk-job-never-grows-back.md) | A shrunk job never grew back if memory was tight |
 | [shutdown-in-last-step-deadlocked](bugs/shutdown-in-last-step-deadlocked.md) | SIGTERM during the last step hung the job |
 | [shutdown-lost-steps-silently](bugs/shutdown-lost-steps-silently.md) | A shutdown gave up unsaved steps without a warning |
@@ -445,6 +451,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [sigterm-after-a-saved-step-lost-the-next](bugs/sigterm-after-a-saved-step-lost-the-next.md) | SIGTERM just after a saved step lost the next one |
 | [silent-holder-blocked-restore](bugs/silent-holder-blocked-restore.md) | One holder that sent nothing blocked a restore |
 | [silent-member-blamed-on-disks](bugs/silent-member-blamed-on-disks.md) | A paused worker was reported as a fault of the disks |
+| [simulation-seed-reached-cpu-limit](bugs/simulation-seed-reached-cpu-limit.md) | A simulation seed reached its limit of CPU time |
 | [single-class-dataset-taken-for-class-zero](bugs/single-class-dataset-taken-for-class-zero.md) | A dataset of one text class was scored and fine-tuned as class 0 |
 | [single-class-scored-as-class-zero](bugs/single-class-scored-as-class-zero.md) | `predict` scored labels of a single text class as the model's class 0 |
 | [slow-etcd-prevented-elections](bugs/slow-etcd-prevented-elections.md) | No leader was elected while etcd's disks were slow |
