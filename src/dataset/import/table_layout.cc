@@ -255,11 +255,11 @@ bool starts_with_column_numbers(std::span<const Fields> rows) {
   return true;
 }
 
-// Whether the header rows[0] is such as 0,1,distance.
-bool has_unnamed_endpoints(std::span<const Fields> rows, const TableFormat& format) {
+// Whether `header` is such as 0,1,distance or 1.0,2.0,distance.
+bool has_unnamed_endpoints(const Fields& header, const TableFormat& format) {
   return (format.role == "edges" || format.role == "pairs") && !format.accepts_ambiguous_input &&
-         !format.ignores_names_after_numbers && count_used_fields(rows[0]) > 2 && !is_number(rows[0][2]) &&
-         starts_with_column_numbers(rows);
+         !format.ignores_names_after_numbers && count_used_fields(header) > 2 && is_number(header[0]) &&
+         is_number(header[1]) && !is_number(header[2]);
 }
 
 // As ClickHouse, SQL databases and data frames spell them, with any parameters.
@@ -441,7 +441,7 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
     // Numbers say nothing about the columns, so a table with such a header is treated as one without.
     if (!starts_with_number(rows[0]) || is_known_header(rows[0], format)) {
       layout.column_names.assign(rows[0].begin(), rows[0].begin() + count_used_fields(rows[0]));
-    } else if (has_unnamed_endpoints(rows, format)) {
+    } else if (has_unnamed_endpoints(rows[0], format)) {
       layout.has_unnamed_endpoints = true;
       // A number as a name would also match a position and a node ID.
       layout.column_names = {"column 1", "column 2"};

@@ -247,9 +247,12 @@ def test_names_after_numbered_endpoints_select_the_columns(prefix, tmp_path):
     assert import_graph(path, *flags).edge_weight.max() == len(rows) - 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 0,1 counts as numbered endpoints")
-def test_name_after_endpoints_numbered_as_floats_is_no_weight(tmp_path):
+@pytest.mark.parametrize("endpoint_names", [(0.0, 1.0), (1, 2), (1, 0)])
+def test_name_after_other_numbers_than_0_and_1_selects_the_column(endpoint_names, tmp_path):
     path = tmp_path / "edges.csv"
     rows = [(node, (node * 3 + 1) % 40, node + 0.5) for node in range(40)]
-    pd.DataFrame(rows, columns=[0.0, 1.0, "distance"]).to_csv(path, index=False)
-    assert import_graph(path, "--header=edges").edge_weight is None
+    pd.DataFrame(rows, columns=[*endpoint_names, "distance"]).to_csv(path, index=False)
+    stored = import_graph(path, "--header=edges")
+    assert stored.edge_weight is None
+    assert set(map(tuple, stored.edge_index.T.tolist())) == {row[:2] for row in rows}
+    assert import_graph(path, "--header=edges", "--weight-column=distance").edge_weight.max() == 39.5
