@@ -45,6 +45,7 @@ constexpr const char* kPairCountKey = "pair_count";
 constexpr const char* kPairFeatureCountKey = "pair_feature_count";
 constexpr const char* kLinkPredictionKey = "is_link_prediction";
 constexpr const char* kTrainingNegativesKey = "has_training_negatives";
+constexpr const char* kNegativeEdgeWeightsKey = "has_negative_edge_weights";
 constexpr const char* kSampleWeightsKey = "has_sample_weights";
 // An object with the keys below. It is part of kFeatureNameHashesKey, which `checksum` does not cover.
 constexpr const char* kPreparationKey = "preparation";
@@ -290,6 +291,9 @@ void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object
     object[kLinkPredictionKey] = info.is_link_prediction;
     object[kTrainingNegativesKey] = info.has_training_negatives;
   }
+  if (info.has_negative_edge_weights) {
+    object[kNegativeEdgeWeightsKey] = true;
+  }
   if (info.has_sample_weights) {
     object[kSampleWeightsKey] = true;
   }
@@ -313,6 +317,7 @@ void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info)
     object.at(kLinkPredictionKey).get_to(info.is_link_prediction);
     object.at(kTrainingNegativesKey).get_to(info.has_training_negatives);
   }
+  info.has_negative_edge_weights = object.value(kNegativeEdgeWeightsKey, false);
   info.has_sample_weights = object.value(kSampleWeightsKey, false);
   info.edge_feature_name_hashes = object.value(kEdgeFeatureNameHashesKey, FeatureNameHashes());
   if (object.contains(kStandardizationKey)) {

@@ -78,6 +78,7 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
   options.import_options.tables.ignores_names_after_numbers =
       training.feature_count > 0 && !training.preparation.has_added_reverse_edges.has_value();
   options.keeps_unit_weights = training.has_edge_weights;
+  options.allows_negative_weights |= training.has_negative_edge_weights;
   options.rules = training.preparation.rules;
   // Any other split would call some of the model's training nodes test nodes.
   options.seed = training.split_seed.value_or(options.seed);

@@ -17,6 +17,14 @@ def write_unequal_reverse_edge(directory):
     return directory
 
 
+def write_negative_weights(directory):
+    write_tables(directory)
+    write_rows(
+        directory / "edges.csv", "source,target,weight", [(*edge, edge[0] % 3 - 1.5) for edge in EDGES]
+    )
+    return directory
+
+
 def write_missing_values(directory):
     return write_tables(directory, speed=np.where(NODE_IDS % 3 == 0, "", (FEATURES[:, 0] + 2).astype(str)))
 
@@ -27,6 +35,7 @@ def write_missing_values(directory):
         (write_tables, "--undirected"),
         (write_unequal_reverse_edge, "--undirected"),
         (write_missing_values, "--missing-features=zero"),
+        (write_negative_weights, "--allow-negative-weights"),
     ],
 )
 def test_predict_and_initial_weights_repeat_a_flag_of_training(write_graph, flag, tmp_path):
@@ -41,6 +50,27 @@ def test_predict_and_initial_weights_repeat_a_flag_of_training(write_graph, flag
 
     np.testing.assert_allclose(predicted.read_array("scores"), run.read_array("scores"), atol=1e-4)
     assert tuned.read_summary()["dataset_checksum"] == run.read_summary()["dataset_checksum"]
+
+
+def test_predict_refuses_negative_weights_that_training_lacked(tmp_path):
+    graph = write_unequal_reverse_edge(tmp_path / "graph")
+    run = train_graph(graph, tmp_path / "run", 1, *JOB, "--allow-negative-weights")
+    command = ("predict", run.path, write_negative_weights(tmp_path / "signed"), "--output", tmp_path / "out")
+    assert "--allow-negative-weights" in run_halograph(*command, exit_status=1).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the feature has a default name of labels")
+def test_predict_without_labels_keeps_a_feature_named_class(tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    rows = [(node, FEATURES[node, 0], node % 5 / 2, LABELS[node]) for node in NODE_IDS]
+    write_rows(graph / "nodes.csv", "id,speed,class,state", rows)
+    run = train_graph(graph, tmp_path / "run", 1, *JOB, "--label-columns=state")
+    write_rows(graph / "nodes.csv", "id,speed,class", [row[:3] for row in rows])
+
+    predicted = RunDirectory(tmp_path / "predicted")
+    run_halograph("predict", run.path, graph, "--scores", "--output", predicted.path)
+
+    np.testing.assert_allclose(predicted.read_array("scores"), run.read_array("scores"), atol=1e-4)
 
 
 def test_predict_refuses_a_dataset_without_the_reverse_edges_of_training(tmp_path):
