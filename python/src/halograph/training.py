@@ -144,7 +144,7 @@ def predict_pairs(
 
         from .pair_tables import PairTargets, write_pair_table
         from .parquet_table import translate_locations
-        from .table_parts import open_parts
+        from .table_parts import find_column_types, open_parts
 
         path = directory / "pairs.columns"
         parts = open_parts(pairs, "pairs", not options.get("skip_part_checks"))
@@ -153,10 +153,14 @@ def predict_pairs(
             options.pop("edge_split_column", None),
             options.pop("sample_weight_column", None),
             default_roles=(),
+            ignored_names=find_column_types(parts),
         )
         table, flags = write_pair_table(
             parts, path, pair_columns, list_columns(pair_feature_columns), targets
         )
+        if not pair_columns:
+            # The dataset's edges may have had `destination` as their source, which only the binary knows.
+            del flags["pair_columns"]
         with translate_input_errors(lambda message: translate_locations(message, {path: table})):
             return run_prediction(**flags)
 

@@ -468,6 +468,12 @@ EdgeTable open_pair_table(const TableOptions& options, EdgeConventions conventio
   }
   if (!has_selectors) {
     selectors = match_edge_endpoints(table, conventions, options);
+    // These defaults of the Python package precede the other default names, such as a label `target`.
+    const std::array<std::string, 2> default_selectors = find_named_columns(table, {"source", "destination"});
+    if (table.is_column_file() && (selectors[0] + selectors[1]).empty() &&
+        std::ranges::count(default_selectors, "") == 0) {
+      selectors = default_selectors;
+    }
   }
   pairs.feature_columns = select_columns(table, "--pair-feature-columns", options.pair_feature_columns);
   for (const Vocabulary& vocabulary :

@@ -319,3 +319,24 @@ def test_prediction_reads_string_labels_as_training_did(classes):
     results = halograph.predict_pairs(run, dataset, "scored", pairs=pairs, edge_label_columns="sign")
     expected = np.mean(results.read_predictions() == np.arange(EDGE_COUNT) % 3)
     assert results.read_summary()["labeled_accuracy"] == pytest.approx(expected)
+
+
+def test_unused_column_does_not_change_the_direction_of_predicted_pairs():
+    edges = ENDPOINTS.assign(rise=np.arange(EDGE_COUNT) / 7)
+    endpoints = {"source_column": "destination", "destination_column": "source"}
+    dataset = halograph.prepare_parquet(
+        "dataset", nodes=NODES, edges=edges, edge_label_columns="rise", **endpoints
+    )
+    run = halograph.train_model(dataset, "run", workers=1, hidden=8, steps=2)
+    results = halograph.predict_pairs(run, dataset, "scored", pairs=ENDPOINTS.assign(comment="road", start=1))
+    assert_array_equal(results.read_pair_ids(), run.read_pair_ids())
+
+
+def test_predicted_pairs_may_have_a_label_named_target():
+    labels = np.arange(EDGE_COUNT) / 7
+    arrays = {"edge_index": EDGES, "edge_label_index": EDGES, "edge_labels": labels}
+    dataset = halograph.prepare_arrays("dataset", features=NODES[["size"]].to_numpy(), **arrays)
+    run = halograph.train_model(dataset, "run", workers=1, hidden=8, steps=2)
+    pairs = ENDPOINTS.assign(target=labels)
+    results = halograph.predict_pairs(run, dataset, "scored", pairs=pairs, edge_label_columns="target")
+    assert_array_equal(results.read_pair_ids(), run.read_pair_ids())
