@@ -8,7 +8,9 @@
 
 Testing the sample graph's scores was rejected, because small logits are often within [0, 1] too. A refusal would have met a common model, and the runs of 0.4.0.
 
-**Limit.** The bounds are conservative. A probability that they cannot prove, or a log-probability, still has the threshold 0.
+A second independent test found that a clamped ReLU, and a sigmoid that `APPNP` propagates, still had the threshold 0. The bounds now cover ReLU and the square root of GCN's normalization.
+
+**Open.** The bounds are conservative. A probability that they cannot prove, or a log-probability, still has the threshold 0. That includes `softplus`: a bound for the logarithm does not suffice, because the program selects between the input, a power series and a logarithm, and each branch is positive only under its condition. The test's case `softplus` is expected to fail.
 
 **Cost.** Two logarithms per evaluated label of such a model.
 

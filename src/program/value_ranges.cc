@@ -1,6 +1,7 @@
 #include "program/value_ranges.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 namespace halograph::program {
@@ -67,6 +68,13 @@ Range compute_range(const ValueGraph& graph, const Value& value, std::span<const
       return {-1, 1};
     case Opcode::kExp:
       return {.minimum = kMinPositiveValue};
+    case Opcode::kSqrt:
+      return enclose_bounds(
+          {std::sqrt(std::max(get_input(0).minimum, 0.0)), std::sqrt(std::max(get_input(0).maximum, 0.0))});
+    case Opcode::kLeakyRelu:
+      return value.attributes[0] == 0
+                 ? Range{std::max(get_input(0).minimum, 0.0), std::max(get_input(0).maximum, 0.0)}
+                 : Range();
     case Opcode::kAdd:
       return combine_inputs(std::plus());
     case Opcode::kSubtract:
