@@ -20,13 +20,20 @@ void validate_index_inputs(const ModelSpec& spec, const LocalGraph& graph) {
     const std::span<const float> values = is_of_nodes ? graph.features : graph.edge_features;
     const size_t width = is_of_nodes ? spec.feature_count : spec.edge_feature_count;
     for (size_t offset = input.column; input.column < width && offset < values.size(); offset += width) {
-      // A negative index is valid in PyTorch, and its result may be masked.
-      if (const float value = values[offset];
-          value != std::floor(value) || value >= static_cast<float>(input.entry_count)) {
+      const float value = values[offset];
+      if (value != std::floor(value) || value >= static_cast<float>(input.entry_count)) {
         throw_error(
             ErrorCode::kInvalidArgument,
             "the captured model looks up column {} of {} in a table of {} entries, but it has the value {}; "
             "expected an index that neither --standardize nor --missing-features has changed",
+            input.column, is_of_nodes ? "x" : "edge_attr", input.entry_count, value);
+      }
+      if (value < 0 && input.selects_entry && !input.may_be_masked) {
+        throw_error(
+            ErrorCode::kInvalidArgument,
+            "the captured model looks up column {0} of {1} in a table of {2} entries, but it has the "
+            "negative value {3}; to count from the end, index with torch.where(index < 0, index + {2}, "
+            "index), and for zeros, multiply the entry by index >= 0",
             input.column, is_of_nodes ? "x" : "edge_attr", input.entry_count, value);
       }
     }

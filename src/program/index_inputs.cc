@@ -1,13 +1,43 @@
 #include "program/index_inputs.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <set>
 
 namespace halograph::program {
+namespace {
+
+ValueId skip_view(const ValueGraph& graph, ValueId id) {
+  return graph[id].opcode == Opcode::kView ? graph[id].inputs[0] : id;
+}
+
+// Whether a value other than the `lookup_values` compares, selects or scales by a function of the dataset's
+// columns alone. Every mask such as `index >= 0` needs one.
+bool may_have_mask(const ValueGraph& graph, const std::set<ValueId>& lookup_values) {
+  constexpr std::array kColumnOpcodes = {Opcode::kFeatures, Opcode::kEdgeFeatures, Opcode::kEdgeWeights};
+  constexpr std::array kMaskOpcodes = {Opcode::kGreater, Opcode::kEqual, Opcode::kSelect, Opcode::kMultiply,
+                                       Opcode::kDivide};
+  std::vector<bool> is_column_function(graph.get_value_count());
+  for (ValueId id = 0; id < graph.get_value_count(); ++id) {
+    const Value& value = graph[id];
+    const bool reads_columns =
+        std::ranges::any_of(value.inputs, [&](ValueId input) -> bool { return is_column_function[input]; });
+    if (reads_columns && !lookup_values.contains(id) && std::ranges::count(kMaskOpcodes, value.opcode) > 0) {
+      return true;
+    }
+    is_column_function[id] =
+        graph.is_static(id) && (reads_columns || std::ranges::count(kColumnOpcodes, value.opcode) > 0);
+  }
+  return false;
+}
+
+}  // namespace
 
 std::vector<IndexInput> find_index_inputs(const ValueGraph& graph) {
-  std::set<ValueId> conditions;
+  // The condition and the selection of each lookup.
+  std::set<ValueId> lookup_values;
+  bool has_computed_table = false;
   for (ValueId id = 0; id < graph.get_value_count(); ++id) {
     if (graph[id].opcode != Opcode::kSumColumns) {
       continue;
@@ -17,10 +47,12 @@ std::vector<IndexInput> find_index_inputs(const ValueGraph& graph) {
     if (selection.opcode == Opcode::kSelect && graph[selection.inputs[1]].domain == Domain::kGlobal &&
         graph[selection.inputs[2]].opcode == Opcode::kConstant &&
         graph[selection.inputs[2]].attributes == std::vector{0.0}) {
-      const ValueId condition = selection.inputs[0];
-      conditions.insert(graph[condition].opcode == Opcode::kView ? graph[condition].inputs[0] : condition);
+      lookup_values.insert({skip_view(graph, selection.inputs[0]), graph[id].inputs[0]});
+      has_computed_table |= graph[skip_view(graph, selection.inputs[1])].opcode != Opcode::kTensor;
     }
   }
+  // A computed table may end in an appended row of zeros for the index -1.
+  const bool may_be_masked = has_computed_table || may_have_mask(graph, lookup_values);
   std::vector<IndexInput> inputs;
   for (ValueId id = 0; id < graph.get_value_count(); ++id) {
     const Value& value = graph[id];
@@ -29,15 +61,27 @@ std::vector<IndexInput> find_index_inputs(const ValueGraph& graph) {
     }
     const Value& index = graph[value.inputs[0]];
     const Value& positions = graph[value.inputs[1]];
-    const bool repeats_column =
-        index.opcode == Opcode::kView && index.attributes.size() == 3 && index.attributes[2] == 0;
-    if (!repeats_column || positions.opcode != Opcode::kConstant || value.width < 2 ||
-        !std::ranges::equal(positions.attributes, std::views::iota(0U, value.width))) {
+    // The layout is {column, entry_count, 0}, or {column, column_count, stride, entry_count, 0}.
+    const size_t layout_size = index.opcode == Opcode::kView ? index.attributes.size() : 0;
+    const bool selects_entry = lookup_values.contains(id);
+    const bool has_several_columns = layout_size == 5 && selects_entry;
+    if ((layout_size != 3 && !has_several_columns) || index.attributes.back() != 0) {
       continue;
     }
-    if (const Opcode opcode = graph[index.inputs[0]].opcode;
-        opcode == Opcode::kFeatures || opcode == Opcode::kEdgeFeatures) {
-      inputs.push_back({opcode, index.get_integer(0), value.width, conditions.contains(id)});
+    const uint32_t entry_count = index.get_integer(layout_size - 2);
+    const auto expected_positions =
+        std::views::iota(0U, value.width) |
+        std::views::transform([=](uint32_t column) { return column % entry_count; });
+    const Opcode opcode = graph[index.inputs[0]].opcode;
+    if (positions.opcode != Opcode::kConstant || entry_count < 2 ||
+        !std::ranges::equal(positions.attributes, expected_positions) ||
+        (opcode != Opcode::kFeatures && opcode != Opcode::kEdgeFeatures)) {
+      continue;
+    }
+    const uint32_t stride = has_several_columns ? index.get_integer(2) : 0;
+    for (uint32_t group = 0; group < value.width / entry_count; ++group) {
+      inputs.push_back(
+          {opcode, index.get_integer(0) + group * stride, entry_count, selects_entry, may_be_masked});
     }
   }
   return inputs;

@@ -14,6 +14,8 @@ struct IndexInput {
   uint32_t entry_count = 0;
   // False for a one-hot encoding or another comparison, for which any value may be valid.
   bool selects_entry = false;
+  // True if the program may discard the entry of a negative index, for which zeros are then correct.
+  bool may_be_masked = false;
 };
 
 // `graph` is that of a program as it was captured.

@@ -41,6 +41,13 @@ class Classifier(torch.nn.Module):
         (lambda x: 1 - (-x).sigmoid(), 0.5),
         (lambda x: (x / 50 + 0.5).clamp(0, 1), 0.5),
         (lambda x: torch.stack([x, -x], dim=2).softmax(2)[:, :, 0], 0.5),
+        (lambda x: (x / 50 + 0.5).relu().clamp(max=1), 0.5),
+        (lambda x: x.sigmoid().sqrt(), 0.5),
+        pytest.param(
+            torch.nn.functional.softplus,
+            0.5,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="its bounds are too wide"),
+        ),
         (lambda x: x * x.sigmoid(), 0),
         (torch.relu, 0),
         (torch.tanh, 0),
@@ -175,29 +182,93 @@ def test_index_outside_its_table_fails_the_job(look_up):
         raise UnknownIndexError
 
 
+class SharedTableNetwork(torch.nn.Module):
+    def __init__(self, is_per_edge):
+        super().__init__()
+        self.table, self.is_per_edge = torch.nn.Embedding(10, 2), is_per_edge
+
+    def forward(self, x, edge_index):
+        if self.is_per_edge:
+            rows = self.table(x[edge_index[0]][:, 2])
+            return geometric.utils.scatter(rows, edge_index[1], 0, len(x)).sum(dim=1)
+        return self.table(x[:, 1:].flatten()).view(len(x), 4).sum(dim=1)
+
+
 @pytest.mark.parametrize(
-    "look_up",
+    "is_per_edge",
     [
-        lambda table, index: table.weight[index] * (index >= 0)[:, None],
+        False,
         pytest.param(
-            lambda table, index: table.weight[index],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the program selects zeros"),
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="only inputs are checked"
+            ),
         ),
     ],
-    ids=["masked", "last"],
+    ids=["flattened", "per_edge"],
 )
-def test_negative_index_gives_the_result_of_pytorch(look_up):
+def test_index_among_several_columns_must_be_in_its_table(is_per_edge):
+    def train(name, features):
+        dataset = halograph.prepare_arrays(
+            f"{name}-dataset", edge_index=EDGE_INDEX, features=features, labels=FEATURES[:, 0]
+        )
+        halograph.train_model(dataset, name, model="model", workers=1, steps=1)
+
+    x = torch.arange(NODE_COUNT)[:, None] % torch.tensor([50, 7, 10])
+    halograph.export_model(SharedTableNetwork(is_per_edge), geometric.data.Data(x, EDGE_INDEX), "model")
+    train("valid", x)
+    with pytest.raises(halograph.HalographError, match=r"column 2 of x .* has the value 10"):
+        train("unknown", x + torch.tensor([0, 0, 1]))
+
+
+def train_with_negative_indices(module):
+    """Returns the job's scores and those of PyTorch. The example data has no negative index."""
     x, edge_attr = (
         torch.arange(2 * count).reshape(-1, 2) % 41 - 1 for count in (NODE_COUNT, EDGE_INDEX.shape[1])
     )
-    module = LookupNetwork(look_up)
     dataset = halograph.prepare_arrays(
         "dataset", edge_index=EDGE_INDEX, features=x, edge_features=edge_attr, labels=FEATURES[:, 0]
     )
     model = halograph.export_model(module, geometric.data.Data(x.abs(), EDGE_INDEX, edge_attr.abs()), "model")
     run = halograph.train_model(dataset, "run", model=model, workers=1, steps=1, scores=True)
-    expected = run.load_model(encoder=module)(x, EDGE_INDEX, edge_attr).detach()
-    np.testing.assert_allclose(run.read_scores(), expected, atol=1e-4)
+    return run.read_scores(), run.load_model(encoder=module)(x, EDGE_INDEX, edge_attr).detach()
+
+
+@pytest.mark.parametrize(
+    "look_up",
+    [
+        lambda table, index: table.weight[index] * (index >= 0)[:, None],
+        lambda table, index: table.weight[index].tanh().masked_fill((index == -1)[:, None], 2),
+        lambda table, index: table(torch.where(index < 0, index + 40, index)),
+        lambda table, index: torch.cat([table.weight, torch.zeros(1, 1)])[index],
+        pytest.param(
+            lambda table, index: table.weight[index] * (index != 5)[:, None],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="any mask disables the check"),
+        ),
+    ],
+    ids=["masked", "filled", "wrapped", "padded", "other_mask"],
+)
+def test_negative_index_gives_the_result_of_pytorch(look_up):
+    np.testing.assert_allclose(*train_with_negative_indices(LookupNetwork(look_up)), atol=1e-4)
+
+
+class EmbeddingNetwork(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.table, self.layers = torch.nn.Embedding(40, 2), geometric.nn.GraphSAGE(3, 4, 2, 1, act="elu")
+
+    def forward(self, x, edge_index, edge_attr):
+        return self.layers(torch.cat([x[:, :1], self.table(x[:, 1])], dim=1), edge_index)
+
+
+@pytest.mark.parametrize(
+    "make_module",
+    [lambda: LookupNetwork(lambda table, index: table.weight[index]), EmbeddingNetwork],
+    ids=["index", "embedding"],
+)
+def test_negative_index_without_a_mask_fails_the_job(make_module):
+    with pytest.raises(halograph.HalographError, match=r"column 1 of .* the negative value -1"):
+        train_with_negative_indices(make_module())
 
 
 @pytest.mark.parametrize(
