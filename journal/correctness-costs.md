@@ -20,6 +20,6 @@ The fixes against lost steps add checks before a commit, and keep the previous w
 
 \* Without three samples of 0.05 s or less, whose step was already saved before the command.
 
-The main job's median is 2.7% longer, which is within the range of 0.4.0. It sends 21% more bytes, 4.65 GB against 3.85. Its validation accuracy is 95.32%, against 95.37% with 0.4.0 and 95.39% with `--staleness 0`. At this size, stale rows save almost no time: their caches' last checkpoint takes what the steps gain.
+The main job's median is 2.7% longer, which is within the range of 0.4.0. It sends 21% more bytes, 4.65 GB against 3.85. Its validation accuracy is 95.32%, against 95.37% with 0.4.0 and 95.39% with `--staleness 0`. At this size, stale rows save almost no time: the steps gain about 4 s, and the caches' last checkpoint takes 2 of them.
 
 No cost in the time to a saved step is measurable here. The model is small, and no machine was slow or down. With large weights on slow links, the wait for five replicas delays the *next* save; that was not timed.
