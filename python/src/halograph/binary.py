@@ -18,6 +18,7 @@ from .errors import (
     JobCancelledError,
     JobFailedError,
     UsageError,
+    WaitTimeoutError,
 )
 from .options import StrPath, describe_unknown_options, format_flags
 
@@ -31,6 +32,7 @@ ERROR_TYPES: dict[int, type[HalographError]] = {
     3: JobFailedError,
     4: JobCancelledError,
     5: ClusterUnavailableError,
+    6: WaitTimeoutError,
 }
 
 

@@ -173,6 +173,15 @@ def test_a_submitted_job_is_watched_extended_exported_and_deleted(cluster, small
     assert error.value.status == 404
 
 
+def test_timeout_of_a_sweep_has_the_error_class_of_a_job(cluster, small_dataset):
+    sweep = cluster.submit_sweep(small_dataset, {"seed": [0, 1]}, **ENDLESS_JOB)
+    try:
+        with pytest.raises(halograph.WaitTimeoutError, match="has not ended"):
+            sweep.wait_for_success(timeout=0.5)
+    finally:
+        sweep.cancel_jobs(save=False)
+
+
 def test_a_job_outlives_a_timeout_and_is_cancelled(cluster, small_dataset):
     job = cluster.submit_job(small_dataset, **ENDLESS_JOB)
     try:
