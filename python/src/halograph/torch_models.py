@@ -356,7 +356,20 @@ def restore_output_units(scalings: Scalings, scores: Tensor) -> Tensor:
     return restore_units(scores.reshape(len(scores), -1), scalings).reshape(scores.shape)
 
 
+def check_encoder_extensions(description: Mapping[str, Any], encoder: torch.nn.Module) -> None:
+    """A stock class has the keys of an extended one, but lacks its standardization and other options."""
+    model_class = MODEL_CLASSES.get(description.get("class", ""), torch.nn.Module)
+    if issubclass(model_class, ExtendedGNN):
+        expected = description["arguments"].get("standardization", NO_STANDARDIZATION)
+        if getattr(encoder, "standardization", None) != expected:
+            raise ValueError(
+                f"the run is of the built-in model {model_class.__name__}, and encoder lacks its "
+                "standardization or other options; omit encoder, which is for captured models"
+            )
+
+
 def copy_encoder(description: Mapping[str, Any], encoder: torch.nn.Module) -> torch.nn.Module:
+    check_encoder_extensions(description, encoder)
     model = copy_module(encoder)
     remove_uncaptured_hooks(model, description.get("class", ""))
     standardization = {

@@ -276,6 +276,15 @@ def test_layerwise_inference_that_would_omit_a_part_of_the_model_is_refused(arra
             pickle.loads(pickle.dumps(model)).inference_per_layer(0, FEATURES, EDGE_INDEX, batch_size=100)
 
 
+def test_encoder_without_the_standardization_of_a_built_in_model_is_refused():
+    features = 60 + 15 * FEATURES
+    dataset = halograph.prepare_arrays("dataset", edge_index=EDGE_INDEX, labels=DATA.y, features=features)
+    run = halograph.train_model(dataset, "run", hidden=4, layers=2, **JOB_OPTIONS)
+    with pytest.raises(ValueError, match="omit encoder"):
+        run.load_model(encoder=geometric.nn.GraphSAGE(3, 4, 2, 3))
+    assert_scores(run, run.load_model(encoder=run.load_model())(features, EDGE_INDEX))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch runs no hook for a direct call")
 def test_direct_call_of_forward_applies_the_standardization():
     model = torch_models.build_model(STANDARDIZED, Network())
