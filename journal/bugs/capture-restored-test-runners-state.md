@@ -8,11 +8,12 @@
 
 **Fix.** The walk follows only global names that are identifiers, and so can occur in the user's source.
 
-**Open.** A change that another thread makes to any reachable object during an export is still refused or undone, and `test_change_of_another_thread_outlasts_an_export` is expected to fail. Python does not record which thread wrote an attribute or an item. These designs were rejected without an implementation:
+**Open.** A change that another thread makes to any reachable object during an export is still refused or undone, and `test_change_of_another_thread_outlasts_an_export` is expected to fail. Python does not record which thread wrote an attribute or an item. The first two designs were tried as prototypes against the 39 tests of Python state, and the others rejected without one:
 
 | Design | Fault |
 |---|---|
-| Restore only the module's own objects, or only values that hold a traced tensor | A global cache would keep the sample graph's node count, and the user's next pass would be wrong. |
+| Restore only what the module reaches without global variables and closures | It passed that test, but no longer refused three kinds of counter, which a program would freeze. |
+| Restore only objects that a profile hook saw in the exporting thread's frames | It still undid the change, because `forward` names that object too. It also failed the tests of counters in a class and in a namespace. |
 | Refuse if another thread can reach the state | A notebook's threads reach every variable. |
 | Capture in a forked process | A fork of a process with threads may deadlock in OpenMP or autograd, and that is the very case. |
 | Capture a copy | [A copy](copied-hook-wrote-outside-the-copy.md) shares the global objects. |

@@ -12,7 +12,7 @@ For the last row, comparing the splits of the zeros with the model's was tried f
 
 Two cases stay open, because no input distinguishes them from the documented use.
 
-- **Another program's `act` and `aggr`.** A safetensors file of a model with GELU has the keys and shapes of one with ReLU, and no setting could express GELU. A refusal would meet every foreign file, and its flag could only repeat the documented condition. `export_model` captures and verifies such a model instead.
+- **Another program's `act` and `aggr`.** With one seed, `GraphSAGE` gave byte-identical safetensors files with its defaults, `act="gelu"` and `aggr="max"`, so no reader can tell them apart. No setting could express GELU either. A refusal would meet every foreign file, and its flag could only repeat the documented condition. `export_model` captures and verifies such a model instead.
 - **A dataset that 0.2.0 prepared** does not record whether any value was missing, or how reverses were added. It is refused if the model's training input is known to have had missing features, since the same source probably has them again. A refusal for every model would meet every such dataset, also complete ones, and its owner could check nothing without the input files, which can be passed instead. The stored values cannot tell either, because a 0 or a mean may be real data. Datasets of 0.3.0 and 0.4.0 lack only the record of parallel edges.
 
 **Cost.** One flag for the first and the last row, also where the input was right.
