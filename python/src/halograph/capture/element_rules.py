@@ -71,9 +71,15 @@ FORMULAS: dict[str, Callable[..., Symbol]] = {
 }
 
 
+def convert_sum(call: Call, total: Symbol) -> Symbol:
+    """A sum whose dtype is bool is a logical OR."""
+    return call.context.apply_operator("select", total, 1, 0) if call.result.dtype == torch.bool else total
+
+
 @register_rule(*FORMULAS)
 def apply_formula(call: Call, *operands: Operand, **options: float) -> Symbol:
-    return FORMULAS[call.name](call.context.apply_operator, *operands, **options)
+    result = FORMULAS[call.name](call.context.apply_operator, *operands, **options)
+    return convert_sum(call, result) if call.name == "add" else result
 
 
 @register_rule("detach")

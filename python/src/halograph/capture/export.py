@@ -143,6 +143,10 @@ def record_verified_program(subject: Subject, example_data: Any, widths: set[int
         try:
             verify_program(subject.module, example_data, recording)
         except UnsupportedModelError as error:
+            if recording.has_float64_rows:
+                raise UnsupportedModelError(
+                    f"the module computes in float64, but a program computes in float32: {error}"
+                ) from None
             # A deep model can amplify rounding errors beyond any useful tolerance. This second check does not
             # replace the first, because a module may require float32, or derive constants from its type.
             with use_default_dtype(torch.float64), subject.state.isolate_changes():

@@ -10,6 +10,7 @@ from typing import Any
 
 import torch
 
+from .element_rules import convert_sum
 from .program import DESTINATION, UnsupportedOperationError, Value
 from .reduction_rules import compute_sum, sum_rows
 from .rules import Call, register_rule
@@ -164,7 +165,7 @@ def add_rows(call: Call, target: Symbol, axis: int, index: Symbol, rows: Symbol,
     else:
         require_node_axis(target, axis)
         sums = reduce_rows(call, rows, index)
-    return apply("add", target, apply("multiply", sums, alpha))
+    return convert_sum(call, apply("add", target, apply("multiply", sums, alpha)))
 
 
 @register_rule("scatter_reduce", "index_reduce")
@@ -180,7 +181,9 @@ def scatter_rows(
     require_node_axis(target, axis)
     apply, count = call.context.apply_operator, count_indexed_rows(call, rows, index)
     if reduction in ("sum", "mean"):
-        result = apply("add", reduce_rows(call, rows, index), target if include_self else 0)
+        result = convert_sum(
+            call, apply("add", reduce_rows(call, rows, index), target if include_self else 0)
+        )
         if reduction == "mean":
             result = apply("divide", result, apply("add" if include_self else "maximum", count, 1))
     elif reduction in ("amax", "amin"):

@@ -54,6 +54,7 @@ class Recording:
     final_tensors: list[Tensor]
     # By the keys of the program, such as ("training", "scores").
     outputs: dict[tuple[str, str], Tensor]
+    has_float64_rows: bool
 
 
 class UnsupportedDataAttribute:
@@ -94,6 +95,7 @@ class Recorder:
         self._outputs: dict[tuple[str, str], Tensor] = {}
         self._roots: dict[tuple[str, str], int] = {}
         self._tensor_values: dict[str, int] = {}
+        self._has_float64_rows = False
 
     def record_program(self) -> Recording:
         entries = self._bind_tensors()
@@ -117,7 +119,13 @@ class Recorder:
         program |= {"tensors": entries, "values": values}
         final_tensors = list(self._get_tensors().values())
         return Recording(
-            program, self._graph, self._context.dropout_masks, initial_tensors, final_tensors, self._outputs
+            program,
+            self._graph,
+            self._context.dropout_masks,
+            initial_tensors,
+            final_tensors,
+            self._outputs,
+            self._has_float64_rows,
         )
 
     def _get_tensors(self) -> dict[str, Tensor]:
@@ -164,6 +172,7 @@ class Recorder:
         self._add_output(mode, "scores", scores)
         if self._loss is not None:
             self._trace_loss(mode, self._loss, scores, [labels, weights])
+        self._has_float64_rows |= self._tracer.has_float64_rows()
         self._tracer.finish_pass(self._get_tensors().values())
         self._subject.state.check_pass(mode)
 

@@ -6,7 +6,7 @@ from typing import Any, TypeAlias
 
 import torch
 
-from .element_rules import FORMULAS, stop_gradient
+from .element_rules import FORMULAS, convert_sum, stop_gradient
 from .program import UnsupportedOperationError, Value
 from .rules import Call, register_rule
 from .shape_rules import select_index, stack_symbols, transpose_axes, unbind_axis
@@ -76,7 +76,8 @@ def count_elements(call: Call, symbol: Symbol, axes: Axes) -> Operand:
 
 @register_rule("sum")
 def compute_sum(call: Call, symbol: Symbol, axes: Axes = None, keeps_axes: bool = False, **_: Any) -> Symbol:
-    return reduce_axes(call, "sum_columns", symbol, axes, keeps_axes)
+    total = reduce_axes(call, "sum_columns", symbol, axes, keeps_axes)
+    return convert_sum(call, total) if call.name == "sum" else total
 
 
 @register_rule("mean")

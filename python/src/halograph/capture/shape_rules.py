@@ -35,6 +35,14 @@ def copy_symbol(call: Call, symbol: Symbol, **_: Any) -> Symbol:
 
 @register_rule("copy", "fill", "full_like")
 def fill_symbol(call: Call, _: object, content: Operand, *__: Any, **___: Any) -> Symbol:
+    # The verification on any graph finds a constant that the conversion changes.
+    if (
+        call.name in ("copy", "fill")
+        and isinstance(content, Symbol)
+        and content.dtype != call.result.dtype
+        and any(value.operator != "constant" for value in call.context.list_values(content))
+    ):
+        content = copy_symbol(call, content)
     expanded = call.context.expand_symbol(call.context.convert_operand(content), call.result.shape)
     return expanded.replace_references(expanded.references.clone(memory_format=torch.contiguous_format))
 
