@@ -8,9 +8,9 @@
 
 Testing the sample graph's scores was rejected, because small logits are often within [0, 1] too. A refusal would have met a common model, and the runs of 0.4.0.
 
-A second independent test found that a clamped ReLU, and a sigmoid that `APPNP` propagates, still had the threshold 0. The bounds now cover ReLU and the square root of GCN's normalization.
+A second independent test found that a clamped ReLU, `softplus`, and a sigmoid that `APPNP` propagates still had the threshold 0. The bounds now cover ReLU and the square root of GCN's normalization. `softplus` selects between its input, a power series and a logarithm, each of which is positive only under its condition, so the bounds also recognize `log1p` and a branch above a threshold.
 
-**Open.** The bounds are conservative. A probability that they cannot prove, or a log-probability, still has the threshold 0. That includes `softplus`: a bound for the logarithm does not suffice, because the program selects between the input, a power series and a logarithm, and each branch is positive only under its condition. The test's case `softplus` is expected to fail.
+**Open.** The bounds are conservative, and no finite set of rules proves every probability. One that they cannot prove, or a log-probability, still has the threshold 0. The test's case `scaled_softplus` is expected to fail.
 
 **Cost.** Two logarithms per evaluated label of such a model.
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <optional>
 
 namespace halograph::program {
 namespace {
@@ -40,12 +41,36 @@ Range join_ranges(std::span<const ValueId> ids, std::span<const Range> ranges) {
   return enclose_bounds(bounds);
 }
 
+// Returns x if `selection` is a captured log1p(x), which is select(c > x * x, series, log(x + 1)).
+std::optional<ValueId> find_log1p_argument(const ValueGraph& graph, const Value& selection) {
+  const Value& condition = graph[selection.inputs[0]];
+  const Value& logarithm = graph[selection.inputs[2]];
+  if (condition.opcode != Opcode::kGreater || logarithm.opcode != Opcode::kLog) {
+    return std::nullopt;
+  }
+  const Value& square = graph[condition.inputs[1]];
+  const Value& sum = graph[logarithm.inputs[0]];
+  const bool is_log1p = sum.opcode == Opcode::kAdd && graph[sum.inputs[1]].opcode == Opcode::kConstant &&
+                        graph[sum.inputs[1]].attributes == std::vector{1.0} &&
+                        square.opcode == Opcode::kMultiply && square.inputs == std::vector(2, sum.inputs[0]);
+  return is_log1p ? std::optional(sum.inputs[0]) : std::nullopt;
+}
+
 // A clamp selects one of the two values that it compares.
 Range compute_selection_range(const ValueGraph& graph, const Value& value, std::span<const Range> ranges) {
+  if (const auto argument = find_log1p_argument(graph, value); argument && ranges[*argument].minimum > 0) {
+    return {.minimum = kMinPositiveValue};
+  }
   const Value& condition = graph[value.inputs[0]];
   const std::span<const ValueId> branches = std::span(value.inputs).subspan(1);
   if (condition.opcode != Opcode::kGreater || !std::ranges::is_permutation(condition.inputs, branches)) {
-    return join_ranges(branches, ranges);
+    Range range = join_ranges(branches, ranges);
+    // As in softplus, the first branch may be selected only above a threshold.
+    if (condition.opcode == Opcode::kGreater && condition.inputs[0] == branches[0]) {
+      range.minimum =
+          std::max(range.minimum, std::min(ranges[condition.inputs[1]].minimum, ranges[branches[1]].minimum));
+    }
+    return range;
   }
   const bool selects_maximum = condition.inputs[0] == branches[0];
   return combine_ranges(ranges[branches[0]], ranges[branches[1]], [&](double left, double right) {
@@ -67,7 +92,7 @@ Range compute_range(const ValueGraph& graph, const Value& value, std::span<const
     case Opcode::kTanh:
       return {-1, 1};
     case Opcode::kExp:
-      return {.minimum = kMinPositiveValue};
+      return {kMinPositiveValue, get_input(0).maximum <= 0 ? 1 : kMaxValue};
     case Opcode::kSqrt:
       return enclose_bounds(
           {std::sqrt(std::max(get_input(0).minimum, 0.0)), std::sqrt(std::max(get_input(0).maximum, 0.0))});
