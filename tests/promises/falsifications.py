@@ -253,9 +253,25 @@ def return_synchronous_weights_without_speculative_period(evidence, job):
     job.result["summary"]["exported_model"] = "synchronous"
 
 
-@expect_violation(Promise.ACCURACY)
+@expect_violation(Promise.REPEATED_STEPS)
 def report_rollback_without_synchronous_weights(evidence, job):
     job.result["summary"] |= {"discarded_step_count": 32, "digest_comparable": True}
+
+
+def report_synchronous_result_after_move(job):
+    job.result["summary"] |= {"exported_model": "synchronous", "digest_comparable": False}
+    job.result["history"][0] |= {"exchange_mode": "fresh", "guard_decision": "returns to stale"}
+
+
+@expect_violation(Promise.REPEATED_STEPS)
+def return_stale_weights_as_synchronous_after_move(evidence, job):
+    report_synchronous_result_after_move(job)
+    job.synchronous_replay = evidence.find_result("fixed", "synchronous")
+
+
+@expect_violation(Promise.REPEATED_STEPS)
+def drop_synchronous_replay(evidence, job):
+    report_synchronous_result_after_move(job)
 
 
 @expect_violation(Promise.SAME_DIGEST)

@@ -12,6 +12,7 @@ import pytest
 from e2e_support import LocalCluster, make_community_graph, prepare_graph, train_graph, wait_until
 from falsifications import FALSIFICATIONS
 from promise_checker.checker import check_evidence
+from promise_checker.checks.coverage import is_stale_default_result
 from promise_checker.evidence import Evidence, load_records
 from promise_checker.local.fault_catalog import FAULTS, REPEATED_JOB_FAULTS
 from promise_checker.local.network import can_create_namespaces
@@ -106,6 +107,12 @@ def test_promises_hold_for_jobs_that_stay_synchronous(tmp_path):
 def test_promises_hold_for_jobs_whose_automatic_start_ends(tmp_path):
     flags = ["--no-namespaces", "--workload", "automatic", "--config", json.dumps({"rebalance": False})]
     run_checker(tmp_path / "run", *flags, "--faults", "kill_worker", "kill_leader")
+
+
+def test_promises_hold_for_default_jobs_that_return_weights_of_stale_steps(tmp_path):
+    flags = ["--no-namespaces", "--workload", "stale-result", "--config", json.dumps({"rebalance": False})]
+    summaries = run_checker(tmp_path / "run", *flags, "--faults", "kill_worker")
+    assert any(map(is_stale_default_result, summaries))
 
 
 def test_promises_hold_for_stale_jobs_with_hubs(tmp_path):

@@ -179,6 +179,7 @@ def build_parser() -> argparse.ArgumentParser:
                 "guarded-int16",
                 "captured",
                 "automatic",
+                "stale-result",
                 "rollback",
                 "denoised",
                 "hubs",

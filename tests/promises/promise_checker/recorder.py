@@ -18,12 +18,18 @@ from typing import Any
 from .api_client import ApiClient, ClusterAccess
 from .initial_state import encode_initial_state
 from .records import RecordWriter
+from .synchronous_replay import (
+    SYNCHRONOUS_SETTINGS,
+    find_rollback_step,
+    has_repeated_steps,
+    write_synchronous_run,
+)
 
 REFERENCE_SETTINGS = {"rebalance": False, "trace_rows": False, "archive_directory": ""}
 ROLE_SETTINGS: dict[str, dict[str, Any]] = {
     "disturbed": {},
     "undisturbed": REFERENCE_SETTINGS,
-    "synchronous": REFERENCE_SETTINGS | {"staleness": 0, "wire_bits": 32, "precision": "fp32"},
+    "synchronous": REFERENCE_SETTINGS | SYNCHRONOUS_SETTINGS,
 }
 # Whoever else cancels a job also resumes it.
 TERMINAL_STATES = ("succeeded", "failed")
@@ -75,6 +81,12 @@ def compute_weights_digest(path: Path) -> str | None:
     ranges = [header[key]["data_offsets"] for key in sorted(header) if key != "__metadata__"]
     tensors = (content[data_offset + begin : data_offset + end] for begin, end in ranges)
     return hashlib.sha256(b"".join(tensors)).hexdigest()
+
+
+def read_run(directory: Path) -> tuple[dict[str, Any], list[dict[str, Any]]]:
+    """Returns the summary and the history."""
+    history = list(map(json.loads, (directory / "history.jsonl").read_text().splitlines()))
+    return json.loads((directory / "summary.json").read_text()), history
 
 
 def list_archive(directory: Path) -> dict[str, dict[str, int] | None]:
@@ -259,16 +271,24 @@ class JobRecorder:
             return summary is not None
 
     def _replay_job(self, job_id: str, run_directory: Path, cleanup: contextlib.ExitStack) -> None:
-        """The replay has a temporary cluster on this host, which no fault reaches."""
         with cleanup:
-            replay_directory = run_directory.with_name("replay")
-            command = [str(self._options.binary), "train", self._workload.dataset]
-            command += ["--replay", str(run_directory), "--output", str(replay_directory)]
-            if self._workload.model_directory:
-                command += ["--model", self._workload.model_directory]
-            process = subprocess.run(command, capture_output=True, text=True)
-            self._record_run("replay", job_id, process, replay_directory)
+            self._record_replay("replay", job_id, run_directory)
             self._evaluate_best_model(job_id, run_directory)
+            summary, history = read_run(run_directory)
+            if has_repeated_steps(summary) and (rollback_step := find_rollback_step(history)):
+                synchronous_directory = run_directory.with_name("synchronous")
+                write_synchronous_run(summary, history, rollback_step, synchronous_directory)
+                self._record_replay("synchronous_replay", job_id, synchronous_directory)
+
+    def _record_replay(self, record_type: str, job_id: str, run_directory: Path) -> None:
+        """The replay has a temporary cluster on this host, which no fault reaches."""
+        replay_directory = run_directory.with_name(record_type)
+        command = [str(self._options.binary), "train", self._workload.dataset]
+        command += ["--replay", str(run_directory), "--output", str(replay_directory)]
+        if self._workload.model_directory:
+            command += ["--model", self._workload.model_directory]
+        process = subprocess.run(command, capture_output=True, text=True)
+        self._record_run(record_type, job_id, process, replay_directory)
 
     def _evaluate_best_model(self, job_id: str, run_directory: Path) -> None:
         output_directory = run_directory.with_name("best")
@@ -291,12 +311,12 @@ class JobRecorder:
         """Returns the summary that `process` wrote, or None if it failed."""
         if not self._check_exit_status(job_id, process):
             return None
-        summary: dict[str, Any] = json.loads((run_directory / "summary.json").read_text())
+        summary, history = read_run(run_directory)
         self._writer.write_record(
             record_type,
             job_id=job_id,
             summary=summary,
-            history=list(map(json.loads, (run_directory / "history.jsonl").read_text().splitlines())),
+            history=history,
             predictions_digest=compute_file_digest(run_directory / "predictions.npy"),
             model_digest=compute_weights_digest(run_directory / "model.safetensors"),
             best_model_digest=compute_weights_digest(run_directory / "best_model.safetensors"),

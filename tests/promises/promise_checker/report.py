@@ -43,6 +43,7 @@ class Promise(enum.Enum):
     REASON_GIVEN = "a job that waits says why"
     API_CONTRACT = "statuses are as documented, and an idempotency key gives one job"
     ACCURACY = "validation accuracy is within one point of synchronous training"
+    REPEATED_STEPS = "a job that repeats its speculative steps has the weights of synchronous training"
     JOBS_FINISH = "jobs continue by themselves, and no node exits"
     FLAT_RESOURCES = "memory, disk, descriptors and etcd's size stay flat"
     COVERAGE = "each scenario of a suite ends, and reaches what it is meant to check"

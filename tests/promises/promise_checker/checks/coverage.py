@@ -40,6 +40,18 @@ def count_history_features(history: list[Record]) -> dict[str, int]:
     }
 
 
+def is_stale_default_result(summary: Record) -> bool:
+    """Whether check_accuracy judges weights that the default guard has trained with stale rows."""
+    return bool(
+        summary["is_finished"]
+        and summary["config"]["guard"]
+        and summary["config"]["synchronous_steps"] == "auto"
+        and summary["max_staleness"] > 0
+        and summary["exported_model"] in ("final", "unaveraged")
+        and not summary["discarded_step_count"]
+    )
+
+
 def count_early_replacements(evidence: Evidence, job: JobEvidence) -> int:
     """The generations that a silent worker caused before its failure timeout."""
     start_times = {
@@ -63,11 +75,13 @@ def count_features(evidence: Evidence, job: JobEvidence) -> dict[str, int]:
         "jobs with an archive error": any(listing["archive_error"] for listing in job.archive_listings),
         "early replacements": count_early_replacements(evidence, job),
         "survivor checkpoints": sum(len(manifest["pieces"]) == 1 for manifest in manifests),
+        "synchronous replays": job.synchronous_replay is not None,
         "history pieces": len({p["checksum"] for manifest in manifests for p in manifest["history_pieces"]}),
     }
     if job.result:
         counts |= {name: job.result["summary"][key] for name, key in SUMMARY_COUNTS.items()}
         counts |= count_history_features(job.result["history"])
+        counts["stale results of default jobs"] = is_stale_default_result(job.result["summary"])
     return counts
 
 

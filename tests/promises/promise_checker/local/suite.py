@@ -94,13 +94,21 @@ SCENARIOS = {
     ),
     "automatic-start": Scenario(
         (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
-        ("returns to stale", "restarts at a stale step", "restarts at a fresh step", "moves"),
+        (
+            "returns to stale",
+            "restarts at a stale step",
+            "restarts at a fresh step",
+            "moves",
+            "synchronous replays",
+        ),
+        (Promise.REPEATED_STEPS,),
         workload="automatic",
         config={},
     ),
     "guard-rollback": Scenario(
         (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
-        ("discarded steps", "restarts at a stale step", "moves"),
+        ("discarded steps", "restarts at a stale step", "moves", "synchronous replays"),
+        (Promise.REPEATED_STEPS,),
         workload="rollback",
         config={},
     ),
@@ -108,6 +116,13 @@ SCENARIOS = {
         (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
         ("restarts at a stale step", "cache rebuilds", "moves"),
         workload="denoised",
+        config={},
+    ),
+    "stale-result": Scenario(
+        (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
+        ("stale results of default jobs", "restarts at a stale step", "cache rebuilds", "moves"),
+        (Promise.ACCURACY,),
+        workload="stale-result",
         config={},
     ),
 }

@@ -132,9 +132,13 @@ SHAPES = {
         slow_worker_indexes=SLOW_WORKER_INDEXES,
         export_model=export_attention_model,
     ),
-    # An automatic start that finds the evidence for stale rows.
-    "automatic": Shape(make_slowly_learned_graph, (200, 400), config=DEFAULT_GUARD_CONFIG),
-    # With this seed, the job then reaches a plateau and rolls back.
+    # An automatic start that finds the evidence for stale rows. The job ends in its speculative period.
+    "automatic": Shape(make_slowly_learned_graph, (200,), config=DEFAULT_GUARD_CONFIG),
+    # The job outlasts that period. At a constant learning rate, a loss spike would roll most seeds back.
+    "stale-result": Shape(
+        make_slowly_learned_graph, (500,), config=DEFAULT_GUARD_CONFIG | {"learning_rate_schedule": "cosine"}
+    ),
+    # With this seed, a job with an automatic start then reaches a plateau and rolls back.
     "rollback": Shape(make_plateau_graph, (260,), config=DEFAULT_GUARD_CONFIG | {"hidden": 16, "seed": 1}),
     # Rows that owners compute a second time, without dropout. At this dropout, that takes a cut of 3%, and
     # two partitions cut about 5% of the edges.
