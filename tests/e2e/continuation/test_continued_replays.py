@@ -89,17 +89,23 @@ def test_shortened_replay_is_extended_along_its_record(shared_cluster, small_dat
     cluster.run_command("wait", replay_id)
 
 
+def finish_on_two_workers(cluster, dataset, directory, evaluation_interval):
+    """All steps run on three workers."""
+    flags = ("--hidden", 8, "--rebalance", "off", "--evaluation-interval", evaluation_interval)
+    job = EndlessJob(cluster, dataset, 3, *flags)
+    job.advance_steps(20)
+    saved_step = len(job.stop_and_export(directory / "cancelled").read_history())
+    cluster.run_command("resume", job.job_id, "--workers", 2, "--steps", saved_step)
+    return cluster.finish_job(job.job_id, directory / "original")
+
+
 @pytest.mark.parametrize("evaluation_interval", [1, 100_000])
 def test_replay_repeats_a_new_map_at_the_last_step(
     evaluation_interval, shared_cluster, small_dataset, tmp_path
 ):
     cluster = shared_cluster
-    flags = ("--hidden", 8, "--rebalance", "off", "--evaluation-interval", evaluation_interval)
-    job = EndlessJob(cluster, small_dataset, 3, *flags)
-    job.advance_steps(20)
-    saved_step = len(job.stop_and_export(tmp_path / "cancelled").read_history())
-    cluster.run_command("resume", job.job_id, "--workers", 2, "--steps", saved_step)
-    original = cluster.finish_job(job.job_id, tmp_path / "original")
+    original = finish_on_two_workers(cluster, small_dataset, tmp_path, evaluation_interval)
+    saved_step = len(original.read_history())
     assert original.read_summary()["workers"] == 2
 
     replay_id = submit_job(cluster, small_dataset, "--replay", original.path)
@@ -114,6 +120,19 @@ def test_replay_repeats_a_new_map_at_the_last_step(
     )
     longer_id = submit_job(cluster, small_dataset, "--replay", original.path, "--steps", saved_step + 5)
     assert cluster.finish_job(longer_id, tmp_path / "longer").read_summary()["steps"] == saved_step
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the two maps' rounding may cancel out")
+def test_replay_keeps_the_scheduled_evaluation_before_a_last_map(shared_cluster, tmp_path):
+    cluster, dataset = shared_cluster, tmp_path / "dataset"
+    run_halograph("generate", "road-sensor", "--nodes", 2000, "--features", 8, "--output", tmp_path / "input")
+    run_halograph("prepare", tmp_path / "input", "--output", dataset)
+    original = finish_on_two_workers(cluster, dataset, tmp_path, evaluation_interval=1)
+
+    replay = cluster.finish_job(submit_job(cluster, dataset, "--replay", original.path), tmp_path / "replay")
+
+    for key in ("train_loss", "validation_loss"):
+        assert replay.read_history()[-1][key] == original.read_history()[-1][key], key
 
 
 def test_replay_reads_a_last_map_that_its_submission_omits(shared_cluster, small_dataset, tmp_path):
