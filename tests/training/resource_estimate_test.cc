@@ -147,7 +147,7 @@ ResourceEstimate estimate_among_partitions(const PartitionSize& partition, const
       make_job_layout({.node_count = node_count, .train_count = node_count / 5}, partitions));
 }
 
-// Known issue. Rows are not relayed while the mean partition has few neighbors.
+// Rows are not relayed while the mean partition has few neighbors.
 TEST(ResourceEstimateTest, OwnerOfAHubHasMemoryForAConnectionToEveryNeighbor) {
   const PartitionSize typical = {.node_count = 500, .halo_row_count = 10, .neighbor_count = 3};
   PartitionSize hub_owner = typical;
