@@ -29,6 +29,10 @@ bool is_unlabeled(std::string_view text, const TableOptions& options) {
   return text.empty() || is_missing_label(text, options);
 }
 
+bool is_model_class(const std::string& name, const ImportContext& context) {
+  return std::ranges::count(context.model_class_names, name) > 0;
+}
+
 // The class of each label. In a column of only booleans, these are "False" and "True" in any letter case.
 // A model's spelling takes precedence.
 std::map<std::string, std::string> name_classes(const LabelSummary& summary, const TableOptions& options,
@@ -36,16 +40,13 @@ std::map<std::string, std::string> name_classes(const LabelSummary& summary, con
   const auto labels = std::views::keys(summary.name_lines);
   const bool has_only_booleans =
       std::ranges::all_of(labels, [](const std::string& label) { return parse_boolean(label).has_value(); });
-  const auto is_model_class = [&](const std::string& name) {
-    return std::ranges::count(context.model_class_names, name) > 0;
-  };
   std::map<std::string, std::string> class_names;
   for (const std::string& label : labels) {
     const std::optional<bool> boolean = options.has_text_labels ? std::nullopt : parse_boolean(label);
     const std::string boolean_name = boolean == true ? "True" : "False";
-    const bool is_boolean =
-        boolean && !is_model_class(label) &&
-        (has_only_booleans || context.rules.capitalizes_boolean_classes || is_model_class(boolean_name));
+    const bool is_boolean = boolean && !is_model_class(label, context) &&
+                            (has_only_booleans || context.rules.capitalizes_boolean_classes ||
+                             is_model_class(boolean_name, context));
     class_names[label] = is_boolean ? boolean_name : label;
   }
   return class_names;
@@ -117,7 +118,11 @@ std::map<std::string, std::string> find_class_names(const Table& table, size_t c
     table.refuse_table(": the label column {} has no values", table.describe_column(column));
   }
   std::map<std::string, std::string> class_names = name_classes(summary, options, context);
-  if (!options.has_text_labels) {
+  const bool has_model_classes =
+      !summary.has_numbers &&
+      std::ranges::all_of(std::views::keys(summary.name_lines),
+                          [&](const auto& name) { return is_model_class(name, context); });
+  if (!options.has_text_labels && !has_model_classes) {
     check_label_names(table, summary, class_names);
   }
   if (summary.has_numbers) {

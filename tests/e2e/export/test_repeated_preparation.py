@@ -25,6 +25,10 @@ def write_negative_weights(directory):
     return directory
 
 
+def write_ambiguous_classes(directory):
+    return write_tables(directory, label=np.array(["None", "low", "Low"])[LABELS])
+
+
 def write_missing_values(directory):
     return write_tables(directory, speed=np.where(NODE_IDS % 3 == 0, "", (FEATURES[:, 0] + 2).astype(str)))
 
@@ -35,6 +39,7 @@ def write_missing_values(directory):
         (write_tables, "--undirected"),
         (write_unequal_reverse_edge, "--undirected"),
         (write_missing_values, "--missing-features=zero"),
+        (write_ambiguous_classes, "--text-labels"),
         (write_negative_weights, "--allow-negative-weights"),
     ],
 )
