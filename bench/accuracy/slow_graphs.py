@@ -34,6 +34,14 @@ def generate_staged_plateau(random: np.random.Generator, feature_scales: list[fl
     return replace(graph, partition=graph.labeled_nodes // 100 % 4)
 
 
+def generate_rare_parity(random: np.random.Generator) -> Graph:
+    """Only 13% of the nodes, which a feature marks, have a parity bit, so the plateau's error is 6.5%."""
+    graph = generate_staged_plateau(random, [0.2, 0.07, 0.04, 0.03, 0.03])
+    has_parity = random.random(len(graph.labels)) < 0.13
+    labels = np.where(has_parity, graph.labels, graph.labels // 2 * 2)
+    return replace(graph, features=np.column_stack([graph.features, has_parity]), labels=labels)
+
+
 def generate_upstream_sums(random: np.random.Generator, block_size: int) -> Graph:
     """The label is the largest feature sum two hops upstream. Partitions alternate in blocks of nodes."""
     node_count = 80_000
@@ -61,3 +69,4 @@ PLATEAU_GENERATORS |= {
         ("plateau-after-speculation", [0.2, 0.1, 0.05, 0.05, 0.04, 0.008, 0.003]),
     )
 }
+PLATEAU_GENERATORS["rare-parity"] = generate_rare_parity

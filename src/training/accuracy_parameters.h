@@ -104,6 +104,10 @@ struct AccuracyParameters {
   // has 10%, and plateaus under 2%. In a shorter interval, dropout and alarms can hide the decrease.
   int interval_time_scales = 2;
   double min_interval_decrease = 0.04;
+  // A later plateau can cost a job all that its model has yet to learn, so the speculative steps are kept
+  // only up to this validation error. The main job has 3.6 to 7.5%
+  // (journal/bugs/late-plateau-missed-accuracy.md).
+  double max_confirmed_error = 0.08;
 };
 
 }  // namespace halograph

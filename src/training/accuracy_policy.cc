@@ -157,6 +157,9 @@ ExchangeMode AccuracyPolicy::get_mode() const {
 
 // The step is independent of the job's own evaluations, so that evaluation_interval changes no weights.
 bool AccuracyPolicy::needs_evaluated_losses() const {
+  if (is_speculative()) {
+    return step_ + 1 >= state_.speculation().end_step();
+  }
   return may_stay_synchronous_ && is_warming_up() && step_ + 1 == state_.stale_rows().end_step();
 }
 
@@ -186,7 +189,7 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
                            ? describe_permanent_excess(is_synchronous, observation.evaluated_losses)
                            : std::exchange(unreported_cause_, {});
   if (excess.empty() && was_speculative) {
-    excess = update_speculation(observation.schedule_factor);
+    excess = update_speculation(observation);
   }
   if (!excess.empty()) {
     // A job that was damped and averaged remains so, unless those have lost their loss scale.
@@ -222,23 +225,34 @@ void AccuracyPolicy::start_speculation() {
 
 // A loss that levels off may be on a plateau, whose end the stale steps have already shifted. A spike needs
 // damping, which synchronous training lacks (journal/bugs/late-plateau-missed-accuracy.md).
-std::string AccuracyPolicy::update_speculation(double schedule_factor) {
+std::string AccuracyPolicy::update_speculation(const StepObservation& observation) {
   if (signals_.get_loss_rise() > parameters_.max_loss_rise) {
     return "the training loss has a spike soon after the synchronous start";
   }
   proto::SpeculationState& speculation = *state_.mutable_speculation();
-  speculation.set_interval_length(speculation.interval_length() + schedule_factor);
-  if (speculation.interval_length() >= parameters_.interval_time_scales * get_time_scale()) {
+  speculation.set_interval_length(speculation.interval_length() + observation.schedule_factor);
+  const bool is_last_step = step_ >= speculation.end_step();
+  // A schedule or rounding leaves the last interval incomplete, and its limit shrinks in proportion.
+  const double interval_share =
+      std::min(speculation.interval_length() / (parameters_.interval_time_scales * get_time_scale()), 1.0);
+  if (interval_share == 1 || is_last_step) {
     const double loss = signals_.get_state().baseline_loss();
-    if (loss > (1 - parameters_.min_interval_decrease) * speculation.interval_start_loss()) {
+    if (loss > (1 - interval_share * parameters_.min_interval_decrease) * speculation.interval_start_loss()) {
       return describe_slow_decrease(parameters_.min_interval_decrease / parameters_.interval_time_scales);
     }
     speculation.clear_interval_length();
     speculation.set_interval_start_loss(loss);
   }
-  if (step_ >= speculation.end_step()) {
-    state_.clear_speculation();
+  if (!is_last_step) {
+    return {};
   }
+  const double error = observation.evaluated_losses ? observation.evaluated_losses->validation_error : 1;
+  if (!(error <= parameters_.max_confirmed_error)) {
+    return fmt::format(
+        "the model may have a plateau ahead, because its validation error is still {:.1f}% (limit {:.1f}%)",
+        100 * error, 100 * parameters_.max_confirmed_error);
+  }
+  state_.clear_speculation();
   return {};
 }
 

@@ -6,8 +6,9 @@
 // policy suspends them with a backoff. A job that returns from fresh rows first has reduced limits. The
 // policy also damps loss spikes and controls the weight average.
 //
-// The first steps after an automatic start are speculative. If the loss then levels off or has a spike, the
-// job becomes synchronous for good, and the trainer rolls back: it repeats those steps with fresh rows.
+// The first steps after an automatic start are speculative. If the loss then levels off or has a spike, or if
+// the validation error is still high after them, the job becomes synchronous for good, and the trainer rolls
+// back: it repeats those steps with fresh rows.
 //
 // It reads all-reduced values only, so every partition makes the same decisions. None of them
 // depends on config.steps, so an extended job equals one that was longer from the start.
@@ -68,7 +69,8 @@ class AccuracyPolicy {
   // See Boundary::denoises_rows.
   bool should_denoise_rows() const { return denoises_rows_; }
 
-  // Whether the next observation must have evaluated_losses. Only the last of the synchronous start does.
+  // Whether the next observation must have evaluated_losses. Only the last of the synchronous start and the
+  // last of the speculative period do.
   bool needs_evaluated_losses() const;
 
   // Whether a later observation may still make stays_synchronous true for the steps since the start.
@@ -101,7 +103,7 @@ class AccuracyPolicy {
   void end_stale_rows(bool is_guarded);
   void start_speculation();
   // Returns why the speculation has failed, or nothing.
-  std::string update_speculation(double schedule_factor);
+  std::string update_speculation(const StepObservation& observation);
   // The pass was at `mode`.
   std::string update_mode(ExchangeMode mode);
   void suspend_stale_rows();

@@ -20,6 +20,17 @@ ModelScore get_model_score(const ModelSpec& spec, const Metrics& metrics) {
 
 }  // namespace
 
+double compute_validation_error(Task task, const Metrics& metrics) {
+  if (task != Task::kRegression) {
+    return 1 - find_metric(metrics, task == Task::kMulticlass ? "validation_accuracy" : "validation_f1")
+                   .value_or(0);
+  }
+  const std::optional<double> rmse = find_metric(metrics, "validation_rmse");
+  const double constant_rmse =
+      find_metric(metrics, std::string(kConstantMetricPrefix) + "validation_rmse").value_or(0);
+  return rmse && constant_rmse > 0 ? *rmse * *rmse / (constant_rmse * constant_rmse) : 1;
+}
+
 void Evaluator::evaluate_if_due(std::span<const float> weights) {
   const proto::ModelState& state = context_.state;
   if (is_evaluation_scheduled(context_.spec.config, state.target_forecast(), state.step())) {
@@ -34,7 +45,8 @@ std::optional<EvaluatedLosses> Evaluator::compute_losses(std::span<const float> 
   if (!train_loss || !validation_loss) {
     return std::nullopt;
   }
-  return EvaluatedLosses{*train_loss, *validation_loss};
+  return EvaluatedLosses{*train_loss, *validation_loss,
+                         compute_validation_error(context_.spec.task, metrics)};
 }
 
 NodeOutputs Evaluator::evaluate_result() {

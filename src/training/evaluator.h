@@ -11,6 +11,10 @@
 
 namespace halograph {
 
+// The most by which another model can have a higher validation score, which is the accuracy, the micro F1 of
+// a multilabel task, or R squared. It is 1 if that score is undefined.
+double compute_validation_error(Task task, const Metrics& metrics);
+
 // Every reference must outlive the Evaluator.
 struct EvaluatorContext {
   const ModelSpec& spec;

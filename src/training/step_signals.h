@@ -15,6 +15,7 @@ namespace halograph {
 struct EvaluatedLosses {
   double train_loss = 0;
   double validation_loss = 0;
+  double validation_error = 0;  // see compute_validation_error
 };
 
 // All-reduced values of one step, which are identical on every partition.

@@ -31,6 +31,11 @@ def runner(tmp_path_factory):
     return Runner(BINARY.parent, tmp_path_factory.mktemp("accuracy"), graph_directory=None)
 
 
+@pytest.fixture(scope="module")
+def split_runner(tmp_path_factory):
+    return Runner(BINARY.parent, tmp_path_factory.mktemp("split"), graph_directory=None, adds_test_split=True)
+
+
 def run_cell(runner, cell, first_seed=0):
     assert runner.prepare_graph(cell.graph)
     return compare_cells(runner, [cell], first_seed)[0]
@@ -51,16 +56,18 @@ def assert_has_bits_of_reference(runner, job):
 
 
 def assert_stale_steps_are_within_limit(runner, job):
-    """Judges the history, because a default job this short returns the weights of its reference."""
+    """Judges the history besides the result, because a default job this short returns synchronous weights."""
     assert runner.prepare_graph(job.graph)
     outcome = runner.run_job(job)
-    scores, *expected = (
-        np.array([runner.graphs[job.graph].get_score(row["metrics"]) for row in run["evaluations"]])
-        for run in (outcome, *run_references(runner, job))
-    )
+    runs = (outcome, *run_references(runner, job))
+    get_score = runner.graphs[job.graph].get_score
 
     assert outcome["fresh_step_count"] == 129
-    assert np.min(scores - expected) > -1
+    for split in ("validation", "test"):
+        scores, *expected = (
+            np.array([get_score(row["metrics"], split) for row in (*run["evaluations"], run)]) for run in runs
+        )
+        assert np.min(scores - expected) > -1, split
 
 
 def assert_within_limit_with_either_start(runner, cell):
@@ -113,9 +120,9 @@ def test_job_reads_stale_rows_after_its_start_on_a_graph_that_plain_staleness_fa
 
 
 @pytest.mark.parametrize("variant", [{}, {"dropout": 0.01}, {"precision": "int16", "wire_bits": 4}])
-def test_default_job_with_evidence_reads_stale_rows_and_is_within_the_limit(runner, variant):
+def test_default_job_with_evidence_reads_stale_rows_and_is_within_the_limit(split_runner, variant):
     settings = {"hidden": 32, "steps": 180, "evaluation_interval": 10, "seed": 0, **variant}
-    assert_stale_steps_are_within_limit(runner, Job("upstream-sums-2", 4, settings))
+    assert_stale_steps_are_within_limit(split_runner, Job("upstream-sums-2", 4, settings))
 
 
 def test_each_reduced_format_changes_the_stale_steps_of_a_default_job(runner):
@@ -248,13 +255,21 @@ def test_job_that_ends_while_its_accuracy_rises_steeply_is_within_the_limit(runn
     assert measure_gap(runner, "upstream-sums-10", 4, {"hidden": 16, "steps": 270, "seed": 80020}) > -1
 
 
+def test_job_whose_plateau_begins_after_its_speculative_period_has_the_bits_of_its_reference(split_runner):
+    """Without the limit on the validation error, this job keeps its stale steps, and misses at step 564."""
+    assert split_runner.prepare_graph("plateau-after-speculation")
+    job = Job("plateau-after-speculation", 4, {"hidden": 16, "steps": 390, "seed": 95003})
+    outcome = split_runner.run_job(job)
+
+    assert outcome["fresh_step_count"] < 390
+    assert outcome["metrics"] == split_runner.run_job(make_reference(job))["metrics"]
+
+
 @pytest.mark.xfail(
     reason="docs/known-issues.md; the gap depends on the instruction set", strict=False, raises=AssertionError
 )
-def test_job_whose_plateau_begins_after_its_speculative_period_is_within_the_limit(tmp_path):
-    runner = Runner(BINARY.parent, tmp_path, graph_directory=None, adds_test_split=True)
-    settings = {"hidden": 16, "steps": 564, "seed": 95003}
-    assert measure_gap(runner, "plateau-after-speculation", 4, settings) > -1
+def test_job_on_a_late_plateau_with_a_small_validation_error_is_within_the_limit(split_runner):
+    assert measure_gap(split_runner, "rare-parity", 4, {"hidden": 16, "steps": 464, "seed": 18}) > -1
 
 
 def test_narrow_captured_gat_is_within_the_limit(tmp_path):

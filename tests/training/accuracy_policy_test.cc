@@ -9,6 +9,7 @@
 
 #include "common/random.h"
 #include "tests/support/error_matchers.h"
+#include "training/evaluator.h"
 
 namespace halograph {
 namespace {
@@ -35,7 +36,7 @@ struct PolicyRun {
 };
 
 // The loss scale is at least 0.92. The policy is rebuilt from its stored state at every step. Unless the
-// scenario has evaluated losses, the last step of the synchronous start observes no generalization gap.
+// scenario has evaluated losses, an evaluation shows no generalization gap and no validation error.
 PolicyRun run_configured_policy(Step step_count, const Scenario& observe_step, const JobConfig& config,
                                 const OptimizerTraits& traits = {}, bool has_stale_rows = true) {
   PolicyRun run;
@@ -51,7 +52,7 @@ PolicyRun run_configured_policy(Step step_count, const Scenario& observe_step, c
     }
     if (policy.needs_evaluated_losses()) {
       run.validated_steps.push_back(step);
-      if (!observation.evaluated_losses && step + 1 == state.accuracy_policy().stale_rows().end_step()) {
+      if (!observation.evaluated_losses) {
         observation.evaluated_losses = {observation.loss, observation.loss};
       }
     } else {
@@ -450,6 +451,55 @@ TEST(SpeculationTest, ALossThatLevelsOffWithTheLearningRateIsNoPlateau) {
                            .schedule_factor = step < 200 ? 1 : 0.1};
   };
   EXPECT_THAT(run_configured_policy(500, scenario, {}).decisions, ElementsAre(Pair(127, kReturnsToStale)));
+}
+
+TEST(SpeculationTest, AnIncompleteLastIntervalShowsAPlateauToo) {
+  const auto list_decisions = [](Step plateau_step, double schedule_factor, double time_scale) {
+    const Scenario scenario = [=](Step step) {
+      return StepObservation{.loss = get_steady_loss(std::min(step, plateau_step)),
+                             .curvatures = {0, 0},
+                             .schedule_factor = step < 256 ? 1 : schedule_factor};
+    };
+    return run_configured_policy(500, scenario, {}, {.time_scale = time_scale}).decisions;
+  };
+  EXPECT_THAT(list_decisions(240, 0.3, 32), ElementsAre(_, Pair(383, HasSubstr("near a plateau"))));
+  EXPECT_THAT(list_decisions(500, 0.3, 32), ElementsAre(Pair(127, kReturnsToStale)));
+  // The steps 137 to 394 are three intervals of 65 steps, and 63 more.
+  EXPECT_THAT(list_decisions(320, 1, 32.25), ElementsAre(_, Pair(393, HasSubstr("near a plateau"))));
+}
+
+TEST(SpeculationTest, OnlyASmallValidationErrorAtItsLastStepConfirmsIt) {
+  const auto run_job = [](double validation_error) {
+    const Scenario scenario = [=](Step step) {
+      const double loss = get_steady_loss(step);
+      return StepObservation{loss, {0, 0}, true, EvaluatedLosses{loss, loss, validation_error}};
+    };
+    return run_configured_policy(500, scenario, {});
+  };
+  EXPECT_THAT(run_job(0.079).decisions, ElementsAre(Pair(127, kReturnsToStale)));
+  EXPECT_THAT(run_job(0.079).validated_steps, ElementsAre(127, 383));
+  for (const double validation_error : {0.081, std::nan("")}) {
+    const PolicyRun run = run_job(validation_error);
+    EXPECT_THAT(run.decisions, ElementsAre(_, Pair(383, HasSubstr("validation error"))));
+    EXPECT_THAT(std::span(run.modes).subspan(384), Each(ExchangeMode::kFresh));
+    EXPECT_THAT(std::span(run.averaging_rates).subspan(384), Each(1));
+  }
+}
+
+TEST(SpeculationTest, TheValidationErrorIsWhatTheTasksScoreLacks) {
+  const Metrics classification = {{"validation_accuracy", 0.75}, {"validation_f1", 0.5}};
+  EXPECT_EQ(compute_validation_error(Task::kMulticlass, classification), 0.25);
+  EXPECT_EQ(compute_validation_error(Task::kMultilabel, classification), 0.5);
+  const auto compute_regression_error = [](double rmse, double constant_rmse) {
+    return compute_validation_error(Task::kRegression,
+                                    {{"validation_rmse", rmse}, {"constant_validation_rmse", constant_rmse}});
+  };
+  EXPECT_EQ(compute_regression_error(1, 4), 0.0625);
+  EXPECT_EQ(compute_regression_error(1024, 4096), 0.0625);
+  EXPECT_EQ(compute_regression_error(0, 0), 1);
+  for (const Task task : {Task::kMulticlass, Task::kMultilabel, Task::kRegression}) {
+    EXPECT_EQ(compute_validation_error(task, {}), 1);
+  }
 }
 
 TEST(ExchangeModeTest, FailedReturnsBecomeRarer) {

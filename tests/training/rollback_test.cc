@@ -191,6 +191,19 @@ TEST_F(RollbackTest, OnlyAJobThatEndsInItsSpeculativePeriodReturnsSynchronousWei
   }
 }
 
+TEST_F(RollbackTest, TheEvaluationThatConfirmsTheSpeculativeStepsChangesNoCacheOrWeight) {
+  JobConfig config = make_config(392);
+  const proto::ModelState expected = train_model(config).state;
+  ASSERT_EQ(expected.history(391).max_staleness(), config.staleness);
+  config.evaluation_interval = 383;
+  const auto repeat_step = [](Trainer& trainer, Transport& transport) {
+    if (trainer.get_model_state().step() >= 382) {
+      roll_back_one_step(trainer, transport);
+    }
+  };
+  EXPECT_TRUE(train_model(config, repeat_step).state.weights() == expected.weights());
+}
+
 TEST_F(RollbackTest, ARepeatedResultIsComputedOnItsOwnPartitionMapAsInAReplay) {
   const JobConfig config = make_config(140);
   const auto repeat_result = [&](const proto::ModelState& state) {
