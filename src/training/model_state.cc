@@ -176,10 +176,8 @@ void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::Mod
 }
 
 void undo_final_evaluation(const ModelSpec& spec, proto::ModelState& state) {
+  discard_final_evaluation(state);
   const std::unique_ptr<proto::FinalEvaluationUndo> undo(state.release_final_evaluation_undo());
-  if (undo->has_previous_selection()) {
-    copy_selection(undo->previous_selection(), state);
-  }
   state.mutable_history()->rbegin()->clear_metrics();
   if (const auto& metrics = undo->scheduled_metrics(); !metrics.empty()) {
     record_evaluation(spec, {metrics.begin(), metrics.end()}, state);
@@ -289,6 +287,14 @@ void record_final_evaluation(const ModelSpec& spec, const Metrics& metrics, prot
   record_evaluation(spec, metrics, state);
   if (state.best_step() == previous.best_step()) {
     previous.clear_best_weights();
+  }
+}
+
+void discard_final_evaluation(proto::ModelState& state) {
+  if (state.final_evaluation_undo().has_previous_selection() && !state.history().empty()) {
+    copy_selection(state.final_evaluation_undo().previous_selection(), state);
+    state.mutable_final_evaluation_undo()->clear_previous_selection();
+    state.mutable_history()->rbegin()->clear_metrics();
   }
 }
 

@@ -41,6 +41,9 @@ void record_scheduled_evaluation(const ModelSpec& spec, const Metrics& metrics, 
 // Records the exact `metrics` of the last step's weights so that continue_from_checkpoint can undo it.
 void record_final_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state);
 
+// Reverts record_final_evaluation, if `state` has one.
+void discard_final_evaluation(proto::ModelState& state);
+
 // Makes a restored `state` that of a job that reached its step with the settings of `spec`. The caller
 // handles a refusal.
 Continuation continue_from_checkpoint(const ModelSpec& spec, proto::ModelState& state);

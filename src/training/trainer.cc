@@ -176,7 +176,9 @@ class PartitionTrainer final : public Trainer {
       state_.clear_replay_maps_json();
     }
     release_caches();
-    // Earlier ones may be of another partition map than the one that a replay uses for this result.
+    // An earlier evaluation or earlier synchronous weights may be of another partition map than the one that
+    // a replay uses for this result.
+    discard_final_evaluation(state_);
     if (needs_synchronous_weights(spec_, state_)) {
       state_.set_synchronous_weights(repeat_speculative_steps(nullptr).weights());
     }

@@ -207,20 +207,7 @@ TEST_F(RollbackTest, TheEvaluationThatConfirmsTheSpeculativeStepsChangesNoCacheO
 TEST_F(RollbackTest, ARepeatedResultIsComputedOnItsOwnPartitionMapAsInAReplay) {
   const JobConfig config = make_config(140);
   const auto repeat_result = [&](const proto::ModelState& state) {
-    proto::ModelState result;
-    const PartitionMap map = graph_.make_partition_map(2);
-    run_partitions_in_memory(map.partition_count, [&](Transport& transport) {
-      ThreadPool pool(1);
-      const auto trainer =
-          make_trainer({resolve_job_config(config, 1), map}, graph_.get_info(),
-                       graph_.read_partition(map, transport.get_partition()), transport, pool);
-      trainer->start_generation(transport, 2, serialize_message(state), {});
-      trainer->compute_results();
-      if (transport.get_partition() == 0) {
-        result = trainer->get_model_state();
-      }
-    });
-    return result.synchronous_weights();
+    return finish_job(graph_, config, 2, state).synchronous_weights();
   };
   proto::ModelState state = train_model(config).state;
   const Bytes weights = repeat_result(state);
@@ -258,22 +245,7 @@ TEST_F(RollbackTest, ACosineJobShortenedToItsSavedStepRollsBackAtTheOriginalLear
     });
     for (const Step step_count : {149, 160}) {
       config.steps = step_count;
-      const Bytes model_state = serialize_message(state);
-      const PartitionMap map = graph_.make_partition_map(kPartitionCount);
-      run_partitions_in_memory(map.partition_count, [&](Transport& transport) {
-        ThreadPool pool(1);
-        const auto trainer =
-            make_trainer({resolve_job_config(config, 1), map}, graph_.get_info(),
-                         graph_.read_partition(map, transport.get_partition()), transport, pool);
-        trainer->start_generation(transport, 2, model_state, {});
-        while (!trainer->is_finished()) {
-          trainer->run_step({});
-        }
-        trainer->compute_results();
-        if (transport.get_partition() == 0) {
-          state.ParseFromString(trainer->serialize_model_state());
-        }
-      });
+      state = finish_job(graph_, config, kPartitionCount, state);
     }
     return state;
   };

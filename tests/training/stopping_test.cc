@@ -40,6 +40,33 @@ TEST_F(StoppingTest, AWhitenedJobRunsAllStepsThatTheUserGave) {
             state.history().rbegin()->metrics().at("validation_loss"));
 }
 
+TEST_F(StoppingTest, ARepeatedResultEvaluatesTheLastStepOnItsOwnPartitionMapAsInAReplay) {
+  const JobConfig config = {.hidden = 16, .steps = 7};
+  proto::ModelState first_state;
+  const auto keep_state = [&](Trainer& trainer, Transport& transport) {
+    if (trainer.get_model_state().step() + 1 == config.steps) {
+      const Bytes model_state = trainer.serialize_model_state();
+      trainer.run_step({});
+      if (transport.get_partition() == 0) {
+        first_state.ParseFromString(trainer.serialize_model_state());
+      }
+      trainer.start_generation(transport, 1, model_state, {});
+    }
+  };
+  const proto::ModelState first_result = run_job(graph_, config, 3, keep_state).state;
+  const proto::ModelState repeated_result = finish_job(graph_, config, 2, first_result);
+  const proto::ModelState expected = finish_job(graph_, config, 2, first_state);
+  const auto get_last_metrics = [](const proto::ModelState& state) {
+    const auto& metrics = state.history().rbegin()->metrics();
+    return Metrics(metrics.begin(), metrics.end());
+  };
+
+  ASSERT_NE(get_last_metrics(first_result), get_last_metrics(expected));
+  EXPECT_EQ(get_last_metrics(repeated_result), get_last_metrics(expected));
+  EXPECT_EQ(repeated_result.best_metrics().at("train_loss"), expected.best_metrics().at("train_loss"));
+  EXPECT_EQ(repeated_result.evaluations_since_best(), expected.evaluations_since_best());
+}
+
 TEST_F(StoppingTest, StopsAtTheFirstEvaluationThatReachesTheTargetMetric) {
   const proto::ModelState state = run_with_settings({{"target_metric", 0.5}, {"evaluation_interval", 1}});
   ASSERT_TRUE(state.stopped_early());

@@ -10,6 +10,7 @@
 
 #include "net/memory_transport.h"
 #include "tests/support/memory_graph.h"
+#include "training/model_state.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -115,6 +116,27 @@ inline JobOutcome run_job(const MemoryGraph& graph, const JobConfig& config, con
 inline JobOutcome run_job(const MemoryGraph& graph, const JobConfig& config, uint32_t partition_count,
                           const StepHook& before_step = nullptr) {
   return run_job(graph, config, graph.make_partition_map(partition_count), before_step);
+}
+
+// Runs the remaining steps from `state` with rebuilt caches, and returns the state with the result.
+inline proto::ModelState finish_job(const MemoryGraph& graph, const JobConfig& config,
+                                    uint32_t partition_count, const proto::ModelState& state) {
+  proto::ModelState result;
+  const PartitionMap map = graph.make_partition_map(partition_count);
+  run_partitions_in_memory(partition_count, [&](Transport& transport) {
+    ThreadPool pool(1);
+    const auto trainer = make_trainer({resolve_job_config(config, 1), map}, graph.get_info(),
+                                      graph.read_partition(map, transport.get_partition()), transport, pool);
+    trainer->start_generation(transport, 2, serialize_message(state), {});
+    while (!trainer->is_finished()) {
+      trainer->run_step({});
+    }
+    trainer->compute_results();
+    if (transport.get_partition() == 0) {
+      result.ParseFromString(trainer->serialize_model_state());
+    }
+  });
+  return result;
 }
 
 }  // namespace halograph
