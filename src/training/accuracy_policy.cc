@@ -308,6 +308,11 @@ std::string AccuracyPolicy::describe_missing_evidence(std::optional<EvaluatedLos
   if (step_ != state_.stale_rows().end_step()) {
     return {};
   }
+  // A resumption has lowered the learning rate, and may_speculate no longer describes the stored start.
+  if (step_ < synchronous_step_count_) {
+    return fmt::format("the synchronous start had {} steps, but this learning rate needs {}", step_,
+                       synchronous_step_count_);
+  }
   if (!losses) {
     return "no validation loss shows that the model generalizes";
   }

@@ -14,6 +14,7 @@
 // depends on config.steps, so an extended job equals one that was longer from the start.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <cstdint>
 #include <string>
@@ -49,6 +50,13 @@ bool stays_synchronous(const proto::ModelState& model_state);
 
 // Whether a job with stale rows and these settings can reach its speculative period.
 bool may_speculate(const ModelSpec& spec);
+
+// The settings from which to estimate the memory of a job that continues a checkpoint of `saved_config`. That
+// may have a rollback state, although a lower learning rate gives `config` a start without an end.
+inline JobConfig bound_learning_rate(JobConfig config, const JobConfig& saved_config) {
+  config.learning_rate = std::max(config.learning_rate, saved_config.learning_rate);
+  return config;
+}
 
 class AccuracyPolicy {
  public:

@@ -407,6 +407,22 @@ TEST(SynchronousStartTest, AJobThatAnEarlierReleaseLetEndItKeepsItsStaleRows) {
   EXPECT_EQ(policy.observe_step({0, {0, 0}}).description, "");
 }
 
+TEST(SynchronousStartTest, OneThatIsTooShortForANewLearningRateKeepsTheJobSynchronous) {
+  const auto get_last_decision = [](double new_time_scale) {
+    proto::ModelState state;
+    std::string description;
+    for (Step step = 0; step < 128; state.set_step(++step)) {
+      AccuracyPolicy policy({}, {.time_scale = step < 100 ? 32 : new_time_scale}, /*has_stale_rows=*/true);
+      policy.restore_state(state);
+      description = policy.observe_step(observe_generalization(get_steady_loss)(step)).description;
+      policy.store_state(state);
+    }
+    return description;
+  };
+  EXPECT_THAT(get_last_decision(64), StartsWith("stays fresh: the synchronous start had 128 steps"));
+  EXPECT_THAT(get_last_decision(16), kReturnsToStale);
+}
+
 TEST(SynchronousStartTest, APlateauThatBeginsInItsSecondHalfKeepsTheJobSynchronous) {
   for (const Step plateau_step : {55, 70, 100, 116}) {
     const Scenario scenario =

@@ -14,6 +14,8 @@
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/scheduling_state.h"
 #include "model/architecture.h"
+#include "training/accuracy_policy.h"
+#include "training/trainer.h"
 
 namespace halograph {
 namespace {
@@ -32,8 +34,8 @@ struct Resumption {
   proto::JobRecord record;
   JobConfig config;
   JobConfig predicted_config;
+  JobConfig previous_config;
   uint32_t worker_count = 0;
-  bool had_no_steps = false;
   bool sets_archive = false;
   // If `sets_archive`, the job's saved checkpoint, until it is found in that archive.
   std::optional<proto::Manifest> unarchived_manifest;
@@ -63,7 +65,8 @@ Resumption plan_resumption(ApiCall& call, const Resumption& resumption) {
         // The job gets other workers, so a map that was balanced for slow ones is of no use. A job of no
         // steps has reserved no memory for training.
         const bool needs_layout =
-            request.had_no_steps || layout.partition_map().partition_count() != request.worker_count ||
+            request.previous_config.steps == 0 ||
+            layout.partition_map().partition_count() != request.worker_count ||
             std::ranges::any_of(layout.relative_speeds(), [](float speed) { return speed != 1; });
         const auto plan_layout = [&](const Dataset& dataset) {
           validate_job_for_dataset(request.config, dataset.get_info());
@@ -71,6 +74,12 @@ Resumption plan_resumption(ApiCall& call, const Resumption& resumption) {
             layout = make_layout(
                 dataset, request.predicted_config,
                 compute_partition_map(dataset, request.worker_count, is_linear_in_neighbors(request.config)));
+          } else if (may_speculate(make_model_spec(request.predicted_config, dataset.get_info())) &&
+                     !may_speculate(make_model_spec(request.previous_config, dataset.get_info()))) {
+            // The layout has reserved no memory for a rollback.
+            layout =
+                make_layout(dataset, request.predicted_config, decode_partition_map(layout.partition_map()),
+                            /*targets=*/{}, layout.replay_state_bytes());
           }
         };
         std::string& location = *record.mutable_dataset_location();
@@ -130,11 +139,12 @@ ApiResponse handle_resume_job(ApiCall& call) {
     resumption = {
         .record = job.record,
         .config = config,
+        .previous_config = job.config,
         .worker_count = static_cast<uint32_t>(worker_count.value_or(job.record.requested_worker_count())),
-        .had_no_steps = job.config.steps == 0,
         .sets_archive = archive_directory.has_value(),
         .unarchived_manifest = archive_directory ? job.manifest : std::nullopt};
-    resumption.predicted_config = predict_resolved_config(state, config, resumption.worker_count);
+    resumption.predicted_config =
+        predict_resolved_config(state, bound_learning_rate(config, job.config), resumption.worker_count);
     resumption.record.set_dataset_location(dataset_location.value_or(job.record.dataset_location()));
     if (is_replay(job.record)) {
       require_unchanged_replay(job, resumption);

@@ -288,3 +288,23 @@ def test_holder_of_the_metadata_of_many_jobs_stays_within_its_reservation(start_
     job.save_checkpoint()
 
     assert read_peak_bytes(cluster) <= get_reserved_bytes(cluster, job.job_id)
+
+
+def test_continued_job_reserves_the_memory_for_a_rollback(shared_cluster, small_dataset, tmp_path):
+    cluster = shared_cluster
+    flags = ("--hidden", 32, "--threads", 1, "--rebalance", "off")
+
+    def finish_job(job_id, name):
+        cluster.finish_job(job_id, tmp_path / name, "--checkpoint")
+        return get_reserved_bytes(cluster, job_id)
+
+    expected_bytes = finish_job(cluster.submit_job(small_dataset, 2, *flags, "--steps", 130), "long")
+    job_id = cluster.submit_job(small_dataset, 2, *flags, "--steps", 20)
+    assert finish_job(job_id, "short") < expected_bytes
+
+    cluster.run_command("resume", job_id, "--steps", 130)
+    assert finish_job(job_id, "extended") == expected_bytes
+
+    # At this rate, the start of a new job would have 1,280 steps.
+    slow_flags = ("--resume-from", tmp_path / "long", "--steps", 140, "--learning-rate", 0.001)
+    assert finish_job(cluster.submit_job(small_dataset, 2, *slow_flags), "slow") >= expected_bytes
