@@ -62,12 +62,10 @@ Bytes encode_record_suffix(const EtcdValue& value) {
 class DamagedDatabaseTest : public testing::TestWithParam<int> {
  protected:
   DamagedDatabaseTest() {
-    cluster_.start_all_stores();
-    cluster_.wait_for_voters({0, 1, 2});
+    cluster_.start_three_voters();
     cluster_.commit_value("saved", "20");
     cluster_.make_client(2).list_members();
-    cluster_.stop_store(2);
-    cluster_.wait_for_voters({0, 1});
+    cluster_.remove_voter(2);
   }
 
   void restart_with_flipped_bit(const Bytes& bytes) {
@@ -177,8 +175,7 @@ TEST(EtcdIntegrityTest, SoleMemberWithADamagedDatabaseStopsAndSaysWhy) {
 
 TEST(EtcdIntegrityTest, OnlyTheMemberThatDiffersFromBothOthersIsReplaced) {
   EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
+  cluster.start_three_voters();
   cluster.commit_value("saved", "20");
   flush_database(cluster, 2);
   const std::pair pids(cluster.find_member_pid(0), cluster.find_member_pid(1));
@@ -273,8 +270,7 @@ TEST(EtcdIntegrityTest, LeaderKeyWithoutALeaseIsDeletedAlthoughItsCandidateIsUnr
 
 TEST(EtcdIntegrityTest, CoordinatorThatCannotWriteItsDirectoryAddsNoLearner) {
   EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
+  cluster.start_three_voters();
   // Unlike permissions, a file at the directory's path also makes the writes of root fail.
   cluster.signal_member(2, SIGSTOP);
   std::filesystem::rename(cluster.get_directory(2), cluster.get_directory(2) += ".moved");
@@ -290,12 +286,9 @@ TEST(EtcdIntegrityTest, CoordinatorThatCannotWriteItsDirectoryAddsNoLearner) {
 // Otherwise a voter would stop its member for a coordinator that cannot replace the other one.
 TEST(EtcdIntegrityTest, CoordinatorThatCannotWriteItsDirectoryLacksNoVoters) {
   EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
-  cluster.stop_store(2);
-  cluster.wait_for_voters({0, 1});
-  SupervisedMember third(cluster.get_config(), cluster.get_config().coordinators[2], cluster.get_directory(2),
-                         30s);
+  cluster.start_three_voters();
+  cluster.remove_voter(2);
+  SupervisedMember third = cluster.make_supervised_member(2);
   write_file_atomically(cluster.get_directory(2) / "probe", "");
   // Its first attempt is then its only one.
   third.stop_signal.request_stop();
@@ -316,8 +309,7 @@ TEST(EtcdIntegrityTest, CoordinatorThatCannotWriteItsDirectoryLacksNoVoters) {
 // Members verify themselves every 10 s. The paused one delays each comparison with the others by 6 s.
 TEST(EtcdIntegrityTest, MismatchOnAllMembersThatEndsDuringAVerificationStopsNone) {
   EtcdTestCluster cluster(3, /*member_removal_timeout=*/1h);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
+  cluster.start_three_voters();
   const Instant start_time = get_system_runtime().get_time();
   const std::pair pids(cluster.find_member_pid(1), cluster.find_member_pid(2));
   cluster.commit_value("saved", "20");
@@ -409,10 +401,8 @@ TEST(EtcdIntegrityTest, CommitDuringAPromotionIsConfirmedOnlyAfterAFurtherEntry)
 
 TEST(EtcdIntegrityTest, LearnerMarksItsPromotionInTheStore) {
   EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
-  cluster.stop_store(2);
-  cluster.wait_for_voters({0, 1});
+  cluster.start_three_voters();
+  cluster.remove_voter(2);
   cluster.start_store(2);
   cluster.wait_for_voters({0, 1, 2});
   EtcdClient client = cluster.make_client(0);
@@ -426,8 +416,7 @@ TEST(EtcdIntegrityTest, LearnerMarksItsPromotionInTheStore) {
 
 TEST(EtcdIntegrityTest, ReplacedCoordinatorThatStartsAgainLeavesTheMembersUnchanged) {
   EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
+  cluster.start_three_voters();
   const std::vector<EtcdMember> members = cluster.make_client(0).list_members();
   for (const bool has_old_address : {false, true}) {
     ClusterConfig config = cluster.get_config();
@@ -446,8 +435,7 @@ TEST(EtcdIntegrityTest, ReplacedCoordinatorThatStartsAgainLeavesTheMembersUnchan
 
 TEST(EtcdIntegrityTest, ReplacedCoordinatorThatResolvesItsHostToItselfLeavesTheMembersUnchanged) {
   EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
+  cluster.start_three_voters();
   const std::vector<EtcdMember> members = cluster.make_client(0).list_members();
   // Its requests to its own address reach itself, and those of the others reach its successor.
   ClusterConfig config = cluster.get_config();

@@ -13,17 +13,14 @@
 namespace halograph {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr int kOutdatedResponseCount = 5;
 
 TEST(EtcdLogReplayTest, SourceInvitesNoPartnerWhileItsMembersAreOutdated) {
   EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
+  cluster.start_three_voters();
   cluster.kill_all_stores();
   const ClusterConfig& config = cluster.get_config();
-  SupervisedMember source(config, config.coordinators[0], cluster.get_directory(0), 30s);
+  SupervisedMember source = cluster.make_supervised_member(0);
   const MemberIds member_ids = source.directory.read_member_ids();
 
   const TemporaryDirectory stub_directory;

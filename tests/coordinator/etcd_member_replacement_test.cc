@@ -35,10 +35,8 @@ SupervisorStatus fetch_status_as_peer(EtcdTestCluster& cluster) {
 class TwoVotersTest : public testing::Test {
  protected:
   TwoVotersTest() {
-    cluster_.start_all_stores();
-    cluster_.wait_for_voters({0, 1, 2});
-    cluster_.stop_store(2);
-    cluster_.wait_for_voters({0, 1});
+    cluster_.start_three_voters();
+    cluster_.remove_voter(2);
     cluster_.commit_value("saved", "20");
   }
 

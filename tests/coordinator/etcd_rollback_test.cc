@@ -32,8 +32,7 @@ class EtcdRollbackTest : public testing::TestWithParam<Loss> {
 
   // Makes A the Raft leader.
   void start_with_saved_10() {
-    cluster_.start_all_stores();
-    cluster_.wait_for_voters({0, 1, 2});
+    cluster_.start_three_voters();
     cluster_.commit_value("saved", "10");
     a_ = cluster_.find_raft_leader(0);
     b_ = (a_ + 1) % 3;
@@ -202,8 +201,7 @@ class AbsentThirdTest : public EtcdRollbackTest {
 
 TEST_P(AbsentThirdTest, KeepsTheWriteWithCPermanentlyDown) {
   start_with_saved_10();
-  cluster_.stop_store(c_);
-  cluster_.wait_for_voters({a_, b_});
+  cluster_.remove_voter(c_);
   cluster_.commit_value("saved", "20");
   cluster_.stop_store(b_);
   lose_directory_of_b();
@@ -217,10 +215,8 @@ TEST_P(AbsentThirdTest, KeepsTheWriteWithCPermanentlyDown) {
 }
 
 TEST_P(EtcdRollbackTest, WaitsForAMemberThatRejoinedAfterTheCopyWasMade) {
-  cluster_.start_all_stores();
-  cluster_.wait_for_voters({0, 1, 2});
-  cluster_.stop_store(a_);
-  cluster_.wait_for_voters({b_, c_});
+  cluster_.start_three_voters();
+  cluster_.remove_voter(a_);
   cluster_.commit_value("saved", "10");
   back_up_directory_of_b();
   cluster_.start_store(a_);
@@ -258,8 +254,7 @@ TEST(EtcdCreationTest, EveryMemberVotesFromTheStart) {
 
 TEST(EtcdRestartTest, ReplacesTheMostAdvancedMemberIfItsDatabaseIsDamaged) {
   EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
+  cluster.start_three_voters();
   cluster.commit_value("saved", "20");
   cluster.kill_all_stores();
   SupervisorStatuses statuses;
@@ -277,14 +272,11 @@ TEST(EtcdRestartTest, ReplacesTheMostAdvancedMemberIfItsDatabaseIsDamaged) {
 
 TEST(EtcdRestartTest, ALearnerWithoutALogIsNoSecondLossBesideADamagedDatabase) {
   EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
+  cluster.start_three_voters();
   cluster.commit_value("saved", "20");
-  cluster.stop_store(2);
-  cluster.wait_for_voters({0, 1});
+  cluster.remove_voter(2);
   {
-    SupervisedMember learner(cluster.get_config(), cluster.get_config().coordinators[2],
-                             cluster.get_directory(2), 30s);
+    SupervisedMember learner = cluster.make_supervised_member(2);
     EtcdTestCluster::wait_until("the learner to start", [&] { return start_member_safely(learner); });
     cluster.kill_all_stores();
   }
@@ -299,20 +291,16 @@ TEST(EtcdRestartTest, ALearnerWithoutALogIsNoSecondLossBesideADamagedDatabase) {
 
 TEST(EtcdRestartTest, AnOldCopyOfTwoMembersAndANewLearnerWaitForTheThird) {
   EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
-  cluster.stop_store(2);
-  cluster.wait_for_voters({0, 1});
+  cluster.start_three_voters();
+  cluster.remove_voter(2);
   cluster.commit_value("saved", "10");
   cluster.back_up_directory(0);
   cluster.start_store(2);
   cluster.wait_for_voters({0, 1, 2});
-  cluster.stop_store(1);
-  cluster.wait_for_voters({0, 2});
+  cluster.remove_voter(1);
   cluster.commit_value("saved", "20");
   {
-    SupervisedMember learner(cluster.get_config(), cluster.get_config().coordinators[1],
-                             cluster.get_directory(1), 30s);
+    SupervisedMember learner = cluster.make_supervised_member(1);
     wait_until("the learner to start", [&] { return start_member_safely(learner); });
     learner.process.reset();
     cluster.kill_all_stores();
@@ -349,8 +337,7 @@ TEST(EtcdRestartTest, RegainsAQuorumAfterACrashDuringARemoval) {
 
 TEST(EtcdRestartTest, RejoinsFromASnapshotAndThenRestartsTheCluster) {
   EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
+  cluster.start_three_voters();
   cluster.stop_store(2);
   cluster.commit_value("saved", "20");
   // etcd keeps 5,000 entries below a snapshot for members that lag.
@@ -377,8 +364,7 @@ TEST(EtcdRestartTest, RejoinsFromASnapshotAndThenRestartsTheCluster) {
 
 TEST(EtcdRestartTest, TwoMembersRestartWithoutTheThirdAlthoughOneDirectoryIsOld) {
   EtcdTestCluster cluster(3, /*member_removal_timeout=*/6s);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
+  cluster.start_three_voters();
   cluster.back_up_directory(0);
   cluster.commit_value("saved", "20");
   ASSERT_EQ(cluster.make_client(1).read_value(kStoredKey).value().bytes, "20");
@@ -396,8 +382,7 @@ TEST(EtcdRestartTest, TwoMembersRestartWithoutTheThirdAlthoughOneDirectoryIsOld)
 
 TEST(EtcdRestartTest, ARunningMemberAndARestartedOneContinueWithoutTheThird) {
   EtcdTestCluster cluster(3, /*member_removal_timeout=*/6s);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
+  cluster.start_three_voters();
   cluster.commit_value("saved", "20");
   cluster.signal_member(2, SIGSTOP);
   cluster.stop_store(1);

@@ -190,8 +190,7 @@ TEST_F(SoleEtcdStoreTest, ClearsASpaceAlarm) {
 
 TEST(EtcdStoreTest, EveryPortNeedsAClientCertificate) {
   EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
+  cluster.start_three_voters();
   const CoordinatorConfig& coordinator = cluster.get_config().coordinators[0];
   HttpClient anonymous_client(
       {.ca_file = get_credential_paths(cluster.get_config().credentials_directory).authority_certificate,
@@ -288,8 +287,7 @@ TEST(EtcdStoreTest, CommitProbeSucceedsInAFullStoreAndKeepsTheRevision) {
 
 TEST(EtcdStoreTest, LeaderWithoutAQuorumStepsDown) {
   EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
+  cluster.start_three_voters();
   const int leader_index = cluster.wait_for_leader();
   const uint64_t term = wait_for_term(cluster);
   cluster.stop_store((leader_index + 1) % 3);

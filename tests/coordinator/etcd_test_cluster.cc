@@ -72,6 +72,16 @@ void EtcdTestCluster::start_all_stores() {
   }
 }
 
+void EtcdTestCluster::start_three_voters() {
+  start_all_stores();
+  wait_for_voters({0, 1, 2});
+}
+
+void EtcdTestCluster::remove_voter(int index) {
+  stop_store(index);
+  wait_for_voters({(index + 1) % 3, (index + 2) % 3});
+}
+
 void EtcdTestCluster::kill_all_stores() {
   for (int index = 0; index < std::ssize(stores_); ++index) {
     if (const pid_t pid = find_member_pid(index)) {
@@ -88,6 +98,10 @@ std::unique_ptr<MemberProcess> EtcdTestCluster::start_plain_member(int index, bo
                     .coordinator = config_.coordinators.at(index),
                     .initial_members = config_.coordinators,
                     .new_cluster_token = is_new_cluster ? 1U : 0U});
+}
+
+SupervisedMember EtcdTestCluster::make_supervised_member(int index) const {
+  return {config_, config_.coordinators.at(index), get_directory(index), member_removal_timeout_};
 }
 
 pid_t EtcdTestCluster::find_member_pid(int index) const {

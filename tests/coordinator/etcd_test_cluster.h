@@ -11,7 +11,7 @@
 #include "common/files.h"
 #include "coordinator/etcd/etcd_client.h"
 #include "coordinator/etcd/etcd_store.h"
-#include "coordinator/etcd/member_process.h"
+#include "coordinator/etcd/supervised_member.h"
 
 namespace halograph {
 
@@ -29,6 +29,10 @@ class EtcdTestCluster {
 
   void start_store(int index);
   void start_all_stores();
+  // Starts all three stores, and waits until their members vote.
+  void start_three_voters();
+  // Stops one of three stores, and waits until the other two have removed its member.
+  void remove_voter(int index);
   // Kills the member with SIGKILL.
   void stop_store(int index) { stores_.at(index).reset(); }
   // Kills every member before any supervisor can react.
@@ -36,6 +40,8 @@ class EtcdTestCluster {
 
   // An unsupervised member on the coordinator's directory and ports.
   std::unique_ptr<MemberProcess> start_plain_member(int index, bool is_new_cluster);
+  // The state of a supervisor whose steps the test runs itself.
+  SupervisedMember make_supervised_member(int index) const;
 
   // 0 if this process has no such child.
   pid_t find_member_pid(int index) const;
