@@ -15,7 +15,7 @@
 
 An independent test found that the new voter may be unable to run etcd, as on a read-only disk. The source then kept inviting it, although the healthy voter had returned. Its status does not show every such fault, so the source now counts its invitations, and turns to the other peer after two.
 
-It also found two ways in which an outdated log won, so that only the holders restored the store. The replaced voter keeps its record of two members, and restarted at once beside an emptied survivor. Such a record now counts without the wait for the third only if another coordinator confirms it. And each interrupted replacement raised the term of a log that had committed nothing, above that of a later history. The term now comes from the wall clock, so the later replacement wins.
+It also found two ways in which an outdated log won, so that only the holders restored the store. The replaced voter keeps its record of two members, and restarted at once beside an emptied survivor. Such a record now counts without the wait for the third only if another coordinator confirms it. And each interrupted replacement raised the term of a log that had committed nothing, above that of a later history. The term now comes from the wall clock, so the later replacement wins. With one coordinator's clock a day ahead, its interrupted replacement still lost to the other two in a run. With one of their directories emptied too, it won, and the holders restored every confirmed change within 2 s.
 
 **Why it is safe.**
 
@@ -26,4 +26,4 @@ It also found two ways in which an outdated log won, so that only the holders re
 
 **Cost.** There is no leader for 20 to 60 s, instead of until the voter returns. Until the peer has caught up, the survivor has the only running copy beside the holders'. A coordinator with an old directory and one without a member no longer wait over 15 s for the third, so they depend on the holders. So does a replaced voter beside an emptied survivor. An emptied member of two now waits those 15 s. The supervisor now writes etcd's log format, which it only read before.
 
-**Test.** `TwoVotersTest`, `ForgottenRemovalTest` and `test_two_running_coordinators_confirm_a_change_although_one_has_not_caught_up`.
+**Test.** `TwoVotersTest`, `ForgottenRemovalTest`, `AbsencePeriodTest` and `test_two_running_coordinators_confirm_a_change_although_one_has_not_caught_up`.

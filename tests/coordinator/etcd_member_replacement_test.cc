@@ -5,7 +5,9 @@
 #include <array>
 #include <csignal>
 
+#include "common/scope_exit.h"
 #include "coordinator/etcd/member_maintenance.h"
+#include "coordinator/etcd/member_monitor.h"
 #include "coordinator/etcd/supervisor_peers.h"
 #include "tests/coordinator/etcd_test_cluster.h"
 
@@ -17,18 +19,22 @@ using namespace std::chrono_literals;
 constexpr auto& wait_until = EtcdTestCluster::wait_until;
 constexpr const char* kStoredKey = "halograph/test/data/saved";
 
-std::unique_ptr<HttpServer> serve_fixed_status(const EtcdTestCluster& cluster, int index,
-                                               const SupervisorStatus& status) {
-  return serve_supervisor_status(cluster.get_config(), cluster.get_config().coordinators.at(index),
-                                 [status](const SupervisorRequest&) { return SupervisorReport{status}; });
-}
-
 // Of coordinator 0, which starts as a source only once another supervisor has reached it.
 SupervisorStatus fetch_status_as_peer(EtcdTestCluster& cluster) {
   const ClusterConfig& config = cluster.get_config();
   return fetch_supervisor_status(cluster.get_http_client(), config, config.coordinators[0], 10s,
                                  {.name = config.coordinators[2].name, .is_waiting = true})
       .value_or(SupervisorReport{});
+}
+
+void wait_for_stop_decision(SupervisedMember& member) {
+  std::atomic<bool> has_returned = false;
+  const std::unique_ptr<Thread> thread = get_system_runtime().start_thread("monitor", [&] {
+    monitor_member(member);
+    has_returned = true;
+  });
+  const ScopeExit stop_monitor([&] { member.stop_signal.request_stop(); });
+  wait_until("the supervisor to stop its member", [&] { return has_returned.load(); });
 }
 
 // Coordinators 0 and 1 are the only voters, and only they have saved=20.
@@ -79,9 +85,15 @@ TEST_F(TwoVotersTest, LastWriteOutlastsAPowerCutAndTheReplacement) {
 TEST_F(TwoVotersTest, RunningLearnerReplacesAVoterThatIsOnlyPaused) {
   // These supervisors record no learner, which is therefore never promoted.
   cluster_.kill_all_stores();
-  std::array supervisors{serve_fixed_status(cluster_, 0, {}), serve_fixed_status(cluster_, 1, {})};
-  std::array voters{cluster_.start_plain_member(0, /*is_new_cluster=*/false),
-                    cluster_.start_plain_member(1, /*is_new_cluster=*/false)};
+  std::array supervisors{cluster_.serve_fixed_status(0, {}), cluster_.serve_fixed_status(1, {})};
+  // The survivor sees a learner that runs, also if the learner's supervisor stops its member first.
+  ClusterConfig config = cluster_.get_config();
+  config.coordinators[2].etcd_supervisor_port += 100;
+  const std::unique_ptr<HttpServer> learner_supervisor = serve_supervisor_status(
+      config, config.coordinators[2], [](const SupervisorRequest&) { return SupervisorReport{}; });
+  SupervisedMember survivor(config, config.coordinators[0], cluster_.get_directory(0), 6s);
+  survivor.process.emplace(cluster_.make_member_options(0, /*is_new_cluster=*/false));
+  const std::unique_ptr<MemberProcess> voter = cluster_.start_plain_member(1, /*is_new_cluster=*/false);
   cluster_.start_store(2);
   wait_until("the learner", [&] {
     return std::ranges::any_of(cluster_.make_client(0, 2s).list_members(), [](const EtcdMember& member) {
@@ -89,17 +101,19 @@ TEST_F(TwoVotersTest, RunningLearnerReplacesAVoterThatIsOnlyPaused) {
     });
   });
 
-  voters[1]->send_signal(SIGSTOP);
+  voter->send_signal(SIGSTOP);
   supervisors[1].reset();
+  wait_for_stop_decision(survivor);
+  ASSERT_TRUE(survivor.process->is_running());
   wait_until("the stop of the learner", [&] { return cluster_.find_member_pid(2) == 0; });
-  voters[0].reset();
+  survivor.process.reset();
   supervisors[0].reset();
   cluster_.start_store(0);
   expect_continuation_without_coordinator_1();
 
-  voters[1]->send_signal(SIGCONT);
-  wait_until("the exit of the replaced voter", [&] { return !voters[1]->is_running(); });
-  EXPECT_TRUE(voters[1]->was_removed());
+  voter->send_signal(SIGCONT);
+  wait_until("the exit of the replaced voter", [&] { return !voter->is_running(); });
+  EXPECT_TRUE(voter->was_removed());
 }
 
 TEST_F(TwoVotersTest, VoterReturnsAfterItsReplacementByAPeerThatNeverStarts) {
@@ -182,7 +196,7 @@ TEST_F(ForgottenRemovalTest, PeerThatHasSeenItsRemovalIsReplaced) {
                                         member_ids_.at(coordinators_[2].name),
                                         {.term = 1, .index = 1}},
                                 .is_removed = true};
-  const std::unique_ptr<HttpServer> supervisor = serve_fixed_status(cluster_, 2, status);
+  const std::unique_ptr<HttpServer> supervisor = cluster_.serve_fixed_status(2, {status});
 
   cluster_.start_store(0);
 

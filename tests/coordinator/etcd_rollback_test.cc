@@ -208,7 +208,9 @@ TEST_P(AbsentThirdTest, KeepsTheWriteWithCPermanentlyDown) {
   cluster_.start_store(b_);
   expect_20_on({a_, b_});
 
+  // Both have recorded two members again, so neither waits for C.
   cluster_.kill_all_stores();
+  cluster_.set_member_removal_timeout(1h);
   cluster_.start_store(a_);
   cluster_.start_store(b_);
   expect_20_on({a_, b_});

@@ -91,17 +91,25 @@ void EtcdTestCluster::kill_all_stores() {
   std::ranges::fill(stores_, nullptr);
 }
 
+MemberOptions EtcdTestCluster::make_member_options(int index, bool is_new_cluster) const {
+  return {.credentials_directory = config_.credentials_directory,
+          .data_directory = MemberDirectory(get_directory(index)).get_data_path(),
+          .coordinator = config_.coordinators.at(index),
+          .initial_members = config_.coordinators,
+          .new_cluster_token = is_new_cluster ? 1U : 0U};
+}
+
 std::unique_ptr<MemberProcess> EtcdTestCluster::start_plain_member(int index, bool is_new_cluster) {
-  return std::make_unique<MemberProcess>(
-      MemberOptions{.credentials_directory = config_.credentials_directory,
-                    .data_directory = MemberDirectory(get_directory(index)).get_data_path(),
-                    .coordinator = config_.coordinators.at(index),
-                    .initial_members = config_.coordinators,
-                    .new_cluster_token = is_new_cluster ? 1U : 0U});
+  return std::make_unique<MemberProcess>(make_member_options(index, is_new_cluster));
 }
 
 SupervisedMember EtcdTestCluster::make_supervised_member(int index) const {
   return {config_, config_.coordinators.at(index), get_directory(index), member_removal_timeout_};
+}
+
+std::unique_ptr<HttpServer> EtcdTestCluster::serve_fixed_status(int index, const SupervisorReport& report) const {
+  return serve_supervisor_status(config_, config_.coordinators.at(index),
+                                 [report](const SupervisorRequest&) { return report; });
 }
 
 pid_t EtcdTestCluster::find_member_pid(int index) const {

@@ -38,10 +38,16 @@ class EtcdTestCluster {
   // Kills every member before any supervisor can react.
   void kill_all_stores();
 
+  // For the stores that start later.
+  void set_member_removal_timeout(Duration timeout) { member_removal_timeout_ = timeout; }
+
+  MemberOptions make_member_options(int index, bool is_new_cluster) const;
   // An unsupervised member on the coordinator's directory and ports.
   std::unique_ptr<MemberProcess> start_plain_member(int index, bool is_new_cluster);
   // The state of a supervisor whose steps the test runs itself.
   SupervisedMember make_supervised_member(int index) const;
+  // Answers on the coordinator's supervisor port.
+  std::unique_ptr<HttpServer> serve_fixed_status(int index, const SupervisorReport& report) const;
 
   // 0 if this process has no such child.
   pid_t find_member_pid(int index) const;

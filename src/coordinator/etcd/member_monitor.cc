@@ -189,8 +189,10 @@ bool is_isolated_raft_leader(SupervisedMember& member, const SupervisorStatuses&
   }
 }
 
+}  // namespace
+
 bool should_stop_member(const SupervisedMember& member, const SupervisorStatuses& statuses,
-                        Duration time_without_quorum) {
+                        Duration time_without_quorum, Instant now) {
   // Slow machines get longer after each attempt that reached no quorum.
   if (has_active_peer(statuses, member.self.name) &&
       time_without_quorum < extend_duration(kQuorumTimeoutWithWaitingPeer, member.stop_count)) {
@@ -206,7 +208,7 @@ bool should_stop_member(const SupervisedMember& member, const SupervisorStatuses
   const bool has_waiting_peer =
       std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.wait_id != 0; });
   // The other member may run and yet give no quorum, as a learner or one that was replaced.
-  if (member.may_omit_third() &&
+  if (member.may_omit_third(now) &&
       (has_waiting_peer ||
        time_without_quorum > extend_duration(member.removal_timeout, member.stop_count))) {
     return true;
@@ -216,8 +218,6 @@ bool should_stop_member(const SupervisedMember& member, const SupervisorStatuses
   return can_compare_logs &&
          (has_waiting_peer || time_without_quorum > extend_duration(timeout, member.stop_count));
 }
-
-}  // namespace
 
 void monitor_member(SupervisedMember& member) {
   Runtime& runtime = get_system_runtime();
@@ -273,7 +273,7 @@ void monitor_member(SupervisedMember& member) {
     }
     const SupervisorStatuses statuses = member.fetch_statuses();
     member.set_wait_reason(describe_missing_coordinators(member.cluster, statuses));
-    if (should_stop_member(member, statuses, time_without_quorum)) {
+    if (should_stop_member(member, statuses, time_without_quorum, runtime.get_time())) {
       spdlog::warn("stopping the etcd member, which has no quorum, to compare the coordinators' logs");
       const std::vector<EtcdMember> members = member.fetch_members_of(member.self);
       const EtcdMember* own_member = member.find_own_member(members);

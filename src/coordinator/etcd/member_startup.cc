@@ -236,8 +236,14 @@ std::vector<EtcdMember> replay_log(SupervisedMember& member,
       member.record_progress();
     }
     const std::vector<EtcdMember> previous = std::exchange(members, member.fetch_members_of(member.self));
-    if (members.size() > 1 && members == previous &&
-        (std::ranges::none_of(members, is_outdated) || runtime.get_time() >= deadline)) {
+    if (members.size() <= 1 || members != previous) {
+      continue;
+    }
+    if (std::ranges::none_of(members, is_outdated)) {
+      return members;
+    }
+    if (runtime.get_time() >= deadline) {
+      spdlog::warn("etcd still lists outdated members at the timeout of its log's replay");
       return members;
     }
   }
@@ -408,7 +414,7 @@ bool start_member_safely(SupervisedMember& member) {
     if (const auto source = find_restart_source_for_wait(member.cluster, statuses, status.wait_id)) {
       return start_as_restart_peer(member, *source, status);
     }
-    if (select_restart_source(statuses, member.may_omit_third()) == member.self.name &&
+    if (select_restart_source(statuses, member.may_omit_third(runtime.get_time())) == member.self.name &&
         can_deliver_invitation(member)) {
       status.log.has_data() ? start_as_source(member, statuses) : create_cluster(member, statuses);
       return true;

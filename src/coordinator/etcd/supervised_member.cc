@@ -257,8 +257,8 @@ SupervisorStatuses SupervisedMember::fetch_statuses() {
   return statuses;
 }
 
-bool SupervisedMember::may_omit_third() const {
-  return std::max(third_absence_time_, quorum_time) <= get_system_runtime().get_time() - removal_timeout / 2;
+bool SupervisedMember::may_omit_third(Instant now) const {
+  return std::max(third_absence_time_, quorum_time) <= now - removal_timeout / 2;
 }
 
 std::string SupervisedMember::get_wait_reason() {

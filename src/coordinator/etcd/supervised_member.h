@@ -77,7 +77,7 @@ class SupervisedMember {
   SupervisorStatuses fetch_statuses();
   // Whether only one other supervisor has answered for half of removal_timeout without a quorum. The third
   // gets that time, because a restart of all three loses no commit.
-  bool may_omit_third() const;
+  bool may_omit_third(Instant now) const;
 
   std::string get_wait_reason();
   void set_wait_reason(const std::string& reason);

@@ -275,6 +275,8 @@ def test_moved_coordinator_restarts_from_a_snapshot_beside_two_empty_directories
 
     wait_for_commit(cluster, range(3))
     assert cluster.send_request("GET", "/v1/jobs", token=token).status == 200
+    # With all three running, that is the only timeout of over 30 s that could have ended the outage.
+    assert "timeout of its log's replay" not in cluster.get_log_path("coordinator-0").read_text()
 
 
 def test_coordinators_restart_from_a_snapshot_after_one_has_moved_to_the_address_of_another(cluster):
