@@ -260,12 +260,13 @@ start_cluster() {
 }
 
 # Does nothing on a node whose process is running. The subshell keeps the caller's $!.
-restart_crashed_coordinators() (
-  names=$(list_live_hosts) && start_coordinators "$names"
-)
-
 restart_crashed_workers() (
   names=$(list_live_hosts) && start_workers "$(wc -l <<<"$names")"
+)
+
+# After a restart of the coordinators, the leader answers only once the workers that hold the metadata run.
+restart_crashed_processes() (
+  names=$(list_live_hosts) && start_coordinators "$names" && restart_crashed_workers
 )
 
 stop_cluster() {
@@ -346,7 +347,7 @@ wait_for_start() {
   while is_unfinished_after_timeout; do
     worker_count=$(halograph status "$job_id" --json | sed -n 's/.* but the cluster has \([0-9]*\) usable.*/\1/p') || {
       ! has_lost_node || return 5
-      restart_crashed_coordinators || true
+      restart_crashed_processes || true
       continue
     }
     if [[ -z "$worker_count" ]]; then
@@ -392,7 +393,7 @@ is_archived() {
 # Prints the job's status. Fails only if no coordinator answers after a restart.
 get_progress() {
   halograph status "$job_id" --json ||
-    { restart_crashed_coordinators >&2 && sleep 5 && halograph status "$job_id" --json; }
+    { restart_crashed_processes >&2 && sleep 5 && halograph status "$job_id" --json; }
 }
 
 # Succeeds once the replicas are no longer the only copy of the saved step. Returns 5 if no coordinator answers.
@@ -427,7 +428,7 @@ monitor_job() {
   while kill -0 $! 2>/dev/null; do
     is_unfinished_after_timeout || true
     if ! progress=$(halograph status "$job_id" --json); then
-      restart_crashed_coordinators || true
+      restart_crashed_processes || true
       continue
     elif [[ $progress =~ \"state\":\ *\"(succeeded|failed|cancelled)\" ]]; then
       break

@@ -256,6 +256,19 @@ def test_a_crashed_coordinator_is_restarted(start_allocation, tmp_path):
         wait_until(lambda: max(list_archived_steps(tmp_path), default=0) > step, "later checkpoints")
 
 
+def test_a_crashed_worker_for_which_a_restarted_coordinator_waits_is_restarted(start_allocation, tmp_path):
+    (tmp_path / "live-hosts").write_text("\n".join(HOSTS[:2]))
+    with start_allocation(0, *ENDLESS_JOB, hosts=HOSTS[:2]):
+        wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
+        for role in ("coordinator", "worker"):
+            lock_path = tmp_path / f"tmp/halograph-1-0-{HOSTS[0]}/{role}/lock"
+            os.kill(int(lock_path.read_text()), signal.SIGKILL)
+
+        step = max(list_archived_steps(tmp_path)) + 1000
+        wait_until(lambda: max(list_archived_steps(tmp_path), default=0) > step, "later checkpoints")
+    assert not (tmp_path / "requeued").exists()
+
+
 def test_a_crashed_spare_that_saves_need_is_restarted(start_allocation, tmp_path):
     (tmp_path / "live-hosts").write_text("\n".join(HOSTS[:2]))
     with start_allocation(0, *ENDLESS_JOB, "--workers", 1, hosts=HOSTS[:2]):
