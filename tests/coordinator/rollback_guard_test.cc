@@ -607,8 +607,21 @@ TEST_F(UpgradedStoreTest, LateWorkerKeepsAnUnknownJobThatFollowsEveryEvictedTomb
   expect_active_guard(state_, "manifests of jobs [unknown-job]");
 }
 
-// Expected to fail (docs/known-issues.md): the job equals one that was deleted.
 TEST_F(UpgradedStoreTest, LateWorkerKeepsAJobOfTheLostStoreAfterLaterTombstonesWereEvicted) {
+  start_late_worker(/*evicted_sequence_number=*/50'000, state_.record.sequence_number() + 1);
+  EXPECT_EQ(get_directive("c").retentions_size(), 0);
+  expect_active_guard(state_, "manifests of jobs [unknown-job]");
+}
+
+TEST_F(UpgradedStoreTest, LateWorkerDeletesTheLastJobBeforeTheUpgradeAfterItsTombstoneWasEvicted) {
+  start_late_worker(/*evicted_sequence_number=*/50'000, state_.record.sequence_number());
+  EXPECT_TRUE(get_directive("c").retentions().at(0).is_deleted());
+}
+
+// Expected to fail (docs/known-issues.md): the job equals one that was deleted.
+TEST_F(UpgradedStoreTest, LateWorkerKeepsAJobWhoseSequenceNumberTheRestoredStoreReusedBeforeTheUpgrade) {
+  change_record(state_).set_sequence_number(45'000);
+  commit_changes();
   start_late_worker(/*evicted_sequence_number=*/50'000, /*submission_sequence_number=*/40'000);
   const proto::Directive directive = get_directive("c");
   const bool is_deleted = std::ranges::any_of(directive.retentions(),

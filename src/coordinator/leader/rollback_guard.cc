@@ -157,9 +157,16 @@ Holders list_unsigned_copy_holders(const ClusterState& state) {
   });
 }
 
+// Whether this store may have had the job in a manifest of release 0.3.0 or earlier, and evicted its
+// tombstone.
+bool may_tombstone_be_evicted(const proto::ClusterRecord& record, const proto::StoredJob& stored_job) {
+  const uint64_t number = stored_job.submission_sequence_number();
+  return number < record.evicted_sequence_number() &&
+         (record.upgrade_sequence_number() == 0 || number < record.upgrade_sequence_number());
+}
+
 // Up to release 0.3.0 no worker holds a copy, so only a manifest or a generation shows that an upgraded store
-// is an old one. A job that precedes the latest evicted tombstone may have been deleted, so it halts only the
-// first start.
+// is an old one. A job that may have been deleted halts only the first start.
 bool is_job_ahead_of_upgraded_store(const ClusterState& state, const Worker& worker,
                                     const proto::StoredJob& stored_job) {
   const proto::MetadataHeader& header = state.replication.header;
@@ -173,8 +180,7 @@ bool is_job_ahead_of_upgraded_store(const ClusterState& state, const Worker& wor
   const auto entry = state.jobs.find(stored_job.job_id());
   if (entry == state.jobs.end()) {
     return stored_job.manifest_step() >= 0 && !state.tombstones.contains(stored_job.job_id()) &&
-           (header.version().term() == 0 ||
-            stored_job.submission_sequence_number() >= state.record.evicted_sequence_number());
+           (header.version().term() == 0 || !may_tombstone_be_evicted(state.record, stored_job));
   }
   // An uploaded manifest has the generation of another job.
   const Job& job = entry->second;
@@ -462,6 +468,9 @@ void update_rollback_guard(ClusterState& state) {
     worker.metadata_wait_time = kNoDeadline;  // The guard has sent no update.
   }
   change_record(state).set_verified_term(state.rollback_guard.store_term);
+  if (!state.rollback_guard.is_store_new && state.replication.header.version().term() == 0) {
+    change_record(state).set_upgrade_sequence_number(state.record.sequence_number() + 1);
+  }
   if (!state.rollback_guard.is_store_continuous) {
     change_record(state).clear_may_abandon_next_holders();
   }
