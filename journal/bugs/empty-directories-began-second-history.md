@@ -21,6 +21,6 @@ Deleting it in the leader before the first confirmation would have left the foll
 
 **Cost.** A restore on empty directories needs one more command, and so does a first attempt whose coordinators were emptied. The systemd unit lets a coordinator write its credentials directory.
 
-**Open.** A coordinator that is installed anew from an administrator's directory that still has the marker, and leads an empty store beside empty workers, has only the bytes of a new cluster. So does one that has never started beside an external etcd. The first file also lasts for up to a second after the cluster has formed, which matters only if the store and all workers are emptied in that second while the coordinator's directory is not.
+**Open.** A coordinator that is installed anew from an administrator's directory that still has the marker, and leads an empty store beside empty workers, has only the bytes of a new cluster, which must begin. So no rule is right in both, short of the rejected command for every new cluster. The same holds for one that has never started beside an external etcd. The first file also lasts for up to a second after the cluster has formed, which matters only if the store and all workers are emptied in that second while the coordinator's directory is not.
 
 **Test.** `tests/e2e/metadata/test_bootstrap.py` and `RemovalReplacesABootstrapOnlyIfAListNamesTheMachine`. `test_marker_on_a_reinstalled_coordinator_begins_no_second_history` is expected to fail.

@@ -40,15 +40,17 @@ void remove_bootstrap_marker(const std::filesystem::path& credentials_directory)
 
 BootstrapClaim::BootstrapClaim(const ClusterConfig& cluster, const std::string& coordinator_name,
                                const std::filesystem::path& state_directory)
-    : credentials_directory_(cluster.credentials_directory),
-      state_path_(state_directory / kMarkerFileName),
-      has_marker_(has_bootstrap_marker(credentials_directory_)) {
+    : credentials_directory_(cluster.credentials_directory), state_path_(state_directory / kMarkerFileName) {
   const std::filesystem::path claim_path = credentials_directory_ / (kClaimFilePrefix + coordinator_name);
-  if (has_marker_ && !has_cluster_id(claim_path, cluster)) {
+  const bool has_marker = has_bootstrap_marker(credentials_directory_);
+  const bool is_first_start = !has_cluster_id(claim_path, cluster);
+  if (has_marker && is_first_start) {
     // In this order, a crash between the writes leaves the marker valid.
     write_file_atomically(state_path_, cluster.cluster_id);
     write_file_atomically(claim_path, cluster.cluster_id);
   }
+  // The other coordinators may have formed the cluster while this one was down.
+  has_valid_marker_ = has_marker && (is_first_start || cluster.coordinators.size() == 1);
   is_claimed_ = has_cluster_id(claim_path, cluster);
   is_open_ = has_cluster_id(state_path_, cluster);
 }

@@ -23,14 +23,15 @@ void remove_bootstrap_marker(const std::filesystem::path& credentials_directory)
 
 // Binds the marker to the state directory with which a coordinator first finds it, by a file in that
 // directory and a claim beside the marker. The claim is permanent, so neither an emptied directory nor
-// another copy of the marker begins a second history. Thread-safe.
+// another copy of the marker begins a second history. With several coordinators, only the process that made
+// the claim may use it. Thread-safe.
 class BootstrapClaim {
  public:
   // Call it before the coordinator takes part in the store, so that it precedes every confirmed change.
   BootstrapClaim(const ClusterConfig& cluster, const std::string& coordinator_name,
                  const std::filesystem::path& state_directory);
 
-  bool may_bootstrap() const { return has_marker_ && is_open_; }
+  bool may_bootstrap() const { return has_valid_marker_ && is_open_; }
 
   // Whether the cluster has formed since the claim, or may have on another directory.
   bool is_marker_used() const { return is_claimed_ && !is_open_; }
@@ -41,7 +42,7 @@ class BootstrapClaim {
  private:
   const std::filesystem::path credentials_directory_;
   const std::filesystem::path state_path_;
-  const bool has_marker_;
+  bool has_valid_marker_ = false;
   bool is_claimed_ = false;
   std::atomic<bool> is_open_ = false;  // The state directory has the file.
 };

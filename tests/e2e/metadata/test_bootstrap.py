@@ -11,10 +11,13 @@ from e2e_support.store_faults import (
     get_first_reply,
     kill_processes,
     restart_processes,
+    wait_for_members,
     wait_for_metadata_copies,
+    wait_for_running_voters,
 )
 
 FIRST_NODES = ["coordinator-0", "worker-0", "worker-1"]
+COORDINATORS = ["coordinator-0", "coordinator-1", "coordinator-2"]
 
 
 def empty_directories(cluster):
@@ -133,3 +136,47 @@ def test_marker_is_valid_only_for_the_directory_of_the_first_start(tmp_path, is_
         for name in FIRST_NODES[1:]:
             cluster.start_node(name)
         assert get_job_list_reply(cluster).status == (503 if is_emptied else 200)
+
+
+@pytest.fixture
+def cluster_without_workers(tmp_path):
+    with deploy_cluster(tmp_path / "lab", ["127.0.0.1"] * 3, tmp_path, "--failure-timeout", 2) as cluster:
+        wait_for_members(cluster, COORDINATORS)
+        wait_for_running_voters(cluster)
+        yield cluster
+
+
+@pytest.mark.private_namespaces
+def test_coordinator_that_was_down_while_the_cluster_formed_begins_no_second_history(cluster_without_workers):
+    cluster = cluster_without_workers
+    kill_processes(cluster, COORDINATORS[:1])
+    for name in FIRST_NODES[1:]:
+        cluster.start_node(name)
+    cluster.run_command("user", "add", "ada")
+    kill_processes(cluster, COORDINATORS[1:] + FIRST_NODES[1:])
+    for name in COORDINATORS[1:] + FIRST_NODES[1:]:
+        shutil.rmtree(get_directory(cluster, name))
+    # On its own machine, nothing has deleted the copy of coordinator-0.
+    (cluster.directory / "credentials/bootstrap").touch()
+
+    restart_processes(cluster, COORDINATORS)
+    wait_for_running_voters(cluster)
+    # Their members keep running, so coordinator-0 leads.
+    for name in COORDINATORS[1:]:
+        cluster.pause_process(name)
+    restart_processes(cluster, FIRST_NODES[1:])
+
+    assert get_job_list_reply(cluster).status == 503
+
+
+@pytest.mark.private_namespaces
+def test_first_user_forms_a_cluster_whose_coordinators_have_restarted(cluster_without_workers):
+    cluster = cluster_without_workers
+    kill_processes(cluster, COORDINATORS)
+    restart_processes(cluster, COORDINATORS)
+    for name in FIRST_NODES[1:]:
+        cluster.start_node(name)
+
+    cluster.run_command("user", "add", "ada")
+
+    assert cluster.get_json("/v1/jobs")["jobs"] == []
