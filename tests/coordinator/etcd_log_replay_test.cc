@@ -2,10 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <cstdlib>
 #include <nlohmann/json.hpp>
 
-#include "common/scope_exit.h"
 #include "coordinator/etcd/member_startup.h"
 #include "net/credentials.h"
 #include "tests/coordinator/etcd_test_cluster.h"
@@ -23,14 +21,7 @@ TEST(EtcdLogReplayTest, SourceInvitesNoPartnerWhileItsMembersAreOutdated) {
   SupervisedMember source = cluster.make_supervised_member(0);
   const MemberIds member_ids = source.directory.read_member_ids();
 
-  const TemporaryDirectory stub_directory;
-  write_file_atomically(stub_directory.get_path() / "etcd",
-                        "#!/bin/sh\n[ \"$1\" = --version ] || exec sleep 600\n");
-  std::filesystem::permissions(stub_directory.get_path() / "etcd", std::filesystem::perms::owner_all);
-  const char* variable = std::getenv("PATH");
-  const std::string search_path = variable != nullptr ? variable : "/usr/bin";
-  setenv("PATH", fmt::format("{}:{}", stub_directory.get_path().native(), search_path).c_str(), 1);
-  const ScopeExit restore_search_path([&] { setenv("PATH", search_path.c_str(), 1); });
+  const EtcdScript stub("[ \"$1\" = --version ] || exec sleep 600");
 
   std::atomic<int> request_count = 0;
   const auto list_members = [&](const HttpServerRequest&) {

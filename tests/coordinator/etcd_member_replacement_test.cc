@@ -8,6 +8,7 @@
 #include "common/scope_exit.h"
 #include "coordinator/etcd/member_maintenance.h"
 #include "coordinator/etcd/member_monitor.h"
+#include "coordinator/etcd/member_startup.h"
 #include "coordinator/etcd/supervisor_peers.h"
 #include "tests/coordinator/etcd_test_cluster.h"
 
@@ -148,6 +149,32 @@ TEST_F(TwoVotersTest, VoterThatAnswersOnlyRaftIsReplaced) {
   cluster_.start_store(2);
 
   expect_continuation_without_coordinator_1();
+}
+
+TEST_F(TwoVotersTest, LogOfAnUntestedEtcdVersionIsNotRewritten) {
+  cluster_.kill_all_stores();
+  // The real program still needs the earlier name of a flag.
+  const EtcdScript script(fmt::format(R"([ "$1" = --version ] && echo "etcd Version: 3.7.0" && exit
+exec {} $(echo "$@" | sed s/--peer-skip/--experimental-peer-skip/))",
+                                      find_etcd_program().native()));
+  const ScopeExit stop_stores([&] { cluster_.kill_all_stores(); });
+  const MemberDirectory directory(cluster_.get_directory(0));
+  const LogPosition position = directory.read_log().position;
+  {
+    SupervisedMember source = cluster_.make_supervised_member(0);
+    const std::unique_ptr<HttpServer> peer = serve_supervisor_status(
+        source.cluster, source.cluster.coordinators[2], [&](const SupervisorRequest&) {
+          source.handle_status_request({.name = "coordinator-2", .is_waiting = true});
+          return SupervisorReport{{.wait_id = 1}};
+        });
+    ASSERT_TRUE(start_member_safely(source));
+    ASSERT_TRUE(source.process->is_running());
+    EXPECT_THAT(source.get_status().invited_wait_ids, testing::IsEmpty());
+  }
+  EXPECT_EQ(directory.read_log().position, position);
+
+  cluster_.start_all_stores();
+  EXPECT_EQ(cluster_.read_value("saved"), "20");
 }
 
 TEST_F(TwoVotersTest, LaterReplacementOutranksRepeatedEarlierOnes) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 #include <fstream>
 
 #include "coordinator/etcd/member_directory.h"
@@ -26,6 +27,16 @@ std::string get_private_loopback_host() {
 }
 
 }  // namespace
+
+EtcdScript::EtcdScript(const std::string& commands) {
+  write_file_atomically(directory_.get_path() / "etcd", fmt::format("#!/bin/sh\n{}\n", commands));
+  fs::permissions(directory_.get_path() / "etcd", fs::perms::owner_all);
+  const char* variable = std::getenv("PATH");
+  search_path_ = variable != nullptr ? variable : "/usr/bin";
+  setenv("PATH", fmt::format("{}:{}", directory_.get_path().native(), search_path_).c_str(), 1);
+}
+
+EtcdScript::~EtcdScript() { setenv("PATH", search_path_.c_str(), 1); }
 
 EtcdTestCluster::EtcdTestCluster(int coordinator_count, Duration member_removal_timeout)
     : member_removal_timeout_(member_removal_timeout), stores_(coordinator_count) {
@@ -107,7 +118,8 @@ SupervisedMember EtcdTestCluster::make_supervised_member(int index) const {
   return {config_, config_.coordinators.at(index), get_directory(index), member_removal_timeout_};
 }
 
-std::unique_ptr<HttpServer> EtcdTestCluster::serve_fixed_status(int index, const SupervisorReport& report) const {
+std::unique_ptr<HttpServer> EtcdTestCluster::serve_fixed_status(int index,
+                                                                const SupervisorReport& report) const {
   return serve_supervisor_status(config_, config_.coordinators.at(index),
                                  [report](const SupervisorRequest&) { return report; });
 }

@@ -15,6 +15,19 @@
 
 namespace halograph {
 
+// While it exists, a shell script is the first etcd in PATH. No supervisor may run when it begins or ends.
+class EtcdScript {
+ public:
+  explicit EtcdScript(const std::string& commands);
+  EtcdScript(const EtcdScript&) = delete;
+  EtcdScript& operator=(const EtcdScript&) = delete;
+  ~EtcdScript();
+
+ private:
+  TemporaryDirectory directory_;
+  std::string search_path_;
+};
+
 class EtcdTestCluster {
  public:
   explicit EtcdTestCluster(int coordinator_count,

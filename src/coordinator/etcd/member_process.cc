@@ -47,16 +47,6 @@ std::filesystem::path get_descriptor_path(const File& file) {
   return std::filesystem::canonical("/proc/self/fd") / std::to_string(file.get_descriptor());
 }
 
-// Whether the program is etcd 3.4 or 3.5, in which some flags have a prefix that etcd 3.7 refuses.
-bool needs_experimental_prefix() {
-  const File output_file = create_memory_file("");
-  const std::filesystem::path output_path = get_descriptor_path(output_file);
-  const pid_t pid = spawn_process({find_etcd_program(), "--version"}, {.log_path = output_path});
-  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
-  const Bytes output = read_file(output_path);
-  return output.starts_with("etcd Version: 3.4.") || output.starts_with("etcd Version: 3.5.");
-}
-
 // etcd maps its whole quota, so it must fit in the address space beside about 2 GiB of Go's reservations.
 uint64_t get_quota_bytes() {
   rlimit limit{};
@@ -96,8 +86,9 @@ std::vector<std::string> make_arguments(const MemberOptions& options, const File
   };
   if (!options.is_sole_member) {
     // A machine with several interfaces may connect from an address that its certificate does not name.
-    arguments.push_back(fmt::format("--{}peer-skip-client-san-verification",
-                                    needs_experimental_prefix() ? "experimental-" : ""));
+    // etcd 3.7 refuses the prefix.
+    arguments.push_back(
+        fmt::format("--{}peer-skip-client-san-verification", is_etcd_3_4_or_3_5() ? "experimental-" : ""));
   }
   const CredentialPaths credentials = get_credential_paths(options.credentials_directory);
   const auto add_tls_flags = [&](const std::string& prefix, const std::string& authorities_path,
@@ -144,6 +135,15 @@ std::filesystem::path find_etcd_program() {
   throw_error(ErrorCode::kNotFound,
               "the program etcd is not in PATH={}; install the package etcd-server, or pass --etcd URL",
               directories.str());
+}
+
+bool is_etcd_3_4_or_3_5() {
+  const File output_file = create_memory_file("");
+  const std::filesystem::path output_path = get_descriptor_path(output_file);
+  const pid_t pid = spawn_process({find_etcd_program(), "--version"}, {.log_path = output_path});
+  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+  const Bytes output = read_file(output_path);
+  return output.starts_with("etcd Version: 3.4.") || output.starts_with("etcd Version: 3.5.");
 }
 
 // The environment is replaced because ETCD_* and proxy variables of the coordinator must not reach etcd.

@@ -22,6 +22,9 @@ HttpClientOptions make_member_client_options(const ClusterConfig& cluster);
 // Searches PATH. Throws kNotFound.
 std::filesystem::path find_etcd_program();
 
+// Runs that program with --version.
+bool is_etcd_3_4_or_3_5();
+
 struct MemberOptions {
   std::filesystem::path credentials_directory;
   std::filesystem::path data_directory;

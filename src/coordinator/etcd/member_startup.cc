@@ -296,6 +296,14 @@ bool replace_other_members(SupervisedMember& member, const SupervisorStatuses& s
               .wait_id != statuses.at(peer.name).wait_id) {
     return false;
   }
+  if (!is_etcd_3_4_or_3_5()) {
+    spdlog::error(
+        "cannot replace the other etcd members, because {} is not etcd 3.4 or 3.5, whose logs the supervisor "
+        "can "
+        "write; see \"Versions of etcd\" in docs/operations/etcd.md",
+        find_etcd_program().native());
+    return false;
+  }
   spdlog::warn("replacing the other etcd members with one on {}, because they give this one no quorum",
                peer.name);
   member.process.reset();

@@ -37,7 +37,7 @@ MemberLog read_raft_log(const std::filesystem::path& data_path);
 // replay of this log, in which `own_member` must be a voter.
 //
 // Unlike etcd's --force-new-cluster, this keeps the entries whose commit the member has not recorded, and the
-// member never has a quorum alone.
+// member never has a quorum alone. It is tested only with etcd 3.4 and 3.5.
 void replace_log_members(const std::filesystem::path& data_path,
                          const std::vector<EtcdMember>& applied_members, const EtcdMember& own_member,
                          const EtcdMember& peer);
