@@ -309,6 +309,19 @@ split_flags() {
   done
 }
 
+# The last checkpoint of such a replay has the original's --steps and no record, so a job from it would train on.
+has_replayed_unfinished_job() {
+  local flag original
+  for flag in "${start_flags[@]}"; do
+    original=${flag#--replay=}
+    if [[ $flag == --replay=* ]] && grep -sqE '"is_finished": *false' "$original/summary.json"; then
+      ((latest_step >= $(grep -c . "$original/history.jsonl")))
+      return
+    fi
+  done
+  return 1
+}
+
 # The archive replaces the state from which the first allocation started, and no other.
 select_initial_state() {
   local record="$work_directory/.start-flags"
@@ -320,6 +333,9 @@ select_initial_state() {
   elif [[ -n "${start_flags[*]}" && -f "$record" && "${start_flags[*]}" != "$(<"$record")" ]]; then
     exit_with_refusal "$work_directory holds a job that did not start with ${start_flags[*]}." \
       "Omit these flags to continue it, or choose another WORK_DIRECTORY."
+  elif has_replayed_unfinished_job; then
+    exit_with_refusal "The replay in $work_directory has reached the last step of its unfinished original." \
+      "Omit --replay to train on from step $latest_step."
   else
     start_flags=(--resume-from "$latest_entry")
   fi

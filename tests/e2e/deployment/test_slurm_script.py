@@ -113,6 +113,22 @@ def test_a_requeued_job_continues_from_its_archive_and_from_no_other_weights(
     assert list(tmp_path.glob("tmp/*")) == []
 
 
+def test_the_replay_of_an_unfinished_job_is_continued_only_within_its_record(
+    start_allocation, small_dataset, tmp_path
+):
+    original = train_graph(small_dataset, tmp_path / "original", 2, "--hidden", 8, "--steps", 20)
+    summary = original.read_summary()
+    summary |= {"is_finished": False, "config": summary["config"] | {"steps": 30}}
+    (original.path / "summary.json").write_text(json.dumps(summary, indent=2))
+
+    for job_id, (step_count, expected_status) in enumerate([(10, 0), (30, 0), (30, 2)], 1):
+        flags = ("--replay", original.path, "--steps", step_count)
+        with start_allocation(0, *flags, hosts=HOSTS[:2], job_id=job_id) as script:
+            assert script.wait() == expected_status
+
+    assert RunDirectory(tmp_path / "work/run").read_digest() == original.read_digest()
+
+
 def wait_for_match(log, pattern):
     return wait_until(lambda: re.search(pattern, Path(log.name).read_text()), f"{pattern!r} in the log")
 
