@@ -1,6 +1,6 @@
 # A replay replaces the scheduled evaluation of a shortened job's last step (open)
 
-**Found by** reading the code for the cause of a replay whose last losses differed by about 1e-10. That run had another trigger, a result that was computed twice.
+**Found by** reading the code for the cause of a replay whose last losses differed by about 1e-10. That run had another trigger, a result that was computed twice, which is fixed.
 
 **Symptom.** A job is cancelled at a step with a scheduled evaluation, and resumed with `--steps` equal to that step. The last history record of its replay then has other metrics: losses by 1e-10 to 1e-8 if the resumption had other workers, and ROC AUC by up to 1e-4 on any workers. Weights, predictions and the summary's metrics are equal.
 

@@ -272,6 +272,14 @@ def test_job_on_a_late_plateau_with_a_small_validation_error_is_within_the_limit
     assert measure_gap(split_runner, "rare-parity", 4, {"hidden": 16, "steps": 464, "seed": 18}) > -1
 
 
+@pytest.mark.xfail(
+    reason="docs/known-issues.md; the gap depends on the instruction set", strict=False, raises=AssertionError
+)
+def test_job_with_a_number_of_synchronous_steps_is_within_the_limit_on_a_plateau(runner):
+    settings = {"hidden": 16, "steps": 340, "seed": 7, "synchronous_steps": 128}
+    assert measure_gap(runner, "plateau-after-start", 4, settings) > -1
+
+
 def test_narrow_captured_gat_is_within_the_limit(tmp_path):
     """With stale rows, about one seed in five misses, so the job must have the bits of its reference."""
     captured = pytest.importorskip("bench.accuracy.captured")
