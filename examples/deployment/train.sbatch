@@ -286,6 +286,7 @@ delete_replicas() {
 # Sets start_flags to the flags that name the job's initial state, job_flags to the others, and worker_flags to
 # their default.
 split_flags() {
+  local time_limit remaining_seconds
   start_flags=()
   job_flags=()
   worker_flags=(--workers "${#hosts[@]}")
@@ -299,6 +300,11 @@ split_flags() {
         shift
         ;;
       --@(initial-weights|resume-from|replay|new-output-layer|allow-mismatch)[\ =]*) start_flags+=("$1") ;;
+      --time-limit\ ?*)
+        time_limit=$2
+        shift
+        ;;
+      --time-limit=*) time_limit=${1#*=} ;;
       --workers[\ =]*)
         worker_flags=()
         job_flags+=("$1")
@@ -307,6 +313,20 @@ split_flags() {
     esac
     shift
   done
+  remaining_seconds=$(sed -n "s/^$SLURM_JOB_ID //p" "$work_directory/.time-limit" 2>/dev/null) || true
+  [[ ! -v time_limit ]] || job_flags+=(--time-limit "${remaining_seconds:-$time_limit}")
+}
+
+# The job's status $1 shows how much of --time-limit remains for the later allocations of this Slurm job.
+record_time_limit() {
+  local record="$work_directory/.time-limit" limit
+  [[ $1 =~ \"time_limit_seconds\":\ *([0-9.e+-]+) ]] && limit=${BASH_REMATCH[1]} &&
+    [[ $1 =~ \"run_seconds\":\ *([0-9.e+-]+) ]] || return 0
+  # A limit of 0 would mean none.
+  if awk -v job="$SLURM_JOB_ID" "BEGIN { seconds = $limit - ${BASH_REMATCH[1]}"'
+      printf "%s %.0f\n", job, (seconds < 1 ? 1 : seconds) }' >"$record.new"; then
+    mv "$record.new" "$record" || true
+  fi
 }
 
 # The last checkpoint of such a replay has the original's --steps and no record, so a job from it would train on.
@@ -416,6 +436,7 @@ get_progress() {
 archive_saved_step() {
   local progress step entries
   progress=$(get_progress) || return 5
+  record_time_limit "$progress"
   # An uploaded step still has its source, and a lost one has no replica.
   if is_archived "$progress" || [[ $progress =~ \"archive_error\":\ *\"step\ [0-9]+\ was\ uploaded ||
     $progress =~ \"data_state\":\ *\"lost\" || ! $progress =~ \"saved_step\":\ *([0-9]+) ]]; then
@@ -446,7 +467,9 @@ monitor_job() {
     if ! progress=$(halograph status "$job_id" --json); then
       restart_crashed_processes || true
       continue
-    elif [[ $progress =~ \"state\":\ *\"(succeeded|failed|cancelled)\" ]]; then
+    fi
+    record_time_limit "$progress"
+    if [[ $progress =~ \"state\":\ *\"(succeeded|failed|cancelled)\" ]]; then
       break
     elif [[ $progress =~ \"state\":\ *\"stalled\" ]]; then
       ((++stalled_poll_count))

@@ -261,6 +261,30 @@ def test_a_step_that_one_node_cannot_archive_is_exported(end, start_allocation, 
     assert list(tmp_path.glob("tmp/*")) == []
 
 
+def test_the_time_limit_counts_the_earlier_allocations_of_the_same_slurm_job(start_allocation, tmp_path):
+    (tmp_path / "live-hosts").write_text("\n".join(HOSTS[:2]))
+    wrap_binary(
+        tmp_path,
+        f"""[[ $1 != submit ]] || echo "${{@: -1}}" >>limits
+        [[ $1 != submit || $SLURM_JOB_ID-$SLURM_RESTART_COUNT == 1-0 ]] || exit 2
+        if [[ $1 == status ]]; then
+          set -o pipefail
+          {BINARY} "$@" | sed -E 's/("run_seconds": *)[^,]*/\\1 3000.25/'
+          exit
+        fi""",
+    )
+    flags = (*ENDLESS_JOB, "--time-limit", "1h")
+    with start_allocation(0, *flags, hosts=HOSTS[:2]) as script:
+        wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
+        script.send_signal(signal.SIGUSR1)
+        assert script.wait() == 0
+    for restart_count, job_id in ((1, 1), (0, 2)):
+        with start_allocation(restart_count, *flags, hosts=HOSTS[:2], job_id=job_id) as script:
+            assert script.wait() == 2
+
+    assert (tmp_path / "limits").read_text().split() == ["1h", "600", "1h"]
+
+
 def test_a_crashed_coordinator_is_restarted(start_allocation, tmp_path):
     (tmp_path / "live-hosts").write_text("\n".join(HOSTS[:2]))
     with start_allocation(0, *ENDLESS_JOB, hosts=HOSTS[:2]):
