@@ -1,4 +1,5 @@
 #include "common/http_client.h"
+#include "common/build_info.h"
 
 #include <curl/curl.h>
 
@@ -189,7 +190,7 @@ class HttpClient::Session {
     set_option(CURLOPT_QUICK_EXIT, 1L);
     set_option(CURLOPT_PROTOCOLS_STR, "http,https");
     set_option(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
-    set_option(CURLOPT_USERAGENT, "halograph");
+    set_option(CURLOPT_USERAGENT, fmt::format("halograph/{}", get_version()).c_str());
     set_option(CURLOPT_BUFFERSIZE, 256L << 10);
     set_option(CURLOPT_ERRORBUFFER, error_text_.data());
     set_option(CURLOPT_CONNECTTIMEOUT_MS, convert_to_milliseconds(options.connect_timeout));

@@ -7,6 +7,7 @@
 
 #include <unistd.h>
 #include "checkpoint/transfer_server.h"
+#include "common/build_info.h"
 #include "common/checksum.h"
 #include "common/scope_exit.h"
 #include "coordinator/api/tokens.h"
@@ -38,6 +39,14 @@ std::string get_bearer_token(const HttpServerRequest& request) {
   constexpr std::string_view kScheme = "bearer ";
   const std::string value = get_header(request, "authorization");
   return strncasecmp(value.c_str(), kScheme.data(), kScheme.size()) == 0 ? value.substr(kScheme.size()) : "";
+}
+
+// Up to release 0.4.0, the user agent has no version, and a client takes a SYNCHRONOUS_MODEL for the last
+// model. Only the checkpoint's model piece shows which result a job has.
+bool is_download_of_outdated_client(const HttpServerRequest& request) {
+  return request.method == "POST" && request.path_segments.size() == 5 &&
+         request.path_segments[3] == "downloads" && get_header(request, "user-agent") == "halograph" &&
+         !request.headers.contains(kForwardedHeader);
 }
 
 // Leaves most descriptors for the connections of workers.
@@ -136,6 +145,13 @@ HttpResponse ApiGateway::handle_within_user_limit(HttpServerRequest& request) {
 }
 
 HttpResponse ApiGateway::handle_api_request(HttpServerRequest& request) {
+  if (is_download_of_outdated_client(request)) {
+    return make_error_response(
+        400,
+        fmt::format("this client is of release 0.4.0 or earlier, and could export other weights than the "
+                    "job's result; install release {}",
+                    get_version()));
+  }
   const std::optional<Leadership> leadership = store_.get_leadership();
   ApiRequest api_request = make_api_request(request);
   ApiResponse response = coordinator_.handle_request(api_request);

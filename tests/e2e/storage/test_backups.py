@@ -55,6 +55,15 @@ def test_an_export_outlasts_later_checkpoints_its_lease_and_the_leader(
     wait_until(lambda: not list_piece_files(cluster, step), "the deletion of the exported checkpoint")
 
 
+def test_a_client_of_0_4_0_gets_no_lease(shared_cluster, finished_job):
+    """It would export the last model of a job whose result is its synchronous one."""
+    path = f"/v1/jobs/{finished_job}/downloads/outdated"
+    response = shared_cluster.send_request("POST", path, headers={"User-Agent": "halograph"})
+
+    assert response.status == 400
+    assert "0.4.0 or earlier" in response.parse_json()["error"]
+
+
 def test_an_abandoned_lease_expires(start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", 2)
     job = EndlessJob(cluster, small_dataset, 2)
