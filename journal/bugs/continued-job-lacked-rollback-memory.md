@@ -1,0 +1,20 @@
+# A continued job had not reserved the memory for a rollback
+
+**Found by** an independent test of the core.
+
+**Symptom.** A job with 2 million weights was resumed from 20 steps to 150. It kept its reservation of 443 MiB, and reached 464 MiB during a recovery. Another moved to one worker at step 132, reserved 438 MiB there, and reached 449.
+
+**Cause.** [The estimate](rollback-reserved-within-start.md) includes the rollback state only for a job whose steps, learning rate and worker count let it speculate. All three can change while the job keeps its state.
+
+**Fix.**
+
+- A resumption that lets the job speculate estimates its memory again, on the same partition map.
+- A resumption with a lower learning rate is estimated with the former one, because its first step may be the rollback.
+- A job whose start is too short for its new rate stays synchronous, so no later layout omits a state that it has.
+- One worker reserves the state too.
+
+**Rejected.** Reserving it for every default job would end the dependence on the settings, but refuse wide jobs that cannot leave their start. Telling each layout whether its job ever had several workers needs a stored field.
+
+**Cost.** A default GraphSAGE or GCN job on one worker that outlasts its start reserves 106 more bytes per weight, although it needs them only after a move.
+
+**Tests.** `test_continued_job_reserves_the_memory_for_a_rollback`, `test_one_worker_reserves_the_memory_for_the_rollback_state_of_a_moved_job` and `SynchronousStartTest.OneThatIsTooShortForANewLearningRateKeepsTheJobSynchronous`.
