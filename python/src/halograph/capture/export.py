@@ -20,7 +20,12 @@ from .sample_graph import SampleGraph, generate_sample_graphs, select_example_su
 from .size_branches import require_size_independence
 from .source_location import describe_location
 from .symbolic_sizes import SizeObserver
-from .verification import require_standard_gradients, verify_evaluation, verify_recording
+from .verification import (
+    require_standard_gradients,
+    verify_evaluation,
+    verify_missing_labels,
+    verify_recording,
+)
 
 MAX_PROGRAM_BYTES = 128 << 10
 
@@ -157,6 +162,7 @@ def record_verified_program(subject: Subject, example_data: Any, widths: set[int
                 except UnsupportedModelError:
                     raise error from None
         require_standard_gradients(recording)
+        verify_missing_labels(recording)
     return recording.program
 
 

@@ -73,6 +73,30 @@ def verify_recording(recording: Recording) -> None:
         require_close(subject, actual, expected, min_norm)
 
 
+@torch.no_grad()
+def verify_missing_labels(recording: Recording) -> None:
+    """In a multilabel job, the label -1 is NaN. A loss must not silently compute another value from that."""
+    graph, program = recording.graph, recording.program
+    labels = graph.tensors.get("y")
+    if labels is None or labels.dim() != 2 or set(labels.flatten().tolist()) != {-1, 0, 1}:
+        return
+    labels = labels.to(torch.get_default_dtype())
+    job_graph = SampleGraph(graph.node_count, graph.tensors | {"y": labels.where(labels >= 0, torch.nan)})
+    tensors = [tensor.to(labels.dtype) for tensor in recording.initial_tensors]
+    entries = program["values"][: program["training"]["losses"] + 1]
+    expected, actual = (
+        Interpreter(sample, tensors, recording.dropout_masks).evaluate_values(entries)[-1][:, 0]
+        for sample in (graph, job_graph)
+    )
+    # The labels of a regression keep their values, and its loss is NaN here.
+    is_compared = (labels >= 0).any(dim=1) & actual.isfinite()
+    if not torch.allclose(actual[is_compared], expected[is_compared], rtol=TOLERANCE):
+        raise UnsupportedModelError(
+            "the label -1 of example_data.y is NaN in a multilabel job, and the loss then has other values; "
+            "mask with labels >= 0, or for a regression pass other example targets than -1, 0 and 1"
+        )
+
+
 def require_standard_gradients(recording: Recording) -> None:
     """A custom backward function may agree with the derivative only for the gradients that were compared."""
     pending, visited = [output.grad_fn for output in recording.outputs.values()], set()
