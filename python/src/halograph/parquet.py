@@ -177,7 +177,9 @@ def prepare_parquet(
                 for selector, name in edge_selectors.items()
                 if name not in edge_types or selector in find_column_types(parts)
             ]
-            columns = select_columns(parts, selections, directory, quiet)
+            # Any value of this flag tells the binary that the targets are pairs.
+            task_flags = {"edge_label_columns": "label"} if has_pair_targets else {}
+            columns = select_columns(parts, selections | task_flags, directory, quiet)
             if has_pair_targets:
                 columns = columns.drop_default_targets(parts[0].name, selections, quiet)
             columns.check_defaults(parts, {**options, **selections})

@@ -340,3 +340,16 @@ def test_predicted_pairs_may_have_a_label_named_target():
     pairs = ENDPOINTS.assign(target=labels)
     results = halograph.predict_pairs(run, dataset, "scored", pairs=pairs, edge_label_columns="target")
     assert_array_equal(results.read_pair_ids(), run.read_pair_ids())
+
+
+@pytest.mark.parametrize("task", [{"task": "link-prediction"}, {"edge_label_columns": "rise"}])
+@pytest.mark.parametrize("name", ["class", "label"])
+def test_edge_task_may_select_a_node_feature_with_a_default_name_of_labels(name, task):
+    tables = {
+        "nodes": NODES.assign(**{name: np.arange(NODE_COUNT) % 4}),
+        "edges": ENDPOINTS.drop_duplicates().assign(rise=lambda edges: edges.index / 7),
+    }
+    assert (
+        halograph.prepare_parquet("both", **tables, **task, feature_columns=["size", name]).feature_count == 2
+    )
+    assert halograph.prepare_parquet("default", **tables, **task).feature_count == 1
