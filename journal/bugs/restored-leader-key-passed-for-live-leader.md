@@ -4,7 +4,7 @@
 
 **Cause.** A follower took a leader key that outlasted two leases as proof of a running leader, so its own term was a failover, which waits for no holder. But etcd renews every lease at each start and election.
 
-**Fix.** Only a commit that the follower observes is such a proof. The first version stopped there. A further independent test showed that an idle cluster then took every failover after a rolling restart for a power cut, and waited for a read quorum. So a follower that lacks the proof says so in its status, and the leader makes an empty commit. Periodic commits were rejected, because an idle cluster would never stop writing.
+**Fix.** Only a commit that the follower observes is such a proof. The first version stopped there. A further independent test showed that an idle cluster then took every failover after a rolling restart for a power cut, and waited for a read quorum. So a follower that lacks the proof says so in its status, and the leader makes an empty commit. Periodic commits were rejected, because an idle cluster would never stop writing. A leader of 0.4.0 makes no such commit. Beside upgraded followers, its failure together with two of four workers therefore waited for those workers, and lost nothing. The upgrade steps stop all coordinators first, which excludes that state.
 
 **Cost.** One or two commits after a follower's start. A failover within about a second of that start counts as a restart of the store.
 

@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import shutil
+import subprocess
 
 import pytest
 from e2e_support import is_process_running, run_halograph, send_request, wait_until
@@ -114,8 +115,12 @@ def transfer_raft_leadership(cluster, index):
 
 
 @pytest.mark.parametrize("raft_leader_index", [0, 1])
-def test_link_that_drops_handshakes_prevents_no_restart(cluster, raft_leader_index):
+def test_link_that_drops_handshakes_prevents_no_restart(cluster, raft_leader_index, request):
     """Connections that were established earlier still pass small messages."""
+    if raft_leader_index == 0 and b"etcd Version: 3.5." in subprocess.check_output(["etcd", "--version"]):
+        request.applymarker(
+            pytest.mark.xfail(raises=TimeoutError, strict=False, reason="docs/known-issues.md")
+        )
     rejoin_coordinator(cluster, "coordinator-0", group=FAULTY_GROUP_ID)
     wait_for_members(cluster, COORDINATORS)
     # Its supervisor then has a connection to that of coordinator-0.
