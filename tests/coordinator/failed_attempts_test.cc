@@ -1,10 +1,11 @@
 // A recovery does not repeat the workers, links or instruction sets with which the job cannot run.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
+#include "checkpoint/manifest.h"
 #include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
 #include "tests/coordinator/leader_fixture.h"
 
@@ -224,6 +225,13 @@ class WideCutTest : public FailedAttemptsTest {
     return run_until_healthy([&] { return report_first_broken_link(); });
   }
 
+  int run_while_all_cut_links_are_reported() {
+    return run_until_healthy([&] {
+      answer_probes();
+      return report_cut(smaller_side_);
+    });
+  }
+
   void train_until_move(int max_second_count) {
     for (int second = 0; second < max_second_count && !get_job().generation.move; ++second) {
       get_job().failures = {};  // as after a commit
@@ -263,17 +271,40 @@ TEST_F(WideCutTest, JobThatCannotShrinkMovesToTheLargerSide) {
   EXPECT_THAT(list_members(), testing::AllOf(testing::Each(testing::Ge("a")), testing::SizeIs(20)));
 }
 
-// Expected failure: see journal/bugs/job-stalls-beside-the-only-side-that-fits.md.
 TEST_F(WideCutTest, JobThatCannotShrinkMovesToTheOnlySideWithEnoughWorkers) {
   submit_job(5, {.steps = 100'000, .rebalance = false});
   submit_job(27, {.steps = 100'000, .rebalance = false}, "other");
   smaller_side_ = "01xyz";
-  run_until_healthy([&] {
+  EXPECT_LT(run_while_all_cut_links_are_reported(), 300);
+  EXPECT_THAT(list_members(), testing::UnorderedElementsAre("0", "1", "x", "y", "z"));
+}
+
+TEST_F(WideCutTest, JobThatCannotShrinkMovesToTheOnlySideWithEnoughMemory) {
+  submit_job(5, {.steps = 100'000, .rebalance = false});
+  change_record_in_memory(get_job()).mutable_layout()->set_worker_memory_bytes(kHostMemoryBytes / 2);
+  smaller_side_ = "01xyz";
+  for (auto& [name, worker] : state_.workers) {
+    if (worker.job_id.empty() && is_cut(name, "x")) {
+      heartbeats_.at(name).mutable_worker()->set_memory_bytes(kHostMemoryBytes / 4);
+      worker.info.set_memory_bytes(kHostMemoryBytes / 4);
+    }
+  }
+  EXPECT_LT(run_while_all_cut_links_are_reported(), 300);
+  EXPECT_THAT(list_members(), testing::UnorderedElementsAre("0", "1", "x", "y", "z"));
+}
+
+TEST_F(WideCutTest, JobAvoidsNoSideForTheManyWorkersOfOneMachine) {
+  submit_job(36, {.steps = 100'000, .rebalance = false});
+  for (int index = 0; index < 40; ++index) {
+    add_workers({fmt::format("0-{}", index)});
+  }
+  smaller_side_ = "0";
+  for (int second = 0; second < 200; ++second) {
     answer_probes();
-    return report_cut(smaller_side_);
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_members(), testing::UnorderedElementsAre("0", "1", "x", "y", "z")),
-                          "list_members");
+    report_cut(smaller_side_);
+    advance_seconds(1);
+    ASSERT_THAT(get_job().network_cut.separated_workers, testing::IsEmpty());
+  }
 }
 
 TEST_F(WideCutTest, JobForgetsACutWhoseEndIsLost) {
@@ -284,6 +315,49 @@ TEST_F(WideCutTest, JobForgetsACutWhoseEndIsLost) {
   lose_worker(end);
   advance_seconds(1);
   EXPECT_TRUE(is_worker_compatible(state_.workers.at("5"), get_job()));
+}
+
+// A job on the smaller side and on "a" and "b" has committed a step.
+class RestoreSourcesTest : public WideCutTest {
+ protected:
+  RestoreSourcesTest() {
+    submit_job(12, {.steps = 100'000, .rebalance = false});
+    for (const std::string& name : list_members()) {
+      store_piece("z", take_checkpoint(name, 10));
+    }
+  }
+
+  void expect_model_source(const testing::Matcher<std::string>& matcher) {
+    for (const std::string& name : list_members()) {
+      heartbeats_.at(name).clear_run();
+      send_heartbeat(name);
+      const proto::Manifest manifest = get_directive(name).assignment().restore_manifest();
+      ASSERT_EQ(manifest.step(), 10);
+      EXPECT_THAT(find_piece(manifest, kModelPieceName)->replicas(),
+                  testing::Contains(testing::Property(&proto::Replica::worker, matcher)))
+          << name;
+    }
+  }
+};
+
+TEST_F(RestoreSourcesTest, SourcesIncludeAMemberBeforeTheSidesAreKnown) {
+  for (const char name : smaller_side_) {
+    exclude_worker(state_, state_.workers.at({name}), "it is cut off");
+  }
+  advance_seconds(1);
+  ASSERT_EQ(get_job().record.generation(), 2);
+  expect_model_source(testing::AnyOfArray(list_members()));
+}
+
+TEST_F(RestoreSourcesTest, SourcesIncludeTheJobsSideIfNoMemberHoldsTheModel) {
+  run_until_connected();
+  for (const std::string& name : list_members()) {
+    heartbeats_.at(name).clear_stored_jobs();
+    send_heartbeat(name);
+  }
+  store_piece("z", *find_piece(*get_job().manifest, kModelPieceName));
+  ASSERT_THAT(list_members(), testing::Not(testing::Contains("z")));
+  expect_model_source(testing::Ge("a"));
 }
 
 TEST_F(FailedAttemptsTest, JobContinuesWithoutAMachineWhoseWorkersKeepCrashing) {

@@ -12,6 +12,7 @@
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/metadata_replication.h"
+#include "coordinator/leader/network_cut.h"
 #include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/unsaved_commit.h"
@@ -48,6 +49,31 @@ proto::Assignment make_assignment(const ClusterState& state, const Job& job, Gen
   return assignment;
 }
 
+// A network cut may separate the partition from all of a few holders. So the sources include a member of the
+// generation, which it must reach anyway, or else a holder that the job does not avoid.
+std::vector<proto::Member> list_restore_sources(const ClusterState& state, const Job& job,
+                                                const proto::Piece& piece, PartitionId partition) {
+  const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
+  std::vector<proto::Member> sources = list_source_members(state, holders, partition);
+  for (const bool requires_member : {true, false}) {
+    const auto is_reachable = [&](const std::string& name) {
+      const Worker& worker = state.workers.at(name);
+      return requires_member ? worker.job_id == job.record.job_id()
+                             : describe_separated_worker(worker, job).empty();
+    };
+    if (std::ranges::any_of(sources, is_reachable, &proto::Member::worker)) {
+      break;
+    }
+    Holders reachable_holders = holders;
+    std::erase_if(reachable_holders, [&](const auto& holder) { return !is_reachable(holder.first); });
+    if (!reachable_holders.empty()) {
+      sources.push_back(list_source_members(state, reachable_holders, partition).front());
+      break;
+    }
+  }
+  return sources;
+}
+
 // Lists only the pieces that this partition reads, or repeats in its receipts.
 void add_restore_manifest(const ClusterState& state, const Job& job, proto::Assignment& assignment) {
   proto::Manifest& manifest = *assignment.mutable_restore_manifest();
@@ -79,8 +105,7 @@ void add_restore_manifest(const ClusterState& state, const Job& job, proto::Assi
     proto::Piece& piece = *manifest.add_pieces();
     piece = *listed_piece;
     piece.clear_replicas();
-    for (const proto::Member& holder : list_source_members(
-             state, state.replicas.get_piece_holders(job.record.job_id(), piece), assignment.partition())) {
+    for (const proto::Member& holder : list_restore_sources(state, job, piece, assignment.partition())) {
       proto::Replica& replica = *piece.add_replicas();
       replica.set_worker(holder.worker());
       replica.set_machine(holder.machine());

@@ -7,6 +7,7 @@
 
 #include "common/backoff.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/network_cut.h"
 #include "coordinator/leader/worker_exclusion.h"
 
 namespace halograph {
@@ -69,12 +70,13 @@ std::vector<BrokenLink> find_broken_links(const ClusterState& state, const Job& 
       ++partition_link_counts[partition];
     }
   }
-  // An excluded member leaves anyway. The machine's name puts all suspects of a cut between two machines on
-  // one side.
+  // A member that the job avoids or that is excluded leaves anyway. The machine's name puts all suspects of a
+  // cut between two machines on one side.
   const auto rank_suspect = [&](PartitionId partition) {
     const Worker& worker = get_member(partition);
     const std::string_view machine = worker.info.machine();
-    return std::tuple(worker.faults.is_excluded, machine_link_counts.at(machine), machine,
+    return std::tuple(!describe_separated_worker(worker, job).empty(), worker.faults.is_excluded,
+                      machine_link_counts.at(machine), machine,
                       worker.faults.broken_link_count + partition_link_counts.at(partition));
   };
   // A member stays unless it has a broken link to one that ranks lower and stays, so after a cut between two

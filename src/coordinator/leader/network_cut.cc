@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <array>
 #include <ranges>
+#include <tuple>
 
 #include "coordinator/leader/link_diagnosis.h"
+#include "coordinator/leader/worker_pool.h"
 
 namespace halograph {
 namespace {
@@ -29,18 +31,29 @@ bool does_link_cross_cut(const ClusterState& state, const Job& job, const Broken
   return first && second && first != second;
 }
 
-// A worker on neither side keeps its state, since a further cut may have divided the larger side again.
-void separate_smaller_side(const ClusterState& state, NetworkCut& cut) {
+// The side with the greater rank keeps the job.
+std::tuple<bool, bool, size_t> rank_side(const ClusterState& state, const Job& job, const Holders& side) {
+  std::vector<std::string> names;
+  std::ranges::copy(side | std::views::keys, std::back_inserter(names));
+  return {spans_machines(side, 2), can_workers_hold_job(state, job, names), side.size()};
+}
+
+// A worker on neither side keeps its state, since a further cut may have divided the kept side again. The
+// workers of other jobs do not probe these ends.
+void separate_lower_ranked_side(const ClusterState& state, Job& job) {
+  NetworkCut& cut = job.network_cut;
   std::array<Holders, 2> sides;
   for (const auto& [name, worker] : state.workers) {
     if (const std::optional<size_t> side = find_side(cut, worker);
-        side && is_worker_in_service(state, worker)) {
+        side && is_worker_in_service(state, worker) &&
+        (worker.job_id.empty() || worker.job_id == job.record.job_id())) {
       sides.at(*side).emplace(name, worker.info.machine());
       cut.separated_workers.erase(name);
     }
   }
+  const Holders& side = sides[rank_side(state, job, sides[1]) < rank_side(state, job, sides[0]) ? 1 : 0];
   // A side of one machine is left to the counts of broken links.
-  if (const Holders& side = *std::ranges::min_element(sides, {}, &Holders::size); spans_machines(side, 2)) {
+  if (spans_machines(side, 2)) {
     std::ranges::copy(side | std::views::keys,
                       std::inserter(cut.separated_workers, cut.separated_workers.end()));
   }
@@ -63,14 +76,14 @@ void locate_network_cut(const ClusterState& state, Job& job) {
                 make_member(get_member(state, job, links.front().peer))};
     cut.probe_time = state.now;
   } else {
-    separate_smaller_side(state, cut);
+    separate_lower_ranked_side(state, job);
   }
 }
 
 std::string describe_separated_worker(const Worker& worker, const Job& job) {
   return job.network_cut.separated_workers.contains(worker.info.name()) &&
                  !worker.probe_errors.unreachable_link_ends().empty()
-             ? fmt::format("worker {} is cut off from a larger group of workers", worker.info.name())
+             ? fmt::format("worker {} is cut off from the workers that the job uses", worker.info.name())
              : "";
 }
 
@@ -85,7 +98,7 @@ void remove_expired_network_cut(const ClusterState& state, Job& job) {
     const Worker* worker = find_worker(state, name);
     return worker != nullptr && !describe_separated_worker(*worker, job).empty();
   };
-  // The larger side may have become too small for the job.
+  // The kept side may have become too small for the job.
   const std::optional<Outage>& outage = job.generation.outage;
   const bool is_stalled =
       !job.record.is_generation_running() || (outage && outage->grace_period.has_expired(state));

@@ -1,4 +1,4 @@
-// Finds the two groups of machines of a cut network, so that a job leaves the smaller one at once.
+// Finds the two groups of machines of a cut network, so that a job leaves one of them at once.
 //
 // A generation stops at its first broken links, so it reveals few of them. The job's members and the idle
 // workers therefore probe both ends of one such link. A worker that reaches exactly one end is on its side.

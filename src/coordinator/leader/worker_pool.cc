@@ -58,21 +58,23 @@ void subtract_worker_memory(const ClusterState& state, const std::vector<std::st
   }
 }
 
+// Whether `worker_count` of `workers` can have their `memory` at once.
 bool has_free_memory(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
-                     MemoryDemand memory) {
+                     MemoryDemand memory, size_t worker_count) {
   std::vector<PlacementCandidate> candidates;
   candidates.reserve(workers.size());
   for (const std::string& name : workers) {
     candidates.push_back(make_candidate(state, state.workers.at(name)));
   }
-  return select_workers({workers.size(), memory}, candidates, compute_free_memory(state, job)).size() ==
-         workers.size();
+  return select_workers({worker_count, memory}, candidates, compute_free_memory(state, job)).size() ==
+         worker_count;
 }
 
 bool must_recompute_activations(const ClusterState& state, const Job& job,
                                 const std::vector<std::string>& workers, const proto::Layout& layout) {
   return layout.activation_memory_bytes() > 0 &&
-         !has_free_memory(state, job, workers, get_memory_demand(layout, /*recomputes_activations=*/false));
+         !has_free_memory(state, job, workers, get_memory_demand(layout, /*recomputes_activations=*/false),
+                          workers.size());
 }
 
 // That of the partition's latest member, or empty if the job has not run on this many partitions.
@@ -263,7 +265,18 @@ void record_cached_partitions(ClusterState& state, const Job& job) {
 
 bool has_memory_for_layout(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
                            const proto::Layout& layout) {
-  return has_free_memory(state, job, workers, get_min_memory_demand(layout));
+  return has_free_memory(state, job, workers, get_min_memory_demand(layout), workers.size());
+}
+
+bool can_workers_hold_job(const ClusterState& state, const Job& job, std::vector<std::string> workers) {
+  std::erase_if(workers, [&](const std::string& name) {
+    const Worker& worker = state.workers.at(name);
+    return !has_leader_build(worker) || !worker.storage_error.empty() ||
+           !describe_dataset_error(worker, job).empty();
+  });
+  const proto::Layout& layout = job.record.layout();
+  return has_free_memory(state, job, workers, get_min_memory_demand(layout),
+                         layout.partition_map().partition_count());
 }
 
 void choose_recomputation(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,

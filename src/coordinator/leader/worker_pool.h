@@ -51,6 +51,9 @@ void record_cached_partitions(ClusterState& state, const Job& job);
 bool has_memory_for_layout(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
                            const proto::Layout& layout);
 
+// Whether `workers` could take all partitions of the job, once it neither avoids nor excludes any of them.
+bool can_workers_hold_job(const ClusterState& state, const Job& job, std::vector<std::string> workers);
+
 // Sets layout.recomputes_activations if the hosts of `workers` can hold `layout` only then.
 void choose_recomputation(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
                           proto::Layout& layout);
