@@ -80,12 +80,12 @@ size_t DurabilityChecker::count_presumed_machines(const StoredPiece& stored) {
   return count_with_destroyed(list_holding_machines(stored), match_piece(stored));
 }
 
-std::set<std::string> DurabilityChecker::list_recently_damaged_machines(const StoredPiece& stored,
-                                                                        Duration duration) const {
-  std::set<std::string> machines;
+std::multiset<std::string> DurabilityChecker::list_damaged_machines(const StoredPiece& stored,
+                                                                    Instant start_time) const {
+  std::multiset<std::string> machines;
   for (size_t index = 0; index < destroyed_pieces_.size(); ++index) {
     const auto& [machine, destroyed] = destroyed_pieces_[index];
-    if (match_piece(stored)(destroyed) && cluster_.get_time() < destruction_times_[index] + duration) {
+    if (match_piece(stored)(destroyed) && destruction_times_[index] > start_time) {
       machines.insert(machine);
     }
   }

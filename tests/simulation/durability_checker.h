@@ -36,8 +36,8 @@ class DurabilityChecker {
                                               const std::vector<Node*>& ignored_nodes = {});
   // Includes those on which a fault destroyed the piece.
   size_t count_presumed_machines(const StoredPiece& stored);
-  // Those on which a fault has destroyed the piece within the last `duration`.
-  std::set<std::string> list_recently_damaged_machines(const StoredPiece& stored, Duration duration) const;
+  // The machine of each replica of the piece that a fault has destroyed after `start_time`.
+  std::multiset<std::string> list_damaged_machines(const StoredPiece& stored, Instant start_time) const;
 
   // A temporary file of the job, or one beyond its `checkpoint_count` latest checkpoints, or an empty string.
   std::string find_surplus_file(const std::string& job_id, const nlohmann::json& checkpoint,

@@ -15,6 +15,10 @@ bool is_irreplaceable(const proto::Piece& piece) {
   return piece.name() == kModelPieceName || is_history_piece(piece);
 }
 
+size_t get_required_machine_count(const proto::Piece& piece) {
+  return is_irreplaceable(piece) ? kIrreplaceableMachineCount : 2;
+}
+
 }  // namespace
 
 RetentionChecker::RetentionChecker(SimulatedCluster& cluster, DurabilityChecker& durability_checker)
@@ -28,6 +32,8 @@ RetentionChecker::RetentionChecker(SimulatedCluster& cluster, DurabilityChecker&
 
 void RetentionChecker::handle_new_file(Node& worker, const StoredPiece& stored) {
   if (stored.piece.name() != kManifestPieceName) {
+    jobs_[stored.job_id].first_write_times.try_emplace({worker.name, get_piece_file_name(stored.piece)},
+                                                       cluster_.get_time());
     return;
   }
   MemoryFileSystem& files = worker.disk.get_files();
@@ -41,6 +47,7 @@ void RetentionChecker::handle_new_file(Node& worker, const StoredPiece& stored) 
   Job& job = jobs_[stored.job_id];
   const auto [entry, is_new] = job.checkpoints.try_emplace({manifest.step(), manifest.generation()});
   entry->second.pieces.assign(manifest.pieces().begin(), manifest.pieces().end());
+  entry->second.partition_count = manifest.partition_map().partition_count();
   entry->second.manifest_machines.insert(worker.machine);
   // A slow disk may store a manifest after a rollback or a revocation has undone its commit.
   for (const proto::Piece& piece : manifest.pieces()) {
@@ -57,27 +64,79 @@ void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) 
     return;
   }
   const std::string file_name = get_piece_file_name(stored.piece);
+  const auto write_time = jobs_[stored.job_id].first_write_times.extract({worker.name, file_name});
   if (stored.piece.name() == kModelPieceName) {
     check_later_weights(worker, stored);
   }
   if (is_retained(stored)) {
-    // No system can notice a fault between its verification of the kept replicas and the deletion.
-    constexpr Duration kMaxDeletionDelay = 2s;
-    std::set<std::string> machines = durability_checker_.list_holding_machines(stored, {&worker});
-    if (!machines.empty()) {
-      machines.merge(durability_checker_.list_recently_damaged_machines(stored, kMaxDeletionDelay));
-    }
-    if (machines.size() < (is_irreplaceable(stored.piece) ? kIrreplaceableMachineCount : 2)) {
-      report_violation("retention", "{} deletes the intact, retained {}, which is no surplus replica",
-                       worker.name, file_name);
-    }
-    record_event(is_irreplaceable(stored.piece) ? "surplus irreplaceable replica deleted"
-                                                : "surplus replica deleted");
+    check_surplus_deletion(worker, stored, write_time ? write_time.mapped() : Instant::min());
     // Enough replicas remain, so the checkpoints of a resumed job may list such a history piece.
     return;
   }
   jobs_[stored.job_id].deleted_files.try_emplace(file_name,
                                                  cluster_.get_etcd().list_revoked_commits(stored.job_id));
+}
+
+void RetentionChecker::check_surplus_deletion(Node& worker, const StoredPiece& stored, Instant write_time) {
+  const auto require_condition = [&](bool condition, std::string_view explanation) {
+    if (!condition) {
+      report_violation("retention", "{} deletes the intact, retained {}, {}", worker.name,
+                       get_piece_file_name(stored.piece), explanation);
+    }
+  };
+  // No system can notice a fault between its verification of the kept replicas and the deletion.
+  constexpr Duration kMaxDeletionDelay = 2s;
+  const size_t machine_count = get_required_machine_count(stored.piece);
+  std::set<std::string> machines = durability_checker_.list_holding_machines(stored, {&worker});
+  if (!machines.empty()) {
+    machines.merge(
+        durability_checker_.list_damaged_machines(stored, cluster_.get_time() - kMaxDeletionDelay));
+  }
+  require_condition(machines.size() >= machine_count, "which is no surplus replica");
+
+  // The leader verifies no further replica, so any destroyed one may still count.
+  const std::multiset<std::string> damaged_machines =
+      durability_checker_.list_damaged_machines(stored, Instant::min());
+  machines.insert(damaged_machines.begin(), damaged_machines.end());
+  const size_t rack_count = count_racks(machines);
+  machines.insert(worker.machine);
+  require_condition(rack_count >= std::min(machine_count, count_racks(machines)),
+                    "which is the last replica in its rack");
+  if (!is_irreplaceable(stored.piece)) {
+    record_event("surplus replica deleted");
+    return;
+  }
+  const size_t replica_count =
+      damaged_machines.size() + std::ranges::count_if(cluster_.get_workers(), [&](Node* other) {
+        return other != &worker && other->disk.has_durable_piece(stored);
+      });
+  require_condition(replica_count >= compute_min_replica_count(stored),
+                    fmt::format("of which only {} replicas remain", replica_count));
+  // An order remains valid when its job is resumed.
+  require_condition(cluster_.get_etcd().has_been_finished_since(stored.job_id, write_time),
+                    "although its job has not been finished since it was written");
+  record_event("surplus irreplaceable replica deleted");
+}
+
+// Six, and for a model four more than the job has partitions. That may refer to any later checkpoint.
+size_t RetentionChecker::compute_min_replica_count(const StoredPiece& stored) const {
+  size_t partition_count = is_history_piece(stored.piece) ? 0 : SIZE_MAX;
+  for (const auto& [version, checkpoint] : jobs_.at(stored.job_id).checkpoints) {
+    if (version >= Version(stored.piece.step(), stored.piece.generation())) {
+      partition_count = std::min(partition_count, checkpoint.partition_count);
+    }
+  }
+  return std::max<size_t>(6, partition_count + 4);
+}
+
+size_t RetentionChecker::count_racks(const std::set<std::string>& machines) const {
+  std::set<std::string> racks;
+  for (const Node* worker : cluster_.get_workers()) {
+    if (machines.contains(worker->machine)) {
+      racks.insert(worker->rack);
+    }
+  }
+  return racks.size();
 }
 
 // The leader's opinion of the later checkpoint does not matter here, only its files do.
@@ -159,25 +218,17 @@ std::string RetentionChecker::find_unrepaired_piece() {
 }
 
 std::string RetentionChecker::find_unspread_piece(const std::set<std::string>& excluded_machines) {
-  std::map<std::string, std::string> machine_racks;
   std::set<std::string> running_machines;
   for (const Node* worker : cluster_.get_workers()) {
-    machine_racks[worker->machine] = worker->rack;
     if (worker->stop_count == 0 && !excluded_machines.contains(worker->machine)) {
       running_machines.insert(worker->machine);
     }
   }
-  const auto spans_racks = [&](const auto& machines) {
-    return std::ranges::any_of(machines, [&](const std::string& machine) {
-      return machine_racks.at(machine) != machine_racks.at(*machines.begin());
-    });
-  };
   for (const StoredPiece& stored : list_retained_pieces()) {
     const std::set<std::string> machines = durability_checker_.list_holding_machines(stored);
-    const size_t expected_count =
-        std::min(running_machines.size(), is_irreplaceable(stored.piece) ? kIrreplaceableMachineCount : 2);
-    if (!machines.empty() &&
-        (machines.size() < expected_count || (spans_racks(running_machines) && !spans_racks(machines)))) {
+    const size_t expected_count = std::min(running_machines.size(), get_required_machine_count(stored.piece));
+    if (!machines.empty() && (machines.size() < expected_count ||
+                              (count_racks(running_machines) > 1 && count_racks(machines) == 1))) {
       return get_piece_file_name(stored.piece);
     }
   }

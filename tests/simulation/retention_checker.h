@@ -33,6 +33,7 @@ class RetentionChecker {
 
   struct Checkpoint {
     std::vector<proto::Piece> pieces;
+    size_t partition_count = 0;
     std::set<std::string> manifest_machines;  // that have ever stored it
     bool is_reported = false;
   };
@@ -41,11 +42,17 @@ class RetentionChecker {
     std::map<Version, Checkpoint> checkpoints;
     // By name, with the commits that the store listed as revoked at the file's first deletion.
     std::map<std::string, std::set<Version>> deleted_files;
+    // By the names of a worker and of a file that it has not deleted since.
+    std::map<std::pair<std::string, std::string>, Instant> first_write_times;
     size_t keep_count = 0;
   };
 
   void handle_new_file(Node& worker, const StoredPiece& stored);
   void handle_deletion(Node& worker, const StoredPiece& stored);
+  // Of a retained piece, which `worker` has had since `write_time`.
+  void check_surplus_deletion(Node& worker, const StoredPiece& stored, Instant write_time);
+  size_t compute_min_replica_count(const StoredPiece& stored) const;
+  size_t count_racks(const std::set<std::string>& machines) const;
   void check_later_weights(Node& worker, const StoredPiece& model);
   bool is_retained(const StoredPiece& stored) const;
 

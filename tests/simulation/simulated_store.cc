@@ -166,6 +166,9 @@ std::unique_ptr<MetadataStore> SimulatedEtcd::connect_process(Process& process) 
 }
 
 void SimulatedEtcd::roll_back(bool is_emptied, bool keeps_terms_rising) {
+  for (const auto& [key, value] : state_.values) {
+    record_finished_job(key);
+  }
   const uint64_t last_term = state_.last_term;
   state_ = is_emptied ? State{} : scheduler_.get_random().draw_element(backups_);
   if (keeps_terms_rising) {
@@ -202,6 +205,31 @@ std::set<std::pair<int64_t, uint64_t>> SimulatedEtcd::list_revoked_commits(const
   return commits;
 }
 
+bool SimulatedEtcd::has_been_finished_since(const std::string& job_id, Instant start_time) const {
+  const std::string key = get_job_key(job_id);
+  const auto time = last_finished_times_.find(key);
+  return is_finished_job(key) || (time != last_finished_times_.end() && time->second >= start_time);
+}
+
+bool SimulatedEtcd::is_finished_job(const std::string& key) const {
+  if (!key.starts_with(get_job_key("")) || !has_key(key)) {
+    return false;
+  }
+  proto::JobEntry entry;
+  entry.ParseFromString(state_.values.at(key));
+  // The state is in the entry itself, and the other segments may arrive in a later transaction.
+  const proto::JobRecord::State state =
+      join_job_record(entry, [](const std::string& /*checksum*/) { return ByteView(); }).state();
+  return state == proto::JobRecord::SUCCEEDED || state == proto::JobRecord::FAILED ||
+         state == proto::JobRecord::CANCELLED;
+}
+
+void SimulatedEtcd::record_finished_job(const std::string& key) {
+  if (is_finished_job(key)) {
+    last_finished_times_[key] = scheduler_.get_time();
+  }
+}
+
 bool SimulatedEtcd::apply_writes(uint64_t term, const std::vector<MetadataWrite>& writes) {
   if (!lease_ || lease_->term != term) {
     return false;
@@ -210,6 +238,7 @@ bool SimulatedEtcd::apply_writes(uint64_t term, const std::vector<MetadataWrite>
     backups_.push_back(state_);
   }
   for (const MetadataWrite& write : writes) {
+    record_finished_job(write.key);
     if (write.value) {
       state_.values[write.key] = *write.value;
     } else {

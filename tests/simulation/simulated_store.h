@@ -39,6 +39,8 @@ class SimulatedEtcd {
   int64_t find_committed_step(const std::string& job_id, uint64_t end_generation) const;
   // Pairs of a step and a generation.
   std::set<std::pair<int64_t, uint64_t>> list_revoked_commits(const std::string& job_id) const;
+  // Whether the job's record has had a final state at any time from `start_time` on.
+  bool has_been_finished_since(const std::string& job_id, Instant start_time) const;
 
  private:
   class Client;
@@ -55,12 +57,16 @@ class SimulatedEtcd {
   };
 
   bool apply_writes(uint64_t term, const std::vector<MetadataWrite>& writes);
+  bool is_finished_job(const std::string& key) const;
+  // Call it before the value of `key` changes.
+  void record_finished_job(const std::string& key);
 
   Scheduler& scheduler_;
   Duration max_latency_;
   QuorumTest reaches_quorum_;
   State state_;
   std::vector<State> backups_;
+  std::map<std::string, Instant> last_finished_times_;  // by the key of a job
   std::optional<Lease> lease_;
   int outage_count_ = 0;
   bool is_next_commit_ambiguous_ = false;
