@@ -4,7 +4,7 @@
 
 namespace halograph {
 
-std::shared_ptr<FileSystem> ArchiveFileSystems::get_file_system(
+std::shared_ptr<DeadlineFileSystem> ArchiveFileSystems::get_file_system(
     const std::filesystem::path& archive_directory, const std::vector<std::string>& roots) {
   const std::pair key(archive_directory, roots);
   std::erase_if(file_systems_, [&](const auto& entry) {

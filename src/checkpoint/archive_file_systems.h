@@ -15,8 +15,8 @@ class ArchiveFileSystems {
 
   // Also destroys those that have no user and no overdue operation. Never waits for a disk. With `roots`, the
   // result has the operating system's files below them instead of those of `base`.
-  std::shared_ptr<FileSystem> get_file_system(const std::filesystem::path& archive_directory,
-                                              const std::vector<std::string>& roots = {});
+  std::shared_ptr<DeadlineFileSystem> get_file_system(const std::filesystem::path& archive_directory,
+                                                      const std::vector<std::string>& roots = {});
 
  private:
   FileSystem& base_;

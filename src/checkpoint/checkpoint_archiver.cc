@@ -53,7 +53,7 @@ CheckpointArchiver::CheckpointArchiver(Runtime& runtime, ReplicaStore& store, Du
       notify_deadline_change_(std::move(notify_deadline_change)),
       error_log_(runtime),
       loop_(runtime, "archive") {
-  loop_.start_loop([this] { return archive_checkpoint(); });
+  loop_.start_loop([this] { return run_iteration(); });
 }
 
 void CheckpointArchiver::set_destination(std::optional<ArchiveDestination> destination) {
@@ -77,7 +77,7 @@ void CheckpointArchiver::set_pieces(PieceList pieces, bool is_complete) {
   if (checkpoint_ && (checkpoint_->pieces != pieces || checkpoint_->is_complete != is_complete)) {
     checkpoint_->pieces = std::move(pieces);
     checkpoint_->is_complete = is_complete;
-    loop_.wake_loop();
+    wake_thread();
   }
 }
 
@@ -94,7 +94,7 @@ void CheckpointArchiver::release_pieces() {
   }
   retry.is_saved = retry.is_complete = true;
   checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(retry));
-  loop_.wake_loop();
+  wake_thread();
 }
 
 bool CheckpointArchiver::is_reading_pieces(Step step) const {
@@ -138,7 +138,7 @@ void CheckpointArchiver::prune_archive(const proto::Retention& retention) {
       unsaved_publication_->step == retention.saved_step() &&
       std::ranges::any_of(retention.retained(), is_publication)) {
     saved_publication_ = std::exchange(unsaved_publication_, std::nullopt);
-    loop_.wake_loop();
+    wake_thread();
   }
 }
 
@@ -153,8 +153,35 @@ ArchiveStatus CheckpointArchiver::get_status() const {
   return status_;
 }
 
-Instant CheckpointArchiver::archive_checkpoint() {
+// Between two operations on the archive, the thread may read a block of a stored piece.
+Instant CheckpointArchiver::get_activity_deadline() const {
+  const std::lock_guard lock(mutex_);
+  const Instant time = activity_.file_system
+                           ? std::max(activity_.start_time, activity_.file_system->get_wakeup_time())
+                           : activity_.start_time;
+  return time == kNoDeadline
+             ? time
+             : time + response_timeout_ + get_max_transfer_time(kCopyBytes + activity_.byte_count);
+}
+
+void CheckpointArchiver::wake_thread() {
+  is_woken_ = true;
+  activity_.start_time = std::min(activity_.start_time, runtime_.get_time());
+  loop_.wake_loop();
+}
+
+Instant CheckpointArchiver::run_iteration() {
+  std::unique_lock lock(mutex_);
+  is_woken_ = false;
+  lock.unlock();
   delete_replaced_entries();
+  const Instant next_time = archive_checkpoint();
+  lock.lock();
+  activity_ = {is_woken_ ? runtime_.get_time() : next_time};
+  return next_time;
+}
+
+Instant CheckpointArchiver::archive_checkpoint() {
   // These outlive the lock, because freeing them takes time.
   std::shared_ptr<PendingCheckpoint> checkpoint;
   PieceList pieces;
@@ -167,6 +194,10 @@ Instant CheckpointArchiver::archive_checkpoint() {
   pieces = checkpoint->pieces;
   const bool is_complete = checkpoint->is_complete;
   reading_step_ = checkpoint->step;
+  activity_ = {runtime_.get_time(), checkpoint->session->destination.file_system};
+  for (const auto& encoded : pieces) {
+    activity_.byte_count += encoded->payload.size();
+  }
   lock.unlock();
 
   bool is_published = false;
@@ -306,11 +337,12 @@ void CheckpointArchiver::reclaim_space(const PendingCheckpoint& checkpoint) {
 void CheckpointArchiver::delete_replaced_entries() {
   std::unique_lock lock(mutex_);
   const std::optional<Publication> publication = saved_publication_;
-  lock.unlock();
   if (!publication) {
     return;
   }
   ArchiveDestination& destination = publication->session->destination;
+  activity_ = {runtime_.get_time(), destination.file_system};
+  lock.unlock();
   try {
     destination.writer.delete_old_entries(publication->step, publication->step);
   } catch (const Error& error) {

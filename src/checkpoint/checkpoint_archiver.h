@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "checkpoint/archive_writer.h"
+#include "checkpoint/deadline_file_system.h"
 #include "checkpoint/replica_store.h"
 #include "common/background_loop.h"
 #include "common/log_limiter.h"
@@ -14,7 +15,7 @@ namespace halograph {
 struct ArchiveDestination {
   std::string job_id;
   Generation generation = 0;
-  std::shared_ptr<FileSystem> file_system;  // keeps that of `writer` alive
+  std::shared_ptr<DeadlineFileSystem> file_system;  // keeps that of `writer` alive
   ArchiveWriter writer;
 };
 
@@ -62,6 +63,9 @@ class CheckpointArchiver {
   // Whether an attempt to write the archive is under way, or the first one is due.
   bool is_archiving() const;
   ArchiveStatus get_status() const;
+  // The time by which its thread will be active again unless it hangs, however slow the archive is.
+  // kNoDeadline while it is idle.
+  Instant get_activity_deadline() const;
 
  private:
   struct Session;
@@ -73,6 +77,16 @@ class CheckpointArchiver {
     Step step = 0;
   };
 
+  // What the thread does, or is due to do.
+  struct Activity {
+    Instant start_time = kNoDeadline;
+    std::shared_ptr<DeadlineFileSystem> file_system;  // Each of its operations shows progress.
+    uint64_t byte_count = 0;                          // of the pieces in memory, whose checksums do not
+  };
+
+  // Requires mutex_.
+  void wake_thread();
+  Instant run_iteration();
   Instant archive_checkpoint();
   // Returns whether the checkpoint is published.
   bool archive_pieces(const PendingCheckpoint& checkpoint, const PieceList& pieces, bool is_complete);
@@ -95,6 +109,8 @@ class CheckpointArchiver {
   std::optional<Step> reading_step_;  // of the attempt that is under way
   std::optional<Publication> unsaved_publication_;
   std::optional<Publication> saved_publication_;
+  Activity activity_;
+  bool is_woken_ = false;  // since the start of the thread's latest iteration
 
   BackgroundLoop loop_;
 };

@@ -268,7 +268,7 @@ CheckpointStatus CheckpointWriter::get_status(const std::string& job_id, Generat
 
 Instant CheckpointWriter::get_activity_deadline() const {
   const std::lock_guard lock(mutex_);
-  return activity_deadline_;
+  return std::min(activity_deadline_, archiver_.get_activity_deadline());
 }
 
 void CheckpointWriter::record_activity(Duration duration) {

@@ -19,7 +19,7 @@ struct CheckpointDestination {
   std::optional<ArchiveWriter> archive;
   // On partition 0, those of the restored checkpoint. The writer adds later ones as they are saved.
   std::vector<proto::Piece> history_pieces;
-  std::shared_ptr<FileSystem> archive_file_system;  // keeps that of `archive` alive
+  std::shared_ptr<DeadlineFileSystem> archive_file_system;  // keeps that of `archive` alive
 };
 
 struct PiecePayload {

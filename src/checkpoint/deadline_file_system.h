@@ -1,6 +1,7 @@
 // A file system on which a blocked disk fails as a full one does: with an error, in bounded time.
 #pragma once
 
+#include <algorithm>
 #include <set>
 
 #include "checkpoint/file_system.h"
@@ -37,6 +38,10 @@ class DeadlineFileSystem final : public FileSystem {
   void set_write_check(WriteCheck check_write) { check_write_ = std::move(check_write); }
 
   bool has_overdue_operation() const;
+  // As for DeadlineExecutor.
+  Instant get_wakeup_time() const {
+    return std::max(executor_.get_wakeup_time(), read_executor_.get_wakeup_time());
+  }
 
   std::unique_ptr<WritableFile> create_file(const std::filesystem::path& path) override;
   Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t byte_count) override;

@@ -54,9 +54,14 @@ void DeadlineExecutor::run_operation(std::string_view description, Duration time
   std::unique_lock lock(mutex_);
   Helper& helper = start_operation(lock, std::move(operation));
   uint64_t seen_progress_count = 0;
-  for (int interval_count = 1; !helper.condition->wait_until(
-           lock, runtime_.get_time() + timeout / kIntervalCount, [&] { return !helper.is_running; });
-       ++interval_count) {
+  const auto wait_for_interval = [&] {
+    const Instant deadline = runtime_.get_time() + timeout / kIntervalCount;
+    wakeup_time_ = deadline;
+    const bool has_ended = helper.condition->wait_until(lock, deadline, [&] { return !helper.is_running; });
+    wakeup_time_ = runtime_.get_time();
+    return has_ended;
+  };
+  for (int interval_count = 1; !wait_for_interval(); ++interval_count) {
     const uint64_t count = progress_count != nullptr ? progress_count->load() : 0;
     if (std::exchange(seen_progress_count, count) != count) {
       interval_count = 0;

@@ -30,6 +30,10 @@ class DeadlineExecutor {
   // Throws kTimeout while an operation is overdue. Callers use it to bound the number of blocked threads.
   void throw_if_overdue() const;
 
+  // The time at which the latest call of run_operation has continued or will continue, unless its thread
+  // hangs.
+  Instant get_wakeup_time() const { return wakeup_time_; }
+
  private:
   struct Helper;
 
@@ -38,6 +42,7 @@ class DeadlineExecutor {
 
   Runtime& runtime_;
   std::atomic<bool> are_timeouts_enabled_ = true;
+  std::atomic<Instant> wakeup_time_ = Instant::min();
   mutable std::mutex mutex_;
   bool is_stopping_ = false;
   std::vector<Helper*> idle_helpers_;
