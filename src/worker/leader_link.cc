@@ -61,6 +61,10 @@ void LeaderLink::set_coordinators(const std::vector<CoordinatorConfig>& coordina
 
 LeaderLink::~LeaderLink() {
   inbox_->close_inbox();
+  disconnect_coordinators();
+}
+
+void LeaderLink::disconnect_coordinators() {
   for (Coordinator& coordinator : coordinators_) {
     disconnect_coordinator(coordinator);
   }

@@ -33,6 +33,9 @@ class LeaderLink {
   void send_heartbeat(proto::Heartbeat heartbeat,
                       const std::function<void(proto::Heartbeat&)>& add_inventory);
 
+  // Closes every connection. On the next one, both sides send their whole state again.
+  void disconnect_coordinators();
+
   // Whether a leader has spoken within a quarter of the failure timeout.
   bool has_leader() const;
 

@@ -100,9 +100,14 @@ class Worker::Implementation {
   }
 
   Instant run_control_iteration() {
+    // Both sides send each change once, and an exception such as a failed allocation may have discarded one.
+    if (std::exchange(is_handling_messages_, true)) {
+      link_.disconnect_coordinators();
+    }
     for (proto::Directive& directive : link_.receive_directives()) {
       apply_directive(std::move(directive));
     }
+    is_handling_messages_ = false;
     std::unique_lock lock(shutdown_mutex_);
     const std::optional<Instant> shutdown_deadline = shutdown_deadline_;
     lock.unlock();
@@ -119,7 +124,9 @@ class Worker::Implementation {
     if (has_unreported_change_.exchange(false) || link_.needs_heartbeat() ||
         now >= last_heartbeat_time_ + get_heartbeat_interval()) {
       last_heartbeat_time_ = now;
+      is_handling_messages_ = true;
       send_heartbeat(shutdown_deadline.has_value());
+      is_handling_messages_ = false;
     }
     if (shutdown_deadline && is_ready_to_exit(*shutdown_deadline)) {
       if (!std::exchange(has_logged_exit_, true)) {
@@ -344,6 +351,7 @@ class Worker::Implementation {
 
   // Only the control thread uses these.
   LeaderLink link_;
+  bool is_handling_messages_ = false;
   DatasetProber dataset_prober_;
   LinkProber link_prober_;
   proto::ProbeErrors probe_errors_;

@@ -32,6 +32,20 @@ class WorkerControlTest : public WorkerFixture {
   }
 };
 
+TEST_F(WorkerControlTest, FailedAllocationForAMessageStartsANewSessionAndKeepsTheRun) {
+  config_.steps = kUnreachableStepCount;
+  start_workers();
+  run_until_checkpoint(5);
+  const int inventory_count = leader_->get_inventory_count();
+  is_next_report_failing_ = true;
+  EXPECT_TRUE(wait_until([&] { return leader_->get_inventory_count() > inventory_count; }));
+  update_directives([](proto::Directive& directive) {
+    directive.set_saved_step(5);
+    directive.set_pause_at_checkpoint(false);
+  });
+  EXPECT_TRUE(wait_for_step(10));
+}
+
 TEST_F(WorkerControlTest, TheFinalReceiptListsEveryPieceAndCompleteStatistics) {
   config_.trace_rows = true;
   start_workers();

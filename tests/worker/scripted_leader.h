@@ -1,6 +1,7 @@
 // A coordinator that sends the directives that a test gives it, and records heartbeats.
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "control.pb.h"
@@ -34,11 +35,15 @@ class ScriptedLeader final : public ConnectionHandler {
     return workers_[worker].heartbeat;
   }
 
+  // Of all workers.
+  int get_inventory_count() const { return inventory_count_; }
+
   void handle_message(const std::shared_ptr<Connection>& connection, Bytes message) override {
     const std::lock_guard lock(mutex_);
     proto::Heartbeat heartbeat;
     check_invariant(heartbeat.ParseFromString(message), "a heartbeat is well-formed");
     WorkerRecord& record = workers_[heartbeat.worker().name()];
+    inventory_count_ += heartbeat.has_inventory() ? 1 : 0;
     record.has_inventory =
         heartbeat.has_inventory() || (record.has_inventory && record.connection == connection);
     // The tests store one job, so any change replaces the whole inventory.
@@ -76,6 +81,7 @@ class ScriptedLeader final : public ConnectionHandler {
   }
 
   std::mutex mutex_;
+  std::atomic<int> inventory_count_ = 0;
   uint64_t term_ = 0;
   bool is_silent_ = false;
   std::map<std::string, WorkerRecord> workers_;

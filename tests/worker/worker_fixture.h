@@ -73,6 +73,9 @@ class WorkerFixture : public NetworkFixture {
     environment.make_peer_mesh = [this](ConnectionPool& pool, Runtime& runtime, MeshMembership membership) {
       return std::make_unique<DelayingMesh>(make_peer_mesh(pool, runtime, std::move(membership)), gate_);
     };
+    environment.get_peak_memory_bytes = [this] {
+      return is_next_report_failing_.exchange(false) ? throw std::bad_alloc() : uint64_t{0};
+    };
     environment.measure_reference_time = measure_reference_time;
     node.worker = std::make_unique<Worker>(options, environment);
     ASSERT_TRUE(
@@ -210,6 +213,7 @@ class WorkerFixture : public NetworkFixture {
   Step pause_step_ = 0;
   std::vector<size_t> members_ = {0, 1, 2};
   std::atomic<int> dataset_open_count_ = 0;
+  std::atomic<bool> is_next_report_failing_ = false;
   std::function<void()> run_open_hook_ = [] {};
   FrameGate gate_;
   std::array<std::shared_ptr<ScriptedLeader>, 3> leaders_;
