@@ -1,5 +1,6 @@
 // Preemptions, time slices, time limits and updates of the worker count in the leader's state.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/api/job_admission.h"
 #include "coordinator/leader/cancellation.h"
@@ -357,6 +358,29 @@ TEST_F(TimeLimitTest, ClockOfANewLeaderAddsNoMoreThanTheWorkersHaveRun) {
   state_.wall_time += 3600;
   advance_seconds(1);
   EXPECT_EQ(get_progress()["run_seconds"], 20);
+}
+
+TEST_F(TimeLimitTest, ClockOfANewLeaderCountsNoTimeTwice) {
+  const auto report_seconds = [&](double seconds) {
+    (*edit_run("a").mutable_statistics()->mutable_phase_seconds())["steps"] = seconds;
+  };
+  advance_seconds(1);
+  report_seconds(24);
+  advance_seconds(24);
+  update_job(kJobId, {.time_limit_seconds = 40});
+  report_seconds(29);
+  fail_over();
+  state_.wall_time += 300;
+  advance_seconds(1);
+  EXPECT_EQ(get_progress()["run_seconds"], 29);
+}
+
+// Expected failure: see journal/bugs/clock-skew-counted-run-time-twice.md.
+TEST_F(TimeLimitTest, ClockOfANewLeaderAddsNoElapsedTime) {
+  change_record(state_, get_job()).set_queue_time(state_.wall_time - 300);  // by a clock that is behind
+  commit_changes();
+  fail_over();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_progress()["elapsed_seconds"], 100), "elapsed_seconds");
 }
 
 TEST_F(TimeLimitTest, RaisedLimitWithdrawsTheStop) {

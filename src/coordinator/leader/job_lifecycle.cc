@@ -197,6 +197,7 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   record.set_state(proto::JobRecord::ACTIVE);
   record.set_is_generation_running(true);
   record.mutable_scheduling()->set_accounting_time(state.wall_time);
+  record.mutable_scheduling()->clear_reported_seconds();
   record.set_restores_caches(restores_caches);
   record.set_requested_checkpoint_step(0);
   job.stall_reason.clear();

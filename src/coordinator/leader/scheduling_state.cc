@@ -98,17 +98,20 @@ double compute_reported_seconds(const Job& job) {
 double take_run_seconds(const ClusterState& state, Job& job, double elapsed_seconds) {
   GenerationStatus& generation = job.generation;
   const double accounting_time = job.record.scheduling().accounting_time();
+  const double added_seconds =
+      std::max(0.0, compute_reported_seconds(job) - job.record.scheduling().reported_seconds());
   if (generation.is_inherited && !generation.is_run_time_restored && !generation.outage &&
       accounting_time > 0) {
     if (!compute_job_step(job)) {
       return 0;
     }
     // The workers' figure bounds the error of the two leaders' wall clocks.
-    elapsed_seconds =
-        std::max(elapsed_seconds, std::min(state.wall_time - accounting_time, compute_reported_seconds(job)));
+    elapsed_seconds = std::max(elapsed_seconds, std::min(state.wall_time - accounting_time, added_seconds));
   }
   generation.is_run_time_restored = true;
-  change_record_in_memory(job).mutable_scheduling()->set_accounting_time(state.wall_time);
+  proto::JobScheduling& scheduling = *change_record_in_memory(job).mutable_scheduling();
+  scheduling.set_accounting_time(state.wall_time);
+  scheduling.set_reported_seconds(scheduling.reported_seconds() + added_seconds);
   return generation.outage ? 0 : elapsed_seconds;
 }
 

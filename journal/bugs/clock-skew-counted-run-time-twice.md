@@ -1,0 +1,13 @@
+# A new leader whose clock was ahead counted a job's run time twice
+
+**Found** by an independent test of recovery. The followers' clocks were 300 s ahead. A job with a time limit of 40 s had run for 24 s when the leader was killed, and was cancelled 5 s later with `run_seconds` 48.
+
+**Cause.** A new leader adds the time since the job's last commit, by the two wall clocks. Its bound was the time that the workers report for the whole generation, most of which was already counted.
+
+**Fix.** The job's record also stores the time that its workers had reported, and the bound is what they have added since. The original case now shows 29.1 s after 29.3 s.
+
+**Cost.** The workers report only finished steps, so a failover can leave up to one step uncounted.
+
+**Still open.** `elapsed_seconds` and `job_seconds` include the difference of the two clocks. They also count time in the queue and without any running process, for which no other clock exists. No decision depends on them.
+
+**Test.** `ClockOfANewLeaderCountsNoTimeTwice`. `ClockOfANewLeaderAddsNoElapsedTime` is expected to fail.
