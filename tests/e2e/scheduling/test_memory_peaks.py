@@ -94,10 +94,21 @@ def announce_memory_limit(request, byte_count):
         Path("/sys/fs/cgroup", name).write_text(str(int(byte_count)))
 
 
-def announce_reservation_limit(request, dataset, reservation_count):
-    flags = ("--workers", 2, "--threads", 1, "--loopback", "--skip-timing", "--json")
-    plan = json.loads(run_halograph("plan", dataset, *flags).stdout)
-    announce_memory_limit(request, reservation_count * plan["reserved_memory_bytes"])
+@pytest.fixture
+def start_job_with_paused_member(start_cluster, request, small_dataset):
+    def start_job(reservation_count, machine_count):
+        """The workers share `reservation_count` times the reservation of one of the job's two members."""
+        flags = ("--workers", 2, "--threads", 1, "--loopback", "--skip-timing", "--json")
+        plan = json.loads(run_halograph("plan", small_dataset, *flags).stdout)
+        announce_memory_limit(request, reservation_count * plan["reserved_memory_bytes"])
+        cluster = start_cluster("--failure-timeout", 3, machines=machine_count)
+        job = EndlessJob(cluster, small_dataset, 2, "--rebalance", "off")
+        job.advance_steps(2)
+        paused_worker = job.get_workers()[0]
+        cluster.pause_process(paused_worker)
+        return cluster, job, paused_worker
+
+    return start_job
 
 
 def assert_job_waits_for_paused_worker(cluster, job_id, paused_worker):
@@ -111,13 +122,9 @@ def assert_job_waits_for_paused_worker(cluster, job_id, paused_worker):
 
 
 @pytest.mark.private_namespaces
-def test_paused_member_keeps_its_memory_until_it_ends(start_cluster, request, small_dataset):
-    announce_reservation_limit(request, small_dataset, 2.5)
-    cluster = start_cluster("--failure-timeout", 3, machines=3)
-    job = EndlessJob(cluster, small_dataset, 2, "--rebalance", "off")
-    paused_worker = job.get_workers()[0]
+def test_paused_member_keeps_its_memory_until_it_ends(start_job_with_paused_member):
+    cluster, job, paused_worker = start_job_with_paused_member(reservation_count=2.5, machine_count=3)
 
-    cluster.pause_process(paused_worker)
     progress = cluster.wait_for_progress(
         job.job_id, lambda progress: progress["recovery_count"] or "no spare" in progress["reason"]
     )
@@ -128,12 +135,8 @@ def test_paused_member_keeps_its_memory_until_it_ends(start_cluster, request, sm
 
 
 @pytest.mark.private_namespaces
-def test_new_leader_charges_the_memory_of_a_paused_worker(start_cluster, request, small_dataset):
-    announce_reservation_limit(request, small_dataset, 3.5)
-    cluster = start_cluster("--failure-timeout", 3, machines=5)
-    job = EndlessJob(cluster, small_dataset, 2, "--rebalance", "off")
-    paused_worker = job.get_workers()[0]
-    cluster.pause_process(paused_worker)
+def test_new_leader_charges_the_memory_of_a_paused_worker(start_job_with_paused_member, small_dataset):
+    cluster, job, paused_worker = start_job_with_paused_member(reservation_count=3.5, machine_count=5)
     job.wait_for_fields(state="running", recovery_count=1)
     cluster.kill_process("coordinator-0")
     cluster.restart_process("coordinator-0")
@@ -143,13 +146,8 @@ def test_new_leader_charges_the_memory_of_a_paused_worker(start_cluster, request
 
 
 @pytest.mark.private_namespaces
-def test_paused_member_of_a_cancelled_job_keeps_its_memory(start_cluster, request, small_dataset):
-    announce_reservation_limit(request, small_dataset, 2.5)
-    cluster = start_cluster("--failure-timeout", 3, machines=4)
-    job = EndlessJob(cluster, small_dataset, 2, "--rebalance", "off")
-    job.advance_steps(2)
-    paused_worker = job.get_workers()[0]
-    cluster.pause_process(paused_worker)
+def test_paused_member_of_a_cancelled_job_keeps_its_memory(start_job_with_paused_member, small_dataset):
+    cluster, job, paused_worker = start_job_with_paused_member(reservation_count=2.5, machine_count=4)
     cluster.run_command("cancel", job.job_id, "--no-save")
     wait_until(
         lambda: any(worker["state"] == "lost" for worker in cluster.get_json("/v1/workers")["workers"]),
@@ -174,13 +172,14 @@ def test_host_admits_a_job_whose_partitions_fit_together(start_cluster, request,
         "--recompute-activations",
         "on",
     )
+    flags += ("--checkpoint-interval", 3)
     plan = json.loads(run_halograph("plan", dataset, *flags, "--loopback", "--skip-timing", "--json").stdout)
     total_bytes = sum(partition["reserved_memory_bytes"] for partition in plan["partitions"])
     announce_memory_limit(request, 1.1 * total_bytes)
     cluster = start_cluster(workers_per_machine=8)
 
     job_id = cluster.run_command("submit", dataset, *flags).stdout.strip()
-    cluster.wait_for_progress(job_id, lambda progress: progress["step"] >= 2)
+    cluster.wait_for_progress(job_id, lambda progress: (progress["saved_step"] or 0) >= 3)
 
     assert sum(list_peak_bytes(cluster)) <= total_bytes
 
