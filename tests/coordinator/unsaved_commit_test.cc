@@ -211,6 +211,63 @@ TEST_F(UnsavedCommitTest, StepThatMayHaveBeenReportedIsRevokedOnlyOnceItsHolders
   EXPECT_EQ(get_progress()["saved_step"], 10);
 }
 
+// All nodes have restarted after the commit of step 20, and the job cannot run on fewer than six workers.
+class UncertainCommitTest : public UnsavedCommitTest {
+ protected:
+  UncertainCommitTest() {
+    send_receipts(20);
+    requeue_job(state_, get_job());
+    set_job_config(state_, get_job(), {.steps = 100'000, .rebalance = false});
+    *change_record(state_, get_job()).mutable_layout() = make_test_layout(6);
+    commit_changes();
+    start_term(/*is_store_continuous=*/false);
+    start_workers({"a", "b", "c", "d", "e"});
+  }
+
+  void advance_and_store_manifests(int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      advance_seconds(1);
+      store_ordered_manifests();
+    }
+  }
+
+  void expect_no_progress() {
+    EXPECT_THAT([&] { get_progress(); }, throws_error(ErrorCode::kUnavailable, "cannot confirm"));
+  }
+};
+
+TEST_F(UncertainCommitTest, StepIsSavedWithTheCachesOfAbsentHolders) {
+  lose_worker("a");
+  lose_worker("b");
+  advance_and_store_manifests(25);
+  expect_no_progress();
+  advance_and_store_manifests(10);
+  EXPECT_EQ(get_progress()["saved_step"], 20);
+  EXPECT_EQ(get_progress()["data_state"], "incomplete");
+  start_workers({"a", "b"});
+  EXPECT_EQ(get_progress()["data_state"], "available");
+  EXPECT_NE(find_piece(*get_job().manifest, "cache-0"), nullptr);
+}
+
+TEST_F(UncertainCommitTest, LossOfAllWeightsIsReportedAndEndsWhenTheyReturn) {
+  const std::map<std::string, proto::Heartbeat> intact_heartbeats = heartbeats_;
+  for (auto& [name, heartbeat] : heartbeats_) {
+    heartbeat.clear_stored_jobs();
+  }
+  start_workers({"a", "b", "c", "d", "e"});
+  advance_and_store_manifests(5);
+  EXPECT_EQ(get_progress()["data_state"], "lost");
+  EXPECT_THAT(get_job().record.revoked_commits(), testing::IsEmpty());
+
+  for (auto& [name, heartbeat] : heartbeats_) {
+    *heartbeat.mutable_stored_jobs() = intact_heartbeats.at(name).stored_jobs();
+  }
+  start_workers({"a", "b", "c", "d", "e"});
+  expect_no_progress();
+  advance_and_store_manifests(2);
+  EXPECT_EQ(get_progress()["saved_step"], 20);
+}
+
 TEST_F(UnsavedCommitTest, StepWhoseCacheIsLostIsSavedWithoutCaches) {
   send_receipts(20);
   for (const char* name : {"a", "b"}) {

@@ -231,7 +231,9 @@ std::string_view get_job_state_name(const Job& job) {
                                                                                             : "recovering";
 }
 
-bool is_progress_confirmed(const Job& job) { return compute_job_step(job) && !is_saved_step_uncertain(job); }
+bool is_progress_confirmed(const Job& job) {
+  return compute_job_step(job) && (!is_saved_step_uncertain(job) || job.is_commit_lost);
+}
 
 bool has_training_loss(const Job& job) {
   const proto::StepSummary& summary = job.record.summary();
@@ -241,10 +243,11 @@ bool has_training_loss(const Job& job) {
 
 void require_confirmed_progress(const Job& job) {
   if (!is_progress_confirmed(job)) {
-    throw_error(
-        ErrorCode::kUnavailable, "the new leader cannot confirm the progress of job {} until {}",
-        job.record.job_id(),
-        compute_job_step(job) ? "workers on two machines hold its manifest" : "one of its workers reports");
+    throw_error(ErrorCode::kUnavailable, "the new leader cannot confirm the progress of job {} until {}{}{}",
+                job.record.job_id(),
+                compute_job_step(job) ? "workers on two machines hold its latest checkpoint"
+                                      : "one of its workers reports",
+                job.stall_reason.empty() ? "" : "; ", job.stall_reason);
   }
 }
 

@@ -19,7 +19,8 @@ SelectionMetric get_job_metric(const Job& job);
 // One of the states of docs/reference/api.md.
 std::string_view get_job_state_name(const Job& job);
 
-// Whether this leader knows that the job's step and saved step are at least what any leader reported.
+// Whether this leader knows that the job's step and saved step are at least what any leader reported, or that
+// their weights are lost.
 bool is_progress_confirmed(const Job& job);
 
 // Whether the summary has the loss of a step.

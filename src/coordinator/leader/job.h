@@ -222,6 +222,8 @@ struct Job : DurableRecord<proto::JobRecord> {
   std::optional<proto::Manifest> previous_manifest;
   bool is_manifest_changed = false;
   Instant missing_piece_time = kNoDeadline;  // see unsaved_commit.h
+  // No worker can return with the weights of the unsaved commit, and the job cannot return to its saved step.
+  bool is_commit_lost = false;
   // The keys of the record and the manifests in the store, each with the keys of its segments.
   std::map<std::string, std::set<std::string>> stored_keys;
   // As in Replication: of the commit of `manifest`, and of the start of the generation. Workers receive

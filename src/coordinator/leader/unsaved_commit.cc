@@ -92,15 +92,22 @@ void drop_pieces_of_kind(ClusterState& state, Job& job, const proto::Piece& miss
 }  // namespace
 
 const proto::Piece* find_unreplicated_piece(const ClusterState& state, const Job& job) {
+  // A step that may have been reported as saved blocks the job's progress replies. It does not wait longer
+  // for the holders of a cache or result, which had it at the commit, and which a recovery may still use.
+  const bool awaits_absent_holders =
+      !job.record.is_saved_step_unknown() ||
+      !has_lasted(state, job.missing_piece_time, get_timeouts(state).grace_period);
   const auto piece = std::ranges::find_if(job.manifest->pieces(), [&](const proto::Piece& candidate) {
-    return !spans_machines(get_holders(state, job, candidate), kSavedMachineCount) &&
-           is_required_for_save(state, job, candidate);
+    const Holders& holders = get_holders(state, job, candidate);
+    return !spans_machines(holders, kSavedMachineCount) && is_required_for_save(state, job, candidate) &&
+           (awaits_absent_holders || !holders.empty() || get_replica_policy(candidate).is_irreplaceable);
   });
   return piece == job.manifest->pieces().end() ? nullptr : &*piece;
 }
 
 void resolve_missing_pieces(ClusterState& state, Job& job) {
   const std::vector<proto::Piece> pieces = list_missing_pieces(state, job);
+  job.is_commit_lost = false;
   // While almost all workers are down, the holders are as likely to return as any other.
   job.missing_piece_time = pieces.empty()                 ? kNoDeadline
                            : has_two_live_machines(state) ? std::min(job.missing_piece_time, state.now)
@@ -122,6 +129,8 @@ void resolve_missing_pieces(ClusterState& state, Job& job) {
     const bool may_give_up_holders = is_job_unfinished(job) && !job.record.is_saved_step_unknown();
     if (is_previous_step_restorable(state, job) && (is_lost || (is_overdue && may_give_up_holders))) {
       revoke_commit(state, job, piece);
+    } else {
+      job.is_commit_lost = is_lost;
     }
   } else if (is_awaiting_success(job)) {
     if (is_lost || is_overdue) {
