@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "checkpoint/manifest.h"
+#include "control.pb.h"
 #include "tests/simulation/outcome.h"
 
 namespace halograph::simulation {
@@ -28,12 +29,26 @@ RetentionChecker::RetentionChecker(SimulatedCluster& cluster, DurabilityChecker&
         [this, worker](const StoredPiece& stored) { handle_new_file(*worker, stored); },
         [this, worker](const StoredPiece& stored) { handle_deletion(*worker, stored); });
   }
+  cluster.get_fabric().set_directive_observer(std::bind_front(&RetentionChecker::handle_directive, this));
+}
+
+void RetentionChecker::handle_directive(const std::string& worker, const Bytes& message) {
+  proto::Directive directive;
+  directive.ParseFromString(message);
+  for (const proto::Retention& retention : directive.retentions()) {
+    for (const proto::Piece& piece : retention.surplus_pieces()) {
+      std::optional<Instant>& time =
+          jobs_[retention.job_id()].replica_times[{worker, get_piece_file_name(piece)}].first_order_time;
+      time = time.value_or(cluster_.get_time());
+    }
+  }
 }
 
 void RetentionChecker::handle_new_file(Node& worker, const StoredPiece& stored) {
   if (stored.piece.name() != kManifestPieceName) {
-    jobs_[stored.job_id].first_write_times.try_emplace({worker.name, get_piece_file_name(stored.piece)},
-                                                       cluster_.get_time());
+    std::optional<Instant>& time =
+        jobs_[stored.job_id].replica_times[{worker.name, get_piece_file_name(stored.piece)}].first_write_time;
+    time = time.value_or(cluster_.get_time());
     return;
   }
   MemoryFileSystem& files = worker.disk.get_files();
@@ -64,12 +79,12 @@ void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) 
     return;
   }
   const std::string file_name = get_piece_file_name(stored.piece);
-  const auto write_time = jobs_[stored.job_id].first_write_times.extract({worker.name, file_name});
+  const ReplicaTimes times = std::exchange(jobs_[stored.job_id].replica_times[{worker.name, file_name}], {});
   if (stored.piece.name() == kModelPieceName) {
     check_later_weights(worker, stored);
   }
   if (is_retained(stored)) {
-    check_surplus_deletion(worker, stored, write_time ? write_time.mapped() : Instant::min());
+    check_surplus_deletion(worker, stored, times);
     // Enough replicas remain, so the checkpoints of a resumed job may list such a history piece.
     return;
   }
@@ -77,20 +92,22 @@ void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) 
                                                  cluster_.get_etcd().list_revoked_commits(stored.job_id));
 }
 
-void RetentionChecker::check_surplus_deletion(Node& worker, const StoredPiece& stored, Instant write_time) {
+void RetentionChecker::check_surplus_deletion(Node& worker, const StoredPiece& stored,
+                                              const ReplicaTimes& times) {
   const auto require_condition = [&](bool condition, std::string_view explanation) {
     if (!condition) {
       report_violation("retention", "{} deletes the intact, retained {}, {}", worker.name,
                        get_piece_file_name(stored.piece), explanation);
     }
   };
-  // No system can notice a fault between its verification of the kept replicas and the deletion.
-  constexpr Duration kMaxDeletionDelay = 2s;
+  // No system can notice a fault after its verification of the kept replicas, which precedes the order. A
+  // blocked disk may then delay the deletion for any time.
+  constexpr Duration kMaxOrderDelay = 2s;
   const size_t machine_count = get_required_machine_count(stored.piece);
   std::set<std::string> machines = durability_checker_.list_holding_machines(stored, {&worker});
   if (!machines.empty()) {
-    machines.merge(
-        durability_checker_.list_damaged_machines(stored, cluster_.get_time() - kMaxDeletionDelay));
+    machines.merge(durability_checker_.list_damaged_machines(
+        stored, times.first_order_time.value_or(cluster_.get_time()) - kMaxOrderDelay));
   }
   require_condition(machines.size() >= machine_count, "which is no surplus replica");
 
@@ -113,7 +130,8 @@ void RetentionChecker::check_surplus_deletion(Node& worker, const StoredPiece& s
   require_condition(replica_count >= compute_min_replica_count(stored),
                     fmt::format("of which only {} replicas remain", replica_count));
   // An order remains valid when its job is resumed.
-  require_condition(cluster_.get_etcd().has_been_finished_since(stored.job_id, write_time),
+  require_condition(cluster_.get_etcd().has_been_finished_since(
+                        stored.job_id, times.first_write_time.value_or(Instant::min())),
                     "although its job has not been finished since it was written");
   record_event("surplus irreplaceable replica deleted");
 }

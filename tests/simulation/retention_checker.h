@@ -6,7 +6,7 @@
 
 namespace halograph::simulation {
 
-// Observes each rename and removal on the workers' disks. The arguments must outlive it.
+// Observes each rename and removal on the workers' disks, and each directive. The arguments must outlive it.
 class RetentionChecker {
  public:
   RetentionChecker(SimulatedCluster& cluster, DurabilityChecker& durability_checker);
@@ -38,19 +38,24 @@ class RetentionChecker {
     bool is_reported = false;
   };
 
+  struct ReplicaTimes {
+    std::optional<Instant> first_write_time;
+    std::optional<Instant> first_order_time;  // at which a leader ordered its deletion as a surplus replica
+  };
+
   struct Job {
     std::map<Version, Checkpoint> checkpoints;
     // By name, with the commits that the store listed as revoked at the file's first deletion.
     std::map<std::string, std::set<Version>> deleted_files;
     // By the names of a worker and of a file that it has not deleted since.
-    std::map<std::pair<std::string, std::string>, Instant> first_write_times;
+    std::map<std::pair<std::string, std::string>, ReplicaTimes> replica_times;
     size_t keep_count = 0;
   };
 
+  void handle_directive(const std::string& worker, const Bytes& message);
   void handle_new_file(Node& worker, const StoredPiece& stored);
   void handle_deletion(Node& worker, const StoredPiece& stored);
-  // Of a retained piece, which `worker` has had since `write_time`.
-  void check_surplus_deletion(Node& worker, const StoredPiece& stored, Instant write_time);
+  void check_surplus_deletion(Node& worker, const StoredPiece& stored, const ReplicaTimes& times);
   size_t compute_min_replica_count(const StoredPiece& stored) const;
   size_t count_racks(const std::set<std::string>& machines) const;
   void check_later_weights(Node& worker, const StoredPiece& model);

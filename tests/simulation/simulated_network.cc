@@ -65,6 +65,9 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
       early_messages_.push_back(std::move(message));
       return;
     }
+    if (sends_directives_ && fabric_.observe_directive_) {
+      fabric_.observe_directive_(remote_host_, message.copy_bytes());
+    }
     sent_byte_count_ += message.get_size();
     send_segment([this, message = std::move(message)] {
       if (peer_->is_closed_) {
@@ -179,6 +182,7 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
       return;
     }
     handler_ = network_.service_handlers[service];
+    sends_directives_ = service == Service::kControl;
     is_established_ = true;
     if (!handler_) {
       deliver_close(CloseReason::kRejected);
@@ -238,6 +242,7 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
   bool is_connected_ = false;
   bool is_established_ = false;
   bool is_closed_ = false;
+  bool sends_directives_ = false;
   bool is_transmitting_ = false;
   bool is_acknowledgment_lost_ = false;  // of the last delivered segment
   Instant acknowledgment_time_{};

@@ -2,6 +2,7 @@
 // restarted.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -44,6 +45,12 @@ class Fabric {
   // Resets each connection of the host with `probability`.
   void reset_connections(const std::string& host, double probability);
 
+  // It is called when a coordinator sends `message` on a control connection of `host`.
+  using DirectiveObserver = std::function<void(const std::string& host, const Bytes& message)>;
+  void set_directive_observer(DirectiveObserver observe_directive) {
+    observe_directive_ = std::move(observe_directive);
+  }
+
  private:
   class Endpoint;
   class HostNetwork;
@@ -55,6 +62,7 @@ class Fabric {
 
   Scheduler& scheduler_;
   Duration max_latency_;
+  DirectiveObserver observe_directive_;
   std::string slow_host_;
   Duration slow_link_delay_{};
   Duration link_open_time_{};
