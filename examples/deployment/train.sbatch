@@ -286,7 +286,7 @@ delete_replicas() {
 # Sets start_flags to the flags that name the job's initial state, job_flags to the others, and worker_flags to
 # their default.
 split_flags() {
-  local time_limit remaining_seconds
+  local remaining_seconds
   start_flags=()
   job_flags=()
   worker_flags=(--workers "${#hosts[@]}")
@@ -300,11 +300,6 @@ split_flags() {
         shift
         ;;
       --@(initial-weights|resume-from|replay|new-output-layer|allow-mismatch)[\ =]*) start_flags+=("$1") ;;
-      --time-limit\ ?*)
-        time_limit=$2
-        shift
-        ;;
-      --time-limit=*) time_limit=${1#*=} ;;
       --workers[\ =]*)
         worker_flags=()
         job_flags+=("$1")
@@ -314,7 +309,8 @@ split_flags() {
     shift
   done
   remaining_seconds=$(sed -n "s/^$SLURM_JOB_ID //p" "$work_directory/.time-limit" 2>/dev/null) || true
-  [[ ! -v time_limit ]] || job_flags+=(--time-limit "${remaining_seconds:-$time_limit}")
+  # The last flag overrides an earlier one and --config.
+  [[ -z "$remaining_seconds" ]] || job_flags+=(--time-limit "$remaining_seconds")
 }
 
 # The job's status $1 shows how much of --time-limit remains for the later allocations of this Slurm job.
@@ -329,17 +325,21 @@ record_time_limit() {
   fi
 }
 
-# The last checkpoint of such a replay has the original's --steps and no record, so a job from it would train on.
-has_replayed_unfinished_job() {
+# Prints nothing unless start_flags replay an unfinished job.
+get_replay_end_step() {
   local flag original
   for flag in "${start_flags[@]}"; do
     original=${flag#--replay=}
     if [[ $flag == --replay=* ]] && grep -sqE '"is_finished": *false' "$original/summary.json"; then
-      ((latest_step >= $(grep -c . "$original/history.jsonl")))
-      return
+      grep -c . "$original/history.jsonl" || true
     fi
-  done
-  return 1
+  done | tail -n 1
+}
+
+# The last checkpoint of such a replay has the original's --steps and no record, so a job from it would train on.
+has_replayed_unfinished_job() {
+  local record="$work_directory/.replay-end-step"
+  [[ " ${start_flags[*]}" == *" --replay="* && -s "$record" ]] && ((latest_step >= $(<"$record")))
 }
 
 # The archive replaces the state from which the first allocation started, and no other.
@@ -350,6 +350,8 @@ select_initial_state() {
       exit_with_refusal "$work_directory/run holds the results of a job that has no archive to continue from." \
         "Move them away, or choose another WORK_DIRECTORY."
     echo "${start_flags[*]}" >"$record"
+    # The original's directory may change before the next allocation.
+    get_replay_end_step >"$work_directory/.replay-end-step"
   elif [[ -n "${start_flags[*]}" && -f "$record" && "${start_flags[*]}" != "$(<"$record")" ]]; then
     exit_with_refusal "$work_directory holds a job that did not start with ${start_flags[*]}." \
       "Omit these flags to continue it, or choose another WORK_DIRECTORY."

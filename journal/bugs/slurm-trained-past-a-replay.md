@@ -6,7 +6,7 @@
 
 **Cause.** The script replaces `--replay` with `--resume-from` once it has an archive. A replay's last checkpoint has no record any more, and has the original's `steps`, so it is an ordinary unfinished job.
 
-**Fix.** With `--replay` of an unfinished job whose last step the archive has reached, the script exits with status 2 and changes no result. The reporter's script expects status 0 there, and so still fails, with the right weights.
+**Fix.** With `--replay` of an unfinished job whose last step the archive has reached, the script exits with status 2 and changes no result. The reporter's script expects status 0 there, and so still fails, with the right weights. The first version read the original in every allocation, so a further independent test made it train on by exporting the original again or deleting it. The first allocation now records that step in WORK_DIRECTORY.
 
 **Rejected.** Continuing with `--steps` equal to that step. A job that has all its steps may return its best model after a loss spike, which the unfinished original did not.
 

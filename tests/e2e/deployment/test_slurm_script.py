@@ -125,8 +125,12 @@ def test_the_replay_of_an_unfinished_job_is_continued_only_within_its_record(
         flags = ("--replay", original.path, "--steps", step_count)
         with start_allocation(0, *flags, hosts=HOSTS[:2], job_id=job_id) as script:
             assert script.wait() == expected_status
+    digest = original.read_digest()
+    shutil.rmtree(original.path)
+    with start_allocation(0, *flags, hosts=HOSTS[:2], job_id=4) as script:
+        assert script.wait() == 2
 
-    assert RunDirectory(tmp_path / "work/run").read_digest() == original.read_digest()
+    assert RunDirectory(tmp_path / "work/run").read_digest() == digest
 
 
 def wait_for_match(log, pattern):
@@ -261,7 +265,11 @@ def test_a_step_that_one_node_cannot_archive_is_exported(end, start_allocation, 
     assert list(tmp_path.glob("tmp/*")) == []
 
 
-def test_the_time_limit_counts_the_earlier_allocations_of_the_same_slurm_job(start_allocation, tmp_path):
+@pytest.mark.parametrize("limit_flags", [("--time-limit", "1h"), ("--config", "job.toml")], ids=" ".join)
+def test_the_time_limit_counts_the_earlier_allocations_of_the_same_slurm_job(
+    limit_flags, start_allocation, tmp_path
+):
+    (tmp_path / "job.toml").write_text("time_limit = 3600")
     (tmp_path / "live-hosts").write_text("\n".join(HOSTS[:2]))
     wrap_binary(
         tmp_path,
@@ -273,7 +281,7 @@ def test_the_time_limit_counts_the_earlier_allocations_of_the_same_slurm_job(sta
           exit
         fi""",
     )
-    flags = (*ENDLESS_JOB, "--time-limit", "1h")
+    flags = (*ENDLESS_JOB, *limit_flags)
     with start_allocation(0, *flags, hosts=HOSTS[:2]) as script:
         wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
         script.send_signal(signal.SIGUSR1)
@@ -282,7 +290,7 @@ def test_the_time_limit_counts_the_earlier_allocations_of_the_same_slurm_job(sta
         with start_allocation(restart_count, *flags, hosts=HOSTS[:2], job_id=job_id) as script:
             assert script.wait() == 2
 
-    assert (tmp_path / "limits").read_text().split() == ["1h", "600", "1h"]
+    assert (tmp_path / "limits").read_text().split() == [limit_flags[1], "600", limit_flags[1]]
 
 
 def test_a_crashed_coordinator_is_restarted(start_allocation, tmp_path):
