@@ -209,6 +209,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 
 | File | Bug |
 |---|---|
+| [absent-coordinator-kept-bootstrap-marker](bugs/absent-coordinator-kept-bootstrap-marker.md) | A coordinator that was down while the cluster formed could begin a second history |
 | [absent-last-class-dropped-metrics](bugs/absent-last-class-dropped-metrics.md) | A graph without the model's last class got no metrics, and could not be fine-tuned on |
 | [accuracy-checks-lost-strictness](bugs/accuracy-checks-lost-strictness.md) | Five accuracy checks had become weaker |
 | [announced-uploads-blocked-other-users](bugs/announced-uploads-blocked-other-users.md) | Two request headers blocked every user's uploads |
@@ -234,17 +235,22 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [capture-refused-growing-list](bugs/capture-refused-growing-list.md) | `export_model` refused a module that logs its activations in a list |
 | [capture-restored-test-runners-state](bugs/capture-restored-test-runners-state.md) | A capture restored the state of the test runner |
 | [capture-walked-large-containers](bugs/capture-walked-large-containers.md) | `export_model` took 49 s and 900 MiB for a global dictionary of a million entries |
+| [captured-loss-trained-on-missing-labels](bugs/captured-loss-trained-on-missing-labels.md) | A captured loss that masked `labels != -1` trained on the missing labels |
+| [captured-sum-of-masks-counted](bugs/captured-sum-of-masks-counted.md) | A captured sum of masks counted, where PyTorch gives their OR |
 | [captured-train-could-not-resume](bugs/captured-train-could-not-resume.md) | An interrupted `train` of a captured model could not be resumed |
 | [categorical-edge-column-as-split](bugs/categorical-edge-column-as-split.md) | A categorical edge column was also taken as the split |
 | [categories-exceed-job-record](bugs/categories-exceed-job-record.md) | `prepare` accepted more categorical columns than a job can record |
 | [category-named-nan](bugs/category-named-nan.md) | The category `Nan` was merged with the missing values |
 | [changed-coordinator-count-hangs](bugs/changed-coordinator-count-hangs.md) | A cluster whose coordinator count was edited answered no request, and named no remedy |
+| [checker-accepted-any-synchronous-result](bugs/checker-accepted-any-synchronous-result.md) | The promise checker accepted any synchronous result after a move, and judged no stale one |
 | [checker-refused-step-whose-cache-was-lost](bugs/checker-refused-step-whose-cache-was-lost.md) | The promise checker refused a step whose cache was lost after its commit |
 | [checkpoint-beyond-last-step](bugs/checkpoint-beyond-last-step.md) | A checkpoint request named a step after the job's last |
 | [checkpoints-filled-coordinators-disks](bugs/checkpoints-filled-coordinators-disks.md) | New checkpoints could fill the disks that workers share with coordinators |
+| [clock-skew-counted-run-time-twice](bugs/clock-skew-counted-run-time-twice.md) | A new leader whose clock was ahead counted a job's run time twice |
 | [closure-keeps-mode-of-original](bugs/closure-keeps-mode-of-original.md) | Dropout behind a lambda ignored the training mode |
 | [cluster-down-signaled-foreign-pids](bugs/cluster-down-signaled-foreign-pids.md) | `cluster down` from another container ended unrelated processes |
 | [connections-missing-from-reservation](bugs/connections-missing-from-reservation.md) | A worker's connections to its neighbors were not reserved |
+| [continued-job-lacked-rollback-memory](bugs/continued-job-lacked-rollback-memory.md) | A continued job had not reserved the memory for a rollback |
 | [coordinator-never-rejoins-etcd](bugs/coordinator-never-rejoins-etcd.md) | A restarted coordinator never rejoined etcd if it could not ask both other supervisors |
 | [copied-hook-wrote-outside-the-copy](bugs/copied-hook-wrote-outside-the-copy.md) | A loaded model read activations that its hook no longer updated |
 | [costly-plan-blocks-dataset](bugs/costly-plan-blocks-dataset.md) | Planning a large program for many workers made every submission on its dataset fail |
@@ -284,12 +290,15 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [empty-member-beside-blocked-supervisor-port](bugs/empty-member-beside-blocked-supervisor-port.md) | An emptied member of two could not restart beside a blocked supervisor port |
 | [empty-row-shifts-nodes](bugs/empty-row-shifts-nodes.md) | A row of missing values shifted the nodes of a table without IDs |
 | [empty-store-served-despite-lists](bugs/empty-store-served-despite-lists.md) | An empty store was served although a worker listed lost holders |
+| [encoder-of-built-in-run-was-not-standardized](bugs/encoder-of-built-in-run-was-not-standardized.md) | `load_model(encoder=)` omitted the standardization of a built-in model |
 | [equal-numbers-as-categories](bugs/equal-numbers-as-categories.md) | `0.5` and `0.50` became two categories |
 | [excuses-of-fault-tests-were-too-wide](bugs/excuses-of-fault-tests-were-too-wide.md) | Excuses of the fault tests were wider than their reasons |
+| [explicit-start-misses-accuracy](bugs/explicit-start-misses-accuracy.md) | A number for `--synchronous-steps` can miss the promise of accuracy (open) |
 | [export-deleted-last-history-copy](bugs/export-deleted-last-history-copy.md) | A repeated export deleted the last copy of a job's history |
 | [export-hides-a-later-archive](bugs/export-hides-a-later-archive.md) | An export hid a later archive of its job |
 | [export-omitted-requested-scores](bugs/export-omitted-requested-scores.md) | `export --embeddings` omitted the scores that the job had requested |
 | [external-etcd-failover-awaits-lease](bugs/external-etcd-failover-awaits-lease.md) | With an external etcd, a killed leader was replaced only when its lease ended |
+| [failed-allocation-discarded-an-assignment](bugs/failed-allocation-discarded-an-assignment.md) | A failed allocation in a worker's control thread left a job starting for ever |
 | [failed-allocation-stopped-holder](bugs/failed-allocation-stopped-holder.md) | One failed allocation stopped a holder for good |
 | [failed-script-dropped-conversions](bugs/failed-script-dropped-conversions.md) | A failed attempt to script a parent removed a loaded model's conversions |
 | [failing-job-preempts-repeatedly](bugs/failing-job-preempts-repeatedly.md) | A job whose dataset was missing preempted a healthy job without end |
@@ -310,6 +319,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [history-request-crashed-coordinators](bugs/history-request-crashed-coordinators.md) | A request for an uploaded checkpoint's history crashed the leader |
 | [holder-memory-is-not-reserved](bugs/holder-memory-is-not-reserved.md) | A holder's memory is in no reservation (open) |
 | [holders-that-store-nothing](bugs/holders-that-store-nothing.md) | Holders that could not receive the metadata stopped every save |
+| [hung-archive-thread-stopped-saves](bugs/hung-archive-thread-stopped-saves.md) | A hung archive thread stopped a job's saves |
 | [hung-checkpoint-thread](bugs/hung-checkpoint-thread.md) | A hung checkpoint thread stopped all saves |
 | [idempotency-key-ended-with-job](bugs/idempotency-key-ended-with-job.md) | One idempotency key gave two jobs |
 | [index-of-pairs-read-last](bugs/index-of-pairs-read-last.md) | Pairs with the source in their index were reversed |
@@ -317,8 +327,10 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [interrupted-export-best-trained-again](bugs/interrupted-export-best-trained-again.md) | After an interrupted `--export-best`, `train --overwrite` trained again |
 | [interruption-dropped-statistics](bugs/interruption-dropped-statistics.md) | After an interruption, the summary counted only the last part of the job |
 | [job-retries-machine-without-data-file](bugs/job-retries-machine-without-data-file.md) | A job kept retrying the one machine that still could not read a data file |
-| [job-stalls-beside-the-only-side-that-fits](bugs/job-stalls-beside-the-only-side-that-fits.md) | After a cut, a job stalls although one side has enough workers |
+| [job-stalls-beside-the-only-side-that-fits](bugs/job-stalls-beside-the-only-side-that-fits.md) | After a cut, a job stalled although one side had enough workers |
 | [job-succeeded-without-results](bugs/job-succeeded-without-results.md) | A job succeeded although the leader knew that its results were lost |
+| [last-evaluation-kept-across-maps](bugs/last-evaluation-kept-across-maps.md) | A replay's last losses differed after a result on other workers |
+| [last-interval-hid-a-plateau](bugs/last-interval-hid-a-plateau.md) | The last interval of the speculative period was not always judged |
 | [late-instability-missed-accuracy](bugs/late-instability-missed-accuracy.md) | Training that became unstable after the start missed by several points |
 | [late-plateau-missed-accuracy](bugs/late-plateau-missed-accuracy.md) | A plateau or a steep rise after the start cost up to 44 points |
 | [later-header-among-text-ids](bugs/later-header-among-text-ids.md) | With `--text-ids`, a later header with other names became an edge |
@@ -352,6 +364,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [metadata-copy-handled-whole](bugs/metadata-copy-handled-whole.md) | Holders read, rewrote and sent their copy in one piece |
 | [missing-history-hid-incomplete-archive](bugs/missing-history-hid-incomplete-archive.md) | A missing history piece hid that a step was not archived |
 | [missing-label-was-not-repeated](bugs/missing-label-was-not-repeated.md) | `predict` and fine-tuning read the training input's missing label as a target |
+| [model-classes-needed-text-labels](bugs/model-classes-needed-text-labels.md) | A model's own class `None` needed `--text-labels` again |
 | [model-state-copies-exceed-reservation](bugs/model-state-copies-exceed-reservation.md) | Copies of the model state exceeded the reservation in recoveries and whitened jobs |
 | [move-prefetch-exceeds-reservation](bugs/move-prefetch-exceeds-reservation.md) | Members exceeded their reservation while a move was prepared |
 | [moved-snapshot-beside-empty-directories](bugs/moved-snapshot-beside-empty-directories.md) | A moved coordinator's snapshot beside two empty directories got no quorum |
@@ -373,6 +386,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [numbered-header-made-a-weight](bugs/numbered-header-made-a-weight.md) | Below the header `0,1,distance`, the distance became the edge weight |
 | [numeric-column-name-as-position](bugs/numeric-column-name-as-position.md) | A column flag took a numeric name as a position |
 | [numeric-name-range-as-positions](bugs/numeric-name-range-as-positions.md) | A range of numeric column names was read as positions |
+| [old-client-exported-other-weights](bugs/old-client-exported-other-weights.md) | A client of 0.4.0 exported other weights than the job's result |
 | [old-leader-changes-missed-holders](bugs/old-leader-changes-missed-holders.md) | The changes of a 0.3.0 leader never reached the holders |
 | [old-store-check-missed-late-workers](bugs/old-store-check-missed-late-workers.md) | The check for an old store of 0.3.0 missed machines that started late |
 | [old-weights-accept-other-input](bugs/old-weights-accept-other-input.md) | Old or foreign weights were applied to other input without an error |
@@ -400,8 +414,10 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [predict-drops-edges-of-link-input](bugs/predict-drops-edges-of-link-input.md) | `predict` with a link model removed 15% of the edges of input files |
 | [predict-edges-of-unlabeled-dataset](bugs/predict-edges-of-unlabeled-dataset.md) | `predict` did not score the edges of a dataset without pairs |
 | [predict-evaluates-links-that-are-edges](bugs/predict-evaluates-links-that-are-edges.md) | `predict` evaluated links that carried messages |
+| [predict-needed-flag-for-negative-weights](bugs/predict-needed-flag-for-negative-weights.md) | `predict` refused the negative weights of its training input |
 | [predict-reversed-named-endpoints](bugs/predict-reversed-named-endpoints.md) | `predict` reversed the edges of a table whose endpoint columns were in another order |
 | [predict-selected-other-edges](bugs/predict-selected-other-edges.md) | `predict` used other rows of a labeled edge list than training |
+| [predict-takes-feature-for-label](bugs/predict-takes-feature-for-label.md) | `predict` takes a feature named `class` for the absent labels (open) |
 | [predictor-state-grew-by-doubling](bugs/predictor-state-grew-by-doubling.md) | A high staleness exceeded the reservation |
 | [prefetch-missed-dataset-cache](bugs/prefetch-missed-dataset-cache.md) | A worker downloaded its next partition twice |
 | [probabilities-were-taken-for-logits](bugs/probabilities-were-taken-for-logits.md) | A captured model that ended in a sigmoid predicted 1 for every label |
@@ -418,6 +434,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [replaced-coordinator-resolves-itself](bugs/replaced-coordinator-resolves-itself.md) | A replaced coordinator that resolved its host name to itself removed its successor's member |
 | [replay-from-copied-replicas-failed](bugs/replay-from-copied-replicas-failed.md) | A replay could not continue from the workers' copied files |
 | [replay-record-exceeds-reservation](bugs/replay-record-exceeds-reservation.md) | The replay of a long job exceeded its reservation |
+| [replay-reevaluates-the-last-step](bugs/replay-reevaluates-the-last-step.md) | A replay replaces the scheduled evaluation of a shortened job's last step (open) |
 | [replay-restarted-at-its-last-step](bugs/replay-restarted-at-its-last-step.md) | A replay that restarted at its last step ran past its record |
 | [replay-skips-map-at-last-step](bugs/replay-skips-map-at-last-step.md) | A replay did not repeat a new partition map at the job's last step |
 | [replay-takes-other-instruction-set](bugs/replay-takes-other-instruction-set.md) | A crash failed a replay on mixed instruction sets |
@@ -438,6 +455,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [saved-weights-had-two-replicas](bugs/saved-weights-had-two-replicas.md) | The weights of a step that was just saved had only two replicas |
 | [score-column-of-other-rows](bugs/score-column-of-other-rows.md) | `predictions.csv` had other pairs' scores |
 | [scrub-read-page-cache](bugs/scrub-read-page-cache.md) | The scrub read small files from the page cache |
+| [second-check-hid-float64](bugs/second-check-hid-float64.md) | `export_model` accepted a module that needs float64 |
 | [selected-feature-refused-as-label](bugs/selected-feature-refused-as-label.md) | An edge task refused a selected node feature that was named `class` |
 | [sender-blamed-for-unreachable-targets](bugs/sender-blamed-for-unreachable-targets.md) | A healthy member was excluded after three unreachable replica targets |
 | [sent-rows-exceed-reservation](bugs/sent-rows-exceed-reservation.md) | A worker whose rows or pair sources many others read exceeded its reservation |
@@ -463,12 +481,15 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [slow-worker-got-whole-share-back](bugs/slow-worker-got-whole-share-back.md) | A worker that was still slow got its whole share back |
 | [slurm-coordinator-crash](bugs/slurm-coordinator-crash.md) | `train.sbatch` gave up after its coordinator crashed |
 | [slurm-crashed-spare-stopped-saves](bugs/slurm-crashed-spare-stopped-saves.md) | `train.sbatch` saved nothing after its spares crashed |
+| [slurm-crashed-workers-behind-503](bugs/slurm-crashed-workers-behind-503.md) | `train.sbatch` restarted coordinators without the workers that they wait for |
 | [slurm-deleted-unarchived-steps](bugs/slurm-deleted-unarchived-steps.md) | `train.sbatch` deleted the only replicas of saved steps |
 | [slurm-inherited-variables](bugs/slurm-inherited-variables.md) | Variables of the submitting shell misled `train.sbatch` |
 | [slurm-node-and-switch-names](bugs/slurm-node-and-switch-names.md) | `train.sbatch` failed on node aliases and on fat trees |
 | [slurm-pruned-intact-history-copy](bugs/slurm-pruned-intact-history-copy.md) | `train.sbatch` deleted an intact history piece beside a damaged copy |
 | [slurm-pruned-last-history-copy](bugs/slurm-pruned-last-history-copy.md) | `train.sbatch` deleted the archive with the last copy of a history piece |
 | [slurm-pruned-later-archive](bugs/slurm-pruned-later-archive.md) | `train.sbatch` deleted the archive of its latest allocation |
+| [slurm-time-limit-restarted](bugs/slurm-time-limit-restarted.md) | `--time-limit` started again in each allocation of `train.sbatch` |
+| [slurm-trained-past-a-replay](bugs/slurm-trained-past-a-replay.md) | A chained `train.sbatch` trained past the end of a replay |
 | [slurm-wait-never-reached-coordinator](bugs/slurm-wait-never-reached-coordinator.md) | `train.sbatch` gave up its allocation after one crash of a coordinator |
 | [small-loss-disabled-guard](bugs/small-loss-disabled-guard.md) | A captured loss of small magnitude disabled the guard |
 | [snapshot-before-replacement-has-no-quorum](bugs/snapshot-before-replacement-has-no-quorum.md) | Coordinators that were restored from a snapshot from before a replacement never elected a leader |
@@ -485,6 +506,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [sweep-refused-booleans](bugs/sweep-refused-booleans.md) | A sweep refused booleans for `standardize` and `linear_head` |
 | [sweep-retry-duplicated-jobs](bugs/sweep-retry-duplicated-jobs.md) | A retried sweep queued jobs twice |
 | [sweep-stored-class-names-per-job](bugs/sweep-stored-class-names-per-job.md) | A sweep blocked the leader, because each job stored its dataset's class names |
+| [sweep-timeout-raised-command-error](bugs/sweep-timeout-raised-command-error.md) | `Sweep.wait_for_success` raised `CommandError` at its timeout |
 | [sweep-wait-ignored-timeout](bugs/sweep-wait-ignored-timeout.md) | `wait SWEEP --timeout` continued while jobs kept ending |
 | [synchronous-result-kept-across-maps](bugs/synchronous-result-kept-across-maps.md) | A replay had another synchronous result than a job that was resumed on other workers |
 | [tests-raced-with-limits](bugs/tests-raced-with-limits.md) | Three tests failed now and then |
@@ -504,7 +526,10 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [unreachable-idle-machine-delayed-saves](bugs/unreachable-idle-machine-delayed-saves.md) | An idle machine that reached only the leader delayed every save |
 | [unreachable-voter-of-two-kept-its-vote](bugs/unreachable-voter-of-two-kept-its-vote.md) | One of two voters behind an inbound firewall kept the other coordinators from serving |
 | [unreadable-job-directory-stopped-worker](bugs/unreadable-job-directory-stopped-worker.md) | One damaged job directory kept a worker from starting |
+| [unsaved-commit-blocked-progress-replies](bugs/unsaved-commit-blocked-progress-replies.md) | After a power cut, one job's unsaved commit made `list` answer 503 without an end |
+| [untested-etcd-log-was-rewritten](bugs/untested-etcd-log-was-rewritten.md) | The supervisor appended to the log of any version of etcd |
 | [unusable-split-makes-negatives-edges](bugs/unusable-split-makes-negatives-edges.md) | If `predict` could not use a split, the negatives of an edge list became edges |
+| [unused-column-reversed-predicted-pairs](bugs/unused-column-reversed-predicted-pairs.md) | An unused column of a DataFrame reversed the pairs of `predict_pairs` |
 | [unused-node-labels-are-validated](bugs/unused-node-labels-are-validated.md) | Edge tasks refused a node table because of its unused labels |
 | [update-takes-other-worker-count](bugs/update-takes-other-worker-count.md) | A job that waited for an update moved to a worker count that nobody had asked for |
 | [users-confirmed-without-holders](bugs/users-confirmed-without-holders.md) | Users were confirmed without any holder, and then lost |
