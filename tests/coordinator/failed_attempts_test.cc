@@ -4,6 +4,7 @@
 #include <random>
 
 #include "checkpoint/manifest.h"
+#include "coordinator/api/job_admission.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
@@ -152,6 +153,17 @@ TEST_F(FailedAttemptsTest, JobThatCannotShrinkUsesAHealedLink) {
                 [&] { return report_cut(state_.now < heal_time ? "x" : "") || state_.now < heal_time; }),
             220);
   EXPECT_EQ(list_members().size(), 4);
+}
+
+TEST_F(FailedAttemptsTest, JobThatCannotShrinkPreemptsInsteadOfRepeatingAFailedLink) {
+  add_workers({"a0", "a1", "b0", "x0"});
+  submit_job(4, {.steps = 100'000, .rebalance = false});
+  add_workers({"b1"});
+  submit_job(1, {.steps = 100'000}, "other");
+  apply_scheduling_settings(state_, state_.jobs.at("other"), {.priority = Priority::kLow});
+  add_workers({"x1"});
+  EXPECT_LT(run_until_healthy([&] { return report_cut("x"); }), 120);
+  EXPECT_THAT(list_members(), ElementsAre("a0", "a1", "b0", "b1"));
 }
 
 class CutBetweenGroupsTest : public FailedAttemptsTest,

@@ -28,6 +28,21 @@ void record_failed_links(const ClusterState& state, Job& job) {
   locate_network_cut(state, job);
 }
 
+bool has_spare_behind_failed_link(const ClusterState& state, const Job& job,
+                                  const std::vector<std::string>& workers) {
+  std::set<std::string_view> kept_machines;
+  std::set<std::string_view> spare_machines;
+  for (const std::string& name : workers) {
+    const Worker& worker = state.workers.at(name);
+    (worker.job_id == job.record.job_id() ? kept_machines : spare_machines).insert(worker.info.machine());
+  }
+  return std::ranges::any_of(job.failed_placements.link_failure_counts, [&](const auto& item) {
+    return spare_machines.contains(item.first) && std::ranges::any_of(item.second, [&](const auto& peer) {
+             return peer.second > 1 && kept_machines.contains(peer.first);
+           });
+  });
+}
+
 void avoid_crashed_workers(const ClusterState& state, Job& job) {
   FailedPlacements& placements = job.failed_placements;
   const WorkersByMachine& crashed_workers = job.failures.crashed_workers;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "coordinator/leader/cluster_state.h"
 
@@ -11,6 +12,11 @@ namespace halograph {
 // Counts the generation once for each pair of machines between which it has a broken link, and looks
 // for a cut between groups of machines.
 void record_failed_links(const ClusterState& state, Job& job);
+
+// Whether one of `workers` is a spare whose machine has had a broken link to a kept member's in two
+// generations.
+bool has_spare_behind_failed_link(const ClusterState& state, const Job& job,
+                                  const std::vector<std::string>& workers);
 
 // Call it when a crash starts the job's backoff, which outlasts the exclusion of each crashed worker. A job
 // that may shrink then avoids the workers that crashed, and every machine on which several did.

@@ -222,6 +222,20 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
   }
 }
 
+// A job that cannot shrink repeats a failed link only if no preemption gives it other workers. The scheduler
+// decides that at once.
+bool wait_for_reachable_workers(ClusterState& state, Job& job, const std::vector<std::string>& workers,
+                                const std::optional<WorkerRequest>& previous_request) {
+  if (!has_spare_behind_failed_link(state, job, workers) || !find_restore_error(state, job).empty() ||
+      !request_workers(state, job, workers, /*can_shrink=*/false, previous_request)) {
+    return false;
+  }
+  if (job.generation.worker_request->status == WorkerRequest::Status::kGranted) {
+    set_stall_reason(state, job, job.generation.outage->cause + "; the idle workers are behind broken links");
+  }
+  return true;
+}
+
 void recover_job(ClusterState& state, Job& job, const Fault& fault) {
   const std::optional<WorkerRequest> previous_request = std::exchange(job.generation.worker_request, {});
   job.generation.outage->memory_delay.clear();
@@ -250,7 +264,9 @@ void recover_job(ClusterState& state, Job& job, const Fault& fault) {
   const std::vector<std::string> workers = choose_recovery_workers(state, job, fault);
   const std::optional<Move> move = job.generation.move;
   if (std::ranges::count(workers, "") == 0) {
-    restart_generation(state, job, workers, job.record.layout(), std::string(job.generation.outage->cause));
+    if (!wait_for_reachable_workers(state, job, workers, previous_request)) {
+      restart_generation(state, job, workers, job.record.layout(), std::string(job.generation.outage->cause));
+    }
   } else if (const auto requested_workers = select_requested_workers(state, job);
              !requested_workers.empty()) {
     restart_generation(state, job, requested_workers, get_target_layout(job),
