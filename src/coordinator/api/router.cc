@@ -56,6 +56,9 @@ ApiResponse catch_errors(const Function& make_response) {
     return make_json_response(body, get_status(error.get_code()));
   } catch (const Error& error) {
     return make_refusal(get_status(error.get_code()), error.what());
+  } catch (const std::bad_alloc&) {
+    spdlog::error("an API handler is out of memory");
+    return make_refusal(503, "this coordinator is out of memory; retry the request, or give it more memory");
   } catch (const std::exception& error) {
     spdlog::error("an API handler failed: {}", error.what());
     return make_refusal(500, error.what());

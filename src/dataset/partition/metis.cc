@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
+#include <new>
 #include <numeric>
 
 #include "common/error.h"
@@ -69,9 +70,12 @@ std::vector<uint32_t> partition_with_metis(const WeightedGraph& graph, uint32_t 
   const int status = (part_count == 2 ? METIS_PartGraphRecursive : METIS_PartGraphKway)(
       &node_count, &constraint_count, offsets.data(), neighbors.data(), node_weights.data(), nullptr,
       edge_weights.data(), &metis_part_count, nullptr, nullptr, options.data(), &cut_weight, parts.data());
+  if (status == METIS_ERROR_MEMORY) {
+    throw std::bad_alloc();
+  }
   if (status != METIS_OK) {
-    throw_error(status == METIS_ERROR_MEMORY ? ErrorCode::kResourceExhausted : ErrorCode::kAborted,
-                "METIS ended with status={} on {} nodes and {} parts", status, node_count, part_count);
+    throw_error(ErrorCode::kAborted, "METIS ended with status={} on {} nodes and {} parts", status,
+                node_count, part_count);
   }
   return {parts.begin(), parts.end()};
 }
