@@ -4,8 +4,12 @@
 
 **Cause.** `prepare` turns a multilabel input's -1 into NaN, but the export verified the loss on the example's -1.
 
-**Fix.** If the example's labels are a matrix of -1, 0 and 1, the export also computes the losses with NaN for -1, and refuses finite ones that differ. It does not know the task, so it cannot convert the labels, and it accepts losses that become NaN, as a regression's do.
+**Fix.** The export does not know the task, so it cannot convert the labels. If they are a matrix of 0, 1 and one negative value, it also computes the losses with NaN for that value. It refuses them if they differ from the example's, and equal those with 0 or 1 in its place.
 
-**Cost.** A regression on exactly those three values whose loss masks NaN needs other example targets.
+The first version refused every finite difference, and knew only -1. An independent retest found that it refused a correct loss that masks NaN, and missed -100.
 
-**Test.** `test_loss_must_treat_a_missing_label_as_it_treats_the_marker_of_the_example`.
+**Open.** A positive marker such as 255 is not checked, because 0, 1 and 2 may be the real targets of an ordinal loss. Neither is a marker that the sampled rows lack.
+
+**Cost.** A loss that takes NaN for 0 on purpose needs an example without negative labels.
+
+**Test.** `test_loss_must_treat_a_missing_label_as_it_treats_the_marker_of_the_example`, whose case `255` is expected to fail.

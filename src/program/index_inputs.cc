@@ -13,7 +13,7 @@ ValueId skip_view(const ValueGraph& graph, ValueId id) {
 }
 
 // Whether a value other than the `lookup_values` compares, selects or scales by a function of the dataset's
-// columns alone. Every mask such as `index >= 0` needs one.
+// columns alone, or by a looked-up entry. Every mask such as `index >= 0` needs one.
 bool may_have_mask(const ValueGraph& graph, const std::set<ValueId>& lookup_values) {
   constexpr std::array kColumnOpcodes = {Opcode::kFeatures, Opcode::kEdgeFeatures, Opcode::kEdgeWeights};
   constexpr std::array kMaskOpcodes = {Opcode::kGreater, Opcode::kEqual, Opcode::kSelect, Opcode::kMultiply,
@@ -26,8 +26,12 @@ bool may_have_mask(const ValueGraph& graph, const std::set<ValueId>& lookup_valu
     if (reads_columns && !lookup_values.contains(id) && std::ranges::count(kMaskOpcodes, value.opcode) > 0) {
       return true;
     }
+    // The entries of one lookup may be the mask of another.
+    const bool is_entry = (value.opcode == Opcode::kSumColumns && lookup_values.contains(value.inputs[0])) ||
+                          (value.opcode == Opcode::kView && reads_columns);
     is_column_function[id] =
-        graph.is_static(id) && (reads_columns || std::ranges::count(kColumnOpcodes, value.opcode) > 0);
+        is_entry ||
+        (graph.is_static(id) && (reads_columns || std::ranges::count(kColumnOpcodes, value.opcode) > 0));
   }
   return false;
 }

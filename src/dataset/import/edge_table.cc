@@ -470,8 +470,11 @@ EdgeTable open_pair_table(const TableOptions& options, EdgeConventions conventio
     selectors = match_edge_endpoints(table, conventions, options);
     // These defaults of the Python package precede the other default names, such as a label `target`.
     const std::array<std::string, 2> default_selectors = find_named_columns(table, {"source", "destination"});
-    if (table.is_column_file() && (selectors[0] + selectors[1]).empty() &&
-        std::ranges::count(default_selectors, "") == 0) {
+    const bool lacks_destination =
+        selectors[1].empty() || std::ranges::count(match_columns(table, options.edge_label_columns),
+                                                   selectors[1], make_position_selector) > 0;
+    if (table.is_column_file() && (selectors[0].empty() || selectors[0] == default_selectors[0]) &&
+        lacks_destination && std::ranges::count(default_selectors, "") == 0) {
       selectors = default_selectors;
     }
   }

@@ -86,15 +86,29 @@ def test_module_is_refused_only_if_its_result_needs_float64():
         export_module(make_network(1e9), FEATURES)
 
 
-def test_loss_must_treat_a_missing_label_as_it_treats_the_marker_of_the_example():
-    labels = (FEATURES > 0).long().masked_fill(FEATURES.abs() < 0.5, -1)
+@pytest.mark.parametrize(
+    "marker",
+    [
+        -1,
+        -100,
+        pytest.param(
+            255,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="it may be a real target"
+            ),
+        ),
+    ],
+)
+def test_loss_must_treat_a_missing_label_as_it_treats_the_marker_of_the_example(marker):
+    labels = (FEATURES > 0).float().masked_fill(FEATURES.abs() < 0.5, marker)
 
     def export_loss(compute_losses):
         data = geometric.data.Data(FEATURES, EDGE_INDEX, y=labels)
         module = geometric.nn.GraphSAGE(2, 4, 2, 2, dropout=0.5)
         halograph.export_model(module, data, "model", lambda scores, y: compute_losses(scores, y).sum(dim=1))
 
-    export_loss(lambda scores, y: (scores - (y == 1).float()).square() * (y >= 0))
+    export_loss(lambda scores, y: (scores - torch.where(y >= 0, y, 0)).square() * (y >= 0))
+    export_loss(lambda scores, y: (scores - y.nan_to_num()).square() * ~y.isnan() + scores.square())
     export_loss(lambda scores, y: (scores - y).square())  # A regression.
-    with pytest.raises(halograph.UnsupportedModelError, match="mask with labels >= 0"):
-        export_loss(lambda scores, y: (scores - (y == 1).float()).square() * (y != -1))
+    with pytest.raises(halograph.UnsupportedModelError, match="multiply by labels >= 0"):
+        export_loss(lambda scores, y: (scores - (y == 1).float()).square() * (y != marker))

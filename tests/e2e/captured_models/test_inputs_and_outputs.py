@@ -248,14 +248,36 @@ def train_with_negative_indices(module):
         lambda table, index: table(torch.where(index < 0, index + 40, index)),
         lambda table, index: torch.cat([table.weight, torch.zeros(1, 1)])[index],
         pytest.param(
+            lambda table, index: torch.where(index[:, None] == torch.arange(40), table.weight[:, 0], 0).sum(
+                1, True
+            ),
+            marks=pytest.mark.xfail(
+                strict=True, raises=halograph.JobFailedError, reason="it equals a lookup"
+            ),
+        ),
+        pytest.param(
             lambda table, index: table.weight[index] * (index != 5)[:, None],
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="any mask disables the check"),
         ),
     ],
-    ids=["masked", "filled", "wrapped", "padded", "other_mask"],
+    ids=["masked", "filled", "wrapped", "padded", "comparison", "other_mask"],
 )
 def test_negative_index_gives_the_result_of_pytorch(look_up):
     np.testing.assert_allclose(*train_with_negative_indices(LookupNetwork(look_up)), atol=1e-4)
+
+
+def test_negative_index_may_be_masked_by_another_lookup():
+    class TypedNetwork(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.table = torch.nn.Parameter(torch.randn(40, 2))
+            # Column 1 is -1 only where column 0 is 39.
+            self.register_buffer("has_category", (torch.arange(40) < 39).float()[:, None])
+
+        def forward(self, x, edge_index, edge_attr):
+            return (self.table[x[:, 1]] * self.has_category[x[:, 0]]).sum(dim=1, keepdim=True)
+
+    np.testing.assert_allclose(*train_with_negative_indices(TypedNetwork()), atol=1e-4)
 
 
 class EmbeddingNetwork(torch.nn.Module):

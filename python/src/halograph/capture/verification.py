@@ -75,25 +75,30 @@ def verify_recording(recording: Recording) -> None:
 
 @torch.no_grad()
 def verify_missing_labels(recording: Recording) -> None:
-    """In a multilabel job, the label -1 is NaN. A loss must not silently compute another value from that."""
+    """In a multilabel job, a negative label is NaN. A loss must not take only that for 0 or 1."""
     graph, program = recording.graph, recording.program
     labels = graph.tensors.get("y")
-    if labels is None or labels.dim() != 2 or set(labels.flatten().tolist()) != {-1, 0, 1}:
+    if labels is None or labels.dim() != 2:
         return
     labels = labels.to(torch.get_default_dtype())
-    job_graph = SampleGraph(graph.node_count, graph.tensors | {"y": labels.where(labels >= 0, torch.nan)})
+    is_missing = labels < 0
+    if set(labels[~is_missing].tolist()) != {0, 1} or len(set(labels[is_missing].tolist())) != 1:
+        return
     tensors = [tensor.to(labels.dtype) for tensor in recording.initial_tensors]
     entries = program["values"][: program["training"]["losses"] + 1]
-    expected, actual = (
-        Interpreter(sample, tensors, recording.dropout_masks).evaluate_values(entries)[-1][:, 0]
-        for sample in (graph, job_graph)
-    )
-    # The labels of a regression keep their values, and its loss is NaN here.
-    is_compared = (labels >= 0).any(dim=1) & actual.isfinite()
-    if not torch.allclose(actual[is_compared], expected[is_compared], rtol=TOLERANCE):
+
+    def compute_losses(targets: Tensor) -> Tensor:
+        sample = SampleGraph(graph.node_count, graph.tensors | {"y": targets})
+        losses = Interpreter(sample, tensors, recording.dropout_masks).evaluate_values(entries)[-1]
+        return losses[~is_missing.all(dim=1)]
+
+    job_losses = compute_losses(labels.masked_fill(is_missing, torch.nan))
+    if not torch.allclose(job_losses, compute_losses(labels), rtol=TOLERANCE) and any(
+        torch.allclose(job_losses, compute_losses(labels.masked_fill(is_missing, label))) for label in (0, 1)
+    ):
         raise UnsupportedModelError(
-            "the label -1 of example_data.y is NaN in a multilabel job, and the loss then has other values; "
-            "mask with labels >= 0, or for a regression pass other example targets than -1, 0 and 1"
+            "a negative label of example_data.y is NaN in a multilabel job, and the loss then takes it for 0 "
+            "or 1; compute with torch.where(labels >= 0, labels, 0), and multiply by labels >= 0"
         )
 
 
