@@ -296,7 +296,7 @@ TEST_F(WideCutTest, JobThatCannotShrinkMovesToTheOnlySideWithEnoughMemory) {
   change_record_in_memory(get_job()).mutable_layout()->set_worker_memory_bytes(kHostMemoryBytes / 2);
   smaller_side_ = "01xyz";
   for (auto& [name, worker] : state_.workers) {
-    if (worker.job_id.empty() && is_cut(name, "x")) {
+    if (worker.job_id.empty() && is_cut(name, "x") && name != "w") {
       heartbeats_.at(name).mutable_worker()->set_memory_bytes(kHostMemoryBytes / 4);
       worker.info.set_memory_bytes(kHostMemoryBytes / 4);
     }
