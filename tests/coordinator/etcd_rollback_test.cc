@@ -2,6 +2,7 @@
 // directory.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -425,6 +426,15 @@ TEST(EtcdRestartRulesTest, SelectsARemovedMemberOnlyIfNoOtherHasItsTerm) {
   EXPECT_EQ(select_restart_source(statuses), "b");
   statuses["b"] = make_waiting_status({});
   EXPECT_EQ(select_restart_source(statuses), "a");
+}
+
+// Expected to fail (docs/known-issues.md): if its log shows the removal as committed, it exits at every
+// start.
+TEST(EtcdRestartRulesTest, DoesNotSelectARemovedMemberBesideTwoEmptyDirectories) {
+  SupervisorStatuses statuses = {
+      {"a", make_waiting_status({3, 21})}, {"b", make_waiting_status({})}, {"c", make_waiting_status({})}};
+  statuses["a"].is_removed = true;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(select_restart_source(statuses), "a"), "select_restart_source");
 }
 
 TEST(EtcdRestartRulesTest, InvitesALaggingMemberRatherThanOneThatFailedToStart) {
