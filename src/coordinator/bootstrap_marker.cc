@@ -9,6 +9,7 @@ namespace {
 
 constexpr const char* kMarkerFileName = "bootstrap";
 constexpr const char* kClaimFilePrefix = "bootstrap-claim.";
+constexpr Duration kMaxStoreReadGap = std::chrono::seconds(30);
 
 // Another cluster may have used the same directories before.
 bool has_cluster_id(const std::filesystem::path& path, const ClusterConfig& cluster) {
@@ -40,7 +41,9 @@ void remove_bootstrap_marker(const std::filesystem::path& credentials_directory)
 
 BootstrapClaim::BootstrapClaim(const ClusterConfig& cluster, const std::string& coordinator_name,
                                const std::filesystem::path& state_directory)
-    : credentials_directory_(cluster.credentials_directory), state_path_(state_directory / kMarkerFileName) {
+    : credentials_directory_(cluster.credentials_directory),
+      state_path_(state_directory / kMarkerFileName),
+      is_sole_coordinator_(cluster.coordinators.size() == 1) {
   const std::filesystem::path claim_path = credentials_directory_ / (kClaimFilePrefix + coordinator_name);
   const bool has_marker = has_bootstrap_marker(credentials_directory_);
   const bool is_first_start = !has_cluster_id(claim_path, cluster);
@@ -50,9 +53,15 @@ BootstrapClaim::BootstrapClaim(const ClusterConfig& cluster, const std::string& 
     write_file_atomically(claim_path, cluster.cluster_id);
   }
   // The other coordinators may have formed the cluster while this one was down.
-  has_valid_marker_ = has_marker && (is_first_start || cluster.coordinators.size() == 1);
+  has_valid_marker_ = has_marker && (is_first_start || is_sole_coordinator_);
   is_claimed_ = has_cluster_id(claim_path, cluster);
   is_open_ = has_cluster_id(state_path_, cluster);
+}
+
+void BootstrapClaim::record_unformed_store(Instant now) {
+  if (!is_sole_coordinator_ && now < expiry_time_.load()) {
+    expiry_time_ = now + kMaxStoreReadGap;
+  }
 }
 
 void BootstrapClaim::record_bootstrap() {

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "common/cluster_config.h"
+#include "common/runtime.h"
 
 namespace halograph {
 
@@ -31,7 +32,12 @@ class BootstrapClaim {
   BootstrapClaim(const ClusterConfig& cluster, const std::string& coordinator_name,
                  const std::filesystem::path& state_directory);
 
-  bool may_bootstrap() const { return has_valid_marker_ && is_open_; }
+  bool may_bootstrap(Instant now) const { return has_valid_marker_ && is_open_ && now < expiry_time_.load(); }
+
+  // Call it from one thread after each read of a store without confirmed holders. The marker of one of
+  // several coordinators expires for good 30 s after the last such read, because the others may form the
+  // cluster while this one is paused or cut off.
+  void record_unformed_store(Instant now);
 
   // Whether the cluster has formed since the claim, or may have on another directory.
   bool is_marker_used() const { return is_claimed_ && !is_open_; }
@@ -42,7 +48,9 @@ class BootstrapClaim {
  private:
   const std::filesystem::path credentials_directory_;
   const std::filesystem::path state_path_;
+  const bool is_sole_coordinator_;
   bool has_valid_marker_ = false;
+  std::atomic<Instant> expiry_time_ = kNoDeadline;
   bool is_claimed_ = false;
   std::atomic<bool> is_open_ = false;  // The state directory has the file.
 };

@@ -59,6 +59,9 @@ Instant HolderListMirror::update_copy() {
     if (store_.get_leadership()) {
       const proto::MetadataHeader header = read_metadata_header(store_);
       list = make_holder_list(cluster_id_, header);
+      if (!list.header().has_confirmed_version()) {
+        bootstrap_claim_.record_unformed_store(get_system_runtime().get_time());
+      }
       registry_->update_table(parse_coordinator_table(header.coordinator_table()));
     }
   } catch (const Error& error) {

@@ -148,13 +148,13 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   HolderListMirror holder_list_mirror(options.cluster, *store, bootstrap_claim, arguments.directory);
   DatasetProbe dataset_probe(options);
   const std::unique_ptr<Coordinator> coordinator = start_coordinator(
-      options,
-      {get_system_runtime(), *network, *store, open_dataset_for_planning, get_wall_time,
-       [&] { return holder_list_mirror.get_list(); }, is_api_reachable,
-       std::bind_front(&DatasetProbe::can_others_read_dataset, &dataset_probe),
-       std::bind_front(&DatasetProbe::probe_archive, &dataset_probe),
-       std::bind_front(&DatasetProbe::has_other_dataset_version, &dataset_probe), can_start_thread,
-       [&] { return bootstrap_claim.may_bootstrap(); }, [&] { return bootstrap_claim.is_marker_used(); }});
+      options, {get_system_runtime(), *network, *store, open_dataset_for_planning, get_wall_time,
+                [&] { return holder_list_mirror.get_list(); }, is_api_reachable,
+                std::bind_front(&DatasetProbe::can_others_read_dataset, &dataset_probe),
+                std::bind_front(&DatasetProbe::probe_archive, &dataset_probe),
+                std::bind_front(&DatasetProbe::has_other_dataset_version, &dataset_probe), can_start_thread,
+                [&] { return bootstrap_claim.may_bootstrap(get_system_runtime().get_time()); },
+                [&] { return bootstrap_claim.is_marker_used(); }});
   ApiGateway gateway(options, *coordinator, *store, dataset_probe);
   spdlog::info("coordinator {} of machine {} serves the API at {}", arguments.name, machine,
                format_address({self.host, self.http_port}));

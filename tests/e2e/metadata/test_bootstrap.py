@@ -1,11 +1,14 @@
 """Only `cluster init`, `cluster up` and `bootstrap` let a cluster begin on empty directories."""
 
+import os
 import shutil
+import signal
 import subprocess
 
 import pytest
 from e2e_support import wait_until
 from e2e_support.deployed_cluster import deploy_cluster
+from e2e_support.processes import find_processes_using
 from e2e_support.store_faults import (
     get_directory,
     get_first_reply,
@@ -147,9 +150,21 @@ def cluster_without_workers(tmp_path):
 
 
 @pytest.mark.private_namespaces
-def test_coordinator_that_was_down_while_the_cluster_formed_begins_no_second_history(cluster_without_workers):
+@pytest.mark.parametrize(
+    "fault",
+    # Not strict: on a slow host, the pause may last until the marker has expired.
+    ["kill", pytest.param("pause", marks=pytest.mark.xfail(strict=False, reason="docs/known-issues.md"))],
+)
+def test_coordinator_that_was_down_while_the_cluster_formed_begins_no_second_history(
+    cluster_without_workers, fault
+):
     cluster = cluster_without_workers
-    kill_processes(cluster, COORDINATORS[:1])
+    if fault == "kill":
+        kill_processes(cluster, COORDINATORS[:1])
+    else:
+        cluster.pause_process(COORDINATORS[0])
+        for process_id in find_processes_using(get_directory(cluster, COORDINATORS[0]) / "etcd"):
+            os.kill(process_id, signal.SIGKILL)
     for name in FIRST_NODES[1:]:
         cluster.start_node(name)
     cluster.run_command("user", "add", "ada")
@@ -159,7 +174,8 @@ def test_coordinator_that_was_down_while_the_cluster_formed_begins_no_second_his
     # On its own machine, nothing has deleted the copy of coordinator-0.
     (cluster.directory / "credentials/bootstrap").touch()
 
-    restart_processes(cluster, COORDINATORS)
+    (cluster.restart_process if fault == "kill" else cluster.resume_process)(COORDINATORS[0])
+    restart_processes(cluster, COORDINATORS[1:])
     wait_for_running_voters(cluster)
     # Their members keep running, so coordinator-0 leads.
     for name in COORDINATORS[1:]:
