@@ -10,11 +10,13 @@
 
 - A resumption that lets the job speculate estimates its memory again, on the same partition map.
 - A resumption with a lower learning rate is estimated with the former one, because its first step may be the rollback.
-- A job whose start is too short for its new rate stays synchronous, so no later layout omits a state that it has.
+- A job whose start is too short for its new rate stays synchronous. So does one that gets a new rate in its speculative period before any stale step, which a retest found missing at step 128.
 - One worker reserves the state too.
 
 **Rejected.** Reserving it for every default job would end the dependence on the settings, but refuse wide jobs that cannot leave their start. Telling each layout whether its job ever had several workers needs a stored field.
 
 **Cost.** A default GraphSAGE or GCN job on one worker that outlasts its start reserves 106 more bytes per weight, although it needs them only after a move.
 
-**Tests.** `test_continued_job_reserves_the_memory_for_a_rollback`, `test_one_worker_reserves_the_memory_for_the_rollback_state_of_a_moved_job` and `SynchronousStartTest.OneThatIsTooShortForANewLearningRateKeepsTheJobSynchronous`.
+**What remains.** If a job moves between a resumption with a lower rate and the end of the rollback in its first step, the new layout omits the state. `RollbackTest.TheEstimateForALowerLearningRateCoversThePendingRollback` expects that failure.
+
+**Tests.** `RollbackTest.ANewLearningRateEndsTheSpeculationBeforeAnyStaleStepToo`, `test_continued_job_reserves_the_memory_for_a_rollback`, `test_one_worker_reserves_the_memory_for_the_rollback_state_of_a_moved_job` and `SynchronousStartTest.OneThatIsTooShortForANewLearningRateKeepsTheJobSynchronous`.

@@ -221,8 +221,9 @@ class PartitionTrainer final : public Trainer {
     const std::vector<float>& weights = updater_->get_parameters().weights;
     policy_.restore_state(state_,
                           /*is_pretrained=*/state_.step() == 0 && weights != make_initial_weights(spec_));
-    // A later rollback could not give the steps before and after this one their own rates.
-    if (has_speculative_steps(state_) && policy_.is_speculative() && !continuation.repeats_learning_rates) {
+    // A later rollback could not give the steps before and after this one their own rates, and the memory
+    // estimate for a lower rate may have no rollback state.
+    if (policy_.is_speculative() && !continuation.repeats_learning_rates) {
       policy_.abandon_speculation("the learning rate changed during the speculative period");
       policy_.store_state(state_);
     }

@@ -144,6 +144,36 @@ TEST_F(RollbackTest, ANewLearningRateOrCosineScheduleContinuesFromTheSynchronous
   }
 }
 
+TEST_F(RollbackTest, ANewLearningRateEndsTheSpeculationBeforeAnyStaleStepToo) {
+  for (const auto& [step_count, partition_count] : {std::pair{128, kPartitionCount}, std::pair{135, 1U}}) {
+    SCOPED_TRACE(step_count);
+    const auto continue_job = [&](int64_t staleness) {
+      JobConfig config = make_config(step_count);
+      config.staleness = staleness;
+      const proto::ModelState state = run_job(graph_, config, partition_count).state;
+      config.steps = 145;
+      config.learning_rate = 0.005;
+      return finish_job(graph_, config, kPartitionCount, state);
+    };
+    const proto::ModelState state = continue_job(8);
+    EXPECT_THAT(state.history(step_count).guard_decision(),
+                testing::StartsWith("stays fresh: the learning rate"));
+    EXPECT_FALSE(state.has_rollback_state());
+    EXPECT_TRUE(state.weights() == continue_job(0).weights());
+  }
+}
+
+// A move before the first step at the lower rate is planned from the settings alone. See
+// docs/known-issues.md.
+TEST_F(RollbackTest, TheEstimateForALowerLearningRateCoversThePendingRollback) {
+  JobConfig config = make_config(130);
+  ASSERT_TRUE(train_model(config).state.has_rollback_state());
+  config.steps = 140;
+  config.learning_rate = 0.005;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(may_speculate(make_model_spec(config, graph_.get_info()))),
+                          "may_speculate");
+}
+
 TEST_F(RollbackTest, EarlyStoppingCountsTheRepeatedStepsInsteadOfTheDiscardedOnes) {
   JobConfig config = make_config(1'000);
   config.evaluation_interval = 1;
