@@ -10,7 +10,7 @@ Testing the sample graph's scores was rejected, because small logits are often w
 
 A second independent test found that a clamped ReLU, `softplus`, and a sigmoid that `APPNP` propagates still had the threshold 0. The bounds now cover ReLU and the square root of GCN's normalization. `softplus` selects between its input, a power series and a logarithm, each of which is positive only under its condition, so the bounds also recognize `log1p` and a branch above a threshold.
 
-**Open.** The bounds are conservative, and no finite set of rules proves every probability. One that they cannot prove, or a log-probability, still has the threshold 0. The test's case `scaled_softplus` is expected to fail.
+**Open.** The bounds are conservative, and no finite set of rules proves every probability. One that they cannot prove, or a log-probability, still has the threshold 0. A retest found more such forms: the complement of a softmax or of a mean, `expm1` and fractional powers. The test's cases `scaled_softplus` and `complement_of_softmax` are expected to fail.
 
 **Cost.** Two logarithms per evaluated label of such a model.
 

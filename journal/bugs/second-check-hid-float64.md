@@ -4,7 +4,7 @@
 
 **Cause.** A failed verification is repeated in float64, to excuse deep models that amplify rounding errors. That also ran the program in float64, which no job does.
 
-**Fix.** The first failure stands if the module itself made float64 rows.
+**Fix.** The first failure stands if the module itself made a float64 tensor that is no constant. The first version counted only rows of nodes or edges, and an independent retest passed it with `mean(dtype=torch.float64)`.
 
 **Cost.** A deep model with such a cast loses the second check, until the cast is removed.
 

@@ -77,9 +77,17 @@ def test_assignment_to_integers_is_refused():
         export_module(Network(lambda *arguments: assign_column(torch.long, *arguments)))
 
 
-def test_module_is_refused_only_if_its_result_needs_float64():
+@pytest.mark.parametrize(
+    "add_offset",
+    [
+        lambda column, offset: column.double() + offset - offset,
+        lambda column, offset: (column.square().mean(dtype=torch.float64) + offset - offset) * column,
+    ],
+    ids=["rows", "mean"],
+)
+def test_module_is_refused_only_if_its_result_needs_float64(add_offset):
     def make_network(offset):
-        return Network(lambda x, _: x[:, 0].double() + offset - offset)
+        return Network(lambda x, _: add_offset(x[:, 0], offset))
 
     export_module(make_network(1.0), FEATURES)
     with pytest.raises(halograph.UnsupportedModelError, match="computes in float64"):

@@ -54,6 +54,14 @@ class Classifier(torch.nn.Module):
             id="scaled_softplus",
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="its bounds are too wide"),
         ),
+        pytest.param(
+            lambda x: 1 - torch.stack([x, -x], dim=2).softmax(2)[:, :, 1],
+            0.5,
+            id="complement_of_softmax",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a quotient has no upper bound"
+            ),
+        ),
         (lambda x: x * x.sigmoid(), 0),
         (torch.relu, 0),
         (torch.tanh, 0),

@@ -148,7 +148,7 @@ def record_verified_program(subject: Subject, example_data: Any, widths: set[int
         try:
             verify_program(subject.module, example_data, recording)
         except UnsupportedModelError as error:
-            if recording.has_float64_rows:
+            if recording.has_float64_values:
                 raise UnsupportedModelError(
                     f"the module computes in float64, but a program computes in float32: {error}"
                 ) from None

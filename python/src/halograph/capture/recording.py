@@ -54,7 +54,7 @@ class Recording:
     final_tensors: list[Tensor]
     # By the keys of the program, such as ("training", "scores").
     outputs: dict[tuple[str, str], Tensor]
-    has_float64_rows: bool
+    has_float64_values: bool
 
 
 class UnsupportedDataAttribute:
@@ -95,7 +95,7 @@ class Recorder:
         self._outputs: dict[tuple[str, str], Tensor] = {}
         self._roots: dict[tuple[str, str], int] = {}
         self._tensor_values: dict[str, int] = {}
-        self._has_float64_rows = False
+        self._has_float64_values = False
 
     def record_program(self) -> Recording:
         entries = self._bind_tensors()
@@ -125,7 +125,7 @@ class Recorder:
             initial_tensors,
             final_tensors,
             self._outputs,
-            self._has_float64_rows,
+            self._has_float64_values,
         )
 
     def _get_tensors(self) -> dict[str, Tensor]:
@@ -172,7 +172,7 @@ class Recorder:
         self._add_output(mode, "scores", scores)
         if self._loss is not None:
             self._trace_loss(mode, self._loss, scores, [labels, weights])
-        self._has_float64_rows |= self._tracer.has_float64_rows()
+        self._has_float64_values |= self._tracer.has_float64_values()
         self._tracer.finish_pass(self._get_tensors().values())
         self._subject.state.check_pass(mode)
 

@@ -69,11 +69,11 @@ class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         with _disable_current_modes():
             return self._is_global_constant(self.get_symbol(tensor))
 
-    def has_float64_rows(self) -> bool:
-        """Whether a tensor of the current pass has that dtype, and rows of nodes or edges."""
+    def has_float64_values(self) -> bool:
+        """Whether a tensor of the current pass has that dtype, and is no constant."""
         return any(
-            tensor.dtype == torch.float64 and self.find_row_symbol(tensor)
-            for tensor, _ in self._entries.values()
+            tensor.dtype == torch.float64 and symbol and not self._is_global_constant(symbol)
+            for tensor, symbol in self._entries.values()
         )
 
     def find_row_symbol(self, tensor: Tensor) -> Symbol | None:
