@@ -11,12 +11,11 @@
 - A resumption that lets the job speculate estimates its memory again, on the same partition map.
 - A resumption with a lower learning rate is estimated with the former one, because its first step may be the rollback.
 - A job whose start is too short for its new rate stays synchronous. So does one that gets a new rate in its speculative period before any stale step, which a retest found missing at step 128.
-- One worker reserves the state too.
 
 **Rejected.** Reserving it for every default job would end the dependence on the settings, but refuse wide jobs that cannot leave their start. Telling each layout whether its job ever had several workers needs a stored field.
 
-**Cost.** A default GraphSAGE or GCN job on one worker that outlasts its start reserves 106 more bytes per weight, although it needs them only after a move.
+**Tried and reverted.** Reserving the state on one worker too fixed the move, but a retest found that it refused new one-worker jobs, which cannot have the state: one with a peak of 257 MiB reserved 663 instead of 438. That was worse than an excess of 2.5% after a rare move.
 
-**What remains.** If a job moves between a resumption with a lower rate and the end of the rollback in its first step, the new layout omits the state. `RollbackTest.TheEstimateForALowerLearningRateCoversThePendingRollback` expects that failure.
+**What remains.** A job that moves to one worker in its speculative period omits the state, as `test_job_that_continues_on_one_worker_reserves_the_memory_of_its_rollback_state` shows. And if a job moves between a resumption with a lower rate and the end of the rollback in its first step, the new layout omits the state. `RollbackTest.TheEstimateForALowerLearningRateCoversThePendingRollback` expects that failure.
 
-**Tests.** `RollbackTest.ANewLearningRateEndsTheSpeculationBeforeAnyStaleStepToo`, `test_continued_job_reserves_the_memory_for_a_rollback`, `test_one_worker_reserves_the_memory_for_the_rollback_state_of_a_moved_job` and `SynchronousStartTest.OneThatIsTooShortForANewLearningRateKeepsTheJobSynchronous`.
+**Tests.** `RollbackTest.ANewLearningRateEndsTheSpeculationBeforeAnyStaleStepToo`, `test_continued_job_reserves_the_memory_for_a_rollback` and `SynchronousStartTest.OneThatIsTooShortForANewLearningRateKeepsTheJobSynchronous`.

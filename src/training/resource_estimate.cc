@@ -6,7 +6,6 @@
 
 #include "collective/all_reduce.h"
 #include "collective/all_to_all.h"
-#include "exchange/schedule.h"
 #include "kernels/instruction_set.h"
 #include "model/activation_schedule.h"
 #include "model/architecture.h"
@@ -262,12 +261,10 @@ size_t count_output_weights(const ModelSpec& spec) {
 }
 
 // The rollback state, and the weights that a rollback computes from it, are as large as the rest of the model
-// state. They are in the trainer's state, in a checkpoint's copies and in the survivors'. A job keeps them
-// when it moves to one partition.
+// state. They are in the trainer's state, in a checkpoint's copies and in the survivors'.
 double bound_rollback_bytes(const ModelCosts& model, const JobShape& job) {
   constexpr double kCopyCount = 3 + kSurvivorStateCopyCount;
-  const bool may_be_stale = has_stale_schedule(model.spec.config) && job.points > 0;
-  return may_be_stale && may_speculate(model.spec) ? kCopyCount * estimate_model_state_bytes(model) : 0;
+  return job.is_stale && may_speculate(model.spec) ? kCopyCount * estimate_model_state_bytes(model) : 0;
 }
 
 }  // namespace

@@ -37,3 +37,15 @@ def test_synchronous_result_is_replayed_and_its_extension_rolls_back(dataset, tm
     assert extension.read_digest() == expected_digests[-1]
     for run in (short_run, extension):
         assert train_job(f"{run.path.name}-replay", "--replay", run.path).read_digest() == run.read_digest()
+
+
+@pytest.mark.xfail(reason="docs/known-issues.md", strict=True, raises=AssertionError)
+def test_job_that_continues_on_one_worker_reserves_the_memory_of_its_rollback_state(dataset, tmp_path):
+    short_run = train_graph(dataset, tmp_path / "short", WORKER_COUNT, *JOB, "--steps", 130, "--checkpoint")
+    extension = train_graph(
+        dataset, tmp_path / "extension", 1, "--resume-from", short_run.path, "--steps", 131
+    )
+    new_run = train_graph(dataset, tmp_path / "new", 1, *JOB, "--steps", 1)
+
+    key = "estimated_worker_memory_bytes"
+    assert extension.read_summary()[key] > new_run.read_summary()[key]

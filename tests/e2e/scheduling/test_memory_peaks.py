@@ -307,11 +307,3 @@ def test_continued_job_reserves_the_memory_for_a_rollback(shared_cluster, small_
     # At this rate, the start of a new job would have 1,280 steps.
     slow_flags = ("--resume-from", tmp_path / "long", "--steps", 140, "--learning-rate", 0.001)
     assert finish_job(cluster.submit_job(small_dataset, 2, *slow_flags), "slow") >= expected_bytes
-
-
-def test_one_worker_reserves_the_memory_for_the_rollback_state_of_a_moved_job(small_dataset):
-    def plan_reservation(step_count):
-        flags = ("--workers", 1, "--hidden", 32, "--steps", step_count, "--skip-timing", "--json")
-        return json.loads(run_halograph("plan", small_dataset, *flags).stdout)["reserved_memory_bytes"]
-
-    assert plan_reservation(128) - plan_reservation(127) > 100 * 2 * 32 * 32
