@@ -229,19 +229,35 @@ def test_queries_skip_coordinators_that_refuse_or_never_answer(shared_cluster, t
             open_cluster(urls[:1], retry_timeout=0).list_jobs()
 
 
+@pytest.fixture
+def leaderless_cluster_file(tmp_path):
+    with run_mock_coordinator(1) as coordinator:
+        coordinator.outage_reason = "no leader"
+        (tmp_path / "token").write_text("token")
+        cluster_file = tmp_path / "cluster.json"
+        cluster_file.write_text(json.dumps({"coordinator_urls": [coordinator.url], "token_file": "token"}))
+        yield cluster_file
+
+
 @pytest.mark.parametrize(
     ("timeout", "retry_timeout", "expected_error"),
     [(0.3, None, halograph.WaitTimeoutError), (600, 0, halograph.ClusterUnavailableError)],
 )
-def test_the_error_names_the_timeout_that_passed(timeout, retry_timeout, expected_error, tmp_path):
-    with run_mock_coordinator(1) as coordinator:
-        (tmp_path / "token").write_text("token")
-        cluster_file = tmp_path / "cluster.json"
-        cluster_file.write_text(json.dumps({"coordinator_urls": [coordinator.url], "token_file": "token"}))
-        job = halograph.Job(halograph.Cluster(cluster_file, retry_timeout=retry_timeout), JOB_ID)
-        coordinator.outage_reason = "no leader"
-        with pytest.raises(expected_error, match="no leader"):
-            job.wait_for_success(timeout)
+def test_the_error_names_the_timeout_that_passed(
+    timeout, retry_timeout, expected_error, leaderless_cluster_file
+):
+    job = halograph.Job(halograph.Cluster(leaderless_cluster_file, retry_timeout=retry_timeout), JOB_ID)
+    with pytest.raises(expected_error, match="no leader"):
+        job.wait_for_success(timeout)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=halograph.ClusterUnavailableError, reason="its listing has no deadline"
+)
+def test_timeout_of_a_sweep_passes_during_an_outage(leaderless_cluster_file):
+    sweep = halograph.Sweep(halograph.Cluster(leaderless_cluster_file, retry_timeout=4), "sweep-0")
+    with pytest.raises(halograph.WaitTimeoutError):
+        sweep.wait_for_success(timeout=0.3)
 
 
 @pytest.mark.parametrize("status", [502, 504])
