@@ -8,6 +8,7 @@
 |---|---|
 | Subtract it from the holder's host and cgroups | A cgroup with exactly the memory that `plan` reports would refuse the job. Holders also change, and the store grows, after a job has started |
 | Add it to every reservation | Few workers are holders, and 1,000 workers would reserve 8 GiB more |
+| Add it to the job's largest partitions, one for each possible holder | It changes every figure of `plan` and every admission at a memory limit, and an idle holder still has no reservation |
 | Smaller updates | Tried earlier: copies then grew by only 0.5 MiB/s |
 
 **Test.** `test_holder_of_the_metadata_of_many_jobs_stays_within_its_reservation` is expected to fail.
