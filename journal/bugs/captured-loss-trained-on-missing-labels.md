@@ -8,8 +8,8 @@
 
 The first version refused every finite difference, and knew only -1. An independent retest found that it refused a correct loss that masks NaN, and missed -100.
 
-**Open.** A positive marker such as 255 is not checked, because 0, 1 and 2 may be the real targets of an ordinal loss. Neither is a marker that the sampled rows lack.
+**Open.** A positive marker such as 255 is not checked, because 0, 1 and 2 may be the real targets of an ordinal loss. Neither is a marker that the sampled rows lack. A retest also passed a loss that gives NaN the target of 0 and the weight of 1, which the first version refused. A test of the gradients at the missing labels would find that loss, but miss one with a penalty on all scores; it was not tried.
 
 **Cost.** A loss that takes NaN for 0 on purpose needs an example without negative labels.
 
-**Test.** `test_loss_must_treat_a_missing_label_as_it_treats_the_marker_of_the_example`, whose case `255` is expected to fail.
+**Test.** `test_loss_must_treat_a_missing_label_as_it_treats_the_marker_of_the_example`, whose case `255` is expected to fail, as is `test_weighted_loss_that_masks_only_the_marker_is_refused`.

@@ -120,3 +120,14 @@ def test_loss_must_treat_a_missing_label_as_it_treats_the_marker_of_the_example(
     export_loss(lambda scores, y: (scores - y).square())  # A regression.
     with pytest.raises(halograph.UnsupportedModelError, match="multiply by labels >= 0"):
         export_loss(lambda scores, y: (scores - (y == 1).float()).square() * (y != marker))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it takes NaN for neither 0 nor 1")
+def test_weighted_loss_that_masks_only_the_marker_is_refused():
+    def compute_losses(scores, y):
+        return ((scores - (y == 1).float()).square() * torch.where(y == 0, 1.0, 2.0) * (y != -1)).sum(dim=1)
+
+    labels = (FEATURES > 0).float().masked_fill(FEATURES.abs() < 0.5, -1)
+    data = geometric.data.Data(FEATURES, EDGE_INDEX, y=labels)
+    with pytest.raises(halograph.UnsupportedModelError, match="multiply by labels >= 0"):
+        halograph.export_model(geometric.nn.GraphSAGE(2, 4, 2, 2), data, "model", compute_losses)
