@@ -181,6 +181,7 @@ def build_parser() -> argparse.ArgumentParser:
                 "automatic",
                 "stale-result",
                 "rollback",
+                "late-rollback",
                 "denoised",
                 "hubs",
                 "pairs",

@@ -60,16 +60,15 @@ def run_faults(
             JobRecorder(cluster.access, directory / "records", workload, options)
             for workload in make_workloads(shape, dataset, cluster.archive_directory, seed, duration > 0)
         ]
+        stop_request = threading.Event()
+        # Without its lists of workers, the final replicas of the references would be undecided.
+        administration = (record_administration, cluster.access, directory / "records", stop_request)
+        threads = [start_thread(*administration)] if has_administrator else []
         for role in ("undisturbed", "synchronous"):
             for thread in [start_thread(recorder.record_job, role) for recorder in recorders]:
                 thread.join()
         slow_down_workers(cluster, shape.slow_worker_indexes, stack)
-        stop_request = threading.Event()
-        threads = [start_thread(recorder.repeat_job, stop_request) for recorder in recorders]
-        if has_administrator:
-            threads.append(
-                start_thread(record_administration, cluster.access, directory / "records", stop_request)
-            )
+        threads += [start_thread(recorder.repeat_job, stop_request) for recorder in recorders]
         targets = Targets(cluster, dataset, random.Random(seed), protected_machines=[])
         FaultDriver(targets, recorders, names or REPEATED_JOB_FAULTS, overlap_probability=0.4).inject_faults(
             duration

@@ -6,7 +6,7 @@ import pickle
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -126,6 +126,7 @@ SCENARIOS = {
         config={},
     ),
 }
+SCENARIOS["late-rollback"] = replace(SCENARIOS["guard-rollback"], workload="late-rollback")
 
 
 def run_scenario(name: str, directory: Path, seed: int, duration: float) -> Report:

@@ -4,6 +4,7 @@ import random
 import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -80,8 +81,8 @@ def make_slowly_learned_graph(_seed: int) -> Graph:
     return read_generated_graph(lambda path: write_graph("upstream-sums-2", path, UPSTREAM_SUM_GENERATORS))
 
 
-def make_plateau_graph(_seed: int) -> Graph:
-    return read_generated_graph(lambda path: write_graph("plateau-after-start", path, PLATEAU_GENERATORS))
+def make_plateau_graph(name: str, _seed: int) -> Graph:
+    return read_generated_graph(lambda path: write_graph(name, path, PLATEAU_GENERATORS))
 
 
 @dataclass(frozen=True)
@@ -99,6 +100,7 @@ class Shape:
 
 DEFAULT_GUARD_CONFIG: dict[str, Any] = {"model": "sage", "dropout": 0, "learning_rate_schedule": "constant"}
 DEFAULT_GUARD_CONFIG |= {"guard": True, "synchronous_steps": "auto", "precision": "auto", "wire_bits": 8}
+ROLLBACK_CONFIG = DEFAULT_GUARD_CONFIG | {"hidden": 16, "seed": 1}
 SHAPES = {
     "small": Shape(make_low_cut_graph, (400, 2000, 4000)),
     "slow-workers": Shape(
@@ -132,14 +134,18 @@ SHAPES = {
         slow_worker_indexes=SLOW_WORKER_INDEXES,
         export_model=export_attention_model,
     ),
-    # An automatic start that finds the evidence for stale rows. The job ends in its speculative period.
-    "automatic": Shape(make_slowly_learned_graph, (200,), config=DEFAULT_GUARD_CONFIG),
-    # The job outlasts that period. At a constant learning rate, a loss spike would roll most seeds back.
+    # An automatic start that finds the evidence for stale rows.
+    "automatic": Shape(make_slowly_learned_graph, (200, 400), config=DEFAULT_GUARD_CONFIG),
+    # The job outlasts its speculative period. At a constant learning rate, loss spikes roll it back.
     "stale-result": Shape(
         make_slowly_learned_graph, (500,), config=DEFAULT_GUARD_CONFIG | {"learning_rate_schedule": "cosine"}
     ),
     # With this seed, a job with an automatic start then reaches a plateau and rolls back.
-    "rollback": Shape(make_plateau_graph, (260,), config=DEFAULT_GUARD_CONFIG | {"hidden": 16, "seed": 1}),
+    "rollback": Shape(partial(make_plateau_graph, "plateau-after-start"), (260,), config=ROLLBACK_CONFIG),
+    # This one rolls back at the end of its speculative period, for its validation error.
+    "late-rollback": Shape(
+        partial(make_plateau_graph, "plateau-after-speculation"), (400,), config=ROLLBACK_CONFIG
+    ),
     # Rows that owners compute a second time, without dropout. At this dropout, that takes a cut of 3%, and
     # two partitions cut about 5% of the edges.
     "denoised": Shape(
