@@ -360,7 +360,9 @@ TEST_F(TimeLimitTest, ClockOfANewLeaderAddsNoMoreThanTheWorkersHaveRun) {
   EXPECT_EQ(get_progress()["run_seconds"], 20);
 }
 
-TEST_F(TimeLimitTest, ClockOfANewLeaderCountsNoTimeTwice) {
+class ClockOffsetTest : public TimeLimitTest, public testing::WithParamInterface<double> {};
+
+TEST_P(ClockOffsetTest, NewLeaderCountsTheRunTimeOnce) {
   const auto report_seconds = [&](double seconds) {
     (*edit_run("a").mutable_statistics()->mutable_phase_seconds())["steps"] = seconds;
   };
@@ -370,10 +372,12 @@ TEST_F(TimeLimitTest, ClockOfANewLeaderCountsNoTimeTwice) {
   update_job(kJobId, {.time_limit_seconds = 40});
   report_seconds(29);
   fail_over();
-  state_.wall_time += 300;
+  state_.wall_time += GetParam();
   advance_seconds(1);
   EXPECT_EQ(get_progress()["run_seconds"], 29);
 }
+
+INSTANTIATE_TEST_SUITE_P(Offsets, ClockOffsetTest, testing::Values(-300, 300));
 
 // Expected failure: see journal/bugs/clock-skew-counted-run-time-twice.md.
 TEST_F(TimeLimitTest, ClockOfANewLeaderAddsNoElapsedTime) {

@@ -105,8 +105,11 @@ double take_run_seconds(const ClusterState& state, Job& job, double elapsed_seco
     if (!compute_job_step(job)) {
       return 0;
     }
-    // The workers' figure bounds the error of the two leaders' wall clocks.
-    elapsed_seconds = std::max(elapsed_seconds, std::min(state.wall_time - accounting_time, added_seconds));
+    // The workers' figure bounds the error of the two leaders' wall clocks. It may include the part of a step
+    // that was already counted, so it replaces their difference only if that is negative.
+    const double wall_seconds = state.wall_time - accounting_time;
+    elapsed_seconds =
+        std::max(elapsed_seconds, wall_seconds < 0 ? added_seconds : std::min(wall_seconds, added_seconds));
   }
   generation.is_run_time_restored = true;
   proto::JobScheduling& scheduling = *change_record_in_memory(job).mutable_scheduling();
