@@ -299,7 +299,9 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [export-omitted-requested-scores](bugs/export-omitted-requested-scores.md) | `export --embeddings` omitted the scores that the job had requested |
 | [external-etcd-failover-awaits-lease](bugs/external-etcd-failover-awaits-lease.md) | With an external etcd, a killed leader was replaced only when its lease ended |
 | [failed-allocation-discarded-an-assignment](bugs/failed-allocation-discarded-an-assignment.md) | A failed allocation in a worker's control thread left a job starting for ever |
+| [failed-allocation-refused-a-valid-submission](bugs/failed-allocation-refused-a-valid-submission.md) | A leader without memory refused a valid submission with status 400 |
 | [failed-allocation-stopped-holder](bugs/failed-allocation-stopped-holder.md) | One failed allocation stopped a holder for good |
+| [failed-link-repeated-instead-of-a-preemption](bugs/failed-link-repeated-instead-of-a-preemption.md) | A job alternated between two unreachable spares, and preempted no lower priority |
 | [failed-script-dropped-conversions](bugs/failed-script-dropped-conversions.md) | A failed attempt to script a parent removed a loaded model's conversions |
 | [failing-job-preempts-repeatedly](bugs/failing-job-preempts-repeatedly.md) | A job whose dataset was missing preempted a healthy job without end |
 | [failover-extends-time-limit](bugs/failover-extends-time-limit.md) | Changes of the leader kept a job running beyond its time limit |
@@ -430,6 +432,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [refusals-of-ambiguous-input](bugs/refusals-of-ambiguous-input.md) | Misread inputs that are now refused instead of read |
 | [refused-sweep-blocks-user](bugs/refused-sweep-blocks-user.md) | The uploads of a refused sweep kept their user from submitting any job |
 | [removal-discarded-other-histories](bugs/removal-discarded-other-histories.md) | Giving up one machine discarded the history of another |
+| [removed-member-blocks-restart-beside-empty-directories](bugs/removed-member-blocks-restart-beside-empty-directories.md) | A removed etcd member blocks the restart beside two empty directories (open) |
 | [replaced-checks-are-less-strict](bugs/replaced-checks-are-less-strict.md) | Fault tests had become less strict |
 | [replaced-coordinator-resolves-itself](bugs/replaced-coordinator-resolves-itself.md) | A replaced coordinator that resolved its host name to itself removed its successor's member |
 | [replay-from-copied-replicas-failed](bugs/replay-from-copied-replicas-failed.md) | A replay could not continue from the workers' copied files |
@@ -508,6 +511,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [sweep-stored-class-names-per-job](bugs/sweep-stored-class-names-per-job.md) | A sweep blocked the leader, because each job stored its dataset's class names |
 | [sweep-timeout-raised-command-error](bugs/sweep-timeout-raised-command-error.md) | `Sweep.wait_for_success` raised `CommandError` at its timeout |
 | [sweep-wait-ignored-timeout](bugs/sweep-wait-ignored-timeout.md) | `wait SWEEP --timeout` continued while jobs kept ending |
+| [sweep-wait-outlasts-timeout-in-outage](bugs/sweep-wait-outlasts-timeout-in-outage.md) | `wait SWEEP --timeout` ignores its timeout while no coordinator answers (open) |
 | [synchronous-result-kept-across-maps](bugs/synchronous-result-kept-across-maps.md) | A replay had another synchronous result than a job that was resumed on other workers |
 | [tests-raced-with-limits](bugs/tests-raced-with-limits.md) | Three tests failed now and then |
 | [thousand-workers-refused](bugs/thousand-workers-refused.md) | The main job was refused on 1,000 workers of one host |
