@@ -4,7 +4,7 @@
 
 **Cause.** The hooks read the standardization of a captured run. That of a built-in model is an argument of its extended class.
 
-**Fix.** If the run needs an extended class, an encoder without its `standardization` is refused. Adding the hooks would still have lost options such as `residual`.
+**Fix.** If the run needs the options of an extended class, an encoder without its `standardization` is refused. Adding the hooks would still have lost options such as `residual`.
 
 **Cost.** Such a caller must omit `encoder`.
 

@@ -356,10 +356,15 @@ def restore_output_units(scalings: Scalings, scores: Tensor) -> Tensor:
     return restore_units(scores.reshape(len(scores), -1), scalings).reshape(scores.shape)
 
 
+EXTENSION_NAMES = {"residual", "linear_residual", "pre_norm", "input_projection", "standardization"}
+
+
 def check_encoder_extensions(description: Mapping[str, Any], encoder: torch.nn.Module) -> None:
     """A stock class has the keys of an extended one, but lacks its standardization and other options."""
     model_class = MODEL_CLASSES.get(description.get("class", ""), torch.nn.Module)
-    if issubclass(model_class, ExtendedGNN):
+    if issubclass(model_class, ExtendedGNN) and (
+        description.get("uses_edge_weights") or description["arguments"].keys() & EXTENSION_NAMES
+    ):
         expected = description["arguments"].get("standardization", NO_STANDARDIZATION)
         if getattr(encoder, "standardization", None) != expected:
             raise ValueError(

@@ -255,11 +255,12 @@ bool starts_with_column_numbers(std::span<const Fields> rows) {
   return true;
 }
 
-// Whether `header` is such as 0,1,distance or 1.0,2.0,distance.
+// Whether `header` is such as 0,1,distance or 1.0,2.0,distance. Larger numbers may count nodes and edges.
 bool has_unnamed_endpoints(const Fields& header, const TableFormat& format) {
+  const auto is_column_number = [](const std::string& field) { return parse_number(field).value_or(3) <= 2; };
   return (format.role == "edges" || format.role == "pairs") && !format.accepts_ambiguous_input &&
-         !format.ignores_names_after_numbers && count_used_fields(header) > 2 && is_number(header[0]) &&
-         is_number(header[1]) && !is_number(header[2]);
+         !format.ignores_names_after_numbers && count_used_fields(header) > 2 &&
+         is_column_number(header[0]) && is_column_number(header[1]) && !is_number(header[2]);
 }
 
 // As ClickHouse, SQL databases and data frames spell them, with any parameters.

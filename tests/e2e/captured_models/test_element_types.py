@@ -14,6 +14,7 @@ FEATURES = torch.randn(300, 2, generator=GENERATOR)
 EDGE_INDEX = torch.randint(300, (2, 1200), generator=GENERATOR)
 # No operation below depends on its dtype for these values.
 EXAMPLE_FEATURES = torch.zeros_like(FEATURES)
+LACKS_INTEGERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a program has only floats")
 
 
 class Network(torch.nn.Module):
@@ -21,6 +22,7 @@ class Network(torch.nn.Module):
 
     def __init__(self, compute_column):
         super().__init__()
+        torch.manual_seed(0)
         self.layer, self.compute_column = torch.nn.Linear(3, 1), compute_column
 
     def forward(self, x, edge_index):
@@ -39,6 +41,11 @@ def reduce_masks(x, edge_index):
     return (x[:, 1] > 0).scatter_reduce(0, edge_index[1], x[edge_index[0]][:, 0] > 0, "sum")
 
 
+def average_integers(x, edge_index):
+    values = (x[:, 0] > 0).long()
+    return values.scatter_reduce(0, edge_index[1], values[edge_index[0]], "mean")
+
+
 def assign_column(dtype, x, _):
     result = torch.zeros(len(x), dtype=dtype)
     result[:] = x[:, 0]
@@ -55,12 +62,22 @@ def assign_column(dtype, x, _):
         scatter_masks,
         reduce_masks,
         lambda *arguments: assign_column(torch.bool, *arguments),
-        pytest.param(
-            lambda x, _: ((x[:, 0] > 0) * 300).to(torch.uint8),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a program has no overflow"),
-        ),
+        pytest.param(lambda x, _: ((x[:, 0] > 0) * 300).to(torch.uint8), marks=LACKS_INTEGERS),
+        pytest.param(lambda x, _: x.sum(dim=1, dtype=torch.long), marks=LACKS_INTEGERS),
+        pytest.param(average_integers, marks=LACKS_INTEGERS),
     ],
-    ids=["add", "in_place", "any", "count", "scatter", "reduce", "assignment", "overflow"],
+    ids=[
+        "add",
+        "in_place",
+        "any",
+        "count",
+        "scatter",
+        "reduce",
+        "assignment",
+        "overflow",
+        "truncation",
+        "mean",
+    ],
 )
 def test_job_has_the_result_of_pytorch_beyond_the_values_of_the_example(compute_column):
     module = Network(compute_column)
@@ -95,20 +112,22 @@ def test_module_is_refused_only_if_its_result_needs_float64(add_offset):
 
 
 @pytest.mark.parametrize(
-    "marker",
+    ("marker", "dtype"),
     [
-        -1,
-        -100,
+        pytest.param(-1, torch.long, id="-1"),
+        pytest.param(-100, torch.float32, id="-100"),
         pytest.param(
             255,
+            torch.float32,
+            id="255",
             marks=pytest.mark.xfail(
                 strict=True, raises=pytest.fail.Exception, reason="it may be a real target"
             ),
         ),
     ],
 )
-def test_loss_must_treat_a_missing_label_as_it_treats_the_marker_of_the_example(marker):
-    labels = (FEATURES > 0).float().masked_fill(FEATURES.abs() < 0.5, marker)
+def test_loss_must_treat_a_missing_label_as_it_treats_the_marker_of_the_example(marker, dtype):
+    labels = (FEATURES > 0).to(dtype).masked_fill(FEATURES.abs() < 0.5, marker)
 
     def export_loss(compute_losses):
         data = geometric.data.Data(FEATURES, EDGE_INDEX, y=labels)
@@ -117,6 +136,7 @@ def test_loss_must_treat_a_missing_label_as_it_treats_the_marker_of_the_example(
 
     export_loss(lambda scores, y: (scores - torch.where(y >= 0, y, 0)).square() * (y >= 0))
     export_loss(lambda scores, y: (scores - y.nan_to_num()).square() * ~y.isnan() + scores.square())
+    export_loss(lambda scores, y: (scores - (y == 1).float()).square() * (y >= 0))
     export_loss(lambda scores, y: (scores - y).square())  # A regression.
     with pytest.raises(halograph.UnsupportedModelError, match="multiply by labels >= 0"):
         export_loss(lambda scores, y: (scores - (y == 1).float()).square() * (y != marker))

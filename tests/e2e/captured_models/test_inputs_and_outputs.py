@@ -132,6 +132,7 @@ def encode_index(table, index):
 class LookupNetwork(torch.nn.Module):
     def __init__(self, look_up):
         super().__init__()
+        torch.manual_seed(0)
         self.table, self.look_up = torch.nn.Embedding(40, 1), look_up
 
     def forward(self, x, edge_index, edge_attr):

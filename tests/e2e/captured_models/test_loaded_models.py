@@ -285,6 +285,14 @@ def test_encoder_without_the_standardization_of_a_built_in_model_is_refused():
     assert_scores(run, run.load_model(encoder=run.load_model())(features, EDGE_INDEX))
 
 
+def test_stock_encoder_of_a_built_in_model_without_extensions_is_accepted():
+    features = FEATURES - 5
+    dataset = halograph.prepare_arrays("dataset", edge_index=EDGE_INDEX, labels=DATA.y, features=features)
+    run = halograph.train_model(dataset, "run", model="gatv2", hidden=4, layers=2, **JOB_OPTIONS)
+    model = run.load_model(encoder=geometric.nn.GAT(3, 4, 2, 3, v2=True))
+    assert_scores(run, model(features, EDGE_INDEX))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch runs no hook for a direct call")
 def test_direct_call_of_forward_applies_the_standardization():
     model = torch_models.build_model(STANDARDIZED, Network())

@@ -256,3 +256,10 @@ def test_name_after_other_numbers_than_0_and_1_selects_the_column(endpoint_names
     assert stored.edge_weight is None
     assert set(map(tuple, stored.edge_index.T.tolist())) == {row[:2] for row in rows}
     assert import_graph(path, "--header=edges", "--weight-column=distance").edge_weight.max() == 39.5
+
+
+def test_header_of_counts_gives_no_names(tmp_path):
+    path = tmp_path / "edges.txt"
+    rows = "".join(f"{node} {(node * 3 + 1) % 40} {node + 0.5}\n" for node in range(40))
+    path.write_text(f"40 40 weighted\n{rows}")
+    assert import_graph(path, "--header=edges").edge_weight.max() == 39.5

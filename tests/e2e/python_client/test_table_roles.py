@@ -332,13 +332,17 @@ def test_unused_column_does_not_change_the_direction_of_predicted_pairs():
     assert_array_equal(results.read_pair_ids(), run.read_pair_ids())
 
 
-@pytest.mark.parametrize("names", [("source", "target"), ("source", "far"), ("near", "far")])
+@pytest.mark.parametrize("names", [("source", "target"), ("source", "far"), ("near", "far"), None])
 def test_predicted_pairs_may_have_a_label_named_target(names):
     labels = np.arange(EDGE_COUNT) / 7
-    NODES.to_csv("nodes.csv", index=False)
-    ENDPOINTS.assign(rise=labels).to_csv("edges.csv", index=False, header=[*names, "rise"])
-    columns = {"source_column": names[0], "destination_column": names[1], "edge_label_columns": "rise"}
-    dataset = halograph.prepare_files("edges.csv", "dataset", nodes="nodes.csv", **columns)
+    if names:
+        NODES.to_csv("nodes.csv", index=False)
+        ENDPOINTS.assign(rise=labels).to_csv("edges.csv", index=False, header=[*names, "rise"])
+        columns = {"source_column": names[0], "destination_column": names[1], "edge_label_columns": "rise"}
+        dataset = halograph.prepare_files("edges.csv", "dataset", nodes="nodes.csv", **columns)
+    else:
+        arrays = {"edge_index": EDGES, "edge_label_index": EDGES, "edge_labels": labels}
+        dataset = halograph.prepare_arrays("dataset", features=NODES[["size"]].to_numpy(), **arrays)
     run = halograph.train_model(dataset, "run", workers=1, hidden=8, steps=2)
     pairs = ENDPOINTS.assign(target=labels)
     results = halograph.predict_pairs(run, dataset, "scored", pairs=pairs, edge_label_columns="target")
