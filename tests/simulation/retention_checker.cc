@@ -32,14 +32,23 @@ RetentionChecker::RetentionChecker(SimulatedCluster& cluster, DurabilityChecker&
   cluster.get_fabric().set_directive_observer(std::bind_front(&RetentionChecker::handle_directive, this));
 }
 
+// A directive without a piece does not end its order, because the worker reports a replica as gone before its
+// disk has deleted it. An order after such a directive is a new one.
 void RetentionChecker::handle_directive(const std::string& worker, const Bytes& message) {
   proto::Directive directive;
   directive.ParseFromString(message);
+  if (directive.keep_previous() || directive.request_inventory()) {
+    return;
+  }
+  const auto previous_orders = std::exchange(ordered_deletions_[worker], {});
   for (const proto::Retention& retention : directive.retentions()) {
     for (const proto::Piece& piece : retention.surplus_pieces()) {
-      std::optional<Instant>& time =
-          jobs_[retention.job_id()].replica_times[{worker, get_piece_file_name(piece)}].first_order_time;
-      time = time.value_or(cluster_.get_time());
+      const std::pair order(retention.job_id(), get_piece_file_name(piece));
+      ordered_deletions_[worker].insert(order);
+      std::optional<Instant>& time = jobs_[order.first].replica_times[{worker, order.second}].order_time;
+      if (!time || !previous_orders.contains(order)) {
+        time = cluster_.get_time();
+      }
     }
   }
 }
@@ -107,7 +116,7 @@ void RetentionChecker::check_surplus_deletion(Node& worker, const StoredPiece& s
   std::set<std::string> machines = durability_checker_.list_holding_machines(stored, {&worker});
   if (!machines.empty()) {
     machines.merge(durability_checker_.list_damaged_machines(
-        stored, times.first_order_time.value_or(cluster_.get_time()) - kMaxOrderDelay));
+        stored, times.order_time.value_or(cluster_.get_time()) - kMaxOrderDelay));
   }
   require_condition(machines.size() >= machine_count, "which is no surplus replica");
 

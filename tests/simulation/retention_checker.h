@@ -40,7 +40,7 @@ class RetentionChecker {
 
   struct ReplicaTimes {
     std::optional<Instant> first_write_time;
-    std::optional<Instant> first_order_time;  // at which a leader ordered its deletion as a surplus replica
+    std::optional<Instant> order_time;  // of the latest new order to delete it as a surplus replica
   };
 
   struct Job {
@@ -64,6 +64,8 @@ class RetentionChecker {
   SimulatedCluster& cluster_;
   DurabilityChecker& durability_checker_;
   std::map<std::string, Job> jobs_;
+  // By worker: the job ID and the file name of each surplus piece in its latest full directive.
+  std::map<std::string, std::set<std::pair<std::string, std::string>>> ordered_deletions_;
   bool has_rollback_ = false;
   bool are_jobs_deleted_ = false;
 };
