@@ -10,4 +10,4 @@
 
 **Cost.** The worker is excluded after four failure timeouts and 4 s. If the thread hangs within an attempt, that takes a second more for each MiB of its pieces.
 
-**Test.** `CheckpointArchiverTest`.
+**Test.** `CheckpointArchiverTest` and `BlockedArchiverMissesTheActivityDeadline`.

@@ -97,6 +97,27 @@ TEST_F(CheckpointWriterTest, BlockedThreadMissesItsActivityDeadline) {
   EXPECT_TRUE(wait_until([&] { return writer.get_activity_deadline() == kNoDeadline; }));
 }
 
+// This file system has no timeouts, so the archiver's own thread blocks.
+TEST_F(CheckpointWriterTest, BlockedArchiverMissesTheActivityDeadline) {
+  std::promise<void> release;
+  FaultyFileSystem file_system;
+  file_system.before_creation = [released = release.get_future().share()](const auto& /*path*/) {
+    released.wait();
+  };
+  CheckpointWriter writer(*local_.network, runtime_, local_.store, std::chrono::milliseconds(100), [] {});
+  proto::Manifest manifest;
+  manifest.set_job_id(kJobId);
+  CheckpointDestination destination{kJobId, 1, local_.member};
+  destination.archive.emplace(file_system, "archive", manifest, /*partition=*/0, /*keep_count=*/1);
+  writer.start_generation(std::move(destination));
+  writer.set_replica_target(remote_.member);
+  writer.begin_checkpoint(10, CheckpointKind::kModelOnly);
+  writer.add_pieces({{"model", "weights", /*is_sent_to_others=*/true}}, /*is_last=*/true);
+  EXPECT_TRUE(wait_until(
+      [&] { return writer.get_activity_deadline() < runtime_.get_time() - std::chrono::seconds(1); }));
+  release.set_value();
+}
+
 TEST_F(CheckpointWriterTest, CheckpointsShareOneConnectionAndReportTheirTransfer) {
   const auto inbox = std::make_shared<ConnectionInbox>([] {});
   remote_.network->set_service_handler(Service::kReplica, inbox);
