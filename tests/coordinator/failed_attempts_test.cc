@@ -1,5 +1,6 @@
 // A recovery does not repeat the workers, links or instruction sets with which the job cannot run.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -164,6 +165,28 @@ TEST_F(FailedAttemptsTest, JobThatCannotShrinkPreemptsInsteadOfRepeatingAFailedL
   add_workers({"x1"});
   EXPECT_LT(run_until_healthy([&] { return report_cut("x"); }), 120);
   EXPECT_THAT(list_members(), ElementsAre("a0", "a1", "b0", "b1"));
+}
+
+// Expected failure: see journal/bugs/broken-link-always-blames-one-machine.md.
+TEST_F(FailedAttemptsTest, JobThatCannotShrinkLeavesTheEndOfABrokenLinkThatItCanReplace) {
+  add_workers({"a0", "a1", "b0", "c0"});
+  submit_job(4, {.steps = 100'000, .rebalance = false});
+  add_workers({"c1"});
+  const int second_count = run_until_healthy([&] {
+    const std::vector<std::string> members = list_members();
+    bool has_broken_link = false;
+    for (const std::string& name : members) {
+      edit_run(name).clear_unreachable_partitions();
+      for (PartitionId peer = 0; peer < members.size(); ++peer) {
+        if (name[0] == 'b' && members[peer][0] == 'c') {
+          edit_run(name).add_unreachable_partitions(peer);
+          has_broken_link = true;
+        }
+      }
+    }
+    return has_broken_link;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(second_count, 600), "second_count");
 }
 
 class CutBetweenGroupsTest : public FailedAttemptsTest,
