@@ -25,4 +25,4 @@ Another independent test of the clients found that a lookup of several columns i
 
 **Cost.** One pass over each such column. A model of 0.4.0 that got zeros for an unmasked negative index is now refused on that input, and so is one whose frozen table ends in zeros. A written-out `where(x == arange(n), table, 0).sum(-1)` has the program of a lookup, so it is refused for a value outside the table although it is correct. That refusal was preferred to silent zeros in every real lookup.
 
-**Tests.** `test_index_outside_its_table_fails_the_job`, `test_negative_index_without_a_mask_fails_the_job`, `test_negative_index_gives_the_result_of_pytorch` and `test_index_among_several_columns_must_be_in_its_table`. Their cases `one_hot`, `computed`, `other_mask`, `comparison` and `per_edge` are expected to fail.
+**Tests.** `test_index_outside_its_table_fails_the_job`, `test_negative_index_without_a_mask_fails_the_job`, `test_negative_index_gives_the_result_of_pytorch` and `test_index_among_several_columns_must_be_in_its_table`. Their cases `one_hot`, `computed`, `other_mask`, `comparison`, `per_edge` and `rearranged` are expected to fail.

@@ -198,31 +198,34 @@ def test_index_outside_its_table_fails_the_job(look_up):
 
 
 class SharedTableNetwork(torch.nn.Module):
-    def __init__(self, is_per_edge):
+    def __init__(self, index_form):
         super().__init__()
-        self.table, self.is_per_edge = torch.nn.Embedding(10, 2), is_per_edge
+        self.table, self.index_form = torch.nn.Embedding(10, 2), index_form
 
     def forward(self, x, edge_index):
-        if self.is_per_edge:
+        if self.index_form == "per_edge":
             rows = self.table(x[edge_index[0]][:, 2])
             return geometric.utils.scatter(rows, edge_index[1], 0, len(x)).sum(dim=1)
-        return self.table(x[:, 1:].flatten()).view(len(x), 4).sum(dim=1)
+        indices = x[:, 1:]
+        if self.index_form == "rearranged":
+            indices = torch.stack([x[:, 2], x[:, 1]], dim=1)
+        return self.table(indices.flatten()).view(len(x), 4).sum(dim=1)
+
+
+UNCHECKED_INDEX = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only inputs are checked"
+)
 
 
 @pytest.mark.parametrize(
-    "is_per_edge",
+    "index_form",
     [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="only inputs are checked"
-            ),
-        ),
+        "flattened",
+        pytest.param("per_edge", marks=UNCHECKED_INDEX),
+        pytest.param("rearranged", marks=UNCHECKED_INDEX),
     ],
-    ids=["flattened", "per_edge"],
 )
-def test_index_among_several_columns_must_be_in_its_table(is_per_edge):
+def test_index_among_several_columns_must_be_in_its_table(index_form):
     def train(name, features):
         dataset = halograph.prepare_arrays(
             f"{name}-dataset", edge_index=EDGE_INDEX, features=features, labels=FEATURES[:, 0]
@@ -230,7 +233,7 @@ def test_index_among_several_columns_must_be_in_its_table(is_per_edge):
         halograph.train_model(dataset, name, model="model", workers=1, steps=1)
 
     x = torch.arange(NODE_COUNT)[:, None] % torch.tensor([50, 7, 10])
-    halograph.export_model(SharedTableNetwork(is_per_edge), geometric.data.Data(x, EDGE_INDEX), "model")
+    halograph.export_model(SharedTableNetwork(index_form), geometric.data.Data(x, EDGE_INDEX), "model")
     train("valid", x)
     with pytest.raises(halograph.HalographError, match=r"column 2 of x .* has the value 10"):
         train("unknown", x + torch.tensor([0, 0, 1]))
