@@ -328,6 +328,15 @@ TEST_F(WideCutTest, JobThatCannotShrinkMovesToTheOnlySideWithEnoughMemory) {
   EXPECT_THAT(list_members(), testing::UnorderedElementsAre("0", "1", "x", "y", "z"));
 }
 
+// Expected failure: see journal/bugs/cut-ignores-preemptible-workers.md.
+TEST_F(WideCutTest, JobThatCannotShrinkPreemptsOnTheOnlySideWithEnoughWorkers) {
+  submit_job(4, {.steps = 100'000, .rebalance = false});
+  submit_job(31, {.steps = 100'000, .rebalance = false}, "other");
+  apply_scheduling_settings(state_, state_.jobs.at("other"), {.priority = Priority::kLow});
+  smaller_side_ = "123";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(run_while_all_cut_links_are_reported(), 600), "600");
+}
+
 TEST_F(WideCutTest, JobAvoidsNoSideForTheManyWorkersOfOneMachine) {
   submit_job(36, {.steps = 100'000, .rebalance = false});
   for (int index = 0; index < 40; ++index) {
