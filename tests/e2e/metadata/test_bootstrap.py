@@ -150,13 +150,9 @@ def cluster_without_workers(tmp_path):
 
 
 @pytest.mark.private_namespaces
-@pytest.mark.parametrize(
-    "fault",
-    # Not strict: on a slow host, the pause may last until the marker has expired.
-    ["kill", pytest.param("pause", marks=pytest.mark.xfail(strict=False, reason="docs/known-issues.md"))],
-)
+@pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_coordinator_that_was_down_while_the_cluster_formed_begins_no_second_history(
-    cluster_without_workers, fault
+    cluster_without_workers, fault, request
 ):
     cluster = cluster_without_workers
     if fault == "kill":
@@ -182,7 +178,13 @@ def test_coordinator_that_was_down_while_the_cluster_formed_begins_no_second_his
         cluster.pause_process(name)
     restart_processes(cluster, FIRST_NODES[1:])
 
-    assert get_job_list_reply(cluster).status == 503
+    reply = get_job_list_reply(cluster)
+    if fault == "pause":
+        # Not strict: on a slow host, the pause may last until the marker has expired.
+        request.applymarker(
+            pytest.mark.xfail(raises=AssertionError, strict=False, reason="docs/known-issues.md")
+        )
+    assert reply.status == 503
 
 
 @pytest.mark.private_namespaces
