@@ -6,6 +6,6 @@
 
 **Fix.** It is a `std::bad_alloc`, like any other, and the API answers that with 503, which clients retry.
 
-**Limit.** A leader that cannot start the planning thread answers 413, with the cause and the limits to raise. It keeps leading in both cases.
+**Still open.** A retest found that a leader that cannot start the planning thread answers 413, and one without a free descriptor 400. Both name the cause. It keeps leading in all three cases. The thread was left alone, because with 503 `train` would retry under a low `ulimit` instead of naming it at once.
 
-**Test.** `MetisTest.FailedAllocationIsNoErrorOfTheInput`. No test covers the status.
+**Test.** `MetisTest.FailedAllocationIsNoErrorOfTheInput`. No test covers the status. `RequestMayBeRepeatedIfItsThreadCannotStart` is expected to fail.

@@ -1,10 +1,12 @@
 #include "coordinator/api/dataset_tasks.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
 
 #include "common/api_condition.h"
+#include "tests/support/error_matchers.h"
 
 namespace halograph {
 namespace {
@@ -46,6 +48,28 @@ TEST_F(DatasetTasksTest, BlockedLocationIsNamedAndHoldsOneThread) {
     release_.set_value();
   }
   EXPECT_EQ(completed_count_, 1);
+}
+
+class RuntimeWithoutThreads final : public Runtime {
+ public:
+  Instant get_time() override { return {}; }
+  void sleep_for(Duration /*duration*/) override {}
+  std::unique_ptr<Thread> start_thread(const std::string& name, std::function<void()> /*body*/) override {
+    throw_error(ErrorCode::kResourceExhausted, "pthread_create of thread {}", name);
+  }
+  std::unique_ptr<ConditionVariable> make_condition_variable() override {
+    return get_system_runtime().make_condition_variable();
+  }
+  uint64_t generate_random_number() override { return 0; }
+};
+
+// Expected failure: see journal/bugs/failed-allocation-refused-a-valid-submission.md.
+TEST_F(DatasetTasksTest, RequestMayBeRepeatedIfItsThreadCannotStart) {
+  RuntimeWithoutThreads runtime;
+  DatasetTasks tasks(runtime);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT([&] { tasks.run_task(make_blocking_request("key")); },
+                                      throws_error(ErrorCode::kUnavailable, "")),
+                          "run_task");
 }
 
 }  // namespace
