@@ -360,6 +360,20 @@ TEST_F(TimeLimitTest, ClockOfANewLeaderAddsNoMoreThanTheWorkersHaveRun) {
   EXPECT_EQ(get_progress()["run_seconds"], 20);
 }
 
+TEST_F(TimeLimitTest, NewLeaderCountsTheStepInProgress) {
+  for (const char* name : {"a", "b"}) {
+    proto::RunStatistics& statistics = *edit_run(name).mutable_statistics();
+    (*statistics.mutable_phase_seconds())["steps"] = 25;
+    statistics.set_step_seconds_p99(25);
+  }
+  advance_seconds(1);
+  update_job(kJobId, {.time_limit_seconds = 100});
+  advance_seconds(10);
+  fail_over();
+  advance_seconds(1);
+  EXPECT_EQ(get_progress()["run_seconds"], 12);
+}
+
 class ClockOffsetTest : public TimeLimitTest, public testing::WithParamInterface<double> {};
 
 TEST_P(ClockOffsetTest, NewLeaderCountsTheRunTimeOnce) {

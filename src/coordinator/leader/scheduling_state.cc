@@ -4,6 +4,7 @@
 
 #include "coordinator/leader/cancellation.h"
 #include "coordinator/leader/job_resize.h"
+#include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/worker_exclusion.h"
 
 namespace halograph {
@@ -105,11 +106,12 @@ double take_run_seconds(const ClusterState& state, Job& job, double elapsed_seco
     if (!compute_job_step(job)) {
       return 0;
     }
-    // The workers' figure bounds the error of the two leaders' wall clocks. It may include the part of a step
-    // that was already counted, so it replaces their difference only if that is negative.
+    // The workers' figure bounds the error of the two leaders' wall clocks. It omits the step in progress, so
+    // it replaces their difference only if that is negative.
     const double wall_seconds = state.wall_time - accounting_time;
+    const double max_seconds = added_seconds + compute_job_statistics(job).step_seconds_p99();
     elapsed_seconds =
-        std::max(elapsed_seconds, wall_seconds < 0 ? added_seconds : std::min(wall_seconds, added_seconds));
+        std::max(elapsed_seconds, wall_seconds < 0 ? added_seconds : std::min(wall_seconds, max_seconds));
   }
   generation.is_run_time_restored = true;
   proto::JobScheduling& scheduling = *change_record_in_memory(job).mutable_scheduling();
