@@ -25,7 +25,7 @@
 | More `--steps` | The final evaluation is undone, so it stops where a longer job would have | Refused if it had stopped early. To train on, pass `--resume-from` with another stopping rule |
 | `--steps` of the saved step | | It ends there |
 | `--learning-rate` | `digest_comparable` becomes false | Refused |
-| `--early-stopping-evaluations`, `--target-metric` | `digest_comparable` becomes false, unless early stopping is only relaxed or disabled | Refused, unless the new rule ends a job that would have trained on, or changes whether a whitened job returns its best model |
+| `--early-stopping-evaluations`, `--target-metric` | `digest_comparable` becomes false, unless early stopping is only relaxed, or is disabled without having kept the job synchronous | Refused, unless the new rule ends a job that would have trained on, or changes whether a whitened job returns its best model |
 
 Only the workers can find that the stopping rule ends an extension by `resume` at once, or check a checkpoint that the API uploaded. The job then fails with the refusal, and keeps its checkpoint.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Speculative steps no longer count. A rollback evaluates the repeated steps that are due, and counts those from the last best metric before them, which the state keeps apart from the history's best model. A period without a rollback restarts the count. After a rollback, a job therefore stops where its reference does, or later.
 
-**Rejected.** Keeping a job with a stopping rule synchronous. Its weights would depend on that rule, which a resumption may change and a replay ignores.
+**Rejected at first.** Keeping a job with a stopping rule synchronous. Its weights would depend on that rule, which a resumption may change and a replay ignores. But stopping later [also costs accuracy](stopping-rule-missed-accuracy.md), so that is now the rule, and this fix serves a job whose resumption adds early stopping.
 
 **Test.** `RollbackTest.EarlyStoppingCountsTheRepeatedStepsInsteadOfTheDiscardedOnes`.

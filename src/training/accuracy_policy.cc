@@ -200,6 +200,11 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
   if (may_stay_synchronous_ && is_synchronous && !is_warming_up()) {
     start_speculation();
   }
+  if (observation.has_stopping_rule && (was_speculative || is_speculative())) {
+    end_stale_rows(/*is_guarded=*/false);
+    decision.description = kStoppingRuleDecision;
+    return decision;
+  }
   if (has_stale_rows_) {
     decision.description = update_mode(mode);
   }

@@ -8,7 +8,8 @@
 //
 // The first steps after an automatic start are speculative. If the loss then levels off or has a spike, or if
 // the validation error is still high after them, the job becomes synchronous for good, and the trainer rolls
-// back: it repeats those steps with fresh rows.
+// back: it repeats those steps with fresh rows. A job with a stopping rule does not speculate, because only
+// synchronous steps show where its reference stops.
 //
 // It reads all-reduced values only, so every partition makes the same decisions. None of them
 // depends on config.steps, so an extended job equals one that was longer from the start.
@@ -18,6 +19,7 @@
 #include <cmath>
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "training/step_signals.h"
 
@@ -33,6 +35,14 @@ struct UpdateDecision {
   // Describes a change of the next pass's mode for the history, or is empty.
   std::string description;
 };
+
+// A replay finds ModelState.stopping_rule_step by this UpdateDecision::description.
+inline constexpr std::string_view kStoppingRuleDecision =
+    "stays fresh: stale rows would shift the step at which early stopping or a target metric ends the job";
+
+inline bool has_stopping_rule(const JobConfig& config) {
+  return config.early_stopping_evaluations > 0 || config.target_metric != 0;
+}
 
 inline bool is_guard_enabled(const JobConfig& config) { return config.guard && config.staleness > 0; }
 

@@ -150,12 +150,13 @@ Continuation plan_continuation(const JobConfig& config, const ContinuationFacts&
       stop_reason == StopReason::kNone && apply_stopping_rule(config, facts) != StopReason::kNone;
   const proto::ResultModel model = select_result_model(config, facts, stop_reason);
   const bool overrides_model = facts.repeats_averaged_result && is_outside_history(model);
+  const bool changes_exchange = facts.had_stopping_rule == !has_stopping_rule(config);
   return {.refusal = find_refusal(applied, config, facts, stop_reason),
           .stop_reason = stop_reason,
           .result_model = overrides_model ? proto::LAST_MODEL : model,
           .keeps_result = stop_reason != StopReason::kNone && config == applied,
-          .is_comparable =
-              facts.step == 0 || (repeats_steps(applied, config) && !overrides_rule && !overrides_model),
+          .is_comparable = facts.step == 0 || (repeats_steps(applied, config) && !overrides_rule &&
+                                               !overrides_model && !changes_exchange),
           .repeats_learning_rates = repeats_learning_rates(applied, config)};
 }
 

@@ -39,6 +39,8 @@ struct ContinuationFacts {
   ReplayPhase replay_phase = ReplayPhase::kNone;
   // The job has its results, so a continuation without a step would produce nothing.
   bool has_succeeded = false;
+  // True if a stopping rule has kept the job synchronous, and false while it speculates for lack of one.
+  std::optional<bool> had_stopping_rule;
 
   // These decide Continuation::result_model.
   bool has_best_model = false;

@@ -92,6 +92,11 @@ ContinuationFacts collect_facts(const ModelSpec& spec, const proto::ModelState& 
   if (state.has_applied_settings()) {
     facts.applied_settings = state.applied_settings();
   }
+  if (state.accuracy_policy().has_speculation()) {
+    facts.had_stopping_rule = false;
+  } else if (state.stopping_rule_step() > 0 && state.stopping_rule_step() <= state.step()) {
+    facts.had_stopping_rule = true;
+  }
   if (!state.history().empty()) {
     facts.metric = find_metric(state.history().rbegin()->metrics(), selection.key);
     facts.train_loss = find_metric(state.history().rbegin()->metrics(), "train_loss");

@@ -29,6 +29,8 @@ struct StepObservation {
   bool is_repeated_pass = false;
   // The share of config.learning_rate that the schedule gives this step's update.
   double schedule_factor = 1;
+  // Whether an evaluation may end the job.
+  bool has_stopping_rule = false;
 };
 
 class StepSignals {

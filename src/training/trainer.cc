@@ -355,12 +355,16 @@ class PartitionTrainer final : public Trainer {
     const Step step = state_.step();
     require_finite_pass(totals, step);
     const double schedule_factor = get_learning_rate(spec_.config, step) / spec_.config.learning_rate;
+    // A resumption may have changed the original job's rule, so a replay's settings do not tell.
+    const bool has_rule = state_.replay_record().empty() ? has_stopping_rule(spec_.config)
+                                                         : step + 1 == state_.stopping_rule_step();
     UpdateDecision decision = policy_.observe_step({.loss = totals.loss,
                                                     .curvatures = totals.effects.curvatures,
                                                     .has_stale_rows = !is_fresh_pass(),
                                                     .evaluated_losses = evaluated_losses,
                                                     .is_repeated_pass = is_repeated_pass,
-                                                    .schedule_factor = schedule_factor});
+                                                    .schedule_factor = schedule_factor,
+                                                    .has_stopping_rule = has_rule});
     apply_update(*updater_, step, totals, decision);
     weights_digest_ = compute_weights_digest(updater_->get_model_weights());
     return decision;
@@ -399,6 +403,9 @@ class PartitionTrainer final : public Trainer {
     state_.clear_synchronous_weights();
     updater_->store_state(state_);
     policy_.store_state(state_);
+    if (decision.description == kStoppingRuleDecision) {
+      state_.set_stopping_rule_step(state_.step());
+    }
     if (state_.has_rollback_state() && !policy_.is_speculative() && !stays_synchronous(state_)) {
       confirm_speculative_steps(state_);
     }

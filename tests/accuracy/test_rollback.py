@@ -39,6 +39,29 @@ def test_synchronous_result_is_replayed_and_its_extension_rolls_back(dataset, tm
         assert train_job(f"{run.path.name}-replay", "--replay", run.path).read_digest() == run.read_digest()
 
 
+@pytest.mark.parametrize(
+    ("first_limit", "later_limit", "discarded_step_count"), [(1000, 1000, 0), (1000, 0, 0), (0, 1000, 8)]
+)
+def test_job_with_a_stopping_rule_at_any_step_equals_its_reference_and_its_replay(
+    dataset, tmp_path, first_limit, later_limit, discarded_step_count
+):
+    def train_job(name, *flags):
+        return train_graph(dataset, tmp_path / name, WORKER_COUNT, *flags)
+
+    flag = "--early-stopping-evaluations"
+    first = train_job("first", *JOB, "--steps", 135, flag, first_limit, "--checkpoint")
+    extension = train_job("extension", "--resume-from", first.path, "--steps", 140, flag, later_limit)
+    replay = train_job("replay", "--replay", extension.path)
+    reference = train_job("reference", *JOB, "--steps", 140, "--staleness", 0)
+
+    for run in (extension, replay):
+        summary = run.read_summary()
+        assert "early stopping" in run.read_history()[127 + discarded_step_count].get("guard_decision", "")
+        assert (summary["exported_model"], summary["discarded_step_count"]) == ("final", discarded_step_count)
+        assert summary["digest_comparable"] == (first_limit == later_limit)
+        assert run.read_digest() == reference.read_digest()
+
+
 @pytest.mark.xfail(reason="docs/known-issues.md", strict=True, raises=AssertionError)
 def test_job_that_continues_on_one_worker_reserves_the_memory_of_its_rollback_state(dataset, tmp_path):
     short_run = train_graph(dataset, tmp_path / "short", WORKER_COUNT, *JOB, "--steps", 130, "--checkpoint")

@@ -175,9 +175,8 @@ TEST_F(RollbackTest, TheEstimateForALowerLearningRateCoversThePendingRollback) {
 }
 
 TEST_F(RollbackTest, EarlyStoppingCountsTheRepeatedStepsInsteadOfTheDiscardedOnes) {
-  JobConfig config = make_config(1'000);
+  JobConfig config = make_config(kDecisionStep);
   config.evaluation_interval = 1;
-  config.early_stopping_evaluations = 30;
   // No later step can beat this one, which is discarded.
   const auto before_step = [](Trainer& trainer, Transport& transport) {
     lower_interval_start_loss(trainer, transport);
@@ -187,12 +186,50 @@ TEST_F(RollbackTest, EarlyStoppingCountsTheRepeatedStepsInsteadOfTheDiscardedOne
       });
     }
   };
-  const proto::ModelState state = train_model(config, before_step).state;
+  proto::ModelState state = train_model(config, before_step).state;
+  // A job that has the rule from its start takes no speculative step.
+  config.steps = 1'000;
+  config.early_stopping_evaluations = 30;
+  state = finish_job(graph_, config, kPartitionCount, state);
   const proto::ModelState expected = train_synchronous_model(config);
 
   EXPECT_EQ(state.discarded_step_count(), kDecisionStep - 128);
   EXPECT_EQ(state.step(), expected.step());
   EXPECT_TRUE(state.weights() == expected.weights());
+}
+
+TEST_F(RollbackTest, AJobWithAStoppingRuleEndsAtTheStepOfSynchronousTraining) {
+  JobConfig config = make_config(200);
+  config.evaluation_interval = 1;
+  const double accuracy = train_synchronous_model(config).history(170).metrics().at("validation_accuracy");
+  config.steps = 1'000;
+  for (const auto& [target, evaluation_count] : {std::pair{accuracy, 0}, std::pair{0.0, 30}}) {
+    SCOPED_TRACE(evaluation_count);
+    config.target_metric = target;
+    config.early_stopping_evaluations = evaluation_count;
+    const proto::ModelState state = train_model(config).state;
+    const proto::ModelState expected = train_synchronous_model(config);
+
+    ASSERT_GT(expected.step(), 128);
+    EXPECT_TRUE(state.stopped_early());
+    EXPECT_EQ(state.history(127).guard_decision(), kStoppingRuleDecision);
+    EXPECT_EQ(state.step(), expected.step());
+    EXPECT_TRUE(state.weights() == expected.weights());
+    EXPECT_FALSE(state.has_numerical_change());
+  }
+}
+
+TEST_F(RollbackTest, AStoppingRuleThatAResumptionAddsEndsOnlyASpeculativePeriod) {
+  for (const Step step_count : {100, 128, 150, 383, 384}) {
+    SCOPED_TRACE(step_count);
+    const proto::ModelState first = train_model(make_config(step_count)).state;
+    JobConfig config = make_config(std::max<Step>(step_count, 128) + 3);
+    config.target_metric = 1;
+    const proto::ModelState state = finish_job(graph_, config, kPartitionCount, first);
+
+    EXPECT_EQ(state.stopping_rule_step(), step_count < 384 ? std::max<Step>(step_count + 1, 128) : 0);
+    EXPECT_EQ(state.weights() == train_synchronous_model(config).weights(), step_count < 384);
+  }
 }
 
 TEST_F(RollbackTest, OnlyAJobThatCanEndItsStartMaySpeculate) {

@@ -8,6 +8,7 @@
 #include "cli/json_files.h"
 #include "common/json_parser.h"
 #include "dataset/partition/partition_map_json.h"
+#include "training/accuracy_policy.h"
 #include "training/evaluation_schedule.h"
 #include "training/model_state.h"
 #include "training/replay_record.h"
@@ -36,6 +37,9 @@ void add_history_line(const json& line, Step step, PartitionMap& map, Replay& re
   if (line.contains("participation")) {
     throw_error(ErrorCode::kInvalidArgument,
                 "it has the participation record of a quorum, which only the job's own release can replay");
+  }
+  if (line.value("guard_decision", "") == kStoppingRuleDecision) {
+    replay.stopping_rule_step = step + 1;
   }
   append_replay_step(boost::algorithm::unhex(line.at("weights_digest").get<std::string>()), replay.record);
 }
