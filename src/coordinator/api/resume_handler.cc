@@ -74,9 +74,8 @@ Resumption plan_resumption(ApiCall& call, const Resumption& resumption) {
             layout = make_layout(
                 dataset, request.predicted_config,
                 compute_partition_map(dataset, request.worker_count, is_linear_in_neighbors(request.config)));
-          } else if (may_speculate(make_model_spec(request.predicted_config, dataset.get_info())) &&
-                     !may_speculate(make_model_spec(request.previous_config, dataset.get_info()))) {
-            // The layout has reserved no memory for a rollback.
+          } else if (may_speculate(make_model_spec(request.predicted_config, dataset.get_info()))) {
+            // The layout may be of settings that needed no memory for a rollback.
             layout =
                 make_layout(dataset, request.predicted_config, decode_partition_map(layout.partition_map()),
                             /*targets=*/{}, layout.replay_state_bytes());

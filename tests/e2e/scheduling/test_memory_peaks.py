@@ -307,3 +307,25 @@ def test_continued_job_reserves_the_memory_for_a_rollback(shared_cluster, small_
     # At this rate, the start of a new job would have 1,280 steps.
     slow_flags = ("--resume-from", tmp_path / "long", "--steps", 140, "--learning-rate", 0.001)
     assert finish_job(cluster.submit_job(small_dataset, 2, *slow_flags), "slow") >= expected_bytes
+
+
+def test_replay_that_was_extended_before_its_move_reserves_the_memory_for_a_rollback(
+    shared_cluster, small_dataset, tmp_path
+):
+    cluster = shared_cluster
+    job_id = cluster.submit_job(small_dataset, 3, "--hidden", 32, "--threads", 1, "--steps", 5)
+    cluster.run_command("wait", job_id)
+    cluster.run_command("resume", job_id, "--workers", 2, "--steps", 10)
+    original = cluster.finish_job(job_id, tmp_path / "original")
+    # The replay ends before its move, and after the first resumption at the end of its record.
+    replay_id = cluster.run_command("submit", small_dataset, "--replay", original.path, "--steps", 2)
+    replay_id = replay_id.stdout.strip()
+    cluster.run_command("wait", replay_id)
+    cluster.run_command("resume", replay_id, "--steps", 128)
+    assert cluster.finish_job(replay_id, tmp_path / "replay").read_summary()["steps"] == 10
+    short_job_bytes = get_reserved_bytes(cluster, replay_id)
+
+    cluster.run_command("resume", replay_id, "--steps", 130, "--workers", 2)
+    cluster.run_command("wait", replay_id)
+
+    assert get_reserved_bytes(cluster, replay_id) - short_job_bytes > 100 * 2 * 32 * 32
