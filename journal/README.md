@@ -223,6 +223,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [blocked-supervisor-prevents-etcd-restart](bugs/blocked-supervisor-prevents-etcd-restart.md) | A coordinator with a hung disk prevented the other two from restarting etcd |
 | [boolean-label-refused-as-multilabel](bugs/boolean-label-refused-as-multilabel.md) | `--task multilabel` refused one column of true and false |
 | [branch-on-graph-size](bugs/branch-on-graph-size.md) | A branch on the node count was captured as the small graph's branch |
+| [broken-link-always-blames-one-machine](bugs/broken-link-always-blames-one-machine.md) | After one broken link, a job always leaves the same end (open) |
 | [broken-link-preempts-useless-victim](bugs/broken-link-preempts-useless-victim.md) | A job with a broken link kept preempting a job on the machine that it could not reach |
 | [browser-driver-port-in-use](bugs/browser-driver-port-in-use.md) | The browser tests could fail to start their driver |
 | [cancel-discarded-survivors-steps](bugs/cancel-discarded-survivors-steps.md) | `cancel` discarded the steps that survivors were about to save |
@@ -256,6 +257,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [costly-plan-blocks-dataset](bugs/costly-plan-blocks-dataset.md) | Planning a large program for many workers made every submission on its dataset fail |
 | [crashes-multiplied-model-replicas](bugs/crashes-multiplied-model-replicas.md) | Each crash of a holder added a replica of a finished job's weights |
 | [crashing-machine-blocks-shrink](bugs/crashing-machine-blocks-shrink.md) | Two workers that crashed at every start stalled a job that could have shrunk |
+| [cut-ignores-preemptible-workers](bugs/cut-ignores-preemptible-workers.md) | After a cut, a job keeps a side that is too small, beside workers that it may preempt (open) |
 | [dashboard-cancel-dialog](bugs/dashboard-cancel-dialog.md) | The cancel dialog offered to keep a job that was being cancelled |
 | [dashboard-comparison-values](bugs/dashboard-comparison-values.md) | A comparison of jobs showed misleading values |
 | [dashboard-fallback-notice](bugs/dashboard-fallback-notice.md) | The dashboard's notice of another coordinator never ended |

@@ -1,8 +1,10 @@
 // Faults between the receipts of a checkpoint, its commit and its save.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/retention.h"
+#include "coordinator/api/job_views.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "tests/coordinator/leader_fixture.h"
 #include "tests/support/error_matchers.h"
@@ -231,6 +233,21 @@ class UncertainCommitTest : public UnsavedCommitTest {
     }
   }
 
+  void empty_one_holder_and_lose_the_other() {
+    heartbeats_.at("a").clear_stored_jobs();
+    start_workers({"a"});
+    lose_worker("b");
+    advance_and_store_manifests(60);
+  }
+
+  void empty_all_workers() {
+    for (auto& [name, heartbeat] : heartbeats_) {
+      heartbeat.clear_stored_jobs();
+    }
+    start_workers({"a", "b", "c", "d", "e"});
+    advance_and_store_manifests(5);
+  }
+
   void expect_no_progress() {
     EXPECT_THAT([&] { get_progress(); }, throws_error(ErrorCode::kUnavailable, "cannot confirm"));
   }
@@ -249,13 +266,27 @@ TEST_F(UncertainCommitTest, StepIsSavedWithTheCachesOfAbsentHolders) {
   EXPECT_NE(find_piece(*get_job().manifest, "cache-0"), nullptr);
 }
 
+TEST_F(UncertainCommitTest, StepIsNotSavedWithACacheOnOneAbsentMachine) {
+  empty_one_holder_and_lose_the_other();
+  EXPECT_EQ(get_saved_step(get_job()), 10);
+}
+
+// Expected to fail; see docs/known-issues.md.
+TEST_F(UncertainCommitTest, ProgressIsServedBesideACacheOnOneAbsentMachine) {
+  empty_one_holder_and_lose_the_other();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_progress_confirmed(get_job())), "is_progress_confirmed");
+}
+
+// Expected to fail; see docs/known-issues.md. An earlier leader may have reported step 20.
+TEST_F(UncertainCommitTest, SavedStepDoesNotFallWhileAllWeightsAreMissing) {
+  empty_all_workers();
+  const bool reports_earlier_step = is_progress_confirmed(get_job()) && get_progress()["saved_step"] < 20;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reports_earlier_step), "reports_earlier_step");
+}
+
 TEST_F(UncertainCommitTest, LossOfAllWeightsIsReportedAndEndsWhenTheyReturn) {
   const std::map<std::string, proto::Heartbeat> intact_heartbeats = heartbeats_;
-  for (auto& [name, heartbeat] : heartbeats_) {
-    heartbeat.clear_stored_jobs();
-  }
-  start_workers({"a", "b", "c", "d", "e"});
-  advance_and_store_manifests(5);
+  empty_all_workers();
   EXPECT_EQ(get_progress()["data_state"], "lost");
   EXPECT_THAT(get_job().record.revoked_commits(), testing::IsEmpty());
 

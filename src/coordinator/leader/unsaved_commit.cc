@@ -7,6 +7,7 @@
 #include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/metadata_replication.h"
+#include "coordinator/leader/replica_status.h"
 #include "coordinator/policy/replica_policy.h"
 
 namespace halograph {
@@ -29,6 +30,16 @@ bool is_previous_step_restorable(const ClusterState& state, const Job& job) {
 bool is_required_for_save(const ClusterState& state, const Job& job, const proto::Piece& piece) {
   return !is_history_piece(piece) ||
          (!is_saved_history_piece(piece, job.previous_manifest) && is_previous_step_restorable(state, job));
+}
+
+// Whether the piece can be recomputed, has no live holder, and was last known to be on enough machines.
+bool is_saved_on_absent_holders(const ClusterState& state, const Job& job, const proto::Piece& piece) {
+  if (get_replica_policy(piece).is_irreplaceable || !get_holders(state, job, piece).empty()) {
+    return false;
+  }
+  Holders holders = list_absent_replicas(state, job, piece);
+  std::erase_if(holders, [&](const auto& holder) { return !state.workers.contains(holder.first); });
+  return spans_machines(holders, kSavedMachineCount);
 }
 
 std::vector<proto::Piece> list_missing_pieces(const ClusterState& state, const Job& job) {
@@ -98,9 +109,9 @@ const proto::Piece* find_unreplicated_piece(const ClusterState& state, const Job
       !job.record.is_saved_step_unknown() ||
       !has_lasted(state, job.missing_piece_time, get_timeouts(state).grace_period);
   const auto piece = std::ranges::find_if(job.manifest->pieces(), [&](const proto::Piece& candidate) {
-    const Holders& holders = get_holders(state, job, candidate);
-    return !spans_machines(holders, kSavedMachineCount) && is_required_for_save(state, job, candidate) &&
-           (awaits_absent_holders || !holders.empty() || get_replica_policy(candidate).is_irreplaceable);
+    return !spans_machines(get_holders(state, job, candidate), kSavedMachineCount) &&
+           is_required_for_save(state, job, candidate) &&
+           (awaits_absent_holders || !is_saved_on_absent_holders(state, job, candidate));
   });
   return piece == job.manifest->pieces().end() ? nullptr : &*piece;
 }
