@@ -299,6 +299,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [export-deleted-last-history-copy](bugs/export-deleted-last-history-copy.md) | A repeated export deleted the last copy of a job's history |
 | [export-hides-a-later-archive](bugs/export-hides-a-later-archive.md) | An export hid a later archive of its job |
 | [export-omitted-requested-scores](bugs/export-omitted-requested-scores.md) | `export --embeddings` omitted the scores that the job had requested |
+| [extended-replay-lacked-rollback-memory](bugs/extended-replay-lacked-rollback-memory.md) | A replay that was extended before its move had not reserved the memory for a rollback |
 | [external-etcd-failover-awaits-lease](bugs/external-etcd-failover-awaits-lease.md) | With an external etcd, a killed leader was replaced only when its lease ended |
 | [failed-allocation-discarded-an-assignment](bugs/failed-allocation-discarded-an-assignment.md) | A failed allocation in a worker's control thread left a job starting for ever |
 | [failed-allocation-refused-a-valid-submission](bugs/failed-allocation-refused-a-valid-submission.md) | A leader without memory refused a valid submission with status 400 |
@@ -503,6 +504,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 | [stalled-job-never-preempts](bugs/stalled-job-never-preempts.md) | A job that had lost its workers never preempted another |
 | [stalled-queue-blocks-leader](bugs/stalled-queue-blocks-leader.md) | One worker's crash blocked the leader for seconds if many jobs were queued |
 | [step-records-exhausted-leader-memory](bugs/step-records-exhausted-leader-memory.md) | Reading step records took gigabytes in the leader, and failed for large models |
+| [stopping-rule-missed-accuracy](bugs/stopping-rule-missed-accuracy.md) | A job with a stopping rule ran past its reference's last step, and ended up to 11 points behind |
 | [string-view-ends-interpreter](bugs/string-view-ends-interpreter.md) | An Arrow table with a `string_view` column ended the interpreter |
 | [submitters-dataset-was-outdated](bugs/submitters-dataset-was-outdated.md) | A job succeeded on the submitter's outdated copy of its dataset |
 | [survivors-adopted-diverged-weights](bugs/survivors-adopted-diverged-weights.md) | Survivors adopted one worker's corrupted weights |
