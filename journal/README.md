@@ -209,6 +209,7 @@ These files collect the bugs up to 0.4.0, and each later bug has [its own](#sing
 
 | File | Bug |
 |---|---|
+| [aborted-generation-dropped-caches](bugs/aborted-generation-dropped-caches.md) | After a power cut, the leader discarded intact caches, and a replay failed |
 | [absent-coordinator-kept-bootstrap-marker](bugs/absent-coordinator-kept-bootstrap-marker.md) | A coordinator that was down while the cluster formed could begin a second history |
 | [absent-last-class-dropped-metrics](bugs/absent-last-class-dropped-metrics.md) | A graph without the model's last class got no metrics, and could not be fine-tuned on |
 | [accuracy-checks-lost-strictness](bugs/accuracy-checks-lost-strictness.md) | Five accuracy checks had become weaker |

@@ -13,3 +13,5 @@
 **Still open.** `elapsed_seconds` and `job_seconds` include the difference of the two clocks. They also count time in the queue and without any running process, for which no other clock exists. No decision depends on them.
 
 **Test.** `NewLeaderCountsTheRunTimeOnce` and `NewLeaderCountsTheStepInProgress`. `ClockOfANewLeaderAddsNoElapsedTime` is expected to fail.
+
+An independent retest showed the loss with a clock that was 20 s behind. `ClockThatIsSlightlyBehindLosesNoRunTime` is expected to fail.

@@ -401,6 +401,18 @@ TEST_F(TimeLimitTest, ClockOfANewLeaderAddsNoElapsedTime) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_progress()["elapsed_seconds"], 100), "elapsed_seconds");
 }
 
+// Expected failure, likewise.
+TEST_F(TimeLimitTest, ClockThatIsSlightlyBehindLosesNoRunTime) {
+  advance_seconds(1);
+  update_job(kJobId, {.time_limit_seconds = 100});
+  advance_seconds(24);
+  (*edit_run("a").mutable_statistics()->mutable_phase_seconds())["steps"] = 25;
+  fail_over();
+  state_.wall_time -= 20;
+  advance_seconds(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(get_progress()["run_seconds"], 25), "run_seconds");
+}
+
 TEST_F(TimeLimitTest, RaisedLimitWithdrawsTheStop) {
   update_job(kJobId, {.time_limit_seconds = 1});
   advance_seconds(3);

@@ -6,6 +6,7 @@
 #include "checkpoint/retention.h"
 #include "coordinator/api/job_views.h"
 #include "coordinator/leader/checkpoint_commit.h"
+#include "coordinator/leader/job_lifecycle.h"
 #include "tests/coordinator/leader_fixture.h"
 #include "tests/support/error_matchers.h"
 
@@ -310,6 +311,18 @@ TEST_F(UnsavedCommitTest, StepWhoseCacheIsLostIsSavedWithoutCaches) {
   advance_seconds(4);
   EXPECT_EQ(get_saved_step(get_job()), 20);
   EXPECT_THAT(get_job().manifest->pieces(), ElementsAre(testing::Property(&proto::Piece::name, "model")));
+}
+
+TEST_F(UnsavedCommitTest, AbortedFirstGenerationKeepsTheCachesOfAbsentHolders) {
+  send_receipts(20);
+  ASSERT_FALSE(get_job().record.restores_caches());
+  // A new leader does this if no member can report.
+  abort_generation(state_, get_job());
+  mark_worker_lost(state_, state_.workers.at("a"), "the test says so");
+  lose_worker("b");
+  advance_seconds(5);
+  ASSERT_EQ(get_job().record.generation(), 2);
+  EXPECT_NE(find_piece(*get_job().manifest, "cache-0"), nullptr);
 }
 
 TEST_F(UnsavedCommitTest, CachesAreDroppedAlthoughALaterGenerationHasRestoredThem) {

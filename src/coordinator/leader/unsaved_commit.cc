@@ -87,6 +87,13 @@ void repeat_final_checkpoint(ClusterState& state, Job& job, const proto::Piece& 
                             missing_piece.name(), job.manifest->step()));
 }
 
+// An aborted generation has a higher number but no running member, and restores_caches is its predecessor's.
+bool has_started_without_caches(const Job& job) {
+  return !job.record.restores_caches() &&
+         std::ranges::any_of(job.record.members(),
+                             [](const proto::JobMember& member) { return member.incarnation() != 0; });
+}
+
 // The caches of some partitions are of no use without the others, and neither are their results.
 void drop_pieces_of_kind(ClusterState& state, Job& job, const proto::Piece& missing_piece) {
   const bool is_cache = is_cache_piece(missing_piece);
@@ -148,7 +155,7 @@ void resolve_missing_pieces(ClusterState& state, Job& job) {
       is_cache_piece(piece) ? drop_pieces_of_kind(state, job, piece)
                             : repeat_final_checkpoint(state, job, piece);
     }
-  } else if (is_running && is_later_generation ? is_lost || !job.record.restores_caches()
+  } else if (is_running && is_later_generation ? is_lost || has_started_without_caches(job)
                                                : is_lost && !is_running) {
     drop_pieces_of_kind(state, job, piece);
   }
