@@ -247,7 +247,12 @@ def test_names_after_numbered_endpoints_select_the_columns(prefix, tmp_path):
     assert import_graph(path, *flags).edge_weight.max() == len(rows) - 0.5
 
 
-@pytest.mark.parametrize("endpoint_names", [(0.0, 1.0), (1, 2), (1, 0)])
+READ_AS_COUNTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+
+
+@pytest.mark.parametrize(
+    "endpoint_names", [(0.0, 1.0), (1, 2), (1, 0), pytest.param((2, 3), marks=READ_AS_COUNTS, id="counts")]
+)
 def test_name_after_other_numbers_than_0_and_1_selects_the_column(endpoint_names, tmp_path):
     path = tmp_path / "edges.csv"
     rows = [(node, (node * 3 + 1) % 40, node + 0.5) for node in range(40)]
