@@ -54,6 +54,15 @@ struct JobConfig {
   double target_metric = 0;
   int64_t seed = 0;
 
+  int64_t window = 0;      // 0 unless the job forecasts
+  int64_t horizon = 0;     // 0 unless the job forecasts
+  int64_t batch_size = 0;  // 0 is automatic
+  std::string time_features;
+  int64_t evaluation_windows = 0;  // 0 is automatic
+
+  std::string exchange = "auto";
+  double row_tolerance = 0.03;
+  int64_t blocks = 0;  // 0 is automatic
   int64_t staleness = 8;
   int64_t wire_bits = 0;
   bool correction = true;
