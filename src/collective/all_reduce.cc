@@ -142,6 +142,12 @@ void reduce_over_partitions(Transport& transport, std::span<T> values, TrafficCl
   Reduction<T>(transport, traffic).reduce_values(members, values);
 }
 
+// Unsigned sums have the bits of signed ones, and their overflow is defined.
+template <typename T>
+std::span<std::make_unsigned_t<T>> view_as_unsigned(std::span<T> values) {
+  return {reinterpret_cast<std::make_unsigned_t<T>*>(values.data()), values.size()};
+}
+
 }  // namespace
 
 void all_reduce(Transport& transport, std::span<float> values, TrafficClass traffic) {
@@ -150,6 +156,14 @@ void all_reduce(Transport& transport, std::span<float> values, TrafficClass traf
 
 void all_reduce(Transport& transport, std::span<double> values, TrafficClass traffic) {
   reduce_over_partitions(transport, values, traffic);
+}
+
+void all_reduce(Transport& transport, std::span<int32_t> values, TrafficClass traffic) {
+  reduce_over_partitions(transport, view_as_unsigned(values), traffic);
+}
+
+void all_reduce(Transport& transport, std::span<int64_t> values, TrafficClass traffic) {
+  reduce_over_partitions(transport, view_as_unsigned(values), traffic);
 }
 
 }  // namespace halograph

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 
 #include "net/transport.h"
@@ -16,6 +17,9 @@ constexpr size_t kMaxReductionGroupSize = 16;
 // in the same order.
 void all_reduce(Transport& transport, std::span<float> values, TrafficClass traffic);
 void all_reduce(Transport& transport, std::span<double> values, TrafficClass traffic);
+// The same for integers, whose sums wrap around.
+void all_reduce(Transport& transport, std::span<int32_t> values, TrafficClass traffic);
+void all_reduce(Transport& transport, std::span<int64_t> values, TrafficClass traffic);
 
 // The tag of the messages of these functions.
 constexpr uint8_t kAllReduceTag = 0;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "common/bytes.h"
@@ -53,6 +54,12 @@ class Transport {
   // Reserves the oldest unreserved message of `queue` for `handler`, and returns without calling it.
   virtual void post_receive(QueueId queue, ReceiveHandler handler) = 0;
 
+  // The same, but `handler` may run as soon as its message is there: within this call, or on a network
+  // thread. It must not block, and it may run after a wait has thrown. Its exception is thrown by a wait.
+  virtual void post_eager_receive(QueueId queue, ReceiveHandler handler) {
+    post_receive(queue, std::move(handler));
+  }
+
   // Runs the handlers of all queues as their messages arrive, until `is_done()`.
   // `queue` has a posted receive that `is_done` depends on; its peer is the one reported if it is silent.
   // The handlers of other peers' messages with its lane and tag may be deferred until its message arrives.
@@ -67,6 +74,12 @@ class Transport {
   virtual void abort_transport() = 0;
 
   virtual TrafficCounts get_sent_byte_counts() const = 0;
+
+  // For measuring the network. It is constant if messages cross none.
+  virtual Instant get_time() const { return {}; }
+
+  // The lowest partition on the host of `partition`.
+  virtual PartitionId get_first_on_host(PartitionId partition) const { return partition; }
 };
 
 }  // namespace halograph

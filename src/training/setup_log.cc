@@ -19,6 +19,11 @@ class SetupLog::LoggingTransport final : public ForwardingTransport {
     }
   }
 
+  // The log has one thread.
+  void post_eager_receive(QueueId queue, ReceiveHandler handler) override {
+    post_receive(queue, std::move(handler));
+  }
+
  private:
   SetupLog& log_;
   const std::vector<bool>& is_building_;

@@ -44,6 +44,33 @@ TEST_P(CollectiveTest, AllReduceGivesEveryPartitionTheSameAccurateSums) {
   }
 }
 
+template <typename T>
+void check_integer_sums(uint32_t partition_count, size_t value_count) {
+  std::vector<T> expected(value_count);
+  for (size_t index = 0; index < value_count; ++index) {
+    uint64_t sum = 0;
+    for (PartitionId partition = 0; partition < partition_count; ++partition) {
+      sum += hash_keys(2, partition, index);
+    }
+    expected[index] = static_cast<T>(sum);
+  }
+  run_partitions_in_memory(partition_count, [&](Transport& transport) {
+    std::vector<T> values(value_count);
+    for (size_t index = 0; index < value_count; ++index) {
+      values[index] = static_cast<T>(hash_keys(2, transport.get_partition(), index));
+    }
+    all_reduce(transport, values, TrafficClass::kAllReduce);
+    EXPECT_EQ(values, expected);
+  });
+}
+
+TEST_P(CollectiveTest, AllReduceSumsIntegersExactlyAndWrapsAround) {
+  for (const size_t value_count : {0, 3, 5'301}) {
+    check_integer_sums<int32_t>(GetParam(), value_count);
+    check_integer_sums<int64_t>(GetParam(), value_count);
+  }
+}
+
 // The bytes that each partition sends in one all-reduce, ascending, in units of the vector's size.
 std::vector<double> measure_sent_vectors(uint32_t partition_count, size_t value_count) {
   std::vector<double> sent_vectors(partition_count);

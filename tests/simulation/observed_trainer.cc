@@ -20,6 +20,11 @@ class EvaluationDelayingTransport final : public ForwardingTransport {
     ForwardingTransport::send_message(peer, lane, tag, std::move(message), traffic);
   }
 
+  // A network handler must not sleep.
+  void post_eager_receive(QueueId queue, ReceiveHandler handler) override {
+    post_receive(queue, std::move(handler));
+  }
+
  private:
   Process& process_;
 };

@@ -15,6 +15,9 @@ class ForwardingMesh : public PeerMesh {
   void post_receive(QueueId queue, ReceiveHandler handler) override {
     mesh_->post_receive(queue, std::move(handler));
   }
+  void post_eager_receive(QueueId queue, ReceiveHandler handler) override {
+    mesh_->post_eager_receive(queue, std::move(handler));
+  }
   void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
     mesh_->wait_for_receives(queue, is_done);
   }
@@ -22,6 +25,10 @@ class ForwardingMesh : public PeerMesh {
   uint32_t get_partition_count() const override { return mesh_->get_partition_count(); }
   void abort_transport() override { mesh_->abort_transport(); }
   TrafficCounts get_sent_byte_counts() const override { return mesh_->get_sent_byte_counts(); }
+  Instant get_time() const override { return mesh_->get_time(); }
+  PartitionId get_first_on_host(PartitionId partition) const override {
+    return mesh_->get_first_on_host(partition);
+  }
   MeshStatistics get_statistics() const override { return mesh_->get_statistics(); }
   bool is_waiting_for_messages() const override { return mesh_->is_waiting_for_messages(); }
   std::vector<PartitionId> get_unreachable_peers(Duration timeout) const override {
