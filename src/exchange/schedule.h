@@ -12,17 +12,19 @@
 #include <cstdint>
 
 #include "common/arithmetic.h"
+#include "common/exchange_scheme.h"
 #include "common/ids.h"
 #include "common/job_config.h"
 #include "exchange/phase_set.h"
 
 namespace halograph {
 
-// A smaller bound mixes too few ages to damp the optimizer's oscillation (journal/staleness-schedule.md).
-constexpr int64_t kMinStaleBound = 4;
-
-// Whether the job has stale passes at all.
-inline bool has_stale_schedule(const JobConfig& config) { return config.staleness >= kMinStaleBound; }
+// Whether the job has passes with the background refresh at all.
+inline bool has_stale_schedule(const JobConfig& config) {
+  const ExchangeScheme scheme = select_exchange_scheme(config);
+  return scheme == ExchangeScheme::kBackground ||
+         (scheme == ExchangeScheme::kGuarded && config.staleness >= kMinStaleBound);
+}
 
 inline uint32_t get_phase_count(const JobConfig& config) {
   return has_stale_schedule(config) ? config.staleness : 1;

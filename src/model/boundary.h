@@ -29,6 +29,13 @@ constexpr int kPairPoint = -1;
 
 constexpr uint32_t kNoSlot = UINT32_MAX;
 
+// What a round's rows are, which determines how large an error the corrected exchange may give them.
+enum class RowContent : uint8_t {
+  kEmbeddings,
+  kGradients,    // The pass is linear in them.
+  kExactValues,  // such as maxima, which the reader compares for equality
+};
+
 // The rows of one point in one direction. Neighbor i has the slots from offsets[i] to offsets[i + 1].
 struct FreshRound {
   int point = 0;
@@ -36,13 +43,18 @@ struct FreshRound {
   uint32_t width = 0;
   std::span<const uint32_t> sent_offsets;
   std::span<const uint32_t> received_offsets;
+  RowContent content = has_gradients ? RowContent::kGradients : RowContent::kEmbeddings;
 };
 
 // Rows that arrive within the pass that computes them. A round calls the methods in this order. Those that
 // take slots have one fp32 row per slot, skip kNoSlot, and run concurrently for different slots.
+// Every sent slot is written, and all training passes have the same rounds with the same slots.
 class FreshBoundary {
  public:
   virtual ~FreshBoundary() = default;
+
+  // If false, read_rows gives unbiased estimates of the written rows, which a repeated round would change.
+  virtual bool has_exact_rows() const { return true; }
 
   virtual void start_round(const FreshRound& round) = 0;
   virtual void write_rows(std::span<const uint32_t> slots, const MatrixView& rows) = 0;

@@ -21,6 +21,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/exchange_scheme.h"
 #include "training/step_signals.h"
 
 namespace halograph {
@@ -44,7 +45,9 @@ inline bool has_stopping_rule(const JobConfig& config) {
   return config.early_stopping_evaluations > 0 || config.target_metric != 0;
 }
 
-inline bool is_guard_enabled(const JobConfig& config) { return config.guard && config.staleness > 0; }
+inline bool is_guard_enabled(const JobConfig& config) {
+  return select_exchange_scheme(config) == ExchangeScheme::kGuarded;
+}
 
 // A job that sets the length of its synchronous start asks for stale rows after it.
 inline bool may_stay_synchronous(const JobConfig& config) {
