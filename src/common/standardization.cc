@@ -26,6 +26,9 @@ json format_scalings(std::span<const ColumnScaling> scalings) {
   json entries = json::array();
   for (const ColumnScaling& scaling : scalings) {
     entries.push_back({scaling.begin, scaling.end, scaling.offset, scaling.scale});
+    if (scaling.limit) {
+      entries.back().push_back(*scaling.limit);
+    }
   }
   return entries;
 }
@@ -37,16 +40,19 @@ std::vector<ColumnScaling> parse_scalings(const json& object, const char* key, u
   std::vector<ColumnScaling> scalings;
   for (const json& entry : object.at(key)) {
     const uint32_t first_column = scalings.empty() ? 0 : scalings.back().end;
-    const bool has_types = entry.is_array() && entry.size() == 4 && entry[0].is_number_unsigned() &&
-                           entry[1].is_number_unsigned() && entry[2].is_number() && entry[3].is_number();
+    const bool has_types = entry.is_array() && (entry.size() == 4 || entry.size() == 5) &&
+                           entry[0].is_number_unsigned() && entry[1].is_number_unsigned() &&
+                           std::ranges::all_of(entry, &json::is_number);
     if (!has_types || entry[0] < first_column || entry[0] >= entry[1] || entry[1] > column_count ||
-        entry[3] <= 0) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "entry {} of the standardization's {} is invalid; expected [begin, end, offset, scale] "
-                  "with {} <= begin < end <= {} and a positive scale",
-                  scalings.size(), key, first_column, column_count);
+        entry[3] <= 0 || entry.back() <= 0) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "entry {} of the standardization's {} is invalid; expected [begin, end, offset, scale] "
+          "with {} <= begin < end <= {} and a positive scale, optionally followed by a positive limit",
+          scalings.size(), key, first_column, column_count);
     }
-    scalings.push_back({entry[0], entry[1], entry[2], entry[3]});
+    scalings.push_back({entry[0], entry[1], entry[2], entry[3],
+                        entry.size() == 5 ? std::optional(entry[4].get<double>()) : std::nullopt});
   }
   return scalings;
 }
@@ -57,6 +63,14 @@ void standardize_rows(std::span<const ColumnScaling> scalings, size_t column_cou
   map_columns(scalings, column_count, values, [](double value, const ColumnScaling& scaling) {
     return (value - scaling.offset) / scaling.scale;
   });
+}
+
+void clip_rows(std::span<const ColumnScaling> scalings, size_t column_count, std::span<float> values) {
+  if (std::ranges::any_of(scalings, [](const ColumnScaling& scaling) { return scaling.limit.has_value(); })) {
+    map_columns(scalings, column_count, values, [](double value, const ColumnScaling& scaling) {
+      return scaling.limit ? std::clamp(value, -*scaling.limit, *scaling.limit) : value;
+    });
+  }
 }
 
 void restore_units(std::span<const ColumnScaling> scalings, size_t column_count, std::span<float> values) {

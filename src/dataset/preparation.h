@@ -36,6 +36,8 @@ struct EndpointColumns {
   std::array<std::string, 2> names;
   // The flags selected a destination that precedes the source.
   bool is_reversed = false;
+  // The names may denote two kinds of nodes, and were accepted because no integer ID was in both columns.
+  bool has_disjoint_ids = false;
 
   bool operator==(const EndpointColumns&) const = default;
 };
@@ -56,6 +58,8 @@ struct Preparation {
   // For link prediction, the name of the edge table's column of labels. It is empty if a column had a default
   // name of labels but was not read as such, and absent without either column or up to 0.4.0.
   std::optional<std::string> link_label_column;
+  // --allow-label-copies accepted a feature or an edge weight that is a copy of the labels.
+  bool has_label_copies = false;
   // The value of --missing-label; empty without that flag, and up to 0.4.0.
   std::string missing_label;
   // --undirected may have been given although is_symmetric and has_unequal_reverse_edges are false.

@@ -76,6 +76,8 @@ struct TableOptions {
   bool ignores_names_after_numbers = false;
   bool has_comments = true;
   bool has_text_ids = false;
+  // Equal integers in the two endpoint columns are one node, whatever the columns' names.
+  bool has_shared_ids = false;
   bool has_text_labels = false;
   bool allows_similar_categories = false;
   bool skips_unknown_edges = false;
@@ -138,6 +140,8 @@ struct ImportFindings {
   bool has_distinct_node_ids = false;
   // Whether the features are a table's remaining columns, as opposed to an array or the user's selection.
   bool has_default_feature_columns = false;
+  // As in Preparation.
+  bool has_label_copies = false;
   // Whether features.npy holds degrees, because the input has no features.
   bool has_generated_features = false;
   // As in DatasetInfo.

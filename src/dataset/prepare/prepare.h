@@ -12,6 +12,7 @@
 #include "common/task.h"
 #include "dataset/dataset.h"
 #include "dataset/import/import.h"
+#include "dataset/input/scaling_options.h"
 #include "dataset/progress.h"
 
 namespace halograph {
@@ -22,6 +23,8 @@ struct PrepareOptions {
   ImportOptions import_options;
   // Must be absent, an empty directory, or a dataset. An earlier dataset is replaced only on success.
   std::filesystem::path output_directory;
+  // Whether that earlier dataset may have other contents. Otherwise a difference throws kConflict.
+  bool overwrites = false;
   // If absent, it is inferred from the labels, and ambiguous labels are an error.
   std::optional<Task> task;
   // If not 0, the dataset has exactly this many outputs, as a model trained elsewhere needs. Requires `task`.
@@ -56,6 +59,12 @@ struct PrepareOptions {
   bool draws_split = true;
   // As in a model's Preparation.
   ValueRules rules;
+  ScalingOptions scaling;
+  // Accepts a feature or an edge weight that is a copy of the labels.
+  bool allows_label_copies = false;
+  // Draws the negatives of a bipartite graph among all nodes, as releases up to 0.4.1 did, so that their runs
+  // can continue.
+  bool ignores_node_sides = false;
   // Repeats what releases up to 0.4.0 computed from the order of the edges, so that their runs can continue:
   // the directions of undirected links, unless those reveal the labels, the negatives that occur in two
   // splits, and the rounding in the statistics of edge features.
