@@ -75,6 +75,11 @@ void validate_program_spec(const ModelSpec& spec) {
   if (program.get_input_width(Opcode::kEdgeFeatures) > 0 && !config.edge_features) {
     throw_error(ErrorCode::kInvalidArgument, "the captured model reads edge_attr, but edge_features is off");
   }
+  for (const Opcode opcode : {Opcode::kSeries, Opcode::kSeriesMask, Opcode::kTimeFeatures}) {
+    if (program.get_input_width(opcode) > 0) {
+      throw_error(ErrorCode::kInvalidArgument, "the captured model reads a series, but the dataset has none");
+    }
+  }
   require_equal_counts("outputs", program.graph[program.evaluation.scores].width,
                        get_node_output_width(spec));
   require_equal_counts("labels per node", program.get_input_width(Opcode::kLabels),

@@ -53,7 +53,7 @@ Requirement find_requirement(const ValueGraph& graph, ValueId id, std::span<cons
   }
   // Such rows carry masks anyway, so the dropout of a self-loop's message does not separate it from the
   // others.
-  if (get_access(value) == Access::kScatter ||
+  if (get_access(value) == Access::kScatter || get_access(value) == Access::kInput ||
       (has_edge_masks && !is_activation(graph, value, requirements))) {
     return {.value = id, .has_edge_masks = has_edge_masks};
   }

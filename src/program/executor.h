@@ -22,8 +22,9 @@ class Executor {
   // Throws as validate_self_loops does.
   Executor(const CompiledProgram& program, PartitionGraph graph, bool has_training, ThreadPool& pool);
 
-  // The memory of a global value, or of an input or output of `schedule`. The caller writes the node inputs
-  // before the set-up, and the tensors before each pass. A pass overwrites the outputs of the preceding one.
+  // The memory of a global value, or of an input or output of `schedule`. The caller writes the features
+  // before the set-up. Every other input keeps its memory, which is that in setup_schedule, and the caller
+  // may change its owned rows before any pass. A pass overwrites the outputs of the preceding one.
   MatrixView get_rows(const Schedule& schedule, ValueId id) const;
 
   void run_schedule(const Schedule& schedule, uint64_t dropout_seed, const RunCollective& run_collective);

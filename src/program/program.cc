@@ -128,7 +128,7 @@ class ProgramReader {
       refuse_program("has an invalid domain, width, input or attribute in value {}: {:.200}", ids_.size(),
                      entry.dump());
     }
-    if (opcode == Opcode::kFeatures || opcode == Opcode::kLabels || opcode == Opcode::kEdgeFeatures) {
+    if (value.inputs.empty() && opcode != Opcode::kTensor && opcode != Opcode::kConstant) {
       // A job compares one width of each input with its dataset.
       if (const uint32_t width = input_widths_.try_emplace(*opcode, value.width).first->second;
           width != value.width) {

@@ -190,7 +190,8 @@ std::vector<ValueId> list_precomputed_values(const ValueGraph& graph, std::span<
   while (!pending_ids.empty()) {
     const ValueId id = pending_ids.extract(std::prev(pending_ids.end())).value();
     if (const Value& value = graph[id];
-        graph.is_static(id) && !is_edge_domain(value.domain) && !is_expansion(graph, value)) {
+        (get_access(value) == Access::kInput && value.domain == Domain::kNode) ||
+        (graph.is_static(id) && !is_edge_domain(value.domain) && !is_expansion(graph, value))) {
       ids.push_back(id);
     } else {
       pending_ids.insert(value.inputs.begin(), value.inputs.end());

@@ -45,7 +45,7 @@ struct Schedule {
   std::vector<uint32_t> buffers;
 };
 
-// The static values that the passes of `roots` read, and that the set-up therefore computes and keeps.
+// The node inputs and static values that the passes of `roots` read, and that the set-up therefore keeps.
 std::vector<ValueId> list_precomputed_values(const ValueGraph& graph, std::span<const ValueId> roots);
 
 // Computes `outputs`, except kNoValue, from the values of Access::kInput and from `precomputed_values`.

@@ -115,7 +115,12 @@ bool is_tensor(const ValueGraph& /*graph*/, const Value& value) {
 
 bool is_node_input(const ValueGraph& /*graph*/, const Value& value) {
   return has_counts(value, 0, 0) && value.domain == Domain::kNode &&
-         (value.opcode == Opcode::kFeatures || value.opcode == Opcode::kLabels || value.width == 1);
+         (value.width == 1 ||
+          (value.opcode != Opcode::kSampleWeights && value.opcode != Opcode::kTrainingShares));
+}
+
+bool is_global_input(const ValueGraph& /*graph*/, const Value& value) {
+  return has_counts(value, 0, 0) && value.domain == Domain::kGlobal;
 }
 
 bool is_edge_input(const ValueGraph& /*graph*/, const Value& value) {

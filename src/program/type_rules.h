@@ -19,6 +19,7 @@ bool is_elementwise(const ValueGraph& graph, const Value& value) {
 
 bool is_tensor(const ValueGraph& graph, const Value& value);
 bool is_node_input(const ValueGraph& graph, const Value& value);
+bool is_global_input(const ValueGraph& graph, const Value& value);
 bool is_edge_input(const ValueGraph& graph, const Value& value);
 bool is_constant(const ValueGraph& graph, const Value& value);
 bool is_broadcast(const ValueGraph& graph, const Value& value);

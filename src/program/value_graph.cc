@@ -15,10 +15,11 @@ ValueId ValueGraph::add_value(const Value& value) {
     throw_error(ErrorCode::kInvalidArgument, "the program needs more than {} values with its gradients",
                 kMaxValueCount);
   }
-  is_static_.push_back(value.opcode != Opcode::kTensor && value.opcode != Opcode::kDropout &&
-                       value.opcode != Opcode::kTaskLossGradient &&
-                       std::ranges::all_of(value.inputs, [&](ValueId input) { return is_static(input); }));
   using enum Opcode;
+  constexpr std::array kPassOpcodes = {kTensor,     kLabels,       kSampleWeights, kTrainingShares,  kSeries,
+                                       kSeriesMask, kTimeFeatures, kDropout,       kTaskLossGradient};
+  is_static_.push_back(std::ranges::count(kPassOpcodes, value.opcode) == 0 &&
+                       std::ranges::all_of(value.inputs, [&](ValueId input) { return is_static(input); }));
   constexpr std::array kPartialFunctions = {kDivide, kExp,      kLog,        kSqrt,
                                             kPower,  kMaxEdges, kSingleLoop, kSelect};
   may_be_non_finite_.push_back(

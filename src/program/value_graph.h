@@ -32,6 +32,9 @@ enum class Opcode : uint8_t {
   kLabels,
   kSampleWeights,
   kTrainingShares,
+  kSeries,
+  kSeriesMask,
+  kTimeFeatures,
   kEdgeFeatures,
   kEdgeWeights,
   kConstant,
@@ -111,7 +114,8 @@ class ValueGraph {
   const Value& operator[](ValueId id) const { return values_[id]; }
   ValueId get_value_count() const { return values_.size(); }
 
-  // Whether the value is the same in every pass, because it depends on no tensor and no dropout.
+  // Whether the value is the same in every pass, because it depends only on constants, the graph and its
+  // features. The caller may replace every other input before a pass.
   bool is_static(ValueId id) const { return is_static_[id]; }
 
   // Whether it may be infinite or NaN in a row that the model does not use, as an inverse degree is. The
