@@ -1,8 +1,8 @@
-// Sums over all partitions.
+// Sums and other reductions over all partitions.
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
+#include <functional>
 #include <span>
 
 #include "net/transport.h"
@@ -17,9 +17,29 @@ constexpr size_t kMaxReductionGroupSize = 16;
 // in the same order.
 void all_reduce(Transport& transport, std::span<float> values, TrafficClass traffic);
 void all_reduce(Transport& transport, std::span<double> values, TrafficClass traffic);
-// The same for integers, whose sums wrap around.
-void all_reduce(Transport& transport, std::span<int32_t> values, TrafficClass traffic);
-void all_reduce(Transport& transport, std::span<int64_t> values, TrafficClass traffic);
+
+// An element-wise reduction whose results may be smaller than its partial values. The arguments of its
+// functions have equally many elements, and the alignment of those elements up to 8 bytes.
+struct ReductionOperator {
+  size_t partial_bytes = 0;  // per element
+  size_t result_bytes = 0;
+  // Adds `terms` to `partials`.
+  std::function<void(ByteView terms, std::span<char> partials)> merge_partials;
+  // Converts partial values that include every partition.
+  std::function<void(ByteView partials, std::span<char> results)> finish_partials;
+};
+
+// The messages of a reduction. Only max_group_size affects the order of merges.
+struct ReductionShape {
+  size_t max_group_size = kMaxReductionGroupSize;
+  // The size at which a message's bytes take about as long as its fixed cost.
+  size_t min_slice_bytes = size_t{8} << 10;
+};
+
+// Gives every partition the same `results`, and overwrites `partials`. The two may be the same memory if
+// their elements have the same size.
+void all_reduce(Transport& transport, const ReductionOperator& reduction, std::span<char> partials,
+                std::span<char> results, TrafficClass traffic, ReductionShape shape = {});
 
 // The tag of the messages of these functions.
 constexpr uint8_t kAllReduceTag = 0;

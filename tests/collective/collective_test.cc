@@ -44,30 +44,44 @@ TEST_P(CollectiveTest, AllReduceGivesEveryPartitionTheSameAccurateSums) {
   }
 }
 
-template <typename T>
-void check_integer_sums(uint32_t partition_count, size_t value_count) {
-  std::vector<T> expected(value_count);
-  for (size_t index = 0; index < value_count; ++index) {
-    uint64_t sum = 0;
-    for (PartitionId partition = 0; partition < partition_count; ++partition) {
-      sum += hash_keys(2, partition, index);
+// Sums 64-bit integers, and keeps the upper half of each sum.
+ReductionOperator make_narrowing_sum() {
+  const auto add_terms = [](ByteView terms, std::span<char> partials) {
+    for (size_t index = 0; index < terms.size() / sizeof(uint64_t); ++index) {
+      reinterpret_cast<uint64_t*>(partials.data())[index] +=
+          reinterpret_cast<const uint64_t*>(terms.data())[index];
     }
-    expected[index] = static_cast<T>(sum);
-  }
-  run_partitions_in_memory(partition_count, [&](Transport& transport) {
-    std::vector<T> values(value_count);
-    for (size_t index = 0; index < value_count; ++index) {
-      values[index] = static_cast<T>(hash_keys(2, transport.get_partition(), index));
+  };
+  const auto narrow_sums = [](ByteView partials, std::span<char> results) {
+    for (size_t index = 0; index < results.size() / sizeof(uint32_t); ++index) {
+      reinterpret_cast<uint32_t*>(results.data())[index] =
+          reinterpret_cast<const uint64_t*>(partials.data())[index] >> 32;
     }
-    all_reduce(transport, values, TrafficClass::kAllReduce);
-    EXPECT_EQ(values, expected);
-  });
+  };
+  return {sizeof(uint64_t), sizeof(uint32_t), add_terms, narrow_sums};
 }
 
-TEST_P(CollectiveTest, AllReduceSumsIntegersExactlyAndWrapsAround) {
+TEST_P(CollectiveTest, AllReduceMergesEveryTermOnceAndFinishesCompleteSumsInEveryShape) {
   for (const size_t value_count : {0, 3, 5'301}) {
-    check_integer_sums<int32_t>(GetParam(), value_count);
-    check_integer_sums<int64_t>(GetParam(), value_count);
+    std::vector<uint32_t> expected(value_count);
+    for (size_t index = 0; index < value_count; ++index) {
+      uint64_t sum = 0;
+      for (PartitionId partition = 0; partition < GetParam(); ++partition) {
+        sum += hash_keys(2, partition, index);
+      }
+      expected[index] = sum >> 32;
+    }
+    run_partitions_in_memory(GetParam(), [&](Transport& transport) {
+      for (const ReductionShape shape : {ReductionShape{}, {2, 1}, {7, 100'000}}) {
+        Bytes partials;
+        for (size_t index = 0; index < value_count; ++index) {
+          ByteWriter(partials).write_value<uint64_t>(hash_keys(2, transport.get_partition(), index));
+        }
+        Bytes results(value_count * sizeof(uint32_t), 0);
+        all_reduce(transport, make_narrowing_sum(), partials, results, TrafficClass::kAllReduce, shape);
+        EXPECT_TRUE(results == view_bytes(expected));
+      }
+    });
   }
 }
 
