@@ -37,6 +37,8 @@ struct PairData {
   LargeVector<uint32_t> destinations;
   LargeVector<float> features;  // [pair_count, pair_feature_count]
   NodeTargets targets;
+  // In a ShardData whose links all join two disjoint sets of nodes, the set of each GlobalNodeId.
+  std::vector<bool> node_sides;
 };
 
 inline float get_sample_weight(const std::vector<float>& sample_weights, size_t row) {
