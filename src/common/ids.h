@@ -16,6 +16,8 @@ using LocalRowId = uint32_t;
 using EdgeIndex = uint64_t;
 using ShardId = uint32_t;
 using PartitionId = uint32_t;
+// A set of shards with its own halo, caches and model. A partition is the blocks that one worker runs.
+using BlockId = uint32_t;
 // The number of optimizer updates in the weights.
 using Step = int64_t;
 // Raised at every start, recovery and rebalance of a job.

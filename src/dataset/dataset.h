@@ -73,6 +73,9 @@ inline bool has_reverse_edges(const DatasetInfo& info) {
 struct PartitionMap {
   uint32_t partition_count = 0;
   std::vector<PartitionId> shard_partitions;
+  // Both are empty if each partition is the block of its own number. See partition/block_map.h.
+  std::vector<BlockId> shard_blocks = {};
+  std::vector<PartitionId> block_partitions = {};
 
   bool operator==(const PartitionMap&) const = default;
 };
