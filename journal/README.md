@@ -172,6 +172,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [one-host-speed](one-host-speed.md) | Where the CPU time and memory went on one host, with bf16. | **Superseded** by [fp32-tuning](fp32-tuning.md) and [cost-beyond-bytes](cost-beyond-bytes.md) |
 | [real-machines](real-machines.md) | The first runs on 64 and 920 machines: the slowest machine sets the step time. | **Superseded** by [modes-on-machines](modes-on-machines.md) and [hundreds-of-machines](hundreds-of-machines.md) |
 | [time-breakdown](time-breakdown.md) | Each phase of the main job on 64 machines, beside the hardware's limit, with its long tail. | Current |
+| [main-job-tables](main-job-tables.md) | The same table for release 0.4.1, and after each large change since. | Current |
 | [correctness-costs](correctness-costs.md) | The fixes of 0.4.1 cost the main job 3% of its time, within the noise, and a save nothing measurable. | Current |
 | [hundreds-of-machines](hundreds-of-machines.md) | Three of three jobs finished on 300 machines, hardly faster than on 64. | Current |
 | [full-size-run](full-size-run.md) | 300 million nodes on 100 machines, with 0.2.0. | Current, except for the times of saves and recoveries; see [striped-checkpoints](striped-checkpoints.md) |
