@@ -22,6 +22,9 @@ struct NodeOutputs {
   bool include_embeddings = false;  // Set by the caller.
   LargeVector<float> scores;        // [owned_count, output_count]: logits or regression values
   LargeVector<float> embeddings;    // [owned_count, hidden]: the last hidden layer
+  // In a forecasting job, `scores` is [sensor, time, horizon, channel], and this is each
+  // Sensor::input_column.
+  LargeVector<InputPairId> sensor_columns;
 };
 
 // Results are a function of the arguments, the graph, the thread count and the instruction set.

@@ -10,6 +10,7 @@
 
 #include "common/bytes.h"
 #include "common/job_config.h"
+#include "common/series.h"
 #include "common/standardization.h"
 #include "common/task.h"
 
@@ -46,6 +47,9 @@ struct ModelSpec {
   uint64_t validation_count = 0;
   // If present, `task`, `output_count` and the splits describe pairs instead of nodes.
   std::optional<PairSpec> pairs;
+  // If present, the outputs are [horizon, channel], and standardization.targets has the channels; see
+  // forecast_spec.h.
+  std::optional<SeriesInfo> series;
   // Null for a model that consists of Layers; see program_spec.h.
   std::shared_ptr<const program::CompiledProgram> program;
   bool recomputes_activations = false;  // see enable_recomputation

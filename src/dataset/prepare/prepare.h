@@ -14,6 +14,7 @@
 #include "dataset/import/import.h"
 #include "dataset/input/scaling_options.h"
 #include "dataset/progress.h"
+#include "dataset/series/series_options.h"
 
 namespace halograph {
 
@@ -21,6 +22,7 @@ struct PrepareOptions {
   // A file or directory in any format of docs/guide/importing.md, or a dataset to derive the output from.
   std::filesystem::path input_path;
   ImportOptions import_options;
+  SeriesOptions series;
   // Must be absent, an empty directory, or a dataset. An earlier dataset is replaced only on success.
   std::filesystem::path output_directory;
   // Whether that earlier dataset may have other contents. Otherwise a difference throws kConflict.
