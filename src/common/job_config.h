@@ -59,7 +59,7 @@ struct JobConfig {
   int64_t batch_size = 0;  // 0 is automatic
   std::string time_features;
   int64_t evaluation_windows = 0;  // 0 is automatic
-  std::string forecast_times = "last";
+  std::string forecast_times;
 
   std::string exchange = "auto";
   double row_tolerance = 0.03;
