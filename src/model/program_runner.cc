@@ -1,0 +1,124 @@
+#include "model/program_runner.h"
+
+#include <algorithm>
+#include <set>
+
+#include "model/architecture.h"
+#include "model/index_inputs.h"
+#include "program/operators.h"
+
+namespace halograph {
+namespace {
+
+using program::kNoValue;
+using program::Opcode;
+using program::ValueId;
+
+program::PartitionGraph take_partition_graph(const ModelSpec& spec, LocalGraph& graph) {
+  validate_index_inputs(spec, graph);
+  if (!uses_edge_weights(spec)) {
+    graph.edge_weights = LargeVector<float>();
+  } else if (graph.edge_weights.empty()) {
+    graph.edge_weights.assign(graph.edge_sources.size(), 1);  // See Preparation::has_unit_weights.
+  }
+  return {graph.halo_count,
+          std::move(graph.input_node_ids),
+          {std::move(graph.edge_offsets), std::move(graph.edge_sources), std::move(graph.edge_weights)},
+          uses_edge_features(spec) ? spec.edge_feature_count : 0,
+          std::move(graph.edge_features)};
+}
+
+template <typename Exchange>
+void sum_global_value(const program::Value& value, const MatrixView& row, Exchange& exchange) {
+  std::vector<double> sums(row.get_row(0), row.get_row(0) + value.width);
+  exchange.sum_over_partitions(sums);
+  std::ranges::transform(sums, row.get_row(0), [](double sum) { return static_cast<float>(sum); });
+}
+
+}  // namespace
+
+ProgramRunner::ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange,
+                             ThreadPool& pool)
+    : spec_(spec),
+      program_(*spec.program),
+      layouts_(get_encoder_layouts(spec)),
+      owns_first_node_(std::ranges::count(std::span(graph.input_node_ids).first(graph.owned_count), 0) > 0),
+      scheduler_(spec, graph.owned_count, pool),
+      exchange_(graph, scheduler_),
+      loss_masks_(exchange_.make_full_masks()),
+      executor_(program_, take_partition_graph(spec, graph), spec.config.steps != 0, pool) {
+  for (const ValueId id : program_.list_used_values(spec.config.steps != 0)) {
+    if (const program::Value& value = program_.graph[id]; get_access(value) == program::Access::kInput) {
+      inputs_.push_back(id);
+      if (value.domain == program::Domain::kNode) {
+        load_node_input(id, graph);
+      }
+    }
+  }
+  graph.release_features();
+  executor_.run_schedule(program_.setup_schedule, 0, [&](const program::Value& value, const MatrixView& rows) {
+    value.opcode == Opcode::kSumPartitions ? sum_global_value(value, rows, exchange)
+                                           : exchange_.exchange_static_rows(value, rows, exchange);
+  });
+}
+
+void ProgramRunner::load_node_input(ValueId id, const LocalGraph& graph) {
+  const program::Value& input = program_.graph[id];
+  const MatrixView rows = executor_.get_rows(program_.setup_schedule, id);
+  scheduler_.run_tiles({0, graph.owned_count}, [&](const Tile& tile) {
+    const RowRange range = tile.get_rows();
+    fill_with_zeros(rows.get_rows(range));
+    for (LocalRowId row = range.begin; input.opcode == Opcode::kFeatures && row < range.end; ++row) {
+      std::copy_n(graph.get_features(row).begin(), input.width, rows.get_row(row));
+    }
+  });
+}
+
+std::optional<MatrixView> ProgramRunner::find_input(Opcode opcode) const {
+  const auto id = std::ranges::find(inputs_, opcode, [&](ValueId input) { return program_.graph[input].opcode; });
+  return id == inputs_.end() ? std::nullopt : std::optional(executor_.get_rows(program_.setup_schedule, *id));
+}
+
+void ProgramRunner::load_weights(std::span<const float> weights) {
+  for (const ValueId id : inputs_) {
+    if (const program::Value& value = program_.graph[id]; value.opcode == Opcode::kTensor) {
+      const TensorLayout& layout = layouts_[value.get_integer(0)];
+      std::copy_n(&weights[layout.offset], layout.element_count,
+                  executor_.get_rows(program_.setup_schedule, id).get_row(0));
+    }
+  }
+}
+
+void ProgramRunner::run_pass(const program::Schedule& schedule, uint64_t dropout_seed, const Boundary& boundary,
+                             const ApplyLoss& apply_loss) {
+  std::set<const program::Value*> exchanged_values;
+  executor_.run_schedule(schedule, dropout_seed, [&](const program::Value& value, const MatrixView& rows) {
+    if (value.opcode == Opcode::kTaskLossGradient) {
+      apply_loss(rows);
+    } else if (value.opcode == Opcode::kSumPartitions) {
+      sum_global_value(value, rows, boundary.fresh);
+    } else if (boundary.stale != nullptr && !exchanged_values.insert(&value).second) {
+      exchange_.read_cached_rows(static_cast<int>(value.get_integer(0)), rows, *boundary.stale,
+                                 spec_.config.hidden);
+    } else if (boundary.stale != nullptr) {
+      exchange_.exchange_cached_rows(value, rows, *boundary.stale, spec_.config.hidden);
+    } else {
+      exchange_.exchange_fresh_rows(value, rows, boundary.fresh);
+    }
+  });
+}
+
+void ProgramRunner::visit_gradients(
+    const std::function<void(size_t, std::span<const float>, bool)>& visit_tensor) const {
+  for (size_t index = 0; index < layouts_.size(); ++index) {
+    // Every partition has the same update, and the sum over them must be exact; see program_optimizer.h.
+    const ValueId update = owns_first_node_ ? program_.tensors[index].update : kNoValue;
+    if (const ValueId id = update != kNoValue ? update : program_.gradients[index]; id != kNoValue) {
+      visit_tensor(layouts_[index].offset,
+                   {get_output(program_.training_schedule, id).get_row(0), layouts_[index].element_count},
+                   update != kNoValue);
+    }
+  }
+}
+
+}  // namespace halograph

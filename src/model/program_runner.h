@@ -1,0 +1,60 @@
+// Runs the passes of a model's program on one partition, with its weights and its exchanges.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "model/program_exchange.h"
+#include "program/executor.h"
+
+namespace halograph {
+
+class ProgramRunner {
+ public:
+  // Replaces the owned rows of the scores with the gradient of the built-in loss.
+  using ApplyLoss = std::function<void(const MatrixView& scores)>;
+
+  // A collective call. Takes the edges, node IDs, neighbors and features of `graph`, and runs the set-up. The
+  // other node inputs are then 0. `spec` and `pool` must outlive the runner.
+  ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool);
+
+  TileScheduler& get_scheduler() { return scheduler_; }
+  const RowMasks& get_loss_masks() const { return loss_masks_; }
+
+  // The memory of an input, whose owned rows the caller may change before any pass. Absent if no pass of the
+  // job reads it.
+  std::optional<MatrixView> find_input(program::Opcode opcode) const;
+
+  // An output of the last pass, which had `schedule`.
+  MatrixView get_output(const program::Schedule& schedule, program::ValueId id) const {
+    return executor_.get_rows(schedule, id);
+  }
+
+  // Later passes use these weights.
+  void load_weights(std::span<const float> weights);
+
+  // A collective call. Only a training pass without a captured loss calls `apply_loss`.
+  void run_pass(const program::Schedule& schedule, uint64_t dropout_seed, const Boundary& boundary,
+                const ApplyLoss& apply_loss = {});
+
+  // Calls visit_tensor(offset in the weights, values, is_update) for each tensor for which the last training
+  // pass has given this partition a share of the gradient or, for a buffer, of its next value.
+  void visit_gradients(const std::function<void(size_t, std::span<const float>, bool)>& visit_tensor) const;
+
+ private:
+  void load_node_input(program::ValueId id, const LocalGraph& graph);
+
+  const ModelSpec& spec_;
+  const program::CompiledProgram& program_;
+  std::vector<TensorLayout> layouts_;
+  bool owns_first_node_;
+  TileScheduler scheduler_;
+  ProgramExchange exchange_;
+  RowMasks loss_masks_;
+  program::Executor executor_;
+  std::vector<program::ValueId> inputs_;
+};
+
+}  // namespace halograph
