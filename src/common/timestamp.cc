@@ -71,7 +71,8 @@ int64_t read_time_of_day(TimeScanner& scanner) {
     return seconds * kMicrosecondsPerSecond;
   }
   seconds += scanner.read_number(2, 2, 59);
-  return seconds * kMicrosecondsPerSecond + (scanner.accept_character(".,") != 0 ? scanner.read_fraction() : 0);
+  return seconds * kMicrosecondsPerSecond +
+         (scanner.accept_character(".,") != 0 ? scanner.read_fraction() : 0);
 }
 
 // In microseconds.
@@ -109,7 +110,8 @@ std::optional<ParsedTime> parse_date_time(std::string_view text) {
     const std::optional<int64_t> offset = read_utc_offset(scanner);
     time = {time.timestamp - offset.value_or(0), offset.has_value()};
   }
-  return scanner.is_complete() && date.ok() && time.timestamp >= kMinTimestamp && time.timestamp <= kMaxTimestamp
+  return scanner.is_complete() && date.ok() && time.timestamp >= kMinTimestamp &&
+                 time.timestamp <= kMaxTimestamp
              ? std::optional(time)
              : std::nullopt;
 }

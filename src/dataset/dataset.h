@@ -15,6 +15,7 @@
 #include "common/ids.h"
 #include "common/large_vector.h"
 #include "common/parallel.h"
+#include "common/series.h"
 #include "common/standardization.h"
 #include "common/task.h"
 #include "dataset/feature_names.h"
@@ -36,6 +37,9 @@ struct DatasetInfo {
   bool is_link_prediction = false;
   // Whether the training split of link prediction has negative pairs.
   bool has_training_negatives = false;
+  // If present, the task is kRegression with one output per channel. The count of a split is that of the
+  // sensors, or 0 if its period is empty. feature_count may then be 0.
+  std::optional<SeriesInfo> series;
   Task task = Task::kMulticlass;
   // Classes, labels or regression targets per node.
   uint32_t output_count = 0;
@@ -89,10 +93,12 @@ struct ShardData {
   LargeVector<float> edge_weights;          // [edge_count], or empty
   LargeVector<float> edge_features;         // [edge_count, edge_feature_count]
   LargeVector<float> features;              // [node_count, feature_count]
-  // In a dataset with pairs, only `splits` is filled, with kNone.
+  // In a dataset with pairs or a series, only `splits` is filled, with kNone.
   NodeTargets targets;
   // The pairs whose destination is in `shards`, in ascending order of destination, source and InputPairId.
   PairData pairs;
+  // For a dataset with a series, the caller of read_shards adds a result of Dataset::open_series.
+  std::shared_ptr<SeriesReader> series;
 };
 
 // Thread-safe. Every method verifies the checksums of what it reads and throws kCorruption on a mismatch,
@@ -121,6 +127,9 @@ class Dataset {
 
   // Reads the same ranges as read_shards into the page cache or the cache directory, and keeps nothing.
   virtual void prefetch_shards(std::span<const ShardId> /*shards*/, ThreadPool& /*pool*/) const {}
+
+  // Returns null for a dataset without a series. The dataset must outlive the reader, whose calls block.
+  virtual std::unique_ptr<SeriesReader> open_series(std::span<const ShardId> /*shards*/) const { return {}; }
 
   virtual uint64_t count_shard_pairs(ShardId /*shard*/) const { return 0; }
 

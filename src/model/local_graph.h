@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "common/ids.h"
 #include "common/large_vector.h"
+#include "common/series.h"
 #include "common/task.h"
 
 namespace halograph {
@@ -75,6 +77,7 @@ struct LocalGraph {
   NodeTargets targets;  // of the owned rows
   // With pairs, `targets` has only the splits: kTrain for each row on which the training loss depends.
   LocalPairs pairs;
+  std::shared_ptr<SeriesReader> series;  // of the owned rows, if the job forecasts
 
   std::vector<NeighborRows> neighbors;
 

@@ -29,7 +29,7 @@ class ProgramModel final : public Model {
                           ? graph.targets.sample_weights
                           : std::vector<float>()),
         runner_(spec_, graph, exchange, pool),
- scheduler_(runner_.get_scheduler()) {
+        scheduler_(runner_.get_scheduler()) {
     for (const LocalRowId row : training_rows_) {
       training_weight_ += get_sample_weight(loss_weights_, row);
     }

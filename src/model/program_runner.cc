@@ -56,10 +56,11 @@ ProgramRunner::ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExc
     }
   }
   graph.release_features();
-  executor_.run_schedule(program_.setup_schedule, 0, [&](const program::Value& value, const MatrixView& rows) {
-    value.opcode == Opcode::kSumPartitions ? sum_global_value(value, rows, exchange)
-                                           : exchange_.exchange_static_rows(value, rows, exchange);
-  });
+  executor_.run_schedule(
+      program_.setup_schedule, 0, [&](const program::Value& value, const MatrixView& rows) {
+        value.opcode == Opcode::kSumPartitions ? sum_global_value(value, rows, exchange)
+                                               : exchange_.exchange_static_rows(value, rows, exchange);
+      });
 }
 
 void ProgramRunner::load_node_input(ValueId id, const LocalGraph& graph) {
@@ -75,7 +76,8 @@ void ProgramRunner::load_node_input(ValueId id, const LocalGraph& graph) {
 }
 
 std::optional<MatrixView> ProgramRunner::find_input(Opcode opcode) const {
-  const auto id = std::ranges::find(inputs_, opcode, [&](ValueId input) { return program_.graph[input].opcode; });
+  const auto id =
+      std::ranges::find(inputs_, opcode, [&](ValueId input) { return program_.graph[input].opcode; });
   return id == inputs_.end() ? std::nullopt : std::optional(executor_.get_rows(program_.setup_schedule, *id));
 }
 
@@ -89,8 +91,8 @@ void ProgramRunner::load_weights(std::span<const float> weights) {
   }
 }
 
-void ProgramRunner::run_pass(const program::Schedule& schedule, uint64_t dropout_seed, const Boundary& boundary,
-                             const ApplyLoss& apply_loss) {
+void ProgramRunner::run_pass(const program::Schedule& schedule, uint64_t dropout_seed,
+                             const Boundary& boundary, const ApplyLoss& apply_loss) {
   std::set<const program::Value*> exchanged_values;
   executor_.run_schedule(schedule, dropout_seed, [&](const program::Value& value, const MatrixView& rows) {
     if (value.opcode == Opcode::kTaskLossGradient) {
