@@ -23,6 +23,13 @@ struct TimeRange {
   auto operator<=>(const TimeRange&) const = default;
 };
 
+// How the input gave its times. Results use the same notation.
+enum class TimeNotation : uint8_t {
+  kLocal,  // Dates without a UTC offset. A Timestamp is then that of the same clock reading in UTC.
+  kUtc,    // dates with one
+  kUnixSeconds,
+};
+
 struct SeriesInfo {
   Timestamp start_time = 0;
   int64_t interval_microseconds = 1;
@@ -32,9 +39,7 @@ struct SeriesInfo {
   int64_t test_begin = 0;
   uint32_t sensor_count = 0;
   uint32_t channel_count = 0;
-  // Whether the input's times had UTC offsets or were Unix seconds. Otherwise they are those of a local
-  // clock.
-  bool is_utc = false;
+  TimeNotation time_notation = TimeNotation::kLocal;
   // The value of --missing-reading.
   std::optional<float> missing_reading;
 

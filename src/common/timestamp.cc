@@ -95,8 +95,6 @@ std::optional<int64_t> read_utc_offset(TimeScanner& scanner) {
   return sign * minutes * 60 * kMicrosecondsPerSecond;
 }
 
-}  // namespace
-
 std::optional<ParsedTime> parse_date_time(std::string_view text) {
   TimeScanner scanner(text);
   const chrono::year year(scanner.read_number(4, 4, 9999));
@@ -108,7 +106,7 @@ std::optional<ParsedTime> parse_date_time(std::string_view text) {
   if (scanner.accept_character("Tt ") != 0) {
     time.timestamp += read_time_of_day(scanner);
     const std::optional<int64_t> offset = read_utc_offset(scanner);
-    time = {time.timestamp - offset.value_or(0), offset.has_value()};
+    time = {time.timestamp - offset.value_or(0), offset ? TimeNotation::kUtc : TimeNotation::kLocal};
   }
   return scanner.is_complete() && date.ok() && time.timestamp >= kMinTimestamp &&
                  time.timestamp <= kMaxTimestamp
@@ -116,8 +114,20 @@ std::optional<ParsedTime> parse_date_time(std::string_view text) {
              : std::nullopt;
 }
 
+}  // namespace
+
+std::optional<ParsedTime> parse_time(std::string_view text) {
+  double seconds = 0;
+  if (const auto [end, error] = std::from_chars(text.begin(), text.end(), seconds);
+      error != std::errc() || end != text.end()) {
+    return parse_date_time(text);
+  }
+  const std::optional<Timestamp> timestamp = convert_unix_seconds(seconds);
+  return timestamp ? std::optional(ParsedTime{*timestamp, TimeNotation::kUnixSeconds}) : std::nullopt;
+}
+
 std::optional<Timestamp> convert_unix_seconds(double seconds) {
-  if (!(seconds >= 1e-6 * kMinTimestamp && seconds < 1e-6 * kMaxTimestamp - 1)) {
+  if (!(std::abs(seconds) < 1e10)) {
     return std::nullopt;
   }
   const double whole_seconds = std::floor(seconds);
@@ -125,16 +135,26 @@ std::optional<Timestamp> convert_unix_seconds(double seconds) {
          std::llround((seconds - whole_seconds) * kMicrosecondsPerSecond);
 }
 
-std::string format_timestamp(Timestamp timestamp, bool is_utc) {
+std::string format_timestamp(Timestamp timestamp, TimeNotation notation) {
+  const auto format_fraction = [](int64_t microseconds) {
+    return microseconds == 0 ? "" : fmt::format(".{:06}", microseconds);
+  };
+  if (notation == TimeNotation::kUnixSeconds) {
+    return fmt::format("{}{}{}", timestamp < 0 ? "-" : "", std::abs(timestamp) / kMicrosecondsPerSecond,
+                       format_fraction(std::abs(timestamp) % kMicrosecondsPerSecond));
+  }
   const chrono::sys_time<chrono::microseconds> time{chrono::microseconds(timestamp)};
   const auto day = chrono::floor<chrono::days>(time);
   const chrono::year_month_day date(day);
   const chrono::hh_mm_ss clock(time - day);
-  const int64_t fraction = clock.subseconds().count();
   return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}{}{}", static_cast<int>(date.year()),
                      static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()),
                      clock.hours().count(), clock.minutes().count(), clock.seconds().count(),
-                     fraction == 0 ? "" : fmt::format(".{:06}", fraction), is_utc ? "Z" : "");
+                     format_fraction(clock.subseconds().count()), notation == TimeNotation::kUtc ? "Z" : "");
+}
+
+std::string format_time_index(int64_t time_index, const SeriesInfo& series) {
+  return format_timestamp(series.get_timestamp(time_index), series.time_notation);
 }
 
 std::string format_interval(int64_t microseconds) {
@@ -142,24 +162,17 @@ std::string format_interval(int64_t microseconds) {
 }
 
 int64_t parse_time_index(std::string_view setting, std::string_view text, const SeriesInfo& series) {
-  std::optional<Timestamp> timestamp;
-  if (const std::optional<ParsedTime> time = parse_date_time(text)) {
-    if (time->is_utc && !series.is_utc) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "{} has {:?} with a UTC offset, but the times of the series have none", setting, text);
-    }
-    timestamp = time->timestamp;
-  } else if (double seconds = 0;
-             !text.empty() && std::from_chars(text.begin(), text.end(), seconds).ptr == text.end()) {
-    timestamp = convert_unix_seconds(seconds);
+  const std::optional<ParsedTime> time = parse_time(text);
+  if (time && time->notation == TimeNotation::kUtc && series.time_notation == TimeNotation::kLocal) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} has {:?} with a UTC offset, but the times of the series have none", setting, text);
   }
-  if (!timestamp || (*timestamp - series.start_time) % series.interval_microseconds != 0) {
+  if (!time || (time->timestamp - series.start_time) % series.interval_microseconds != 0) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} has {:?}, expected the time of a step; the series starts at {} and has an interval of {}",
-                setting, text, format_timestamp(series.start_time, series.is_utc),
-                format_interval(series.interval_microseconds));
+                setting, text, format_time_index(0, series), format_interval(series.interval_microseconds));
   }
-  return (*timestamp - series.start_time) / series.interval_microseconds;
+  return (time->timestamp - series.start_time) / series.interval_microseconds;
 }
 
 }  // namespace halograph
