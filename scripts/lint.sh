@@ -18,11 +18,8 @@ check_cpp_format() {
   list_files '*.cc' '*.h' | xargs -0 clang-format-19 --dry-run -Werror
 }
 
-# The largest files start first, so that none of them runs alone at the end.
 run_clang_tidy() {
-  list_files '*.cc' | xargs -0 ls -S --zero |
-    xargs -0 -n 1 -P "${HALOGRAPH_BUILD_JOBS:-$(nproc)}" clang-tidy-22 -p build/release --quiet 2>&1 |
-    sed -E '/^[0-9]+ warnings? generated\.$/d'
+  list_files '*.cc' | xargs -0 "$python" scripts/run_clang_tidy.py --jobs "${HALOGRAPH_BUILD_JOBS:-$(nproc)}"
 }
 
 check_shell_scripts() {
