@@ -175,24 +175,47 @@ double estimate_program_seconds(const JobShape& job, const program::PassCost& co
          job.edges * estimate_row_seconds(cost.edge);
 }
 
+double count_program_multiply_adds(const JobShape& job, const program::PassCost& cost) {
+  return job.owned_rows * cost.owned_node.multiply_add_count +
+         job.received.all * cost.halo_node.multiply_add_count + job.edges * cost.edge.multiply_add_count;
+}
+
+// The multiply-adds of a step's dense products on the owned rows.
+double count_step_products(const JobShape& job) {
+  const double input_weights = std::min(job.weights, 2 * job.features * job.hidden);
+  const double output_weights =
+      std::min(job.weights - input_weights, static_cast<double>(job.model.output_weight_count));
+  // The loss skips the other nodes, and so can the last layer.
+  return job.owned_rows *
+         (3 * (job.weights - output_weights) - input_weights + job.training_share * 3 * output_weights);
+}
+
+// The last layer aggregates into training nodes only.
+double count_step_aggregations(const JobShape& job) {
+  return 2 * job.edges * job.hidden * std::max(job.points - 1 + job.training_share, 0.0);
+}
+
+double count_step_multiply_adds(const JobShape& job) {
+  return job.model.step_cost ? count_program_multiply_adds(job, *job.model.step_cost)
+                             : count_step_products(job) + count_step_aggregations(job);
+}
+
+double count_evaluation_multiply_adds(const JobShape& job) {
+  return job.spec.program ? count_program_multiply_adds(job, job.model.evaluation_cost)
+                          : job.owned_rows * job.weights + job.edges * job.hidden * job.points;
+}
+
 double estimate_core_seconds(const JobShape& job) {
   if (job.model.step_cost) {
     return estimate_program_seconds(job, *job.model.step_cost);
   }
-  const double input_weights = std::min(job.weights, 2 * job.features * job.hidden);
   const double halo_products =
       job.points * job.hidden * job.hidden * (job.is_stale && job.spec.config.correction ? 2 : 1);
-  // The loss skips the other nodes, and so can the last layer.
   const double loss_rows = job.owned_rows * job.training_share;
-  const double output_weights =
-      std::min(job.weights - input_weights, static_cast<double>(job.model.output_weight_count));
-  const double multiply_adds = job.owned_rows * (3 * (job.weights - output_weights) - input_weights) +
-                               loss_rows * 3 * output_weights + job.received.all * halo_products;
+  const double multiply_adds = count_step_products(job) + job.received.all * halo_products;
   const double coded_values =
       job.received.all * job.sum_over_points(job.hidden, job.is_stale ? job.hidden : job.loss_width);
-  // The last layer aggregates into training nodes only.
-  const double aggregated_values =
-      2 * job.edges * job.hidden * std::max(job.points - 1 + job.training_share, 0.0);
+  const double aggregated_values = count_step_aggregations(job);
   const double model_seconds = kSecondsPerMultiplyAdd * multiply_adds * get_relative_product_time() +
                                kSecondsPerAggregatedByte * aggregated_values * sizeof(float) +
                                kSecondsPerActivationByte * job.rows * job.hidden * job.points * sizeof(float);
@@ -356,7 +379,9 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
       .connection_count = static_cast<uint64_t>(connection_count),
       .core_seconds_per_step = estimate_core_seconds(job) + estimate_pair_seconds(pairs),
       .training_core_seconds =
-          spec.pairs ? estimate_pair_seconds(pairs) : estimate_training_node_seconds(job)};
+          spec.pairs ? estimate_pair_seconds(pairs) : estimate_training_node_seconds(job),
+      .multiply_adds_per_step = count_step_multiply_adds(job) + pairs.multiply_adds_per_step,
+      .multiply_adds_per_evaluation = count_evaluation_multiply_adds(job)};
 }
 
 // A restore holds the previous state, the fetched one, its fields without the history, and the parsed one.

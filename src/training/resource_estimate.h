@@ -43,6 +43,9 @@ struct ResourceEstimate {
   double core_seconds_per_step = 0;
   // The part of it that is proportional to the partition's training nodes or pairs.
   double training_core_seconds = 0;
+  // Of the dense products and the aggregations, which set the limit in a job's profile.
+  double multiply_adds_per_step = 0;
+  double multiply_adds_per_evaluation = 0;
 };
 
 // `spec.config` is resolved. Without `counts`, their bounds apply.

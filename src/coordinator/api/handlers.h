@@ -19,6 +19,7 @@ ApiResponse handle_update_job(ApiCall& call);
 ApiResponse handle_list_jobs(ApiCall& call);
 ApiResponse handle_get_job(ApiCall& call);
 ApiResponse handle_get_progress(ApiCall& call);
+ApiResponse handle_get_profile(ApiCall& call);
 ApiResponse handle_get_logs(ApiCall& call);
 ApiResponse handle_cancel_job(ApiCall& call);
 ApiResponse handle_cancel_sweep(ApiCall& call);

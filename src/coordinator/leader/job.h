@@ -15,6 +15,7 @@
 #include "coordinator/policy/commit_tracker.h"
 #include "coordinator/policy/placement.h"
 #include "coordinator/policy/replica_index.h"
+#include "coordinator/policy/round_aggregator.h"
 #include "coordinator/policy/straggler_detector.h"
 #include "dataset/partition/partition_map.h"
 #include "metadata.pb.h"
@@ -193,6 +194,7 @@ struct GenerationStatus {
   // The latest step that the detector was given.
   Step sampled_step = 0;
   bool is_sampled_step_fresh = false;
+  RoundAggregator round_aggregator;
 };
 
 // Asks the holders that keep a piece to confirm it, before its other replicas are deleted.

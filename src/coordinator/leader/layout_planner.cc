@@ -68,6 +68,9 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
     const ResourceEstimate estimate = estimate_resources(model, sizes[partition], job_layout);
     layout.add_expected_seconds(static_cast<float>(estimate.core_seconds_per_step));
     layout.add_training_seconds(static_cast<float>(estimate.training_core_seconds));
+    layout.set_multiply_adds_per_step(layout.multiply_adds_per_step() + estimate.multiply_adds_per_step);
+    layout.set_multiply_adds_per_evaluation(layout.multiply_adds_per_evaluation() +
+                                            estimate.multiply_adds_per_evaluation);
     layout.add_relative_speeds(targets.empty() ? 1 : static_cast<float>(targets[partition].relative_speed));
     full_bytes.push_back(estimate.reserved_memory_bytes + replay_bytes);
     recomputing_bytes.push_back(
