@@ -1,2 +1,3 @@
 add_halograph_module(exchange halograph_collective halograph_model halograph_dataset)
 target_compile_definitions(halograph_exchange PRIVATE $<TARGET_PROPERTY:halograph_kernels,COMPILE_DEFINITIONS>)
+target_compile_options(halograph_exchange PRIVATE -fopenmp-simd)

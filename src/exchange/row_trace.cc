@@ -2,8 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include "common/arithmetic.h"
 #include "common/checksum.h"
-
+#include "exchange/correction_symbols.h"
 #include "model/boundary.h"
 
 namespace halograph {
@@ -41,6 +42,33 @@ void RowTrace::trace_use(
   write_line_(fmt::format(
       R"({{"event":"use","generation":{},"partition":{},"step":{},"channel":"{}","versions":{{{}}}}})",
       generation_, partition_, step, channel_name, fmt::join(peer_versions, ",")));
+}
+
+void RowTrace::trace_corrections(std::string_view event, std::string_view channel_name, uint32_t neighbor,
+                                 bool is_keyframe, std::span<const uint8_t> symbols, ByteView frame) const {
+  Bytes bitmap(divide_rounding_up(symbols.size(), 8), 0);
+  for (size_t row = 0; row < symbols.size(); ++row) {
+    bitmap[row / 8] = static_cast<char>(bitmap[row / 8] | (symbols[row] != kCachedSymbol ? 1 << row % 8 : 0));
+  }
+  write_line_(fmt::format(
+      R"({{"event":"{}","generation":{},"partition":{},"peer":{},"version":{},"channel":"{}","is_keyframe":{},)"
+      R"("row_count":{},"corrected_rows":"{}","byte_count":{},"checksum":"{:016x}"}})",
+      event, generation_, partition_, neighbors_[neighbor], ByteReader(frame, "frame").read_varint(),
+      channel_name, is_keyframe, symbols.size(), encode_hex(bitmap), frame.size(), compute_hash(frame)));
+}
+
+void RowTrace::trace_corrected_use(Step step, std::string_view channel_name,
+                                   std::span<const std::optional<Step>> oldest_versions) const {
+  std::vector<std::string> peer_versions;
+  for (uint32_t neighbor = 0; neighbor < neighbors_.size(); ++neighbor) {
+    if (const std::optional<Step> version = oldest_versions[neighbor]) {
+      peer_versions.push_back(fmt::format(R"("{}":{})", neighbors_[neighbor], *version));
+    }
+  }
+  write_line_(
+      fmt::format(R"({{"event":"use_corrected","generation":{},"partition":{},"step":{},"channel":"{}",)"
+                  R"("oldest_versions":{{{}}}}})",
+                  generation_, partition_, step, channel_name, fmt::join(peer_versions, ",")));
 }
 
 }  // namespace halograph

@@ -36,6 +36,15 @@ class RowTrace {
       Step step, std::string_view channel_name, uint32_t phase_count,
       const std::function<std::optional<Step>(uint32_t phase, uint32_t neighbor)>& get_version) const;
 
+  // One line for a frame of the corrected exchange, with the rows that its `symbols` correct. `event` is
+  // "send_corrections" or "receive_corrections".
+  void trace_corrections(std::string_view event, std::string_view channel_name, uint32_t neighbor,
+                         bool is_keyframe, std::span<const uint8_t> symbols, ByteView frame) const;
+
+  // One line with the version of the oldest corrected row in use of each neighbor that sends any.
+  void trace_corrected_use(Step step, std::string_view channel_name,
+                           std::span<const std::optional<Step>> oldest_versions) const;
+
  private:
   LineWriter write_line_;
   Generation generation_;

@@ -1,0 +1,110 @@
+// The frames and caches of the corrected exchange (docs/design/exchange.md#corrected-rows).
+//
+// A *channel* is the n-th corrected round of every pass. All state belongs to one channel and one pair of a
+// sender and a reader.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/job_config.h"
+#include "common/large_vector.h"
+#include "common/parallel.h"
+#include "exchange/correction_codec.h"
+#include "exchange/row_trace.h"
+#include "exchange/staleness_effects.h"
+#include "model/boundary.h"
+
+namespace halograph {
+
+// The error bound of gradients is this multiple of that of embeddings. The backward pass is linear in them,
+// so their noise averages out (journal/corrected-exchange.md).
+constexpr double kGradientToleranceFactor = 10;
+
+struct CorrectionSettings {
+  uint64_t seed = 0;
+  double tolerance = 0;  // of embeddings
+  // The passes of its multiples are keyframes, which read no earlier state. With 1, all are.
+  Step keyframe_interval = 1;
+};
+
+// Nothing if the training pass of `step` has exact rows.
+std::optional<CorrectionSettings> select_correction_settings(const JobConfig& config, Step step);
+
+// Whether that pass reads the caches of the previous one.
+bool reads_corrected_caches(const JobConfig& config, Step step);
+
+// A round is start_round, encode_frames and decode_frames. Frames are indexed like `neighbors`.
+class CorrectedCoding {
+ public:
+  // `neighbors` and `pool` must outlive the coding.
+  CorrectedCoding(uint32_t own_index, std::span<const uint32_t> neighbors, ThreadPool& pool)
+      : own_index_(own_index), neighbors_(neighbors), pool_(pool) {}
+
+  // A pair whose caches are not those of step - 1 has a keyframe too. `trace` may be null.
+  void start_pass(Step step, const CorrectionSettings& settings, const RowTrace* trace);
+
+  // Returns one row per sent slot, for the caller to fill.
+  MatrixView start_round(const FreshRound& round);
+  std::vector<Bytes> encode_frames();
+  // Returns one row per received slot. Throws kCorruption for a malformed frame, and the caches are then
+  // unusable.
+  MatrixView decode_frames(std::vector<Bytes> frames);
+
+  // These describe the rounds since start_pass. The age is that of the oldest row in use.
+  Step get_max_age() const { return max_age_; }
+  const CorrectionSums& get_embedding_sums() const { return embedding_sums_; }
+  const CorrectionSums& get_gradient_sums() const { return gradient_sums_; }
+
+  // Frees all memory. The next pass is a keyframe, so all neighbors must do the same.
+  void release_caches();
+
+  // Appends the caches of the rows that `neighbor` sends. They are restored at both ends.
+  void save_received_caches(size_t neighbor, Bytes& output) const;
+  // Both throw kCorruption for a malformed state.
+  void restore_received_caches(size_t neighbor, ByteView state);
+  void restore_sent_caches(size_t neighbor, ByteView neighbor_state);
+
+ private:
+  // One end of one pair's channel.
+  struct RowCache {
+    Step step = -1;  // of its last frame
+    uint32_t width = 0;
+    LargeVector<uint16_t> rows;  // bf16, with padding
+    std::vector<uint8_t> ages;   // by row; only the reader counts them
+  };
+  using ChannelCaches = std::vector<RowCache>;  // by channel
+
+  struct Frame;
+
+  // `caches` is indexed by neighbor.
+  std::vector<Frame> list_frames(std::span<const uint32_t> offsets, std::vector<ChannelCaches>& caches);
+  template <typename Body>
+  void run_segments(std::span<Frame> frames, const Body& body);
+  uint64_t get_frame_key(uint32_t sender, uint32_t reader) const;
+  MatrixView get_round_rows(std::span<const uint32_t> offsets) const;
+  Bytes write_frame(const Frame& frame) const;
+  void parse_frame(Bytes& bytes, Frame& frame) const;
+  void trace_frame(std::string_view event, const Frame& frame, ByteView bytes) const;
+  static ChannelCaches parse_caches(ByteView state);
+
+  uint32_t own_index_;
+  std::span<const uint32_t> neighbors_;
+  ThreadPool& pool_;
+  // By neighbor.
+  std::vector<ChannelCaches> sent_caches_{neighbors_.size()};
+  std::vector<ChannelCaches> received_caches_{neighbors_.size()};
+
+  Step step_ = 0;
+  CorrectionSettings settings_;
+  const RowTrace* trace_ = nullptr;
+  Step max_age_ = 0;
+  CorrectionSums embedding_sums_;
+  CorrectionSums gradient_sums_;
+
+  uint32_t channel_ = 0;
+  FreshRound round_;
+  LargeVector<float> round_rows_;  // the sent ones, then their payloads, and then the received ones
+};
+
+}  // namespace halograph
