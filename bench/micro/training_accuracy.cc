@@ -12,8 +12,10 @@
 #include <nlohmann/json.hpp>
 
 #include "collective/all_reduce.h"
+#include "collective/block_router.h"
 #include "common/files.h"
 #include "common/median.h"
+#include "dataset/partition/block_map.h"
 #include "dataset/partition/partition_map.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
@@ -68,8 +70,8 @@ struct GenerationPlan {
   Step end_step = 0;
 };
 
-PartitionOutcome run_trainer(const GenerationPlan& plan, const DatasetInfo& dataset, ShardData shards,
-                             Transport& transport, ThreadPool& pool) {
+PartitionOutcome run_trainer(const GenerationPlan& plan, const DatasetInfo& dataset,
+                             std::vector<ShardData> shards, Transport& transport, ThreadPool& pool) {
   const auto trainer = make_trainer(plan.options, dataset, std::move(shards), transport, pool);
   trainer->start_generation(transport, 1, plan.model_state, {});
   StepTimes times;
@@ -89,12 +91,13 @@ PartitionOutcome run_trainer(const GenerationPlan& plan, const DatasetInfo& data
 
 // Its accuracy shows how much the task depends on cut edges, and its step time is that of the kernels alone.
 PartitionOutcome run_without_exchange(const GenerationPlan& plan, const DatasetInfo& dataset,
-                                      ShardData shards, Transport& transport, ThreadPool& pool) {
+                                      std::vector<ShardData> shards, Transport& transport, ThreadPool& pool) {
   const TrainerOptions& options = plan.options;
   const ModelSpec spec = make_model_spec(options.config, dataset);
-  Partition partition =
-      build_partition(spec.config, dataset, options.partition_map, std::move(shards), transport, pool);
-  TransportStaticExchange static_exchange(partition.layout, transport, pool);
+  BlockRouter router(transport);
+  Partition partition = build_partition(spec.config, dataset, options.partition_map, std::move(shards.at(0)),
+                                        router.get_collective(), pool);
+  BlockStaticExchange static_exchange(partition.layout, router.get_collective(), pool);
   const auto model = make_model(spec, std::move(partition.graph), static_exchange, pool);
   const auto optimizer = make_adam(spec);
   IdleBoundary boundary;
@@ -121,8 +124,8 @@ JobOutcome run_generation(const Dataset& dataset, const GenerationPlan& plan, bo
   std::mutex mutex;
   run_partitions_in_memory(options.partition_map.partition_count, [&](Transport& transport) {
     ThreadPool pool(static_cast<int>(options.config.threads));
-    ShardData shards =
-        dataset.read_shards(get_partition_shards(options.partition_map, transport.get_partition()), pool);
+    std::vector<ShardData> shards =
+        read_partition_blocks(dataset, options.partition_map, transport.get_partition(), pool);
     auto [state, times] = (ignores_cut_edges ? run_without_exchange : run_trainer)(
         plan, dataset.get_info(), std::move(shards), transport, pool);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "collective/all_reduce.h"
 #include "common/large_vector.h"
 #include "common/pages.h"
 #include "exchange/round_tags.h"
@@ -45,7 +44,7 @@ void FreshExchange::visit_slots(std::span<const uint32_t> offsets, std::span<con
 
 void FreshExchange::start_round(const FreshRound& round) {
   round_ = round;
-  frames_.assign(all_to_all_.get_neighbors().size(), {});
+  frames_.assign(collective_.get_neighbors().size(), {});
   pool_.run_tasks(frames_.size(), [&](size_t neighbor, int /*thread_index*/) {
     if (const size_t byte_count = get_frame_size(round.sent_offsets, neighbor); byte_count > 0) {
       reserve_large_bytes(frames_[neighbor], byte_count);
@@ -67,7 +66,7 @@ void FreshExchange::read_rows(std::span<const uint32_t> slots, const MatrixView&
 }
 
 void FreshExchange::sum_over_partitions(std::span<double> values) {
-  all_reduce(all_to_all_.get_transport(), values, traffic_);
+  collective_.sum_over_blocks(values, traffic_);
 }
 
 void FreshExchange::trace_frames(std::string_view event) const {
@@ -79,19 +78,19 @@ void FreshExchange::trace_frames(std::string_view event) const {
 
 void FreshExchange::send_rows() {
   trace_frames("send");
-  all_to_all_.start_sparse_round(kFreshRowsTag, std::exchange(frames_, {}), traffic_);
+  collective_.start_sparse_round(kFreshRowsTag, std::exchange(frames_, {}), traffic_);
 }
 
 void FreshExchange::wait_for_rows() {
-  frames_ = all_to_all_.finish_sparse_round(
+  frames_ = collective_.finish_sparse_round(
       kFreshRowsTag, [&](size_t neighbor) { return get_frame_size(round_.received_offsets, neighbor) > 0; });
   for (size_t neighbor = 0; neighbor < frames_.size(); ++neighbor) {
     const Bytes& frame = frames_[neighbor];
     const size_t expected_size = get_frame_size(round_.received_offsets, neighbor);
     if (frame.size() != expected_size || (expected_size > 0 && !frame.starts_with(header_))) {
       throw_error(ErrorCode::kCorruption,
-                  "partition {} sent a row frame of {} bytes, expected {} bytes with version={}",
-                  all_to_all_.get_neighbors()[neighbor], frame.size(), expected_size, step_);
+                  "block {} sent a row frame of {} bytes, expected {} bytes with version={}",
+                  collective_.get_neighbors()[neighbor], frame.size(), expected_size, step_);
     }
   }
   trace_frames("receive");

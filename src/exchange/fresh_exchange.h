@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "collective/all_to_all.h"
+#include "collective/block_collective.h"
 #include "common/parallel.h"
 #include "exchange/row_trace.h"
 #include "model/boundary.h"
@@ -13,8 +13,8 @@ namespace halograph {
 // A frame is the step as a varint, then the rows of its slots without padding.
 class FreshExchange final : public FreshBoundary {
  public:
-  // `all_to_all` and `pool` must outlive the exchange.
-  FreshExchange(AllToAll& all_to_all, ThreadPool& pool) : all_to_all_(all_to_all), pool_(pool) {}
+  // `collective` and `pool` must outlive the exchange.
+  FreshExchange(BlockCollective& collective, ThreadPool& pool) : collective_(collective), pool_(pool) {}
 
   // Precedes each pass of the model. `trace` may be null.
   void start_pass(Step step, TrafficClass traffic, const RowTrace* trace);
@@ -36,7 +36,7 @@ class FreshExchange final : public FreshBoundary {
   void visit_slots(std::span<const uint32_t> offsets, std::span<const uint32_t> slots,
                    const Visitor& visit_row);
 
-  AllToAll& all_to_all_;
+  BlockCollective& collective_;
   ThreadPool& pool_;
   Step step_ = 0;
   Bytes header_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "collective/all_to_all.h"
 #include "common/arithmetic.h"
 
 namespace halograph {
@@ -20,8 +19,9 @@ void PairEndpoints::visit_pairs(const Visitor& visit_pair) {
 }
 
 PairEndpoints::PairEndpoints(const DatasetInfo& dataset, const PartitionMap& map, PairData pairs,
-                             std::span<const GlobalNodeId> candidates, Transport& transport, ThreadPool& pool)
-    : partition_(transport.get_partition()),
+                             std::span<const GlobalNodeId> candidates, BlockCollective& collective,
+                             ThreadPool& pool)
+    : partition_(collective.get_block()),
       pool_(pool),
       pairs_{std::move(pairs), {candidates.begin(), candidates.end()}},
       endpoints_(dataset.node_count),
@@ -52,7 +52,7 @@ PairEndpoints::PairEndpoints(const DatasetInfo& dataset, const PartitionMap& map
     }
     requests[owner] = owner == partition_ ? Bytes() : encode_request(read_nodes_[owner]);
   }
-  for (const Bytes& request : exchange_with_all(transport, std::move(requests), TrafficClass::kSetup)) {
+  for (const Bytes& request : collective.exchange_with_all(std::move(requests), TrafficClass::kSetup)) {
     ByteReader reader(request, "endpoint request");
     requested_nodes_.push_back(decode_request(reader, kPurposeCount));
   }

@@ -5,10 +5,10 @@
 #include <span>
 #include <vector>
 
+#include "collective/block_collective.h"
 #include "exchange/node_requests.h"
 #include "exchange/node_set.h"
 #include "model/local_graph.h"
-#include "net/transport.h"
 
 namespace halograph {
 
@@ -17,7 +17,7 @@ class PairEndpoints {
   // A collective call, which tells each owner the endpoints that this partition reads. `candidates` are the
   // ascending nodes from which negative pairs are drawn. `pool` must outlive the object.
   PairEndpoints(const DatasetInfo& dataset, const PartitionMap& map, PairData pairs,
-                std::span<const GlobalNodeId> candidates, Transport& transport, ThreadPool& pool);
+                std::span<const GlobalNodeId> candidates, BlockCollective& collective, ThreadPool& pool);
 
   // Whether endpoints travel to or from `partition`.
   bool is_neighbor(PartitionId partition) const;

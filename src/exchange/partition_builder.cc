@@ -6,7 +6,6 @@
 #include <ranges>
 #include <span>
 
-#include "collective/all_to_all.h"
 #include "common/checksum.h"
 #include "dataset/job_view.h"
 #include "dataset/partition/load_model.h"
@@ -80,20 +79,18 @@ std::vector<GlobalNodeId> arrange_slots(const std::vector<PhaseLists>& lists,
 class PartitionBuilder {
  public:
   PartitionBuilder(const DatasetInfo& dataset, const PartitionMap& map, ShardData shards,
-                   Transport& transport, ThreadPool& pool)
+                   BlockCollective& collective, ThreadPool& pool)
       : dataset_(dataset),
         map_(map),
-        transport_(transport),
+        collective_(collective),
         pool_(pool),
         shards_(std::move(shards.shards)),
         foreign_sources_(dataset.node_count),
-        hub_splitter_(dataset, map, transport.get_partition()) {
-    check_invariant(
-        std::ranges::count(map.shard_partitions, transport.get_partition()) == std::ssize(shards_),
-        "shards holds every shard of this partition");
+        hub_splitter_(dataset, map, collective.get_block()) {
+    check_invariant(std::ranges::count(map.shard_partitions, collective.get_block()) == std::ssize(shards_),
+                    "shards holds every shard of this partition");
     for (const ShardId shard : shards_) {
-      check_invariant(map.shard_partitions.at(shard) == transport.get_partition(),
-                      "this partition owns shard");
+      check_invariant(map.shard_partitions.at(shard) == collective.get_block(), "this partition owns shard");
       shard_rows_.push_back(shard_rows_.back() + dataset.shard_offsets[shard + 1] -
                             dataset.shard_offsets[shard]);
     }
@@ -200,7 +197,7 @@ class PartitionBuilder {
 
   NodeLists list_halo_nodes(std::span<const GlobalNodeId> sources) const {
     NodeLists owner_nodes = group_by_owner(dataset_, map_, sources);
-    owner_nodes[transport_.get_partition()] = std::vector<GlobalNodeId>();
+    owner_nodes[collective_.get_block()] = std::vector<GlobalNodeId>();
     for (PartitionId owner = 0; owner < map_.partition_count; ++owner) {
       std::ranges::copy(hub_splitter_.get_request(owner).mean_nodes, std::back_inserter(owner_nodes[owner]));
     }
@@ -229,7 +226,7 @@ class PartitionBuilder {
               : std::clamp<size_t>(nodes.size() * kOwnersPerPhase * phase_count / halo_count, 1, phase_count);
       // Spreads both the owners of a reader and the readers of an owner evenly over the phases. The Pairing
       // of a stale round relies on this sum.
-      const size_t first_phase = owner + transport_.get_partition();
+      const size_t first_phase = owner + collective_.get_block();
       lists[owner].resize(phase_count);
       for (size_t index = 0; index < nodes.size(); ++index) {
         const size_t phase = first_phase + index % used_phase_count * phase_count / used_phase_count;
@@ -245,7 +242,7 @@ class PartitionBuilder {
       requests[owner] = encode_request(halo_lists[owner]) + hub_splitter_.get_request(owner).terms;
     }
     std::vector<PhaseLists> boundary_lists;
-    for (const Bytes& request : exchange_with_all(transport_, std::move(requests), TrafficClass::kSetup)) {
+    for (const Bytes& request : collective_.exchange_with_all(std::move(requests), TrafficClass::kSetup)) {
       ByteReader reader(request, "halo request");
       boundary_lists.push_back(decode_request(reader, phase_count));
       hub_splitter_.accept_request(boundary_lists.size() - 1, reader, graph_);
@@ -265,7 +262,7 @@ class PartitionBuilder {
         const size_t index = std::ranges::lower_bound(shards_, shard) - shards_.begin();
         if (index == shards_.size() || shards_[index] != shard) {
           throw_error(ErrorCode::kCorruption, "halo request names node={}, which partition={} does not own",
-                      node, transport_.get_partition());
+                      node, collective_.get_block());
         }
         first_node = dataset_.shard_offsets[shard];
         shard_rows = {shard_rows_[index], shard_rows_[index + 1]};
@@ -346,7 +343,7 @@ class PartitionBuilder {
 
   void fetch_halo_node_ids() {
     graph_.input_node_ids.resize(graph_.owned_count + graph_.halo_count);
-    TransportStaticExchange(layout_, transport_, pool_)
+    BlockStaticExchange(layout_, collective_, pool_)
         .fetch_halo_rows(std::as_bytes(std::span(graph_.input_node_ids).first(graph_.owned_count)),
                          std::as_writable_bytes(std::span(graph_.input_node_ids).last(graph_.halo_count)),
                          sizeof(InputNodeId));
@@ -354,7 +351,7 @@ class PartitionBuilder {
 
   const DatasetInfo& dataset_;
   const PartitionMap& map_;
-  Transport& transport_;
+  BlockCollective& collective_;
   ThreadPool& pool_;
   std::vector<ShardId> shards_;
   std::vector<LocalRowId> shard_rows_ = {0};  // the first row of each of shards_, then owned_count
@@ -367,17 +364,17 @@ class PartitionBuilder {
 }  // namespace
 
 Partition build_partition(const JobConfig& config, const DatasetInfo& dataset, const PartitionMap& map,
-                          ShardData shards, Transport& transport, ThreadPool& pool,
+                          ShardData shards, BlockCollective& collective, ThreadPool& pool,
                           std::span<const GlobalNodeId> negative_candidates) {
-  check_invariant(map.partition_count == transport.get_partition_count() &&
+  check_invariant(map.partition_count == collective.get_block_count() &&
                       map.shard_partitions.size() + 1 == dataset.shard_offsets.size(),
-                  "the partition map matches the transport and the dataset");
+                  "the block map matches the blocks and the dataset");
   adapt_shards(config, dataset, shards, pool);
   std::optional<PairEndpoints> endpoints;
   if (dataset.pair_count > 0) {
-    endpoints.emplace(dataset, map, std::move(shards.pairs), negative_candidates, transport, pool);
+    endpoints.emplace(dataset, map, std::move(shards.pairs), negative_candidates, collective, pool);
   }
-  return PartitionBuilder(dataset, map, std::move(shards), transport, pool)
+  return PartitionBuilder(dataset, map, std::move(shards), collective, pool)
       .build_partition(config, std::move(endpoints));
 }
 

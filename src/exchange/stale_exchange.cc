@@ -41,9 +41,9 @@ void visit_halo_slots(const HaloLayout& layout, const RowTile& halo_tile, const 
 
 }  // namespace
 
-StaleExchange::StaleExchange(ExchangeSettings settings, const HaloLayout& layout, AllToAll& all_to_all,
+StaleExchange::StaleExchange(ExchangeSettings settings, const HaloLayout& layout, BlockCollective& collective,
                              ThreadPool& pool)
-    : settings_(settings), layout_(layout), all_to_all_(all_to_all), pool_(pool) {
+    : settings_(settings), layout_(layout), collective_(collective), pool_(pool) {
   if (const RowMasks* masks = settings_.last_point_masks) {
     halo_mask_ = arrange_slot_mask(layout.halo_groups, masks->halo_masks);
     boundary_mask_ = arrange_slot_mask(layout.boundary_groups, masks->boundary_masks);
@@ -228,7 +228,7 @@ void StaleExchange::start_round(uint8_t tag, std::span<Channel* const> channels)
   trace_frames("send", {tag, channels, plan_}, frames);
   const Pairing pairing =
       plan_.is_immediate ? Pairing{} : Pairing{layout_.halo_groups.phase_count, *plan_.phases.begin()};
-  all_to_all_.start_sparse_round(tag, std::move(frames), TrafficClass::kBoundary, pairing);
+  collective_.start_sparse_round(tag, std::move(frames), TrafficClass::kBoundary, pairing);
   pending_rounds_.push_back({tag, channels, plan_});
 }
 
@@ -236,7 +236,7 @@ void StaleExchange::apply_oldest_round() {
   const Round round = pending_rounds_.front();
   pending_rounds_.pop_front();
   const auto has_frame = [&](size_t neighbor) { return expects_frame(round.channels, round.plan, neighbor); };
-  const std::vector<Bytes> frames = all_to_all_.finish_sparse_round(round.tag, has_frame);
+  const std::vector<Bytes> frames = collective_.finish_sparse_round(round.tag, has_frame);
   apply_frames(round, frames);
   trace_frames("receive", round, frames);
 }
@@ -320,11 +320,11 @@ std::vector<Bytes> StaleExchange::hash_channel_ends(bool hashes_references) {
 
 void StaleExchange::compare_reference_checksums() {
   const std::vector<Bytes> expected_payloads = hash_channel_ends(/*hashes_references=*/false);
-  const std::vector<Bytes> payloads = all_to_all_.finish_round(kCacheStateTag);
+  const std::vector<Bytes> payloads = collective_.finish_round(kCacheStateTag);
   for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
     if (payloads[neighbor] != expected_payloads[neighbor]) {
       throw_error(ErrorCode::kInternal,
-                  "after step={}, the cached rows of partition={} differ from its references", plan_.step,
+                  "after step={}, the cached rows of block={} differ from its references", plan_.step,
                   layout_.neighbors[neighbor]);
     }
   }
@@ -338,7 +338,7 @@ void StaleExchange::save_state(Bytes& output) {
     return;
   }
   // The neighbors' checksums travel during the copy.
-  all_to_all_.start_round(kCacheStateTag, hash_channel_ends(/*hashes_references=*/true),
+  collective_.start_round(kCacheStateTag, hash_channel_ends(/*hashes_references=*/true),
                           TrafficClass::kCheckpoint);
   writer.write_value(first_stale_step_);
   writer.write_value(effects_.cache_errors);
@@ -388,7 +388,7 @@ void StaleExchange::restore_references() {
   if (!has_rows_) {
     return;
   }
-  const size_t channels_per_round = all_to_all_.is_relayed() ? channels_.size() : 1;
+  const size_t channels_per_round = collective_.is_relayed() ? channels_.size() : 1;
   for (size_t first_index = 0; first_index < channels_.size(); first_index += channels_per_round) {
     const std::span channels = std::span(channels_).subspan(first_index, channels_per_round);
     std::vector<Bytes> payloads(layout_.neighbors.size());
@@ -397,8 +397,8 @@ void StaleExchange::restore_references() {
         channel->cache.get_rows().write_neighbor_rows(neighbor, payloads[neighbor]);
       }
     });
-    all_to_all_.start_round(kCacheStateTag, std::move(payloads), TrafficClass::kSetup);
-    payloads = all_to_all_.finish_round(kCacheStateTag);
+    collective_.start_round(kCacheStateTag, std::move(payloads), TrafficClass::kSetup);
+    payloads = collective_.finish_round(kCacheStateTag);
     pool_.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
       ByteReader reader(payloads[neighbor], "frame of reference rows");
       for (Channel* channel : channels) {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "collective/all_to_all.h"
+#include "collective/block_collective.h"
 #include "common/parallel.h"
 #include "exchange/channel.h"
 #include "exchange/curvature_probe.h"
@@ -28,11 +28,12 @@ struct ExchangeSettings {
 };
 
 // Every method that sends or waits is a collective call. Destroy an exchange only after
-// apply_pending_frames, or together with its AllToAll.
+// apply_pending_frames, or together with its BlockCollective.
 class StaleExchange final : public StaleBoundary {
  public:
-  // `layout`, `all_to_all` and `pool` must outlive the exchange.
-  StaleExchange(ExchangeSettings settings, const HaloLayout& layout, AllToAll& all_to_all, ThreadPool& pool);
+  // `layout`, `collective` and `pool` must outlive the exchange.
+  StaleExchange(ExchangeSettings settings, const HaloLayout& layout, BlockCollective& collective,
+                ThreadPool& pool);
 
   // Precedes each pass of the model. Passes have consecutive steps. `trace` may be null.
   void start_pass(Step step, const RowTrace* trace);
@@ -91,7 +92,7 @@ class StaleExchange final : public StaleBoundary {
 
   // Whether the stale rows of both directions share a round. After a later first point, enough of the pass
   // remains for all of them to travel.
-  bool has_single_round() const { return settings_.first_point > 0 || all_to_all_.is_relayed(); }
+  bool has_single_round() const { return settings_.first_point > 0 || collective_.is_relayed(); }
 
   // The threads share the first touch of the pages.
   void initialize_rows();
@@ -108,7 +109,7 @@ class StaleExchange final : public StaleBoundary {
 
   ExchangeSettings settings_;
   const HaloLayout& layout_;
-  AllToAll& all_to_all_;
+  BlockCollective& collective_;
   ThreadPool& pool_;
 
   // By slot of the last point, or empty; see SlotMask.

@@ -1,10 +1,7 @@
 #include "exchange/static_exchange.h"
 
 #include <algorithm>
-#include <cmath>
 
-#include "collective/all_reduce.h"
-#include "collective/all_to_all.h"
 #include "exchange/round_tags.h"
 
 namespace halograph {
@@ -76,7 +73,7 @@ void read_rows(const HaloLayout& layout, uint32_t neighbor, Round round, ByteVie
 
 }  // namespace
 
-void TransportStaticExchange::transfer_rows(const StaticRows& rows) {
+void BlockStaticExchange::transfer_rows(const StaticRows& rows) {
   const size_t source_bytes = rows.owned_rows.size() + rows.mean_rows.size();
   const size_t halo_count = layout_.halo_groups.get_slot_count();
   check_invariant((source_bytes == layout_.source_row_count * rows.stride_bytes ||
@@ -84,38 +81,36 @@ void TransportStaticExchange::transfer_rows(const StaticRows& rows) {
                       rows.halo_rows.size() == halo_count * rows.stride_bytes &&
                       rows.row_bytes <= rows.stride_bytes,
                   "the source rows and halo_rows have stride_bytes >= row_bytes bytes per row");
-  RoundSize round_size = agree_on_round_size(transport_, layout_.neighbors.size(),
-                                             halo_count * rows.row_bytes, /*is_single_use=*/true);
-  const auto round_count = static_cast<uint64_t>(std::max(
-      std::ceil(kConcurrentRoundCount * round_size.byte_count / static_cast<double>(max_round_bytes_)), 1.0));
-  round_size.byte_count /= static_cast<double>(round_count);
-  AllToAll all_to_all(transport_, layout_.neighbors, round_size);
+  const uint64_t round_count = collective_.connect_neighbors(
+      layout_.neighbors, {.byte_count = halo_count * rows.row_bytes,
+                          .is_single_use = true,
+                          .max_worker_byte_count = max_round_bytes_ / kConcurrentRoundCount});
   uint64_t started_count = 0;
   for (uint64_t index = 0; index < round_count; ++index) {
     for (; started_count < std::min(index + kConcurrentRoundCount, round_count); ++started_count) {
-      all_to_all.start_round(kStaticRowsTag,
-                             write_payloads(layout_, {started_count, round_count}, rows, pool_),
-                             TrafficClass::kSetup);
+      collective_.start_round(kStaticRowsTag,
+                              write_payloads(layout_, {started_count, round_count}, rows, pool_),
+                              TrafficClass::kSetup);
     }
-    const std::vector<Bytes> payloads = all_to_all.finish_round(kStaticRowsTag);
+    const std::vector<Bytes> payloads = collective_.finish_round(kStaticRowsTag);
     pool_.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
       read_rows(layout_, neighbor, {index, round_count}, payloads[neighbor], rows);
     });
   }
 }
 
-std::vector<Bytes> TransportStaticExchange::exchange_payloads(std::vector<Bytes> payloads) {
+std::vector<Bytes> BlockStaticExchange::exchange_payloads(std::vector<Bytes> payloads) {
   uint64_t byte_count = 0;
   for (const Bytes& payload : payloads) {
     byte_count += payload.size();
   }
-  AllToAll all_to_all(transport_, layout_.neighbors, byte_count, /*is_single_use=*/true);
-  all_to_all.start_round(kStaticRowsTag, std::move(payloads), TrafficClass::kSetup);
-  return all_to_all.finish_round(kStaticRowsTag);
+  collective_.connect_neighbors(layout_.neighbors, {.byte_count = byte_count, .is_single_use = true});
+  collective_.start_round(kStaticRowsTag, std::move(payloads), TrafficClass::kSetup);
+  return collective_.finish_round(kStaticRowsTag);
 }
 
-void TransportStaticExchange::sum_over_partitions(std::span<double> values) {
-  all_reduce(transport_, values, TrafficClass::kSetup);
+void BlockStaticExchange::sum_over_partitions(std::span<double> values) {
+  collective_.sum_over_blocks(values, TrafficClass::kSetup);
 }
 
 }  // namespace halograph

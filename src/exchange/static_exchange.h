@@ -1,23 +1,23 @@
 // Exact exchange of values that never change, counted as set-up traffic.
 #pragma once
 
+#include "collective/block_collective.h"
 #include "common/parallel.h"
 #include "exchange/halo_layout.h"
 #include "model/boundary.h"
-#include "net/transport.h"
 
 namespace halograph {
 
 constexpr size_t kMaxStaticRoundBytes = 30'000'000;
 
-class TransportStaticExchange final : public StaticExchange {
+class BlockStaticExchange final : public StaticExchange {
  public:
-  // `layout`, `transport` and `pool` must outlive the object. In concurrent rounds, the partitions send at
+  // `layout`, `collective` and `pool` must outlive the object. In concurrent rounds, the workers send at
   // most about `max_round_bytes` on average, so that the buffers of a large halo are reused instead of
   // touched anew.
-  TransportStaticExchange(const HaloLayout& layout, Transport& transport, ThreadPool& pool,
-                          size_t max_round_bytes = kMaxStaticRoundBytes)
-      : layout_(layout), transport_(transport), pool_(pool), max_round_bytes_(max_round_bytes) {}
+  BlockStaticExchange(const HaloLayout& layout, BlockCollective& collective, ThreadPool& pool,
+                      size_t max_round_bytes = kMaxStaticRoundBytes)
+      : layout_(layout), collective_(collective), pool_(pool), max_round_bytes_(max_round_bytes) {}
 
   void transfer_rows(const StaticRows& rows) override;
 
@@ -27,7 +27,7 @@ class TransportStaticExchange final : public StaticExchange {
 
  private:
   const HaloLayout& layout_;
-  Transport& transport_;
+  BlockCollective& collective_;
   ThreadPool& pool_;
   size_t max_round_bytes_;
 };

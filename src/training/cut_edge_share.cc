@@ -4,8 +4,6 @@
 #include <array>
 #include <cmath>
 
-#include "collective/all_reduce.h"
-
 namespace halograph {
 namespace {
 
@@ -23,7 +21,7 @@ double compute_cut_weight_share(const LocalGraph& graph, LocalRowId row) {
 
 }  // namespace
 
-double measure_cut_edge_share(const LocalGraph& graph, Transport& transport) {
+double measure_cut_edge_share(const LocalGraph& graph, BlockCollective& collective) {
   std::array<double, 4> sums = {};
   auto& [edge_count, cut_edge_count, training_count, training_cut_share_sum] = sums;
   edge_count = static_cast<double>(graph.edge_sources.size());
@@ -35,7 +33,7 @@ double measure_cut_edge_share(const LocalGraph& graph, Transport& transport) {
       training_cut_share_sum += compute_cut_weight_share(graph, row);
     }
   }
-  all_reduce(transport, sums, TrafficClass::kSetup);
+  collective.sum_over_blocks(sums, TrafficClass::kSetup);
   return std::max(cut_edge_count / std::max(edge_count, 1.0),
                   training_cut_share_sum / std::max(training_count, 1.0));
 }

@@ -1,12 +1,11 @@
-// Runs one generation's evaluations, and records their metrics in the model state.
+// Runs a job's evaluations, and records their metrics in the model state.
 #pragma once
 
 #include <optional>
 
-#include "exchange/fresh_exchange.h"
 #include "model/metrics.h"
-#include "model/model.h"
 #include "training.pb.h"
+#include "training/block_group.h"
 #include "training/step_signals.h"
 
 namespace halograph {
@@ -18,16 +17,15 @@ double compute_validation_error(Task task, const Metrics& metrics);
 // Every reference must outlive the Evaluator.
 struct EvaluatorContext {
   const ModelSpec& spec;
-  Model& model;
-  Transport& transport;
-  FreshExchange& exchange;
+  BlockGroup& blocks;
   proto::ModelState& state;
+  std::function<void()> end_evaluation;  // Follows each evaluation but those of evaluate_result.
 };
 
 // Every method that is not const is a collective call.
 class Evaluator {
  public:
-  explicit Evaluator(const EvaluatorContext& context) : context_(context) {}
+  explicit Evaluator(EvaluatorContext context) : context_(std::move(context)) {}
 
   // Follows each update, once the state has its record.
   void evaluate_if_due(std::span<const float> weights);
@@ -35,17 +33,13 @@ class Evaluator {
   // Runs between two steps, and records nothing. Absent if the graph has no validation nodes.
   std::optional<EvaluatedLosses> compute_losses(std::span<const float> weights);
 
-  // Selects the job's result, and returns the outputs of its exact forward pass. Throws kNumerical if any
-  // partition has a non-finite score.
-  NodeOutputs evaluate_result();
+  // Selects the job's result, and returns each block's GraphBlock::take_results for it.
+  std::vector<Bytes> evaluate_result();
 
-  // Records nothing. Fills `outputs` unless it is null.
-  Metrics evaluate_weights(std::span<const float> weights, NodeOutputs* outputs);
+  // Records nothing. See GraphBlock::evaluate_weights.
+  Metrics evaluate_weights(std::span<const float> weights, bool keeps_outputs = false);
 
  private:
-  void require_finite_scores(std::span<const float> scores);
-  Metrics derive_metrics(std::span<const double> sums, Step step) const;
-
   EvaluatorContext context_;
 };
 

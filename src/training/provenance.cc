@@ -7,11 +7,15 @@
 
 namespace halograph {
 
-uint64_t compute_arithmetic_hash(Transport& transport) {
+uint64_t compute_arithmetic_hash(Transport& transport, std::span<const PartitionId> block_partitions) {
   std::vector<float> instruction_sets(transport.get_partition_count());
   instruction_sets[transport.get_partition()] = static_cast<float>(get_instruction_set());
   all_reduce(transport, instruction_sets, TrafficClass::kSetup);
-  return compute_hash(view_bytes(instruction_sets));
+  std::vector<float> block_instruction_sets;
+  for (const PartitionId partition : block_partitions) {
+    block_instruction_sets.push_back(instruction_sets[partition]);
+  }
+  return compute_hash(view_bytes(block_instruction_sets));
 }
 
 void record_arithmetic_change(uint64_t arithmetic_hash, proto::ModelState& state) {

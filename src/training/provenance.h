@@ -8,7 +8,7 @@
 namespace halograph {
 
 // A collective call. Hashes the partitions' instruction sets.
-uint64_t compute_arithmetic_hash(Transport& transport);
+uint64_t compute_arithmetic_hash(Transport& transport, std::span<const PartitionId> block_partitions);
 
 // Precedes the computation of the results. Notes if the steps so far had another `arithmetic_hash`.
 void record_arithmetic_change(uint64_t arithmetic_hash, proto::ModelState& state);

@@ -8,8 +8,10 @@
 namespace halograph {
 namespace {
 
-// Sums of bytes are exact in fp32 for up to 65,793 partitions.
+// Sums of bytes are exact in fp32 for up to 65,793 blocks.
 constexpr size_t kComparedDigestBytes = 8;
+
+constexpr size_t kCorrectionFieldCount = 3;
 
 // The values that follow the gradient.
 enum FieldIndex : size_t {
@@ -19,31 +21,50 @@ enum FieldIndex : size_t {
   kErrorsBeforeCorrection,
   kErrorsAfterCorrection,
   kPendingCheckpoints,
-  kFirstDigestByte,
-  // One curvature per exchange point, then the number of partitions with each max_staleness from 0 to the
+  kEmbeddingCorrections,
+  kGradientCorrections = kEmbeddingCorrections + kCorrectionFieldCount,
+  kFirstDigestByte = kGradientCorrections + kCorrectionFieldCount,
+  // One curvature per exchange point, then the number of blocks with each max_staleness from 0 to the
   // bound.
   kFirstCurvature = kFirstDigestByte + kComparedDigestBytes,
 };
 
 float get_digest_byte(ByteView digest, size_t index) { return static_cast<uint8_t>(digest[index]); }
 
+void encode_corrections(const CorrectionSums& sums, std::span<float> fields) {
+  fields[0] = static_cast<float>(sums.value_count);
+  fields[1] = static_cast<float>(sums.bit_count);
+  fields[2] = static_cast<float>(sums.squared_errors);
+}
+
+CorrectionSums decode_corrections(std::span<const float> fields) { return {fields[0], fields[1], fields[2]}; }
+
 }  // namespace
 
-StepReduction::StepReduction(size_t weight_count, const JobConfig& config)
+StepReduction::StepReduction(size_t weight_count, const JobConfig& config, size_t local_block_count,
+                             uint32_t block_count)
     : weight_count_(weight_count),
       point_count_(config.layers - 1),
       statistics_offset_(weight_count + kFirstCurvature + point_count_ + config.staleness + 1),
-      values_(statistics_offset_) {}
+      block_count_(block_count),
+      shares_(local_block_count) {}
 
-StepTotals StepReduction::reduce_share(const StepTotals& share, ByteView weights_digest,
-                                       Transport& transport) {
-  encode_share(share, weights_digest);
-  all_reduce(transport, values_, TrafficClass::kAllReduce);
-  return decode_totals(weights_digest, transport.get_partition_count());
+void StepReduction::set_statistic_count(size_t count) {
+  for (std::vector<float>& share : shares_) {
+    share.resize(statistics_offset_ + count);
+  }
 }
 
-void StepReduction::encode_share(const StepTotals& share, ByteView weights_digest) {
-  const std::span<float> fields = get_fields();
+StepTotals StepReduction::reduce_shares(ByteView weights_digest, Transport& transport) {
+  for (const std::vector<float>& share : std::span(shares_).subspan(1)) {
+    std::ranges::transform(shares_[0], share, shares_[0].begin(), std::plus());
+  }
+  all_reduce(transport, shares_[0], TrafficClass::kAllReduce);
+  return decode_totals(weights_digest);
+}
+
+void StepReduction::add_share(size_t block_index, const StepTotals& share, ByteView weights_digest) {
+  const std::span<float> fields = get_fields(block_index);
   const std::span<float> staleness_counts = fields.subspan(kFirstCurvature + point_count_);
   std::ranges::copy(share.effects.curvatures, fields.begin() + kFirstCurvature);
   check_invariant(share.max_staleness < std::ssize(staleness_counts), "max_staleness <= staleness_bound");
@@ -54,16 +75,18 @@ void StepReduction::encode_share(const StepTotals& share, ByteView weights_diges
   fields[kRowNorms] = static_cast<float>(share.effects.cache_errors.rows);
   fields[kErrorsBeforeCorrection] = static_cast<float>(share.effects.cache_errors.errors_before_correction);
   fields[kErrorsAfterCorrection] = static_cast<float>(share.effects.cache_errors.errors_after_correction);
+  encode_corrections(share.effects.embedding_corrections, fields.subspan(kEmbeddingCorrections));
+  encode_corrections(share.effects.gradient_corrections, fields.subspan(kGradientCorrections));
   fields[kPendingCheckpoints] = share.requests.checkpoint_pending ? 1 : 0;
   for (size_t index = 0; index < kComparedDigestBytes; ++index) {
     fields[kFirstDigestByte + index] = get_digest_byte(weights_digest, index);
   }
 }
 
-StepTotals StepReduction::decode_totals(ByteView weights_digest, uint32_t partition_count) {
-  const std::span<const float> fields = get_fields();
+StepTotals StepReduction::decode_totals(ByteView weights_digest) {
+  const std::span<const float> fields = get_fields(0);
   for (size_t index = 0; index < kComparedDigestBytes; ++index) {
-    if (fields[kFirstDigestByte + index] != get_digest_byte(weights_digest, index) * partition_count) {
+    if (fields[kFirstDigestByte + index] != get_digest_byte(weights_digest, index) * block_count_) {
       throw_error(ErrorCode::kInternal,
                   "this partition has weights_digest={}, which another partition does not",
                   encode_hex(weights_digest));
@@ -75,6 +98,8 @@ StepTotals StepReduction::decode_totals(ByteView weights_digest, uint32_t partit
       .max_staleness = std::ssize(staleness_counts) - 1,
       .requests = {fields[kCheckpointRequests] > 0, fields[kPendingCheckpoints] > 0},
       .effects = {{fields[kRowNorms], fields[kErrorsBeforeCorrection], fields[kErrorsAfterCorrection]}}};
+  totals.effects.embedding_corrections = decode_corrections(fields.subspan(kEmbeddingCorrections));
+  totals.effects.gradient_corrections = decode_corrections(fields.subspan(kGradientCorrections));
   while (totals.max_staleness > 0 && staleness_counts[totals.max_staleness] == 0) {
     --totals.max_staleness;
   }

@@ -1,4 +1,4 @@
-// The values that the partitions sum in a step.
+// The values that the blocks sum in a step.
 #pragma once
 
 #include <cstdint>
@@ -11,7 +11,7 @@
 
 namespace halograph {
 
-// One partition's share before the reduction, and the whole job's values after it.
+// One block's share before the reduction, and the whole job's values after it.
 struct StepTotals {
   double loss = 0;
   int64_t max_staleness = 0;
@@ -19,33 +19,40 @@ struct StepTotals {
   StalenessEffects effects;
 };
 
+// `block_index` counts the blocks of this partition.
 class StepReduction {
  public:
-  StepReduction(size_t weight_count, const JobConfig& config);
+  StepReduction(size_t weight_count, const JobConfig& config, size_t local_block_count, uint32_t block_count);
 
-  // Holds this partition's share before reduce_share, and the sum after it.
-  std::span<float> get_gradient() { return std::span(values_).first(weight_count_); }
+  // Holds the block's share until add_share. That of the first holds the sum after reduce_shares.
+  std::span<float> get_gradient(size_t block_index = 0) {
+    return std::span(shares_[block_index]).first(weight_count_);
+  }
 
   // Sets the number of the optimizer's statistics in the next reduction. It invalidates earlier spans.
-  void set_statistic_count(size_t count) { values_.resize(statistics_offset_ + count); }
+  void set_statistic_count(size_t count);
   // As get_gradient.
-  std::span<float> get_statistics() { return std::span(values_).subspan(statistics_offset_); }
+  std::span<float> get_statistics(size_t block_index = 0) {
+    return std::span(shares_[block_index]).subspan(statistics_offset_);
+  }
 
-  // A collective call. `weights_digest` is that of the weights that produced the gradient. Throws kInternal
-  // unless every partition has the same.
-  StepTotals reduce_share(const StepTotals& share, ByteView weights_digest, Transport& transport);
+  // Follows the pass of each block. `weights_digest` is that of the weights that produced the gradient.
+  void add_share(size_t block_index, const StepTotals& share, ByteView weights_digest);
+
+  // A collective call. Throws kInternal unless every block had this `weights_digest`.
+  StepTotals reduce_shares(ByteView weights_digest, Transport& transport);
 
  private:
-  std::span<float> get_fields() {
-    return std::span(values_).first(statistics_offset_).subspan(weight_count_);
+  std::span<float> get_fields(size_t block_index) {
+    return std::span(shares_[block_index]).first(statistics_offset_).subspan(weight_count_);
   }
-  void encode_share(const StepTotals& share, ByteView weights_digest);
-  StepTotals decode_totals(ByteView weights_digest, uint32_t partition_count);
+  StepTotals decode_totals(ByteView weights_digest);
 
   size_t weight_count_;
   size_t point_count_;
   size_t statistics_offset_;
-  std::vector<float> values_;
+  uint32_t block_count_;
+  std::vector<std::vector<float>> shares_;
 };
 
 }  // namespace halograph

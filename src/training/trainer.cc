@@ -1,22 +1,14 @@
 #include "training/trainer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
-#include <array>
 #include <cmath>
 
-#include "collective/all_reduce.h"
-#include "exchange/partition_builder.h"
-#include "exchange/stale_exchange.h"
-#include "exchange/static_exchange.h"
-#include "model/negative_pairs.h"
+#include "dataset/partition/block_map.h"
 #include "model/update_scales.h"
-#include "training/cut_edge_share.h"
+#include "training/block_group.h"
 #include "training/evaluation_schedule.h"
 #include "training/evaluator.h"
 #include "training/model_state.h"
-#include "training/node_results.h"
 #include "training/non_finite_error.h"
 #include "training/provenance.h"
 #include "training/replay_record.h"
@@ -25,9 +17,6 @@
 
 namespace halograph {
 namespace {
-
-// Caches of another version are rebuilt.
-constexpr uint32_t kCacheStateVersion = 2;
 
 bool are_all_finite(std::span<const float> values) {
   constexpr uint32_t kExponentMask = 0x7f800000;
@@ -42,36 +31,27 @@ float get_relative_error(double squared_error, double squared_norm) {
   return squared_norm > 0 ? static_cast<float>(std::sqrt(std::max(squared_error, 0.0) / squared_norm)) : 0;
 }
 
-bool uses_stale_rows(const JobConfig& config, const Transport& transport) {
-  return has_stale_schedule(config) && config.layers > 1 && transport.get_partition_count() > 1;
-}
-
+// The part of a job that is the same on every partition: the model state, the optimizer and the history.
 class PartitionTrainer final : public Trainer {
  public:
-  PartitionTrainer(const TrainerOptions& options, ModelSpec spec, std::unique_ptr<Optimizer> optimizer,
-                   Partition partition, Transport& transport, ThreadPool& pool)
+  PartitionTrainer(const TrainerOptions& options, ModelSpec spec, const DatasetInfo& dataset,
+                   std::vector<ShardData> block_shards, Transport& transport, ThreadPool& pool)
       : spec_(std::move(spec)),
-        optimizer_(std::move(optimizer)),
-        policy_(spec_, optimizer_->get_traits(), uses_stale_rows(spec_.config, transport),
-                needs_cut_edge_share(spec_.config) ? measure_cut_edge_share(partition.graph, transport) : 0),
+        optimizer_(make_optimizer(spec_, pool)),
+        block_map_(get_block_map(options.partition_map)),
+        block_partitions_(get_block_partitions(options.partition_map)),
+        blocks_(spec_, dataset, options.partition_map, std::move(block_shards), transport, pool),
+        policy_(spec_, optimizer_->get_traits(), uses_stale_rows(spec_.config, block_map_.partition_count),
+                blocks_.get_cut_edge_share()),
         write_trace_line_(options.config.trace_rows ? options.write_trace_line : nullptr),
-        pool_(pool),
-        layout_(std::move(partition.layout)),
-        input_node_ids_(partition.graph.input_node_ids.begin(),
-                        partition.graph.input_node_ids.begin() + layout_.owned_count),
-        input_pair_ids_(partition.graph.pairs.input_pair_ids),
-        uses_stale_rows_(uses_stale_rows(spec_.config, transport)),
-        partition_map_(options.partition_map) {
-    TransportStaticExchange static_exchange(layout_, transport, pool);
-    model_ = make_model(spec_, std::move(partition.graph), static_exchange, pool);
-  }
+        end_phase_(options.end_phase),
+        pool_(pool) {}
 
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
-                        ByteView cache_state) override {
+                        std::span<const Bytes> cache_states) override {
     is_state_resumable_ = false;
     previous_state_.reset();
-    evaluator_.reset();
-    stale_exchange_.reset();
+    blocks_.end_generation();
     transport_ = &transport;
     generation_ = generation;
     max_staleness_ = 0;
@@ -82,15 +62,10 @@ class PartitionTrainer final : public Trainer {
       const ErrorCode code = error.get_code();
       throw Error(code == ErrorCode::kCorruption ? ErrorCode::kInvalidArgument : code, error.what());
     }
-    arithmetic_hash_ = compute_arithmetic_hash(transport);
-    if (write_trace_line_) {
-      trace_.emplace(write_trace_line_, generation, transport.get_partition(), layout_.neighbors);
-    }
-    all_to_all_ = std::make_unique<AllToAll>(transport, layout_.neighbors, estimate_round_bytes());
-    fresh_exchange_.emplace(*all_to_all_, pool_);
-    evaluator_.emplace(EvaluatorContext{spec_, *model_, transport, *fresh_exchange_, state_});
+    arithmetic_hash_ = compute_arithmetic_hash(transport, block_partitions_);
+    blocks_.start_generation(transport, generation, write_trace_line_);
     apply_exchange_mode();
-    const bool has_restored_caches = restore_caches(cache_state);
+    const bool has_restored_caches = restore_caches(cache_states);
     if (!has_restored_caches) {
       state_.clear_partition_map_hash();
     }
@@ -112,11 +87,11 @@ class PartitionTrainer final : public Trainer {
       weights_digest_ = compute_weights_digest(updater_->get_model_weights());
     }
     const std::optional<EvaluatedLosses> evaluated_losses =
-        policy_.needs_evaluated_losses() ? evaluator_->compute_losses(updater_->get_model_weights())
+        policy_.needs_evaluated_losses() ? evaluator_.compute_losses(updater_->get_model_weights())
                                          : std::nullopt;
     StepTotals totals = compute_gradient(requests);
     // Coded or predicted rows may leave the domain of a function, or the range of int16.
-    const bool repeats_pass = stale_exchange_ && is_guard_enabled(spec_.config) && !is_pass_finite(totals);
+    const bool repeats_pass = has_caches() && is_guard_enabled(spec_.config) && !is_pass_finite(totals);
     if (repeats_pass) {
       release_caches();
       totals = compute_gradient(requests);
@@ -128,7 +103,7 @@ class PartitionTrainer final : public Trainer {
     const UpdateDecision decision = update_weights(totals, evaluated_losses, repeats_pass);
     record_step(totals, decision);
     const bool has_replay_ended = replay_verifier_->verify_step(state_);
-    evaluator_->evaluate_if_due(updater_->get_model_weights());
+    evaluator_.evaluate_if_due(updater_->get_model_weights());
     is_finished_ = continue_after_step(spec_, has_replay_ended, state_).is_finished();
     is_state_resumable_ = !is_finished_ && !replay_verifier_->has_record();
     if (is_state_resumable_) {
@@ -156,27 +131,25 @@ class PartitionTrainer final : public Trainer {
                          .has_caches = policy_.get_mode() != ExchangeMode::kFresh};
   }
 
-  Snapshot take_snapshot(Bytes spare_buffer) override {
-    spare_buffer.clear();
+  Snapshot take_snapshot(std::vector<Bytes> spare_buffers) override {
     Snapshot snapshot = {.step = state_.step(),
                          .model_state = serialize_model_state(),
-                         .cache_state = std::move(spare_buffer)};
-    ByteWriter writer(snapshot.cache_state);
-    writer.write_value(get_cache_header());
-    if (stale_exchange_) {
-      stale_exchange_->save_state(snapshot.cache_state);
-    }
+                         .cache_states = std::move(spare_buffers)};
+    snapshot.cache_states.resize(blocks_.get_size());
+    blocks_.run_blocks([&](GraphBlock& block, size_t index) {
+      block.save_caches(snapshot.step, snapshot.cache_states[index]);
+    });
     return snapshot;
   }
 
   Bytes serialize_model_state() const override { return history_.serialize_state(state_); }
 
-  Bytes compute_results() override {
+  std::vector<Bytes> compute_results() override {
     if (state_.replay_record().empty()) {
       state_.clear_replay_maps_json();
     }
     release_caches();
-    // An earlier evaluation or earlier synchronous weights may be of another partition map than the one that
+    // An earlier evaluation or earlier synchronous weights may be of another block map than the one that
     // a replay uses for this result.
     discard_final_evaluation(state_);
     if (needs_synchronous_weights(spec_, state_)) {
@@ -184,7 +157,7 @@ class PartitionTrainer final : public Trainer {
     }
     record_arithmetic_change(arithmetic_hash_, state_);
     record_build(state_.step(), state_);
-    return encode_node_results(spec_, input_node_ids_, evaluator_->evaluate_result(), input_pair_ids_);
+    return evaluator_.evaluate_result();
   }
 
   bool is_finished() const override { return is_finished_; }
@@ -203,13 +176,6 @@ class PartitionTrainer final : public Trainer {
   int64_t get_max_staleness() const override { return max_staleness_; }
 
  private:
-  // The format version, the step and the layout's fingerprint.
-  using CacheHeader = std::array<uint64_t, 3>;
-
-  CacheHeader get_cache_header() const {
-    return {kCacheStateVersion, static_cast<uint64_t>(state_.step()), layout_.fingerprint};
-  }
-
   void load_model_state(ByteView model_state) {
     state_ = parse_model_state(spec_, history_.extract_records(model_state));
     const Continuation continuation = continue_from_checkpoint(spec_, state_);
@@ -228,7 +194,7 @@ class PartitionTrainer final : public Trainer {
       policy_.store_state(state_);
     }
     weights_digest_ = compute_weights_digest(updater_->get_model_weights());
-    reduction_.emplace(weights.size(), spec_.config);
+    reduction_.emplace(weights.size(), spec_.config, blocks_.get_size(), block_map_.partition_count);
   }
 
   // Throws kCorruption now, instead of at a rollback.
@@ -245,32 +211,15 @@ class PartitionTrainer final : public Trainer {
     const WeightUpdater updater(spec_, *optimizer_, state_.rollback_state());
   }
 
-  int count_cached_points() const {
-    return static_cast<int>(spec_.config.layers) - 1 - model_->get_first_cached_point();
-  }
-
-  uint64_t estimate_round_bytes() const {
-    const JobConfig& config = spec_.config;
-    const uint64_t channel_bytes =
-        uint64_t{layout_.boundary_groups.get_slot_count()} * config.hidden * config.wire_bits / 8;
-    return uses_stale_rows_ ? channel_bytes * count_cached_points() / get_phase_count(config) : channel_bytes;
-  }
-
-  bool restore_caches(ByteView cache_state) {
-    if (state_.step() == 0 || !stale_exchange_) {
-      return true;
+  bool restore_caches(std::span<const Bytes> cache_states) {
+    bool is_restored = true;
+    if (state_.step() > 0 && has_caches()) {
+      blocks_.run_blocks([&](GraphBlock& block, size_t index) {
+        is_restored = block.restore_caches(state_.step(),
+                                           index < cache_states.size() ? cache_states[index] : ByteView());
+      });
     }
-    ByteReader reader(cache_state, "cache state");
-    const bool is_usable = !cache_state.empty() && reader.read_value<CacheHeader>() == get_cache_header();
-    std::array<float, 1> unusable_count = {is_usable ? 0.0F : 1.0F};
-    all_reduce(*transport_, unusable_count, TrafficClass::kSetup);
-    if (unusable_count[0] > 0) {
-      return false;
-    }
-    stale_exchange_->restore_state(state_.step(), reader);
-    reader.expect_end();
-    stale_exchange_->restore_references();
-    return true;
+    return is_restored;
   }
 
   // Returns the parameters that synchronous training has at the current step. The passes are not traced.
@@ -286,12 +235,12 @@ class PartitionTrainer final : public Trainer {
     const std::unique_ptr<Optimizer> optimizer = make_optimizer(applied_spec, pool_);
     WeightUpdater updater(spec_, *optimizer, state_.rollback_state());
     for (Step step = state_.rollback_state().step(); step < state_.step(); ++step) {
-      const StepTotals totals = compute_gradient(updater, step, {}, nullptr);
+      const StepTotals totals = compute_gradient(updater, step, {}, /*is_traced=*/false);
       require_finite_pass(totals, step);
       apply_update(updater, step, totals, policy_.make_synchronous_decision(step));
       if (evaluations != nullptr && spec_.config.early_stopping_evaluations > 0 &&
           is_evaluation_scheduled(spec_.config, {}, step + 1)) {
-        evaluations->push_back(evaluator_->evaluate_weights(updater.get_model_weights(), nullptr));
+        evaluations->push_back(evaluator_.evaluate_weights(updater.get_model_weights()));
       }
     }
     proto::ModelState parameters;
@@ -308,26 +257,27 @@ class PartitionTrainer final : public Trainer {
   }
 
   StepTotals compute_gradient(StepRequests requests) {
-    return compute_gradient(*updater_, state_.step(), requests, trace_ ? &*trace_ : nullptr);
+    return compute_gradient(*updater_, state_.step(), requests, /*is_traced=*/true);
   }
 
   // Leaves the whole graph's gradient in reduction_.
   StepTotals compute_gradient(const WeightUpdater& updater, Step step, StepRequests requests,
-                              const RowTrace* trace) {
-    fresh_exchange_->start_pass(step, TrafficClass::kBoundary, trace);
-    if (stale_exchange_) {
-      stale_exchange_->start_pass(step, trace);
-    }
-    const Boundary boundary = {*fresh_exchange_, stale_exchange_.get(), policy_.should_denoise_rows()};
+                              bool is_traced) {
+    const PassInputs inputs = {updater.get_parameters().weights, step, policy_.should_denoise_rows(),
+                               is_traced};
     reduction_->set_statistic_count(optimizer_->get_statistic_count(step));
-    const std::span<const float> weights = updater.get_parameters().weights;
-    const double loss = model_->compute_gradient(weights, step, boundary, reduction_->get_gradient(),
-                                                 reduction_->get_statistics());
-    max_staleness_ = stale_exchange_ ? stale_exchange_->get_max_staleness() : 0;
-    const StalenessEffects effects =
-        stale_exchange_ ? stale_exchange_->take_effects()
-                        : StalenessEffects{.curvatures = std::vector<double>(spec_.config.layers - 1)};
-    return reduction_->reduce_share({loss, max_staleness_, requests, effects}, weights_digest_, *transport_);
+    max_staleness_ = 0;
+    blocks_.run_blocks([&](GraphBlock& block, size_t index) {
+      const PassOutputs outputs =
+          block.compute_gradient(inputs, reduction_->get_gradient(index), reduction_->get_statistics(index));
+      max_staleness_ = std::max(max_staleness_, outputs.max_staleness);
+      reduction_->add_share(index, {outputs.loss, outputs.max_staleness, requests, outputs.effects},
+                            weights_digest_);
+    });
+    end_phase_(is_fresh_pass() ? TrainerPhase::kExactPass : TrainerPhase::kCachedPass);
+    StepTotals totals = reduction_->reduce_shares(weights_digest_, *transport_);
+    end_phase_(TrainerPhase::kAllReduce);
+    return totals;
   }
 
   bool is_pass_finite(const StepTotals& totals) {
@@ -370,31 +320,22 @@ class PartitionTrainer final : public Trainer {
     return decision;
   }
 
-  bool is_fresh_pass() const { return !stale_exchange_ || stale_exchange_->is_fresh_pass(); }
+  bool is_fresh_pass() const { return blocks_.get_first_block().is_fresh_pass(); }
+
+  bool has_caches() const { return blocks_.get_first_block().has_caches(); }
 
   void release_caches() {
-    if (stale_exchange_) {
-      stale_exchange_->apply_pending_frames();
-      stale_exchange_.reset();
+    if (has_caches()) {
+      blocks_.run_blocks([](GraphBlock& block, size_t /*index*/) { block.release_caches(); });
     }
   }
 
-  // A stale period starts with empty caches, which its first pass fills.
   void apply_exchange_mode() {
     if (policy_.get_mode() == ExchangeMode::kFresh) {
       release_caches();
-    } else if (!stale_exchange_) {
+    } else if (!has_caches()) {
       store_rollback_state();
-      model_->release_fresh_buffers();
-      const JobConfig& config = spec_.config;
-      const ExchangeSettings settings = {.first_point = model_->get_first_cached_point(),
-                                         .point_count = count_cached_points(),
-                                         .width = static_cast<uint32_t>(config.hidden),
-                                         .wire_bits = static_cast<uint32_t>(config.wire_bits),
-                                         .staleness_bound = config.staleness,
-                                         .corrects_drift = config.correction,
-                                         .last_point_masks = &model_->get_loss_masks()};
-      stale_exchange_ = std::make_unique<StaleExchange>(settings, layout_, *all_to_all_, pool_);
+      blocks_.run_blocks([](GraphBlock& block, size_t /*index*/) { block.create_caches(); });
     }
   }
 
@@ -423,32 +364,26 @@ class PartitionTrainer final : public Trainer {
     record.set_cache_error_before_correction(
         get_relative_error(errors.errors_before_correction, errors.rows));
     record.set_cache_error_after_correction(get_relative_error(errors.errors_after_correction, errors.rows));
-    record_arithmetic(partition_map_, arithmetic_hash_, state_);
+    record_arithmetic(block_map_, arithmetic_hash_, state_);
     record_build(state_.step() - 1, state_);
   }
 
   const ModelSpec spec_;
   const std::unique_ptr<Optimizer> optimizer_;
+  const PartitionMap block_map_;
+  const std::vector<PartitionId> block_partitions_;
+  BlockGroup blocks_;
   AccuracyPolicy policy_;
   const RowTrace::LineWriter write_trace_line_;
+  const std::function<void(TrainerPhase)> end_phase_;
   ThreadPool& pool_;
-  const HaloLayout layout_;
-  const std::vector<InputNodeId> input_node_ids_;
-  const LargeVector<InputPairId> input_pair_ids_;
-  const bool uses_stale_rows_;
-  const PartitionMap partition_map_;
-  std::unique_ptr<Model> model_;
 
   Transport* transport_ = nullptr;
   Generation generation_ = 0;
   uint64_t arithmetic_hash_ = 0;
-  std::optional<RowTrace> trace_;
-  std::unique_ptr<AllToAll> all_to_all_;
-  std::optional<FreshExchange> fresh_exchange_;
-  std::unique_ptr<StaleExchange> stale_exchange_;  // null in fresh mode
-  std::optional<Evaluator> evaluator_;
 
   proto::ModelState state_;
+  Evaluator evaluator_{{spec_, blocks_, state_, [this] { end_phase_(TrainerPhase::kEvaluation); }}};
   bool is_finished_ = false;
   bool is_state_resumable_ = false;              // as a SurvivorState
   std::optional<SurvivorState> previous_state_;  // during a step that has an evaluation
@@ -463,17 +398,15 @@ class PartitionTrainer final : public Trainer {
 }  // namespace
 
 std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const DatasetInfo& dataset,
-                                      ShardData shards, Transport& transport, ThreadPool& pool) {
+                                      std::vector<ShardData> block_shards, Transport& transport,
+                                      ThreadPool& pool) {
   ModelSpec spec = make_model_spec(options.config, dataset);
   if (options.recomputes_activations) {
     spec = enable_recomputation(std::move(spec));
   }
   validate_model_spec(spec);
   check_invariant(options.config.wire_bits != 0, "options.config is resolved");
-  std::unique_ptr<Optimizer> optimizer = make_optimizer(spec, pool);
-  Partition partition = build_partition(options.config, dataset, options.partition_map, std::move(shards),
-                                        transport, pool, sample_negative_candidates(spec));
-  return std::make_unique<PartitionTrainer>(options, spec, std::move(optimizer), std::move(partition),
+  return std::make_unique<PartitionTrainer>(options, std::move(spec), dataset, std::move(block_shards),
                                             transport, pool);
 }
 

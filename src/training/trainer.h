@@ -1,5 +1,5 @@
 // One partition's part of a training job. It does no I/O except through its Transport and reads no clock,
-// so its results depend only on the dataset, the settings and the partition map.
+// so its results depend only on the dataset, the settings and the block map.
 #pragma once
 
 #include <cstdint>
@@ -23,11 +23,11 @@ namespace halograph {
 // The result's config has passed through resolve_optimizer_defaults.
 ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& dataset);
 
-// The state of one step. Both members are complete files' payloads.
+// The state of one step, as complete files' payloads.
 struct Snapshot {
   Step step = 0;
-  Bytes model_state;  // a proto::ModelState, identical on every partition
-  Bytes cache_state;  // this partition's boundary caches and predictors
+  Bytes model_state;                // a proto::ModelState, identical on every partition
+  std::vector<Bytes> cache_states;  // the boundary caches and predictors of each of this partition's blocks
 };
 
 // Requests ride the step's all-reduce. If any partition sets a flag, all of them see it after that step.
@@ -37,12 +37,16 @@ struct StepRequests {
   bool checkpoint_pending = false;
 };
 
+enum class TrainerPhase : uint8_t { kExactPass, kCachedPass, kAllReduce, kEvaluation };
+
 struct TrainerOptions {
   JobConfig config;  // after resolve_job_config
   PartitionMap partition_map;
   // With config.trace_rows, receives one JSON line for each frame sent and for each channel's rows in use.
   std::function<void(std::string_view line)> write_trace_line;
   bool recomputes_activations = false;  // the value of config.recompute_activations if that is "auto"
+  // Called at the end of each phase of run_step, in the same order on every partition.
+  std::function<void(TrainerPhase)> end_phase = [](TrainerPhase /*phase*/) {};
 };
 
 // Every method that is not const is a collective call: all partitions make the same calls in the same order.
@@ -54,13 +58,13 @@ class Trainer {
   virtual ~Trainer() = default;
 
   // Continues from `model_state`, or from step 0 if it is empty. The caches are restored if every
-  // partition passes its cache_state of that step and this partition map; otherwise all partitions rebuild
+  // partition passes its cache_states of that step and this block map; otherwise all partitions rebuild
   // them with one fresh exchange, and the result is false unless the job has no caches at that step, as at
   // step 0 or with unquantized synchronous exchange. Throws kCorruption for a malformed state. `transport` is
   // the one passed to make_trainer or one of a later generation with the same partition map, and must outlive
   // its use.
   virtual bool start_generation(Transport& transport, Generation generation, ByteView model_state,
-                                ByteView cache_state) = 0;
+                                std::span<const Bytes> cache_states) = 0;
 
   // Applies exactly one update and appends it to the history. Evaluations that are due run
   // inside the call, except the last step's evaluation, which compute_results adds. So does a rollback, which
@@ -75,17 +79,17 @@ class Trainer {
   // and results on that step's partition map. Returns nothing without such a step, and in a replay.
   virtual std::optional<SurvivorState> get_survivor_state() const = 0;
 
-  // Waits for the frames in flight and copies the state. It does not change any later step. cache_state
-  // reuses the memory of `spare_buffer`.
-  virtual Snapshot take_snapshot(Bytes spare_buffer = {}) = 0;
+  // Waits for the frames in flight and copies the state. It does not change any later step. cache_states
+  // reuses the memory of `spare_buffers`.
+  virtual Snapshot take_snapshot(std::vector<Bytes> spare_buffers = {}) = 0;
 
   // Snapshot::model_state alone.
   virtual Bytes serialize_model_state() const = 0;
 
   // Runs the exact forward pass of the finished job and records its metrics in the model state. Returns
-  // this partition's serialized proto::NodeResults. It frees the caches, so a snapshot must precede it, and
+  // each block's serialized proto::NodeResults. It frees the caches, so a snapshot must precede it, and
   // the next collective call is start_generation.
-  virtual Bytes compute_results() = 0;
+  virtual std::vector<Bytes> compute_results() = 0;
 
   // True after config.steps updates, or after early stopping.
   virtual bool is_finished() const = 0;
@@ -104,10 +108,11 @@ class Trainer {
   virtual int64_t get_max_staleness() const = 0;
 };
 
-// A collective call that discovers the halo and precomputes the first layer's input. `pool` must outlive
-// the trainer.
+// A collective call that discovers the halo and precomputes the first layer's input. `block_shards` is the
+// result of read_partition_blocks. `pool` must outlive the trainer.
 std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const DatasetInfo& dataset,
-                                      ShardData shards, Transport& transport, ThreadPool& pool);
+                                      std::vector<ShardData> block_shards, Transport& transport,
+                                      ThreadPool& pool);
 
 // A serialized proto::ModelState at step 0 with the given weights.
 Bytes make_initial_model_state(const ModelSpec& spec, std::span<const float> weights);

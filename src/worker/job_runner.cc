@@ -39,10 +39,15 @@ bool has_rebuilt_caches_after(const SurvivorState& survivor, Step saved_step) {
 float compute_training_density(const LoadedShards& shards) {
   const DatasetInfo& info = shards.dataset;
   const bool has_pairs = info.pair_count > 0;
-  const std::vector<Split>& splits = (has_pairs ? shards.data.pairs.targets : shards.data.targets).splits;
-  const double even_count = static_cast<double>(splits.size()) * static_cast<double>(info.train_count) /
+  double row_count = 0;
+  double training_count = 0;
+  for (const ShardData& data : shards.block_shards) {
+    const std::vector<Split>& splits = (has_pairs ? data.pairs.targets : data.targets).splits;
+    row_count += static_cast<double>(splits.size());
+    training_count += static_cast<double>(std::ranges::count(splits, Split::kTrain));
+  }
+  const double even_count = row_count * static_cast<double>(info.train_count) /
                             static_cast<double>(has_pairs ? info.pair_count : info.node_count);
-  const auto training_count = static_cast<double>(std::ranges::count(splits, Split::kTrain));
   return even_count > 0 ? static_cast<float>(training_count / even_count) : 1;
 }
 
@@ -221,7 +226,7 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
   Trainer& trainer = *graph_->trainer;
   const bool has_restored_caches = trainer.start_generation(
       mesh, assignment.generation(), survivor_state ? *survivor_state : snapshot.model_state,
-      survivor_state ? ByteView() : snapshot.cache_state);
+      snapshot.cache_states);
   const Step step = trainer.get_model_state().step();
   if (survivor_state) {
     spdlog::info("job {}: continuing from the survivors' step {}", assignment.job_id(), step);
@@ -307,7 +312,7 @@ void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& confi
   }
   graph.setup_log = SetupLog(get_max_setup_log_bytes(shards.dataset.feature_count, config.hidden));
   graph.setup_log.record_setup(mesh, is_building, [&](Transport& transport) {
-    graph.trainer = environment_.make_trainer(trainer_options, shards.dataset, std::move(shards.data),
+    graph.trainer = environment_.make_trainer(trainer_options, shards.dataset, std::move(shards.block_shards),
                                               transport, *graph.pool);
   });
   graph_ = std::move(graph);

@@ -1,5 +1,7 @@
 #include "worker/shard_loader.h"
 
+#include "dataset/partition/block_map.h"
+
 #include <algorithm>
 
 #include "common/scope_exit.h"
@@ -112,11 +114,10 @@ LoadedShards ShardLoader::read_shards(Read& read, int thread_count) const {
       throw_error(ErrorCode::kConflict, "dataset {} has {} shards, but the job's partition map has {}",
                   assignment.dataset_location(), info.shard_offsets.size() - 1, map.shard_partitions.size());
     }
-    const std::vector<ShardId> shards = get_partition_shards(map, assignment.partition());
     if (read.keeps_shards) {
-      return {info, dataset->read_shards(shards, pool)};
+      return {info, read_partition_blocks(*dataset, map, assignment.partition(), pool)};
     }
-    dataset->prefetch_shards(shards, pool);
+    dataset->prefetch_shards(get_partition_shards(map, assignment.partition()), pool);
     return {};
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kConflict && assignment.is_dataset_version_assumed()) {

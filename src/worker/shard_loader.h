@@ -13,7 +13,7 @@ namespace halograph {
 
 struct LoadedShards {
   DatasetInfo dataset;
-  ShardData data;
+  std::vector<ShardData> block_shards;
 };
 
 // The dataset, as this machine sees it, is damaged or differs from the job's.

@@ -56,9 +56,9 @@ void SnapshotFetcher::fetch_snapshot() {
   snapshot_.model_state = fetch_payloads({find_piece(manifest, kModelPieceName)});
   if (assignment.restores_same_partition_map()) {
     const Instant start_time = runtime_.get_time();
-    snapshot_.cache_state = fetch_payloads(find_cache_pieces(manifest, assignment.partition()));
+    snapshot_.cache_states.push_back(fetch_payloads(find_cache_pieces(manifest, assignment.partition())));
     spdlog::info("job {}: reading {} bytes of caches took {:.3f} s", assignment.job_id(),
-                 snapshot_.cache_state.size(), convert_to_seconds(runtime_.get_time() - start_time));
+                 snapshot_.cache_states[0].size(), convert_to_seconds(runtime_.get_time() - start_time));
   }
 }
 

@@ -295,19 +295,21 @@ void StepLoop::save_checkpoint(const RunControls& controls, Duration time_since_
   CheckpointWriter& writer = context_.checkpoint_writer;
   const Instant start_time = context_.runtime.get_time();
   std::vector<PiecePayload> payloads = begin_checkpoint(CheckpointKind::kWithCaches);
-  Snapshot snapshot = context_.trainer.take_snapshot(writer.take_spare_buffer());
+  std::vector<Bytes> spare_buffers;
+  spare_buffers.push_back(writer.take_spare_buffer());
+  Snapshot snapshot = context_.trainer.take_snapshot(std::move(spare_buffers));
   report_checkpoint_cost(estimate_checkpoint_cost_seconds(
-      context_.runtime.get_time() - start_time, snapshot.model_state.size() + snapshot.cache_state.size(),
+      context_.runtime.get_time() - start_time, snapshot.model_state.size() + snapshot.cache_states[0].size(),
       context_.thread_count));
   const double interval_seconds = convert_to_seconds(time_since_snapshot);
   if (controls.requested_checkpoint_step <= controls.saved_step && interval_seconds > 0) {
     writer.limit_transfer_rate(
         std::max(kTransferBytesPerThreadSecond * context_.thread_count,
-                 static_cast<double>(snapshot.cache_state.size()) /
+                 static_cast<double>(snapshot.cache_states[0].size()) /
                      std::min(kMaxTransferShare * interval_seconds, kMaxPacedSeconds)));
   }
   payloads.push_back(make_model_payload(std::move(snapshot.model_state)));
-  payloads.push_back(make_cache_payload(std::move(snapshot.cache_state)));
+  payloads.push_back(make_cache_payload(std::move(snapshot.cache_states[0])));
   writer.add_pieces(std::move(payloads), /*is_last=*/true);
   if (controls.pause_at_checkpoint) {
     writer.expedite_checkpoint();
@@ -331,13 +333,15 @@ void StepLoop::save_final_checkpoint() {
   wait_for_commit(/*is_required=*/false);  // The other members may already have abandoned that checkpoint.
   writer.begin_checkpoint(get_step(), CheckpointKind::kFinal);
   writer.expedite_checkpoint();
-  Bytes cache_state = context_.trainer.take_snapshot(writer.take_spare_buffer()).cache_state;
+  std::vector<Bytes> spare_buffers;
+  spare_buffers.push_back(writer.take_spare_buffer());
+  Bytes cache_state = std::move(context_.trainer.take_snapshot(std::move(spare_buffers)).cache_states[0]);
   writer.add_pieces(make_payload_list(make_cache_payload(std::move(cache_state))),
                     /*is_last=*/false);
 
   const Instant results_start_time = context_.runtime.get_time();
-  std::vector<PiecePayload> payloads =
-      make_payload_list({get_results_piece_name(partition), context_.trainer.compute_results()});
+  std::vector<PiecePayload> payloads = make_payload_list(
+      {get_results_piece_name(partition), std::move(context_.trainer.compute_results()[0])});
   payloads.push_back(make_model_payload(context_.trainer.serialize_model_state()));
   context_.run.update_report([&](proto::RunReport& report, StepStatistics& statistics) {
     report.set_phase(proto::RunReport::FINISHED);

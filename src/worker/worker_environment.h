@@ -47,8 +47,8 @@ struct WorkerEnvironment {
   FileSystem& file_system;
 
   std::function<std::unique_ptr<Dataset>(const std::string& location, const DatasetOptions&)> open_dataset;
-  std::function<std::unique_ptr<Trainer>(const TrainerOptions&, const DatasetInfo&, ShardData, Transport&,
-                                         ThreadPool&)>
+  std::function<std::unique_ptr<Trainer>(const TrainerOptions&, const DatasetInfo&, std::vector<ShardData>,
+                                         Transport&, ThreadPool&)>
       make_trainer;
   std::function<std::unique_ptr<PeerMesh>(ConnectionPool&, Runtime&, MeshMembership)> make_peer_mesh;
 

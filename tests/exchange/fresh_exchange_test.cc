@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "collective/block_router.h"
 #include "exchange/round_tags.h"
 #include "net/memory_transport.h"
 #include "tests/support/error_matchers.h"
@@ -26,14 +27,16 @@ Bytes make_frame(Step step) {
 // Partition 0 sends `frame` to partition 1, which reads the slots 1, kNoSlot and 0 into `rows`.
 void receive_frame(const Bytes& frame, const MatrixView& rows) {
   run_partitions_in_memory(2, [&](Transport& transport) {
-    AllToAll all_to_all(transport, {1 - transport.get_partition()}, RoundSize());
+    BlockRouter router(transport);
+    BlockCollective& collective = router.get_collective();
+    collective.connect_neighbors(std::array{1 - collective.get_block()}, {});
     if (transport.get_partition() == 0) {
-      return all_to_all.start_round(kFreshRowsTag, {frame}, TrafficClass::kBoundary);
+      return collective.start_round(kFreshRowsTag, {frame}, TrafficClass::kBoundary);
     }
     constexpr std::array kSentOffsets = {0U, 0U};
     constexpr std::array kReceivedOffsets = {0U, 2U};
     ThreadPool pool(1);
-    FreshExchange exchange(all_to_all, pool);
+    FreshExchange exchange(collective, pool);
     exchange.start_pass(kStep, TrafficClass::kBoundary, nullptr);
     exchange.start_round(
         {.width = kWidth, .sent_offsets = kSentOffsets, .received_offsets = kReceivedOffsets});

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "collective/block_router.h"
 #include "exchange/static_exchange.h"
 #include "net/memory_transport.h"
 #include "tests/support/memory_graph.h"
@@ -23,7 +24,8 @@ std::vector<Partition> build_partitions(const MemoryGraph& graph, uint32_t parti
       shards.edge_weights.push_back(static_cast<float>(source));
     }
     partitions[transport.get_partition()] =
-        build_partition({.staleness = staleness}, graph.get_info(), map, std::move(shards), transport, pool);
+        build_partition({.staleness = staleness}, graph.get_info(), map, std::move(shards),
+                        BlockRouter(transport).get_collective(), pool);
   });
   return partitions;
 }
@@ -47,7 +49,7 @@ TEST_P(PartitionBuilderTest, StaticRowsArriveInAnyNumberOfRounds) {
       const std::span<const InputNodeId> node_ids = graph.input_node_ids;
       std::vector<InputNodeId> halo_ids(graph.halo_count);
       ThreadPool pool(1);
-      TransportStaticExchange(layout, transport, pool, max_round_bytes)
+      BlockStaticExchange(layout, BlockRouter(transport).get_collective(), pool, max_round_bytes)
           .fetch_halo_rows(std::as_bytes(node_ids.first(graph.owned_count)),
                            std::as_writable_bytes(std::span(halo_ids)), sizeof(InputNodeId));
       EXPECT_TRUE(std::ranges::equal(halo_ids, node_ids.last(graph.halo_count)));
@@ -67,7 +69,7 @@ TEST_P(PartitionBuilderTest, PaddingOfStaticRowsIsNotTransferred) {
     const std::span halo_rows = std::span(rows).last(graph.halo_count);
     std::ranges::fill(halo_rows, PaddedRow{0, transport.get_partition()});
     ThreadPool pool(3);
-    TransportStaticExchange(layout, transport, pool, /*max_round_bytes=*/50)
+    BlockStaticExchange(layout, BlockRouter(transport).get_collective(), pool, /*max_round_bytes=*/50)
         .transfer_rows({.owned_rows = std::as_bytes(std::span(rows).first(graph.owned_count)),
                         .halo_rows = std::as_writable_bytes(halo_rows),
                         .row_bytes = sizeof(InputNodeId),

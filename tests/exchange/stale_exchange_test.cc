@@ -5,6 +5,7 @@
 #include <cmath>
 #include <set>
 
+#include "collective/block_router.h"
 #include "exchange/frame.h"
 #include "exchange/partition_builder.h"
 #include "net/memory_transport.h"
@@ -23,14 +24,16 @@ using RowFunction = std::function<float(InputNodeId node, Step step, uint32_t co
 class ExchangeDriver {
  public:
   ExchangeDriver(const MemoryGraph& graph, const ExchangeSettings& settings, Transport& transport)
-      : partition_(build_own_partition(graph, settings.staleness_bound, transport)),
-        all_to_all_(transport, partition_.layout.neighbors, 0),
-        exchange_(settings, partition_.layout, all_to_all_, pool_) {}
+      : router_(transport),
+        partition_(build_own_partition(graph, settings.staleness_bound, transport)),
+        exchange_(settings, partition_.layout, router_.get_collective(), pool_) {
+    router_.get_collective().connect_neighbors(partition_.layout.neighbors, {});
+  }
 
   const LocalGraph& get_graph() const { return partition_.graph; }
   const HaloLayout& get_layout() const { return partition_.layout; }
   StaleExchange& get_exchange() { return exchange_; }
-  bool is_relayed() const { return all_to_all_.is_relayed(); }
+  bool is_relayed() { return router_.get_collective().is_relayed(); }
 
   // Afterwards get_row returns the last point's embedding of a halo row, and the first point's sum of remote
   // gradients of an owned row.
@@ -70,7 +73,8 @@ class ExchangeDriver {
   Partition build_own_partition(const MemoryGraph& graph, int64_t staleness, Transport& transport) {
     const PartitionMap map = graph.make_partition_map(transport.get_partition_count());
     return build_partition({.staleness = staleness}, graph.get_info(), map,
-                           graph.read_partition(map, transport.get_partition()), transport, pool_);
+                           graph.read_partition(map, transport.get_partition()), router_.get_collective(),
+                           pool_);
   }
 
   template <typename Method, typename... Arguments>
@@ -84,8 +88,8 @@ class ExchangeDriver {
   }
 
   ThreadPool pool_{1};
+  BlockRouter router_;
   Partition partition_;
-  AllToAll all_to_all_;
   StaleExchange exchange_;
   std::vector<float> outputs_;
 };

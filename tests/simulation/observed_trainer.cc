@@ -29,16 +29,24 @@ class EvaluationDelayingTransport final : public ForwardingTransport {
   Process& process_;
 };
 
+size_t count_nodes(std::span<const ShardData> block_shards) {
+  size_t node_count = 0;
+  for (const ShardData& shards : block_shards) {
+    node_count += shards.input_node_ids.size();
+  }
+  return node_count;
+}
+
 class ObservedTrainer final : public Trainer {
  public:
   ObservedTrainer(const TrainingObservers& observers, Node& node, std::string job_id, TrainerOptions options,
-                  const DatasetInfo& dataset, ShardData shards, Transport& transport, ThreadPool& pool)
+                  const DatasetInfo& dataset, std::vector<ShardData> shards, Transport& transport,
+                  ThreadPool& pool)
       : observers_(observers),
         node_(node),
         job_id_(std::move(job_id)),
         start_{options.config, options.partition_map},
-        node_share_(static_cast<double>(shards.input_node_ids.size()) /
-                    static_cast<double>(dataset.node_count)) {
+        node_share_(static_cast<double>(count_nodes(shards)) / static_cast<double>(dataset.node_count)) {
     options.config.trace_rows = true;
     options.write_trace_line = [this](std::string_view line) {
       observers_.staleness_checker.check_trace_line(job_id_, start_.config.staleness, first_step_, line);
@@ -55,7 +63,7 @@ class ObservedTrainer final : public Trainer {
   }
 
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
-                        ByteView cache_state) override {
+                        std::span<const Bytes> cache_states) override {
     record_event("restore");
     generation_ = generation;
     partition_ = transport.get_partition();
@@ -71,7 +79,7 @@ class ObservedTrainer final : public Trainer {
     }
     Bytes restored_state(model_state);
     if (!model_state.empty() && has_defect(Defect::kRepeatedUpdate)) {
-      restored_state = apply_hidden_update(transport, generation, model_state, cache_state);
+      restored_state = apply_hidden_update(transport, generation, model_state, cache_states);
     }
     proto::ModelState state;
     state.ParseFromString(restored_state);
@@ -79,7 +87,7 @@ class ObservedTrainer final : public Trainer {
     start_.has_survivor_state = false;
     start_.committed_step = observers_.etcd.find_committed_step(job_id_, generation);
     if (has_defect(Defect::kDiscardedCaches)) {
-      cache_state = {};
+      cache_states = {};
     }
     // The trainer may use its previous transport until start_generation.
     std::unique_ptr<Transport> previous_transport;
@@ -88,7 +96,7 @@ class ObservedTrainer final : public Trainer {
           delaying_transport_, std::make_unique<EvaluationDelayingTransport>(transport, *node_.process));
     }
     start_.has_restored_caches = trainer_->start_generation(
-        delaying_transport_ ? *delaying_transport_ : transport, generation, restored_state, cache_state);
+        delaying_transport_ ? *delaying_transport_ : transport, generation, restored_state, cache_states);
     first_step_ = get_model_state().step();
     if (first_step_ > 0) {
       record_event(start_.has_restored_caches ? "caches restored" : "caches built");
@@ -126,12 +134,12 @@ class ObservedTrainer final : public Trainer {
     return state;
   }
 
-  Snapshot take_snapshot(Bytes spare_buffer) override {
+  Snapshot take_snapshot(std::vector<Bytes> spare_buffers) override {
     record_event("snapshot");
-    return trainer_->take_snapshot(std::move(spare_buffer));
+    return trainer_->take_snapshot(std::move(spare_buffers));
   }
 
-  Bytes compute_results() override {
+  std::vector<Bytes> compute_results() override {
     record_event("results");
     spend_step_times(0.3);
     return trainer_->compute_results();
@@ -192,8 +200,8 @@ class ObservedTrainer final : public Trainer {
   }
 
   Bytes apply_hidden_update(Transport& transport, Generation generation, ByteView model_state,
-                            ByteView cache_state) {
-    trainer_->start_generation(transport, generation, model_state, cache_state);
+                            std::span<const Bytes> cache_states) {
+    trainer_->start_generation(transport, generation, model_state, cache_states);
     proto::ModelState state;
     state.ParseFromString(serialize_model_state());
     first_step_ = state.step();
@@ -246,9 +254,9 @@ void observe_training(const TrainingObservers& observers, Node& node, WorkerEnvi
   environment.get_compute_progress = [&node] {
     return ComputeProgress{std::min(node.process->get_time(), node.computation_end_time).time_since_epoch()};
   };
-  environment.make_trainer = [observers, &node, job_id](const TrainerOptions& options,
-                                                        const DatasetInfo& dataset, ShardData shards,
-                                                        Transport& transport, ThreadPool& pool) {
+  environment.make_trainer = [observers, &node, job_id](
+                                 const TrainerOptions& options, const DatasetInfo& dataset,
+                                 std::vector<ShardData> shards, Transport& transport, ThreadPool& pool) {
     return std::make_unique<ObservedTrainer>(observers, node, *job_id, options, dataset, std::move(shards),
                                              transport, pool);
   };

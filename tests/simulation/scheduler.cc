@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "common/checksum.h"
-#include "tests/simulation/fiber.h"
+#include "common/fiber.h"
 #include "tests/simulation/outcome.h"
 
 namespace halograph::simulation {

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include "dataset/partition/block_map.h"
 #include "net/memory_transport.h"
 #include "tests/simulation/outcome.h"
 #include "training/model_state.h"
@@ -20,7 +21,7 @@ Bytes train_segment(const Dataset& dataset, const Segment& segment, const Bytes&
   Bytes final_state;
   run_partitions_in_memory(map.partition_count, [&](Transport& transport) {
     ThreadPool pool(1);
-    ShardData shards = dataset.read_shards(get_partition_shards(map, transport.get_partition()), pool);
+    std::vector<ShardData> shards = read_partition_blocks(dataset, map, transport.get_partition(), pool);
     const std::unique_ptr<Trainer> trainer =
         make_trainer({segment.start.config, map}, dataset.get_info(), std::move(shards), transport, pool);
     trainer->start_generation(transport, 1, model_state, {});

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/random.h"
-#include "dataset/dataset.h"
+#include "dataset/partition/block_map.h"
 
 namespace halograph {
 
@@ -92,6 +92,14 @@ struct MemoryGraph {
       append_targets(node, data);
     }
     return data;
+  }
+
+  std::vector<ShardData> read_blocks(const PartitionMap& map, PartitionId partition) const {
+    std::vector<ShardData> block_shards;
+    for (const BlockId block : get_partition_blocks(map, partition)) {
+      block_shards.push_back(read_partition(get_block_map(map), block));
+    }
+    return block_shards;
   }
 
   void append_targets(GlobalNodeId node, ShardData& data) const {

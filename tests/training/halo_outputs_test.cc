@@ -61,7 +61,7 @@ TEST(HaloOutputsTest, StaleJobOmitsPointZeroAndIsRestoredWithoutIt) {
   const JobOutcome restored = run_job(graph, config, 3, [](Trainer& trainer, Transport& transport) {
     if (trainer.get_model_state().step() == 13) {
       const Snapshot snapshot = trainer.take_snapshot();
-      EXPECT_TRUE(trainer.start_generation(transport, 2, snapshot.model_state, snapshot.cache_state));
+      EXPECT_TRUE(trainer.start_generation(transport, 2, snapshot.model_state, snapshot.cache_states));
     }
   });
   EXPECT_EQ(restored.state.weights(), outcome.state.weights());

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "collective/block_router.h"
 #include "exchange/partition_builder.h"
 #include "tests/training/hub_graph.h"
 #include "tests/training/training_job.h"
@@ -16,7 +17,8 @@ LocalRowId count_halo_rows(const MemoryGraph& graph, const JobConfig& config) {
     const PartitionId partition = transport.get_partition();
     ThreadPool pool(1);
     halo_counts[partition] =
-        build_partition(config, graph.get_info(), map, graph.read_partition(map, partition), transport, pool)
+        build_partition(config, graph.get_info(), map, graph.read_partition(map, partition),
+                        BlockRouter(transport).get_collective(), pool)
             .graph.halo_count;
   });
   return halo_counts[0];

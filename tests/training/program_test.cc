@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "collective/block_router.h"
 #include "exchange/partition_builder.h"
 #include "model/architecture.h"
 #include "model/model.h"
@@ -192,8 +193,8 @@ double measure_relative_slope(const MemoryGraph& graph, const JobConfig& config)
   IdleBoundary boundary;
   std::unique_ptr<Model> model;
   run_partitions_in_memory(1, [&](Transport& transport) {
-    Partition partition =
-        build_partition(config, graph.get_info(), map, graph.read_partition(map, 0), transport, pool);
+    Partition partition = build_partition(config, graph.get_info(), map, graph.read_partition(map, 0),
+                                          BlockRouter(transport).get_collective(), pool);
     model = make_model(spec, std::move(partition.graph), boundary, pool);
   });
   std::vector<float> gradient(get_weight_count(spec));

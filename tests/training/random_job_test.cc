@@ -163,14 +163,14 @@ class WorkerGroup {
       const PartitionId partition = transport.get_partition();
       auto& [log, trainer, snapshot] = workers_[partition];
       set_up_trainer(transport);
-      EXPECT_TRUE(trainer->start_generation(transport, 1, snapshot.model_state, snapshot.cache_state));
+      EXPECT_TRUE(trainer->start_generation(transport, 1, snapshot.model_state, snapshot.cache_states));
       while (!trainer->is_finished()) {
         if (trainer->get_model_state().step() == snapshot_step) {
           snapshot = trainer->take_snapshot();
         }
         trainer->run_step({});
       }
-      outcome.results[partition].ParseFromString(trainer->compute_results());
+      outcome.results[partition].ParseFromString(trainer->compute_results()[0]);
       if (partition == 0) {
         outcome.state.ParseFromString(trainer->serialize_model_state());
       }
@@ -196,7 +196,7 @@ class WorkerGroup {
     pools_[partition] = std::make_unique<ThreadPool>(static_cast<int>(options_.config.threads));
     worker.log->record_setup(transport, is_building, [&](Transport& logging_transport) {
       worker.trainer =
-          make_trainer(options_, job_.get_info(), job_.read_partition(options_.partition_map, partition),
+          make_trainer(options_, job_.get_info(), job_.read_blocks(options_.partition_map, partition),
                        logging_transport, *pools_[partition]);
     });
   }

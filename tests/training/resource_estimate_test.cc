@@ -80,7 +80,7 @@ void expect_estimated_bytes(const MemoryGraph& graph, JobConfig config) {
     }
     const Snapshot snapshot = trainer.take_snapshot();
     const auto snapshot_bytes =
-        static_cast<double>(snapshot.model_state.size() + snapshot.cache_state.size());
+        static_cast<double>(snapshot.model_state.size() + snapshot.cache_states[0].size());
     EXPECT_NEAR(snapshot_bytes / estimate.checkpoint_bytes, 1, 0.1);
   });
 }

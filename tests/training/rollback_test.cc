@@ -21,7 +21,7 @@ void change_state(Trainer& trainer, Transport& transport,
   proto::ModelState state;
   state.ParseFromString(snapshot.model_state);
   change(state);
-  EXPECT_TRUE(trainer.start_generation(transport, 1, serialize_message(state), snapshot.cache_state));
+  EXPECT_TRUE(trainer.start_generation(transport, 1, serialize_message(state), snapshot.cache_states));
 }
 
 // Makes the guard see a plateau at kDecisionStep.
@@ -52,7 +52,7 @@ class RollbackTest : public testing::Test {
     const auto before_step = [&](Trainer& trainer, Transport& transport) {
       if (trainer.get_model_state().step() == 0) {
         EXPECT_TRUE(trainer.start_generation(transport, 1, serialize_message(first.state),
-                                             first.cache_states[transport.get_partition()]));
+                                             {&first.cache_states[transport.get_partition()], 1}));
       }
       lower_interval_start_loss(trainer, transport);
     };

@@ -164,7 +164,7 @@ TEST(GuardSnapshotTest, ExtendingAJobGivesTheWeightsOfALongerOne) {
     const JobOutcome extended = run_job(graph, config, 3, [&](Trainer& trainer, Transport& transport) {
       if (trainer.get_model_state().step() == 0) {
         const Snapshot& snapshot = snapshots[transport.get_partition()];
-        EXPECT_TRUE(trainer.start_generation(transport, 1, snapshot.model_state, snapshot.cache_state));
+        EXPECT_TRUE(trainer.start_generation(transport, 1, snapshot.model_state, snapshot.cache_states));
       }
     });
     EXPECT_TRUE(extended.state.weights() == expected.weights()) << "step_count=" << step_count;
@@ -183,9 +183,9 @@ JobOutcome run_with_changed_caches(const std::function<Bytes(const Bytes&, const
     trainer.run_step({});
     Snapshot snapshot = trainer.take_snapshot();
     if (transport.get_partition() == 1) {
-      snapshot.cache_state = change_caches(earlier.cache_state, snapshot.cache_state);
+      snapshot.cache_states[0] = change_caches(earlier.cache_states[0], snapshot.cache_states[0]);
     }
-    EXPECT_FALSE(trainer.start_generation(transport, 2, snapshot.model_state, snapshot.cache_state));
+    EXPECT_FALSE(trainer.start_generation(transport, 2, snapshot.model_state, snapshot.cache_states));
   });
 }
 
@@ -225,7 +225,7 @@ TEST(CacheRebuildTest, ContinuesOnAnotherPartitionMapAndWithMoreSteps) {
   const JobOutcome outcome = run_job(graph, config, 2, [&](Trainer& trainer, Transport& transport) {
     if (trainer.get_model_state().step() == 0) {
       const Snapshot& snapshot = snapshots[transport.get_partition()];
-      EXPECT_FALSE(trainer.start_generation(transport, 2, snapshot.model_state, snapshot.cache_state));
+      EXPECT_FALSE(trainer.start_generation(transport, 2, snapshot.model_state, snapshot.cache_states));
     }
   });
   EXPECT_EQ(outcome.state.history_size(), 40);

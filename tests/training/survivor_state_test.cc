@@ -33,7 +33,7 @@ class SurvivorStateTest : public testing::Test {
   std::unique_ptr<Trainer> build_trainer(const PartitionMap& map, Transport& transport,
                                          ThreadPool& pool) const {
     return make_trainer({resolve_job_config(config_, 1), map}, graph_.get_info(),
-                        graph_.read_partition(map, transport.get_partition()), transport, pool);
+                        graph_.read_blocks(map, transport.get_partition()), transport, pool);
   }
 
   // Sets states_. Returns false if the job ends before partition 0 has sent `message_count` messages.

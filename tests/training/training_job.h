@@ -17,8 +17,8 @@ namespace halograph {
 
 struct JobOutcome {
   proto::ModelState state;
-  std::vector<proto::NodeResults> results;  // by partition
-  std::vector<Bytes> cache_states;          // of the final checkpoint, by partition
+  std::vector<proto::NodeResults> results;  // by block
+  std::vector<Bytes> cache_states;          // of the final checkpoint, by block
   std::vector<std::string> trace_lines;
 
   std::vector<double> get_losses() const {
@@ -78,15 +78,15 @@ inline void roll_back_one_step(Trainer& trainer, Transport& transport) {
   const Snapshot snapshot = trainer.take_snapshot();
   trainer.run_step({});
   trainer.take_snapshot();  // Leaves no frame in the transport, as a new generation would.
-  EXPECT_TRUE(trainer.start_generation(transport, 1, snapshot.model_state, snapshot.cache_state));
-  const Snapshot restored = trainer.take_snapshot(/*spare_buffer=*/Bytes(1000, 'x'));
-  EXPECT_TRUE(restored.model_state == snapshot.model_state && restored.cache_state == snapshot.cache_state);
+  EXPECT_TRUE(trainer.start_generation(transport, 1, snapshot.model_state, snapshot.cache_states));
+  const Snapshot restored = trainer.take_snapshot(/*spare_buffers=*/{Bytes(1000, 'x')});
+  EXPECT_TRUE(restored.model_state == snapshot.model_state && restored.cache_states == snapshot.cache_states);
 }
 
 inline JobOutcome run_job(const MemoryGraph& graph, const JobConfig& config, const PartitionMap& map,
                           const StepHook& before_step = nullptr) {
-  JobOutcome outcome = {.results = std::vector<proto::NodeResults>(map.partition_count),
-                        .cache_states = std::vector<Bytes>(map.partition_count)};
+  JobOutcome outcome = {.results = std::vector<proto::NodeResults>(get_block_count(map)),
+                        .cache_states = std::vector<Bytes>(get_block_count(map))};
   std::mutex mutex;
   const TrainerOptions options = {resolve_job_config(config, 1), map, [&](std::string_view line) {
                                     const std::scoped_lock lock(mutex);
@@ -96,7 +96,7 @@ inline JobOutcome run_job(const MemoryGraph& graph, const JobConfig& config, con
     const PartitionId partition = transport.get_partition();
     ThreadPool pool(static_cast<int>(options.config.threads));
     const auto trainer =
-        make_trainer(options, graph.get_info(), graph.read_partition(map, partition), transport, pool);
+        make_trainer(options, graph.get_info(), graph.read_blocks(map, partition), transport, pool);
     trainer->start_generation(transport, 1, {}, {});
     while (!trainer->is_finished()) {
       if (before_step) {
@@ -104,8 +104,12 @@ inline JobOutcome run_job(const MemoryGraph& graph, const JobConfig& config, con
       }
       trainer->run_step({});
     }
-    outcome.cache_states[partition] = trainer->take_snapshot().cache_state;
-    outcome.results[partition].ParseFromString(trainer->compute_results());
+    const std::vector<Bytes> cache_states = trainer->take_snapshot().cache_states;
+    const std::vector<Bytes> results = trainer->compute_results();
+    for (size_t index = 0; const BlockId block : get_partition_blocks(map, partition)) {
+      outcome.cache_states[block] = cache_states[index];
+      outcome.results[block].ParseFromString(results[index++]);
+    }
     if (partition == 0) {
       outcome.state.ParseFromString(trainer->serialize_model_state());
     }
@@ -126,7 +130,7 @@ inline proto::ModelState finish_job(const MemoryGraph& graph, const JobConfig& c
   run_partitions_in_memory(partition_count, [&](Transport& transport) {
     ThreadPool pool(1);
     const auto trainer = make_trainer({resolve_job_config(config, 1), map}, graph.get_info(),
-                                      graph.read_partition(map, transport.get_partition()), transport, pool);
+                                      graph.read_blocks(map, transport.get_partition()), transport, pool);
     trainer->start_generation(transport, 2, serialize_message(state), {});
     while (!trainer->is_finished()) {
       trainer->run_step({});

@@ -48,7 +48,7 @@ TEST_F(DatasetFaultTest, AbortedLoadAndPrefetchOfABlockedDatasetDelayNoOtherData
       },
       ThrowsMessage<Error>("ended"));
   loader.prefetch_shards(assign_dataset("blocked"));
-  EXPECT_FALSE(loader.load_shards(assign_dataset("healthy"), 1, [] {}).data.shards.empty());
+  EXPECT_FALSE(loader.load_shards(assign_dataset("healthy"), 1, [] {}).block_shards.at(0).shards.empty());
 }
 
 TEST_F(DatasetFaultTest, RepeatedLoadsOfABlockedDatasetTimeOutAndHoldOneThread) {

@@ -53,7 +53,7 @@ class SegmentRestoreTest : public StorageFixture {
     return SnapshotFetcher(make_worker_environment(runtime_, *local_.network, local_.file_system),
                            local_.store, run, 4 * kResponseTimeout)
         .wait_for_snapshot()
-        .cache_state;
+        .cache_states.at(0);
   }
 
   StorageNode other_{"other", make_network()};

@@ -56,7 +56,7 @@ StepTimes time_sample(const JobConfig& config, DatasetInfo info, const SamplePar
     const PartitionId partition = transport.get_partition();
     ThreadPool pool(1);
     const std::unique_ptr<Trainer> trainer =
-        make_trainer(options, info, make_partition_copy(sample, partition, copy_count), transport, pool);
+        make_trainer(options, info, {make_partition_copy(sample, partition, copy_count)}, transport, pool);
     trainer->start_generation(transport, 1, {}, {});
     for (std::vector<double>& step_seconds : seconds) {
       const ThreadTimes start_times = read_thread_times();

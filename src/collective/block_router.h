@@ -1,0 +1,58 @@
+// Runs the blocks of one worker, and implements their BlockCollective on its Transport.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "collective/all_to_all.h"
+#include "collective/block_collective.h"
+#include "collective/block_links.h"
+#include "collective/block_scheduler.h"
+
+namespace halograph {
+
+// Not thread-safe. After an exception of a collective call, only the destructor is valid.
+class BlockRouter {
+ public:
+  // `block_partitions` is the partition of each block of the job. `transport` must outlive every call.
+  BlockRouter(Transport& transport, std::vector<PartitionId> block_partitions);
+  // Each partition is the block of its own number.
+  explicit BlockRouter(Transport& transport);
+  ~BlockRouter();
+
+  // The blocks of this worker, ascending. The `index` of the other methods counts them.
+  std::span<const BlockId> get_blocks() const { return blocks_; }
+
+  // With several blocks, its collective calls are valid only within that block's `body`.
+  BlockCollective& get_collective(size_t index = 0);
+
+  // See BlockScheduler.
+  void run_blocks(const std::function<void(size_t index)>& body) { scheduler_.run_blocks(body); }
+
+ private:
+  class Member;
+
+  // The operations of BlockCollective, for all members at once.
+  void connect_neighbors(const RoundLoad& load);
+  void start_round(uint8_t tag, TrafficClass traffic, std::optional<Pairing> sparse_pairing);
+  void finish_round(uint8_t tag, bool is_sparse);
+  void exchange_with_all(TrafficClass traffic);
+  void sum_over_blocks(TrafficClass traffic);
+
+  Transport& transport_;
+  const std::vector<PartitionId> block_partitions_;
+  const std::vector<BlockId> blocks_;
+  BlockScheduler scheduler_;
+  std::vector<std::unique_ptr<Member>> members_;
+
+  std::vector<std::vector<BlockId>> neighbors_;  // by member
+  uint64_t round_count_ = 1;                     // the result of connect_neighbors
+  std::optional<BlockLinks> links_;
+  std::optional<AllToAll> all_to_all_;
+  BlockPayloads payloads_;  // the arguments of the current call, and then its results
+  std::map<uint8_t, std::deque<BlockPayloads>> local_payloads_;  // of the unfinished rounds, by tag
+};
+
+}  // namespace halograph
