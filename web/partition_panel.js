@@ -6,6 +6,9 @@ import { computeColumnCount, createHeatMap } from "./heat_map.js";
 import { MACHINE_COLUMN, Table, compareValues, createColumn } from "./table.js";
 
 const MAX_LISTED_COUNT = 5;
+// A partition is slow if it is busy for this many times the median, and this share of a step longer.
+const MIN_SLOW_RATIO = 2;
+const MIN_SLOW_STEP_SHARE = 0.5;
 
 const PARTITION_COLUMNS = {
   Partition: createColumn("partition"),
@@ -81,19 +84,31 @@ function createNotice(label, partitions, formatDetails) {
   );
 }
 
+// The leader's detector requires a delay in most steps, whereas these means also show rare long stops.
+function isSlow({ busy_seconds, wait_seconds }, medianSeconds) {
+  const minDelaySeconds = MIN_SLOW_STEP_SHARE * (busy_seconds + wait_seconds);
+  return busy_seconds >= Math.max(MIN_SLOW_RATIO * medianSeconds, medianSeconds + minDelaySeconds);
+}
+
 function renderNotices(partitions, stragglers, medianSeconds) {
+  const formatRatio = (partition) => `${(partition.busy_seconds / medianSeconds).toFixed(1)}× the median`;
   const formatCause = (partition) =>
     partition.straggler_cause === "network"
       ? `slow network, round trip ${formatDuration(partition.round_trip_seconds)}`
-      : `slow computation, ${(partition.busy_seconds / medianSeconds).toFixed(1)}× the median`;
+      : `slow computation, ${formatRatio(partition)}`;
   const formatAge = (partition) => `for ${formatDuration(partition.report_age_seconds)}`;
   const unresponsive = partitions.filter((partition) => partition.is_unresponsive);
+  const isRunning = displayedProgress.state === "running";
+  const slow = sortBySlowness(
+    partitions.filter((entry) => isRunning && getCondition(entry) === "normal" && isSlow(entry, medianSeconds)),
+  );
   // The straggler detector has no current timings unless the job is stepping.
-  const isClear = displayedProgress.state === "running" && unresponsive.length + stragglers.length === 0;
+  const isClear = isRunning && unresponsive.length + stragglers.length + slow.length === 0;
   updateChildren(
     getElement("stragglers"),
     createNotice("Unresponsive (amber)", unresponsive, formatAge),
     createNotice("Straggler (red ring)", stragglers, formatCause),
+    createNotice("Slow in the last seconds", slow, formatRatio),
     createNote([
       isClear ? "No straggler detected. " : "",
       `Partition count: ${formatCount(partitions.length)}.`,

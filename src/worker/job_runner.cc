@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "checkpoint/cache_segments.h"
 #include "checkpoint/manifest.h"
@@ -51,6 +52,12 @@ float compute_training_density(const LoadedShards& shards) {
   return even_count > 0 ? static_cast<float>(training_count / even_count) : 1;
 }
 
+proto::Round::Phase get_round_phase(TrainerPhase phase) {
+  constexpr std::array kPhases = {proto::Round::EXACT_PASSES, proto::Round::CACHED_PASSES,
+                                  proto::Round::ALL_REDUCES, proto::Round::EVALUATIONS};
+  return kPhases.at(static_cast<size_t>(phase));
+}
+
 MeshMembership get_membership(const proto::Assignment& assignment, Duration failure_timeout) {
   MeshMembership membership{assignment.job_id(), assignment.generation(), assignment.partition()};
   membership.failure_timeout = failure_timeout;
@@ -65,13 +72,14 @@ MeshMembership get_membership(const proto::Assignment& assignment, Duration fail
 JobRunner::JobRunner(const WorkerOptions& options, const WorkerEnvironment& environment,
                      FileSystem& worker_file_system, ArchiveFileSystems& archive_file_systems,
                      ReplicaStore& store, CheckpointWriter& checkpoint_writer, ShardLoader& shard_loader,
-                     std::function<void()> notify_change)
+                     const StopDetector& stop_detector, std::function<void()> notify_change)
     : options_(options),
       environment_(environment),
       archive_file_systems_(archive_file_systems),
       store_(store),
       checkpoint_writer_(checkpoint_writer),
       shard_loader_(shard_loader),
+      stop_detector_(stop_detector),
       notify_change_(std::move(notify_change)),
       hang_detector_(options.failure_timeout),
       trace_writer_(worker_file_system, options.directory),
@@ -137,6 +145,7 @@ void JobRunner::execute_run(RunState& run) {
                assignment.restore_manifest().step());
   std::unique_ptr<PeerMesh> mesh;
   const ScopeExit end_run([&] {
+    rounds_.reset();
     run.set_mesh(nullptr);
     checkpoint_writer_.end_generation();
     trace_writer_.close_trace();
@@ -187,13 +196,15 @@ void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
   if (config.trace_rows) {
     trace_writer_.open_trace(assignment);
   }
+  start_rounds(run, mesh, config);
   restore_trainer(run, mesh, config);
   environment_.release_freed_pages();  // Steps would not reuse most of what the set-up has freed.
   checkpoint_writer_.start_generation(make_destination(assignment, config));
+  rounds_->end_round(proto::Round::RESTORE);
   StepLoop({environment_.runtime, run, *graph_->trainer, mesh, checkpoint_writer_,
             graph_->pool->get_thread_count(), config.checkpoint_interval, options_.checkpoint_period,
             options_.history_piece_record_count, options_.min_cache_segment_bytes, checkpoint_timer_,
-            notify_change_, environment_.get_thread_times, environment_.measure_reference_time})
+            notify_change_, environment_.get_thread_times, environment_.measure_reference_time, *rounds_})
       .run_to_completion();
 }
 
@@ -202,8 +213,7 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
   SnapshotFetcher fetcher(environment_, store_, run, options_.failure_timeout);
   keep_last_update();
   prepare_graph(run, mesh, config);
-  const Instant start_time = environment_.runtime.get_time();
-  Snapshot snapshot = fetcher.wait_for_snapshot();
+  Snapshot snapshot = rounds_->measure_storage_wait([&] { return fetcher.wait_for_snapshot(); });
   if (assignment.has_restored_settings()) {
     add_missing_applied_settings(assignment.restored_settings(), snapshot.model_state);
   }
@@ -238,7 +248,6 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
     report.set_training_density(graph_->training_density);
     report.set_rebuilt_caches(step > 0 && !has_restored_caches);
   });
-  record_phase(run, "restore", start_time);
 }
 
 void JobRunner::keep_last_update() {
@@ -283,22 +292,25 @@ void JobRunner::prepare_graph(RunState& run, PeerMesh& mesh, const JobConfig& co
     load_graph(run, mesh, config, is_building);
   } else {
     graph_->setup_log.resend_messages(mesh, is_building);
+    rounds_->skip_round(proto::Round::LOADING);
+    rounds_->skip_round(proto::Round::SETUP);
   }
 }
 
 void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& config,
                            const std::vector<bool>& is_building) {
   const proto::Assignment& assignment = run.get_assignment();
-  const Instant start_time = environment_.runtime.get_time();
   graph_.reset();
   LoadedGraph graph{assignment.dataset_checksum(), config, get_partition_map(assignment),
                     assignment.partition(),
                     std::make_unique<ThreadPool>(static_cast<int>(std::max<int64_t>(config.threads, 1)))};
   LoadedShards shards = run.wait_for_input([&] {
-    return shard_loader_.load_shards(assignment, graph.pool->get_thread_count(),
-                                     [&] { run.throw_if_aborted(); });
+    return rounds_->measure_storage_wait([&] {
+      return shard_loader_.load_shards(assignment, graph.pool->get_thread_count(),
+                                       [&] { run.throw_if_aborted(); });
+    });
   });
-  const Instant setup_start_time = record_phase(run, "load", start_time);
+  rounds_->end_round(proto::Round::LOADING);
   run.throw_if_aborted();
 
   graph.input_description = format_input_description(shards.dataset);
@@ -310,13 +322,14 @@ void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& confi
   if (config.trace_rows) {
     trainer_options.write_trace_line = [this](std::string_view line) { trace_writer_.write_line(line); };
   }
+  trainer_options.end_phase = [this](TrainerPhase phase) { rounds_->end_round(get_round_phase(phase)); };
   graph.setup_log = SetupLog(get_max_setup_log_bytes(shards.dataset.feature_count, config.hidden));
   graph.setup_log.record_setup(mesh, is_building, [&](Transport& transport) {
     graph.trainer = environment_.make_trainer(trainer_options, shards.dataset, std::move(shards.block_shards),
                                               transport, *graph.pool);
   });
   graph_ = std::move(graph);
-  record_phase(run, "setup", setup_start_time);
+  rounds_->end_round(proto::Round::SETUP);
 }
 
 CheckpointDestination JobRunner::make_destination(const proto::Assignment& assignment,
@@ -364,14 +377,24 @@ void JobRunner::report_failure(RunState& run, const std::exception& error) {
   notify_change_();
 }
 
-Instant JobRunner::record_phase(RunState& run, const std::string& phase, Instant start_time) const {
-  const Instant now = environment_.runtime.get_time();
-  spdlog::info("job {}: {} took {:.3f} s", run.get_assignment().job_id(), phase,
-               convert_to_seconds(now - start_time));
-  run.update_report([&](proto::RunReport& /*report*/, StepStatistics& statistics) {
-    statistics.add_phase_time(phase, now - start_time);
-  });
-  return now;
+void JobRunner::start_rounds(RunState& run, const PeerMesh& mesh, const JobConfig& config) {
+  const auto read_counters = [this, &mesh] {
+    const Instant now = environment_.runtime.get_time();
+    const TrafficCounts byte_counts = mesh.get_sent_byte_counts();
+    return RoundCounters{now, environment_.get_thread_times(), mesh.get_statistics().wait_time,
+                         stop_detector_.get_stopped_time(now),
+                         std::reduce(byte_counts.begin(), byte_counts.end())};
+  };
+  const auto store_round = [&run](proto::Round round) {
+    constexpr std::array kLoggedPhases = {"load", "setup", "restore"};
+    if (const auto& seconds = round.activity_seconds();
+        round.phase() < std::ssize(kLoggedPhases) && !seconds.empty()) {
+      spdlog::info("job {}: {} took {:.3f} s", run.get_assignment().job_id(), kLoggedPhases[round.phase()],
+                   std::reduce(seconds.begin(), seconds.end()));
+    }
+    run.add_round(std::move(round));
+  };
+  rounds_.emplace(environment_.runtime, static_cast<int>(config.threads), read_counters, store_round);
 }
 
 }  // namespace halograph

@@ -8,8 +8,10 @@
 #include "training/setup_log.h"
 #include "worker/checkpoint_period.h"
 #include "worker/hang_detector.h"
+#include "worker/round_recorder.h"
 #include "worker/run_state.h"
 #include "worker/shard_loader.h"
+#include "worker/stop_detector.h"
 #include "worker/trace_writer.h"
 
 namespace halograph {
@@ -20,7 +22,7 @@ class JobRunner {
  public:
   JobRunner(const WorkerOptions& options, const WorkerEnvironment& environment,
             FileSystem& worker_file_system, ArchiveFileSystems& archive_file_systems, ReplicaStore& store,
-            CheckpointWriter& checkpoint_writer, ShardLoader& shard_loader,
+            CheckpointWriter& checkpoint_writer, ShardLoader& shard_loader, const StopDetector& stop_detector,
             std::function<void()> notify_change);
   ~JobRunner();
 
@@ -68,8 +70,7 @@ class JobRunner {
                   const std::vector<bool>& is_building);
   CheckpointDestination make_destination(const proto::Assignment& assignment, const JobConfig& config) const;
   void report_failure(RunState& run, const std::exception& error);
-  // Adds the time since `start_time` to the run's statistics, and returns the current time.
-  Instant record_phase(RunState& run, const std::string& phase, Instant start_time) const;
+  void start_rounds(RunState& run, const PeerMesh& mesh, const JobConfig& config);
 
   const WorkerOptions& options_;
   const WorkerEnvironment& environment_;
@@ -77,6 +78,7 @@ class JobRunner {
   ReplicaStore& store_;
   CheckpointWriter& checkpoint_writer_;
   ShardLoader& shard_loader_;
+  const StopDetector& stop_detector_;
   std::function<void()> notify_change_;
 
   std::mutex mutex_;
@@ -91,6 +93,7 @@ class JobRunner {
 
   // Only the training thread uses these.
   CheckpointTimer checkpoint_timer_;
+  std::optional<RoundRecorder> rounds_;  // during a run
   TraceWriter trace_writer_;
   ConnectionPool connection_pool_;
   std::optional<LoadedGraph> graph_;

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <ctime>
@@ -13,6 +14,7 @@
 #include "common/build_info.h"
 #include "common/cgroup.h"
 #include "common/checksum.h"
+#include "common/compute_progress.h"
 #include "common/cpu_affinity.h"
 #include "common/files.h"
 #include "common/heap.h"
@@ -35,6 +37,51 @@ std::string read_host_id() {
 uint64_t hash_cpu_affinity() {
   const std::vector<int> cores = list_allowed_cores();
   return compute_hash(view_bytes(cores));
+}
+
+Duration read_cpu_clock(clockid_t clock) {
+  timespec time{};
+  if (::clock_gettime(clock, &time) != 0) {
+    throw_system_error("read", "the CPU time");
+  }
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+// A kernel without CONFIG_SCHED_INFO has no such file. Its first field trails the CPU clock by up to a tick.
+Duration read_run_queue_time() {
+  thread_local std::ifstream file("/proc/thread-self/schedstat");
+  int64_t ignored_nanoseconds = 0;
+  int64_t run_queue_nanoseconds = 0;
+  file.seekg(0) >> ignored_nanoseconds >> run_queue_nanoseconds;
+  return Duration(run_queue_nanoseconds);
+}
+
+// proc(5): steal time is the eighth number in a line of /proc/stat, in clock ticks.
+Duration read_steal_time() {
+  const std::vector<int> cores = list_allowed_cores();
+  std::ifstream file("/proc/stat");
+  int64_t tick_count = 0;
+  for (std::string name; file >> name && name.starts_with("cpu"); file.ignore(INT_MAX, '\n')) {
+    if (name != "cpu" && std::ranges::binary_search(cores, std::stoi(name.substr(3)))) {
+      std::array<int64_t, 8> fields{};
+      std::ranges::for_each(fields, [&](int64_t& field) { file >> field; });
+      tick_count += fields.back();
+    }
+  }
+  return convert_to_duration(static_cast<double>(tick_count) /
+                             static_cast<double>(::sysconf(_SC_CLK_TCK) * std::ssize(cores)));
+}
+
+// The file takes too long to read at each round of a small job.
+Duration get_recent_steal_time() {
+  constexpr std::chrono::milliseconds kInterval{100};
+  thread_local Instant next_time = Instant::min();
+  thread_local Duration steal_time{};
+  if (const Instant now = get_system_runtime().get_time(); now >= next_time) {
+    next_time = now + kInterval;
+    steal_time = read_steal_time();
+  }
+  return steal_time;
 }
 
 }  // namespace
@@ -95,17 +142,10 @@ void release_process_memory() {
 }
 
 ThreadTimes read_thread_times() {
-  timespec cpu_time{};
-  if (::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time) != 0) {
-    throw_system_error("read", "the thread's CPU time");
-  }
-  // The first field trails the clock above by up to a tick. A kernel without CONFIG_SCHED_INFO has no such
-  // file.
-  int64_t ignored_nanoseconds = 0;
-  int64_t run_queue_nanoseconds = 0;
-  std::ifstream("/proc/thread-self/schedstat") >> ignored_nanoseconds >> run_queue_nanoseconds;
-  return {std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec),
-          Duration(run_queue_nanoseconds)};
+  register_compute_thread();
+  return {read_cpu_clock(CLOCK_THREAD_CPUTIME_ID), read_run_queue_time(),
+          read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID) - read_compute_progress().cpu_time,
+          get_recent_steal_time()};
 }
 
 void raise_descriptor_limit() {

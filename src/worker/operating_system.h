@@ -5,7 +5,7 @@
 #include <string>
 
 #include "control.pb.h"
-#include "worker/step_statistics.h"
+#include "worker/thread_times.h"
 
 namespace halograph {
 
@@ -23,7 +23,8 @@ uint64_t get_process_peak_memory_bytes();
 // Returns the allocator's free memory to the system and restarts the measurement of the peak.
 void release_process_memory();
 
-// The totals of the calling thread.
+// The totals of the calling thread, which becomes a compute thread as in compute_progress.h. It takes a few
+// microseconds.
 ThreadTimes read_thread_times();
 
 // Raises the limit on open descriptors to its maximum, since a worker may connect to every other one.

@@ -1,11 +1,14 @@
 #include "worker/run_state.h"
 
+#include "common/profile_parameters.h"
 #include "net/peer_link.h"
 
 namespace halograph {
 
 RunState::RunState(Runtime& runtime, proto::Assignment assignment)
-    : assignment_(std::move(assignment)), condition_(runtime.make_condition_variable()) {
+    : assignment_(std::move(assignment)),
+      condition_(runtime.make_condition_variable()),
+      round_log_(get_max_retained_round_count(assignment_.members_size())) {
   report_.set_job_id(assignment_.job_id());
   report_.set_generation(assignment_.generation());
   report_.set_partition(assignment_.partition());
@@ -93,6 +96,17 @@ void RunState::update_report(const std::function<void(proto::RunReport&, StepSta
     history_.erase(history_.begin(), history_.upper_bound(controls_.saved_step));
     add_history_points(history_, report_, controls_.saved_step);
   }
+}
+
+void RunState::add_round(proto::Round round) {
+  const std::lock_guard lock(mutex_);
+  statistics_.add_round(round);
+  round_log_.add_round(std::move(round));
+}
+
+proto::RoundBatch RunState::take_round_batch(bool repeats_rounds) {
+  const std::lock_guard lock(mutex_);
+  return round_log_.take_batch(repeats_rounds);
 }
 
 HistorySample RunState::get_history() const {

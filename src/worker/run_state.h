@@ -10,6 +10,7 @@
 #include "control.pb.h"
 #include "net/peer_mesh.h"
 #include "training/history_sample.h"
+#include "worker/round_log.h"
 #include "worker/step_statistics.h"
 
 namespace halograph {
@@ -67,6 +68,10 @@ class RunState {
   // `update_progress` runs under the lock.
   void update_report(const std::function<void(proto::RunReport&, StepStatistics&)>& update_progress);
 
+  void add_round(proto::Round round);
+  // As in RoundLog.
+  proto::RoundBatch take_round_batch(bool repeats_rounds);
+
   proto::RunReport::Phase get_phase() const;
   Step get_step() const;
 
@@ -93,6 +98,7 @@ class RunState {
   PeerMesh* mesh_ = nullptr;
   proto::RunReport report_;
   StepStatistics statistics_;
+  RoundLog round_log_;
   HistorySample history_;
 };
 

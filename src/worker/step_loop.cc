@@ -145,7 +145,7 @@ void StepLoop::wait_while_paused() {
     context_.checkpoint_writer.expedite_checkpoint();
     context_.run.wait_for_controls(kNoDeadline, [](const RunControls& /*controls*/) { return false; });
   }
-  context_.run.wait_for_controls(kNoDeadline, [&](const RunControls& controls) {
+  wait_for_storage(kNoDeadline, [&](const RunControls& controls) {
     const bool is_paused = controls.is_shutting_down || is_move_checkpoint(controls, step);
     if (is_paused) {
       context_.checkpoint_writer.expedite_checkpoint();
@@ -173,6 +173,7 @@ void StepLoop::run_step() {
                                     .checkpoint_pending = is_checkpoint_pending(controls)};
   const MeshStatistics mesh_before = context_.mesh.get_statistics();
   const ThreadTimes thread_times = context_.get_thread_times();
+  const Duration idle_time = context_.rounds.get_idle_time();
 
   const Instant step_start_time = runtime.get_time();
   const StepRequests requests = context_.trainer.run_step(local_requests);
@@ -185,6 +186,8 @@ void StepLoop::run_step() {
       .thread_times = context_.get_thread_times() - thread_times,
       .round_trip_time = mesh_after.round_trip_time,
       .boundary_byte_count = mesh_after.boundary_byte_count - mesh_before.boundary_byte_count};
+  measurement.busy_time =
+      std::max(measurement.step_time - (context_.rounds.get_idle_time() - idle_time), Duration{});
   if (!get_last_record(state).metrics().empty()) {
     measurement.kind = StepMeasurement::Kind::kEvaluation;
   }
@@ -197,6 +200,7 @@ void StepLoop::run_step() {
       (!context_.trainer.is_finished() || is_stop_step(get_step()));
   if (takes_snapshot) {
     save_checkpoint(controls, timer.get_elapsed_time() + measurement.step_time);
+    context_.rounds.end_round(proto::Round::CHECKPOINTS);
   }
   measurement.snapshot_time = runtime.get_time() - start_time - measurement.step_time;
   timer.add_step(measurement, /*is_saving=*/takes_snapshot || requests.checkpoint_pending);
@@ -246,9 +250,13 @@ void StepLoop::wait_for_commit(bool is_required) {
     return;
   }
   context_.checkpoint_writer.expedite_checkpoint();
-  context_.run.wait_for_controls(
+  wait_for_storage(
       is_required ? kNoDeadline : context_.runtime.get_time() + kCommitTimeout,
       [&](const RunControls& controls) { return !controls.has_leader || !is_checkpoint_pending(controls); });
+}
+
+void StepLoop::wait_for_storage(Instant deadline, const std::function<bool(const RunControls&)>& is_ready) {
+  context_.rounds.measure_storage_wait([&] { context_.run.wait_for_controls(deadline, is_ready); });
 }
 
 PiecePayload StepLoop::make_model_payload(Bytes model_state) const {
@@ -287,8 +295,9 @@ void StepLoop::save_survivor_checkpoint() {
   payloads.push_back(make_model_payload(context_.trainer.serialize_model_state()));
   context_.checkpoint_writer.expedite_checkpoint();
   context_.checkpoint_writer.add_pieces(std::move(payloads), /*is_last=*/true);
-  context_.run.wait_for_controls(
-      kNoDeadline, [&](const RunControls& controls) { return controls.saved_step >= first_step_; });
+  wait_for_storage(kNoDeadline,
+                   [&](const RunControls& controls) { return controls.saved_step >= first_step_; });
+  context_.rounds.end_round(proto::Round::CHECKPOINTS);
 }
 
 void StepLoop::save_checkpoint(const RunControls& controls, Duration time_since_snapshot) {
@@ -327,7 +336,6 @@ void StepLoop::report_checkpoint_cost(double cost_seconds) {
 
 // The caches travel while the results are computed. See journal/checkpoint-schedule.md.
 void StepLoop::save_final_checkpoint() {
-  const Instant start_time = context_.runtime.get_time();
   const PartitionId partition = context_.mesh.get_partition();
   CheckpointWriter& writer = context_.checkpoint_writer;
   wait_for_commit(/*is_required=*/false);  // The other members may already have abandoned that checkpoint.
@@ -338,19 +346,18 @@ void StepLoop::save_final_checkpoint() {
   Bytes cache_state = std::move(context_.trainer.take_snapshot(std::move(spare_buffers)).cache_states[0]);
   writer.add_pieces(make_payload_list(make_cache_payload(std::move(cache_state))),
                     /*is_last=*/false);
+  context_.rounds.end_round(proto::Round::CHECKPOINTS);
 
-  const Instant results_start_time = context_.runtime.get_time();
   std::vector<PiecePayload> payloads = make_payload_list(
       {get_results_piece_name(partition), std::move(context_.trainer.compute_results()[0])});
   payloads.push_back(make_model_payload(context_.trainer.serialize_model_state()));
-  context_.run.update_report([&](proto::RunReport& report, StepStatistics& statistics) {
+  context_.rounds.end_round(proto::Round::RESULTS);
+  context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
     report.set_phase(proto::RunReport::FINISHED);
     if (const auto& state = context_.trainer.get_model_state(); partition == 0 && !state.history().empty()) {
       update_summary(*report.mutable_summary(), get_last_record(state));
       summarize_model_state(state, *report.mutable_summary());
     }
-    statistics.add_phase_time("snapshot", results_start_time - start_time);
-    statistics.add_phase_time("results", context_.runtime.get_time() - results_start_time);
   });
   writer.add_pieces(std::move(payloads), /*is_last=*/true);
   context_.notify_change();

@@ -11,6 +11,7 @@
 #include "checkpoint/checkpoint_writer.h"
 #include "training/trainer.h"
 #include "worker/checkpoint_period.h"
+#include "worker/round_recorder.h"
 #include "worker/run_state.h"
 
 namespace halograph {
@@ -33,6 +34,7 @@ struct StepLoopContext {
   std::function<void()> notify_change;
   std::function<ThreadTimes()> get_thread_times;
   std::function<Duration()> measure_reference_time;
+  RoundRecorder& rounds;
 };
 
 class StepLoop {
@@ -51,6 +53,7 @@ class StepLoop {
   bool is_checkpoint_pending(const RunControls& controls) const;
   // Waits until the pending checkpoint is saved: unless `is_required`, only once and for a bounded time.
   void wait_for_commit(bool is_required);
+  void wait_for_storage(Instant deadline, const std::function<bool(const RunControls&)>& is_ready);
   // Returns the history piece that the checkpoint adds, if any. `kind` is not kFinal.
   std::vector<PiecePayload> begin_checkpoint(CheckpointKind kind);
   // Returns once the first step is saved, so that no generation continues from a step that can be lost.

@@ -1,14 +1,16 @@
 #include "worker/step_statistics.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
-
-#include "common/median.h"
+#include <numeric>
 
 namespace halograph {
 namespace {
 
-constexpr size_t kRecentStepCount = 5;
+constexpr size_t kRecentGroupCount = 5;
+// The time in which a step's weight in the recent means falls by a factor of e.
+constexpr double kRecentSeconds = 5;
 // A CPU quota stops a worker once in each period of 100 ms, which leaves most short steps undisturbed. So the
 // leader gets the means of groups of such steps.
 constexpr double kShortStepSeconds = 0.025;
@@ -16,22 +18,16 @@ constexpr Duration kMinGroupTime = std::chrono::milliseconds(500);
 // The natural logarithm of the ratio between consecutive histogram buckets.
 constexpr double kBucketWidth = 0.005;
 
-Duration get_busy_time(const StepMeasurement& measurement) {
-  return measurement.step_time - measurement.wait_time;
-}
-
-template <typename Projection>
-double get_median_seconds(const std::deque<StepMeasurement>& steps, Projection get_duration) {
-  return compute_median_of(
-      steps, [&](const StepMeasurement& step) { return convert_to_seconds(get_duration(step)); });
-}
+// The keys of RunStatistics.phase_seconds, by proto::Round::Phase.
+constexpr std::array<const char*, proto::Round::Phase_ARRAYSIZE> kPhaseKeys = {
+    "load", "setup", "restore", "steps", "steps", "steps", "evaluation", "snapshot", "results"};
 
 proto::StepTiming make_mean_timing(const StepMeasurement& measurement, int step_count) {
   const auto get_seconds = [&](Duration sum) {
     return static_cast<float>(convert_to_seconds(sum) / step_count);
   };
   proto::StepTiming timing;
-  timing.set_busy_seconds(get_seconds(get_busy_time(measurement)));
+  timing.set_busy_seconds(get_seconds(measurement.step_time - measurement.wait_time));
   timing.set_wait_seconds(get_seconds(measurement.wait_time));
   timing.set_cpu_seconds(get_seconds(measurement.thread_times.cpu_time));
   timing.set_run_queue_seconds(get_seconds(measurement.thread_times.run_queue_time));
@@ -41,18 +37,15 @@ proto::StepTiming make_mean_timing(const StepMeasurement& measurement, int step_
   return timing;
 }
 
-template <typename Item>
-void append_recent_item(std::deque<Item>& items, const Item& item) {
-  items.push_back(item);
-  if (items.size() > kRecentStepCount) {
-    items.pop_front();
-  }
-}
-
 }  // namespace
 
 void StepStatistics::add_recent_step(const StepMeasurement& measurement) {
-  append_recent_item(recent_steps_, measurement);
+  const double step_seconds = convert_to_seconds(measurement.step_time);
+  const double decay = std::exp(-step_seconds / kRecentSeconds);
+  recent_step_weight_ = decay * recent_step_weight_ + 1;
+  recent_step_seconds_ = decay * recent_step_seconds_ + step_seconds;
+  recent_busy_seconds_ = decay * recent_busy_seconds_ + convert_to_seconds(measurement.busy_time);
+
   StepMeasurement& total = open_group_.total;
   const StepMeasurement earlier = std::exchange(total, measurement);
   total.step_time += earlier.step_time;
@@ -60,30 +53,25 @@ void StepStatistics::add_recent_step(const StepMeasurement& measurement) {
   total.thread_times.cpu_time += earlier.thread_times.cpu_time;
   total.thread_times.run_queue_time += earlier.thread_times.run_queue_time;
   ++open_group_.step_count;
-  const double usual_seconds =
-      plain_step_count_ > 0 ? get_step_seconds_quantile(0.5) : convert_to_seconds(measurement.step_time);
+  const double usual_seconds = plain_step_count_ > 0 ? get_step_seconds_quantile(0.5) : step_seconds;
   if (total.step_time >= kMinGroupTime || usual_seconds >= kShortStepSeconds) {
-    append_recent_item(recent_groups_, std::exchange(open_group_, {}));
+    recent_groups_.push_back(std::exchange(open_group_, {}));
+  }
+  if (recent_groups_.size() > kRecentGroupCount) {
+    recent_groups_.pop_front();
   }
 }
 
 void StepStatistics::add_step(const StepMeasurement& measurement) {
-  const bool is_first_step = !totals_.phase_seconds().contains("steps");
-  add_phase_time("snapshot", measurement.snapshot_time);
+  const bool is_first_step = step_count_++ == 0;
   const bool is_evaluation = measurement.kind == StepMeasurement::Kind::kEvaluation;
   // Evaluated steps are no sample of plain ones, but a job may evaluate every step.
   if (!is_evaluation || (plain_step_count_ == 0 && !is_first_step)) {
     add_recent_step(measurement);
   }
   if (is_evaluation) {
-    // The update inside such a step is assumed to take the median time.
-    const Duration update_time =
-        std::min(measurement.step_time, convert_to_duration(get_step_seconds_quantile(0.5)));
-    add_phase_time("steps", update_time);
-    add_phase_time("evaluation", measurement.step_time - update_time);
     return;
   }
-  add_phase_time("steps", measurement.step_time);
   const Duration total_time = std::max(measurement.step_time + measurement.snapshot_time, Duration{1});
   ++step_time_histogram_[static_cast<int>(
       std::lround(std::log(convert_to_seconds(total_time)) / kBucketWidth))];
@@ -102,13 +90,25 @@ void StepStatistics::add_step(const StepMeasurement& measurement) {
   }
 }
 
-void StepStatistics::add_phase_time(const std::string& phase, Duration duration) {
-  (*totals_.mutable_phase_seconds())[phase] += convert_to_seconds(duration);
+void StepStatistics::add_round(const proto::Round& round) {
+  if (round.activity_seconds().empty()) {
+    return;
+  }
+  auto& phase_seconds = *totals_.mutable_phase_seconds();
+  double seconds = std::accumulate(round.activity_seconds().begin(), round.activity_seconds().end(), 0.0);
+  // A step waits for storage only until a checkpoint is committed.
+  if (round.phase() == proto::Round::EXACT_PASSES || round.phase() == proto::Round::CACHED_PASSES) {
+    phase_seconds[kPhaseKeys[proto::Round::CHECKPOINTS]] += round.activity_seconds(proto::Round::DISK);
+    seconds -= round.activity_seconds(proto::Round::DISK);
+  }
+  phase_seconds[kPhaseKeys[round.phase()]] += seconds;
 }
 
 void StepStatistics::fill_report(proto::RunReport& report) const {
-  report.set_busy_seconds(get_median_seconds(recent_steps_, get_busy_time));
-  report.set_wait_seconds(get_median_seconds(recent_steps_, std::mem_fn(&StepMeasurement::wait_time)));
+  if (recent_step_weight_ > 0) {
+    report.set_busy_seconds(recent_busy_seconds_ / recent_step_weight_);
+    report.set_wait_seconds((recent_step_seconds_ - recent_busy_seconds_) / recent_step_weight_);
+  }
   for (const StepGroup& group : recent_groups_) {
     *report.add_recent_steps() = make_mean_timing(group.total, group.step_count);
   }

@@ -3,23 +3,13 @@
 
 #include <deque>
 #include <map>
-#include <string>
 
 #include "common/ids.h"
 #include "common/runtime.h"
 #include "control.pb.h"
+#include "worker/thread_times.h"
 
 namespace halograph {
-
-// What the kernel's scheduler accounts to one thread. A time that the system does not report is 0.
-struct ThreadTimes {
-  Duration cpu_time{};
-  Duration run_queue_time{};  // runnable, without a core
-
-  ThreadTimes operator-(const ThreadTimes& earlier) const {
-    return {cpu_time - earlier.cpu_time, run_queue_time - earlier.run_queue_time};
-  }
-};
 
 struct StepMeasurement {
   enum class Kind : uint8_t { kPlain, kEvaluation };
@@ -27,8 +17,11 @@ struct StepMeasurement {
   Kind kind = Kind::kPlain;
   Step step = 0;
   bool is_fresh = false;
-  Duration step_time{};      // of Trainer::run_step
-  Duration wait_time{};      // the part of step_time spent waiting for peers
+  Duration step_time{};  // of Trainer::run_step
+  Duration wait_time{};  // the part of step_time spent waiting for peers
+  // step_time without RoundRecorder's idle time. Unlike step_time - wait_time, it includes the decoding,
+  // the sending and the host's time within the waits.
+  Duration busy_time{};
   Duration snapshot_time{};  // for the previous commit before the step, and for a snapshot after it
   ThreadTimes thread_times;  // during step_time
   Duration round_trip_time{};
@@ -38,7 +31,7 @@ struct StepMeasurement {
 class StepStatistics {
  public:
   void add_step(const StepMeasurement& measurement);
-  void add_phase_time(const std::string& phase, Duration duration);
+  void add_round(const proto::Round& round);
 
   // Sets the timings of the recent steps, and the members of `statistics` that describe steps and phases.
   void fill_report(proto::RunReport& report) const;
@@ -55,7 +48,11 @@ class StepStatistics {
   double get_step_seconds_quantile(double quantile) const;
 
   proto::RunStatistics totals_;
-  std::deque<StepMeasurement> recent_steps_;
+  uint64_t step_count_ = 0;
+  // Sums over the steps, in which each one's weight falls with the time since it.
+  double recent_step_weight_ = 0;
+  double recent_step_seconds_ = 0;
+  double recent_busy_seconds_ = 0;
   std::deque<StepGroup> recent_groups_;
   StepGroup open_group_;
   std::map<int, uint64_t> step_time_histogram_;  // by logarithmic bucket

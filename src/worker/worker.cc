@@ -66,13 +66,18 @@ class Worker::Implementation {
         shard_loader_(environment_, options_.directory / kDatasetCacheName,
                       get_shared_storage_timeout(options_), make_notifier()),
         runner_(options_, environment_, storage_.get_file_system(), archive_file_systems_, store_,
-                checkpoint_writer_, shard_loader_, make_notifier()),
+                checkpoint_writer_, shard_loader_, stop_detector_, make_notifier()),
         link_(environment_.network, runtime_, options_.cluster, options_.failure_timeout,
               [this] { loop_.wake_loop(); }),
         dataset_prober_(environment_, get_shared_storage_timeout(options_), make_notifier()),
         link_prober_(environment_.network, runtime_, options_.failure_timeout / 2) {
     storage_.enable_timeouts();
-    loop_.start_loop([this] { return run_control_iteration(); });
+    loop_.start_loop([this] {
+      stop_detector_.end_sleep(runtime_.get_time());
+      const Instant deadline = run_control_iteration();
+      stop_detector_.begin_sleep(runtime_.get_time(), deadline);
+      return deadline;
+    });
   }
 
   ~Implementation() { loop_.stop_loop(); }
@@ -229,6 +234,9 @@ class Worker::Implementation {
     link_.send_heartbeat(std::move(heartbeat), [&](proto::Heartbeat& message) {
       message.set_has_inventory(true);
       *message.mutable_metadata_status() = metadata_holder_.get_status();
+      if (run_) {
+        *message.mutable_run()->mutable_round_batch() = run_->take_round_batch(/*repeats_rounds=*/true);
+      }
       message.clear_stored_jobs();
       message.clear_removed_job_ids();
       for (proto::StoredJob& job : store_.get_inventory()) {
@@ -251,6 +259,10 @@ class Worker::Implementation {
         std::exchange(history_term_, directive_.leader_term()) != directive_.leader_term()) {
       const HistorySample history = run_->get_history();
       report.mutable_history()->insert(history.begin(), history.end());
+    }
+    // Without a leader, the link omits most heartbeats.
+    if (link_.has_leader()) {
+      *report.mutable_round_batch() = run_->take_round_batch(/*repeats_rounds=*/false);
     }
     report.set_error(abbreviate_text(report.error(), kMaxErrorBytes));
     report.set_checkpoint_error(abbreviate_text(status.error, kMaxErrorBytes));
@@ -347,6 +359,7 @@ class Worker::Implementation {
   StoreMaintainer maintainer_;
   CheckpointWriter checkpoint_writer_;
   ShardLoader shard_loader_;
+  StopDetector stop_detector_;
   JobRunner runner_;
 
   // Only the control thread uses these.

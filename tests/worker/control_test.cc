@@ -359,8 +359,6 @@ TEST(StepStatisticsTest, SeparatesEvaluationsFromTheQuantilesOfPlainSteps) {
   statistics.fill_report(report);
   EXPECT_NEAR(report.statistics().step_seconds_median(), 0.100, 0.0003);
   EXPECT_NEAR(report.statistics().step_seconds_p99(), 0.198, 0.0005);
-  EXPECT_NEAR(report.statistics().phase_seconds().at("evaluation"), 5, 0.0003);
-  EXPECT_DOUBLE_EQ(report.busy_seconds(), 0.197);
   EXPECT_EQ(report.statistics().stale_step_boundary_bytes(), 600);
 }
 

@@ -127,6 +127,10 @@ class Job:
     def get_status(self) -> Progress:
         return Progress.parse_reply(self._cluster._get_json(f"{self._path}/progress"))
 
+    def get_profile(self) -> dict[str, Any]:
+        """Returns where the job's time went, as `halograph profile --json` prints it."""
+        return dict(self._cluster._get_json(f"{self._path}/profile"))
+
     def get_history(self, from_step: int = 0) -> list[dict[str, Any]]:
         """Returns a sample of at most 1,000 steps. read_history has all saved ones."""
         return list(self._cluster._get_json(f"{self._path}/history?from_step={from_step:d}")["history"])

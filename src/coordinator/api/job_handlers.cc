@@ -82,6 +82,13 @@ ApiResponse handle_get_progress(ApiCall& call) {
   return wait_for_progress(call, wait_seconds);
 }
 
+ApiResponse handle_get_profile(ApiCall& call) {
+  json profile;
+  call.access_state(
+      [&](ClusterState& state) { profile = format_job_summary(state, call.get_job(state)).at("profile"); });
+  return make_json_response(profile);
+}
+
 ApiResponse handle_get_logs(ApiCall& call) {
   const uint64_t from_index = call.get_query_number<int64_t>("from_index", 0, INT64_MAX).value_or(0);
   json events = json::array();

@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "coordinator/api/continuation_facts.h"
+#include "coordinator/api/profile_view.h"
 #include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/rollback_guard.h"
@@ -63,7 +64,7 @@ double compute_job_seconds(const ClusterState& state, const Job& job) {
          (is_job_unfinished(job) ? convert_to_seconds(state.now - job.queue_time) : 0);
 }
 
-// From partition 0's recent steps, and the time that evaluations, the guard and snapshots have added so far.
+// From partition 0's recent steps, and the time that evaluations and snapshots have added so far.
 json estimate_remaining_seconds(const Job& job, Step step) {
   if (!is_generation_training(job) || !job.generation.partitions.front().report) {
     return nullptr;
@@ -72,10 +73,9 @@ json estimate_remaining_seconds(const Job& job, Step step) {
   const proto::RunStatistics& statistics = report.statistics();
   auto seconds = statistics.phase_seconds();
   // Without a plain step, the recent steps include their evaluations.
-  const double added_share =
-      statistics.step_seconds_median() > 0
-          ? (seconds["evaluation"] + seconds["guard"] + seconds["snapshot"]) / seconds["steps"]
-          : 0;
+  const double added_share = statistics.step_seconds_median() > 0
+                                 ? (seconds["evaluation"] + seconds["snapshot"]) / seconds["steps"]
+                                 : 0;
   double remaining_seconds = (report.busy_seconds() + report.wait_seconds()) * (1 + added_share) *
                              static_cast<double>(job.config.steps - step);
   if (const proto::JobScheduling& scheduling = job.record.scheduling(); scheduling.time_limit_seconds() > 0) {
@@ -359,7 +359,8 @@ json format_job_summary(const ClusterState& state, const Job& job) {
            format_bytes_per_step(statistics.stale_step_boundary_bytes(), statistics.stale_step_count())},
           {"boundary_bytes_per_fresh_step",
            format_bytes_per_step(statistics.fresh_step_boundary_bytes(), statistics.fresh_step_count())},
-          {"phase_seconds", format_number_map(statistics.phase_seconds())}};
+          {"phase_seconds", format_number_map(statistics.phase_seconds())},
+          {"profile", format_profile(totals.profile(), statistics, compute_job_seconds(state, job))}};
 }
 
 json format_number_map(const google::protobuf::Map<std::string, double>& numbers) {

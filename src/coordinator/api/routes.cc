@@ -132,6 +132,7 @@ std::span<const Route> get_routes() {
        handle_get_progress,
        "The state of a job and its partitions",
        {{"wait_seconds", "number", "Wait up to this long, at most 20 s, for the job to end"}}},
+      {"GET", "/v1/jobs/{job_id}/profile", kUser, handle_get_profile, "Where a job's time went"},
       {"GET",
        "/v1/jobs/{job_id}/history",
        kUser,

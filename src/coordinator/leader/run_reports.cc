@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_profile.h"
 #include "coordinator/leader/worker_exclusion.h"
 
 namespace halograph {
@@ -146,6 +147,8 @@ void apply_run_report(ClusterState& state, const Worker& worker, proto::RunRepor
   report.set_step(std::max(report.step(), status.report ? status.report->step() : 0));
   status.report = std::move(report);
   status.report_time = state.now;
+  record_rounds(state, job, status.report->partition(), status.report->round_batch());
+  status.report->clear_round_batch();
   clear_resolved_archive_error(state, job, *status.report);
   if (is_notable) {
     state.pending.outdated_job_ids.insert(job.record.job_id());

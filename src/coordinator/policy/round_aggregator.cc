@@ -6,7 +6,7 @@
 #include <span>
 
 #include "common/median.h"
-#include "common/round_limits.h"
+#include "common/profile_parameters.h"
 
 namespace halograph {
 namespace {
