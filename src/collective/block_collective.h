@@ -48,7 +48,7 @@ class BlockCollective {
   // One round between all blocks, for set-up. `payloads` and the result are indexed by block.
   virtual std::vector<Bytes> exchange_with_all(std::vector<Bytes> payloads, TrafficClass traffic) = 0;
 
-  // Replaces `values` with their element-wise sums over all blocks. Every block receives the same bits.
+  // Replaces `values` with their element-wise ReproducibleSum over all blocks.
   virtual void sum_over_blocks(std::span<double> values, TrafficClass traffic) = 0;
 };
 

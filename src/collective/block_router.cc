@@ -5,7 +5,7 @@
 #include <numeric>
 #include <utility>
 
-#include "collective/all_reduce.h"
+#include "collective/reproducible_sum.h"
 
 namespace halograph {
 namespace {
@@ -172,10 +172,12 @@ void BlockRouter::exchange_with_all(TrafficClass traffic) {
 
 void BlockRouter::sum_over_blocks(TrafficClass traffic) {
   const std::span<double> sums = members_.front()->get_values();
-  for (const auto& member : std::span(members_).subspan(1)) {
-    std::ranges::transform(sums, member->get_values(), sums.begin(), std::plus());
+  ReproducibleSum<double> sum(block_partitions_.size());
+  sum.reset_sums(sums.size());
+  for (const auto& member : members_) {
+    sum.add_terms(member->get_values());
   }
-  all_reduce(transport_, sums, traffic);
+  sum.reduce_sums(transport_, sums, traffic);
   for (const auto& member : std::span(members_).subspan(1)) {
     std::ranges::copy(sums, member->get_values().begin());
   }

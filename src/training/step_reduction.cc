@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
-#include "collective/all_reduce.h"
 #include "common/checksum.h"
 
 namespace halograph {
 namespace {
 
-// Sums of bytes are exact in fp32 for up to 65,793 blocks.
+// Sums of bytes are exact for any number of blocks.
 constexpr size_t kComparedDigestBytes = 8;
 
 constexpr size_t kCorrectionFieldCount = 3;
@@ -47,19 +46,18 @@ StepReduction::StepReduction(size_t weight_count, const JobConfig& config, size_
       point_count_(config.layers - 1),
       statistics_offset_(weight_count + kFirstCurvature + point_count_ + config.staleness + 1),
       block_count_(block_count),
-      shares_(local_block_count) {}
+      shares_(local_block_count),
+      sum_(block_count) {}
 
 void StepReduction::set_statistic_count(size_t count) {
+  sum_.reset_sums(statistics_offset_ + count);
   for (std::vector<float>& share : shares_) {
     share.resize(statistics_offset_ + count);
   }
 }
 
 StepTotals StepReduction::reduce_shares(ByteView weights_digest, Transport& transport) {
-  for (const std::vector<float>& share : std::span(shares_).subspan(1)) {
-    std::ranges::transform(shares_[0], share, shares_[0].begin(), std::plus());
-  }
-  all_reduce(transport, shares_[0], TrafficClass::kAllReduce);
+  sum_.reduce_sums(transport, shares_.front(), TrafficClass::kAllReduce);
   return decode_totals(weights_digest);
 }
 
@@ -81,6 +79,7 @@ void StepReduction::add_share(size_t block_index, const StepTotals& share, ByteV
   for (size_t index = 0; index < kComparedDigestBytes; ++index) {
     fields[kFirstDigestByte + index] = get_digest_byte(weights_digest, index);
   }
+  sum_.add_terms(shares_[block_index]);
 }
 
 StepTotals StepReduction::decode_totals(ByteView weights_digest) {

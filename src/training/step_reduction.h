@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "collective/reproducible_sum.h"
 #include "common/bytes.h"
 #include "exchange/staleness_effects.h"
 #include "training/trainer.h"
@@ -29,7 +30,8 @@ class StepReduction {
     return std::span(shares_[block_index]).first(weight_count_);
   }
 
-  // Sets the number of the optimizer's statistics in the next reduction. It invalidates earlier spans.
+  // Precedes each reduction, and sets the number of the optimizer's statistics in it. It invalidates earlier
+  // spans.
   void set_statistic_count(size_t count);
   // As get_gradient.
   std::span<float> get_statistics(size_t block_index = 0) {
@@ -53,6 +55,7 @@ class StepReduction {
   size_t statistics_offset_;
   uint32_t block_count_;
   std::vector<std::vector<float>> shares_;
+  ReproducibleSum<float> sum_;
 };
 
 }  // namespace halograph
