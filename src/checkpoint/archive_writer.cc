@@ -24,12 +24,11 @@ Step parse_entry_step(std::string_view entry_name) {
   return step;
 }
 
-bool lists_all_pieces(const proto::Manifest& manifest, PartitionId partition_count, CheckpointKind kind) {
-  size_t expected_count = 1 + size_t{partition_count} * static_cast<size_t>(kind) +
+bool lists_all_pieces(const proto::Manifest& manifest, uint32_t block_count, CheckpointKind kind) {
+  size_t expected_count = 1 + size_t{block_count} * static_cast<size_t>(kind) +
                           std::ranges::count_if(manifest.pieces(), is_history_piece);
-  for (PartitionId partition = 0; partition < partition_count && kind != CheckpointKind::kModelOnly;
-       ++partition) {
-    const size_t segment_count = find_cache_pieces(manifest, partition).size();
+  for (BlockId block = 0; block < block_count && kind != CheckpointKind::kModelOnly; ++block) {
+    const size_t segment_count = find_cache_pieces(manifest, block).size();
     if (segment_count == 0) {
       return false;
     }
@@ -135,7 +134,8 @@ bool ArchiveWriter::sync_published_checkpoint(Step step) {
 
 std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, CheckpointKind kind) const {
   const std::filesystem::path directory = get_partial_directory(step);
-  const PartitionId partition_count = job_manifest_.partition_map().partition_count();
+  const proto::PartitionMap& map = job_manifest_.partition_map();
+  const uint32_t block_count = std::max<uint32_t>(map.partition_count(), map.block_partitions_size());
   // Spares the size lookups, which would be quadratic in the partition count.
   proto::Manifest listing;
   for (const std::string& file_name : file_system_.list_directory(directory)) {
@@ -143,7 +143,7 @@ std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, Checkpoin
       *listing.add_pieces() = *piece;
     }
   }
-  if (!lists_all_pieces(listing, partition_count, kind)) {
+  if (!lists_all_pieces(listing, block_count, kind)) {
     return std::nullopt;
   }
   proto::Manifest manifest = job_manifest_;
@@ -154,7 +154,7 @@ std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, Checkpoin
       *manifest.add_pieces() = std::move(piece);
     }
   }
-  return lists_all_pieces(manifest, partition_count, kind) ? std::optional(manifest) : std::nullopt;
+  return lists_all_pieces(manifest, block_count, kind) ? std::optional(manifest) : std::nullopt;
 }
 
 bool ArchiveWriter::publish_if_complete(Step step, CheckpointKind kind, Step saved_step) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <deque>
 #include <limits>
 
 #include "checkpoint/cache_segments.h"
@@ -38,8 +39,8 @@ void add_replica(proto::Piece& piece, const proto::Member& member) {
 struct CheckpointWriter::Session {
   CheckpointDestination destination;  // history_pieces is guarded by mutex_
   std::unique_ptr<ReplicaSender> sender;
-  CheckpointStatus status;  // guarded by mutex_
-  Bytes spare_buffer;       // likewise
+  CheckpointStatus status;          // guarded by mutex_
+  std::deque<Bytes> spare_buffers;  // likewise
 };
 
 // Only the writer's thread and its sender change it. The archiver reads `encoded` once that has a checksum.
@@ -233,7 +234,12 @@ void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step
 
 Bytes CheckpointWriter::take_spare_buffer() {
   const std::lock_guard lock(mutex_);
-  return std::exchange(session_->spare_buffer, {});
+  Bytes buffer;
+  if (std::deque<Bytes>& buffers = session_->spare_buffers; !buffers.empty()) {
+    buffer = std::move(buffers.front());
+    buffers.pop_front();
+  }
+  return buffer;
 }
 
 void CheckpointWriter::release_saved_checkpoint() {
@@ -243,11 +249,12 @@ void CheckpointWriter::release_saved_checkpoint() {
   if (!checkpoint || archiver_.is_reading_pieces(checkpoint->step) || checkpoint->session != session_) {
     return;
   }
+  checkpoint->session->spare_buffers.clear();
   for (const auto& pending : checkpoint->pieces) {
     if (const EncodedPiece& encoded = pending->encoded; is_cache_piece(encoded.piece) &&
                                                         !is_cache_segment(encoded.piece) &&
                                                         !should_release_pages(encoded.payload.size())) {
-      checkpoint->session->spare_buffer = std::move(*encoded.buffer);
+      checkpoint->session->spare_buffers.push_back(std::move(*encoded.buffer));
     }
   }
 }

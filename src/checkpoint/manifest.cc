@@ -31,6 +31,21 @@ void validate_partition_map(const proto::PartitionMap& map) {
                   partition, map.partition_count());
     }
   }
+  if (map.block_partitions().empty() && map.shard_blocks().empty()) {
+    return;
+  }
+  const std::set<PartitionId> partitions(map.block_partitions().begin(), map.block_partitions().end());
+  const auto is_in_partition = [&](BlockId block, PartitionId partition) {
+    return std::cmp_less(block, map.block_partitions_size()) &&
+           map.block_partitions(static_cast<int>(block)) == partition;
+  };
+  if (partitions.empty() || partitions.size() != map.partition_count() ||
+      *partitions.rbegin() >= map.partition_count() ||
+      !std::ranges::equal(map.shard_blocks(), map.shard_partitions(), is_in_partition)) {
+    throw_error(ErrorCode::kCorruption,
+                "shard_blocks and block_partitions do not give the shard_partitions of partition_count={}",
+                map.partition_count());
+  }
 }
 
 }  // namespace

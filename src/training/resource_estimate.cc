@@ -374,7 +374,8 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
       .boundary_bytes_per_fresh_step = endpoint_step_bytes + estimate_sent_bytes(job, layout, fresh_traffic),
       .boundary_bytes_per_evaluation =
           endpoint_bytes + estimate_sent_bytes(job, layout, estimate_evaluation_traffic(job, layout)),
-      .all_reduce_bytes_per_step = 8 * (model.weight_count + whitening.statistics_per_step) *
+      // Partial sums travel in 8 bytes, and totals in 4.
+      .all_reduce_bytes_per_step = 12 * (model.weight_count + whitening.statistics_per_step) *
                                    (layout.partition_count - 1) / layout.partition_count,
       .connection_count = static_cast<uint64_t>(connection_count),
       .core_seconds_per_step = estimate_core_seconds(job) + estimate_pair_seconds(pairs),
@@ -382,6 +383,99 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
           spec.pairs ? estimate_pair_seconds(pairs) : estimate_training_node_seconds(job),
       .multiply_adds_per_step = count_step_multiply_adds(job) + pairs.multiply_adds_per_step,
       .multiply_adds_per_evaluation = count_evaluation_multiply_adds(job)};
+}
+
+namespace {
+
+ResourceEstimate estimate_part(const ModelCosts& model, const GraphParts& parts, const JobLayout& layout,
+                               size_t index) {
+  return estimate_resources(model, parts.sizes[index], layout,
+                            parts.counts.empty() ? std::nullopt : std::optional(parts.counts[index]));
+}
+
+double get_connection_bytes(const ResourceEstimate& estimate) {
+  return kBytesPerConnection * static_cast<double>(estimate.connection_count);
+}
+
+// What even a block without rows has for itself: its gradient, its packed weights and its threads' sums.
+double estimate_fixed_block_bytes(const ModelCosts& model) {
+  constexpr double kBytesPerWeight = 12;
+  return kBytesPerWeight * static_cast<double>(model.weight_count) + model.memory_cost.fixed_bytes +
+         static_cast<double>(estimate_scheduler_bytes(model.spec, 0));
+}
+
+// `estimate` is that of a partition as one block. `blocks` are those of its blocks, and `empty` is that of a
+// block without rows. Each of them includes what a worker has once.
+void replace_with_blocks(ResourceEstimate& estimate, std::span<const ResourceEstimate> blocks,
+                         const ResourceEstimate& empty, double fixed_block_bytes) {
+  const auto sum_blocks = [&](const auto& get_value, double shared_value = 0) {
+    double sum = shared_value;
+    for (const ResourceEstimate& block : blocks) {
+      sum += static_cast<double>(std::invoke(get_value, block)) - shared_value;
+    }
+    return sum;
+  };
+  const auto get_reserved_bytes = [](const ResourceEstimate& block) {
+    return static_cast<double>(block.reserved_memory_bytes) - get_connection_bytes(block);
+  };
+  using Estimate = ResourceEstimate;
+  estimate.memory_bytes = static_cast<uint64_t>(
+      sum_blocks(&Estimate::memory_bytes, static_cast<double>(empty.memory_bytes) - fixed_block_bytes));
+  estimate.reserved_memory_bytes = static_cast<uint64_t>(
+      sum_blocks(get_reserved_bytes, get_reserved_bytes(empty) - kMemoryMarginFactor * fixed_block_bytes) +
+      get_connection_bytes(estimate));
+  estimate.checkpoint_bytes = static_cast<uint64_t>(
+      sum_blocks(&Estimate::checkpoint_bytes, static_cast<double>(empty.checkpoint_bytes)));
+  for (const auto member : {&Estimate::core_seconds_per_step, &Estimate::training_core_seconds,
+                            &Estimate::multiply_adds_per_step, &Estimate::multiply_adds_per_evaluation}) {
+    estimate.*member = sum_blocks(member);
+  }
+}
+
+// A row travels once for each block that reads it. Cut edges within the partition take their share of the
+// blocks' halo rows.
+void add_repeated_rows(ResourceEstimate& estimate, const PartitionSize& partition,
+                       double block_halo_row_count, double block_cut_edge_count) {
+  const double remote_share =
+      static_cast<double>(partition.cut_edge_count) / std::max(block_cut_edge_count, 1.0);
+  const double copy_count = std::max(
+      block_halo_row_count * remote_share / std::max(static_cast<double>(partition.halo_row_count), 1.0),
+      1.0);
+  for (uint64_t* byte_count : {&estimate.boundary_bytes_per_step, &estimate.boundary_bytes_per_fresh_step,
+                               &estimate.boundary_bytes_per_evaluation}) {
+    *byte_count = static_cast<uint64_t>(copy_count * static_cast<double>(*byte_count));
+  }
+}
+
+}  // namespace
+
+std::vector<ResourceEstimate> estimate_partition_resources(const ModelCosts& model, const DatasetInfo& info,
+                                                           const GraphParts& blocks,
+                                                           const GraphParts& partitions,
+                                                           std::span<const PartitionId> block_partitions) {
+  const JobLayout block_layout = make_job_layout(info, blocks.sizes, blocks.counts);
+  const JobLayout layout = make_job_layout(info, partitions.sizes, partitions.counts);
+  const ResourceEstimate empty = estimate_resources(model, {}, block_layout);
+  std::vector<ResourceEstimate> estimates;
+  for (PartitionId partition = 0; partition < partitions.sizes.size(); ++partition) {
+    ResourceEstimate& estimate = estimates.emplace_back(estimate_part(model, partitions, layout, partition));
+    if (blocks.sizes.size() == partitions.sizes.size()) {
+      continue;
+    }
+    std::vector<ResourceEstimate> block_estimates;
+    double halo_row_count = 0;
+    double cut_edge_count = 0;
+    for (BlockId block = 0; block < block_partitions.size(); ++block) {
+      if (block_partitions[block] == partition) {
+        block_estimates.push_back(estimate_part(model, blocks, block_layout, block));
+        halo_row_count += static_cast<double>(blocks.sizes[block].halo_row_count);
+        cut_edge_count += static_cast<double>(blocks.sizes[block].cut_edge_count);
+      }
+    }
+    replace_with_blocks(estimate, block_estimates, empty, estimate_fixed_block_bytes(model));
+    add_repeated_rows(estimate, partitions.sizes[partition], halo_row_count, cut_edge_count);
+  }
+  return estimates;
 }
 
 // A restore holds the previous state, the fetched one, its fields without the history, and the parsed one.

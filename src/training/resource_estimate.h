@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "dataset/partition/partition_statistics.h"
 #include "model/model_spec.h"
@@ -69,6 +70,18 @@ struct ModelCosts {
 ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize& partition,
                                     const JobLayout& layout,
                                     const std::optional<ExchangeCounts>& counts = {});
+
+// The same graph as blocks or as partitions. `counts` is as in make_job_layout.
+struct GraphParts {
+  std::span<const PartitionSize> sizes;
+  std::span<const ExchangeCounts> counts = {};
+};
+
+// By partition. `block_partitions` has the partition of each block.
+std::vector<ResourceEstimate> estimate_partition_resources(const ModelCosts& model, const DatasetInfo& info,
+                                                           const GraphParts& blocks,
+                                                           const GraphParts& partitions,
+                                                           std::span<const PartitionId> block_partitions);
 
 // What a replay reserves in addition, if its model state has `state_bytes` with the record and the maps.
 uint64_t estimate_replay_record_bytes(const ModelCosts& model, uint64_t state_bytes);

@@ -10,6 +10,7 @@
 #include "checkpoint/cache_segments.h"
 #include "checkpoint/manifest.h"
 #include "common/scope_exit.h"
+#include "dataset/partition/block_map.h"
 #include "training/model_state.h"
 #include "worker/snapshot_fetcher.h"
 #include "worker/step_loop.h"
@@ -265,14 +266,17 @@ const SurvivorState* JobRunner::select_survivor_offer(const proto::Assignment& a
   if (!last_update_ || last_update_->config != config) {
     return nullptr;
   }
-  // Only the saved step has every partition's caches, without which the job would not stay bit-identical.
+  // Only the saved step has every block's caches, without which the job would not stay bit-identical.
   const proto::Manifest& manifest = assignment.restore_manifest();
-  const bool rebuilds_caches = manifest.step() > 0 &&
-                               (!assignment.restores_same_partition_map() ||
-                                find_cache_pieces(manifest, assignment.partition()).empty()) &&
-                               has_rebuilt_caches_after(last_update_->state, manifest.step());
+  const PartitionMap map = get_partition_map(assignment);
+  const auto lacks_cache = [&](BlockId block) { return find_cache_pieces(manifest, block).empty(); };
+  const bool rebuilds_caches =
+      manifest.step() > 0 &&
+      (!assignment.restores_same_partition_map() ||
+       std::ranges::any_of(get_partition_blocks(map, assignment.partition()), lacks_cache)) &&
+      has_rebuilt_caches_after(last_update_->state, manifest.step());
   const bool needs_saved_caches = last_update_->state.has_caches && !rebuilds_caches &&
-                                  last_update_->partition_map == get_partition_map(assignment);
+                                  get_block_map(last_update_->partition_map) == get_block_map(map);
   return !needs_saved_caches && is_descendant_state(last_update_->state, restored_state)
              ? &last_update_->state
              : nullptr;

@@ -1,6 +1,6 @@
 #include "worker/shard_loader.h"
 
-#include "dataset/partition/block_map.h"
+#include "training/job_map.h"
 
 #include <algorithm>
 
@@ -28,7 +28,7 @@ PartitionMap get_partition_map(const proto::Assignment& assignment) {
                 "the assignment of partition {} names a partition outside partition_count={}",
                 assignment.partition(), map.partition_count());
   }
-  return {map.partition_count(), {map.shard_partitions().begin(), map.shard_partitions().end()}};
+  return decode_partition_map(map);
 }
 
 ShardLoader::ShardLoader(const WorkerEnvironment& environment, std::filesystem::path cache_directory,

@@ -10,6 +10,7 @@
 #include "checkpoint/manifest.h"
 #include "common/concurrent_tasks.h"
 #include "common/pages.h"
+#include "training/job_map.h"
 
 namespace halograph {
 namespace {
@@ -56,9 +57,14 @@ void SnapshotFetcher::fetch_snapshot() {
   snapshot_.model_state = fetch_payloads({find_piece(manifest, kModelPieceName)});
   if (assignment.restores_same_partition_map()) {
     const Instant start_time = runtime_.get_time();
-    snapshot_.cache_states.push_back(fetch_payloads(find_cache_pieces(manifest, assignment.partition())));
-    spdlog::info("job {}: reading {} bytes of caches took {:.3f} s", assignment.job_id(),
-                 snapshot_.cache_states[0].size(), convert_to_seconds(runtime_.get_time() - start_time));
+    size_t byte_count = 0;
+    for (const BlockId block :
+         get_partition_blocks(decode_partition_map(assignment.partition_map()), assignment.partition())) {
+      byte_count +=
+          snapshot_.cache_states.emplace_back(fetch_payloads(find_cache_pieces(manifest, block))).size();
+    }
+    spdlog::info("job {}: reading {} bytes of caches took {:.3f} s", assignment.job_id(), byte_count,
+                 convert_to_seconds(runtime_.get_time() - start_time));
   }
 }
 

@@ -6,6 +6,7 @@
 #include "dataset/partition/partition_map_json.h"
 
 #include "common/json_parser.h"
+#include "training/job_map.h"
 #include "training/model_state.h"
 #include "training/step_summary.h"
 
@@ -89,7 +90,11 @@ bool is_move_checkpoint(const RunControls& controls, Step step) {
 
 }  // namespace
 
-StepLoop::StepLoop(StepLoopContext context) : context_(std::move(context)), first_step_(get_step()) {}
+StepLoop::StepLoop(StepLoopContext context) : context_(std::move(context)), first_step_(get_step()) {
+  const PartitionMap map = decode_partition_map(context_.run.get_assignment().partition_map());
+  blocks_ = get_partition_blocks(map, context_.mesh.get_partition());
+  block_count_ = get_block_count(map);
+}
 
 void StepLoop::run_to_completion() {
   const proto::StepSummary summary = summarize_restored_state(context_.trainer);
@@ -263,12 +268,22 @@ PiecePayload StepLoop::make_model_payload(Bytes model_state) const {
   return {std::string(kModelPieceName), std::move(model_state), context_.mesh.get_partition() == 0};
 }
 
-PiecePayload StepLoop::make_cache_payload(Bytes cache_state) const {
-  const size_t segment_count = choose_segment_count(cache_state.size(), context_.mesh.get_partition_count(),
-                                                    context_.min_cache_segment_bytes);
-  return {.name = get_cache_piece_name(context_.mesh.get_partition()),
-          .payload = std::move(cache_state),
-          .segment_count = segment_count};
+Snapshot StepLoop::take_snapshot() {
+  std::vector<Bytes> spare_buffers(blocks_.size());
+  std::ranges::generate(spare_buffers, [&] { return context_.checkpoint_writer.take_spare_buffer(); });
+  return context_.trainer.take_snapshot(std::move(spare_buffers));
+}
+
+std::vector<PiecePayload> StepLoop::make_cache_payloads(std::vector<Bytes> cache_states) const {
+  std::vector<PiecePayload> payloads;
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    const size_t segment_count =
+        choose_segment_count(cache_states.at(index).size(), block_count_, context_.min_cache_segment_bytes);
+    payloads.push_back({.name = get_cache_piece_name(blocks_[index]),
+                        .payload = std::move(cache_states[index]),
+                        .segment_count = segment_count});
+  }
+  return payloads;
 }
 
 std::vector<PiecePayload> StepLoop::begin_checkpoint(CheckpointKind kind) {
@@ -304,21 +319,23 @@ void StepLoop::save_checkpoint(const RunControls& controls, Duration time_since_
   CheckpointWriter& writer = context_.checkpoint_writer;
   const Instant start_time = context_.runtime.get_time();
   std::vector<PiecePayload> payloads = begin_checkpoint(CheckpointKind::kWithCaches);
-  std::vector<Bytes> spare_buffers;
-  spare_buffers.push_back(writer.take_spare_buffer());
-  Snapshot snapshot = context_.trainer.take_snapshot(std::move(spare_buffers));
-  report_checkpoint_cost(estimate_checkpoint_cost_seconds(
-      context_.runtime.get_time() - start_time, snapshot.model_state.size() + snapshot.cache_states[0].size(),
-      context_.thread_count));
+  Snapshot snapshot = take_snapshot();
+  size_t cache_byte_count = 0;
+  for (const Bytes& cache_state : snapshot.cache_states) {
+    cache_byte_count += cache_state.size();
+  }
+  report_checkpoint_cost(estimate_checkpoint_cost_seconds(context_.runtime.get_time() - start_time,
+                                                          snapshot.model_state.size() + cache_byte_count,
+                                                          context_.thread_count));
   const double interval_seconds = convert_to_seconds(time_since_snapshot);
   if (controls.requested_checkpoint_step <= controls.saved_step && interval_seconds > 0) {
     writer.limit_transfer_rate(
         std::max(kTransferBytesPerThreadSecond * context_.thread_count,
-                 static_cast<double>(snapshot.cache_states[0].size()) /
+                 static_cast<double>(cache_byte_count) /
                      std::min(kMaxTransferShare * interval_seconds, kMaxPacedSeconds)));
   }
   payloads.push_back(make_model_payload(std::move(snapshot.model_state)));
-  payloads.push_back(make_cache_payload(std::move(snapshot.cache_states[0])));
+  std::ranges::move(make_cache_payloads(std::move(snapshot.cache_states)), std::back_inserter(payloads));
   writer.add_pieces(std::move(payloads), /*is_last=*/true);
   if (controls.pause_at_checkpoint) {
     writer.expedite_checkpoint();
@@ -341,15 +358,13 @@ void StepLoop::save_final_checkpoint() {
   wait_for_commit(/*is_required=*/false);  // The other members may already have abandoned that checkpoint.
   writer.begin_checkpoint(get_step(), CheckpointKind::kFinal);
   writer.expedite_checkpoint();
-  std::vector<Bytes> spare_buffers;
-  spare_buffers.push_back(writer.take_spare_buffer());
-  Bytes cache_state = std::move(context_.trainer.take_snapshot(std::move(spare_buffers)).cache_states[0]);
-  writer.add_pieces(make_payload_list(make_cache_payload(std::move(cache_state))),
-                    /*is_last=*/false);
+  writer.add_pieces(make_cache_payloads(take_snapshot().cache_states), /*is_last=*/false);
   context_.rounds.end_round(proto::Round::CHECKPOINTS);
 
-  std::vector<PiecePayload> payloads = make_payload_list(
-      {get_results_piece_name(partition), std::move(context_.trainer.compute_results()[0])});
+  std::vector<PiecePayload> payloads;
+  for (Bytes& results : context_.trainer.compute_results()) {
+    payloads.push_back({get_results_piece_name(blocks_.at(payloads.size())), std::move(results)});
+  }
   payloads.push_back(make_model_payload(context_.trainer.serialize_model_state()));
   context_.rounds.end_round(proto::Round::RESULTS);
   context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {

@@ -63,12 +63,15 @@ class StepLoop {
   void report_step();
   void report_reference_time();
   PiecePayload make_model_payload(Bytes model_state) const;
-  PiecePayload make_cache_payload(Bytes cache_state) const;
+  Snapshot take_snapshot();
+  std::vector<PiecePayload> make_cache_payloads(std::vector<Bytes> cache_states) const;
   void report_checkpoint_cost(double cost_seconds);
   Step get_step() const { return context_.trainer.get_model_state().step(); }
 
   StepLoopContext context_;
   Step first_step_;
+  std::vector<BlockId> blocks_;        // of this partition
+  uint32_t block_count_ = 0;           // of the job
   std::optional<Step> snapshot_step_;  // the latest of this run
   bool has_waited_for_commit_ = false;
   Instant next_reference_time_ = Instant::min();

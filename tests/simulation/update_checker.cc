@@ -10,14 +10,15 @@
 namespace halograph::simulation {
 namespace {
 
-// Steps that share a partition map and never lose their caches.
+// Steps that share a block map and never lose their caches.
 struct Segment {
   GenerationStart start;
   Step last_step = 0;
 };
 
+// Each block has a worker of its own.
 Bytes train_segment(const Dataset& dataset, const Segment& segment, const Bytes& model_state) {
-  const PartitionMap& map = segment.start.partition_map;
+  const PartitionMap map = get_block_map(segment.start.partition_map);
   Bytes final_state;
   run_partitions_in_memory(map.partition_count, [&](Transport& transport) {
     ThreadPool pool(1);
@@ -36,6 +37,10 @@ Bytes train_segment(const Dataset& dataset, const Segment& segment, const Bytes&
     }
   });
   return final_state;
+}
+
+bool is_same_block_map(const PartitionMap& left, const PartitionMap& right) {
+  return get_block_map(left) == get_block_map(right);
 }
 
 const char* describe_map_change(const PartitionMap& before, const PartitionMap& after) {
@@ -100,7 +105,12 @@ void UpdateChecker::record_pass(const std::string& job_id, Generation generation
 void UpdateChecker::check_segment_start(const std::string& job_id, Step step,
                                         const PartitionMap& previous_map, const GenerationStart& start,
                                         Step rebuild_step) const {
-  if (previous_map != start.partition_map) {
+  if (!is_same_block_map(previous_map, start.partition_map)) {
+    if (std::cmp_less_equal(std::max(get_block_count(previous_map), start.partition_map.partition_count),
+                            start.config.blocks)) {
+      report_violation("updates", "a job with blocks={} changed its block map after step {}",
+                       start.config.blocks, step);
+    }
     record_event(describe_map_change(previous_map, start.partition_map));
     return;
   }
@@ -117,7 +127,7 @@ void UpdateChecker::check_segment_start(const std::string& job_id, Step step,
     record_event("survivors' step after a rebuild");
   } else if (start.was_saved_without_caches && survivors != survivor_starts_.end() &&
              std::ranges::any_of(survivors->second, [&](const GenerationStart& other) {
-               return other.partition_map != previous_map || follows_rebuild(other);
+               return !is_same_block_map(other.partition_map, previous_map) || follows_rebuild(other);
              })) {
     record_event("return to a survivors' step");
   } else {
@@ -171,6 +181,7 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
                                       Generation result_generation, bool is_digest_comparable) const {
   std::vector<Segment> segments;
   Generation generation = 0;
+  bool has_moved_blocks = false;
   Step rebuild_step = -1;  // of the latest generation so far
   for (const proto::StepRecord& record : state.history()) {
     if (record.generation() < generation) {
@@ -180,7 +191,7 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
     if (std::exchange(generation, record.generation()) != record.generation()) {
       const GenerationStart& start = starts_.at({job_id, generation, record.weights_digest()});
       if (segments.empty() || !start.has_restored_caches ||
-          start.partition_map != segments.back().start.partition_map) {
+          !is_same_block_map(start.partition_map, segments.back().start.partition_map)) {
         if (!segments.empty()) {
           check_segment_start(job_id, record.step() - 1, segments.back().start.partition_map, start,
                               rebuild_step);
@@ -191,6 +202,13 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
       } else {
         rebuild_step = -1;
         record_event("history continues across a recovery");
+        if (const PartitionMap previous_map =
+                std::exchange(segments.back().start.partition_map, start.partition_map);
+            previous_map != start.partition_map) {
+          has_moved_blocks = true;
+          record_event(
+              fmt::format("{} with the same blocks", describe_map_change(previous_map, start.partition_map)));
+        }
       }
     }
     segments.back().last_step = record.step();
@@ -200,12 +218,15 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
   // without its caches.
   if (const PartitionMap& map = start_maps_.at({job_id, result_generation}).back();
       result_generation != generation &&
-      (map != segments.back().start.partition_map || state.partition_map_hash() == 0)) {
+      (!is_same_block_map(map, segments.back().start.partition_map) || state.partition_map_hash() == 0)) {
     segments.push_back({{segments.back().start.config, map}, step_count});
   }
   if (is_digest_comparable && segments.size() > 1) {
     report_violation("updates", "digest_comparable is true, but the numbers changed after step {}",
                      segments[0].last_step);
+  }
+  if (is_digest_comparable && has_moved_blocks) {
+    record_event("digest comparable after blocks moved");
   }
   record_event(segments.size() == 1 ? "digest of the undisturbed run" : "digest after a move or rebuild");
 

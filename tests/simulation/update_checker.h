@@ -44,7 +44,7 @@ class UpdateChecker {
   void record_pass(const std::string& job_id, Generation generation, PartitionId partition, Step step);
 
   // Trains the job again without faults, a network or checkpoints, and compares every step's record and the
-  // final state. That run changes its partition map or rebuilds its caches only where the surviving history
+  // final state. That run changes its block map or rebuilds its caches only where the surviving history
   // did. `is_digest_comparable` is the job's own claim that it never did. Runs outside the simulation.
   void check_final_state(const std::string& job_id, const Dataset& dataset, const proto::ModelState& state,
                          Step step_count, Generation result_generation, bool is_digest_comparable) const;

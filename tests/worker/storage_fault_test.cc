@@ -34,6 +34,7 @@ class SegmentRestoreTest : public StorageFixture {
   SegmentRestoreTest() {
     constexpr size_t kSegmentCount = 7;
     assignment_.set_job_id(kJobId);
+    assignment_.mutable_partition_map()->set_partition_count(1);
     assignment_.set_restores_same_partition_map(true);
     *assignment_.add_replica_holders() = remote_.member;
     *assignment_.add_replica_holders() = other_.member;

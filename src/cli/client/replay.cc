@@ -18,11 +18,18 @@ namespace {
 
 using nlohmann::json;
 
+// The number of blocks that the settings name runs on any number of workers. Any other map had one block
+// each.
+int count_required_workers(const json& settings, uint32_t block_count) {
+  return settings.value("blocks", json()) == block_count ? 1 : static_cast<int>(block_count);
+}
+
 // `map` is the previous one, and is updated.
 void add_partition_map(const json& item, Step first_step, PartitionMap& map, Replay& replay) {
   const PartitionMap previous = std::exchange(map, parse_partition_map(item, map));
   replay.partition_maps.emplace_back(format_partition_map(map, previous))["first_step"] = first_step;
-  replay.worker_count = std::max<int>(replay.worker_count, map.partition_count);
+  replay.worker_count =
+      std::max(replay.worker_count, count_required_workers(replay.settings, map.partition_count));
 }
 
 // `line` describes update `step`. `map` is that of the previous line, and is updated.
@@ -165,10 +172,11 @@ int count_replay_workers(const StoredCheckpoint& checkpoint) {
   if (maps.back().contains("next_step")) {
     maps = read_all_maps(checkpoint);
   }
+  const json settings = json::parse(checkpoint.manifest.config_json());
   int worker_count = 0;
   for (const json& map : maps) {
     if (map.at("first_step") >= first_step) {
-      worker_count = std::max<int>(worker_count, map.at("partition_count"));
+      worker_count = std::max(worker_count, count_required_workers(settings, map.at("partition_count")));
     }
   }
   return worker_count;

@@ -29,7 +29,7 @@ constexpr size_t kMaxUnfinishedJobsPerUser = 1000;
 constexpr auto kChangeableSettings = std::to_array<std::string_view>(
     {"steps", "learning_rate", "checkpoint_interval", "keep_checkpoints", "archive_directory", "trace_rows",
      "rebalance", "output_scores", "output_embeddings", "threads", "early_stopping_evaluations",
-     "target_metric", "recompute_activations"});
+     "target_metric", "recompute_activations", "blocks"});
 
 // A server may resolve dot segments after decoding, so a URL must have none in either form.
 void validate_url(std::string_view key, const std::string& url) {

@@ -30,6 +30,7 @@
 #include "program/program.h"
 #include "training/accuracy_policy.h"
 #include "training/initial_architecture.h"
+#include "training/job_map.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -216,25 +217,31 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
   }
   submission.dataset_checksum = info.checksum;
   submission.selection_metric = get_selection_metric(make_model_spec(submission.config, info));
-  const PartitionMap default_map = compute_partition_map(dataset, submission.worker_count,
-                                                         is_linear_in_neighbors(submission.predicted_config));
+  // A continuation or a replay may be of a job that has outgrown its blocks, and an inference inherits them.
+  if (!is_checkpoint_upload(submission) && submission.partition_maps.empty() && submission.config.steps > 0) {
+    require_block_per_worker(submission.config, submission.worker_count);
+  }
+  const PartitionMap default_map =
+      compute_job_map(dataset, submission.predicted_config, submission.worker_count);
   const proto::Piece* model_piece = find_piece(manifest, kModelPieceName);
-  if (const auto segments =
-          plan_replay_segments(submission.partition_maps, dataset, submission.predicted_config,
-                               manifest.step(), model_piece != nullptr ? model_piece->byte_count() : 0);
+  if (const auto segments = plan_replay_segments(
+          submission.partition_maps, dataset, submission.predicted_config, submission.worker_count,
+          manifest.step(), model_piece != nullptr ? model_piece->byte_count() : 0);
       !segments.empty()) {
     submission.layout = segments.front().layout();
     submission.first_segment_step = segments.front().first_step();
     submission.later_segments.assign(segments.begin() + 1, segments.end());
   } else {
-    const bool keeps_map =
-        manifest.partition_map().partition_count() == submission.worker_count &&
-        std::cmp_equal(manifest.partition_map().shard_partitions_size() + 1, info.shard_offsets.size());
-    submission.layout = make_layout(dataset, submission.predicted_config,
-                                    keeps_map ? decode_partition_map(manifest.partition_map()) : default_map);
+    const PartitionMap saved_map = get_block_map(decode_partition_map(manifest.partition_map()));
+    const bool keeps_map = saved_map.partition_count == get_block_count(default_map) &&
+                           saved_map.shard_partitions.size() + 1 == info.shard_offsets.size();
+    submission.layout = make_layout(
+        dataset, submission.predicted_config,
+        keeps_map ? place_block_map(dataset, submission.predicted_config, saved_map, submission.worker_count)
+                  : default_map);
   }
   submission.has_custom_map =
-      !std::ranges::equal(submission.layout.partition_map().shard_partitions(), default_map.shard_partitions);
+      !is_same_block_map(submission.layout.partition_map(), encode_partition_map(default_map));
 }
 
 std::shared_ptr<const std::string> serialize_dataset_info(const DatasetInfo& info) {

@@ -14,10 +14,15 @@
 #include "dataset/format.h"
 #include "net/transport.h"
 #include "training/exchange_reason.h"
+#include "training/job_map.h"
 #include "training/step_summary.h"
 
 namespace halograph {
 namespace {
+
+uint32_t count_job_blocks(const Job& job) {
+  return get_block_count(decode_partition_map(job.record.layout().partition_map()));
+}
 
 using nlohmann::json;
 
@@ -286,8 +291,8 @@ json report_job_progress(ClusterState& state, Job& job) {
                    {"rebalance_count", record.totals().rebalance_count()}};
   progress.update(format_model_selection(job));
   progress.update(format_scheduling(job));
-  progress["exchange_reason"] = describe_exchange_reason(
-      job.config, record.layout().partition_map().partition_count(), has_loss ? step : 0, summary);
+  progress["exchange_reason"] =
+      describe_exchange_reason(job.config, count_job_blocks(job), has_loss ? step : 0, summary);
   const DataAvailability availability = compute_job_availability(state, job);
   progress["data_state"] = get_data_state_name(availability.state);
   progress["data_error"] = availability.error;
@@ -343,6 +348,7 @@ json format_job_summary(const ClusterState& state, const Job& job) {
           {"step_seconds_median", statistics.step_seconds_median()},
           {"step_seconds_p99", statistics.step_seconds_p99()},
           {"build_commit", get_training_commit(summary)},
+          {"block_count", count_job_blocks(job)},
           {"recovery_count", totals.recovery_count()},
           {"rebalance_count", totals.rebalance_count()},
           {"preemption_count", job.record.scheduling().preemption_count()},

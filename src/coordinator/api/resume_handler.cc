@@ -13,8 +13,8 @@
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/scheduling_state.h"
-#include "model/architecture.h"
 #include "training/accuracy_policy.h"
+#include "training/job_map.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -73,7 +73,7 @@ Resumption plan_resumption(ApiCall& call, const Resumption& resumption) {
           if (needs_layout && !is_replay(record)) {
             layout = make_layout(
                 dataset, request.predicted_config,
-                compute_partition_map(dataset, request.worker_count, is_linear_in_neighbors(request.config)));
+                compute_job_map(dataset, request.config, request.worker_count, layout.partition_map()));
           } else if (may_speculate(make_model_spec(request.predicted_config, dataset.get_info()))) {
             // The layout may be of settings that needed no memory for a rollback.
             layout =

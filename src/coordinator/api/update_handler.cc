@@ -10,7 +10,7 @@
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/scheduling_state.h"
 #include "coordinator/leader/worker_pool.h"
-#include "model/architecture.h"
+#include "training/job_map.h"
 
 namespace halograph {
 namespace {
@@ -59,14 +59,13 @@ proto::Layout plan_updated_layout(ApiCall& call, const proto::JobRecord& record,
   return std::any_cast<proto::Layout>(run_planning_task(
       call, record.dataset_location(), record.dataset_checksum(), /*archive_directory=*/"",
       [location = std::string(record.dataset_location()), checksum = record.dataset_checksum(), config,
-       worker_count, &environment = call.get_environment(),
+       previous_map = record.layout().partition_map(), worker_count, &environment = call.get_environment(),
        roots = call.get_options().cluster.dataset_roots](DatasetTasks::Controls& controls) mutable {
         proto::Layout layout;
         read_dataset(environment, location, {.expected_checksum = checksum, .roots = roots}, controls,
                      [&](const Dataset& dataset) {
-                       layout = make_layout(
-                           dataset, config,
-                           compute_partition_map(dataset, worker_count, is_linear_in_neighbors(config)));
+                       layout = make_layout(dataset, config,
+                                            compute_job_map(dataset, config, worker_count, previous_map));
                      });
         return std::any(std::move(layout));
       }));

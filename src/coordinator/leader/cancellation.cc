@@ -24,7 +24,7 @@ bool may_shrink_to_survivors(const ClusterState& state, const Job& job) {
   for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
     has_survivor |= has_recent_report(state, job, partition);
   }
-  return has_survivor && job.config.rebalance && would_survivors_save(job, /*changes_partition_map=*/false) &&
+  return has_survivor && job.config.rebalance && would_survivors_save(job, /*changes_block_map=*/false) &&
          outage.shrink_error.empty() && find_restore_error(state, job).empty() &&
          outage.grace_period.get_wait_time(state) < 3 * get_timeouts(state).grace_period;
 }
@@ -42,7 +42,7 @@ bool can_save_steps(const ClusterState& state, const Job& job) {
       process_count += find_member_process(state, job, partition) != nullptr ? 1 : 0;
     }
     const bool needs_all_processes =
-        !is_loading_survivors && !would_survivors_save(job, /*changes_partition_map=*/false);
+        !is_loading_survivors && !would_survivors_save(job, /*changes_block_map=*/false);
     if (process_count < (needs_all_processes ? job.generation.partitions.size() : 1) ||
         (outage->grace_period.has_expired(state) && !may_shrink_to_survivors(state, job))) {
       return false;

@@ -17,6 +17,7 @@
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/unsaved_commit.h"
 #include "training/continuation.h"
+#include "training/job_map.h"
 
 namespace halograph {
 namespace {
@@ -91,8 +92,11 @@ void add_restore_manifest(const ClusterState& state, const Job& job, proto::Assi
   std::vector<const proto::Piece*> pieces = {find_piece(*job.manifest, kModelPieceName)};
   if (job.record.restores_caches()) {
     assignment.set_restores_same_partition_map(
-        is_same_partition_map(job.manifest->partition_map(), assignment.partition_map()));
-    std::ranges::copy(find_cache_pieces(*job.manifest, assignment.partition()), std::back_inserter(pieces));
+        is_same_block_map(job.manifest->partition_map(), assignment.partition_map()));
+    for (const BlockId block :
+         get_partition_blocks(decode_partition_map(assignment.partition_map()), assignment.partition())) {
+      std::ranges::copy(find_cache_pieces(*job.manifest, block), std::back_inserter(pieces));
+    }
   }
   if (assignment.partition() == 0) {
     const std::vector<proto::Piece> history_pieces = list_history_pieces(job.manifest->pieces());

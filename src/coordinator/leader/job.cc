@@ -1,4 +1,5 @@
 #include "coordinator/leader/job.h"
+#include "training/job_map.h"
 
 #include <algorithm>
 
@@ -90,8 +91,7 @@ const std::string& get_member_name(const Job& job, PartitionId partition) {
 }
 
 bool is_same_partition_map(const proto::PartitionMap& left, const proto::PartitionMap& right) {
-  return left.partition_count() == right.partition_count() &&
-         std::ranges::equal(left.shard_partitions(), right.shard_partitions());
+  return decode_partition_map(left) == decode_partition_map(right);
 }
 
 }  // namespace halograph

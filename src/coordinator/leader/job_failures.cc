@@ -9,6 +9,7 @@
 #include "coordinator/leader/failed_placements.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/worker_exclusion.h"
+#include "training/job_map.h"
 
 namespace halograph {
 namespace {
@@ -24,7 +25,12 @@ bool has_cache_holder_returned(const ClusterState& state, const Job& job, Partit
   if (!job.manifest || job.failures.failure_count >= 2 * kBackoffFailureCount) {
     return false;
   }
-  return std::ranges::any_of(find_cache_pieces(*job.manifest, partition), [&](const proto::Piece* piece) {
+  std::vector<const proto::Piece*> pieces;
+  for (const BlockId block :
+       get_partition_blocks(decode_partition_map(job.record.layout().partition_map()), partition)) {
+    std::ranges::copy(find_cache_pieces(*job.manifest, block), std::back_inserter(pieces));
+  }
+  return std::ranges::any_of(pieces, [&](const proto::Piece* piece) {
     return std::ranges::any_of(
         state.replicas.get_piece_holders(job.record.job_id(), *piece), [&](const auto& holder) {
           return state.workers.at(holder.first).status_time > job.generation.start_time;

@@ -16,6 +16,7 @@
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
 #include "coordinator/policy/scheduling_entry.h"
+#include "training/job_map.h"
 #include "training/step_summary.h"
 
 namespace halograph {
@@ -53,13 +54,27 @@ void record_numerical_changes(ClusterState& state, Job& job, const std::vector<s
                               const proto::Layout& layout) {
   const proto::PartitionMap& map = layout.partition_map();
   const bool has_checkpoint = job.manifest && job.manifest->generation() > 0;
-  if (!is_same_partition_map(map, job.record.layout().partition_map()) ||
-      (has_checkpoint && !is_same_partition_map(map, job.manifest->partition_map()))) {
+  if (!is_same_block_map(map, job.record.layout().partition_map()) ||
+      (has_checkpoint && !is_same_block_map(map, job.manifest->partition_map()))) {
     change_record(state, job).mutable_totals()->set_has_numerical_change(true);
+    if (job.config.blocks > 0) {
+      add_job_event(
+          state, job,
+          fmt::format("with blocks={}, {} workers get a new block map of {} blocks, which changes the digest",
+                      job.config.blocks, workers.size(), get_block_count(decode_partition_map(map))));
+    }
     return;
   }
-  for (int index = 0; index < job.record.members_size() && std::cmp_less(index, workers.size()); ++index) {
-    const std::string& previous = job.record.members(index).instruction_set();
+  const std::vector<PartitionId> previous_partitions =
+      get_block_partitions(decode_partition_map(job.record.layout().partition_map()));
+  const std::vector<PartitionId> partitions = get_block_partitions(decode_partition_map(map));
+  for (BlockId block = 0; block < partitions.size(); ++block) {
+    const PartitionId index = partitions[block];
+    if (std::cmp_greater_equal(previous_partitions[block], job.record.members_size())) {
+      continue;
+    }
+    const std::string& previous =
+        job.record.members(static_cast<int>(previous_partitions[block])).instruction_set();
     const std::string& current = state.workers.at(workers[index]).info.instruction_set();
     if (previous != current) {
       change_record(state, job).mutable_totals()->set_has_numerical_change(true);
@@ -102,8 +117,7 @@ void drop_excluded_members(ClusterState& state, Job& job) {
 
 Step estimate_survivor_step(const ClusterState& state, const Job& job,
                             const std::vector<std::string>& workers, const proto::Layout& layout) {
-  const bool changes_map =
-      !is_same_partition_map(layout.partition_map(), job.record.layout().partition_map());
+  const bool changes_map = !is_same_block_map(layout.partition_map(), job.record.layout().partition_map());
   const Step pending_step = is_survivor_step_expected(job) ? job.record.survivor_step() : 0;
   for (PartitionId partition = 0;
        job.record.is_generation_running() && partition < job.generation.partitions.size(); ++partition) {
@@ -135,7 +149,7 @@ RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto:
   }
   RestorePlan plan{
       .restores_caches =
-          is_same_partition_map(layout.partition_map(), job.manifest->partition_map()) &&
+          is_same_block_map(layout.partition_map(), job.manifest->partition_map()) &&
           (job.manifest->step() == 0 || job.manifest->step() != job.record.cache_rebuild_step())};
   const bool needs_caches = is_replay(job.record);
   bool is_cache_lost = !needs_caches && has_undeliverable_cache(job);

@@ -9,6 +9,7 @@
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
+#include "training/job_map.h"
 
 namespace halograph {
 namespace {
@@ -58,10 +59,12 @@ void shrink_queued_job(ClusterState& state, Job& job, const proto::Layout& layou
           job.record.layout().partition_map().partition_count() &&
       capacity.count_fitting_workers(get_min_memory_demand(layout)) >=
           layout.partition_map().partition_count()) {
+    const bool changes_block_map =
+        !is_same_block_map(layout.partition_map(), job.record.layout().partition_map());
     *change_record(state, job).mutable_layout() = layout;
     proto::JobTotals& totals = *change_record(state, job).mutable_totals();
     totals.set_rebalance_count(totals.rebalance_count() + 1);
-    totals.set_has_numerical_change(true);
+    totals.set_has_numerical_change(totals.has_numerical_change() || changes_block_map);
     mark_job_changed(state, job);
   }
 }

@@ -10,12 +10,13 @@
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/replay_segments.h"
 #include "dataset/partition/partition_map_json.h"
+#include "training/job_map.h"
 
 namespace halograph {
 namespace {
 
 nlohmann::json format_whole_map(const proto::Layout& layout) {
-  return format_partition_map(decode_partition_map(layout.partition_map()), {});
+  return format_partition_map(get_block_map(decode_partition_map(layout.partition_map())), {});
 }
 
 nlohmann::json format_segment_map(const proto::ReplaySegment& segment) {
@@ -87,11 +88,11 @@ bool advance_replay(ClusterState& state, Job& job) {
   proto::JobRecord& record = change_record(state, job);
   record.set_cache_rebuild_step(segments[0].first_step());
   proto::Layout& layout = *record.mutable_layout();
-  const PartitionMap map =
-      parse_partition_map(format_segment_map(segments[0]), decode_partition_map(layout.partition_map()));
+  const PartitionMap map = parse_partition_map(format_segment_map(segments[0]),
+                                               get_block_map(decode_partition_map(layout.partition_map())));
   layout = segments[0].layout();
-  layout.mutable_partition_map()->mutable_shard_partitions()->Assign(map.shard_partitions.begin(),
-                                                                     map.shard_partitions.end());
+  *layout.mutable_partition_map() = encode_partition_map(
+      place_blocks(map, get_block_partitions(decode_partition_map(layout.partition_map()))));
   // The next start is no recovery.
   record.set_first_generation(job.record.generation() + 1);
   record.mutable_replay_segments()->DeleteSubrange(0, 1);
@@ -119,7 +120,8 @@ SegmentPlan plan_deferred_segment(const CoordinatorEnvironment& environment, con
   try {
     dataset = environment.open_dataset(
         record.dataset_location(), {.expected_checksum = record.dataset_checksum(), .roots = dataset_roots});
-    SegmentPlan plan{plan_replay_segments(parse_json(maps_json, "replay_maps_json"), *dataset, config, step,
+    SegmentPlan plan{plan_replay_segments(parse_json(maps_json, "replay_maps_json"), *dataset, config,
+                                          record.requested_worker_count(), step,
                                           record.layout().replay_state_bytes())};
     if (plan.segments.empty() || plan.segments[0].first_step() != step) {
       throw_error(ErrorCode::kInvalidArgument, "the model state's replay_maps_json has no valid map for it");

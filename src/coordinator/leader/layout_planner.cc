@@ -7,6 +7,7 @@
 #include "dataset/partition/shard_graph.h"
 #include "dataset/partition/stored_maps.h"
 #include "model/architecture.h"
+#include "training/job_map.h"
 #include "training/resource_estimate.h"
 #include "training/trainer.h"
 
@@ -42,6 +43,13 @@ PartitionMap choose_partition_map(const Dataset& dataset, const PartitionMap& pr
              : incremental_map;
 }
 
+std::vector<PartitionSize> estimate_sizes_with_pairs(const Dataset& dataset, const JobConfig& config,
+                                                     const PartitionMap& map) {
+  std::vector<PartitionSize> sizes = estimate_partition_sizes(dataset, map, is_linear_in_neighbors(config));
+  add_pair_counts(dataset, map, sizes);
+  return sizes;
+}
+
 }  // namespace
 
 proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const PartitionMap& map,
@@ -51,21 +59,27 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
   layout.set_version(std::string(get_version()));
   layout.set_thread_count(config.threads);
   layout.set_node_count(dataset.get_info().node_count);
-  layout.mutable_partition_map()->set_partition_count(map.partition_count);
-  layout.mutable_partition_map()->mutable_shard_partitions()->Add(map.shard_partitions.begin(),
-                                                                  map.shard_partitions.end());
+  *layout.mutable_partition_map() = encode_partition_map(map);
   const ModelSpec spec = make_model_spec(config, dataset.get_info());
-  std::vector<PartitionSize> sizes = estimate_partition_sizes(dataset, map, is_linear_in_neighbors(config));
-  add_pair_counts(dataset, map, sizes);
-  const JobLayout job_layout = make_job_layout(dataset.get_info(), sizes);
+  const std::vector<PartitionSize> sizes = estimate_sizes_with_pairs(dataset, config, map);
+  const std::vector<PartitionSize> block_sizes =
+      get_block_count(map) == map.partition_count
+          ? sizes
+          : estimate_sizes_with_pairs(dataset, config, get_block_map(map));
+  const auto estimate_partitions = [&](const ModelCosts& model) {
+    return estimate_partition_resources(model, dataset.get_info(), {block_sizes}, {sizes},
+                                        get_block_partitions(map));
+  };
   const ModelSpec recomputing_spec = enable_recomputation(spec);
   const ModelCosts model(spec);
-  const ModelCosts recomputing_model(recomputing_spec);
+  const std::vector<ResourceEstimate> estimates = estimate_partitions(model);
+  const std::vector<ResourceEstimate> recomputing_estimates =
+      estimate_partitions(ModelCosts(recomputing_spec));
   const uint64_t replay_bytes = estimate_replay_record_bytes(model, replay_state_bytes);
   std::vector<uint64_t> full_bytes;
   std::vector<uint64_t> recomputing_bytes;
   for (PartitionId partition = 0; partition < map.partition_count; ++partition) {
-    const ResourceEstimate estimate = estimate_resources(model, sizes[partition], job_layout);
+    const ResourceEstimate& estimate = estimates[partition];
     layout.add_expected_seconds(static_cast<float>(estimate.core_seconds_per_step));
     layout.add_training_seconds(static_cast<float>(estimate.training_core_seconds));
     layout.set_multiply_adds_per_step(layout.multiply_adds_per_step() + estimate.multiply_adds_per_step);
@@ -73,9 +87,7 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
                                             estimate.multiply_adds_per_evaluation);
     layout.add_relative_speeds(targets.empty() ? 1 : static_cast<float>(targets[partition].relative_speed));
     full_bytes.push_back(estimate.reserved_memory_bytes + replay_bytes);
-    recomputing_bytes.push_back(
-        estimate_resources(recomputing_model, sizes[partition], job_layout).reserved_memory_bytes +
-        replay_bytes);
+    recomputing_bytes.push_back(recomputing_estimates[partition].reserved_memory_bytes + replay_bytes);
   }
   std::ranges::sort(full_bytes, std::greater());
   std::ranges::sort(recomputing_bytes, std::greater());
@@ -114,18 +126,16 @@ LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const p
                           resolve_job_config(config, static_cast<int>(record.layout().thread_count())),
                           previous, /*targets=*/{}, record.layout().replay_state_bytes())};
     }
-    return {make_layout(*dataset, config,
-                        choose_partition_map(*dataset, previous, targets, is_linear_in_neighbors(config)),
-                        targets)};
+    const PartitionMap map =
+        keeps_block_map(config, record.layout().partition_map(), targets.size())
+            ? move_blocks(*dataset, config, previous, targets)
+            : choose_partition_map(*dataset, previous, targets, is_linear_in_neighbors(config));
+    return {make_layout(*dataset, config, map, targets)};
   } catch (const Error& error) {
     return {.error = error.what(), .is_dataset_unreadable = !dataset || is_dataset_read_error(error)};
   } catch (const std::exception& error) {
     return {.error = error.what()};
   }
-}
-
-PartitionMap decode_partition_map(const proto::PartitionMap& message) {
-  return {message.partition_count(), {message.shard_partitions().begin(), message.shard_partitions().end()}};
 }
 
 }  // namespace halograph

@@ -32,6 +32,4 @@ LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const p
                               const JobConfig& config, std::span<const PartitionTarget> targets,
                               const std::vector<std::string>& dataset_roots);
 
-PartitionMap decode_partition_map(const proto::PartitionMap& message);
-
 }  // namespace halograph

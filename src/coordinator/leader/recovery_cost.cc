@@ -5,22 +5,23 @@
 
 #include "checkpoint/piece_file.h"
 #include "coordinator/leader/job_statistics.h"
+#include "training/job_map.h"
 
 namespace halograph {
 
-bool would_survivors_save(const Job& job, bool changes_partition_map) {
+bool would_survivors_save(const Job& job, bool changes_block_map) {
   const bool lacks_saved_caches =
       get_committed_step(job) > 0 &&
-      (!is_same_partition_map(job.manifest->partition_map(), job.record.layout().partition_map()) ||
+      (!is_same_block_map(job.manifest->partition_map(), job.record.layout().partition_map()) ||
        (job.record.totals().last_cache_rebuild_generation() == job.record.generation() &&
         job.manifest->generation() < job.record.generation()) ||
        (job.record.totals().last_cache_rebuild_generation() == job.manifest->generation() &&
         std::ranges::none_of(job.manifest->pieces(), is_cache_piece)));
-  return changes_partition_map || job.record.summary().is_fresh() || lacks_saved_caches;
+  return changes_block_map || job.record.summary().is_fresh() || lacks_saved_caches;
 }
 
-Duration estimate_recovery_cost(const Job& job, bool changes_partition_map) {
-  const bool do_survivors_save = would_survivors_save(job, changes_partition_map);
+Duration estimate_recovery_cost(const Job& job, bool changes_block_map) {
+  const bool do_survivors_save = would_survivors_save(job, changes_block_map);
   const Step repeated_step_count =
       do_survivors_save ? 0 : compute_leading_step(job) - get_committed_step(job);
   return convert_to_duration(job.record.totals().startup_seconds() +

@@ -7,11 +7,11 @@ namespace halograph {
 
 // Whether a recovery that starts now would continue from the survivors' step, because it cannot use saved
 // caches.
-bool would_survivors_save(const Job& job, bool changes_partition_map);
+bool would_survivors_save(const Job& job, bool changes_block_map);
 
 // The time that a recovery would lose if it started now: the latest generation's measured start-up, and the
 // steps that it would repeat.
-Duration estimate_recovery_cost(const Job& job, bool changes_partition_map);
+Duration estimate_recovery_cost(const Job& job, bool changes_block_map);
 
 // Records that a recovery starts now.
 void record_recovery(ClusterState& state, Job& job);

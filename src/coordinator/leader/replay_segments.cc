@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "coordinator/leader/layout_planner.h"
 #include "dataset/partition/partition_map_json.h"
+#include "training/job_map.h"
 
 namespace halograph {
 namespace {
@@ -25,7 +26,8 @@ void validate_first_step(Step step, std::span<const proto::ReplaySegment> earlie
 
 std::vector<proto::ReplaySegment> plan_replay_segments(const nlohmann::json& partition_maps,
                                                        const Dataset& dataset, const JobConfig& config,
-                                                       Step start_step, uint64_t replay_state_bytes) {
+                                                       uint32_t worker_count, Step start_step,
+                                                       uint64_t replay_state_bytes) {
   if (!partition_maps.empty() && config.rebalance) {
     throw_error(ErrorCode::kInvalidArgument,
                 "a job with partition_maps, such as a replay, needs rebalance off");
@@ -44,11 +46,17 @@ std::vector<proto::ReplaySegment> plan_replay_segments(const nlohmann::json& par
                     "an element of partition_maps has {} shards, expected the dataset's {}",
                     map.shard_partitions.size(), shard_count);
       }
+      const uint32_t partition_count = map.partition_count == config.blocks
+                                           ? std::min(worker_count, map.partition_count)
+                                           : map.partition_count;
       proto::ReplaySegment& segment = segments.emplace_back();
       segment.set_first_step(step);
-      *segment.mutable_layout() = make_layout(dataset, config, map, /*targets=*/{}, replay_state_bytes);
+      *segment.mutable_layout() =
+          make_layout(dataset, config, place_block_map(dataset, config, map, partition_count), /*targets=*/{},
+                      replay_state_bytes);
       if (segments.size() > 1) {
         segment.mutable_layout()->mutable_partition_map()->clear_shard_partitions();
+        segment.mutable_layout()->mutable_partition_map()->clear_shard_blocks();
         segment.set_partition_map_json(format_partition_map(map, previous).dump());
         byte_count += segment.ByteSizeLong();
       }
