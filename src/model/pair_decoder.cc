@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "model/exchange_point.h"
+#include "model/metric_sums.h"
 #include "model/node_evaluation.h"
 #include "model/pair_spec.h"
 
@@ -33,7 +34,8 @@ PairDecoder::PairDecoder(const ModelSpec& spec, LocalGraph& graph, StaticExchang
       loss_(make_loss(spec, std::move(graph.pairs.targets), training_pairs_, exchange)),
       training_transfer_(graph.pairs.training_neighbors),
       evaluation_transfer_(graph.pairs.neighbors),
-      scheduler_(spec, pairs_.get_pair_count(), pool),
+      scheduler_(spec, pairs_.get_pair_count(),
+                 choose_fixed_chunk_count(pairs_.get_pair_count(), get_chunk_sum_bytes(spec)), pool),
       parameters_(spec, scheduler_),
       scorer_(make_pair_scorer(spec, parameters_)),
       embeddings_(kFloat32, owned_count_ + graph.pairs.halo_count, width_),
@@ -43,6 +45,15 @@ PairDecoder::PairDecoder(const ModelSpec& spec, LocalGraph& graph, StaticExchang
   check_invariant(features_.size() == size_t{pairs_.get_pair_count()} * feature_count_,
                   "every pair has the decoder's features");
   graph.pairs = {};
+}
+
+size_t PairDecoder::get_chunk_sum_bytes(const ModelSpec& spec) {
+  size_t byte_count = sizeof(double) * MetricLayout(spec).get_sum_count();
+  for (const TensorSpec& tensor : list_decoder_tensors(spec)) {
+    byte_count += std::transform_reduce(tensor.shape.begin(), tensor.shape.end(), sizeof(float),
+                                        std::multiplies(), pad_column_count);
+  }
+  return byte_count;
 }
 
 template <typename GetPair>
@@ -105,10 +116,11 @@ double PairDecoder::compute_gradient(std::span<const float> weights, Step step, 
                                    scheduler_);
   std::vector<double> chunk_losses(scheduler_.get_chunk_count());
   const RowRange all_pairs = {0, static_cast<uint32_t>(training_pairs_.size())};
-  const uint32_t batch_size = kBatchPairsPerThread * scheduler_.get_pool().get_thread_count();
+  const uint32_t batch_size = std::min(kBatchPairsPerThread * scheduler_.get_pool().get_thread_count(),
+                                       TileScheduler::kRunRowCount * scheduler_.get_chunk_count());
   for (size_t index = 0; index < divide_rounding_up(all_pairs.end, batch_size); ++index) {
     const RowRange batch = get_tile_rows(all_pairs, batch_size, index);
-    scheduler_.run_tiles(batch, [&](const Tile& tile) {
+    scheduler_.run_batch(batch, [&](const Tile& tile) {
       chunk_losses[tile.get_chunk_index()] += train_tile(tile, batch.begin, step);
     });
     scatter_batch(batch.get_row_count());

@@ -16,6 +16,7 @@ namespace halograph {
 
 // It keeps no row per pair beyond one batch of tiles. The embeddings of endpoints in other partitions are
 // past the encoder's last dropout and linear map, so they and their gradients travel within every pass.
+// Its results do not depend on the thread count.
 class PairDecoder {
  public:
   // A collective call. Takes graph.pairs. `spec` and `pool` must outlive the decoder.
@@ -24,7 +25,10 @@ class PairDecoder {
   PairDecoder& operator=(const PairDecoder&) = delete;
 
   // The pairs whose endpoints' gradients are stored at once.
-  static constexpr uint32_t kBatchPairsPerThread = 1024;
+  static constexpr uint32_t kBatchPairsPerThread = 2 * TileScheduler::kRunRowCount;
+
+  // Of one chunk of pairs: the sums of the metrics, and of the decoder's gradient.
+  static size_t get_chunk_sum_bytes(const ModelSpec& spec);
 
   // The encoder writes its training rows here before compute_gradient, and all of its owned rows before
   // evaluate_pairs.

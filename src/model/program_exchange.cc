@@ -72,11 +72,12 @@ void ProgramExchange::exchange_static_rows(const program::Value& value, const Ma
 }
 
 void ProgramExchange::exchange_fresh_rows(const program::Value& value, const MatrixView& rows,
-                                          FreshBoundary& boundary) const {
+                                          FreshBoundary& boundary,
+                                          const program::RunLocalWork& run_local_work) const {
   const bool is_fetch = value.opcode == program::Opcode::kFetchHalo;
   transfer_.transfer_rows(static_cast<int>(value.get_integer(0)), value.width,
                           is_fetch ? std::nullopt : std::optional(get_reduction(value)), rows, boundary,
-                          scheduler_);
+                          scheduler_, [&] { run_local_work(grid_.boundary.end); });
 }
 
 void ProgramExchange::exchange_cached_rows(const program::Value& value, const MatrixView& rows,

@@ -6,7 +6,7 @@
 #include "model/boundary.h"
 #include "model/row_sums.h"
 #include "model/row_transfer.h"
-#include "program/value_graph.h"
+#include "program/executor.h"
 
 namespace halograph {
 
@@ -22,8 +22,8 @@ class ProgramExchange {
 
   void exchange_static_rows(const program::Value& value, const MatrixView& rows,
                             StaticExchange& exchange) const;
-  void exchange_fresh_rows(const program::Value& value, const MatrixView& rows,
-                           FreshBoundary& boundary) const;
+  void exchange_fresh_rows(const program::Value& value, const MatrixView& rows, FreshBoundary& boundary,
+                           const program::RunLocalWork& run_local_work) const;
   // The caches have `cached_width` columns, at least value.width. They cannot return maxima.
   void exchange_cached_rows(const program::Value& value, const MatrixView& rows, StaleBoundary& boundary,
                             uint32_t cached_width) const;

@@ -92,6 +92,12 @@ class ProgramModel final : public Model {
         [&](const Tile& tile, const MatrixView& scores) {
           copy_rows(all_scores.get_rows(tile.get_rows()), scores);
         });
+    if (outputs != nullptr && program_.evaluation.all_scores != kNoValue) {
+      const size_t width = get_score_width(spec_);
+      outputs->scores.resize(owned_count * width);
+      export_rows(runner_.get_output(schedule, program_.evaluation.all_scores).get_rows({0, owned_count}), 0,
+                  width, outputs->scores);
+    }
     if (program_.evaluation.losses != kNoValue) {
       replace_loss_sums(runner_.get_output(schedule, program_.evaluation.losses), sums);
     }

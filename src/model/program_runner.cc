@@ -56,11 +56,13 @@ ProgramRunner::ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExc
     }
   }
   graph.release_features();
-  executor_.run_schedule(
-      program_.setup_schedule, 0, [&](const program::Value& value, const MatrixView& rows) {
-        value.opcode == Opcode::kSumPartitions ? sum_global_value(value, rows, exchange)
-                                               : exchange_.exchange_static_rows(value, rows, exchange);
-      });
+  executor_.run_schedule(program_.setup_schedule, 0,
+                         [&](const program::Value& value, const MatrixView& rows,
+                             const program::RunLocalWork& /*run_local_work*/) {
+                           value.opcode == Opcode::kSumPartitions
+                               ? sum_global_value(value, rows, exchange)
+                               : exchange_.exchange_static_rows(value, rows, exchange);
+                         });
 }
 
 void ProgramRunner::load_node_input(ValueId id, const LocalGraph& graph) {
@@ -94,20 +96,22 @@ void ProgramRunner::load_weights(std::span<const float> weights) {
 void ProgramRunner::run_pass(const program::Schedule& schedule, uint64_t dropout_seed,
                              const Boundary& boundary, const ApplyLoss& apply_loss) {
   std::set<const program::Value*> exchanged_values;
-  executor_.run_schedule(schedule, dropout_seed, [&](const program::Value& value, const MatrixView& rows) {
-    if (value.opcode == Opcode::kTaskLossGradient) {
-      apply_loss(rows);
-    } else if (value.opcode == Opcode::kSumPartitions) {
-      sum_global_value(value, rows, boundary.fresh);
-    } else if (boundary.stale != nullptr && !exchanged_values.insert(&value).second) {
-      exchange_.read_cached_rows(static_cast<int>(value.get_integer(0)), rows, *boundary.stale,
-                                 spec_.config.hidden);
-    } else if (boundary.stale != nullptr) {
-      exchange_.exchange_cached_rows(value, rows, *boundary.stale, spec_.config.hidden);
-    } else {
-      exchange_.exchange_fresh_rows(value, rows, boundary.fresh);
-    }
-  });
+  executor_.run_schedule(
+      schedule, dropout_seed,
+      [&](const program::Value& value, const MatrixView& rows, const program::RunLocalWork& run_local_work) {
+        if (value.opcode == Opcode::kTaskLossGradient) {
+          apply_loss(rows);
+        } else if (value.opcode == Opcode::kSumPartitions) {
+          sum_global_value(value, rows, boundary.fresh);
+        } else if (boundary.stale != nullptr && !exchanged_values.insert(&value).second) {
+          exchange_.read_cached_rows(static_cast<int>(value.get_integer(0)), rows, *boundary.stale,
+                                     spec_.config.hidden);
+        } else if (boundary.stale != nullptr) {
+          exchange_.exchange_cached_rows(value, rows, *boundary.stale, spec_.config.hidden);
+        } else {
+          exchange_.exchange_fresh_rows(value, rows, boundary.fresh, run_local_work);
+        }
+      });
 }
 
 void ProgramRunner::visit_gradients(

@@ -25,6 +25,8 @@ void require_equal_counts(std::string_view subject, uint32_t model_count, uint32
                 model_count, subject, dataset_count,
                 subject == "outputs" && model_count == 1 && dataset_count == 2
                     ? "; for a single logit, prepare it with --task multilabel"
+                : subject == "outputs" && model_count > dataset_count
+                    ? "; for a loss with more scores than targets, pass prediction_columns to export_model"
                     : "");
   }
 }
@@ -84,6 +86,11 @@ void validate_program_spec(const ModelSpec& spec) {
                        get_node_output_width(spec));
   require_equal_counts("labels per node", program.get_input_width(Opcode::kLabels),
                        spec.task == Task::kMulticlass ? 1 : spec.output_count);
+  if (!program.prediction_columns.empty() && !spec.standardization.targets.empty()) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "the captured model has more scores than targets, whose units are unknown; pass --standardize off");
+  }
   if (config.edge_weights && !spec.dataset_has_edge_weights) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the captured model reads edge_weight, but the dataset has none");
@@ -133,6 +140,12 @@ std::vector<TensorSpec> list_program_tensors(const ModelSpec& spec) {
     tensors.push_back({tensor.key, tensor.shape, 0, maximum});
   }
   return tensors;
+}
+
+uint32_t get_score_width(const ModelSpec& spec) {
+  return spec.program && !spec.program->prediction_columns.empty()
+             ? spec.program->graph[spec.program->evaluation.all_scores].width
+             : spec.output_count;
 }
 
 uint32_t get_embedding_width(const ModelSpec& spec) {

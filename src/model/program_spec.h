@@ -29,6 +29,9 @@ std::vector<std::string> describe_unused_inputs(const ModelSpec& spec);
 // A job needs the module's own weights. The initial values of these serve only to time a step.
 std::vector<TensorSpec> list_program_tensors(const ModelSpec& spec);
 
+// Of any model: the number of scores that a job saves for each node or pair.
+uint32_t get_score_width(const ModelSpec& spec);
+
 // Of any model. It is 0 if the model has no embeddings.
 uint32_t get_embedding_width(const ModelSpec& spec);
 

@@ -14,8 +14,8 @@ TransferSlots::TransferSlots(std::span<const NeighborRows> neighbors,
 }
 
 void RowTransfer::transfer_rows(int point, uint32_t width, std::optional<Reduction> reduction,
-                                const MatrixView& rows, FreshBoundary& boundary,
-                                TileScheduler& scheduler) const {
+                                const MatrixView& rows, FreshBoundary& boundary, TileScheduler& scheduler,
+                                const std::function<void()>& run_local_work) const {
   const TransferSlots& sent = reduction ? halo_slots : boundary_slots;
   const TransferSlots& received = reduction ? boundary_slots : halo_slots;
   boundary.start_round(
@@ -26,6 +26,9 @@ void RowTransfer::transfer_rows(int point, uint32_t width, std::optional<Reducti
     boundary.write_rows(list_slots(tile), values);
   });
   boundary.send_rows();
+  if (run_local_work) {
+    run_local_work();
+  }
   boundary.wait_for_rows();
   // The slots of one neighbor have different rows, so its tiles can run concurrently.
   for (size_t neighbor = 0; neighbor < received.get_neighbor_count(); ++neighbor) {

@@ -1,6 +1,7 @@
 // Moves single rows of a matrix between partitions in one fresh round.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -28,9 +29,11 @@ struct RowTransfer {
         boundary_slots(neighbors, &NeighborRows::boundary_rows) {}
 
   // A collective call on the first `width` columns of the fp32 `rows`. Without `reduction`, it copies the
-  // halo rows from their owners. Otherwise it reduces them into their owners' rows.
+  // halo rows from their owners. Otherwise it reduces them into their owners' rows. It calls
+  // `run_local_work` while the rows travel, after it has read them and before it changes any.
   void transfer_rows(int point, uint32_t width, std::optional<Reduction> reduction, const MatrixView& rows,
-                     FreshBoundary& boundary, TileScheduler& scheduler) const;
+                     FreshBoundary& boundary, TileScheduler& scheduler,
+                     const std::function<void()>& run_local_work = {}) const;
 
   TransferSlots halo_slots;
   TransferSlots boundary_slots;

@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "model/metric_sums.h"
+
 namespace halograph {
 namespace {
 
@@ -23,31 +25,54 @@ uint32_t get_max_width(const ModelSpec& spec) {
                          spec.pairs ? spec.pairs->feature_count : 0}));
 }
 
-uint32_t choose_chunk_count(const ModelSpec& spec, size_t tile_count, size_t thread_count) {
+// A program sums its gradient itself.
+size_t get_chunk_sum_bytes(const ModelSpec& spec) {
+  return spec.program ? sizeof(double) * MetricLayout(spec).get_sum_count()
+                      : sizeof(float) * get_weight_count(spec);
+}
+
+uint32_t choose_chunk_count(const ModelSpec& spec, size_t row_count, size_t thread_count) {
+  if (spec.program) {
+    return choose_fixed_chunk_count(row_count, get_chunk_sum_bytes(spec));
+  }
   if (thread_count == 1) {
     return 1;
   }
-  const size_t limit = std::min({thread_count * kChunksPerThread, tile_count / kMinTilesPerChunk,
-                                 kMaxGradientSumBytes / (get_weight_count(spec) * sizeof(float))});
+  const size_t limit =
+      std::min({thread_count * kChunksPerThread, row_count / kTileRowCount / kMinTilesPerChunk,
+                kMaxGradientSumBytes / get_chunk_sum_bytes(spec)});
   return std::max<size_t>(limit / thread_count, 1) * thread_count;
 }
 
 }  // namespace
 
+uint32_t choose_fixed_chunk_count(size_t row_count, size_t sum_bytes) {
+  constexpr size_t kMaxChunkCount = 256;
+  constexpr size_t kMaxSumBytesPerRow = 128;
+  return std::clamp<size_t>(
+      row_count / std::max<size_t>(TileScheduler::kRunRowCount, sum_bytes / kMaxSumBytesPerRow), 1,
+      kMaxChunkCount);
+}
+
 size_t estimate_scheduler_bytes(const ModelSpec& spec, LocalRowId owned_count) {
   const size_t thread_count = std::max<int64_t>(spec.config.threads, 1);
   const size_t tile_row_count = kTileRowCount;
-  const size_t chunk_count = choose_chunk_count(spec, owned_count / tile_row_count, thread_count);
+  const size_t chunk_count = choose_chunk_count(spec, owned_count, thread_count);
   const size_t busy_thread_count = std::min<size_t>(thread_count, owned_count / tile_row_count + 1);
   const size_t touched_tile_count = std::max(thread_count, kTouchedTileCount * busy_thread_count);
-  return sizeof(float) *
-         (chunk_count * get_weight_count(spec) + touched_tile_count * tile_row_count * get_max_width(spec));
+  return chunk_count * get_chunk_sum_bytes(spec) +
+         sizeof(float) * touched_tile_count * tile_row_count * get_max_width(spec);
 }
 
 TileScheduler::TileScheduler(const ModelSpec& spec, LocalRowId owned_count, ThreadPool& pool)
+    : TileScheduler(spec, owned_count, choose_chunk_count(spec, owned_count, pool.get_thread_count()), pool) {
+}
+
+TileScheduler::TileScheduler(const ModelSpec& spec, LocalRowId owned_count, uint32_t chunk_count,
+                             ThreadPool& pool)
     : pool_(pool),
       tile_row_count_(kTileRowCount),
-      chunk_count_(choose_chunk_count(spec, owned_count / tile_row_count_, pool.get_thread_count())),
+      chunk_count_(chunk_count),
       is_prefetching_(std::max<size_t>(owned_count, spec.node_count) * get_max_width(spec) * sizeof(float) >=
                       kMinPrefetchedMatrixBytes),
       scratch_(pool.get_thread_count()) {

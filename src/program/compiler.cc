@@ -18,6 +18,7 @@ enum RootIndex : uint8_t {
   kEvaluationScores,
   kEvaluationLosses,
   kEmbeddings,
+  kAllScores,
   kTrainingScores,
   kTrainingLosses,
   kFirstUpdate
@@ -91,11 +92,11 @@ std::vector<ValueId> CompiledProgram::list_used_values(bool has_training) const 
 
 CompiledProgram compile_program(Program source) {
   CompiledProgram program{std::move(source)};
-  program.has_probability_scores = is_probability(program.graph, program.evaluation.scores);
-  program.index_inputs = find_index_inputs(program.graph);
-  std::vector<ValueId> roots = {program.evaluation.scores, program.evaluation.losses,
-                                program.evaluation.embeddings, program.training.scores,
-                                program.training.losses};
+  program.has_probability_scores |= is_probability(program.graph, program.evaluation.scores);
+  program.index_inputs = find_index_inputs(program);
+  std::vector<ValueId> roots = {program.evaluation.scores,     program.evaluation.losses,
+                                program.evaluation.embeddings, program.evaluation.all_scores,
+                                program.training.scores,       program.training.losses};
   std::ranges::transform(program.tensors, std::back_inserter(roots), &Tensor::update);
 
   const ValueGraph hoisted = hoist_edge_values(program.graph, roots);
@@ -107,7 +108,8 @@ CompiledProgram compile_program(Program source) {
                     std::back_inserter(roots));
   program.graph = fuse_operators(partitioned, roots);
 
-  program.evaluation = {roots[kEvaluationScores], roots[kEvaluationLosses], roots[kEmbeddings]};
+  program.evaluation = {roots[kEvaluationScores], roots[kEvaluationLosses], roots[kEmbeddings],
+                        roots[kAllScores]};
   program.training = {.losses = roots[kTrainingLosses]};
   for (size_t index = 0; index < program.tensors.size(); ++index) {
     program.tensors[index].update = roots[kFirstUpdate + index];

@@ -25,8 +25,6 @@ struct CompiledProgram : Program {
   // neighbors anyway.
   std::vector<uint32_t> cached_point_widths;
 
-  // Of the evaluation's scores; see is_probability.
-  bool has_probability_scores = false;
   std::vector<IndexInput> index_inputs;
 
   // The width of the input with `opcode`, or 0 if the program does not read it.

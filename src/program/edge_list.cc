@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "common/random.h"
 
@@ -45,34 +46,47 @@ void visit_edges(const CsrMatrix& edges, const Visitor& visit_edge) {
 
 }  // namespace
 
-EdgeList::EdgeList(const PartitionGraph& graph, uint32_t chunk_count, bool has_dropout)
-    : offsets_(chunk_count * kSectionCount + 1), feature_count_(graph.edge_feature_count) {
+EdgeList::EdgeList(const PartitionGraph& graph, uint32_t thread_count, bool has_dropout)
+    : feature_count_(graph.edge_feature_count) {
+  const uint32_t chunk_count = choose_chunk_count(graph.in_edges.columns.size(), kMinChunkEdgeCount);
+  const uint32_t task_count = std::min(thread_count, chunk_count);
   const std::vector<uint16_t> chunks = assign_chunks(graph, chunk_count);
-  // Calls visit_entry(edge, section_index, writes_source) for each edge and each copy.
+  const auto get_task = [&](uint32_t chunk_index) { return chunk_index * task_count / chunk_count; };
+  // The chunks' non-loops, their loops, and for each task its copies of earlier and of later edges.
+  std::vector<Section> sections(size_t{2} * (chunk_count + task_count));
+  const auto get_copies = [&](uint32_t task, bool are_later) -> Section& {
+    return sections[2 * (chunk_count + task) + (are_later ? 1 : 0)];
+  };
+  // Calls visit_entry(edge, section, writes_source) for each edge and each copy.
   const auto visit_entries = [&](const auto& visit_entry) {
     visit_edges(graph.in_edges, [&](const ListedEdge& edge) {
-      const bool is_copied = chunks[edge.source] != chunks[edge.destination];
-      const Section section = edge.source == edge.destination ? kLoops : kNonLoops;
-      visit_entry(edge, chunks[edge.destination] * kSectionCount + section, !is_copied);
+      const uint32_t chunk_index = chunks[edge.destination];
+      const uint32_t source_task = get_task(chunks[edge.source]);
+      const bool is_copied = source_task != get_task(chunk_index);
+      visit_entry(edge, sections[(edge.source == edge.destination ? chunk_count : 0) + chunk_index],
+                  !is_copied);
       if (is_copied) {
-        visit_entry(edge, chunks[edge.source] * kSectionCount + kCopies, true);
+        visit_entry(edge, get_copies(source_task, get_task(chunk_index) > source_task), true);
       }
     });
   };
-  visit_entries([&](const ListedEdge&, size_t section_index, bool) { ++offsets_[section_index + 1]; });
-  std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
+  visit_entries([&](const ListedEdge&, Section& section, bool) { ++section.end; });
+  EdgeIndex entry_count = 0;
+  for (Section& section : sections) {
+    section.begin = entry_count;
+    entry_count += std::exchange(section.end, entry_count);
+  }
 
   // The kernels read past the last entry.
-  const EdgeIndex capacity = offsets_.back() + std::max(kIndexLookahead, kColumnAlignment);
+  const EdgeIndex capacity = entry_count + std::max(kIndexLookahead, kColumnAlignment);
   endpoints_[kSource].resize(capacity, 0);
   endpoints_[kDestination].resize(capacity, 0);
   source_mask_.resize(capacity, 0);
   dropout_keys_.resize(has_dropout ? capacity : 0, 0);
   weights_.resize(graph.in_edges.weights.empty() ? 0 : capacity, 0);
   features_.resize(capacity * feature_count_, 0);
-  std::vector<EdgeIndex> next_entries = offsets_;
-  visit_entries([&](const ListedEdge& edge, size_t section_index, bool writes_source) {
-    const EdgeIndex entry = next_entries[section_index]++;
+  visit_entries([&](const ListedEdge& edge, Section& section, bool writes_source) {
+    const EdgeIndex entry = section.end++;
     endpoints_[kSource][entry] = edge.source;
     endpoints_[kDestination][entry] = edge.destination;
     source_mask_[entry] = writes_source ? 1 : 0;
@@ -86,11 +100,24 @@ EdgeList::EdgeList(const PartitionGraph& graph, uint32_t chunk_count, bool has_d
     std::copy_n(graph.edge_features.data() + edge.index * feature_count_, feature_count_,
                 features_.data() + entry * feature_count_);
   });
+
+  task_sections_.resize(task_count);
+  for (const bool has_loops : {false, true}) {
+    for (uint32_t task = 0; task < task_count; ++task) {
+      task_sections_[task].push_back(get_copies(task, /*are_later=*/has_loops));
+    }
+    for (uint32_t chunk_index = 0; chunk_index < chunk_count; ++chunk_index) {
+      const uint32_t index = (has_loops ? chunk_count : 0) + chunk_index;
+      task_sections_[get_task(chunk_index)].push_back({has_loops ? Domain::kLoop : Domain::kNonLoop,
+                                                       ChunkId{index, 2 * chunk_count}, sections[index].begin,
+                                                       sections[index].end});
+    }
+  }
 }
 
-RowBlock EdgeList::get_block(EdgeIndex first_edge, EdgeIndex section_end, Section section) const {
-  return {.rows = {0, static_cast<uint32_t>(std::min<EdgeIndex>(kBlockEdgeCount, section_end - first_edge))},
-          .is_secondary = section == kCopies,
+RowBlock EdgeList::get_block(const Section& section, EdgeIndex first_edge) const {
+  return {.rows = {0, static_cast<uint32_t>(std::min<EdgeIndex>(kBlockEdgeCount, section.end - first_edge))},
+          .is_secondary = !section.chunk,
           .dropout_keys = dropout_keys_.empty() ? nullptr : &dropout_keys_[first_edge],
           .endpoints = {&endpoints_[kSource][first_edge], &endpoints_[kDestination][first_edge]},
           .source_mask = &source_mask_[first_edge],

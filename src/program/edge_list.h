@@ -1,12 +1,16 @@
-// A partition's edges, divided into chunks that threads can reduce into both endpoints without conflicts.
+// A partition's edges, divided into tasks that threads can reduce into both endpoints without conflicts.
 //
-// Each node's row belongs to one chunk. A chunk has the edges into its rows, and a copy of each edge from its
-// rows into another chunk's. A reduction into the sources uses that copy instead of the original.
+// The graph alone determines the chunks, which are ranges of rows, and a task has consecutive chunks. It has
+// the edges into its rows, and a copy of each edge from its rows into another task's. A reduction into the
+// sources uses that copy instead of the original. With any number of tasks, a row gets the terms of its
+// non-loops in the order of their destinations, and then those of its loops.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "program/chunk_sums.h"
 #include "program/operator_kernels.h"
 
 namespace halograph::program {
@@ -25,33 +29,27 @@ class EdgeList {
   // Smaller blocks fit the first-level cache better, but their calls cost more (journal/programs.md).
   static constexpr uint32_t kBlockEdgeCount = 64;
 
+  // Consecutive entries. Unless they are copies, they are the non-loops or the loops of a chunk's rows.
+  struct Section {
+    Domain domain = Domain::kNonLoop;
+    std::optional<ChunkId> chunk;
+    EdgeIndex begin = 0;
+    EdgeIndex end = 0;
+  };
+
   EdgeList() = default;
-  EdgeList(const PartitionGraph& graph, uint32_t chunk_count, bool has_dropout);
+  EdgeList(const PartitionGraph& graph, uint32_t thread_count, bool has_dropout);
 
-  uint32_t get_chunk_count() const { return offsets_.size() / kSectionCount; }
+  size_t get_task_count() const { return task_sections_.size(); }
 
-  // Calls visit_block(RowBlock) for the chunk's edges of `domain`, and with `includes_copies` for its copies.
-  template <typename Visitor>
-  void visit_blocks(uint32_t chunk_index, Domain domain, bool includes_copies,
-                    const Visitor& visit_block) const {
-    for (const Section section : {kNonLoops, kLoops, kCopies}) {
-      if (domain == (section == kLoops ? Domain::kNonLoop : Domain::kLoop) ||
-          (section == kCopies && !includes_copies)) {
-        continue;
-      }
-      const size_t index = chunk_index * kSectionCount + section;
-      for (EdgeIndex edge = offsets_[index]; edge < offsets_[index + 1]; edge += kBlockEdgeCount) {
-        visit_block(get_block(edge, offsets_[index + 1], section));
-      }
-    }
-  }
+  // In the order in which the task visits them.
+  std::span<const Section> get_sections(size_t task_index) const { return task_sections_[task_index]; }
+
+  // The block of `section` that begins at `first_edge`.
+  RowBlock get_block(const Section& section, EdgeIndex first_edge) const;
 
  private:
-  enum Section : uint8_t { kNonLoops, kLoops, kCopies, kSectionCount };
-
-  RowBlock get_block(EdgeIndex first_edge, EdgeIndex section_end, Section section) const;
-
-  std::vector<EdgeIndex> offsets_;  // by chunk, then section
+  std::vector<std::vector<Section>> task_sections_;
   std::array<LargeVector<LocalRowId>, 2> endpoints_;
   LargeVector<uint8_t> source_mask_;
   // The others are empty if the program does not need them.

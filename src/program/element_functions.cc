@@ -154,6 +154,8 @@ void map_elements(program::Opcode opcode, std::span<const IndexedRows> inputs, f
       return map_scalars(width, output, inputs[0], [](float a) { return std::log(a); });
     case kSqrt:
       return map_unary([](Vector a) HALOGRAPH_INLINE { return hn::Sqrt(a); });
+    case kTruncate:
+      return map_unary([](Vector a) HALOGRAPH_INLINE { return hn::Trunc(a); });
     case kPower:
       return map_scalars(width, output, inputs[0], [=](float a) { return std::pow(a, parameter); });
     case kSin:

@@ -10,8 +10,8 @@ namespace {
 
 using enum Opcode;
 
-// It bounds the time of the placement, which is linear in the program for each.
-constexpr uint32_t kMaxSourceValueCount = 512;
+// It bounds the time of the placement, which is at worst linear in the program for each.
+constexpr uint32_t kMaxSourceValueCount = 4096;
 
 // How a partition obtains the halo rows of a node value.
 enum class HaloOrigin : uint8_t { kUnused, kComputed, kFetched };
@@ -75,22 +75,24 @@ Requirement find_requirement(const ValueGraph& graph, ValueId id, std::span<cons
 }
 
 // Chooses the origins of the halo rows of `target` and of the values from which a reader computes them.
-void provide_halo_rows(const ValueGraph& graph, ValueId target, std::vector<HaloOrigin>& origins) {
+// `requirements` keeps those of the first IDs, which no choice has changed since.
+void provide_halo_rows(const ValueGraph& graph, ValueId target, std::vector<HaloOrigin>& origins,
+                       std::vector<Requirement>& requirements) {
   const auto is_missing = [&](ValueId id) {
     return graph[id].domain == Domain::kNode && origins[id] == HaloOrigin::kUnused;
   };
-  std::vector<Requirement> requirements(target + 1);
-  for (ValueId id = 0; id <= target; ++id) {
-    if ((is_missing(id) || is_edge_domain(graph[id].domain)) && !graph.is_static(id)) {
-      requirements[id] = find_requirement(graph, id, requirements);
-    }
+  for (ValueId id = requirements.size(); id <= target; ++id) {
+    const bool has_requirement = (is_missing(id) || is_edge_domain(graph[id].domain)) && !graph.is_static(id);
+    requirements.push_back(has_requirement ? find_requirement(graph, id, requirements) : Requirement());
   }
+  ValueId first_changed_id = requirements.size();
   for (std::vector<ValueId> pending_ids = {target}; !pending_ids.empty();) {
     const ValueId id = pending_ids.back();
     pending_ids.pop_back();
     if (!is_missing(id)) {
       continue;
     }
+    first_changed_id = graph.is_static(id) ? first_changed_id : std::min(first_changed_id, id);
     if (graph.is_static(id) ? !is_expansion(graph, graph[id]) : requirements[id].value == id) {
       origins[id] = HaloOrigin::kFetched;
     } else {
@@ -98,10 +100,12 @@ void provide_halo_rows(const ValueGraph& graph, ValueId target, std::vector<Halo
       pending_ids.insert(pending_ids.end(), graph[id].inputs.begin(), graph[id].inputs.end());
     }
   }
+  requirements.resize(first_changed_id);
 }
 
 std::vector<HaloOrigin> choose_halo_origins(const ValueGraph& graph, std::span<const ValueId> roots) {
   std::vector<HaloOrigin> origins(graph.get_value_count());
+  std::vector<Requirement> requirements;
   uint32_t source_value_count = 0;
   for (const ValueId id : graph.list_dependencies(roots)) {
     if (is_source_gather(graph[id])) {
@@ -109,7 +113,7 @@ std::vector<HaloOrigin> choose_halo_origins(const ValueGraph& graph, std::span<c
         throw_error(ErrorCode::kInvalidArgument, "the program gathers more than {} values from source nodes",
                     kMaxSourceValueCount);
       }
-      provide_halo_rows(graph, graph[id].inputs[0], origins);
+      provide_halo_rows(graph, graph[id].inputs[0], origins, requirements);
     }
   }
   return origins;
@@ -139,7 +143,7 @@ void place_exchanges(const ValueGraph& graph, std::span<ValueId> roots, ValueGra
     Term term = add_term(result, value);
     if (reduces_to_source) {
       term = exchange_rows(value.opcode == kSumEdges ? kReturnSums : kReturnMaxima, term, Domain::kNode);
-    } else if (value.opcode == kSumRows) {
+    } else if (get_access(value) == Access::kRowSum) {
       term = apply_operator(kSumPartitions, {term});
     }
     return origins[id] == HaloOrigin::kFetched ? exchange_rows(kFetchHalo, term, Domain::kLocal).id : term.id;

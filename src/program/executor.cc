@@ -1,6 +1,7 @@
 #include "program/executor.h"
 
 #include <algorithm>
+#include <limits>
 #include <memory>
 #include <set>
 
@@ -17,18 +18,32 @@
 namespace halograph::program {
 namespace {
 
-// Calls run_tile(tile_rows, chunk_index, thread_index). The tiles of a chunk run in order on one thread.
-template <typename RunTile>
-void run_tiles(RowRange rows, ThreadPool& pool, const RunTile& run_tile) {
+// Divides the tiles of `rows` into `chunk_count` chunks, and calls run_chunk(chunk_rows, chunk,
+// thread_index).
+template <typename RunChunk>
+void run_chunks(RowRange rows, uint32_t chunk_count, ThreadPool& pool, const RunChunk& run_chunk) {
   const size_t tile_count = divide_rounding_up(rows.get_row_count(), Executor::kTileRowCount);
-  const size_t chunk_count = std::min<size_t>(get_node_chunk_count(pool.get_thread_count()), tile_count);
-  run_tasks_by_numa_node(pool, chunk_count, [&](size_t chunk_index, int thread_index) {
-    const size_t end = (chunk_index + 1) * tile_count / chunk_count;
+  const auto get_first_row = [&](size_t chunk_index) {
+    return static_cast<LocalRowId>(std::min<size_t>(
+        rows.begin + chunk_index * tile_count / chunk_count * Executor::kTileRowCount, rows.end));
+  };
+  const uint32_t thread_count = pool.get_thread_count();
+  const uint32_t task_count = thread_count == 1 ? 1 : std::min(std::bit_ceil(4 * thread_count), chunk_count);
+  run_tasks_by_numa_node(pool, task_count, [&](size_t task_index, int thread_index) {
     const ScopeExit queue_guard([] { get_prefetch_queue().finish_tiles(); });
-    for (size_t tile_index = chunk_index * tile_count / chunk_count; tile_index < end; ++tile_index) {
-      run_tile(get_tile_rows(rows, Executor::kTileRowCount, tile_index), chunk_index, thread_index);
+    for (uint32_t index = task_index * chunk_count / task_count;
+         index < (task_index + 1) * chunk_count / task_count; ++index) {
+      run_chunk(RowRange{get_first_row(index), get_first_row(index + 1)}, ChunkId{index, chunk_count},
+                thread_index);
     }
   });
+}
+
+// Calls run_rows(chunk_rows) for work whose result does not depend on the chunks.
+template <typename RunRows>
+void run_row_ranges(RowRange rows, ThreadPool& pool, const RunRows& run_rows) {
+  run_chunks(rows, choose_chunk_count(rows.get_row_count(), Executor::kTileRowCount), pool,
+             [&](RowRange chunk_rows, ChunkId /*chunk*/, int /*thread_index*/) { run_rows(chunk_rows); });
 }
 
 // Where an operand is.
@@ -67,7 +82,9 @@ struct BoundInstruction {
   const Matrix* gathered_rows = nullptr;
   const std::array<SparseMatrix, 2>* adjacency = nullptr;
   std::optional<PackedWeights> weights;
-  std::unique_ptr<ChunkSums> chunk_sums;  // for Access::kRowSum
+  // Access::kRowSum has one of the two.
+  std::unique_ptr<ChunkSums> chunk_sums;
+  EntrySums* entry_sums = nullptr;
 };
 
 }  // namespace
@@ -80,10 +97,7 @@ class Executor::StageRun {
         graph_(executor.program_.graph),
         schedule_(schedule),
         domain_(stage.domain),
-        dropout_seed_(dropout_seed),
-        chunk_count_(domain_ == Domain::kGlobal ? 1
-                     : domain_ == Domain::kNode ? get_node_chunk_count(executor.pool_.get_thread_count())
-                                                : executor.edges_.get_chunk_count()) {
+        dropout_seed_(dropout_seed) {
     for (const Instruction& instruction : stage.instructions) {
       if (const Value& value = graph_[instruction.value]; !reads_indexed_rows(value)) {
         contiguous_ids_.insert(value.inputs.begin(), value.inputs.end());
@@ -96,25 +110,36 @@ class Executor::StageRun {
     }
   }
 
+  // Runs the chunks of a loop over nodes that do not depend on the exchange of `rows`. run_stage skips them.
+  void run_independent_chunks(const Value& exchange, const MatrixView& rows, LocalRowId interior_begin) {
+    const bool aggregates_rows = std::ranges::any_of(instructions_, [&](const BoundInstruction& bound) {
+      return bound.gathered_rows != nullptr && bound.gathered_rows->get_view().data == rows.data;
+    });
+    if (exchange.opcode == Opcode::kFetchHalo) {
+      independent_begin_ = aggregates_rows ? executor_.halo_reader_end_ : 0;
+    } else if (!aggregates_rows) {
+      independent_begin_ = interior_begin;
+    }
+    run_node_tiles(/*is_halo=*/false, /*selects_independent_chunks=*/true);
+  }
+
   void run_stage() const {
     if (domain_ == Domain::kGlobal) {
-      run_block({}, 0, 0);
+      run_chunk({}, /*is_halo=*/false, 0, [&] { run_block({}, 0); });
     } else if (domain_ == Domain::kNode) {
       run_node_tiles(/*is_halo=*/false);
       if (has_secondary_rows_) {
         run_node_tiles(/*is_halo=*/true);
       }
     } else {
-      run_tasks_by_numa_node(executor_.pool_, chunk_count_, [&](size_t chunk_index, int thread_index) {
-        executor_.edges_.visit_blocks(chunk_index, domain_, has_secondary_rows_, [&](const RowBlock& block) {
-          run_block(block, chunk_index, thread_index);
-        });
-      });
+      run_tasks_by_numa_node(
+          executor_.pool_, executor_.edges_.get_task_count(),
+          [&](size_t task_index, int thread_index) { run_edges(task_index, thread_index); });
     }
-    for (const BoundInstruction& bound : instructions_) {
-      if (bound.chunk_sums) {
-        collect_chunk_sums(bound);
-      }
+    for (const BoundInstruction* bound : row_sums_) {
+      const std::span output(bound->output.rows.get_row(0), bound->value->width);
+      bound->chunk_sums ? bound->chunk_sums->write_total(graph_[bound->value->inputs.back()].width, output)
+                        : bound->entry_sums->write_total(output, executor_.pool_);
     }
   }
 
@@ -160,7 +185,7 @@ class Executor::StageRun {
     if (get_access(value) == Access::kScatter) {
       prepare_scatter(bound);
     } else if (get_access(value) == Access::kRowSum) {
-      prepare_chunk_sums(bound);
+      prepare_row_sums(bound);
     } else if (value.opcode == Opcode::kLinear || value.opcode == Opcode::kTransposedLinear) {
       pack_weights(bound);
     }
@@ -171,22 +196,26 @@ class Executor::StageRun {
     bound.output.kind = Location::kWholeBuffer;
     const RowRange rows = {
         0, (value.domain == Domain::kLocal ? executor_.halo_rows_ : executor_.owned_rows_).end};
-    run_tiles(rows, executor_.pool_, [&](RowRange tile_rows, size_t /*chunk_index*/, int /*thread_index*/) {
-      fill_with_identity(get_reduction(value), value.width, bound.output.rows.get_rows(tile_rows));
+    run_row_ranges(rows, executor_.pool_, [&](RowRange chunk_rows) {
+      fill_with_identity(get_reduction(value), value.width, bound.output.rows.get_rows(chunk_rows));
     });
   }
 
-  // The sums are one row or, for outer products, one for each column of the first input.
-  void prepare_chunk_sums(BoundInstruction& bound) const {
-    const uint32_t row_count = bound.inputs.size() == 1 ? 1 : bound.inputs[0].rows.column_count;
-    bound.chunk_sums =
-        std::make_unique<ChunkSums>(chunk_count_, row_count, bound.inputs.back().rows.column_count);
+  void prepare_row_sums(BoundInstruction& bound) {
+    const uint32_t thread_count = executor_.pool_.get_thread_count();
+    if (bound.value->opcode == Opcode::kSumEntries) {
+      bound.entry_sums =
+          &executor_.entry_sums_
+               .try_emplace(bound.instruction.value, get_table_shape(graph_, *bound.value), thread_count)
+               .first->second;
+    } else {
+      // The sums are one row or, for outer products, one for each column of the first input.
+      const uint32_t row_count = bound.inputs.size() == 1 ? 1 : bound.inputs[0].rows.column_count;
+      bound.chunk_sums =
+          std::make_unique<ChunkSums>(thread_count, row_count, bound.inputs.back().rows.column_count);
+    }
     bound.output.kind = Location::kWholeBuffer;
-  }
-
-  void collect_chunk_sums(const BoundInstruction& bound) const {
-    bound.chunk_sums->write_total(graph_[bound.value->inputs.back()].width,
-                                  {bound.output.rows.get_row(0), bound.value->width});
+    row_sums_.push_back(&bound);
   }
 
   void pack_weights(BoundInstruction& bound) const {
@@ -215,10 +244,43 @@ class Executor::StageRun {
     return buffers;
   }
 
-  void run_node_tiles(bool is_halo) const {
+  // Calls run_blocks(), and adds their sums as those of `chunk`.
+  template <typename RunBlocks>
+  void run_chunk(ChunkId chunk, bool is_halo, int thread_index, const RunBlocks& run_blocks) const {
+    for (const BoundInstruction* bound : row_sums_) {
+      if (bound->entry_sums != nullptr) {
+        bound->entry_sums->start_chunk(thread_index, (is_halo ? kMaxChunkCount : 0) + chunk.index);
+      }
+    }
+    run_blocks();
+    for (const BoundInstruction* bound : row_sums_) {
+      bound->chunk_sums ? bound->chunk_sums->finish_chunk(thread_index, chunk)
+                        : bound->entry_sums->finish_chunk(thread_index);
+    }
+  }
+
+  void run_edges(size_t task_index, int thread_index) const {
+    const EdgeList& edges = executor_.edges_;
+    for (const EdgeList::Section& section : edges.get_sections(task_index)) {
+      const EdgeIndex end =
+          domain_ == Domain::kEdge || domain_ == section.domain ? section.end : section.begin;
+      const auto run_blocks = [&] {
+        for (EdgeIndex edge = section.begin; edge < end; edge += EdgeList::kBlockEdgeCount) {
+          run_block(edges.get_block(section, edge), thread_index);
+        }
+      };
+      if (section.chunk) {
+        run_chunk(*section.chunk, /*is_halo=*/false, thread_index, run_blocks);
+      } else if (has_secondary_rows_) {
+        run_blocks();
+      }
+    }
+  }
+
+  void run_node_tiles(bool is_halo, bool selects_independent_chunks = false) const {
     const RowRange all_rows = is_halo ? executor_.halo_rows_ : executor_.owned_rows_;
     const std::map<void*, MatrixView> buffers = list_streamed_buffers(is_halo);
-    run_tiles(all_rows, executor_.pool_, [&](RowRange rows, size_t chunk_index, int thread_index) {
+    const auto run_tile = [&](RowRange rows, int thread_index) {
       get_prefetch_queue().start_tile();
       const RowRange next_rows = {rows.end, std::min(rows.end + kTileRowCount, all_rows.end)};
       for (const BoundInstruction& bound : instructions_) {
@@ -229,11 +291,23 @@ class Executor::StageRun {
       for (const auto& [address, buffer] : buffers) {
         get_prefetch_queue().add_rows(buffer.get_rows(next_rows));
       }
-      run_block({rows, is_halo, &executor_.input_node_ids_[rows.begin]}, chunk_index, thread_index);
+      run_block({rows, is_halo, &executor_.input_node_ids_[rows.begin]}, thread_index);
+    };
+    const uint32_t chunk_count =
+        choose_chunk_count(all_rows.get_row_count(), row_sums_.empty() ? kTileRowCount : kMinChunkRowCount);
+    run_chunks(all_rows, chunk_count, executor_.pool_, [&](RowRange rows, ChunkId chunk, int thread_index) {
+      if (!is_halo && (rows.begin >= independent_begin_) != selects_independent_chunks) {
+        return;
+      }
+      run_chunk(chunk, is_halo, thread_index, [&] {
+        for (size_t index = 0; index < divide_rounding_up(rows.get_row_count(), kTileRowCount); ++index) {
+          run_tile(get_tile_rows(rows, kTileRowCount, index), thread_index);
+        }
+      });
     });
   }
 
-  void run_block(const RowBlock& block, size_t chunk_index, int thread_index) const {
+  void run_block(const RowBlock& block, int thread_index) const {
     record_task_start();
     float* scratch = executor_.scratch_[thread_index].data();
     thread_local std::vector<IndexedRows> inputs;
@@ -246,10 +320,11 @@ class Executor::StageRun {
         inputs.push_back(input.resolve_input(block, scratch));
       }
       bound.evaluate_tile({graph_, *bound.value, block, inputs,
-                           bound.chunk_sums ? bound.chunk_sums->start_tile(chunk_index)
+                           bound.chunk_sums ? bound.chunk_sums->start_tile(thread_index)
                                             : bound.output.resolve_rows(block.rows, scratch),
                            dropout_seed_, bound.gathered_rows, bound.weights ? &*bound.weights : nullptr,
-                           bound.adjacency ? &(*bound.adjacency)[block.is_secondary ? 1 : 0] : nullptr});
+                           bound.adjacency ? &(*bound.adjacency)[block.is_secondary ? 1 : 0] : nullptr,
+                           bound.entry_sums, thread_index});
     }
   }
 
@@ -258,11 +333,12 @@ class Executor::StageRun {
   const Schedule& schedule_;
   Domain domain_;
   uint64_t dropout_seed_;
-  uint32_t chunk_count_;
   bool has_secondary_rows_ = false;
+  LocalRowId independent_begin_ = std::numeric_limits<LocalRowId>::max();
   std::set<ValueId> contiguous_ids_;  // A gather copies its rows only for these.
   std::map<ValueId, size_t> scratch_columns_;
   std::vector<BoundInstruction> instructions_;
+  std::vector<const BoundInstruction*> row_sums_;
 };
 
 Executor::Executor(const CompiledProgram& program, PartitionGraph graph, bool has_training, ThreadPool& pool)
@@ -285,6 +361,12 @@ Executor::Executor(const CompiledProgram& program, PartitionGraph graph, bool ha
       add_adjacency(graph, value);
     }
   }
+  const CsrMatrix& edges = graph.in_edges;
+  const auto halo_edge = std::find_if(edges.columns.rbegin(), edges.columns.rend(),
+                                      [&](LocalRowId source) { return source >= owned_rows_.end; });
+  halo_reader_end_ =
+      std::ranges::lower_bound(edges.offsets, static_cast<EdgeIndex>(edges.columns.rend() - halo_edge)) -
+      edges.offsets.begin();
   edges_ = EdgeList(graph, pool.get_thread_count(), has_edge_dropout);
   input_node_ids_ = std::move(graph.input_node_ids);
   const BufferPlan& plan = has_training ? program.training_plan : program.evaluation_plan;
@@ -315,32 +397,48 @@ MatrixView Executor::get_rows(const Schedule& schedule, ValueId id) const {
              : buffers_.at(schedule.buffers[id]).get_view();
 }
 
-void Executor::run_collective_stage(const Schedule& schedule, ValueId id,
-                                    const RunCollective& run_collective) const {
+void Executor::run_collective_stage(const Schedule& schedule, ValueId id, const RunCollective& run_collective,
+                                    const RunLocalWork& run_local_work) const {
   const Value& value = program_.graph[id];
   const MatrixView input = get_rows(schedule, value.inputs[0]);
   const MatrixView output = get_rows(schedule, id);
   if (input.data != output.data) {
     const bool has_halo = program_.graph[value.inputs[0]].domain != Domain::kNode;
-    run_tiles(has_halo ? RowRange{0, input.row_count} : owned_rows_, pool_,
-              [&](RowRange rows, size_t /*chunk_index*/, int /*thread_index*/) {
-                copy_rows(input.get_rows(rows), output.get_rows(rows));
-              });
+    run_row_ranges(has_halo ? RowRange{0, input.row_count} : owned_rows_, pool_,
+                   [&](RowRange rows) { copy_rows(input.get_rows(rows), output.get_rows(rows)); });
   }
-  run_collective(value, output);
+  run_collective(value, output, run_local_work);
 }
 
 void Executor::run_schedule(const Schedule& schedule, uint64_t dropout_seed,
                             const RunCollective& run_collective) {
   // A recomputed value may have another buffer than it had at first.
   Schedule current{.buffers = schedule.buffers};
-  for (const Stage& stage : schedule.stages) {
+  const auto assign_buffers = [&](const Stage& stage) {
     for (const Instruction& instruction : stage.instructions) {
       current.buffers[instruction.value] = instruction.buffer;
     }
-    if (const ValueId id = stage.instructions[0].value;
-        get_access(program_.graph[id]) == Access::kCollective) {
-      run_collective_stage(current, id, run_collective);
+  };
+  const auto is_collective = [&](const Stage& stage) {
+    return get_access(program_.graph[stage.instructions[0].value]) == Access::kCollective;
+  };
+  std::optional<StageRun> started_run;
+  for (size_t index = 0; index < schedule.stages.size(); ++index) {
+    const Stage& stage = schedule.stages[index];
+    assign_buffers(stage);
+    if (started_run) {
+      started_run->run_stage();
+      started_run.reset();
+    } else if (is_collective(stage)) {
+      const ValueId id = stage.instructions[0].value;
+      run_collective_stage(current, id, run_collective, [&](LocalRowId interior_begin) {
+        const Stage* next_stage = index + 1 < schedule.stages.size() ? &schedule.stages[index + 1] : nullptr;
+        if (next_stage != nullptr && next_stage->domain == Domain::kNode && !is_collective(*next_stage)) {
+          assign_buffers(*next_stage);
+          started_run.emplace(*this, current, *next_stage, dropout_seed)
+              .run_independent_chunks(program_.graph[id], get_rows(current, id), interior_begin);
+        }
+      });
     } else if (stage.domain == Domain::kGlobal) {
       for (const Instruction& instruction : stage.instructions) {
         StageRun(*this, current, {Domain::kGlobal, {instruction}}, dropout_seed).run_stage();

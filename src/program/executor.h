@@ -7,16 +7,23 @@
 #include "common/parallel.h"
 #include "program/compiler.h"
 #include "program/edge_list.h"
+#include "program/table_lookup.h"
 
 namespace halograph::program {
 
-// Results are a function of the arguments, the graph, the thread count and the instruction set.
+// Runs the part of the next stage that needs no result of an exchange. No neighbor reads an owned row from
+// `interior_begin` on.
+using RunLocalWork = std::function<void(LocalRowId interior_begin)>;
+
+// Results are a function of the arguments, the graph and the instruction set, but not of the thread count.
 class Executor {
  public:
   static constexpr uint32_t kTileRowCount = 64;
 
-  // Computes a value of Access::kCollective in place. The rows of a node value include the halo.
-  using RunCollective = std::function<void(const Value& value, const MatrixView& rows)>;
+  // Computes a value of Access::kCollective in place. The rows of a node value include the halo. An
+  // exchange may call `run_local_work` once, between sending its rows and changing any.
+  using RunCollective =
+      std::function<void(const Value& value, const MatrixView& rows, const RunLocalWork& run_local_work)>;
 
   // `program` and `pool` must outlive the executor. Without `has_training`, training_schedule must not run.
   // Throws as validate_self_loops does.
@@ -36,23 +43,21 @@ class Executor {
   using Adjacency = std::array<SparseMatrix, 2>;
 
   void add_adjacency(const PartitionGraph& graph, const Value& aggregation);
-  void run_collective_stage(const Schedule& schedule, ValueId id, const RunCollective& run_collective) const;
+  void run_collective_stage(const Schedule& schedule, ValueId id, const RunCollective& run_collective,
+                            const RunLocalWork& run_local_work) const;
 
   const CompiledProgram& program_;
   ThreadPool& pool_;
   RowRange owned_rows_;
   RowRange halo_rows_;
+  LocalRowId halo_reader_end_ = 0;  // No later row has an edge from the halo.
   LargeVector<InputNodeId> input_node_ids_;
   EdgeList edges_;
   std::map<std::vector<double>, Adjacency> adjacencies_;  // by the attributes of kAggregate
+  std::map<ValueId, EntrySums> entry_sums_;
   std::vector<Matrix> buffers_;
   std::vector<LargeVector<float>> global_values_;  // by ID
   std::vector<LargeVector<float>> scratch_;        // by thread
 };
-
-// The number of chunks into which a loop over nodes is divided. Each has its own sums.
-constexpr uint32_t get_node_chunk_count(uint32_t thread_count) {
-  return thread_count == 1 ? 1 : 4 * thread_count;
-}
 
 }  // namespace halograph::program

@@ -5,6 +5,8 @@
 #include <ranges>
 #include <set>
 
+#include "program/value_checks.h"
+
 namespace halograph::program {
 namespace {
 
@@ -36,9 +38,7 @@ bool may_have_mask(const ValueGraph& graph, const std::set<ValueId>& lookup_valu
   return false;
 }
 
-}  // namespace
-
-std::vector<IndexInput> find_index_inputs(const ValueGraph& graph) {
+std::vector<IndexInput> find_compared_columns(const ValueGraph& graph) {
   // The condition and the selection of each lookup.
   std::set<ValueId> lookup_values;
   bool has_computed_table = false;
@@ -89,6 +89,30 @@ std::vector<IndexInput> find_index_inputs(const ValueGraph& graph) {
     }
   }
   return inputs;
+}
+
+std::vector<IndexInput> find_checked_columns(const ValueGraph& graph) {
+  // It bounds the time. The job still checks each further index, but not its standardization.
+  constexpr size_t kMaxTracedColumnCount = 1 << 12;
+  std::vector<IndexInput> inputs;
+  size_t column_count = 0;
+  for (ValueId id = 0; id < graph.get_value_count(); ++id) {
+    const Value& value = graph[id];
+    for (uint32_t column = 0; value.opcode == Opcode::kCheckIndex && column < value.width &&
+                              column_count++ < kMaxTracedColumnCount;
+         ++column) {
+      if (const std::optional<InputColumn> input = find_input_column(graph, id, column)) {
+        inputs.push_back({input->opcode, input->index, value.get_integer(1)});
+      }
+    }
+  }
+  return inputs;
+}
+
+}  // namespace
+
+std::vector<IndexInput> find_index_inputs(const Program& program) {
+  return program.version == 1 ? find_compared_columns(program.graph) : find_checked_columns(program.graph);
 }
 
 }  // namespace halograph::program

@@ -11,6 +11,8 @@
 
 namespace halograph::program {
 
+class EntrySums;
+
 // Consecutive nodes or edges. Each array starts at the first of them.
 struct RowBlock {
   RowRange rows = {0, 1};
@@ -36,6 +38,8 @@ struct Operands {
   const Matrix* gathered_rows = nullptr;  // for Access::kGather
   const PackedWeights* weights = nullptr;
   const SparseMatrix* adjacency = nullptr;
+  EntrySums* entry_sums = nullptr;
+  int thread_index = 0;
 };
 
 // That of an operator that reduces columns, edges or halo rows.

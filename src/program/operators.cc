@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <array>
 
+#include "program/table_lookup.h"
 #include "program/type_rules.h"
+#include "program/value_checks.h"
 
 namespace halograph::program {
 namespace {
@@ -92,6 +94,23 @@ Term derive_linear_map(const Derivation& rule) {
                                  {rule.gradient.id, rule.result->inputs[1 - rule.input_index]}});
 }
 
+Term derive_lookup(const Derivation& rule) {
+  if (rule.input_index == 0) {
+    return {};
+  }
+  return add_term(
+      *rule.result.graph,
+      {kSumEntries, Domain::kGlobal, rule.get_input()->width, {rule.gradient.id, rule.result->inputs[0]}});
+}
+
+Term derive_outer_products(const Derivation& rule) {
+  const Term input = rule.get_input();
+  return add_term(*input.graph, {rule.input_index == 0 ? kLinear : kTransposedLinear,
+                                 input->domain,
+                                 input->width,
+                                 {rule.result->inputs[1 - rule.input_index], rule.gradient.id}});
+}
+
 // docs/reference/program-format.md has the inputs and attributes of the operators with a type rule.
 constexpr auto
     kOperators =
@@ -171,6 +190,10 @@ constexpr auto
                  derive_by_operator<kLeakyReluGradient>, kActivation},
                 {kGelu, "gelu", Access::kRowWise, is_elementwise<1>, evaluate_elements,
                  derive_by_operator<kGeluGradient>, kActivation},
+                {kTruncate, "truncate", Access::kRowWise, is_elementwise<1>, evaluate_elements},
+                {kCheckIndex, "check_index", Access::kRowWise, is_index_check, evaluate_index_check},
+                {kCheckInteger, "check_integer", Access::kRowWise, is_elementwise<1, 1>,
+                 evaluate_integer_check},
                 {kNormalize, "normalize", Access::kRowWise, is_elementwise<1>, evaluate_normalization,
                  derive_by_operator<kNormalizeGradient>, kActivation},
                 {kDropout, "dropout", Access::kRowWise, is_dropout, evaluate_dropout,
@@ -185,6 +208,7 @@ constexpr auto
                  derive_concatenation},
                 {kLinear, "linear", Access::kRowWise, is_linear_map, evaluate_linear_map, derive_linear_map,
                  kProduct},
+                {kLookup, "lookup", Access::kRowWise, is_lookup, evaluate_lookup, derive_lookup},
                 {kGather, "gather", Access::kGather, is_gather, evaluate_gather,
                  derive_by_transpose<kSumEdges>},
                 // The compiler may fuse a kScaleGroups into it, whose two inputs it then has.
@@ -196,6 +220,8 @@ constexpr auto
                  derive_by_transpose<kGather>},
                 {kSumRows, "sum_rows", Access::kRowSum, is_row_sum, evaluate_row_sum,
                  derive_by_transpose<kBroadcast>},
+                {kSumOuterProducts, "sum_outer_products", Access::kRowSum, is_outer_product_sum,
+                 evaluate_outer_products, derive_outer_products},
 
                 {kLeakyReluGradient, "leaky_relu_gradient", Access::kRowWise, nullptr, evaluate_elements},
                 {kGeluGradient, "gelu_gradient", Access::kRowWise, nullptr, evaluate_elements},
@@ -203,7 +229,8 @@ constexpr auto
                  evaluate_normalization_gradient},
                 {kTransposedLinear, "transposed_linear", Access::kRowWise, nullptr, evaluate_linear_map,
                  nullptr, kProduct},
-                {kSumOuterProducts, "sum_outer_products", Access::kRowSum, nullptr, evaluate_outer_products},
+                // The gradient of a kLookup's table, from that of its result and from its index.
+                {kSumEntries, "sum_entries", Access::kRowSum, nullptr, evaluate_entry_sums},
                 // kMultiply by a kView that repeats each column, and the transposed kSumColumns of a
                 // kMultiply.
                 {kScaleGroups, "scale_groups", Access::kRowWise, nullptr, evaluate_group_scaling},

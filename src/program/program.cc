@@ -12,12 +12,12 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int kFormatVersion = 1;
 constexpr uint32_t kMaxRowWidth = 1 << 16;
 constexpr uint32_t kMaxElementCount = 1 << 26;
 constexpr size_t kMaxTensorRank = 8;
 constexpr size_t kMaxInputCount = 256;
-// The program, its values, one value, its inputs and one input.
+// Of all values' inputs and attributes, with the repeated ones.
+constexpr size_t kMaxNumberCount = 1 << 21;
 
 template <typename... Arguments>
 [[noreturn]] void refuse_program(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -48,20 +48,30 @@ Domain read_domain(const std::string& name) {
   return domains.at(name);
 }
 
+// The third term of an arithmetic progression. An integer stays one.
+json extrapolate_number(const json& first, const json& second) {
+  const double number = 2 * second.get<double>() - first.get<double>();
+  return first.is_number_unsigned() && second.is_number_unsigned() && number >= 0 && number <= UINT32_MAX
+             ? json(static_cast<uint64_t>(number))
+             : json(number);
+}
+
 class ProgramReader {
  public:
   Program read_program(const json& object) && {
-    if (object.at("version") != kFormatVersion) {
-      refuse_program("has version {:.40}, but this release reads version {}", object.at("version").dump(),
-                     kFormatVersion);
+    if (object.at("version") != 1 && object.at("version") != kFormatVersion) {
+      refuse_program("has version {:.40}, but this release reads versions 1 to {}",
+                     object.at("version").dump(), kFormatVersion);
     }
+    program_.version = object.at("version");
+    program_.has_probability_scores = object.value("has_probability_scores", false);
     program_.class_name = object.at("class");
     const json::array_t& tensors = read_array(object.at("tensors"));
     for (const json& entry : tensors) {
       read_tensor(entry);
     }
     for (const json& entry : read_array(object.at("values"))) {
-      read_value(entry);
+      entry.at(0) == "repeat" ? repeat_values(entry) : read_value(entry);
     }
     for (size_t index = 0; index < tensors.size(); ++index) {
       Tensor& tensor = program_.tensors[index];
@@ -75,6 +85,9 @@ class ProgramReader {
         read_outputs(object.at("evaluation"), program_.graph[program_.training.scores].width);
     if ((program_.training.losses == kNoValue) != (program_.evaluation.losses == kNoValue)) {
       refuse_program("has losses in only one of training and evaluation");
+    }
+    if (object.contains("prediction_columns")) {
+      select_predictions(read_array(object.at("prediction_columns")));
     }
     return std::move(program_);
   }
@@ -106,7 +119,27 @@ class ProgramReader {
     tensors.push_back(std::move(tensor));
   }
 
+  // Each further value continues the widths, inputs and attributes of those one and two periods earlier.
+  void repeat_values(const json& repetition) {
+    const size_t period = read_integer(repetition.at(1), "the period", 1, entries_.size() / 2 + 1);
+    for (size_t count = read_integer(repetition.at(2), "the repeated count", 1, ValueGraph::kMaxValueCount);
+         count > 0; --count) {
+      const json& first = entries_[entries_.size() - 2 * period];
+      json entry = entries_[entries_.size() - period];
+      entry.at(2) = extrapolate_number(first.at(2), entry.at(2));
+      for (size_t list = 3; list < entry.size(); ++list) {
+        for (size_t index = 0; index < entry[list].size(); ++index) {
+          entry[list].at(index) = extrapolate_number(first.at(list).at(index), entry[list].at(index));
+        }
+      }
+      read_value(entry);
+    }
+  }
+
   void read_value(const json& entry) {
+    if (entry.size() > 5) {
+      refuse_program("has {} elements in value {}, expected at most 5", entry.size(), ids_.size());
+    }
     const std::string name = entry.at(0);
     const std::optional<Opcode> opcode = find_opcode(name);
     if (!opcode) {
@@ -136,7 +169,27 @@ class ProgramReader {
                        ids_.size(), width);
       }
     }
+    number_count_ += value.inputs.size() + value.attributes.size();
+    if (number_count_ > kMaxNumberCount || ids_.size() == ValueGraph::kMaxValueCount) {
+      refuse_program("has more than {} values, or more than {} inputs and attributes",
+                     ValueGraph::kMaxValueCount, kMaxNumberCount);
+    }
     ids_.push_back(program_.graph.add_value(value));
+    entries_.push_back(entry);
+  }
+
+  void select_predictions(const json::array_t& columns) {
+    if (program_.training.losses == kNoValue || columns.empty()) {
+      refuse_program("has prediction_columns that are empty, or has them without losses");
+    }
+    const Term scores = {&program_.graph, program_.evaluation.scores};
+    Value selection{Opcode::kConcatenate, Domain::kNode, static_cast<uint32_t>(columns.size())};
+    for (const json& column : columns) {
+      program_.prediction_columns.push_back(read_integer(column, "the prediction column", 0, scores->width));
+      selection.inputs.push_back(make_view(scores, {1.0 * program_.prediction_columns.back(), 1, 1}).id);
+    }
+    program_.evaluation.all_scores = scores.id;
+    program_.evaluation.scores = program_.graph.add_value(selection);
   }
 
   // Returns kNoValue if `object` lacks `key`.
@@ -163,7 +216,9 @@ class ProgramReader {
   }
 
   Program program_;
-  std::vector<ValueId> ids_;  // by index in the text, where equal values may repeat
+  std::vector<ValueId> ids_;   // by index in the text, where equal values may repeat
+  std::vector<json> entries_;  // by the same index
+  size_t number_count_ = 0;
   std::map<Opcode, uint32_t> input_widths_;
 };
 
@@ -178,6 +233,17 @@ Program parse_program(std::string_view text) {
   } catch (const json::exception& error) {
     refuse_program("is malformed: {:?}", std::string_view(error.what()));
   }
+}
+
+std::string remove_value_checks(std::string_view text) {
+  json object = parse_json(text, "the program");
+  for (json& entry : object.at("values")) {
+    if (const std::optional<Opcode> opcode = find_opcode(entry.at(0).get<std::string>());
+        opcode == Opcode::kCheckIndex || opcode == Opcode::kCheckInteger) {
+      entry = {get_operator(Opcode::kTruncate).name, entry.at(1), entry.at(2), entry.at(3)};
+    }
+  }
+  return object.dump();
 }
 
 }  // namespace halograph::program

@@ -29,17 +29,29 @@ struct Outputs {
   ValueId scores = kNoValue;
   ValueId losses = kNoValue;      // absent if the job's built-in loss applies
   ValueId embeddings = kNoValue;  // optional
+  // Only with prediction_columns: the module's result, of which `scores` has those columns.
+  ValueId all_scores = kNoValue;
 };
 
+constexpr uint32_t kFormatVersion = 2;
+
 struct Program {
+  uint32_t version = kFormatVersion;
   std::string class_name;
   std::vector<Tensor> tensors;  // sorted by key
   ValueGraph graph;
   Outputs training;
   Outputs evaluation;
+  // Empty unless the captured loss has more scores than targets.
+  std::vector<uint32_t> prediction_columns;
+  // Of the evaluation's scores. The capture may declare it, and the compiler sets it if is_probability.
+  bool has_probability_scores = false;
 };
 
 // Throws kInvalidArgument unless `text` is a well-typed program within the limits.
 Program parse_program(std::string_view text);
+
+// The valid program `text` without its checks of values, so that it can be timed on generated features.
+std::string remove_value_checks(std::string_view text);
 
 }  // namespace halograph::program

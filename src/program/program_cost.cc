@@ -26,22 +26,49 @@ double count_weight_elements(const ValueGraph& graph, const Value& value) {
   return 1.0 * pad_column_count(graph[value.inputs[0]].width) * pad_column_count(other.width);
 }
 
-// The packed weights and the chunks' sums of the stage that has the most.
-double count_stage_values(const ValueGraph& graph, const Schedule& schedule, uint32_t thread_count) {
-  double max_count = 0;
-  for (const Stage& stage : schedule.stages) {
-    double count = 0;
-    for (const Instruction& instruction : stage.instructions) {
-      const Value& value = graph[instruction.value];
-      const double element_count = count_weight_elements(graph, value);
-      count += get_access(value) == Access::kRowSum
-                   ? ChunkSums::kBytesPerElement / 4.0 * get_node_chunk_count(thread_count) *
-                         std::max<double>(element_count, value.width)
-                   : 2 * element_count;
+// The memory that a StageRun allocates, for the stage that needs the most of each kind.
+struct StageSizes {
+  void add_schedule(const ValueGraph& graph, const Schedule& schedule, uint32_t thread_count) {
+    for (const Stage& stage : schedule.stages) {
+      double weight_count = 0;
+      double sum_count = 0;
+      for (const Instruction& instruction : stage.instructions) {
+        const Value& value = graph[instruction.value];
+        const double element_count = count_weight_elements(graph, value);
+        if (get_access(value) != Access::kRowSum) {
+          weight_count += 2 * element_count;
+        } else if (value.opcode != Opcode::kSumEntries) {
+          sum_count += std::max<double>(element_count, pad_column_count(value.width));
+        }
+      }
+      value_count = std::max(
+          value_count, weight_count + sum_count * (ChunkSums::kBytesPerElement / 4.0 * thread_count + 1));
+      if (stage.domain != Domain::kGlobal) {
+        double& max_count = stage.domain == Domain::kNode ? node_sum_count : edge_sum_count;
+        max_count = std::max(max_count, sum_count);
+      }
     }
-    max_count = std::max(max_count, count);
   }
-  return max_count;
+
+  double value_count = 0;  // of the packed weights and the threads' sums
+  double node_sum_count = 0;
+  double edge_sum_count = 0;
+};
+
+// The EntrySums of `value`, whose vectors have up to twice the capacity that they need.
+void add_entry_sums(const ValueGraph& graph, const Value& value, uint32_t thread_count, MemoryCost& cost) {
+  const TableShape shape = get_table_shape(graph, value);
+  const Domain domain = graph[value.inputs[0]].domain;
+  const double slot_bytes = 2 * 4.0 * (shape.entry_width + 1);
+  const double row_bytes = slot_bytes * shape.index_count;
+  cost.fixed_bytes += 8.0 * value.width + 8.0 * thread_count * shape.entry_count + row_bytes;
+  if (domain != Domain::kGlobal) {
+    MemoryCost::CappedCost slots = {.max_bytes = 2.0 * kMaxChunkCount * shape.entry_count * slot_bytes};
+    (is_edge_domain(domain) ? slots.bytes_per_edge : slots.bytes_per_row) = row_bytes;
+    cost.capped_costs.push_back(slots);
+    cost.bytes_per_edge += slots.bytes_per_edge / EntrySums::kMaxTermsPerSlot;
+    cost.bytes_per_row += slots.bytes_per_row / EntrySums::kMaxTermsPerSlot;
+  }
 }
 
 void add_row_cost(const ValueGraph& graph, const Schedule& schedule, const Instruction& instruction,
@@ -60,6 +87,14 @@ void add_row_cost(const ValueGraph& graph, const Schedule& schedule, const Instr
 
 }  // namespace
 
+double MemoryCost::compute_capped_bytes(double row_count, double edge_count) const {
+  double byte_count = 0;
+  for (const CappedCost& cost : capped_costs) {
+    byte_count += std::min(cost.bytes_per_row * row_count + cost.bytes_per_edge * edge_count, cost.max_bytes);
+  }
+  return byte_count;
+}
+
 MemoryCost compute_memory_cost(const CompiledProgram& program, bool has_training, uint32_t thread_count) {
   const ValueGraph& graph = program.graph;
   const BufferPlan& plan = has_training ? program.training_plan : program.evaluation_plan;
@@ -70,13 +105,23 @@ MemoryCost compute_memory_cost(const CompiledProgram& program, bool has_training
     cost.bytes_per_row += 4.0 * width;
     column_count = std::max(column_count, static_cast<double>(plan.scratch_column_count) + 2.0 * width);
   }
-  double fixed_value_count =
-      column_count * Executor::kTileRowCount * thread_count +
-      std::max({count_stage_values(graph, program.setup_schedule, thread_count),
-                count_stage_values(graph, program.evaluation_schedule, thread_count),
-                has_training ? count_stage_values(graph, program.training_schedule, thread_count) : 0});
+  StageSizes sizes;
+  sizes.add_schedule(graph, program.setup_schedule, thread_count);
+  sizes.add_schedule(graph, program.evaluation_schedule, thread_count);
+  if (has_training) {
+    sizes.add_schedule(graph, program.training_schedule, thread_count);
+  }
+  // A chunk of edges has two sums, of its non-loops and of its loops.
+  cost.capped_costs.push_back({4 * sizes.node_sum_count / (2 * kMinChunkRowCount),
+                               4 * sizes.edge_sum_count / kMinChunkEdgeCount,
+                               4 * std::max(sizes.node_sum_count, sizes.edge_sum_count) *
+                                   ChunkSums::bound_waiting_count(thread_count)});
+  double fixed_value_count = column_count * Executor::kTileRowCount * thread_count + sizes.value_count;
   std::set<std::vector<double>> adjacencies;
   for (const ValueId id : program.list_used_values(has_training)) {
+    if (graph[id].opcode == Opcode::kSumEntries) {
+      add_entry_sums(graph, graph[id], thread_count, cost);
+    }
     if (graph[id].domain == Domain::kGlobal) {
       fixed_value_count += pad_column_count(graph[id].width) + kColumnAlignment;
     } else if (graph[id].opcode == Opcode::kAggregate && adjacencies.insert(graph[id].attributes).second) {
@@ -88,7 +133,7 @@ MemoryCost compute_memory_cost(const CompiledProgram& program, bool has_training
   cost.bytes_per_edge += std::min(thread_count, 2U) *
                          (kIndexBytesPerEdge + 4.0 * (program.get_input_width(Opcode::kEdgeFeatures) +
                                                       program.get_input_width(Opcode::kEdgeWeights)));
-  cost.fixed_bytes = 4 * fixed_value_count;
+  cost.fixed_bytes += 4 * fixed_value_count;
   return cost;
 }
 

@@ -6,9 +6,19 @@
 namespace halograph::program {
 
 struct MemoryCost {
+  // A term that stops growing with the graph.
+  struct CappedCost {
+    double bytes_per_row = 0;
+    double bytes_per_edge = 0;
+    double max_bytes = 0;
+  };
+
+  double compute_capped_bytes(double row_count, double edge_count) const;
+
   double bytes_per_row = 0;  // for each owned node and each halo node
   double bytes_per_edge = 0;
   double fixed_bytes = 0;
+  std::vector<CappedCost> capped_costs;
 };
 
 // An upper bound.

@@ -11,7 +11,7 @@ namespace halograph::program {
 namespace {
 
 // Recomputation can make a schedule quadratic in its program.
-constexpr size_t kMaxInstructionCount = 1 << 17;
+constexpr size_t kMaxInstructionCount = 1 << 19;
 
 // Stages are ordered by their slot. Its remainder modulo kPhaseCount is the kind of its stages.
 using Slot = uint32_t;

@@ -63,7 +63,8 @@ bool has_executable_domains(const ValueGraph& graph, const Value& value) {
     default:
       break;
   }
-  if (value.opcode == Opcode::kLinear || value.opcode == Opcode::kTransposedLinear) {
+  if (value.opcode == Opcode::kLinear || value.opcode == Opcode::kTransposedLinear ||
+      value.opcode == Opcode::kLookup) {
     return covers_rows(first, value.domain) && are_covering(other_inputs, Domain::kGlobal);
   }
   const Domain loop = value.opcode == Opcode::kZeroHalo ? Domain::kNode : value.domain;
@@ -86,6 +87,10 @@ bool has_executable_widths(const ValueGraph& graph, const Value& value) {
     case Opcode::kTransposedLinear:
       return get_width(1) == get_width(0) * value.width &&
              (value.inputs.size() == 2 || get_width(2) == value.width);
+    case Opcode::kLookup:
+      return value.width % get_width(0) == 0 && get_width(1) % (value.width / get_width(0)) == 0;
+    case Opcode::kSumEntries:
+      return get_width(0) % get_width(1) == 0 && value.width % (get_width(0) / get_width(1)) == 0;
     case Opcode::kSumOuterProducts:
       return value.width == get_width(0) * get_width(1);
     case Opcode::kScaleGroups:
@@ -172,6 +177,15 @@ bool is_linear_map(const ValueGraph& graph, const Value& value) {
          weight.width == uint64_t{rows.width} * value.width;
 }
 
+bool is_index_check(const ValueGraph& graph, const Value& value) {
+  return is_elementwise<1, 2>(graph, value) && is_index(value.attributes[1]);
+}
+
+bool is_lookup(const ValueGraph& graph, const Value& value) {
+  return has_counts(value, 2, 0) && graph[value.inputs[0]].domain == value.domain &&
+         graph[value.inputs[1]].domain == Domain::kGlobal && has_executable_widths(graph, value);
+}
+
 bool is_gather(const ValueGraph& graph, const Value& value) {
   return keeps_width(graph, value, 1) && is_endpoint(value.attributes[0]) &&
          graph[value.inputs[0]].domain == Domain::kNode && is_edge_domain(value.domain);
@@ -190,6 +204,13 @@ bool is_single_loop(const ValueGraph& graph, const Value& value) {
 bool is_row_sum(const ValueGraph& graph, const Value& value) {
   return keeps_width(graph, value, 0) && graph[value.inputs[0]].domain != Domain::kGlobal &&
          value.domain == Domain::kGlobal;
+}
+
+bool is_outer_product_sum(const ValueGraph& graph, const Value& value) {
+  return has_counts(value, 2, 0) && value.domain == Domain::kGlobal &&
+         graph[value.inputs[0]].domain != Domain::kGlobal &&
+         graph[value.inputs[0]].domain == graph[value.inputs[1]].domain &&
+         has_executable_widths(graph, value);
 }
 
 bool is_executable(const ValueGraph& graph, const Value& value) {

@@ -28,10 +28,13 @@ bool is_view(const ValueGraph& graph, const Value& value);
 bool is_column_reduction(const ValueGraph& graph, const Value& value);
 bool is_concatenation(const ValueGraph& graph, const Value& value);
 bool is_linear_map(const ValueGraph& graph, const Value& value);
+bool is_index_check(const ValueGraph& graph, const Value& value);
+bool is_lookup(const ValueGraph& graph, const Value& value);
 bool is_gather(const ValueGraph& graph, const Value& value);
 bool is_edge_reduction(const ValueGraph& graph, const Value& value);
 bool is_single_loop(const ValueGraph& graph, const Value& value);
 bool is_row_sum(const ValueGraph& graph, const Value& value);
+bool is_outer_product_sum(const ValueGraph& graph, const Value& value);
 
 // The rule of a compiled value, which may be fused and have halo rows: each operand is either global or has
 // the rows over which the kernel loops, and is as wide as the kernel reads it.

@@ -58,6 +58,9 @@ enum class Opcode : uint8_t {
   kTanh,
   kLeakyRelu,
   kGelu,
+  kTruncate,
+  kCheckIndex,
+  kCheckInteger,
   kNormalize,
   kDropout,
   kView,
@@ -65,17 +68,19 @@ enum class Opcode : uint8_t {
   kMaxColumns,
   kConcatenate,
   kLinear,
+  kLookup,
   kGather,
   kSumEdges,
   kMaxEdges,
   kSingleLoop,
   kSumRows,
+  kSumOuterProducts,
   // Only the compiler emits the rest.
   kLeakyReluGradient,
   kGeluGradient,
   kNormalizeGradient,
   kTransposedLinear,
-  kSumOuterProducts,
+  kSumEntries,
   kScaleGroups,
   kGroupProducts,
   kAggregate,
@@ -106,7 +111,7 @@ struct Value {
 // Inputs precede their users, and equal values have one ID. References to values stay valid.
 class ValueGraph {
  public:
-  static constexpr ValueId kMaxValueCount = 1 << 15;
+  static constexpr ValueId kMaxValueCount = 1 << 17;
 
   // Throws kInvalidArgument beyond kMaxValueCount.
   ValueId add_value(const Value& value);

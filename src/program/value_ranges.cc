@@ -116,6 +116,8 @@ Range compute_range(const ValueGraph& graph, const Value& value, std::span<const
     case Opcode::kSumEdges:
     case Opcode::kSumRows:
       return get_input(0).minimum >= 0 ? Range{.minimum = get_input(0).minimum} : Range();
+    case Opcode::kLookup:
+      return get_input(1);
     case Opcode::kBroadcast:
     case Opcode::kStopGradient:
     case Opcode::kView:

@@ -72,7 +72,8 @@ double JobShape::get_saved_predictor_bytes() const {
 double JobShape::get_result_bytes() const {
   const double prediction_bytes =
       spec.task == Task::kMulticlass ? 4 : (spec.task == Task::kMultilabel ? 1.0 : 4.0) * spec.output_count;
-  const double output_bytes = prediction_bytes + (spec.config.output_scores ? 4.0 * spec.output_count : 0);
+  const double output_bytes =
+      prediction_bytes + (spec.config.output_scores ? 4.0 * get_score_width(spec) : 0);
   const double embedding_bytes = spec.config.output_embeddings ? 4.0 * get_embedding_width(spec) : 0;
   return owned_rows * (4 + embedding_bytes) +
          (spec.pairs ? pairs * (8 + output_bytes) : owned_rows * output_bytes);

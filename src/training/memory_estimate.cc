@@ -346,7 +346,7 @@ double estimate_program_bytes(const JobShape& job) {
   const program::MemoryCost& cost = job.model.memory_cost;
   const double output_bytes = 4 * job.owned_rows * job.outputs + 2 * job.get_result_bytes();
   const double feature_bytes = 4 * job.rows * job.features;
-  return cost.fixed_bytes + cost.bytes_per_edge * job.edges +
+  return cost.fixed_bytes + cost.compute_capped_bytes(job.rows, job.edges) + cost.bytes_per_edge * job.edges +
          std::max(estimate_setup_frame_bytes(job) + feature_bytes +
                       3 * (get_edge_list_bytes(job) - get_edge_feature_bytes(job)),
                   cost.bytes_per_row * job.rows + estimate_exchange_bytes(job, get_last_step_kind(job)) +

@@ -5,6 +5,7 @@
 
 #include "common/pages.h"
 #include "model/program_spec.h"
+#include "program/compiler.h"
 #include "training.pb.h"
 
 namespace halograph {
@@ -14,6 +15,15 @@ namespace {
 constexpr size_t kMaxFieldHeaderBytes = 11;
 
 Bytes encode_predictions(const ModelSpec& spec, std::span<const float> scores) {
+  std::vector<float> selected_scores;
+  if (spec.program && !spec.program->prediction_columns.empty()) {
+    for (size_t offset = 0; offset < scores.size(); offset += get_score_width(spec)) {
+      for (const uint32_t column : spec.program->prediction_columns) {
+        selected_scores.push_back(scores[offset + column]);
+      }
+    }
+    scores = selected_scores;
+  }
   Bytes predictions;
   ByteWriter writer(predictions);
   switch (spec.task) {

@@ -61,7 +61,10 @@ PairEstimate estimate_pair_costs(const ModelSpec& spec, const PartitionSize& par
       has_mlp_decoder(spec)
           ? width * (3 * width + count_decoder_features(spec) + pad_column_count(spec.output_count))
           : 0;
-  return {.memory_bytes = stored_bytes + target_bytes + index_bytes + 4 * width * row_count,
+  const size_t chunk_bytes = PairDecoder::get_chunk_sum_bytes(spec);
+  const double sum_bytes = static_cast<double>(
+      chunk_bytes * choose_fixed_chunk_count(static_cast<size_t>(stored_count + drawn_count), chunk_bytes));
+  return {.memory_bytes = stored_bytes + target_bytes + index_bytes + sum_bytes + 4 * width * row_count,
           .fetched_bytes_per_pass = 4 * endpoint_count * get_node_output_width(spec),
           .sent_bytes_per_pass = 4 * sent_count * get_node_output_width(spec),
           .multiply_adds_per_step = 3 * weight_count * training_count,

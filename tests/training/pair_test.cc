@@ -76,6 +76,19 @@ INSTANTIATE_TEST_SUITE_P(
             .model = "gat", .layers = 2, .hidden = 8, .decoder = "dot", .negative_edges = 20, .threads = 2},
         JobConfig{.hidden = 16, .dropout = 0.1, .pre_norm = true, .negative_edges = 1}));
 
+TEST(PairDecoderTest, ProgramHasTheSameWeightsWithEveryThreadCount) {
+  const MemoryGraph graph = make_pair_graph();
+  JobConfig config = {
+      .hidden = 16, .pre_norm = true, .steps = 3, .negative_edges = 5, .staleness = 0, .threads = 1};
+  const JobOutcome expected = run_job(graph, config, 2);
+  for (const int thread_count : {2, 5}) {
+    config.threads = thread_count;
+    const JobOutcome actual = run_job(graph, config, 2);
+    EXPECT_TRUE(actual.state.weights() == expected.state.weights()) << "thread_count=" << thread_count;
+    EXPECT_EQ(actual.get_losses(), expected.get_losses());
+  }
+}
+
 TEST(PairExchangeTest, EndpointsTravelBetweenPartitionsThatShareNoEdge) {
   const MemoryGraph graph = make_pair_graph(/*max_degree=*/0);
   const JobConfig config = {.hidden = 8, .steps = 10, .guard = false, .precision = "fp32"};

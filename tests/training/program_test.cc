@@ -174,6 +174,20 @@ TEST(ProgramTest, GradientDoesNotDependOnPartitionsThreadsOrExchangeMode) {
   }
 }
 
+TEST(ProgramTest, WeightsAndMetricsHaveTheSameBitsWithEveryThreadCount) {
+  const MemoryGraph graph = make_graph(5000);
+  for (uint32_t seed = 0; seed < 6; ++seed) {
+    const std::string text = ProgramGenerator(seed).generate_program(seed % 2 == 0).dump();
+    const JobOutcome expected = run_job(graph, make_config(text, 1), 2);
+    const JobOutcome actual = run_job(graph, make_config(text, 2 + seed), 2);
+    EXPECT_TRUE(actual.state.weights() == expected.state.weights()) << "seed=" << seed;
+    EXPECT_EQ(actual.get_losses(), expected.get_losses()) << "seed=" << seed;
+    EXPECT_EQ(actual.state.final_metrics().at("validation_loss"),
+              expected.state.final_metrics().at("validation_loss"))
+        << "seed=" << seed;
+  }
+}
+
 TEST(ProgramTest, FreshGradientHasTheSameBitsWithEveryStalenessBound) {
   const MemoryGraph graph = make_graph(400);
   for (uint32_t seed = 0; seed < 10; ++seed) {
@@ -304,7 +318,7 @@ TEST(ProgramTest, RefusesProgramBeyondItsLimits) {
     return program.dump();
   };
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {patch_program("/version", 2), "reads version 1"},
+      {patch_program("/version", 3), "reads versions 1 to 2"},
       {patch_program("/class", std::string(program::kMaxProgramBytes, 'x')), "bytes, expected at most"},
       {std::string(100'000, '['), "nested deeper"},
       {patch_program("/tensors/0/shape", {65536, 65536}), "dimension 65536"},

@@ -16,6 +16,7 @@
 #include "common/byte_count.h"
 #include "dataset/format.h"
 #include "model/architecture.h"
+#include "program/program.h"
 #include "training/resource_estimate.h"
 #include "training/trainer.h"
 
@@ -71,8 +72,12 @@ PlannedJob make_planned_job(const JobConfig& config, const PlannedGraph& graph, 
                  make_job_layout(info, graph.partitions, graph.exchange_counts)};
   validate_model_spec(job.spec);
   if (!skips_timing) {
-    job.calibration = calibrate_step_time(job.spec, info, graph.partitions[graph.typical_index], job.layout,
-                                          graph.make_sample);
+    ModelSpec sample_spec = job.spec;
+    if (is_captured(config)) {
+      sample_spec.config.program = program::remove_value_checks(config.program);
+    }
+    job.calibration = calibrate_step_time(sample_spec, info, graph.partitions[graph.typical_index],
+                                          job.layout, graph.make_sample);
   }
   return job;
 }
@@ -135,8 +140,12 @@ Json find_column_maximum(const Json& partitions, const char* key) {
 Json compute_plan(const PlanOptions& options) {
   const JobConfig requested_config = options.job_flags.read_config();
   const bool splits_hubs = is_linear_in_neighbors(requested_config);
+  GraphSizes sizes = options.sizes;
+  // The assumed graph has the weights that a captured model reads.
+  sizes.info.has_edge_weights =
+      is_captured(requested_config) && make_model_spec(requested_config, sizes.info).config.edge_weights;
   const PlannedGraph graph = options.dataset_location.empty()
-                                 ? divide_sizes(options.sizes, options.worker_count, splits_hubs)
+                                 ? divide_sizes(sizes, options.worker_count, splits_hubs)
                                  : measure_dataset(options.dataset_location, options.worker_count,
                                                    splits_hubs, options.assignment_directory);
   const DatasetInfo& info = graph.info;

@@ -100,7 +100,7 @@ void download_node_results(ApiClient& client, const SavedJob& job, const std::fi
   };
   if (job.spec.config.output_scores) {
     add_matrix(NodeResults::kScoresFieldNumber, kScoresFileName, count_predictions(job.dataset),
-               job.dataset.output_count);
+               get_score_width(job.spec));
   }
   if (job.spec.config.output_embeddings) {
     add_matrix(NodeResults::kEmbeddingsFieldNumber, kEmbeddingsFileName, job.dataset.node_count,
