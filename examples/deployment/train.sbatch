@@ -19,6 +19,11 @@ set -euo pipefail
 shopt -s extglob nullglob
 # sbatch passes on the user's environment. These would filter the output of squeue, or refer to another cluster.
 unset "${!SQUEUE_@}" SLURM_CLUSTERS HALOGRAPH_TOKEN_FILE
+# srun reads these as its options, and they may be those of an allocation in which sbatch was run. Without them,
+# each step gets all resources of its nodes.
+unset "${!SLURM_MEM_@}" "${!SLURM_CPUS_PER_@}" "${!SLURM_CPU_@}" "${!SLURM_GPU@}" "${!SLURM_GRES@}" "${!SLURM_TRES_@}" \
+  "${!SLURM_NTASKS@}" "${!SLURM_THREAD@}" "${!SLURM_DIST@}" SRUN_CPUS_PER_TASK SLURM_STD{IN,OUT,ERR}MODE \
+  SLURM_{CONSTRAINT,CORE_SPEC,EXACT,EXCLUSIVE,HINT,IMMEDIATE,NPROCS,OVERCOMMIT,REMOTE_CWD,STEP_GRES,TIMELIMIT,WORKING_DIR}
 
 # Must be less than the time in --signal.
 save_timeout_seconds=480
@@ -295,11 +300,13 @@ split_flags() {
       --archive-directory[\ =]*)
         exit_with_refusal "--archive-directory is not allowed: the script archives every checkpoint in $work_directory."
         ;;
-      --@(initial-weights|resume-from|replay)\ ?* | --@(new-output-layer|allow-mismatch)\ @(on|off))
+      --@(initial-weights|resume-from|replay)\ ?* | --@(new-output-layer|allow-mismatch|allow-foreign-weights)\ @(on|off))
         start_flags+=("$1=$2")
         shift
         ;;
-      --@(initial-weights|resume-from|replay|new-output-layer|allow-mismatch)[\ =]*) start_flags+=("$1") ;;
+      --@(initial-weights|resume-from|replay|new-output-layer|allow-mismatch|allow-foreign-weights)[\ =]*)
+        start_flags+=("$1")
+        ;;
       --workers[\ =]*)
         worker_flags=()
         job_flags+=("$1")

@@ -410,6 +410,15 @@ def test_the_script_ignores_the_users_variables_and_resolves_the_sites_names(sta
     assert not (tmp_path / "requeued").exists()
 
 
+def test_steps_get_no_option_from_the_allocation_that_submitted_the_job(start_allocation, tmp_path):
+    names = ["SLURM_MEM_PER_CPU", "SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_GRES", "SLURM_HINT"]
+    (tmp_path / f"setup-{HOSTS[1]}").write_text("compgen -e >>step-variables")
+    variables = dict.fromkeys([*names, "SLURM_CONF"], "1")
+    with start_allocation(0, "--steps", 2, hosts=HOSTS[:2], variables=variables) as script:
+        assert script.wait(timeout=120) == 0
+    assert variables.keys() & set((tmp_path / "step-variables").read_text().split()) == {"SLURM_CONF"}
+
+
 def test_one_node_is_refused(start_allocation):
     with start_allocation(0, hosts=HOSTS[:1]) as script:
         assert script.wait(timeout=60) == 2
