@@ -38,7 +38,7 @@ def convert_to_stored_type(values: Any) -> Any:
 def list_value_buffers(values: Any) -> list[Any]:
     buffers = values.buffers()
     if len(buffers) == 2:
-        byte_width = values.type.byte_width
+        byte_width = values.type.bit_width // 8
         return [buffers[1].slice(values.offset * byte_width, len(values) * byte_width)]
     offsets = np.frombuffer(buffers[1], np.int64, len(values) + 1, values.offset * 8)
     return [pa.py_buffer(offsets - offsets[0]), (buffers[2] or b"")[offsets[0] : offsets[-1]]]

@@ -314,8 +314,8 @@ class ParquetTable:
     def _convert_keys(self, name: str, column: Any, first_row: int, is_required: bool) -> Any:
         """For IDs, labels and other values that must stay exact, also as a line of text."""
         if pa.types.is_decimal(column.type):
-            # Arrow writes 0 with 9 decimal places as 0E-9, and 7 as 7.000000000.
-            return pc.replace_substring_regex(column.cast(pa.string()), r"^(0)E.*|\.0+$", r"\1")
+            # Arrow writes 0 with 9 decimal places as 0E-9 or 0.E-9, and 7 as 7.000000000.
+            return pc.replace_substring_regex(column.cast(pa.string()), r"^(0)\.?E.*|\.0+$", r"\1")
         if is_text_type(column.type):
             column = column.cast(pa.string())
             # A line of node_ids.txt or a text table would not preserve these values.
