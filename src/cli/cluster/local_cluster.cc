@@ -177,6 +177,7 @@ void LocalCluster::start_cluster(const LocalClusterOptions& options) {
     throw_error(ErrorCode::kInvalidArgument, "{} holds no cluster; pass --machines to create one",
                 directory_.native());
   }
+  check_file_system_holds_cluster(directory_);
   if (nodes_.empty()) {
     create_cluster(*options.layout);
   } else if (options.layout && options.layout != layout_) {

@@ -1,13 +1,16 @@
 #include "cli/cluster/resource_errors.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "common/error.h"
 #include "common/files.h"
+#include "common/scope_exit.h"
 
 namespace halograph {
 namespace {
@@ -56,6 +59,34 @@ void check_log_for_resource_error(const std::filesystem::path& log_path, uint64_
   }
   throw_error(ErrorCode::kResourceExhausted, "{} cannot run, because {}. Its log is {}",
               log_path.stem().native(), cause, log_path.native());
+}
+
+void check_file_system_holds_cluster(const std::filesystem::path& directory) {
+  std::filesystem::create_directories(directory);
+  const std::filesystem::path path = directory / fmt::format(".probe-{}", ::getpid());
+  const ScopeExit remove_file([&] { ::unlink(path.c_str()); });
+  try {
+    File(path, O_WRONLY | O_CREAT | O_TRUNC).write_at(0, "xx");
+    File(path, O_WRONLY).write_at(1, "y");
+    const File file(path, O_RDWR);
+    if (::ftruncate(file.get_descriptor(), 1) != 0) {
+      throw_system_error("truncate", path.native());
+    }
+    void* const address = ::mmap(nullptr, 1, PROT_READ, MAP_SHARED, file.get_descriptor(), 0);
+    if (address == MAP_FAILED) {
+      throw_system_error("mmap", path.native());
+    }
+    ::munmap(address, 1);
+  } catch (const Error& error) {
+    // check_log_for_resource_error describes a full disk.
+    if (error.get_code() != ErrorCode::kResourceExhausted) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "the file system of {} cannot hold a cluster, whose files are changed in place ({}); choose a "
+          "directory on a local disk or a POSIX file system, and copy the results afterwards",
+          directory.native(), error.what());
+    }
+  }
 }
 
 }  // namespace halograph

@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <regex>
 #include <sstream>
 
 #include <sys/mman.h>
@@ -45,6 +46,17 @@ File create_memory_file(ByteView contents) {
 // It is valid in a child process too.
 std::filesystem::path get_descriptor_path(const File& file) {
   return std::filesystem::canonical("/proc/self/fd") / std::to_string(file.get_descriptor());
+}
+
+// Empty if the program does not print one.
+std::string read_etcd_version() {
+  const File output_file = create_memory_file("");
+  const std::filesystem::path output_path = get_descriptor_path(output_file);
+  const pid_t pid = spawn_process({find_etcd_program(), "--version"}, {.log_path = output_path});
+  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+  const Bytes output = read_file(output_path);
+  std::smatch match;
+  return std::regex_search(output, match, std::regex(R"(etcd Version: (\S{1,32}))")) ? match.str(1) : "";
 }
 
 // etcd maps its whole quota, so it must fit in the address space beside about 2 GiB of Go's reservations.
@@ -138,12 +150,17 @@ std::filesystem::path find_etcd_program() {
 }
 
 bool is_etcd_3_4_or_3_5() {
-  const File output_file = create_memory_file("");
-  const std::filesystem::path output_path = get_descriptor_path(output_file);
-  const pid_t pid = spawn_process({find_etcd_program(), "--version"}, {.log_path = output_path});
-  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
-  const Bytes output = read_file(output_path);
-  return output.starts_with("etcd Version: 3.4.") || output.starts_with("etcd Version: 3.5.");
+  const std::string version = read_etcd_version();
+  return version.starts_with("3.4.") || version.starts_with("3.5.");
+}
+
+void check_etcd_version() {
+  static const std::regex kUnsupportedVersion(R"(([0-2]|3\.[0-3])\..*)");
+  if (const std::string version = read_etcd_version(); std::regex_match(version, kUnsupportedVersion)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} is etcd {}, expected 3.4 or later; put a newer one first in PATH, or pass --etcd URL",
+                find_etcd_program().native(), version);
+  }
 }
 
 // The environment is replaced because ETCD_* and proxy variables of the coordinator must not reach etcd.

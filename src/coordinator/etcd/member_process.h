@@ -25,6 +25,9 @@ std::filesystem::path find_etcd_program();
 // Runs that program with --version.
 bool is_etcd_3_4_or_3_5();
 
+// Throws kNotFound without that program, and kInvalidArgument if it is older than 3.4.
+void check_etcd_version();
+
 struct MemberOptions {
   std::filesystem::path credentials_directory;
   std::filesystem::path data_directory;

@@ -25,7 +25,7 @@ class Supervisor final : public EtcdSupervisor {
   Supervisor(ClusterConfig cluster, CoordinatorConfig self, const std::filesystem::path& directory,
              Duration removal_timeout)
       : member_(std::move(cluster), std::move(self), directory, removal_timeout) {
-    find_etcd_program();
+    check_etcd_version();
     require_same_coordinator_count(member_);
     if (!member_.is_sole_member()) {
       status_server_ = serve_supervisor_status(

@@ -18,6 +18,21 @@ int sched_getaffinity(pid_t process_id, size_t byte_count, void* mask) {
   return syscall(SYS_sched_getaffinity, process_id, byte_count, mask) < 0 ? -1 : 0;
 }
 """
+# A mount of an object store supports neither operation on its files.
+FILE_SYSTEM_MOCK_SOURCE = """
+#include <errno.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+#ifdef MOCK_ftruncate
+int ftruncate(int descriptor, off_t size) { return errno = EPERM, -1; }
+#else
+void* mmap(void* address, size_t size, int protection, int flags, int descriptor, off_t offset) {
+  if (descriptor >= 0 && (flags & MAP_SHARED)) return errno = ENODEV, MAP_FAILED;
+  return (void*)syscall(SYS_mmap, address, size, protection, flags, descriptor, offset);
+}
+#endif
+"""
 
 
 @pytest.fixture
@@ -43,6 +58,23 @@ def test_the_error_shows_why_etcd_cannot_start(wrap_etcd, small_dataset, tmp_pat
     wrap_etcd("echo the cause of the failure >&2; exit 2")
     train = ("train", small_dataset, "--workers", 1, "--output", tmp_path / "run")
     assert "the cause of the failure" in run_halograph(*train, exit_status=1, timeout=60).stderr
+
+
+@pytest.mark.parametrize("version", ["3.2.26", "2.3.8"])
+def test_the_error_names_an_unsupported_version_of_etcd(version, wrap_etcd, small_dataset, tmp_path):
+    wrap_etcd(f'[[ $1 != --version ]] || exec echo "etcd Version: {version}"; echo usage >&2; exit 2')
+    train = ("train", small_dataset, "--workers", 1, "--output", tmp_path / "run")
+    assert f"is etcd {version}, expected 3.4" in run_halograph(*train, exit_status=1, timeout=60).stderr
+
+
+@pytest.mark.parametrize("function", ["ftruncate", "mmap"])
+def test_file_system_that_cannot_hold_a_cluster_is_refused(function, small_dataset, tmp_path, monkeypatch):
+    command = ["cc", "-shared", "-fPIC", f"-DMOCK_{function}", "-x", "c", "-o", tmp_path / "mock.so", "-"]
+    subprocess.run(command, input=FILE_SYSTEM_MOCK_SOURCE, text=True, check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "mock.so"))
+    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+    train = ("train", small_dataset, "--workers", 1, "--steps", 1, "--output", tmp_path / "run")
+    assert "cannot hold a cluster" in run_halograph(*train, exit_status=1, timeout=60).stderr
 
 
 def test_a_host_may_have_more_than_1024_possible_cores(small_dataset, tmp_path, monkeypatch):
