@@ -94,7 +94,30 @@ SplitMetrics compute_split_metrics(Task task, const Layout& layout, std::span<co
   return metrics;
 }
 
-// The sums of a split if each node got its most frequent class or labels, or its mean targets.
+// The share of positives above which a constant prediction should include a label. For the micro F1, that is
+// half of the best F1, which this iteration reaches from below.
+double compute_label_threshold(const ModelSpec& spec, std::span<const double> sums) {
+  if (get_selection_metric(spec).key != "validation_f1") {
+    return 0.5;
+  }
+  for (double threshold = 0;;) {
+    double true_positive_count = 0;
+    double actual_and_predicted_count = 0;
+    for (uint32_t index = 0; index < spec.output_count; ++index) {
+      const double* counts = &sums[Layout::get_class_offset(index)];
+      const bool is_predicted = counts[Layout::kActual] > threshold * counts[Layout::kLabeled];
+      true_positive_count += is_predicted ? counts[Layout::kActual] : 0;
+      actual_and_predicted_count += counts[Layout::kActual] + (is_predicted ? counts[Layout::kLabeled] : 0);
+    }
+    const double next_threshold = compute_ratio(true_positive_count, actual_and_predicted_count).value_or(0);
+    if (next_threshold <= threshold) {
+      return threshold;
+    }
+    threshold = next_threshold;
+  }
+}
+
+// The sums of a split if each node got its most frequent class, its best labels, or its mean targets.
 std::vector<double> compute_constant_sums(const ModelSpec& spec, std::span<const double> model_sums) {
   std::vector<double> sums(model_sums.begin(), model_sums.end());
   if (spec.task == Task::kRegression) {
@@ -114,11 +137,12 @@ std::vector<double> compute_constant_sums(const ModelSpec& spec, std::span<const
   const uint32_t largest_class =
       std::ranges::max(std::views::iota(0U, spec.output_count), {},
                        [&](uint32_t index) { return get_counts(index)[Layout::kActual]; });
+  const double threshold = is_multiclass ? 0 : compute_label_threshold(spec, model_sums);
   for (uint32_t index = 0; index < spec.output_count; ++index) {
     double* counts = get_counts(index);
     const double node_count = is_multiclass ? sums[Layout::kLabelCount] : counts[Layout::kLabeled];
     const bool is_predicted =
-        is_multiclass ? index == largest_class : 2 * counts[Layout::kActual] > node_count;
+        is_multiclass ? index == largest_class : counts[Layout::kActual] > threshold * node_count;
     counts[Layout::kPredicted] = is_predicted ? node_count : 0;
     counts[Layout::kTruePositive] = is_predicted ? counts[Layout::kActual] : 0;
   }

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "dataset/job_view.h"
+#include "model/constant_baseline.h"
 #include "model/optimizer_defaults.h"
 #include "model/program_spec.h"
 #include "training/accuracy_policy.h"
@@ -126,14 +127,24 @@ ByteView get_result_weights(const proto::ModelState& state) {
   return state.result_model() == proto::BEST_MODEL ? state.best_weights() : state.weights();
 }
 
+bool is_better_model(const ModelSpec& spec, const Metrics& metrics, const Metrics& best_metrics) {
+  const SelectionMetric selection = get_selection_metric(spec);
+  const std::optional<double> metric = find_metric(metrics, selection.key);
+  const std::optional<double> best_metric = find_metric(best_metrics, selection.key);
+  if (!metric || !best_metric) {
+    return metric.has_value();
+  }
+  if (is_selection_metric_uninformative(spec, metrics) &&
+      is_selection_metric_uninformative(spec, best_metrics)) {
+    return find_metric(metrics, "validation_loss") < find_metric(best_metrics, "validation_loss");
+  }
+  return selection.is_higher_better ? metric > best_metric : metric < best_metric;
+}
+
 // Returns whether the last step's `weights`, which have `metrics`, became the best model.
 bool update_best_model(const ModelSpec& spec, ByteView weights, const Metrics& metrics,
                        proto::ModelState& state) {
-  const SelectionMetric selection = get_selection_metric(spec);
-  const std::optional<double> metric = find_metric(metrics, selection.key);
-  const std::optional<double> best_metric = find_metric(state.best_metrics(), selection.key);
-  if (!metric ||
-      (best_metric && (selection.is_higher_better ? metric <= best_metric : metric >= best_metric))) {
+  if (!is_better_model(spec, metrics, {state.best_metrics().begin(), state.best_metrics().end()})) {
     return false;
   }
   state.set_best_step(state.step());

@@ -12,7 +12,7 @@
 #include "cli/export/text_writer.h"
 #include "cli/notice.h"
 #include "common/checksum.h"
-#include "model/metrics.h"
+#include "model/constant_baseline.h"
 #include "training/model_state.h"
 #include "training/step_history.h"
 #include "training/step_record_json.h"
@@ -153,8 +153,6 @@ std::string describe_metrics(const nlohmann::json& summary) {
 }
 
 void print_model_warnings(const nlohmann::json& summary) {
-  // A useless model may beat the constant by this share of its error, by chance.
-  constexpr double kMinErrorReduction = 0.02;
   if (summary.at("is_finished") != true || summary.at("steps") == 0) {
     return;
   }
