@@ -7,6 +7,7 @@
 #include "common/checksum.h"
 #include "dataset/byte_source.h"
 #include "dataset/format.h"
+#include "dataset/node_sides.h"
 
 namespace halograph {
 namespace {
@@ -296,6 +297,9 @@ class ShardedDataset final : public Dataset {
       return decode_nodes(block, table_[data.shards[index]].node_count, positions[index].first_node, data);
     });
     if (has_pairs) {
+      if (has_auxiliary_file(kNodeSidesFileName)) {
+        data.pairs.node_sides = parse_node_sides(read_auxiliary_file(kNodeSidesFileName), info.node_count);
+      }
       data.pairs.input_pair_ids.resize(row_count);
       data.pairs.sources.resize(row_count);
       data.pairs.destinations.resize(row_count);

@@ -5,6 +5,7 @@
 #include "common/checksum.h"
 #include "common/json_parser.h"
 #include "common/text.h"
+#include "dataset/node_sides.h"
 #include "dataset/preparation_migration.h"
 
 namespace halograph {
@@ -57,6 +58,8 @@ constexpr const char* kUnknownDirectionKey = "is_direction_unknown";
 constexpr const char* kAddedReverseEdgesKey = "has_added_reverse_edges";
 constexpr const char* kEndpointNamesKey = "endpoint_names";
 constexpr const char* kReversedEndpointsKey = "has_reversed_endpoint_columns";
+constexpr const char* kDisjointIdsKey = "has_disjoint_endpoint_ids";
+constexpr const char* kLabelCopiesKey = "has_label_copies";
 constexpr const char* kUnitWeightsKey = "has_unit_weights";
 constexpr const char* kUnlinkedRowsKey = "has_unlinked_rows";
 constexpr size_t kMaxMissingLabelBytes = 1000;
@@ -102,8 +105,12 @@ nlohmann::json format_preparation(const Preparation& preparation) {
     object[kEndpointNamesKey] = preparation.endpoint_columns.names;
     object[kReversedEndpointsKey] = preparation.endpoint_columns.is_reversed;
   }
-  if (preparation.has_unit_weights) {
-    object[kUnitWeightsKey] = true;
+  for (const auto& [key, flag] : {std::pair(kDisjointIdsKey, preparation.endpoint_columns.has_disjoint_ids),
+                                  std::pair(kLabelCopiesKey, preparation.has_label_copies),
+                                  std::pair(kUnitWeightsKey, preparation.has_unit_weights)}) {
+    if (flag) {
+      object[key] = true;
+    }
   }
   if (preparation.link_label_column) {
     object[kLinkLabelColumnKey] = *preparation.link_label_column;
@@ -127,6 +134,8 @@ void read_preparation(const nlohmann::json& object, DatasetInfo& info) {
   read_key(kUnknownDirectionKey, preparation.is_direction_unknown);
   read_key(kEndpointNamesKey, preparation.endpoint_columns.names);
   read_key(kReversedEndpointsKey, preparation.endpoint_columns.is_reversed);
+  read_key(kDisjointIdsKey, preparation.endpoint_columns.has_disjoint_ids);
+  read_key(kLabelCopiesKey, preparation.has_label_copies);
   read_key(kUnitWeightsKey, preparation.has_unit_weights);
   read_key(kMissingLabelKey, preparation.missing_label);
   read_key(kMissingFeaturesKey, preparation.missing_features);
@@ -212,7 +221,7 @@ std::string format_feature_hashes_name(size_t index) { return fmt::format("featu
 std::vector<std::string> list_dataset_file_names() {
   std::vector<std::string> names = {kManifestFileName,   kEdgesFileName,      kNodesFileName,
                                     kShardTableFileName, kShardGraphFileName, kStoredMapsFileName,
-                                    kNodeIdsFileName,    kPairNodesFileName};
+                                    kNodeIdsFileName,    kPairNodesFileName,  kNodeSidesFileName};
   for (const RowFileNames& file : {kPairFile, kPairFeatureFile, kSampleWeightFile}) {
     names.insert(names.end(), {file.rows, file.blocks});
   }

@@ -52,8 +52,19 @@ void standardize_matrix(std::span<const ColumnScaling> scalings, size_t column_c
   const size_t task_count = scalings.empty() ? 0 : divide_rounding_up(values.size(), task_size);
   pool.run_tasks(task_count, [&](size_t task, int /*thread_index*/) {
     const std::span rest = values.subspan(task * task_size);
-    standardize_rows(scalings, column_count, rest.first(std::min(task_size, rest.size())));
+    const std::span rows = rest.first(std::min(task_size, rest.size()));
+    standardize_rows(scalings, column_count, rows);
+    clip_rows(scalings, column_count, rows);
   });
+}
+
+void standardize_targets(std::span<const ColumnScaling> scalings, size_t column_count, NodeTargets& targets) {
+  standardize_rows(scalings, column_count, targets.values);
+  for (size_t row = 0; !scalings.empty() && row < targets.splits.size(); ++row) {
+    if (targets.splits[row] == Split::kTrain) {
+      clip_rows(scalings, column_count, std::span(targets.values).subspan(row * column_count, column_count));
+    }
+  }
 }
 
 }  // namespace
@@ -98,7 +109,7 @@ void adapt_shards(const JobConfig& config, const DatasetInfo& dataset, ShardData
   standardize_matrix(view.standardization.edge_features, view.edge_feature_count, shards.edge_features, pool);
   standardize_matrix(view.standardization.edge_features, view.edge_feature_count, shards.pairs.features,
                      pool);
-  standardize_matrix(view.standardization.targets, view.output_count, targets.values, pool);
+  standardize_targets(view.standardization.targets, view.output_count, targets);
 }
 
 void adapt_job_settings(const DatasetInfo& training, const DatasetInfo& dataset, JobConfig& config) {

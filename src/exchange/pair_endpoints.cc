@@ -26,6 +26,11 @@ PairEndpoints::PairEndpoints(const DatasetInfo& dataset, const PartitionMap& map
       pairs_{std::move(pairs), {candidates.begin(), candidates.end()}},
       endpoints_(dataset.node_count),
       read_nodes_(map.partition_count) {
+  if (const std::vector<bool> sides = std::move(pairs_.node_sides); !sides.empty()) {
+    const auto get_side = [&](GlobalNodeId node) { return sides.at(node); };
+    std::ranges::transform(pairs_.destinations, std::back_inserter(pairs_.destination_sides), get_side);
+    std::ranges::transform(candidates, std::back_inserter(pairs_.candidate_sides), get_side);
+  }
   NodeSet training_endpoints(dataset.node_count);
   const auto insert_endpoint = [&](GlobalNodeId node, Split split) {
     check_invariant(node < dataset.node_count, "pair endpoint < node_count");

@@ -37,7 +37,11 @@ PairSequence::PairSequence(const ModelSpec& spec, LocalPairs& pairs)
       negatives_per_pair_(count_drawn_negatives(spec)),
       sources_(std::move(pairs.sources)),
       destinations_(std::move(pairs.destinations)),
-      candidate_rows_(std::move(pairs.candidate_rows)) {
+      destination_sides_(std::move(pairs.destination_sides)) {
+  for (size_t index = 0; index < pairs.candidate_rows.size(); ++index) {
+    const bool side = !pairs.candidate_sides.empty() && pairs.candidate_sides[index];
+    candidate_rows_[side ? 1 : 0].push_back(pairs.candidate_rows[index]);
+  }
   const LargeVector<InputPairId> pair_ids = std::move(pairs.input_pair_ids);
   NodeTargets& targets = pairs.targets;
   const bool has_classes = spec.task == Task::kMulticlass;
@@ -69,8 +73,14 @@ PairSequence::Endpoints PairSequence::draw_endpoints(uint32_t negative_index, St
   const uint32_t pair = positive_pairs_[positive_index];
   const uint64_t bits =
       hash_keys(seed_, step, positive_pair_ids_[positive_index], negative_index % negatives_per_pair_);
-  const LocalRowId candidate = candidate_rows_[convert_to_index(bits, candidate_rows_.size())];
-  return bits % 2 == 0 ? Endpoints{candidate, destinations_[pair]} : Endpoints{sources_[pair], candidate};
+  const auto get_candidates = [&](bool is_source) -> const std::vector<LocalRowId>& {
+    return candidate_rows_[!destination_sides_.empty() && destination_sides_[pair] != is_source ? 1 : 0];
+  };
+  // The sample may miss a side that has very few of the nodes.
+  const bool replaces_source = get_candidates(bits % 2 == 0).empty() ? bits % 2 != 0 : bits % 2 == 0;
+  const std::vector<LocalRowId>& candidates = get_candidates(replaces_source);
+  const LocalRowId candidate = candidates[convert_to_index(bits, candidates.size())];
+  return replaces_source ? Endpoints{candidate, destinations_[pair]} : Endpoints{sources_[pair], candidate};
 }
 
 }  // namespace halograph

@@ -1,7 +1,9 @@
 // The negative pairs that link prediction draws. Each is a positive training pair with one endpoint replaced
-// by a candidate, and is a function of the seed, the step and that pair's InputPairId.
+// by a candidate, and is a function of the seed, the step and that pair's InputPairId. In a bipartite graph,
+// the candidate is on the side of the endpoint that it replaces.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -46,7 +48,10 @@ class PairSequence {
   uint32_t negatives_per_pair_;
   LargeVector<LocalRowId> sources_;
   LargeVector<LocalRowId> destinations_;
-  std::vector<LocalRowId> candidate_rows_;
+  // By side. Without sides, every node is on the first.
+  std::array<std::vector<LocalRowId>, 2> candidate_rows_;
+  // By stored pair, or empty.
+  std::vector<bool> destination_sides_;
   // The positive training pairs and their InputPairIds, if any pair is drawn.
   std::vector<uint32_t> positive_pairs_;
   std::vector<InputPairId> positive_pair_ids_;

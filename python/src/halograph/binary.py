@@ -27,6 +27,7 @@ BUNDLE_DIRECTORY = Path(__file__).with_name("bin")
 POLL_SECONDS = 0.2
 PR_SET_PDEATHSIG = 1
 ERROR_PREFIX = "error: "
+WARNING_PREFIX = "warning: "
 ERROR_TYPES: dict[int, type[HalographError]] = {
     2: UsageError,
     3: JobFailedError,
@@ -80,7 +81,7 @@ class ErrorStream:
         self._error_lines: list[str] = []
 
     def forward_notices(self) -> None:
-        """Reads the new complete lines, and prints those that precede the error message."""
+        """Reads the new complete lines, and prints those that precede the error: if quiet, only warnings."""
         descriptor = self._file.fileno()
         block = os.pread(descriptor, os.fstat(descriptor).st_size - self._offset, self._offset)
         *lines, partial_line = block.split(b"\n")
@@ -90,7 +91,7 @@ class ErrorStream:
                 self._error_lines.append(line)
                 continue
             self._notices = [*self._notices[-4:], line]
-            if not self._quiet:
+            if not self._quiet or line.startswith(WARNING_PREFIX):
                 print(line, file=sys.stderr)
 
     def make_error(self, command: str, exit_status: int) -> HalographError:

@@ -13,7 +13,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from .binary import run_command
+from .binary import WARNING_PREFIX, run_command
 from .column_types import contains_numbers, get_element_type, is_list_type, is_number_type, is_text_type
 from .dataset import convert_command_errors, translate_input_errors
 from .errors import InputError, UsageError
@@ -372,8 +372,8 @@ def select_columns(
                 file=sys.stderr,
             )
         return select_without_columns(partition_keys)
-    if not quiet:
-        for note in result["notes"]:
+    for note in result["notes"]:
+        if not quiet or note.startswith(WARNING_PREFIX):
             print(note.replace(str(path), part.name), file=sys.stderr)
     if not get_names("id"):
         raise InputError(f"{part.name} has no ID column; pass id_column, or give a DataFrame's index a name")

@@ -190,7 +190,6 @@ def prepare_parquet(
             flags["categorical_columns"] += [
                 f"nodes:{position}" for position in node_table.list_positions(columns.categorical_names)
             ]
-            flags["refuse_label_copies"] = options.get("refuse_label_copies", feature_columns is None)
             flags["text_ids"] |= node_table.has_text(columns.id_name)
         flags["text_labels"] = label_table.has_text_labels() and not is_link_prediction
         edge_table.write_table(flags["edges"], format_header(edge_table, new_names))

@@ -63,15 +63,13 @@ def prepare_pyg_data(
     if link_splits:
         arguments |= join_link_splits(dict(zip(SPLIT_PREFIXES, link_splits, strict=True)))
     else:
-        arguments |= select_targets(data, split_index, options, quiet)
+        arguments |= select_targets(data, split_index, options)
     return prepare_arrays(
         output_directory, node_ids=node_ids, label_names=label_names, quiet=quiet, **arguments | options
     )
 
 
-def select_targets(
-    data: Any, split_index: int | None, options: Mapping[str, object], quiet: bool
-) -> dict[str, Any]:
+def select_targets(data: Any, split_index: int | None, options: Mapping[str, object]) -> dict[str, Any]:
     has_given_pairs = any(
         getattr(data, name, None) is not None for name in ("edge_label_index", "edge_label")
     )
@@ -110,7 +108,7 @@ def select_targets(
             f"data has no recognized split, but data.{possible_split_names[0]} may be one; name it "
             'train_mask or train_idx (likewise val and test), or pass split_column="none" for a random split'
         )
-    if unused_names and not quiet:
+    if unused_names:
         print(f"warning: unused attributes of data: {', '.join(unused_names)}", file=sys.stderr)
     return {parameter: getattr(data, name, None) for parameter, name in attributes.items()} | {
         parameter: select_mask(data, name, split_index) if name.endswith("_mask") else getattr(data, name)

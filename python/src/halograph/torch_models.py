@@ -32,16 +32,18 @@ from .script_hooks import enable_scripting
 WEIGHT_FILE_NAMES = {"final": "model.safetensors", "best": "best_model.safetensors"}
 
 
-# Each entry is [begin, end, offset, scale].
-Scalings: TypeAlias = list[tuple[int, int, float, float]]
+# Each entry is [begin, end, offset, scale], optionally followed by a limit for the result.
+Scalings: TypeAlias = list[list[float]]
 Standardization: TypeAlias = Mapping[str, Scalings]
 NO_STANDARDIZATION: Standardization = {"features": [], "targets": []}
 
 
 def standardize_columns(values: Tensor, scalings: Scalings) -> Tensor:
     result = values.clone() if scalings else values
-    for begin, end, offset, scale in scalings:
-        result[:, begin:end] = (values[:, begin:end].double() - offset) / scale
+    for entry in scalings:
+        begin, end = int(entry[0]), int(entry[1])
+        columns = (values[:, begin:end].double() - entry[2]) / entry[3]
+        result[:, begin:end] = columns.clamp(-entry[4], entry[4]) if len(entry) > 4 else columns
     return result
 
 
@@ -52,8 +54,9 @@ def standardize_edge_attr(edge_attr: Tensor, dtype: torch.dtype, standardization
 
 def restore_units(values: Tensor, scalings: Scalings) -> Tensor:
     result = values.clone() if scalings else values
-    for begin, end, offset, scale in scalings:
-        result[:, begin:end] = values[:, begin:end].double() * scale + offset
+    for entry in scalings:
+        begin, end = int(entry[0]), int(entry[1])
+        result[:, begin:end] = values[:, begin:end].double() * entry[3] + entry[2]
     return result
 
 
@@ -378,7 +381,7 @@ def copy_encoder(description: Mapping[str, Any], encoder: torch.nn.Module) -> to
     model = copy_module(encoder)
     remove_uncaptured_hooks(model, description.get("class", ""))
     standardization = {
-        name: [(begin, end, float(offset), float(scale)) for begin, end, offset, scale in scalings]
+        name: [[float(number) for number in entry] for entry in scalings]
         for name, scalings in description.get("standardization", NO_STANDARDIZATION).items()
     }
     inputs = {"x": standardization["features"], "edge_attr": standardization.get("edge_features")}

@@ -11,6 +11,27 @@
 #include "dataset/byte_source.h"
 
 namespace halograph {
+namespace {
+
+PrepareOptions apply_rules_of_0_4_1(PrepareOptions options) {
+  options.scaling = {.outlier_policy = OutlierPolicy::kKeep, .pools_columns = true};
+  options.allows_label_copies = true;
+  options.ignores_node_sides = true;
+  options.import_options.tables.has_shared_ids = true;
+  return options;
+}
+
+PrepareOptions apply_rules_of_0_4_0(PrepareOptions options) {
+  options.depends_on_edge_order = true;
+  options.import_options.tables.accepts_ambiguous_input = true;
+  if (options.replaced_edge_features) {
+    options.known_vocabularies.edges = options.replaced_edge_features->vocabularies;
+    options.edge_feature_replacements = options.replaced_edge_features->replacements;
+  }
+  return apply_rules_of_0_4_1(std::move(options));
+}
+
+}  // namespace
 
 void GraphInput::add_to_command(CLI::App& command) {
   command.add_option("INPUT_OR_DATASET", location_, "Any input of prepare, or a dataset that it wrote")
@@ -61,6 +82,7 @@ std::string GraphInput::make_dataset(const std::filesystem::path& scratch_direct
     }
   }
   options.is_temporary = true;
+  options.overwrites = true;
   options.input_path = location_;
   options.output_directory = scratch_directory;
   run_prepare(options);
@@ -73,14 +95,7 @@ std::string GraphInput::make_dataset(const std::filesystem::path& scratch_direct
   if (expected_checksum.empty()) {
     return make_dataset(scratch_directory, options);
   }
-  const auto repeats_earlier_dataset = [&] {
-    PrepareOptions earlier_options = options;
-    earlier_options.depends_on_edge_order = true;
-    earlier_options.import_options.tables.accepts_ambiguous_input = true;
-    if (options.replaced_edge_features) {
-      earlier_options.known_vocabularies.edges = options.replaced_edge_features->vocabularies;
-      earlier_options.edge_feature_replacements = options.replaced_edge_features->replacements;
-    }
+  const auto has_expected_checksum = [&](const PrepareOptions& earlier_options) {
     try {
       return open_dataset(make_dataset(scratch_directory, earlier_options))->get_info().checksum ==
              expected_checksum;
@@ -90,6 +105,10 @@ std::string GraphInput::make_dataset(const std::filesystem::path& scratch_direct
       }
       return false;
     }
+  };
+  const auto repeats_earlier_dataset = [&] {
+    return has_expected_checksum(apply_rules_of_0_4_1(options)) ||
+           has_expected_checksum(apply_rules_of_0_4_0(options));
   };
   std::string location;
   try {

@@ -42,8 +42,8 @@ class GraphInput {
     return make_dataset(scratch_directory, prepare_options_);
   }
 
-  // The same for input files, with PrepareOptions::depends_on_edge_order and
-  // TableOptions::accepts_ambiguous_input if only those give `expected_checksum`, which may be empty.
+  // The same for input files, with the rules of an earlier release if only those give `expected_checksum`,
+  // which may be empty.
   // If it is known to have the current rules, the others are tried only for an input that is refused.
   std::string make_dataset(const std::filesystem::path& scratch_directory, const PrepareOptions& options,
                            std::string_view expected_checksum, bool has_current_rules = false) const;

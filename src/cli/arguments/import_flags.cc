@@ -99,6 +99,8 @@ void add_syntax_flags(CLI::App& command, TableOptions& options) {
            command.add_option("--missing-label", options.missing_label, "The label that means unlabeled"),
            command.add_flag("--text-ids", options.has_text_ids,
                             "Accept any text as a node ID, and never compare IDs as numbers"),
+           command.add_flag("--shared-ids", options.has_shared_ids,
+                            "Equal IDs in endpoint columns such as user and friend are the same node"),
            command.add_flag("--text-labels", options.has_text_labels, "Make every distinct label a class"),
            command.add_flag("--allow-similar-categories", options.allows_similar_categories,
                             "Accept categories that differ only in letter case or Unicode form"),
@@ -121,8 +123,6 @@ void add_syntax_flags(CLI::App& command, TableOptions& options) {
 void add_import_flags(CLI::App& command, ImportOptions& options) {
   command.add_option("--ogb-split", options.ogb_split_name, "The directory below split/ of an OGB dataset")
       ->type_name("NAME");
-  command.add_flag("--refuse-label-copies", options.refuses_label_copies,
-                   "Make any feature that is a copy of the labels an error instead of a warning");
   add_file_flags(command, options.tables);
   add_table_flags(command, options.tables);
 }

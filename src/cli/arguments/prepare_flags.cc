@@ -62,6 +62,26 @@ void add_prepare_flags(CLI::App& command, PrepareOptions& options) {
       ->check(CLI::IsMember({"mean", "zero", "refuse"}))
       ->group(group);
   command
+      .add_option_function<std::string>(
+          "--outliers",
+          [&options](const std::string& name) {
+            options.scaling.outlier_policy = name == "clip" ? OutlierPolicy::kClip : OutlierPolicy::kKeep;
+          },
+          "How the standardization treats outliers (default: clip those of features, refuse those of "
+          "targets)")
+      ->check(CLI::IsMember({"clip", "keep"}))
+      ->group(group);
+  // Accepts any width. It is off because a column beside larger ones becomes nearly constant. Pass it if the
+  // columns have one unit (journal/outliers.md).
+  command
+      .add_flag("--pool-columns", options.scaling.pools_columns,
+                "Beyond 512 badly scaled columns, standardize neighbors together even if their scales differ")
+      ->group(group);
+  command
+      .add_flag("--allow-label-copies", options.allows_label_copies,
+                "Accept features or edge weights that are a copy of the labels")
+      ->group(group);
+  command
       .add_option("--split-index", options.split_index, "Selects from masks that hold several splits, from 0")
       ->group(group);
   command

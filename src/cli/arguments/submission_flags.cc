@@ -35,6 +35,16 @@ void imply_task(const DatasetInfo& training, PrepareOptions& options) {
   }
 }
 
+// The job's settings may answer what prepare would ask.
+void imply_scaling_options(const JobConfig& config, ScalingOptions& options) {
+  if (config.standardize == "off") {
+    options = {.outlier_policy = options.outlier_policy.value_or(OutlierPolicy::kKeep),
+               .pools_columns = true};
+  } else if (config.loss == "mae" || config.loss == "huber") {
+    options.outlier_policy = options.outlier_policy.value_or(OutlierPolicy::kClip);
+  }
+}
+
 void attach_replay_record(Submission& submission) {
   if (is_captured(submission.config) && submission.initial_model_state.empty()) {
     throw_error(ErrorCode::kInvalidArgument,
@@ -106,6 +116,8 @@ void SubmissionFlags::add_to_command(CLI::App& command) {
   command.add_flag("--allow-mismatch", allows_mismatch_,
                    "Match the features and classes of --initial-weights by position, whatever their names, "
                    "and accept settings that conflict with their architecture");
+  command.add_flag("--allow-foreign-weights", allows_foreign_weights_,
+                   "Confirm that another program's --initial-weights are of the built-in formulas");
   command
       .add_option("--resume-from", resume_directory_,
                   "Continue from the output of export --checkpoint or from an --archive-directory; the "
@@ -123,10 +135,12 @@ void SubmissionFlags::add_to_command(CLI::App& command) {
 
 Submission SubmissionFlags::read_submission(const std::string& model_checksum) const {
   // Unlike CLI11's needs, this accepts the value off.
-  if (initial_weights_path_.empty() && (has_new_output_layer_ || allows_mismatch_)) {
-    throw CommandExit(kExitUsage,
-                      fmt::format("{} requires --initial-weights",
-                                  has_new_output_layer_ ? "--new-output-layer" : "--allow-mismatch"));
+  for (const auto& [flag, is_given] : {std::pair("--new-output-layer", has_new_output_layer_),
+                                       std::pair("--allow-mismatch", allows_mismatch_),
+                                       std::pair("--allow-foreign-weights", allows_foreign_weights_)}) {
+    if (is_given && initial_weights_path_.empty()) {
+      throw CommandExit(kExitUsage, fmt::format("{} requires --initial-weights", flag));
+    }
   }
   Submission submission{.worker_count = worker_count_, .name = name_};
   nlohmann::json settings = nlohmann::json::object();
@@ -199,6 +213,10 @@ void SubmissionFlags::check_inputs_are_kept(const Submission& submission,
 
 PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submission,
                                                       PrepareOptions options) const {
+  const ScalingOptions given_scaling = options.scaling;
+  if (!submission.checkpoint && !submission.replay && initial_weights_path_.empty()) {
+    imply_scaling_options(submission.config, options.scaling);
+  }
   if (submission.checkpoint && !submission.checkpoint->manifest.input_description().empty()) {
     const DatasetInfo training = parse_input_description(submission.checkpoint->manifest.input_description());
     imply_task(training, options);
@@ -239,6 +257,11 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   if (has_new_output_layer_) {
     options.model_class_names.clear();
   }
+  // New layers, and weights that record no input, get the dataset's standardization.
+  if (options.is_fine_tuning && (has_new_output_layer_ || training.feature_count == 0)) {
+    options.scaling.outlier_policy = given_scaling.outlier_policy;
+    imply_scaling_options(submission.config, options.scaling);
+  }
   if (options.is_fine_tuning &&
       (has_new_output_layer_ ||
        (may_get_decoder && (options.import_options.is_link_prediction || tables.selects_pair_targets())))) {
@@ -272,6 +295,11 @@ void SubmissionFlags::check_implied_preparation(const std::string& dataset_locat
 void SubmissionFlags::attach_dataset(Submission& submission, const std::string& dataset_location,
                                      bool is_from_input_files) const {
   submission.dataset_location = dataset_location;
+  if (!is_from_input_files && open_dataset(dataset_location)->get_info().preparation.has_label_copies) {
+    print_notice(
+        "warning: the dataset was prepared with --allow-label-copies, and its input has a copy of the "
+        "labels");
+  }
   if (!initial_weights_path_.empty()) {
     attach_initial_weights(submission, is_from_input_files);
   } else if (!submission.checkpoint) {
@@ -354,6 +382,10 @@ void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_fro
       spec, read_weights_file(spec, initial_weights_path_,
                               has_new_output_layer_ ? OutputLayer::kNew : OutputLayer::kFromFile));
 
+  // A captured model brings its formulas, and a replay compares its digests.
+  if (!allows_foreign_weights_ && !is_captured(spec.config) && !submission.replay) {
+    check_formulas_are_recorded(initial_weights_path_);
+  }
   if (!allows_mismatch_ && training.feature_count > 0) {
     check_feature_names(training, graph);
     check_edge_feature_names(spec, training, graph);

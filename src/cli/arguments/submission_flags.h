@@ -65,6 +65,7 @@ class SubmissionFlags {
   std::string initial_weights_path_;
   bool has_new_output_layer_ = false;
   bool allows_mismatch_ = false;
+  bool allows_foreign_weights_ = false;
   std::string resume_directory_;
   std::string replay_directory_;
 };

@@ -40,6 +40,7 @@ void add_prepare_command(CLI::App& app) {
   command->add_option("--output", options->output_directory, "Dataset directory to write")
       ->required()
       ->type_name("DIR");
+  command->add_flag("--overwrite", options->overwrites, "Replace another dataset in DIR");
   command
       ->add_option("--seed", options->seed, "Seed of the partitioner, and of the split if the input has none")
       ->capture_default_str();

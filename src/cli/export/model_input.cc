@@ -80,6 +80,14 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
   options.keeps_unit_weights = training.has_edge_weights;
   options.allows_negative_weights |= training.has_negative_edge_weights;
   options.rules = training.preparation.rules;
+  options.allows_label_copies |= training.preparation.has_label_copies;
+  // The job uses the model's standardization, and the same input should give the same dataset.
+  if (const auto& [features, targets, edge_features] = training.standardization; training.feature_count > 0) {
+    const bool clips_outliers = has_limits(features) || has_limits(targets) || has_limits(edge_features);
+    options.scaling.outlier_policy =
+        options.scaling.outlier_policy.value_or(clips_outliers ? OutlierPolicy::kClip : OutlierPolicy::kKeep);
+    options.scaling.pools_columns |= std::max(features.size(), targets.size()) <= kMaxPoolCount;
+  }
   // Any other split would call some of the model's training nodes test nodes.
   options.seed = training.split_seed.value_or(options.seed);
   if (!options.is_undirected.has_value() && has_reverse_edges(training)) {

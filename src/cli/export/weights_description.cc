@@ -113,6 +113,17 @@ nlohmann::json read_architecture(const std::filesystem::path& weights_path, bool
   }
 }
 
+void check_formulas_are_recorded(const std::filesystem::path& weights_path) {
+  const WeightsHeader header = decode_weights_header(read_file(weights_path));
+  if (!header.is_native && header.architecture.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} is another program's file, and does not record its model's activation, aggregation or "
+                "normalization mode; pass --allow-foreign-weights if those are ReLU, the layer's default and "
+                "mode=\"node\", or capture the module with halograph.export_model",
+                weights_path.native());
+  }
+}
+
 void check_unrecorded_weights_are_of_run(const std::filesystem::path& weights_path) {
   const Bytes file = read_file(weights_path);
   const WeightsHeader header = decode_weights_header(file);

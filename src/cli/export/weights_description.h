@@ -25,4 +25,7 @@ nlohmann::json read_architecture(const std::filesystem::path& weights_path, bool
 // Throws kInvalidArgument for a file of release 0.3.0 or earlier in the directory of another run.
 void check_unrecorded_weights_are_of_run(const std::filesystem::path& weights_path);
 
+// Throws kInvalidArgument for another program's file, whose keys do not determine what its model computes.
+void check_formulas_are_recorded(const std::filesystem::path& weights_path);
+
 }  // namespace halograph

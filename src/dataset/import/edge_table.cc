@@ -287,6 +287,14 @@ void assign_columns(EdgeTable& edges, const EdgeRoles& roles, const TableOptions
                                      unused_columns == std::vector<size_t>{2} &&
                                      describe_values(table, 2).width > 0;
   if (!has_pairs) {
+    if (table.get_layout().may_have_count_line && roles.weight.selector.empty() && !edges.weight_column &&
+        std::ranges::count(unused_columns, 2) > 0) {
+      table.refuse_table(
+          ": the header {} may name column 3, or be a line of counts above weights; pass --weight-column 3 "
+          "or "
+          "--weight-column none",
+          quote_text(table.get_layout().header_line));
+    }
     check_positional_columns(edges, has_positional_weight, options);
   } else if (!table.has_header() && options.pair_columns.empty() && !unused_columns.empty()) {
     throw_missing_column(table, "is known to be an endpoint",
@@ -406,6 +414,10 @@ std::array<std::string, 2> match_edge_endpoints(const Table& pairs, const EdgeCo
 
 bool is_default_endpoint_name(std::string_view name) {
   return matches_name(name, kSourceNames) || matches_name(name, kDestinationNames);
+}
+
+bool are_direction_names(std::string_view first, std::string_view second) {
+  return has_reversed_names(first, second) || has_reversed_names(second, first);
 }
 
 EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {

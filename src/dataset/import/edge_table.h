@@ -44,6 +44,9 @@ EdgeTable open_pair_table(const TableOptions& options, EdgeConventions conventio
 // Whether `name` selects a source or a destination by default.
 bool is_default_endpoint_name(std::string_view name);
 
+// Whether the names, in either order, are those of a source and a destination, as src_ip and dst_ip are.
+bool are_direction_names(std::string_view first, std::string_view second);
+
 // Opens a file with a source and a destination on each line, and no header.
 EdgeTable open_edge_pairs(const std::filesystem::path& path, std::optional<char> delimiter);
 

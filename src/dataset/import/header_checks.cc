@@ -1,6 +1,6 @@
 #include "dataset/import/header_checks.h"
 
-#include <unordered_set>
+#include <regex>
 
 #include "dataset/import/columns.h"
 #include "dataset/input/edge_input.h"
@@ -8,12 +8,12 @@
 namespace halograph {
 namespace {
 
-// Besides the default names.
-constexpr std::string_view kEndpointNames =
+// Besides the default names: the roles of two nodes of one kind, and the kinds of nodes.
+constexpr std::string_view kRoleNames =
     "(source|src|from|origin|dest(ination)?|dst|target|tgt|to|cit(ed|ing)|follow(er|ee|ed|ing)|sender|"
-    "receiver|"
-    "recipient|caller|callee|parent|child|head|tail|subject|object|left|right|user|item|node|vertex)"
+    "receiver|recipient|caller|callee|parent|child|head|tail|subject|object|left|right)"
     "(node|user|name|paper)?(id)?[12ab]?";
+constexpr std::string_view kKindNames = "(user|item|node|vertex)(node|user|name|paper)?(id)?[12ab]?";
 
 bool has_digit(std::string_view text) { return text.find_first_of("0123456789") != std::string_view::npos; }
 
@@ -29,7 +29,7 @@ bool is_word(std::string_view text) {
   return text.find_first_of("0123456789@/") == std::string_view::npos && !is_missing_value(text);
 }
 
-// Calls visit_edge(edge) in the order of the rows, until it returns false.
+// Calls visit_edge(edge) in the order of the rows.
 template <typename VisitEdge>
 void scan_edges(const EdgeInput& edges, const VisitEdge& visit_edge) {
   constexpr uint64_t kEdgesPerRead = uint64_t{1} << 17;
@@ -37,44 +37,18 @@ void scan_edges(const EdgeInput& edges, const VisitEdge& visit_edge) {
   for (uint64_t first_row = 0; first_row < edges.get_edge_count(); first_row += batch.size()) {
     batch.resize(std::min(kEdgesPerRead, edges.get_edge_count() - first_row));
     edges.read_endpoints(first_row, batch);
-    if (!std::ranges::all_of(batch, visit_edge)) {
-      return;
-    }
+    std::ranges::for_each(batch, visit_edge);
   }
 }
 
-// In a graph of two kinds of nodes, each node stays in one column. If they all change it directly below an
-// isolated edge, returns a node of that edge.
-std::optional<InputNodeId> find_edge_above_swapped_columns(const EdgeInput& edges,
-                                                           const std::vector<bool>& is_isolated) {
-  // By node, the row and the column of its first occurrence, as 2 * row + column.
-  constexpr uint64_t kUnseen = UINT64_MAX;
-  std::vector<uint64_t> first_fields(is_isolated.size(), kUnseen);
-  // The first isolated edge below the last row in which a node from above it kept its column.
-  std::optional<InputNodeId> isolated_node;
-  uint64_t isolated_field = 0;
-  std::unordered_set<InputNodeId> swapped_nodes;
-  uint64_t next_field = 0;
-  const auto visit_node = [&](InputNodeId node) {
-    const uint64_t field = next_field++;
-    const uint64_t first_field = first_fields[node] = std::min(first_fields[node], field);
-    if (is_isolated[node] && !isolated_node) {
-      isolated_node = node;
-      isolated_field = field;
-    }
-    if (is_isolated[node] || first_field == field || (isolated_node && first_field > isolated_field)) {
-      return true;
-    }
-    if (first_field % 2 != field % 2) {
-      swapped_nodes.insert(node);
-      return isolated_node && swapped_nodes.size() < kMinEvidenceRowCount;
-    }
-    isolated_node.reset();
-    return swapped_nodes.empty();
+// Whether the names say that both columns hold one kind of node.
+bool are_names_of_one_kind(const std::string& source, const std::string& destination) {
+  const auto get_stem = [](const std::string& name) {
+    static const std::regex kEnumerator("[0-9]+|[abij]$");
+    return std::regex_replace(normalize_name(name).substr(0, 256), kEnumerator, "");
   };
-  scan_edges(edges,
-             [&](const InputEdge& edge) { return visit_node(edge.source) && visit_node(edge.destination); });
-  return swapped_nodes.size() >= kMinEvidenceRowCount ? isolated_node : std::nullopt;
+  return are_direction_names(source, destination) || get_stem(source) == get_stem(destination) ||
+         (matches_name(source, kRoleNames) && matches_name(destination, kRoleNames));
 }
 
 }  // namespace
@@ -94,6 +68,35 @@ void check_header_is_no_row(const Table& table, std::span<const size_t> id_colum
   }
 }
 
+void check_endpoint_ids_are_shared(const EdgeTable& edges, const NodeDictionary& dictionary,
+                                   const TableOptions& options, ImportContext& context) {
+  const std::vector<std::string> names = list_column_names(edges.table, edges.endpoint_columns);
+  const EndpointColumns& model = context.model_endpoint_columns;
+  if (options.has_shared_ids || names.empty() || are_names_of_one_kind(names[0], names[1]) ||
+      (!model.has_disjoint_ids &&
+       std::ranges::is_permutation(names, model.names, {}, normalize_name, normalize_name))) {
+    return;
+  }
+  // By column and node.
+  std::array<std::vector<bool>, 2> has_occurred;
+  has_occurred.fill(std::vector<bool>(dictionary.get_node_count()));
+  scan_edges(EdgeInput(context.output_directory / "edge_index.npy", dictionary.get_node_count()),
+             [&](const InputEdge& edge) {
+               has_occurred[0][edge.source] = has_occurred[1][edge.destination] = true;
+             });
+  for (InputNodeId node = 0; node < dictionary.get_node_count(); ++node) {
+    // Separate numberings collide, whereas equal names denote one entity.
+    if (has_occurred[0][node] && has_occurred[1][node] && parse_number(dictionary.format_id(node))) {
+      edges.table.refuse_table(
+          ": ID {} is in both of the columns {}, which may number two kinds of nodes separately; give each "
+          "kind "
+          "its own IDs, as an offset or a prefix does, or pass --shared-ids if equal IDs are the same node",
+          dictionary.format_id(node), describe_columns(edges.table, edges.endpoint_columns));
+    }
+  }
+  context.findings.endpoint_columns.has_disjoint_ids = true;
+}
+
 LaterHeaderCheck::LaterHeaderCheck(const EdgeTable& edges) : edges_(edges) {
   const std::vector<std::vector<std::string>>& rows = edges.table.get_layout().sample_rows;
   const size_t numbered_count = std::ranges::count_if(rows, [&](const std::vector<std::string>& row) {
@@ -108,7 +111,8 @@ bool LaterHeaderCheck::may_be_names(std::string_view source, std::string_view de
     return false;
   }
   const auto is_name = [&](std::string_view text) {
-    return is_default_endpoint_name(text) || matches_name(text, kEndpointNames) ||
+    return is_default_endpoint_name(text) || matches_name(text, kRoleNames) ||
+           matches_name(text, kKindNames) ||
            std::ranges::count(edges_.table.get_layout().column_names, normalize_name(text), normalize_name) >
                0;
   };
@@ -136,9 +140,6 @@ void LaterHeaderCheck::check_skipped_row(const Row& row) const {
 void LaterHeaderCheck::check_isolated_edges(const std::filesystem::path& edge_index_path,
                                             const NodeDictionary& dictionary) const {
   constexpr InputNodeId kSeveralNodes = kUnknownNode - 1;
-  // More pairs of words than this, or than one per kMinEdgesPerHeader edges, are part of the graph.
-  constexpr uint64_t kMaxHeaderCount = 8;
-  constexpr uint64_t kMinEdgesPerHeader = 100;
   const Table& table = edges_.table;
   if (!table.may_have_later_header() || dictionary.get_integer_count() == dictionary.get_node_count()) {
     return;
@@ -151,7 +152,6 @@ void LaterHeaderCheck::check_isolated_edges(const std::filesystem::path& edge_in
          {std::pair(edge.source, edge.destination), std::pair(edge.destination, edge.source)}) {
       neighbors[node] = neighbors[node] == kUnknownNode || neighbors[node] == other ? other : kSeveralNodes;
     }
-    return true;
   });
   const auto refuse_edge = [&](InputNodeId node) {
     table.refuse_table(
@@ -162,10 +162,6 @@ void LaterHeaderCheck::check_isolated_edges(const std::filesystem::path& edge_in
         : table.get_layout().header_line.empty()               ? "pass --no-header edges"
                                                                : "pass --header edges");
   };
-  // Only for pairs of words.
-  std::vector<bool> is_isolated(neighbors.size());
-  InputNodeId word_node = 0;
-  uint64_t word_pair_count = 0;
   for (InputNodeId node = 0; node < neighbors.size(); ++node) {
     const InputNodeId other = neighbors[node];
     if (other <= node || other >= kSeveralNodes || neighbors[other] != node) {
@@ -176,24 +172,10 @@ void LaterHeaderCheck::check_isolated_edges(const std::filesystem::path& edge_in
       return std::ranges::is_permutation(
           ids, std::array{row[edges_.endpoint_columns[0]], row[edges_.endpoint_columns[1]]});
     });
-    if (starts_part || may_be_names(ids[0], ids[1])) {
+    if (starts_part || may_be_names(ids[0], ids[1]) ||
+        (neighbors.size() > 2 && std::ranges::all_of(ids, is_word))) {
       refuse_edge(node);
     }
-    if (std::ranges::all_of(ids, is_word)) {
-      is_isolated[node] = is_isolated[other] = true;
-      word_node = node;
-      ++word_pair_count;
-    }
-  }
-  if (word_pair_count == 0 || neighbors.size() == 2) {
-    return;
-  }
-  if (word_pair_count <=
-      std::clamp<uint64_t>(edge_index.get_edge_count() / kMinEdgesPerHeader, 1, kMaxHeaderCount)) {
-    refuse_edge(word_node);
-  }
-  if (const std::optional<InputNodeId> node = find_edge_above_swapped_columns(edge_index, is_isolated)) {
-    refuse_edge(*node);
   }
 }
 

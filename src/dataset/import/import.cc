@@ -85,7 +85,7 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
   TableOptions tables = clear_pair_options(options.tables);
   // The value none confirms that unused arrays hold no split or no features.
   std::erase(tables.feature_columns, kNoColumn);
-  tables.accepts_ambiguous_input = tables.ignores_names_after_numbers = false;
+  tables.has_shared_ids = tables.accepts_ambiguous_input = tables.ignores_names_after_numbers = false;
   tables.model_missing_label.clear();
   if (format != InputFormat::kTables && tables != TableOptions() &&
       tables != TableOptions{.split_column = "none"}) {

@@ -104,8 +104,6 @@ struct ImportOptions {
   // What replaces a missing feature value: "mean", "zero" or "refuse". Empty is "mean" for a text table, and
   // "refuse" for an array, where NaN is more often the result of a faulty computation.
   std::string missing_features;
-  // Refuses a feature that is a copy of the labels, even if it is part of an array or was selected.
-  bool refuses_label_copies = false;
   // Reads neither labels nor splits. Their columns still do not become features.
   bool ignores_labels = false;
   // The targets are the edges, or pairs that are labeled 1 for a link and 0 for none.
@@ -138,8 +136,6 @@ struct ImportFindings {
   std::optional<std::string> link_label_column;
   // Whether node_ids.txt is known to have no duplicates.
   bool has_distinct_node_ids = false;
-  // Whether the features are a table's remaining columns, as opposed to an array or the user's selection.
-  bool has_default_feature_columns = false;
   // As in Preparation.
   bool has_label_copies = false;
   // Whether features.npy holds degrees, because the input has no features.

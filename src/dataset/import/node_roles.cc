@@ -361,10 +361,10 @@ void select_value_columns(NodeTables& tables, const TableOptions& options, bool 
                                   : &nodes == feature_table)) {
       select_feature_columns(nodes, options, label_table);
       needs_features = !nodes.has_features();
-      findings.has_default_feature_columns =
+      const bool has_default_columns =
           options.feature_columns.empty() && !needs_features && !nodes.feature_index_column;
       // A table's only feature is used as given, and a model's feature count decides for its input.
-      if (findings.has_default_feature_columns && nodes.feature_columns.size() > 1 && !has_feature_count) {
+      if (has_default_columns && nodes.feature_columns.size() > 1 && !has_feature_count) {
         check_no_feature_counts_rows(nodes);
       }
       if (options.feature_columns.empty() && !has_feature_count) {

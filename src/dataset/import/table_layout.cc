@@ -232,6 +232,31 @@ size_t count_titles_above_numbers(std::span<const Fields> rows, size_t column_co
   return first_row != rows.end() && starts_with_number(*first_row) ? first_row - rows.begin() : 0;
 }
 
+// The rows above `first_row` are skipped as titles. If no names confirm that, one of them may be the header
+// of rows with an unnamed column.
+void check_titles_are_no_header(const std::filesystem::path& path, const Sample& sample,
+                                std::span<const Fields> rows, size_t first_row, const TableFormat& format) {
+  if (format.has_header == false || format.has_comment_header || is_known_header(rows[first_row], format) ||
+      has_names_above_numbers(rows.subspan(first_row))) {
+    return;
+  }
+  const size_t column_count = count_columns(rows);
+  for (size_t index = 0; index < first_row; ++index) {
+    if (const size_t name_count = count_used_fields(rows[index]);
+        name_count < column_count && (name_count > 1 || is_known_header(rows[index], format))) {
+      const auto long_row = std::ranges::find_if(
+          rows.subspan(index), [&](const Fields& row) { return count_used_fields(row) > name_count; });
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "{}: line {}, {}, may be a header of {} names, but line {} has {} fields; name every column, "
+          "including a row index or notes, or, if it is a title, {}",
+          path.native(), sample.line_numbers[index], quote_text(sample.lines[index]), name_count,
+          sample.line_numbers[&*long_row - rows.data()], count_used_fields(*long_row),
+          format.has_header ? "start it with '# '" : "pass --no-header " + format.role);
+    }
+  }
+}
+
 bool occurs_in_rows(std::span<const Fields> rows, const std::string& value) {
   return std::ranges::any_of(rows, [&](const Fields& row) { return std::ranges::count(row, value) > 0; });
 }
@@ -255,12 +280,11 @@ bool starts_with_column_numbers(std::span<const Fields> rows) {
   return true;
 }
 
-// Whether `header` is such as 0,1,distance or 1.0,2.0,distance. Larger numbers may count nodes and edges.
+// Whether `header` is such as 0,1,distance.
 bool has_unnamed_endpoints(const Fields& header, const TableFormat& format) {
-  const auto is_column_number = [](const std::string& field) { return parse_number(field).value_or(3) <= 2; };
   return (format.role == "edges" || format.role == "pairs") && !format.accepts_ambiguous_input &&
-         !format.ignores_names_after_numbers && count_used_fields(header) > 2 &&
-         is_column_number(header[0]) && is_column_number(header[1]) && !is_number(header[2]);
+         !format.ignores_names_after_numbers && count_used_fields(header) > 2 && is_number(header[1]) &&
+         !std::ranges::all_of(std::span(header).first(count_used_fields(header)), is_number);
 }
 
 // As ClickHouse, SQL databases and data frames spell them, with any parameters.
@@ -412,6 +436,7 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
 
   std::optional<size_t> header = find_header(rows, format);
   const size_t first_row = header.value_or(count_titles_above_numbers(rows, layout.column_count));
+  check_titles_are_no_header(path, sample, rows, first_row, format);
   rows.erase(rows.begin(), rows.begin() + first_row);
   layout.first_data_line = sample.line_numbers[first_row];
   for (size_t index = 1; index <= first_row; ++index) {
@@ -444,6 +469,9 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
       layout.column_names.assign(rows[0].begin(), rows[0].begin() + count_used_fields(rows[0]));
     } else if (has_unnamed_endpoints(rows[0], format)) {
       layout.has_unnamed_endpoints = true;
+      // One of the counts would be that of the rows.
+      layout.may_have_count_line = std::max(parse_number(rows[0][0]), parse_number(rows[0][1])) >=
+                                   std::max(static_cast<double>(rows.size() - 1), 3.0);
       // A number as a name would also match a position and a node ID.
       layout.column_names = {"column 1", "column 2"};
       layout.column_names.insert(layout.column_names.end(), rows[0].begin() + 2,

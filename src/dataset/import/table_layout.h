@@ -43,6 +43,8 @@ struct TableLayout {
   std::vector<std::string> column_names;
   // The header numbers the first two columns of edges or pairs, and names the others.
   bool has_unnamed_endpoints = false;
+  // Those two numbers may instead count the nodes and the edges, so that the other fields are no names.
+  bool may_have_count_line = false;
   // The last comments above the first row, without their prefix.
   std::vector<std::string> preamble_comments;
   // Lines are numbered from 1.

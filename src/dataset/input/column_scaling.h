@@ -3,11 +3,13 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
-#include <span>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "common/standardization.h"
+#include "dataset/input/column_moments.h"
+#include "dataset/input/scaling_options.h"
 
 namespace halograph {
 
@@ -21,48 +23,42 @@ struct ScalingLimits {
 constexpr ScalingLimits kFeatureLimits = {.min_deviation = 0.005, .max_mean_in_deviations = 12};
 constexpr ScalingLimits kTargetLimits = {.min_deviation = 0.1, .max_mean_in_deviations = 4};
 
-// Receives whole rows.
-using VisitRows = std::function<void(std::span<const float> values)>;
-
-// Calls its argument for all rows.
-using ScanRows = std::function<void(const VisitRows&)>;
-
-// Rounded sums depend on the order of the rows. Exact ones do not, but take 8 KiB per column.
-enum class Summation : uint8_t { kRounded, kExact };
-
-// Returns the rounded mean and standard deviation of each badly scaled column, NaN aside. A column is badly
-// scaled if its root mean square exceeds 10, or if it is not constant and outside `limits`. If there are more
-// than kMaxScalingCount, neighboring columns are pooled. `scan_rows` is called once or twice.
-std::vector<ColumnScaling> compute_column_scalings(uint32_t column_count, const ScalingLimits& limits,
-                                                   const ScanRows& scan_rows,
-                                                   Summation summation = Summation::kRounded);
-
-// The moments of a column, NaN aside.
-class ColumnMoments {
- public:
-  ColumnMoments() = default;
-  ColumnMoments(uint64_t count, uint64_t nonzero_count, double mean, double variance)
-      : count_(count), nonzero_count_(nonzero_count), first_value_(mean), square_sum_(variance * count) {}
-
-  void add_value(float value);
-
-  uint64_t get_count() const { return count_; }
-  uint64_t get_nonzero_count() const { return nonzero_count_; }
-  // Both are 0 without values.
-  double get_mean() const;
-  double get_deviation() const;
-
- private:
-  uint64_t count_ = 0;
-  uint64_t nonzero_count_ = 0;
-  // The sums are of differences from the first value, so that a large mean does not cancel the variance.
-  double first_value_ = 0;
-  double sum_ = 0;
-  double square_sum_ = 0;
+// The values that lie so far from a column's others that they would decide its deviation.
+struct ColumnOutliers {
+  uint64_t count = 0;
+  float farthest_value = 0;
+  // Of the other values, from their mean.
+  double max_inlier_distance = 0;
 };
 
-// Of each run of `pool_width` neighboring columns. The values are finite or NaN.
-std::vector<ColumnMoments> compute_column_moments(uint32_t column_count, uint32_t pool_width,
-                                                  const ScanRows& scan_rows, Summation summation);
+struct ColumnStatistics {
+  // Without the outliers.
+  std::vector<ColumnMoments> moments;
+  // By column.
+  std::map<uint32_t, ColumnOutliers> outliers;
+};
+
+// Only a column that is badly scaled with or without its outliers has any. `scan_rows` is called once or
+// twice.
+ColumnStatistics compute_column_statistics(uint32_t column_count, const ScalingLimits& limits,
+                                           const ScalingOptions& options, const ScanRows& scan_rows,
+                                           Summation summation);
+
+struct ColumnScalings {
+  std::vector<ColumnScaling> scalings;
+  // Of the scalings that have a limit.
+  std::map<uint32_t, ColumnOutliers> outliers;
+  // Present, with no scalings, if more than kMaxScalingCount are needed: a column that its neighbors'
+  // statistics do not suit.
+  std::optional<uint32_t> unpoolable_column;
+};
+
+// Returns the rounded mean and standard deviation of each badly scaled column, NaN and outliers aside. A
+// column is badly scaled if its root mean square exceeds 10, if it is not constant and outside `limits`, or
+// if it has outliers. If there are more than kMaxPoolCount, neighboring columns of similar scales are pooled.
+// The other arguments are those from which `statistics` were computed. `scan_rows` is called at most once.
+ColumnScalings compute_column_scalings(const ColumnStatistics& statistics, const ScalingLimits& limits,
+                                       const ScalingOptions& options, const ScanRows& scan_rows,
+                                       Summation summation);
 
 }  // namespace halograph

@@ -18,7 +18,8 @@ FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<s
       names_(std::move(names)),
       summation_(kind.has_ordered_rows || recorded.samples_all_statistics || recorded.depends_on_row_order
                      ? Summation::kRounded
-                     : Summation::kExact) {
+                     : Summation::kExact),
+      scaling_(recorded.scaling) {
   if (reader_.get_row_count() < kind.min_row_count || reader_.get_row_count() > kind.max_row_count ||
       reader_.get_column_count() < 1 || reader_.get_column_count() > kind.max_column_count) {
     throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected {} to {} rows and 1 to {} columns",
@@ -49,13 +50,15 @@ FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<s
       always_sampled_count < get_column_count()) {
     // The sample may miss the few nodes that have a value.
     constexpr uint64_t kMinSampledValueCount = 256;
-    const std::vector<ColumnMoments> moments = compute_moments(/*samples_all_columns=*/true);
+    const std::vector<ColumnMoments> moments =
+        compute_column_moments(get_column_count(), /*pool_width=*/1,
+                               std::bind_front(&FeatureInput::scan_sample_rows, this), summation_);
     for (size_t column = always_sampled_count; column < moments.size(); ++column) {
       is_sampled_[column] = moments[column].get_count() >= std::min(kMinSampledValueCount, get_row_count());
     }
   }
   if (std::ranges::count(uses_mean_, true) > 0) {
-    const std::vector<ColumnMoments> moments = compute_moments(/*samples_all_columns=*/false);
+    const std::vector<ColumnMoments>& moments = get_statistics().moments;
     for (size_t column = 0; column < moments.size(); ++column) {
       if (uses_mean_[column]) {
         const bool is_refused = recorded.requires_recorded_means && column >= kMaxRecordedReplacementCount;
@@ -71,16 +74,12 @@ bool FeatureInput::has_missing_values() const {
 }
 
 void FeatureInput::record_replacements(uint32_t first_column, ReplacementRecord& record) const {
-  // A later input may have missing values where this one must have none.
-  const std::vector<ColumnMoments> moments =
-      std::ranges::any_of(replacements_, [](float value) { return std::isnan(value); })
-          ? compute_moments(/*samples_all_columns=*/false)
-          : std::vector<ColumnMoments>();
   record.columns.resize(std::min(first_column + get_column_count(), kMaxRecordedReplacementCount));
   for (size_t column = 0; first_column + column < record.columns.size(); ++column) {
     const float value = replacements_[column];
+    // A later input may have missing values where this one must have none.
     record.columns[first_column + column] = {
-        std::isnan(value) ? static_cast<float>(moments[column].get_mean()) : value,
+        std::isnan(value) ? static_cast<float>(get_statistics().moments[column].get_mean()) : value,
         missing_counts_[column] > 0};
   }
 }
@@ -92,7 +91,10 @@ bool FeatureInput::has_unsampled_means() const {
       continue;
     }
     if (sample_moments.empty()) {
-      sample_moments = compute_moments(/*samples_all_columns=*/true);
+      sample_moments =
+          compute_column_statistics(get_column_count(), kFeatureLimits, scaling_,
+                                    std::bind_front(&FeatureInput::scan_sample_rows, this), summation_)
+              .moments;
     }
     if (static_cast<float>(sample_moments[column].get_mean()) != replacements_[column]) {
       return true;
@@ -101,15 +103,17 @@ bool FeatureInput::has_unsampled_means() const {
   return false;
 }
 
-std::vector<ColumnMoments> FeatureInput::compute_moments(bool samples_all_columns) const {
-  const auto scan_rows = [&](const VisitRows& visit_rows) {
-    if (samples_all_columns) {
-      scan_sample([&](uint64_t /*first_row*/, std::span<const float> values) { visit_rows(values); });
-    } else {
-      scan_statistics_rows(visit_rows);
-    }
-  };
-  return compute_column_moments(get_column_count(), /*pool_width=*/1, scan_rows, summation_);
+const ColumnStatistics& FeatureInput::get_statistics() const {
+  if (!statistics_) {
+    statistics_ =
+        compute_column_statistics(get_column_count(), kFeatureLimits, scaling_,
+                                  std::bind_front(&FeatureInput::scan_statistics_rows, this), summation_);
+  }
+  return *statistics_;
+}
+
+void FeatureInput::scan_sample_rows(const VisitRows& visit_rows) const {
+  scan_sample([&](uint64_t /*first_row*/, std::span<const float> values) { visit_rows(values); });
 }
 
 void FeatureInput::scan_statistics_rows(const VisitRows& visit_rows) const {
@@ -218,10 +222,9 @@ void FeatureInput::scan_batches(bool is_sample,
   }
 }
 
-std::vector<ColumnScaling> FeatureInput::compute_scalings() const {
-  return compute_column_scalings(
-      get_column_count(), kFeatureLimits,
-      [&](const VisitRows& visit_rows) { scan_statistics_rows(visit_rows); }, summation_);
+ColumnScalings FeatureInput::compute_scalings() const {
+  return compute_column_scalings(get_statistics(), kFeatureLimits, scaling_,
+                                 std::bind_front(&FeatureInput::scan_statistics_rows, this), summation_);
 }
 
 void FeatureInput::report_missing_values(std::vector<std::string>& notes) const {

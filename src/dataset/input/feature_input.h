@@ -38,6 +38,8 @@ struct RecordedImputation {
   bool requires_recorded_means = false;
   // As PrepareOptions::depends_on_edge_order.
   bool depends_on_row_order = false;
+  // A mean omits the outliers.
+  ScalingOptions scaling;
 };
 
 class FeatureInput {
@@ -63,7 +65,7 @@ class FeatureInput {
   // large one, in the order of the nodes. A value that is not finite is NaN.
   void scan_sample(const std::function<void(uint64_t, std::span<const float>)>& visit_rows) const;
 
-  std::vector<ColumnScaling> compute_scalings() const;
+  ColumnScalings compute_scalings() const;
 
   // Appends a warning if read_rows has replaced any value.
   void report_missing_values(std::vector<std::string>& notes) const;
@@ -84,7 +86,9 @@ class FeatureInput {
   void scan_batches(bool is_sample, const std::function<void(uint64_t, std::span<float>)>& visit_rows) const;
   // Visits the values that the statistics cover. All others are NaN.
   void scan_statistics_rows(const VisitRows& visit_rows) const;
-  std::vector<ColumnMoments> compute_moments(bool samples_all_columns) const;
+  void scan_sample_rows(const VisitRows& visit_rows) const;
+  // Of scan_statistics_rows, computed at the first call. Not thread-safe.
+  const ColumnStatistics& get_statistics() const;
 
   NpyReader reader_;
   std::optional<NpyReader> row_nodes_;
@@ -92,6 +96,8 @@ class FeatureInput {
   std::optional<NpyReader> sample_;
   std::vector<std::string> names_;
   Summation summation_;
+  ScalingOptions scaling_;
+  mutable std::optional<ColumnStatistics> statistics_;
   // Whether a column's replacement is its mean.
   std::vector<bool> uses_mean_;
   // Whether that mean is the one of a model's training graph.

@@ -7,7 +7,6 @@
 #include <set>
 
 #include "dataset/format.h"
-#include "dataset/input/column_scaling.h"
 #include "dataset/input/text_lines.h"
 
 namespace halograph {
@@ -259,19 +258,23 @@ std::vector<uint32_t> LabelInput::read_target_words(uint64_t first_row, uint64_t
   return words;
 }
 
-std::vector<ColumnScaling> LabelInput::compute_scalings(std::span<const Split> splits) const {
+ColumnScalings LabelInput::compute_scalings(std::span<const Split> splits,
+                                            const ScalingOptions& options) const {
   if (!labels_ || task_ != Task::kRegression) {
     return {};
   }
   std::vector<float> targets;
-  return compute_column_scalings(output_count_, kTargetLimits, [&](const VisitRows& visit_rows) {
+  const auto scan_training_rows = [&](const VisitRows& visit_rows) {
     scan_rows(0, splits.size(), [&](uint64_t row, std::span<const double> values) {
       if (splits[row] == Split::kTrain) {
         targets.assign(values.begin(), values.end());
         visit_rows(targets);
       }
     });
-  });
+  };
+  return compute_column_scalings(compute_column_statistics(output_count_, kTargetLimits, options,
+                                                           scan_training_rows, Summation::kRounded),
+                                 kTargetLimits, options, scan_training_rows, Summation::kRounded);
 }
 
 }  // namespace halograph

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "common/standardization.h"
 #include "common/task.h"
+#include "dataset/input/column_scaling.h"
 #include "dataset/npy.h"
 
 namespace halograph {
@@ -51,7 +51,7 @@ class LabelInput {
   std::vector<uint32_t> read_target_words(uint64_t first_row, uint64_t row_count) const;
 
   // For the badly scaled targets of a regression task, from the training rows alone.
-  std::vector<ColumnScaling> compute_scalings(std::span<const Split> splits) const;
+  ColumnScalings compute_scalings(std::span<const Split> splits, const ScalingOptions& options) const;
 
  private:
   // Calls visit_row(row, values) for the rows in [begin, end).

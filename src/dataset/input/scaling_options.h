@@ -1,10 +1,17 @@
 // The user's decisions about the standardization that prepare records.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <span>
+
+#include "common/standardization.h"
 
 namespace halograph {
+
+// With more badly scaled columns, neighboring ones of similar scales share their statistics.
+constexpr size_t kMaxPoolCount = 512;
 
 enum class OutlierPolicy : uint8_t {
   // The statistics omit the outliers, and jobs clip them.
@@ -19,5 +26,11 @@ struct ScalingOptions {
   // Lets neighboring columns of a wide matrix share their statistics although their scales differ.
   bool pools_columns = false;
 };
+
+// Whether `scalings` clip any outliers.
+inline bool has_limits(std::span<const ColumnScaling> scalings) {
+  return std::ranges::any_of(scalings,
+                             [](const ColumnScaling& scaling) { return scaling.limit.has_value(); });
+}
 
 }  // namespace halograph

@@ -7,9 +7,13 @@
 #include "dataset/input/layout_files.h"
 #include "dataset/input/node_sets.h"
 #include "dataset/input_description.h"
+#include "dataset/node_sides.h"
 #include "dataset/prepare/auxiliary_file_writer.h"
+#include "dataset/prepare/bipartition.h"
+#include "dataset/prepare/dataset_replacement.h"
 #include "dataset/prepare/derived_input.h"
 #include "dataset/prepare/import_context.h"
+#include "dataset/prepare/label_copy_check.h"
 #include "dataset/prepare/link_split.h"
 #include "dataset/prepare/node_input.h"
 #include "dataset/prepare/node_writer.h"
@@ -25,7 +29,7 @@ constexpr uint64_t kBytesPerNode = 7;
 
 // A new target is often one of the features, and a new feature may be the target.
 void report_label_copies(const Dataset& dataset, const fs::path& scratch_directory,
-                         std::vector<std::string>& notes) {
+                         const PrepareOptions& options, ImportFindings& findings) {
   constexpr uint64_t kSampleValueCount = 1 << 22;
   constexpr uint64_t kMaxSampleNodeCount = 1 << 15;
   const DatasetInfo& info = dataset.get_info();
@@ -46,9 +50,7 @@ void report_label_copies(const Dataset& dataset, const fs::path& scratch_directo
   const std::vector<uint32_t> columns =
       find_label_copies(FeatureInput(scratch_directory, {}, "refuse"),
                         LabelInput(scratch_directory, row_count, info.task, info.output_count));
-  if (!columns.empty()) {
-    notes.push_back("warning: " + describe_label_copies(columns, {}));
-  }
+  report_copied_columns(columns, /*names=*/{}, /*are_edge_features=*/false, options, findings);
 }
 
 class Derivation {
@@ -112,26 +114,36 @@ class Derivation {
     }
 
     workspace_.get_progress().begin_phase("syncing to disk", 1, 1);
-    write_file_atomically(directory_ / kManifestFileName, format_dataset_manifest(manifest_));
-    const std::unique_ptr<Dataset> dataset = open_dataset(directory_);
+    const auto write_manifest = [&] {
+      write_file_atomically(directory_ / kManifestFileName, format_dataset_manifest(manifest_));
+      return open_dataset(directory_);
+    };
     if (!has_pairs()) {
-      report_label_copies(*dataset, staging_.get_scratch_path(), findings_.notes);
+      report_label_copies(*write_manifest(), staging_.get_scratch_path(), options_, findings_);
     }
+    // Pairs that are kept are not checked again.
+    if (!has_pairs() || has_pair_files(import_directory_)) {
+      manifest_.info.preparation.has_label_copies = findings_.has_label_copies;
+    }
+    PrepareResult result{write_manifest()->get_info(), std::move(findings_.notes)};
+    check_dataset_may_be_replaced(options_, result.info);
     staging_.publish_files();
-    return {dataset->get_info(), std::move(findings_.notes)};
+    return result;
   }
 
  private:
   uint64_t compute_reserved_bytes() const {
     const uint64_t node_count = parent_.get_info().node_count;
-    // Pairs need a hash of each node's ID, and then its pair count.
+    // Pairs need a hash of each node's ID, and then its pair count. Links also need the nodes' sides.
+    const uint64_t side_bytes =
+        options_.import_options.is_link_prediction ? kBipartitionBytesPerNode * node_count : 0;
     const uint64_t pair_bytes =
         options_.uses_edges_as_pairs
             ? sizeof(uint64_t) * node_count + compute_pair_memory_bytes(parent_.get_info().edge_count)
         : has_pair_files(import_directory_)
             ? sizeof(uint64_t) * node_count + compute_pair_memory_bytes(import_directory_, options_)
             : 0;
-    return kProgramBytes + kBytesPerNode * node_count + pair_bytes;
+    return kProgramBytes + kBytesPerNode * node_count + pair_bytes + side_bytes;
   }
 
   ImportFindings import_files() const {
@@ -241,7 +253,7 @@ class Derivation {
     targets.splits = choose_splits(targets.labels, parent_splits);
     targets.split_seed = manifest_.info.split_seed;
     targets.open_sample_weights(import_directory_);
-    describe_targets(targets, manifest_.info, findings_.notes);
+    describe_targets(targets, options_.scaling, manifest_.info, findings_.notes);
     if (const TableOptions& tables = options_.import_options.tables; !tables.labels_file.empty()) {
       manifest_.info.preparation.missing_label = tables.get_missing_label();
     }
@@ -268,7 +280,7 @@ class Derivation {
       options.model_pair_feature_count = parent.pair_feature_count;
     }
     for (const RowFileNames& file : list_row_files(parent)) {
-      omit_files({file.rows, file.blocks, kPairNodesFileName});
+      omit_files({file.rows, file.blocks, kPairNodesFileName, kNodeSidesFileName});
     }
     manifest_.info.preparation.missing_label = options.import_options.tables.get_missing_label();
     fs::path pair_directory = import_directory_;
@@ -310,7 +322,7 @@ class Derivation {
     std::ranges::copy(findings_.vocabularies.nodes, std::back_inserter(info.preparation.vocabularies.nodes));
     const uint32_t first_column = info.feature_count;
     const FeatureInput features(import_directory_, findings_.feature_names, findings_.missing_feature_policy,
-                                kNodeFeatures, /*recorded=*/{}, findings_.feature_nodes_file);
+                                kNodeFeatures, {.scaling = options_.scaling}, findings_.feature_nodes_file);
     append_feature_columns(features, info, findings_.notes);
     workspace_.get_progress().begin_phase("writing features", 0.9, 2 * info.node_count);
     writer.add_feature_file(features, manifest_);
@@ -346,9 +358,19 @@ PrepareResult derive_dataset(const PrepareOptions& options, const fs::path& impo
                              StagingDirectory& staging) {
   validate_derivation(options);
   PrepareOptions inherited_options = options;
-  if (!options.task && !options.import_options.tables.pairs_file.empty()) {
-    inherited_options.import_options.is_link_prediction =
-        open_dataset(options.input_path)->get_info().is_link_prediction;
+  // The user has decided about the copies and the outliers of the parts that are kept.
+  const DatasetInfo parent = open_dataset(options.input_path)->get_info();
+  const TableOptions& tables = options.import_options.tables;
+  if (tables.labels_file.empty() && tables.pairs_file.empty()) {
+    inherited_options.allows_label_copies |= parent.preparation.has_label_copies &&
+                                             tables.features_file.empty() &&
+                                             options.added_features_file.empty();
+    if (!options.scaling.outlier_policy && has_limits(parent.standardization.targets)) {
+      inherited_options.scaling.outlier_policy = OutlierPolicy::kClip;
+    }
+  }
+  if (!options.task && !tables.pairs_file.empty()) {
+    inherited_options.import_options.is_link_prediction = parent.is_link_prediction;
   }
   return Derivation(inherited_options, import_directory, staging).write_dataset();
 }

@@ -47,7 +47,6 @@ inline ImportFindings finish_import(const PrepareOptions& options, ImportContext
     context.findings.missing_feature_policy = options.import_options.missing_features;
     context.findings.missing_edge_feature_policy = options.import_options.missing_features;
   }
-  context.findings.has_default_feature_columns |= options.import_options.refuses_label_copies;
   return std::move(context.findings);
 }
 

@@ -190,12 +190,12 @@ bool LinkPairs::has_balanced_directions() const {
 
 uint64_t LinkPairs::write_rows(const LinkWriter& writer, bool is_graph_symmetric,
                                std::vector<std::string>& notes) {
-  const bool draws_directions = is_undirected_ || is_graph_symmetric;
   omitted_rows_.finish_selection();
   const TargetInput& targets = input_.targets;
   const LargeVector<uint64_t> id_hashes =
-      draws_directions ? hash_node_ids(link_input_.directory, input_.endpoints.get_node_count())
-                       : LargeVector<uint64_t>();
+      draws_directions(is_graph_symmetric)
+          ? hash_node_ids(link_input_.directory, input_.endpoints.get_node_count())
+          : LargeVector<uint64_t>();
   const bool has_earlier_directions =
       options_.depends_on_edge_order && (link_input_.is_bare_edge_list || has_balanced_directions());
   const auto is_reversed = [&](const InputEdge& pair, uint64_t row) {
@@ -217,7 +217,8 @@ uint64_t LinkPairs::write_rows(const LinkWriter& writer, bool is_graph_symmetric
     for (size_t index = 0; index < pairs.size(); ++index) {
       const uint64_t row = first_row + index;
       InputEdge& pair = pairs[index];
-      if (draws_directions && reoriented_rows_.contains_row(row) && is_reversed(pair, row)) {
+      if (draws_directions(is_graph_symmetric) && reoriented_rows_.contains_row(row) &&
+          is_reversed(pair, row)) {
         std::swap(pair.source, pair.destination);
       }
       if (!omitted_rows_.contains_row(row)) {

@@ -23,7 +23,11 @@ class LinkPairs {
             ImportFindings& findings, Workspace& workspace);
 
   const PairInput& get_input() const { return input_; }
+  bool is_link(uint64_t row) const { return link_rows_.contains_row(row); }
   bool has_links() const { return has_links_; }
+
+  // Whether write_rows draws the direction of a pair that is listed in one.
+  bool draws_directions(bool is_graph_symmetric) const { return is_undirected_ || is_graph_symmetric; }
 
   // Must precede each pass of resolve_group over all pairs.
   void begin_pass();

@@ -7,6 +7,7 @@
 #include "common/random.h"
 #include "dataset/input/layout_files.h"
 #include "dataset/prepare/link_pairs.h"
+#include "dataset/prepare/link_sides.h"
 
 namespace halograph {
 namespace {
@@ -14,8 +15,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kCandidatesPerBatch = 1 << 15;
-// A key of the random numbers.
+// Keys of the random numbers.
 constexpr uint8_t kCandidateStream = 0;
+constexpr uint8_t kDirectionStream = 2;
 
 // As the argument of EdgeInput::scan_numbered_edges.
 using VisitEdges = std::function<void(std::span<InputEdge>, int, uint64_t)>;
@@ -39,6 +41,22 @@ std::span<const LinkRecord> select_records(std::span<const LinkRecord> records, 
   return std::ranges::equal_range(records, origin, {}, &LinkRecord::origin);
 }
 
+std::optional<LinkSides> find_link_sides(const LinkGraph& graph, const LinkPairs& pairs,
+                                         Workspace& workspace) {
+  const ScanEdgeBatches scan_edges = [&](const auto& visit_edges) {
+    graph.scan_edges([&](std::span<InputEdge> edges, int, uint64_t row) {
+      size_t count = 0;
+      for (const InputEdge edge : edges) {
+        if (graph.removed_edges == nullptr || !graph.removed_edges->contains_row(row++)) {
+          edges[count++] = edge;
+        }
+      }
+      visit_edges(edges.first(count));
+    });
+  };
+  return LinkSides::find_sides(pairs, graph.scan_edges ? scan_edges : nullptr, graph.global_ids, workspace);
+}
+
 class LinkSplitter {
  public:
   LinkSplitter(const LinkGraph& graph, LinkPairs& pairs, const PrepareOptions& options, Workspace& workspace)
@@ -46,7 +64,8 @@ class LinkSplitter {
         pairs_(pairs),
         options_(options),
         workspace_(workspace),
-        holds_out_edges_(graph.removed_edges != nullptr && !options.model_pair_feature_count) {}
+        holds_out_edges_(graph.removed_edges != nullptr && !options.model_pair_feature_count),
+        sides_(options.ignores_node_sides ? std::nullopt : find_link_sides(graph, pairs, workspace)) {}
 
   // Returns false, and writes nothing, if the graph of a trained model reveals the labels.
   bool write_pairs(const fs::path& output_directory, std::vector<std::string>& notes) {
@@ -61,12 +80,17 @@ class LinkSplitter {
       throw_error(ErrorCode::kInvalidArgument,
                   "{}: link prediction needs both linked and unlinked nodes, but {}", graph_.name,
                   lacks_links ? "no edge joins two different nodes, or no pair of a split has label 1"
-                              : "fewer than 2 pairs are unlinked");
+                  : sides_ ? "fewer than 2 pairs between the two sides of this bipartite graph are unlinked"
+                           : "fewer than 2 pairs are unlinked");
     }
     const LinkWriter writer(output_directory, pairs_.get_input().targets.sample_weights.has_value());
-    const uint64_t row_count = pairs_.write_rows(writer, is_remaining_graph_symmetric(), notes);
-    write_negatives(writer, row_count, negative_count);
+    const bool is_symmetric = is_remaining_graph_symmetric();
+    const uint64_t row_count = pairs_.write_rows(writer, is_symmetric, notes);
+    write_negatives(writer, row_count, negative_count, compute_reversed_share(is_symmetric));
     writer.finish_files(row_count + negative_count);
+    if (sides_) {
+      sides_->write_sides(output_directory, notes);
+    }
     if (negative_count > 0) {
       notes.push_back(
           fmt::format("Link prediction drew {} negative pairs for validation and test.", negative_count));
@@ -98,6 +122,16 @@ class LinkSplitter {
     return has_edges && asymmetry == 0;
   }
 
+  // A candidate of a bipartite graph starts on the first side, and its direction must not reveal its label.
+  double compute_reversed_share(bool is_graph_symmetric) const {
+    if (!sides_) {
+      return 0;
+    }
+    return pairs_.draws_directions(is_graph_symmetric) && !options_.model_pair_feature_count
+               ? 0.5
+               : sides_->get_reversed_share();
+  }
+
   uint64_t count_required_negatives() {
     negative_counts_ = pairs_.count_required_negatives();
     return std::reduce(negative_counts_.begin(), negative_counts_.end());
@@ -111,7 +145,8 @@ class LinkSplitter {
       group_records();
       if (const uint64_t required_count = count_required_negatives();
           accepted_candidates_.count_rows() >= required_count || revealed_link_count_ > 0 ||
-          candidate_count_ / 2 > uint64_t{graph_.node_count} * graph_.node_count) {
+          candidate_count_ / 2 > (sides_ ? 2 * sides_->count_possible_pairs()
+                                         : uint64_t{graph_.node_count} * graph_.node_count)) {
         return required_count;
       }
     }
@@ -134,8 +169,9 @@ class LinkSplitter {
 
   InputEdge draw_candidate(uint64_t index) const {
     const auto draw_node = [&](int endpoint) {
-      return static_cast<InputNodeId>(hash_keys(options_.seed, kCandidateStream, index, endpoint) %
-                                      graph_.node_count);
+      const uint64_t bits = hash_keys(options_.seed, kCandidateStream, index, endpoint);
+      return sides_ ? sides_->select_node(endpoint, bits)
+                    : static_cast<InputNodeId>(bits % graph_.node_count);
     };
     return {draw_node(0), draw_node(1)};
   }
@@ -203,7 +239,8 @@ class LinkSplitter {
     }
   }
 
-  void write_negatives(const LinkWriter& writer, uint64_t first_output_row, uint64_t negative_count) const {
+  void write_negatives(const LinkWriter& writer, uint64_t first_output_row, uint64_t negative_count,
+                       double reversed_share) const {
     const uint64_t validation_count = std::min(
         negative_counts_[static_cast<size_t>(Split::kValidation)],
         negative_count - std::min(negative_counts_[static_cast<size_t>(Split::kTest)], negative_count / 2));
@@ -211,10 +248,14 @@ class LinkSplitter {
     scan_candidates([&](std::span<InputEdge> pairs, int, uint64_t row) {
       const uint64_t first_negative = accepted_candidates_.count_rows_before(row);
       std::vector<LabeledPair> rows;
-      for (const InputEdge& pair : pairs) {
+      for (InputEdge pair : pairs) {
         if (const uint64_t negative = first_negative + rows.size();
             accepted_candidates_.contains_row(row++) && negative < negative_count) {
           const Split split = negative < validation_count ? Split::kValidation : Split::kTest;
+          if (convert_to_unit_interval(hash_keys(options_.seed, kDirectionStream, negative)) <
+              reversed_share) {
+            std::swap(pair.source, pair.destination);
+          }
           rows.push_back({pair.source, pair.destination, 0, split, weights[static_cast<size_t>(split)]});
         }
       }
@@ -227,6 +268,7 @@ class LinkSplitter {
   const PrepareOptions& options_;
   Workspace& workspace_;
   const bool holds_out_edges_;
+  const std::optional<LinkSides> sides_;
   uint64_t candidate_count_ = 0;
   RowSelection accepted_candidates_;
   // The negatives to draw.

@@ -14,6 +14,7 @@ namespace halograph {
 // `output_directory`:
 // - Its pairs are those of the input or, without any, the distinct edges that are not self-loops.
 //   A validation or test split without negative pairs gets as many as it has links, after the other pairs.
+//   If the links are bipartite, those join the two sides, which the layout then records.
 // - Its edges lack the rows of a labeled edge list that are no links, and every edge between the two nodes of
 //   a validation or test link.
 // The input of a trained model keeps all links as edges, and its pairs keep their direction. They lose their

@@ -4,24 +4,10 @@
 
 #include "dataset/input/label_copy.h"
 #include "dataset/input/layout_files.h"
+#include "dataset/prepare/label_copy_check.h"
 
 namespace halograph {
 namespace {
-
-// Features that the user selected, and a table's only one, are used as given.
-void check_no_label_copy(const FeatureInput& features, const LabelInput& labels, ImportFindings& findings) {
-  const std::vector<uint32_t> columns = find_label_copies(features, labels);
-  if (columns.empty()) {
-    return;
-  }
-  const std::string cause = describe_label_copies(columns, features.get_names());
-  if (findings.has_default_feature_columns && features.get_column_count() > 1) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{}; leave them out with --ignore-columns, or select the features with --feature-columns",
-                cause);
-  }
-  findings.notes.push_back("warning: " + cause);
-}
 
 TargetInput read_node_targets(const std::filesystem::path& directory, uint32_t node_count,
                               const PrepareOptions& options, ImportFindings& findings) {
@@ -40,18 +26,20 @@ NodeInput::NodeInput(const std::filesystem::path& directory, const PrepareOption
                      ImportFindings& findings)
     : features(directory, findings.feature_names, findings.missing_feature_policy, kNodeFeatures,
                {options.rules.samples_all_statistics, options.derived_missing_features,
-                options.feature_replacements, options.requires_recorded_means},
+                options.feature_replacements, options.requires_recorded_means, /*depends_on_row_order=*/false,
+                options.scaling},
                findings.feature_nodes_file),
       targets(read_node_targets(directory, features.get_row_count(), options, findings)) {
   if (targets.labels.has_labels()) {
-    check_no_label_copy(features, targets.labels, findings);
+    report_copied_columns(find_label_copies(features, targets.labels), features.get_names(),
+                          /*are_edge_features=*/false, options, findings);
   }
 }
 
-DatasetInfo NodeInput::describe_nodes(std::vector<std::string>& notes) const {
+DatasetInfo NodeInput::describe_nodes(const ScalingOptions& options, std::vector<std::string>& notes) const {
   DatasetInfo info{.node_count = features.get_row_count()};
   append_feature_columns(features, info, notes);
-  describe_targets(targets, info, notes);
+  describe_targets(targets, options, info, notes);
   return info;
 }
 
@@ -68,10 +56,11 @@ void append_feature_columns(const FeatureInput& features, DatasetInfo& info,
   } else {
     hashes = {};
   }
-  const std::vector<ColumnScaling> scalings = features.compute_scalings();
-  for (const ColumnScaling& scaling : scalings) {
-    info.standardization.features.push_back(
-        {first_column + scaling.begin, first_column + scaling.end, scaling.offset, scaling.scale});
+  for (ColumnScaling scaling :
+       accept_scalings("features", features.compute_scalings(), features.get_names(), notes)) {
+    scaling.begin += first_column;
+    scaling.end += first_column;
+    info.standardization.features.push_back(scaling);
   }
   if (info.feature_count > kMaxFeatureCount || info.standardization.features.size() > kMaxScalingCount) {
     throw_error(ErrorCode::kInvalidArgument,
@@ -79,13 +68,6 @@ void append_feature_columns(const FeatureInput& features, DatasetInfo& info,
                 "pools the scalings of all columns",
                 info.feature_count, info.standardization.features.size(), kMaxFeatureCount, kMaxScalingCount);
   }
-  add_scaling_note("features", scalings, features.get_names(), notes);
-}
-
-std::string describe_label_copies(std::span<const uint32_t> columns, std::span<const std::string> names) {
-  return fmt::format(
-      "the feature columns {} are a copy or a code of the labels, so the metrics would be too high",
-      describe_matrix_columns(columns, names));
 }
 
 }  // namespace halograph

@@ -15,7 +15,7 @@ struct NodeInput {
   NodeInput(const std::filesystem::path& directory, const PrepareOptions& options, ImportFindings& findings);
 
   // The facts of the nodes, with their standardization. Appends a note for that to `notes`.
-  DatasetInfo describe_nodes(std::vector<std::string>& notes) const;
+  DatasetInfo describe_nodes(const ScalingOptions& options, std::vector<std::string>& notes) const;
 
   FeatureInput features;
   // Unlabeled if the input has pairs.
@@ -24,8 +24,5 @@ struct NodeInput {
 
 // Adds the facts and the standardization of `features` to `info`, and a note for the latter to `notes`.
 void append_feature_columns(const FeatureInput& features, DatasetInfo& info, std::vector<std::string>& notes);
-
-// `columns` is a result of find_label_copies.
-std::string describe_label_copies(std::span<const uint32_t> columns, std::span<const std::string> names);
 
 }  // namespace halograph

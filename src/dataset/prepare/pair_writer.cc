@@ -9,8 +9,10 @@
 #include "common/random.h"
 #include "dataset/external/record_spool.h"
 #include "dataset/input/label_copy.h"
+#include "dataset/node_sides.h"
 #include "dataset/prepare/auxiliary_file_writer.h"
-#include "dataset/prepare/node_input.h"
+#include "dataset/prepare/bipartition.h"
+#include "dataset/prepare/label_copy_check.h"
 #include "dataset/prepare/parent_dataset.h"
 
 namespace halograph {
@@ -372,7 +374,7 @@ std::optional<FeatureInput> open_pair_features(const fs::path& directory, const 
                                               ? info.preparation.edge_feature_replacements
                                               : options.edge_feature_replacements;
   FeatureInput features(directory, findings.pair_feature_names, findings.missing_edge_feature_policy,
-                        kPairFeatures, {.replacements = replacements});
+                        kPairFeatures, {.replacements = replacements, .scaling = options.scaling});
   if (info.pair_feature_count == 0) {
     throw_error(ErrorCode::kInvalidArgument, "{}: the pairs have features, but {}", path.native(),
                 info.edge_feature_count == 0 ? "the edges have none; both need the same columns"
@@ -435,12 +437,16 @@ bool accept_edge_features(const PairInput& pairs, const PairStatistics& statisti
   return true;
 }
 
-void report_label_copy(const std::string& cause, const PrepareOptions& options,
-                       std::vector<std::string>& notes) {
-  if (options.import_options.refuses_label_copies) {
-    throw Error(ErrorCode::kInvalidArgument, cause);
+void write_node_sides(const fs::path& input_directory, std::span<const GlobalNodeId> global_ids,
+                      const fs::path& directory, DatasetManifest& manifest) {
+  if (const fs::path path = input_directory / kNodeSidesInputName;
+      manifest.info.is_link_prediction && fs::exists(path)) {
+    std::vector<bool> sides(global_ids.size());
+    scan_integers(NpyReader(path), [&](uint64_t node, uint64_t side) {
+      sides[global_ids[node]] = static_cast<Side>(side) == Side::kSecond;
+    });
+    AuxiliaryFileWriter(directory, kNodeSidesFileName, manifest).finish_file(format_node_sides(sides));
   }
-  notes.push_back("warning: " + cause);
 }
 
 void check_edge_sample(const EdgeSample& sample, const DatasetInfo& info, const PrepareOptions& options,
@@ -458,13 +464,9 @@ void check_edge_sample(const EdgeSample& sample, const DatasetInfo& info, const 
       find_label_copies(FeatureInput(scratch_directory, {}, "refuse"),
                         LabelInput(scratch_directory, row_count, info.task, info.output_count));
   if (info.has_edge_weights && std::erase(columns, column_count - 1) > 0) {
-    report_label_copy("the edge weights are a copy or a code of the labels, so the metrics would be too high",
-                      options, findings.notes);
+    report_label_copy("the edge weights", "remove them, as --weight-column none does", options, findings);
   }
-  if (!columns.empty()) {
-    report_label_copy("of the edges, " + describe_label_copies(columns, findings.edge_feature_names), options,
-                      findings.notes);
-  }
+  report_copied_columns(columns, findings.edge_feature_names, /*are_edge_features=*/true, options, findings);
 }
 
 // split_links passes these checks, but the pairs of another task may not.
@@ -493,7 +495,7 @@ void write_pairs(const PairInput& pairs, const PairGraph& graph, const PrepareOp
                  Workspace& workspace) {
   DatasetInfo& info = manifest.info;
   std::vector<std::string>& notes = findings.notes;
-  describe_targets(pairs.targets, info, notes);
+  describe_targets(pairs.targets, options.scaling, info, notes);
   info.pair_count = pairs.endpoints.get_edge_count();
   info.is_link_prediction = options.import_options.is_link_prediction;
   // Only links would have features, which would reveal the label.
@@ -507,11 +509,8 @@ void write_pairs(const PairInput& pairs, const PairGraph& graph, const PrepareOp
                                  : info.pair_feature_count > 0 ? graph.aligned_edge_features
                                                                : nullptr;
   if (features != nullptr && pairs.targets.labels.has_labels()) {
-    if (const std::vector<uint32_t> columns = find_label_copies(*features, pairs.targets.labels);
-        !columns.empty()) {
-      report_label_copy("of the edges, " + describe_label_copies(columns, features->get_names()), options,
-                        notes);
-    }
+    report_copied_columns(find_label_copies(*features, pairs.targets.labels), features->get_names(),
+                          /*are_edge_features=*/true, options, findings);
   }
 
   PairBlockWriter writer(pairs, graph, features, info, directory, workspace);
@@ -526,6 +525,7 @@ void write_pairs(const PairInput& pairs, const PairGraph& graph, const PrepareOp
   }
   writer.finish_files(manifest);
   write_pair_nodes(pairs.endpoints, directory, manifest, workspace.get_progress());
+  write_node_sides(pairs.endpoints.get_path().parent_path(), graph.global_ids, directory, manifest);
   info.has_training_negatives = info.is_link_prediction && statistics.has_training_negatives;
   if (own_features) {
     own_features->report_missing_values(notes);

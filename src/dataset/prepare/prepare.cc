@@ -11,6 +11,7 @@
 #include "dataset/input_description.h"
 #include "dataset/partition/stored_maps.h"
 #include "dataset/prepare/auxiliary_file_writer.h"
+#include "dataset/prepare/dataset_replacement.h"
 #include "dataset/prepare/derive.h"
 #include "dataset/prepare/import_context.h"
 #include "dataset/prepare/link_split.h"
@@ -30,7 +31,7 @@ namespace fs = std::filesystem;
 constexpr uint64_t kBytesPerNode = 40;
 constexpr uint64_t kBytesPerShardGraphEdge = 100;
 // A feature column's statistics.
-constexpr uint64_t kBytesPerFeature = 56;
+constexpr uint64_t kBytesPerFeature = 160;
 
 // The rest is for the page cache and for a calling program.
 constexpr double kMaxCgroupMemoryShare = 0.8;
@@ -93,15 +94,16 @@ std::optional<FeatureInput> open_edge_features(const fs::path& directory, const 
                         kEdgeFeatures,
                         {.samples_all_statistics = options.rules.samples_all_statistics,
                          .replacements = options.edge_feature_replacements,
-                         .depends_on_row_order = options.depends_on_edge_order});
+                         .depends_on_row_order = options.depends_on_edge_order,
+                         .scaling = options.scaling});
   if (features.get_row_count() != edges.get_edge_count()) {
     throw_error(ErrorCode::kInvalidArgument, "{} has {} rows, expected one for each of the {} edges",
                 path.native(), features.get_row_count(), edges.get_edge_count());
   }
   info.edge_feature_count = features.get_column_count();
   info.edge_feature_name_hashes = hash_feature_names(features.get_names());
-  info.standardization.edge_features = features.compute_scalings();
-  add_scaling_note("edge features", info.standardization.edge_features, features.get_names(), findings.notes);
+  info.standardization.edge_features =
+      accept_scalings("edge features", features.compute_scalings(), features.get_names(), findings.notes);
   return features;
 }
 
@@ -289,7 +291,7 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   const bool splits_links = options.import_options.is_link_prediction;
   std::optional<uint64_t> link_split_seed;
   if (splits_links) {
-    workspace.get_progress().begin_phase("splitting links", 0.004, 6 * edges.get_edge_count());
+    workspace.get_progress().begin_phase("splitting links", 0.004, 8 * edges.get_edge_count());
     input_directory = get_import_directory(staging) / "training_graph";
     link_split_seed = split_links(input.directory, edges, input_directory, options, findings, workspace);
     edges = EdgeInput(input_directory, node_count, options.allows_negative_weights);
@@ -302,7 +304,7 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   }
   workspace.get_progress().begin_phase("reading labels", 0.01, 1);
   const NodeInput nodes(input_directory, options, findings);
-  DatasetManifest manifest{nodes.describe_nodes(findings.notes)};
+  DatasetManifest manifest{nodes.describe_nodes(options.scaling, findings.notes)};
   omit_last_feature_names(nodes.features.get_names(), options.unnamed_feature_count, manifest.info);
   const std::optional<FeatureInput> edge_features =
       open_edge_features(input_directory, edges, options, findings, manifest.info);
@@ -337,9 +339,11 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
     }
   }
 
+  info.preparation.has_label_copies = findings.has_label_copies;
   check_categories_fit_job_record(info);
   workspace.get_progress().begin_phase("syncing to disk", 1, 1);
   PrepareResult result{write_manifest()->get_info(), std::move(findings.notes)};
+  check_dataset_may_be_replaced(options, result.info);
   staging.publish_files();
   add_edge_notes(options, edges.get_edge_count(), result);
   return result;

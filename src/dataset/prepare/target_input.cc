@@ -33,6 +33,19 @@ void check_no_split_is_ignored(const ImportFindings& findings, const LabelKind& 
   }
 }
 
+std::string describe_outliers(std::string_view subject, const std::map<uint32_t, ColumnOutliers>& outliers,
+                              std::span<const std::string> names) {
+  std::vector<uint32_t> columns;
+  uint64_t count = 0;
+  for (const auto& [column, column_outliers] : outliers) {
+    columns.push_back(column);
+    count += column_outliers.count;
+  }
+  return fmt::format(
+      "the {} {} have outliers, such as {}, and at least {} in all, that would decide their scale", subject,
+      describe_matrix_columns(columns, names), outliers.begin()->second.farthest_value, count);
+}
+
 }  // namespace
 
 void TargetInput::open_sample_weights(const std::filesystem::path& directory) {
@@ -81,7 +94,8 @@ TargetInput make_unlabeled_nodes(uint32_t node_count) {
           LargeVector<Split>(node_count, Split::kNone)};
 }
 
-void describe_targets(const TargetInput& targets, DatasetInfo& info, std::vector<std::string>& notes) {
+void describe_targets(const TargetInput& targets, const ScalingOptions& options, DatasetInfo& info,
+                      std::vector<std::string>& notes) {
   info.task = targets.labels.get_task();
   info.output_count = targets.labels.get_output_count();
   info.label_names = targets.labels.get_label_names();
@@ -90,23 +104,45 @@ void describe_targets(const TargetInput& targets, DatasetInfo& info, std::vector
   info.test_count = std::ranges::count(targets.splits, Split::kTest);
   info.split_seed = targets.split_seed;
   info.has_sample_weights = targets.sample_weights.has_value();
-  info.standardization.targets = targets.labels.compute_scalings(targets.splits);
-  add_scaling_note("targets", info.standardization.targets, info.label_names, notes);
+  const ColumnScalings result = targets.labels.compute_scalings(targets.splits, options);
+  // Clipping would bias a model of a heavy-tailed quantity.
+  if (!result.outliers.empty() && !options.outlier_policy) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{}; mark a missing target with NaN or, in a table, with --missing-label, or pass --outliers "
+                "clip if they are errors, or --outliers keep if the model should predict them",
+                describe_outliers("targets", result.outliers, info.label_names));
+  }
+  info.standardization.targets = accept_scalings("targets", result, info.label_names, notes);
 }
 
-void add_scaling_note(std::string_view subject, std::span<const ColumnScaling> scalings,
-                      std::span<const std::string> names, std::vector<std::string>& notes) {
+std::vector<ColumnScaling> accept_scalings(std::string_view subject, const ColumnScalings& result,
+                                           std::span<const std::string> names,
+                                           std::vector<std::string>& notes) {
+  if (result.unpoolable_column) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "more than {} {} are badly scaled, so neighboring columns must share their statistics, but "
+        "column {} has outliers or another scale than its neighbors; standardize the columns yourself, "
+        "or pass --pool-columns",
+        kMaxScalingCount, subject, describe_matrix_columns({&*result.unpoolable_column, 1}, names));
+  }
   std::vector<uint32_t> columns;
-  for (const ColumnScaling& scaling : scalings) {
+  for (const ColumnScaling& scaling : result.scalings) {
     for (uint32_t column = scaling.begin; column < scaling.end; ++column) {
       columns.push_back(column);
     }
   }
   if (!columns.empty()) {
-    notes.push_back(
-        fmt::format("The {} {} are badly scaled, so jobs standardize them unless --standardize is off.",
-                    subject, describe_matrix_columns(columns, names)));
+    notes.push_back(fmt::format(
+        "The {} {} are badly scaled, so jobs standardize them{} unless --standardize is off.", subject,
+        describe_matrix_columns(columns, names),
+        columns.size() > result.scalings.size() ? ", with the statistics of neighboring columns," : ""));
   }
+  if (!result.outliers.empty()) {
+    notes.push_back(fmt::format("warning: {}, so the standardization clips them; see --outliers",
+                                describe_outliers(subject, result.outliers, names)));
+  }
+  return result.scalings;
 }
 
 }  // namespace halograph

@@ -45,11 +45,15 @@ TargetInput read_targets(const std::filesystem::path& directory, uint64_t row_co
 // What nodes.bin holds in a dataset with pairs.
 TargetInput make_unlabeled_nodes(uint32_t node_count);
 
-// Adds the facts and the standardization of `targets` to `info`, and a note for the latter to `notes`.
-void describe_targets(const TargetInput& targets, DatasetInfo& info, std::vector<std::string>& notes);
+// Adds the facts and the standardization of `targets` to `info`, and a note for the latter to `notes`. Throws
+// kInvalidArgument for outliers without a policy.
+void describe_targets(const TargetInput& targets, const ScalingOptions& options, DatasetInfo& info,
+                      std::vector<std::string>& notes);
 
-// Appends a note if `scalings` is not empty. `subject` is the plural noun for the columns.
-void add_scaling_note(std::string_view subject, std::span<const ColumnScaling> scalings,
-                      std::span<const std::string> names, std::vector<std::string>& notes);
+// Returns result.scalings, and appends notes for them. `subject` is the plural noun for the columns. Throws
+// kInvalidArgument if `result` has an unpoolable column.
+std::vector<ColumnScaling> accept_scalings(std::string_view subject, const ColumnScalings& result,
+                                           std::span<const std::string> names,
+                                           std::vector<std::string>& notes);
 
 }  // namespace halograph

@@ -368,17 +368,15 @@ def test_load_model_refuses_the_weights_of_another_model(run_with_other_weights)
         torch_models.load_model(directory)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the file equals that of a model with ReLU"
-)
-def test_foreign_weights_of_another_activation_are_refused(start_from_weights, tmp_path):
+@pytest.mark.parametrize("route", ["submit", "train", "python"])
+def test_foreign_weights_of_another_activation_are_refused(route, start_from_weights, tmp_path):
     geometric = pytest.importorskip("torch_geometric")
     safetensors_torch = pytest.importorskip("safetensors.torch")
     model = geometric.nn.GraphSAGE(make_graph().features.shape[1], 8, 2, 4, act="gelu")
     safetensors_torch.save_file(model.state_dict(), tmp_path / "weights")
 
-    with pytest.raises(RefusalError, match="activation"):
-        start_from_weights(tmp_path / "weights", residual="off", standardize="off", edge_weights="off")
+    with pytest.raises(RefusalError, match=r"activation.*--allow-foreign-weights"):
+        start_from_weights(tmp_path / "weights", route, residual="off", standardize="off", edge_weights="off")
 
 
 def test_a_model_returns_from_pytorch_with_its_architecture(get_trained_run, start_from_weights, tmp_path):

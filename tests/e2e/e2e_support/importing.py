@@ -20,7 +20,7 @@ FULL_SPLITS = np.repeat([1, 2, 3], [250, 100, 50])
 def run_prepare(path, *flags, exit_status=0):
     output = path.parent / "dataset"
     return run_halograph(
-        "prepare", path, "--threads=2", "--output", output, *flags, exit_status=exit_status
+        "prepare", path, "--threads=2", "--overwrite", "--output", output, *flags, exit_status=exit_status
     ).stderr
 
 
@@ -39,7 +39,7 @@ def measure_peak_bytes(path, *flags):
         "import resource, subprocess, sys; subprocess.check_call(sys.argv[1:]);"
         "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
     )
-    command = [BINARY, "prepare", path, "--output", path.parent / "dataset", *flags]
+    command = [BINARY, "prepare", path, "--overwrite", "--output", path.parent / "dataset", *flags]
     return int(subprocess.check_output([sys.executable, "-S", "-c", launcher, *command]).split()[-1]) << 10
 
 

@@ -247,12 +247,7 @@ def test_names_after_numbered_endpoints_select_the_columns(prefix, tmp_path):
     assert import_graph(path, *flags).edge_weight.max() == len(rows) - 0.5
 
 
-READ_AS_COUNTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-
-
-@pytest.mark.parametrize(
-    "endpoint_names", [(0.0, 1.0), (1, 2), (1, 0), pytest.param((2, 3), marks=READ_AS_COUNTS, id="counts")]
-)
+@pytest.mark.parametrize("endpoint_names", [(0.0, 1.0), (1, 2), (1, 0), (2, 3), (17, 5)])
 def test_name_after_other_numbers_than_0_and_1_selects_the_column(endpoint_names, tmp_path):
     path = tmp_path / "edges.csv"
     rows = [(node, (node * 3 + 1) % 40, node + 0.5) for node in range(40)]
@@ -263,8 +258,10 @@ def test_name_after_other_numbers_than_0_and_1_selects_the_column(endpoint_names
     assert import_graph(path, "--header=edges", "--weight-column=distance").edge_weight.max() == 39.5
 
 
-def test_header_of_counts_gives_no_names(tmp_path):
+def test_header_that_may_have_counts_needs_the_weight_column(tmp_path):
     path = tmp_path / "edges.txt"
     rows = "".join(f"{node} {(node * 3 + 1) % 40} {node + 0.5}\n" for node in range(40))
     path.write_text(f"40 40 weighted\n{rows}")
-    assert import_graph(path, "--header=edges").edge_weight.max() == 39.5
+    assert "pass --weight-column 3 or --weight-column none" in read_refusal(path, "--header=edges")
+    assert import_graph(path, "--header=edges", "--weight-column=3").edge_weight.max() == 39.5
+    assert import_graph(path, "--header=edges", "--weight-column=none").edge_weight is None

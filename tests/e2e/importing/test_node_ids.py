@@ -222,24 +222,15 @@ def write_swapped_rows(path, rows):
 
 
 @pytest.mark.parametrize("prefixes", [("gene", "drug"), ("node", "node")])
-def test_many_isolated_edges_between_words_are_data(prefixes, tmp_path):
+def test_many_isolated_edges_between_words_are_data_with_a_header_flag(prefixes, tmp_path):
     rows = list_word_edges(*prefixes)
     for listed_rows in (rows, sorted(rows), sorted(rows + [row[::-1] for row in rows])):
         path = write_rows(tmp_path / "edges.csv", "source,target", listed_rows)
-        assert import_graph(path, "--text-ids").manifest["edge_count"] == len(listed_rows)
+        assert "pass --header edges" in read_refusal(path, "--text-ids")
+        assert import_graph(path, "--text-ids", "--header=edges").manifest["edge_count"] == len(listed_rows)
 
 
-@pytest.mark.parametrize(
-    "prefixes",
-    [
-        pytest.param(("gene", "drug"), id="bipartite"),
-        pytest.param(
-            ("node", "node"),
-            id="other",
-            marks=pytest.mark.xfail(strict=True, reason="an ordinary graph has the same rows"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("prefixes", [("gene", "drug"), ("node", "node")], ids=["bipartite", "other"])
 def test_header_among_many_isolated_edges_is_refused(prefixes, tmp_path):
     path = write_swapped_rows(tmp_path / "edges.csv", list_word_edges(*prefixes))
     assert "may be another header" in read_refusal(path, "--text-ids")
