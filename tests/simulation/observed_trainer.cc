@@ -50,8 +50,13 @@ class ObservedTrainer final : public Trainer {
     options.config.trace_rows = true;
     options.write_trace_line = [this](std::string_view line) {
       observers_.staleness_checker.check_trace_line(job_id_, start_.config.staleness, first_step_, line);
-      if (line.starts_with(R"({"event":"use")") && !std::exchange(has_pass_, true)) {
-        observers_.update_checker.record_pass(job_id_, generation_, partition_, get_model_state().step());
+      if (line.starts_with(R"({"event":"use)")) {
+        constexpr std::string_view kBlockKey = R"("partition":)";
+        const BlockId block =
+            std::stoul(std::string(line.substr(line.find(kBlockKey) + kBlockKey.size(), 4)));
+        if (passed_blocks_.insert(block).second) {
+          observers_.update_checker.record_pass(job_id_, generation_, block, get_model_state().step());
+        }
       }
     };
     if (has_defect(Defect::kLooseBound)) {
@@ -117,7 +122,7 @@ class ObservedTrainer final : public Trainer {
     if (first_step_ > 0 && get_model_state().step() == first_step_) {
       observers_.durability_checker.check_first_step(job_id_, first_step_);
     }
-    has_pass_ = false;
+    passed_blocks_.clear();
     spend_step_times(1);
     const StepRequests result = trainer_->run_step(requests);
     if (const proto::ModelState& state = get_model_state(); state.step() == first_step_ + 1) {
@@ -221,7 +226,7 @@ class ObservedTrainer final : public Trainer {
   Step first_step_ = 0;
   Generation generation_ = 0;
   PartitionId partition_ = 0;
-  bool has_pass_ = false;  // in the current step
+  std::set<BlockId> passed_blocks_;  // in the current step
   bool has_started_ = false;
   std::optional<Instant> last_step_time_;
   std::unique_ptr<Transport> delaying_transport_;

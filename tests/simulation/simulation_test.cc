@@ -160,6 +160,23 @@ TEST(SimulationTest, JobsWithTheDefaultSettingsSurviveFaults) {
                             "row used at the bound", "history continues across a recovery"});
 }
 
+// The update checker trains each block on a worker of its own, and refuses a needless new block map.
+TEST(SimulationTest, JobsWithSeveralBlocksPerWorkerKeepTheirDigestUnderFaults) {
+  std::vector<Scenario> scenarios = draw_selected_scenarios(48);
+  if (scenarios.size() > 1) {
+    std::ranges::copy(draw_scenarios(kFirstStragglerSeed, kFirstStragglerSeed + 11),
+                      std::back_inserter(scenarios));
+  }
+  for (Scenario& scenario : scenarios) {
+    for (JobScenario& job : scenario.jobs) {
+      job.config.blocks = scenario.worker_count + static_cast<int64_t>(hash_keys(scenario.seed, 61) % 16);
+    }
+  }
+  expect_events(scenarios, {"job shrank with the same blocks", "job grew with the same blocks",
+                            "shards moved with the same blocks", "digest comparable after blocks moved",
+                            "caches restored", "row used at the bound"});
+}
+
 TEST(SimulationTest, LinksThatAreSlowToOpenExcludeNoWorker) {
   expect_events(draw_scenarios(kFirstSlowLinkSeed, kFirstSlowLinkSeed + kLinkSeedCount - 1),
                 {"link took over 10 s to open"});

@@ -166,6 +166,11 @@ void apply_move_layout(ClusterState& state, Job& job, const proto::Layout& layou
   if (error.empty() && !move.is_recovery && move.workers.size() == job.generation.partitions.size() &&
       is_same_partition_map(layout.partition_map(), job.record.layout().partition_map())) {
     error = "no shard can move to a better balance";
+    // The present blocks are the closest to these shares, and the next shares follow from the recorded ones.
+    if (keeps_block_map(job.config, layout.partition_map(), move.workers.size())) {
+      *change_record(state, job).mutable_layout()->mutable_relative_speeds() = layout.relative_speeds();
+      mark_job_changed(state, job);
+    }
   }
   if (!error.empty()) {
     (move.is_recovery ? job.generation.outage->shrink_error : job.drain_error) = error;

@@ -17,6 +17,7 @@
 #include "coordinator/leader/worker_pool.h"
 #include "coordinator/leader/worker_request.h"
 #include "exchange/schedule.h"
+#include "training/job_map.h"
 
 namespace halograph {
 namespace {
@@ -72,7 +73,9 @@ bool does_move_repay_cost(const Job& job, const SpeedEstimate& estimate, std::sp
   const auto step_count = static_cast<double>(job.config.steps - compute_leading_step(job));
   const bool has_straggler = std::ranges::any_of(
       estimate.causes, [](StragglerCause cause) { return cause != StragglerCause::kNone; });
-  const bool keeps_caches = std::ranges::equal(planned_speeds, new_speeds);
+  const bool keeps_caches =
+      std::ranges::equal(planned_speeds, new_speeds) ||
+      keeps_block_map(job.config, job.record.layout().partition_map(), new_speeds.size());
   const double move_seconds =
       estimate_pause_seconds(job) + (keeps_caches ? 0 : estimate_rebuild_seconds(job));
   return step_gain * step_count > kGainMargin * move_seconds ||

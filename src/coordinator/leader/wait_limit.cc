@@ -6,21 +6,33 @@
 #include "coordinator/leader/preemption.h"
 #include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/worker_pool.h"
+#include "training/job_map.h"
 
 namespace halograph {
 namespace {
 
-// A job that is still exact may be sensitive to the rounding of another partition map.
+// A job that is still exact may be sensitive to the rounding of another block map.
 bool tolerates_numerical_change(const Job& job) {
   return job.record.is_generation_running() && job.config.rebalance && job.config.staleness > 0 &&
          job.record.summary().has_ended_synchronous_start();
 }
 
+bool keeps_blocks(const Job& job, size_t worker_count) {
+  return keeps_block_map(job.config, job.record.layout().partition_map(), worker_count);
+}
+
+// A job that keeps its blocks shrinks without a numerical change. It has caches to lose only once it
+// tolerates one.
+bool may_shrink_early(const Job& job, size_t worker_count) {
+  return tolerates_numerical_change(job) ||
+         (job.record.is_generation_running() && job.config.rebalance && keeps_blocks(job, worker_count));
+}
+
 // Repeated steps count with a tenth of their time, because the wait saves them only if the silence ends
 // within the failure timeout. In full, they would be paid twice for every dead machine.
 Duration compute_replacement_limit(const Job& job) {
-  const Duration restore_time = estimate_recovery_cost(job, /*changes_partition_map=*/true);
-  return restore_time + (estimate_recovery_cost(job, /*changes_partition_map=*/false) - restore_time) / 10;
+  const Duration restore_time = estimate_recovery_cost(job, /*changes_block_map=*/true);
+  return restore_time + (estimate_recovery_cost(job, /*changes_block_map=*/false) - restore_time) / 10;
 }
 
 // The partitions from which a member that reports to the leader receives nothing.
@@ -69,22 +81,22 @@ std::vector<std::string> list_replaceable_job_members(const ClusterState& state,
 
 Duration compute_wait_limit(const ClusterState& state, const Job& job, size_t remaining_worker_count) {
   const Timeouts timeouts = get_timeouts(state);
-  if (!tolerates_numerical_change(job) || remaining_worker_count == 0) {
+  if (!may_shrink_early(job, remaining_worker_count) || remaining_worker_count == 0) {
     return timeouts.grace_period;
   }
   // Growing back costs as much again, and the wait forgoes only the remaining workers' share of the speed.
-  const Duration cost =
-      std::max(timeouts.min_wait, 2 * estimate_recovery_cost(job, /*changes_partition_map=*/true));
+  const Duration cost = std::max(timeouts.min_wait,
+                                 2 * estimate_recovery_cost(job, !keeps_blocks(job, remaining_worker_count)));
   return std::min(timeouts.grace_period,
                   cost * job.record.members_size() / static_cast<int64_t>(remaining_worker_count));
 }
 
 bool has_reached_wait_limit(const ClusterState& state, const Job& job, size_t remaining_worker_count) {
   const std::optional<Outage>& outage = job.generation.outage;
-  return outage &&
-         (outage->grace_period.has_expired(state) ||
-          (tolerates_numerical_change(job) && outage->grace_period.get_wait_time(state) >=
-                                                  compute_wait_limit(state, job, remaining_worker_count)));
+  return outage && (outage->grace_period.has_expired(state) ||
+                    (may_shrink_early(job, remaining_worker_count) &&
+                     outage->grace_period.get_wait_time(state) >=
+                         compute_wait_limit(state, job, remaining_worker_count)));
 }
 
 std::vector<std::string> list_replaceable_members(const ClusterState& state,
