@@ -42,6 +42,8 @@ class EdgeOrderTest : public testing::Test {
   TemporaryDirectory directory_;
   PrepareOptions options_{.input_path = directory_.get_path() / "edges.csv",
                           .output_directory = directory_.get_path() / "dataset",
+                          .overwrites = true,
+                          .ignores_node_sides = true,
                           .thread_count = 2};
 };
 

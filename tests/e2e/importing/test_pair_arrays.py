@@ -83,11 +83,11 @@ def test_copy_of_the_labels_in_the_edges_is_reported(tmp_path, labels, stride, n
         "edge_features": EDGE_FEATURES,
         "edge_weight": SAMPLE_WEIGHTS,
     }
-    assert "warning" not in run_prepare(write_layout(tmp_path, **arrays), "--refuse-label-copies")
+    assert "warning" not in run_prepare(write_layout(tmp_path, **arrays))
     layout = write_layout(tmp_path, **arrays | {name: labels + 5000.0})
     message = f"the {subject} are a copy or a code of the labels"
-    assert message in run_prepare(layout)
-    assert message in read_refusal(layout, "--refuse-label-copies")
+    assert message in run_prepare(layout, "--allow-label-copies")
+    assert message in read_refusal(layout)
 
 
 def test_pair_in_two_splits_gets_a_warning(tmp_path):

@@ -211,7 +211,8 @@ def test_optimizer_options_from_initial_weights_match_pytorch(model_name, datase
     model = torch_models.build_model(read_description(run_job(dataset, *flags, "--steps", 0)))
     safetensors.save_file(model.state_dict(), tmp_path / "initial.safetensors")
 
-    flags += ("--initial-weights", tmp_path / "initial.safetensors", "--steps", 12, "--weight-decay", 0.01)
+    flags += ("--initial-weights", tmp_path / "initial.safetensors", "--allow-foreign-weights")
+    flags += ("--steps", 12, "--weight-decay", 0.01)
     flags += ("--residual=off", "--standardize=on")
     run = run_job(dataset, *flags, "--max-gradient-norm", 0.3, "--learning-rate-schedule", "cosine")
 

@@ -93,6 +93,7 @@ def test_exact_training_matches_pytorch_geometric(is_degenerate, small_graph, sm
         24,
         "--initial-weights",
         weights,
+        "--allow-foreign-weights",
         "--residual=off",
         "--scores",
     )
