@@ -13,6 +13,7 @@
 #include "cli/notice.h"
 #include "common/checksum.h"
 #include "model/constant_baseline.h"
+#include "training/job_map.h"
 #include "training/model_state.h"
 #include "training/step_history.h"
 #include "training/step_record_json.h"
@@ -54,6 +55,7 @@ nlohmann::json make_summary(const SavedJob& job) {
       {"name", job.description.at("name")},
       {"is_finished", job.manifest.is_final()},
       {"workers", job.manifest.partition_map().partition_count()},
+      {"block_count", get_block_count(decode_partition_map(job.manifest.partition_map()))},
       {"steps", state.step()},
       {"optimizer_step_count", state.optimizer_step_count()},
       {"stopped_early", state.stopped_early()},
@@ -111,9 +113,9 @@ void write_history(ApiClient& client, const SavedJob& job, const std::filesystem
     }
     // A job that is resumed at its last step computes its result on a map that no update has used.
     if (record.step() == job.state.step() && job.manifest.is_final() && !last_map.is_null()) {
-      const proto::PartitionMap& map = job.manifest.partition_map();
-      const nlohmann::json result_map = {{"partition_count", map.partition_count()},
-                                         {"shard_partitions", map.shard_partitions()}};
+      const PartitionMap map = get_block_map(decode_partition_map(job.manifest.partition_map()));
+      const nlohmann::json result_map = {{"partition_count", map.partition_count},
+                                         {"shard_partitions", map.shard_partitions}};
       if (result_map != last_map) {
         line["result_partition_map"] = result_map;
       }
