@@ -169,7 +169,7 @@ std::span<const JobConfigField> get_job_config_fields() {
        1e30},
       {"loss",
        &Config::loss,
-       "Training loss; auto is cross_entropy, or mse for regression",
+       "Training loss; auto is cross_entropy, mse for regression, or mae for forecasting",
        0,
        0,
        {"auto", "cross_entropy", "focal", "mse", "mae", "huber"}},
@@ -195,7 +195,21 @@ std::span<const JobConfigField> get_job_config_fields() {
         "hits_at_50", "hits_at_100"}},
       {"target_metric", &Config::target_metric,
        "Stop once the validation metric is this good, such as 0.95 for an accuracy; 0 disables", 0, 1e30},
-      {"seed", &Config::seed, "Seed of the initial weights, dropout masks and negative pairs", 0, 1e15},
+      {"seed", &Config::seed, "Seed of the initial weights, dropout masks, negative pairs and windows", 0,
+       1e15},
+      make_zero_automatic(
+          {"window", &Config::window, "Time steps that a forecast reads; auto is 12", 0, 1 << 14}),
+      make_zero_automatic(
+          {"horizon", &Config::horizon, "Time steps that a forecast predicts; auto is 12", 0, 4096}),
+      make_zero_automatic({"batch_size", &Config::batch_size,
+                           "Windows per update of a forecasting job; auto is 16", 0, 1 << 16}),
+      {"time_features", &Config::time_features,
+       "Cycles whose sine and cosine a forecast reads: any of hour, day, week and year, with commas"},
+      make_zero_automatic(
+          {"evaluation_windows", &Config::evaluation_windows,
+           "Windows per split in an evaluation; auto is 32 to 512, and all test windows at the end", 0, 1e9}),
+      {"forecast_times", &Config::forecast_times,
+       "The times to forecast from, with 0 steps; predict --times sets it"},
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
       // 4 halves the bytes of stale rows. It is not the default, because the accuracy matrix has only one

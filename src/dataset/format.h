@@ -9,6 +9,7 @@
 
 #include "common/bytes.h"
 #include "dataset/dataset.h"
+#include "dataset/series_format.h"
 
 namespace halograph {
 
@@ -36,6 +37,7 @@ struct RowBlock {
 constexpr RowFileNames kPairFile = {"pairs.bin", "pair_blocks.bin"};
 constexpr RowFileNames kPairFeatureFile = {"pair_features.bin", "pair_feature_blocks.bin"};
 constexpr RowFileNames kSampleWeightFile = {"sample_weights.bin", "sample_weight_blocks.bin"};
+constexpr RowFileNames kSensorFile = {"sensors.bin", "sensor_blocks.bin"};  // A row is a Sensor.
 
 // The start of a row of pairs.bin. The pair's target follows.
 struct PairHeader {
@@ -94,6 +96,7 @@ struct DatasetManifest {
   std::map<std::string, AuxiliaryFile> auxiliary_files;
   // Their columns follow those of nodes.bin.
   std::vector<FeatureFile> feature_files;
+  SeriesStorage series_storage;  // with info.series
 };
 
 // Computes the checksum; `manifest.info.checksum` is ignored.
@@ -112,9 +115,9 @@ void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info)
 // Reads and validates the shard table against `info`.
 std::vector<ShardEntry> read_shard_table(const Dataset& dataset);
 
-// The number of pairs or, in a dataset without any, of nodes.
+// The number of sensors, of pairs or, in a dataset without either, of nodes.
 inline uint64_t count_predictions(const DatasetInfo& info) {
-  return info.pair_count > 0 ? info.pair_count : info.node_count;
+  return info.series ? info.series->sensor_count : info.pair_count > 0 ? info.pair_count : info.node_count;
 }
 
 // The number of regression targets.

@@ -31,9 +31,24 @@ std::optional<std::string> find_dictionary_value(const std::string& dictionary, 
   return std::regex_search(dictionary, match, pattern) ? std::optional(match.str(1)) : std::nullopt;
 }
 
-NpyType parse_type(std::string_view file_name, const std::string& dictionary) {
+// Sets the type and the time unit.
+void parse_type(std::string_view file_name, const std::string& dictionary, NpyContent content,
+                NpyHeader& header) {
   const std::string descriptor =
       find_dictionary_value(dictionary, "descr", R"(['"]([^'"]{1,20})['"])").value_or("structured");
+  if (content == NpyContent::kTimestamps &&
+      !std::regex_match(descriptor, std::regex("[<>|=]([iu][1248]|f8)"))) {
+    std::smatch match;
+    if (!std::regex_match(descriptor, match, std::regex(R"([<>=]M8\[([WDhms]|[mun]s)\])"))) {
+      throw_invalid_file(
+          file_name, fmt::format("dtype {} is not supported for evenly spaced times; convert the array to "
+                                 "datetime64[s], or to Unix seconds as int64",
+                                 descriptor));
+    }
+    header.type = {NpyKind::kSigned, sizeof(int64_t), descriptor[0] == '>'};
+    header.time_unit = match.str(1);
+    return;
+  }
   if (!std::regex_match(descriptor, std::regex("[<>|=](b1|[iu][1248]|f[248])"))) {
     throw_invalid_file(file_name,
                        fmt::format("dtype {} is not supported; convert the array to bool, an integer "
@@ -41,10 +56,10 @@ NpyType parse_type(std::string_view file_name, const std::string& dictionary) {
                                    descriptor));
   }
   const auto byte_count = static_cast<uint32_t>(descriptor[2] - '0');
-  return {static_cast<NpyKind>(descriptor[1]), byte_count, descriptor[0] == '>' && byte_count > 1};
+  header.type = {static_cast<NpyKind>(descriptor[1]), byte_count, descriptor[0] == '>' && byte_count > 1};
 }
 
-std::vector<uint64_t> parse_shape(std::string_view file_name, const std::string& text) {
+std::vector<uint64_t> parse_shape(std::string_view file_name, const std::string& text, NpyContent content) {
   std::vector<uint64_t> shape;
   const char* const end = text.data() + text.size();
   for (size_t index = text.find_first_not_of(", L"); index != std::string::npos;) {
@@ -54,20 +69,23 @@ std::vector<uint64_t> parse_shape(std::string_view file_name, const std::string&
     }
     index = text.find_first_not_of(", L", next - text.data());
   }
-  if (shape.size() > 2) {
-    throw_invalid_file(file_name,
-                       fmt::format("shape {} has more than two dimensions", format_npy_shape(shape)));
+  if (const bool is_tensor = content == NpyContent::kTensor; shape.size() > (is_tensor ? 4 : 2)) {
+    throw_invalid_file(file_name, fmt::format("shape {} has more than {} dimensions", format_npy_shape(shape),
+                                              is_tensor ? "four" : "two"));
   }
   return shape;
 }
 
-NpyHeader parse_dictionary(std::string_view file_name, const std::string& dictionary) {
+NpyHeader parse_dictionary(std::string_view file_name, const std::string& dictionary, NpyContent content) {
   const auto order = find_dictionary_value(dictionary, "fortran_order", "(True|False)");
   const auto shape = find_dictionary_value(dictionary, "shape", R"(\(([^)]{0,200})\))");
   if (!order || !shape) {
     throw_invalid_file(file_name, "the .npy header has no fortran_order or no shape");
   }
-  return {parse_type(file_name, dictionary), parse_shape(file_name, *shape), *order == "True"};
+  NpyHeader header{.is_fortran_order = *order == "True"};
+  parse_type(file_name, dictionary, content, header);
+  header.shape = parse_shape(file_name, *shape, content);
+  return header;
 }
 
 template <typename Stored>
@@ -134,9 +152,11 @@ Bytes format_npy_header(const NpyHeader& header) {
   writer.write_bytes(ByteView("\x01\x00", 2));
   writer.write_value(static_cast<uint16_t>(kNpyHeaderBytes - bytes.size() - sizeof(uint16_t)));
   const NpyType& type = header.type;
-  bytes += fmt::format("{{'descr': '{}{}{}', 'fortran_order': {}, 'shape': {}, }}",
-                       type.byte_count == 1 ? '|' : (type.is_big_endian ? '>' : '<'),
-                       static_cast<char>(type.kind), type.byte_count,
+  const std::string type_name = header.time_unit.empty()
+                                    ? fmt::format("{}{}", static_cast<char>(type.kind), type.byte_count)
+                                    : fmt::format("M8[{}]", header.time_unit);
+  bytes += fmt::format("{{'descr': '{}{}', 'fortran_order': {}, 'shape': {}, }}",
+                       type.byte_count == 1 ? '|' : (type.is_big_endian ? '>' : '<'), type_name,
                        header.is_fortran_order ? "True" : "False", format_npy_shape(header.shape));
   check_invariant(bytes.size() < kNpyHeaderBytes, "the .npy header fits in kNpyHeaderBytes");
   bytes.resize(kNpyHeaderBytes - 1, ' ');
@@ -153,7 +173,8 @@ uint64_t compute_npy_data_bytes(const NpyHeader& header) {
   return byte_count;
 }
 
-NpyHeader parse_npy_header(std::string_view file_name, const std::function<Bytes(uint64_t)>& read_bytes) {
+NpyHeader parse_npy_header(std::string_view file_name, const std::function<Bytes(uint64_t)>& read_bytes,
+                           NpyContent content) {
   const Bytes prefix = read_bytes(kMagic.size() + 2);
   if (prefix.size() < kMagic.size() + 2 || !prefix.starts_with(kMagic)) {
     throw_invalid_file(file_name, "not a .npy file; write it with numpy.save");
@@ -167,17 +188,20 @@ NpyHeader parse_npy_header(std::string_view file_name, const std::function<Bytes
                        fmt::format("the .npy header (version {}, {} bytes) is invalid or truncated",
                                    major_version, dictionary_bytes));
   }
-  return parse_dictionary(file_name, dictionary);
+  return parse_dictionary(file_name, dictionary, content);
 }
 
-NpyReader::NpyReader(const std::filesystem::path& path) : file_(path, O_RDONLY) {
+NpyReader::NpyReader(const std::filesystem::path& path, NpyContent content) : file_(path, O_RDONLY) {
   const uint64_t file_bytes = file_.get_size();
-  header_ = parse_npy_header(path.native(), [&](uint64_t byte_count) {
-    Bytes bytes(std::min(byte_count, file_bytes - data_offset_), '\0');
-    file_.read_at(data_offset_, bytes);
-    data_offset_ += bytes.size();
-    return bytes;
-  });
+  header_ = parse_npy_header(
+      path.native(),
+      [&](uint64_t byte_count) {
+        Bytes bytes(std::min(byte_count, file_bytes - data_offset_), '\0');
+        file_.read_at(data_offset_, bytes);
+        data_offset_ += bytes.size();
+        return bytes;
+      },
+      content);
   const uint64_t data_bytes = compute_npy_data_bytes(header_);
   if (data_bytes != file_bytes - data_offset_) {
     throw_invalid_file(get_path().native(),
@@ -185,6 +209,14 @@ NpyReader::NpyReader(const std::filesystem::path& path) : file_(path, O_RDONLY) 
                                    data_bytes > file_bytes - data_offset_ ? "is truncated" : "is too long",
                                    format_npy_shape(header_.shape), data_bytes, file_bytes - data_offset_));
   }
+}
+
+uint64_t NpyReader::get_column_count() const {
+  uint64_t column_count = 1;
+  for (size_t dimension = 1; dimension < header_.shape.size(); ++dimension) {
+    column_count *= header_.shape[dimension];
+  }
+  return column_count;
 }
 
 template <typename T>
@@ -227,7 +259,13 @@ void NpyReader::read_rows(uint64_t first_row, std::span<T> output) const {
   }
   std::vector<T> column_values(output.size() / column_count);
   for (uint64_t column = 0; column < column_count; ++column) {
-    read_elements(column * get_row_count() + first_row, std::span(column_values));
+    // The file has the column's indices in reverse order.
+    uint64_t stored_column = 0;
+    for (uint64_t dimension = header_.shape.size() - 1, rest = column; dimension > 0; --dimension) {
+      stored_column = stored_column * header_.shape[dimension] + rest % header_.shape[dimension];
+      rest /= header_.shape[dimension];
+    }
+    read_elements(stored_column * get_row_count() + first_row, std::span(column_values));
     for (size_t row = 0; row < column_values.size(); ++row) {
       output[row * column_count + column] = column_values[row];
     }

@@ -39,17 +39,27 @@ struct NpyHeader {
   NpyType type;
   std::vector<uint64_t> shape;
   bool is_fortran_order = false;
+  // Of datetime64, such as "s", whose `type` is that of int64. Empty for other types.
+  std::string time_unit;
+};
+
+// What an array may be besides a vector or a matrix of numbers.
+enum class NpyContent : uint8_t {
+  kMatrix,
+  kTensor,      // up to four dimensions, of which all but the first are the columns
+  kTimestamps,  // datetime64 with a unit of fixed length
 };
 
 // The number of bytes before the data in every file that format_npy_header starts.
 constexpr uint64_t kNpyHeaderBytes = 128;
 
-// The kNpyHeaderBytes bytes that start a file. `header.shape` has at most three dimensions.
+// The kNpyHeaderBytes bytes that start a file. `header.shape` has at most four dimensions.
 Bytes format_npy_header(const NpyHeader& header);
 
 // Parses the header from the start of a file, which `read_bytes(byte_count)` consumes in order. It returns
 // fewer bytes only at the end of the file. Throws kInvalidArgument, naming `file_name`.
-NpyHeader parse_npy_header(std::string_view file_name, const std::function<Bytes(uint64_t)>& read_bytes);
+NpyHeader parse_npy_header(std::string_view file_name, const std::function<Bytes(uint64_t)>& read_bytes,
+                           NpyContent content = NpyContent::kMatrix);
 
 // The size of the data after the header, or the largest uint64_t on overflow.
 uint64_t compute_npy_data_bytes(const NpyHeader& header);
@@ -65,12 +75,12 @@ std::string format_npy_shape(std::span<const uint64_t> shape);
 class NpyReader {
  public:
   // Throws kInvalidArgument, naming the file, if the header is invalid or the data is truncated.
-  explicit NpyReader(const std::filesystem::path& path);
+  explicit NpyReader(const std::filesystem::path& path, NpyContent content = NpyContent::kMatrix);
 
   const std::filesystem::path& get_path() const { return file_.get_path(); }
   const NpyHeader& get_header() const { return header_; }
   uint64_t get_row_count() const { return header_.shape.empty() ? 1 : header_.shape[0]; }
-  uint64_t get_column_count() const { return header_.shape.size() < 2 ? 1 : header_.shape[1]; }
+  uint64_t get_column_count() const;
 
   // Fills `output` with whole rows from `first_row` on, in row-major order.
   template <typename T>

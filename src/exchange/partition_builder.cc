@@ -104,6 +104,7 @@ class PartitionBuilder {
     graph_.edge_weights = std::move(shards.edge_weights);
     graph_.edge_features = std::move(shards.edge_features);
     graph_.feature_count = dataset.feature_count;
+    graph_.series = std::move(shards.series);
     graph_.features = std::move(shards.features);
     graph_.targets = std::move(shards.targets);
   }

@@ -71,12 +71,18 @@ json describe_architecture(const ModelSpec& spec) {
   if (spec.pairs) {
     architecture["decoder"] = spec.config.decoder;
   }
+  if (spec.series) {
+    architecture.update({{"window", spec.config.window},
+                         {"horizon", spec.config.horizon},
+                         {"time_features", spec.config.time_features}});
+  }
   return architecture;
 }
 
 bool is_architecture_setting(std::string_view name) {
   static const json settings = describe_architecture({});
-  return settings.contains(name) || name == "program" || name == "decoder";
+  return settings.contains(name) || name == "program" || name == "decoder" || name == "window" ||
+         name == "horizon" || name == "time_features";
 }
 
 json parse_architecture(std::string_view text) {

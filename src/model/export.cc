@@ -10,6 +10,7 @@
 #include "common/error.h"
 #include "common/json_parser.h"
 #include "model/architecture.h"
+#include "model/forecast_spec.h"
 #include "model/pair_spec.h"
 #include "program/compiler.h"
 
@@ -195,7 +196,7 @@ json describe_encoder(const ModelSpec& spec) {
   }
   const JobConfig& config = spec.config;
   const Architecture& architecture = get_architecture(spec);
-  json arguments = {{"in_channels", spec.feature_count},
+  json arguments = {{"in_channels", count_model_inputs(spec)},
                     {"hidden_channels", config.hidden},
                     {"num_layers", config.layers},
                     {"out_channels", get_node_output_width(spec)},

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "model/architecture.h"
+#include "model/forecast_spec.h"
 #include "model/input_projection.h"
 
 namespace halograph {
@@ -17,9 +18,31 @@ Term activate_rows(const LayerBuilder& builder, Term rows, LayerBuilder::Mask ma
   return builder.apply_dropout(apply_operator(Opcode::kLeakyRelu, {rows}, {0}), mask);
 }
 
+// See count_model_inputs.
+Term build_input(const ModelSpec& spec, program::ValueGraph& graph) {
+  const program::Value features = {Opcode::kFeatures, Domain::kNode, spec.feature_count};
+  if (!spec.series) {
+    return add_term(graph, features);
+  }
+  program::Value input = {Opcode::kConcatenate, Domain::kNode, count_model_inputs(spec)};
+  if (spec.feature_count > 0) {
+    input.inputs.push_back(graph.add_value(features));
+  }
+  for (const Opcode opcode : {Opcode::kSeries, Opcode::kSeriesMask}) {
+    input.inputs.push_back(graph.add_value({opcode, Domain::kNode, count_window_values(spec)}));
+  }
+  if (const uint32_t width = count_time_features(spec.config); width > 0) {
+    const auto step_count = static_cast<uint32_t>(spec.config.window);
+    const Term all_steps = add_term(graph, {Opcode::kTimeFeatures, Domain::kGlobal, step_count * width});
+    const Term last_step = make_view(all_steps, {1.0 * (step_count - 1) * width, 1.0 * width, 1});
+    input.inputs.push_back(change_domain(Opcode::kBroadcast, last_step, Domain::kNode).id);
+  }
+  return add_term(graph, input);
+}
+
 program::Outputs build_outputs(const ModelSpec& spec, bool is_training, program::Program& program) {
   const LayerBuilder model(spec, program, 0, is_training, "");
-  Term rows = add_term(program.graph, {Opcode::kFeatures, Domain::kNode, spec.feature_count});
+  Term rows = build_input(spec, program.graph);
   if (spec.config.input_projection) {
     rows =
         activate_rows(model, model.apply_linear_map(kInputProjectionName, rows), LayerBuilder::Mask::kInput);
@@ -49,7 +72,8 @@ program::Outputs build_outputs(const ModelSpec& spec, bool is_training, program:
 }  // namespace
 
 bool needs_layer_program(const JobConfig& config) {
-  return !is_captured(config) && (config.pre_norm || get_architecture({config}).make_factory == nullptr);
+  return !is_captured(config) &&
+         (config.pre_norm || config.window > 0 || get_architecture({config}).make_factory == nullptr);
 }
 
 program::Program build_layer_program(const ModelSpec& spec) {

@@ -8,6 +8,7 @@
 #include "common/random.h"
 #include "model/architecture.h"
 #include "model/class_weights.h"
+#include "model/forecast_spec.h"
 #include "model/loss_function.h"
 #include "model/metrics.h"
 #include "model/pair_spec.h"
@@ -52,7 +53,7 @@ uint32_t get_node_output_width(const ModelSpec& spec) {
 
 void validate_model_spec(const ModelSpec& spec) {
   const JobConfig& config = spec.config;
-  if (spec.feature_count == 0 || spec.output_count == 0) {
+  if (count_model_inputs(spec) == 0 || spec.output_count == 0) {
     throw_error(ErrorCode::kInvalidArgument,
                 "feature_count is {} and output_count is {}, expected at least 1 each", spec.feature_count,
                 spec.output_count);
@@ -64,10 +65,12 @@ void validate_model_spec(const ModelSpec& spec) {
   if (spec.program && is_whitened(config)) {
     throw_error(ErrorCode::kInvalidArgument, "optimizer whitened does not support {}; use adam or adamw",
                 is_captured(config) ? "a captured model"
+                : spec.series       ? "forecasting"
                 : config.pre_norm   ? "pre_norm"
                                     : "model " + config.model);
   }
   validate_pair_spec(spec);
+  validate_series_spec(spec);
   validate_architecture(spec);
   validate_loss(spec);
   validate_class_weights(spec);

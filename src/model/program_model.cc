@@ -5,6 +5,7 @@
 
 #include "common/random.h"
 #include "model/exchange_point.h"
+#include "model/forecast_model.h"
 #include "model/metric_sums.h"
 #include "model/node_evaluation.h"
 #include "model/pair_decoder.h"
@@ -200,6 +201,9 @@ class ProgramModel final : public Model {
 
 std::unique_ptr<Model> make_program_model(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange,
                                           ThreadPool& pool) {
+  if (spec.series) {
+    return make_forecast_model(spec, graph, exchange, pool);
+  }
   return std::make_unique<ProgramModel>(spec, graph, exchange, pool);
 }
 

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "common/error.h"
+#include "model/forecast_spec.h"
 #include "model/layer_program.h"
 #include "program/compiler.h"
 #include "program/type_rules.h"
@@ -56,13 +57,14 @@ void derive_settings(ModelSpec& spec) {
 }  // namespace
 
 void attach_program(ModelSpec& spec) {
+  attach_series(spec);
   if (is_captured(spec.config)) {
     spec.program = std::make_shared<program::CompiledProgram>(
         compile_program(program::parse_program(spec.config.program)));
     derive_settings(spec);
   } else if (needs_layer_program(spec.config)) {
     spec.program = std::make_shared<program::CompiledProgram>(compile_program(build_layer_program(spec)));
-    check_invariant(std::ssize(spec.program->cached_point_widths) == spec.config.layers - 1,
+    check_invariant(std::ssize(spec.program->cached_point_widths) == spec.config.layers - 1 || spec.series,
                     "a built-in program has an exchange point between each two layers");
   }
 }
@@ -78,7 +80,7 @@ void validate_program_spec(const ModelSpec& spec) {
     throw_error(ErrorCode::kInvalidArgument, "the captured model reads edge_attr, but edge_features is off");
   }
   for (const Opcode opcode : {Opcode::kSeries, Opcode::kSeriesMask, Opcode::kTimeFeatures}) {
-    if (program.get_input_width(opcode) > 0) {
+    if (program.get_input_width(opcode) > 0 && !spec.series) {
       throw_error(ErrorCode::kInvalidArgument, "the captured model reads a series, but the dataset has none");
     }
   }
@@ -86,7 +88,7 @@ void validate_program_spec(const ModelSpec& spec) {
                        get_node_output_width(spec));
   require_equal_counts("labels per node", program.get_input_width(Opcode::kLabels),
                        spec.task == Task::kMulticlass ? 1 : spec.output_count);
-  if (!program.prediction_columns.empty() && !spec.standardization.targets.empty()) {
+  if (!program.prediction_columns.empty() && !spec.standardization.targets.empty() && !spec.series) {
     throw_error(
         ErrorCode::kInvalidArgument,
         "the captured model has more scores than targets, whose units are unknown; pass --standardize off");

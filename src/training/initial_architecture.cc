@@ -1,6 +1,7 @@
 #include "training/initial_architecture.h"
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 #include <optional>
 
@@ -52,9 +53,10 @@ void require_determined_architecture(const json& settings, const ModelSpec& spec
       return other && get_weight_count(*other) == weight_count &&
              !list_architecture_conflicts(spec, *other).empty();
     };
-    // No stock class has pre_norm, so it is off unless it is given.
-    if (is_architecture_setting(field.name) && field.name != "pre_norm" && !settings.contains(field.name) &&
-        std::ranges::any_of(list_setting_values(field), fits_weights_too)) {
+    // No stock class has pre_norm, so it is off unless it is given. The windows have their defaults.
+    constexpr std::array kDefaultedNames = {"pre_norm", "window", "horizon", "time_features"};
+    if (is_architecture_setting(field.name) && std::ranges::count(kDefaultedNames, field.name) == 0 &&
+        !settings.contains(field.name) && std::ranges::any_of(list_setting_values(field), fits_weights_too)) {
       names.push_back(field.name);
       const bool is_number = std::holds_alternative<int64_t JobConfig::*>(field.member);
       flags.push_back(fmt::format("--{}={}", field.name, is_number ? "N" : "on|off"));
@@ -83,8 +85,8 @@ json merge_architecture(const json& architecture, json settings) {
 ArchitectureMatch match_architecture(const json& architecture, const json& settings,
                                      const DatasetInfo& dataset) {
   json merged = merge_architecture(architecture, settings);
-  // The user's module would not apply the dataset's standardization to its inputs.
-  if (merged.value("model", json()) == kProgramModel) {
+  // The user's module would not apply the dataset's standardization to its inputs. Readings need it.
+  if (merged.value("model", json()) == kProgramModel && !dataset.series) {
     merged.emplace("standardize", "off");
   }
   const ModelSpec spec = make_model_spec(parse_job_config(merged), dataset);

@@ -10,6 +10,7 @@
 #include "model/partial_sums.h"
 #include "model/precision.h"
 #include "model/program_spec.h"
+#include "training/forecast_estimate.h"
 
 namespace halograph {
 
@@ -70,6 +71,9 @@ double JobShape::get_saved_predictor_bytes() const {
 }
 
 double JobShape::get_result_bytes() const {
+  if (spec.series) {
+    return 4 * owned_rows + estimate_forecast_result_bytes(*this);
+  }
   const double prediction_bytes =
       spec.task == Task::kMulticlass ? 4 : (spec.task == Task::kMultilabel ? 1.0 : 4.0) * spec.output_count;
   const double output_bytes =

@@ -12,6 +12,7 @@
 #include "model/optimizer.h"
 #include "model/roc_auc.h"
 #include "model/tile_scheduler.h"
+#include "training/forecast_estimate.h"
 #include "training/setup_log.h"
 
 namespace halograph {
@@ -323,7 +324,8 @@ double estimate_permanent_bytes(const JobShape& job) {
   const ModelSpec& spec = job.spec;
   const double input_bytes =
       4 * job.rows * job.features + get_edge_feature_bytes(job) +
-      (spec.task == Task::kMulticlass || spec.pairs ? 0 : 4 * job.owned_rows * spec.output_count);
+      (spec.task == Task::kMulticlass || spec.pairs || spec.series ? 0
+                                                                   : 4 * job.owned_rows * spec.output_count);
   const double index_bytes =
       kIndexBytesPerNode * job.owned_rows + kIndexBytesPerSlot * (job.received.all + job.sent.all);
   // The sums of each thread's chunks, the buffers of their reduction, and the scores that ROC AUC ranks.
@@ -344,7 +346,8 @@ double estimate_permanent_bytes(const JobShape& job) {
 // before it writes to any other buffer.
 double estimate_program_bytes(const JobShape& job) {
   const program::MemoryCost& cost = job.model.memory_cost;
-  const double output_bytes = 4 * job.owned_rows * job.outputs + 2 * job.get_result_bytes();
+  const double output_bytes = (job.spec.series ? job.get_result_bytes() : 4 * job.owned_rows * job.outputs) +
+                              2 * job.get_result_bytes();
   const double feature_bytes = 4 * job.rows * job.features;
   return cost.fixed_bytes + cost.compute_capped_bytes(job.rows, job.edges) + cost.bytes_per_edge * job.edges +
          std::max(estimate_setup_frame_bytes(job) + feature_bytes +
@@ -357,7 +360,7 @@ double estimate_program_bytes(const JobShape& job) {
 
 double estimate_memory_bytes(const JobShape& job) {
   if (job.spec.program) {
-    return estimate_permanent_bytes(job) + estimate_program_bytes(job);
+    return estimate_permanent_bytes(job) + estimate_program_bytes(job) + estimate_window_memory_bytes(job);
   }
   const auto estimate_step_bytes = [&](PassKind kind) {
     return estimate_training_layer_bytes(job, kind) + estimate_exchange_bytes(job, kind);

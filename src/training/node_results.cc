@@ -16,7 +16,7 @@ constexpr size_t kMaxFieldHeaderBytes = 11;
 
 Bytes encode_predictions(const ModelSpec& spec, std::span<const float> scores) {
   std::vector<float> selected_scores;
-  if (spec.program && !spec.program->prediction_columns.empty()) {
+  if (spec.program && !spec.program->prediction_columns.empty() && !spec.series) {
     for (size_t offset = 0; offset < scores.size(); offset += get_score_width(spec)) {
       for (const uint32_t column : spec.program->prediction_columns) {
         selected_scores.push_back(scores[offset + column]);
@@ -53,7 +53,8 @@ Bytes encode_node_results(const ModelSpec& spec, std::span<const InputNodeId> in
   const Bytes predictions = encode_predictions(spec, outputs.scores);
   const std::array<std::pair<int, ByteView>, 5> fields = {
       {{Results::kInputNodeIdsFieldNumber, view_bytes(input_node_ids)},
-       {Results::kInputPairIdsFieldNumber, view_bytes(input_pair_ids)},
+       {Results::kInputPairIdsFieldNumber,
+        spec.series ? view_bytes(outputs.sensor_columns) : view_bytes(input_pair_ids)},
        {Results::kPredictionsFieldNumber, predictions},
        {Results::kScoresFieldNumber, spec.config.output_scores ? view_bytes(outputs.scores) : ""},
        {Results::kEmbeddingsFieldNumber,

@@ -13,6 +13,7 @@
 #include "model/tile_scheduler.h"
 #include "model/whitening_layout.h"
 #include "training/accuracy_policy.h"
+#include "training/forecast_estimate.h"
 #include "training/job_shape.h"
 #include "training/memory_estimate.h"
 #include "training/pair_estimate.h"
@@ -207,7 +208,7 @@ double count_evaluation_multiply_adds(const JobShape& job) {
 
 double estimate_core_seconds(const JobShape& job) {
   if (job.model.step_cost) {
-    return estimate_program_seconds(job, *job.model.step_cost);
+    return estimate_program_seconds(job, *job.model.step_cost) + estimate_window_seconds_per_step(job);
   }
   const double halo_products =
       job.points * job.hidden * job.hidden * (job.is_stale && job.spec.config.correction ? 2 : 1);
@@ -337,6 +338,7 @@ ModelCosts::ModelCosts(const ModelSpec& model_spec)
                           : evaluation_cost;
     memory_cost =
         program::compute_memory_cost(*compiled, has_steps, std::max<int64_t>(spec.config.threads, 1));
+    repeat_window_passes(*this);
   }
 }
 

@@ -65,6 +65,7 @@ struct ModelCosts {
   std::optional<program::PassCost> step_cost;
   program::PassCost evaluation_cost;
   program::MemoryCost memory_cost;
+  double forecast_count = 0;  // the times in the result of a forecasting job
 };
 
 ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize& partition,

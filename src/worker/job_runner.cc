@@ -198,6 +198,8 @@ void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
     trace_writer_.open_trace(assignment);
   }
   start_rounds(run, mesh, config);
+  shard_loader_.get_series_loader().set_run(&run);
+  const ScopeExit end_reads([&] { shard_loader_.get_series_loader().set_run(nullptr); });
   restore_trainer(run, mesh, config);
   environment_.release_freed_pages();  // Steps would not reuse most of what the set-up has freed.
   checkpoint_writer_.start_generation(make_destination(assignment, config));

@@ -39,6 +39,7 @@ ShardLoader::ShardLoader(const WorkerEnvironment& environment, std::filesystem::
       read_timeout_(read_timeout),
       download_timeout_(download_timeout),
       notify_change_(std::move(notify_change)),
+      series_loader_(environment, read_timeout, download_timeout),
       finish_condition_(environment.runtime.make_condition_variable()) {}
 
 ShardLoader::~ShardLoader() {
@@ -97,25 +98,30 @@ void ShardLoader::run_read(Read& read, int thread_count) {
   notify_change_();
 }
 
-LoadedShards ShardLoader::read_shards(Read& read, int thread_count) const {
+LoadedShards ShardLoader::read_shards(Read& read, int thread_count) {
   const proto::Assignment& assignment = read.assignment;
   ThreadPool pool(thread_count);
   const PartitionMap map = get_partition_map(assignment);
   try {
-    const std::unique_ptr<Dataset> dataset = environment_.open_dataset(
-        assignment.dataset_location(),
-        {.cache_directory = cache_directory_,
-         .expected_checksum = assignment.dataset_checksum(),
-         .read_block_count = &read.block_count,
-         .roots = {assignment.dataset_roots().begin(), assignment.dataset_roots().end()},
-         .is_cancelled = &read.is_cancelled});
+    const DatasetOptions options = {
+        .cache_directory = cache_directory_,
+        .expected_checksum = assignment.dataset_checksum(),
+        .read_block_count = &read.block_count,
+        .roots = {assignment.dataset_roots().begin(), assignment.dataset_roots().end()},
+        .is_cancelled = &read.is_cancelled};
+    const std::unique_ptr<Dataset> dataset =
+        environment_.open_dataset(assignment.dataset_location(), options);
     const DatasetInfo& info = dataset->get_info();
     if (map.shard_partitions.size() + 1 != info.shard_offsets.size()) {
       throw_error(ErrorCode::kConflict, "dataset {} has {} shards, but the job's partition map has {}",
                   assignment.dataset_location(), info.shard_offsets.size() - 1, map.shard_partitions.size());
     }
     if (read.keeps_shards) {
-      return {info, read_partition_blocks(*dataset, map, assignment.partition(), pool)};
+      std::vector<ShardData> blocks = read_partition_blocks(*dataset, map, assignment.partition(), pool);
+      if (info.series) {
+        series_loader_.open_readers(assignment.dataset_location(), options, blocks);
+      }
+      return {info, std::move(blocks)};
     }
     dataset->prefetch_shards(get_partition_shards(map, assignment.partition()), pool);
     return {};

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "common/error.h"
+#include "worker/series_loader.h"
 #include "worker/worker_environment.h"
 
 namespace halograph {
@@ -48,6 +49,9 @@ class ShardLoader {
   void prefetch_shards(const proto::Assignment& upcoming);
   void discard_prefetch();
 
+  // It has opened the series of the loaded blocks.
+  SeriesLoader& get_series_loader() { return series_loader_; }
+
   // Sets prepared_job_id and prepared_generation once a prefetch has finished.
   void fill_heartbeat(proto::Heartbeat& heartbeat) const;
 
@@ -72,7 +76,7 @@ class ShardLoader {
 
   std::shared_ptr<Read> start_read(const proto::Assignment& assignment, int thread_count, bool keeps_shards);
   void run_read(Read& read, int thread_count);
-  LoadedShards read_shards(Read& read, int thread_count) const;
+  LoadedShards read_shards(Read& read, int thread_count);
   void wait_for_read(Read& read, const std::function<void()>& throw_if_aborted);
   // Ignores null.
   void cancel_read(const std::shared_ptr<Read>& read);
@@ -85,6 +89,7 @@ class ShardLoader {
   // download that is slow on all machines still completes. Guarded by the mutex.
   Duration download_timeout_;
   std::function<void()> notify_change_;
+  SeriesLoader series_loader_;
   mutable std::mutex mutex_;
   std::unique_ptr<ConditionVariable> finish_condition_;
   std::shared_ptr<Read> prefetch_;

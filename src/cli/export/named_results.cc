@@ -10,7 +10,9 @@
 #include "cli/interruption.h"
 #include "cli/notice.h"
 #include "common/arithmetic.h"
+#include "common/timestamp.h"
 #include "dataset/npy.h"
+#include "model/forecast_spec.h"
 
 namespace halograph {
 namespace {
@@ -28,6 +30,29 @@ bool is_formula(std::string_view text) {
   return text.substr(0, 1).find_first_of("=+-@\t\r") == 0 && !is_number(text);
 }
 
+// The fields that follow a sensor's ID in each of its lines of the table. Another job has one line per row,
+// without such fields.
+std::vector<std::string> list_line_keys(const ModelSpec& spec) {
+  if (!spec.series) {
+    return {""};
+  }
+  std::vector<std::string> keys;
+  for (const int64_t time_index : list_forecast_times(spec)) {
+    for (int64_t step = 0; step < spec.config.horizon; ++step) {
+      keys.push_back(fmt::format("{},{},", format_time_index(time_index + step, *spec.series), step + 1));
+    }
+  }
+  return keys;
+}
+
+void write_forecast_times(const ModelSpec& spec, const std::filesystem::path& path) {
+  std::vector<Timestamp> times = list_forecast_times(spec);
+  std::ranges::for_each(times, [&](int64_t& time) { time = spec.series->get_timestamp(time); });
+  write_file_atomically(
+      path, format_npy_header({.type = get_npy_type<int64_t>(), .shape = {times.size()}, .time_unit = "us"})
+                .append(view_bytes(times)));
+}
+
 struct PredictionRow {
   std::span<const std::string> ids;
   std::span<const float> values;
@@ -38,15 +63,16 @@ struct PredictionRow {
 // Writes the rows of predictions.npy as text, with their IDs.
 class PredictionFormatter {
  public:
-  PredictionFormatter(const DatasetInfo& dataset, const std::vector<std::string>& label_names,
+  PredictionFormatter(const SavedJob& job, const std::vector<std::string>& label_names,
                       const std::filesystem::path& directory)
-      : dataset_(dataset),
+      : dataset_(job.dataset),
+        line_keys_(list_line_keys(job.spec)),
         label_names_(label_names),
         directory_(directory),
-        has_class_names_(dataset.task == Task::kMulticlass && !label_names.empty()),
-        ids_(dataset, directory),
-        predictions_(directory / kPredictionsFileName) {
-    if (dataset.is_link_prediction && std::filesystem::exists(directory / kScoresFileName)) {
+        has_class_names_(dataset_.task == Task::kMulticlass && !label_names.empty()),
+        ids_(dataset_, directory),
+        predictions_(directory / kPredictionsFileName, NpyContent::kTensor) {
+    if (dataset_.is_link_prediction && std::filesystem::exists(directory / kScoresFileName)) {
       scores_.emplace(directory / kScoresFileName);
     }
     // With model_outputs, the job's outputs need not be the dataset's.
@@ -64,6 +90,7 @@ class PredictionFormatter {
     TextWriter table(directory_ / kPredictionTableFileName);
     table.write_line(format_header_row(label_fields));
     write_rows(table, [&](const PredictionRow& row, std::string& text) {
+      const size_t line_offset = text.size();
       for (const std::string& id : row.ids) {
         if (!dataset_.has_node_ids) {
           text.append(id).push_back(',');
@@ -75,9 +102,18 @@ class PredictionFormatter {
         }
         text.append(format_csv_field(id)).push_back(',');
       }
-      for (const float value : row.values) {
-        text.append(has_class_names_ ? label_fields.at(static_cast<size_t>(value)) : fmt::to_string(value))
-            .push_back(',');
+      const size_t id_bytes = text.size() - line_offset;
+      const size_t value_count = row.values.size() / line_keys_.size();
+      for (size_t line = 0; line < line_keys_.size(); ++line) {
+        if (line > 0) {
+          text.back() = '\n';
+          text.append(text, line_offset, id_bytes);
+        }
+        text.append(line_keys_[line]);
+        for (const float value : row.values.subspan(line * value_count, value_count)) {
+          text.append(has_class_names_ ? label_fields.at(static_cast<size_t>(value)) : fmt::to_string(value))
+              .push_back(',');
+        }
       }
       for (const float score : row.scores) {
         text.append(fmt::to_string(score)).push_back(',');
@@ -115,6 +151,9 @@ class PredictionFormatter {
  private:
   std::string format_header_row(const std::vector<std::string>& label_fields) const {
     std::vector<std::string> names = ids_.list_column_names();
+    if (dataset_.series) {
+      names.insert(names.end(), {"time", "horizon"});
+    }
     if (dataset_.task == Task::kMulticlass || (label_fields.empty() && dataset_.output_count == 1)) {
       names.emplace_back("prediction");
     } else {
@@ -170,6 +209,7 @@ class PredictionFormatter {
   }
 
   const DatasetInfo& dataset_;
+  std::vector<std::string> line_keys_;
   const std::vector<std::string>& label_names_;
   const std::filesystem::path& directory_;
   bool has_class_names_;
@@ -225,10 +265,13 @@ void write_named_results(const SavedJob& job, const std::vector<std::string>& la
   if (!label_names.empty()) {
     write_file_atomically(directory / kLabelNamesFileName, fmt::format("{}\n", fmt::join(label_names, "\n")));
   }
+  if (job.spec.series) {
+    write_forecast_times(job.spec, directory / kForecastTimesFileName);
+  }
   if (!try_write_id_files(job, directory, id_directory)) {
     return;
   }
-  const PredictionFormatter formatter(job.dataset, label_names, directory);
+  const PredictionFormatter formatter(job, label_names, directory);
   const auto label_name = std::ranges::find_if(label_names, is_formula);
   std::string example = label_name == label_names.end() ? "" : *label_name;
   const uint64_t formula_count =

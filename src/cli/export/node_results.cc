@@ -5,6 +5,7 @@
 #include "cli/client/piece_transfer.h"
 #include "cli/export/node_results.h"
 #include "cli/export/row_sorter.h"
+#include "model/forecast_spec.h"
 #include "model/program_spec.h"
 #include "training/node_results.h"
 
@@ -27,6 +28,12 @@ NpyHeader get_predictions_header(const DatasetInfo& dataset) {
   }
   return dataset.output_count == 1 ? NpyHeader{get_npy_type<float>(), {row_count}}
                                    : NpyHeader{get_npy_type<float>(), {row_count, dataset.output_count}};
+}
+
+NpyHeader get_forecasts_header(const ModelSpec& spec) {
+  return {get_npy_type<float>(),
+          {spec.series->sensor_count, list_forecast_times(spec).size(),
+           static_cast<uint64_t>(spec.config.horizon), spec.series->channel_count}};
 }
 
 uint64_t read_varint(PieceDownload& download) {
@@ -92,7 +99,7 @@ void read_results_piece(PieceDownload& download, const std::string& piece_name, 
 void download_node_results(ApiClient& client, const SavedJob& job, const std::filesystem::path& directory) {
   SortersByField sorters;
   sorters.try_emplace(NodeResults::kPredictionsFieldNumber, directory / kPredictionsFileName,
-                      get_predictions_header(job.dataset));
+                      job.spec.series ? get_forecasts_header(job.spec) : get_predictions_header(job.dataset));
   const auto add_matrix = [&](int field_number, const char* file_name, uint64_t row_count,
                               uint64_t column_count) {
     sorters.try_emplace(field_number, directory / file_name,
@@ -112,7 +119,8 @@ void download_node_results(ApiClient& client, const SavedJob& job, const std::fi
                        [](const proto::Piece& piece) { return piece.name().starts_with("results-"); });
   transfer_pieces(pieces, "exporting", [&](const proto::Piece& piece, const ReportBytes& report_bytes) {
     PieceDownload download(client, job.job_id, piece, report_bytes);
-    read_results_piece(download, piece.name(), /*has_pairs=*/job.dataset.pair_count > 0, sorters);
+    read_results_piece(download, piece.name(), /*has_pairs=*/job.dataset.pair_count > 0 || job.dataset.series,
+                       sorters);
   });
   for (auto& [field_number, sorter] : sorters) {
     sorter.finish_file();

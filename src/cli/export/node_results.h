@@ -1,4 +1,4 @@
-// The files of a RUN_DIR that have one row per node or pair, in the order of the input.
+// The files of a RUN_DIR that have one row per node, pair or sensor, in the order of the input.
 #pragma once
 
 #include <array>
@@ -18,17 +18,19 @@ constexpr const char* kEmbeddingsFileName = "embeddings.npy";
 constexpr const char* kPredictionTableFileName = "predictions.csv";
 constexpr const char* kExactPredictionsFileName = "predictions.jsonl";
 constexpr const char* kLabelNamesFileName = "label_names.txt";
-constexpr std::array<std::string_view, 8> kNodeFileNames = {
-    kExactPredictionsFileName, kPredictionsFileName, kScoresFileName,     kEmbeddingsFileName,
-    kPredictionTableFileName,  kNodeIdsFileName,     kLabelNamesFileName, kPairIndexFileName};
+constexpr const char* kForecastTimesFileName = "forecast_times.npy";
+constexpr std::array<std::string_view, 10> kNodeFileNames = {
+    kExactPredictionsFileName, kPredictionsFileName,  kScoresFileName,     kEmbeddingsFileName,
+    kPredictionTableFileName,  kNodeIdsFileName,      kLabelNamesFileName, kPairIndexFileName,
+    kSensorIndexFileName,      kForecastTimesFileName};
 
 // Writes predictions.npy and, where the finished `job` saved them, scores.npy and embeddings.npy.
 void download_node_results(ApiClient& client, const SavedJob& job, const std::filesystem::path& directory);
 
-// Writes the files of write_id_files, label_names.txt if there are names and, from predictions.npy,
-// predictions.csv. Warns instead if the IDs are in a dataset that this host cannot read. If predictions.csv
-// has to alter a name, also writes predictions.jsonl and warns. `id_directory`, unless it is empty, has a
-// result of write_id_files that replaces the dataset.
+// Writes the files of write_id_files, label_names.txt if there are names, forecast_times.npy for a series
+// and, from predictions.npy, predictions.csv. Warns instead if the IDs are in a dataset that this host cannot
+// read. If predictions.csv has to alter a name, also writes predictions.jsonl and warns. `id_directory`,
+// unless it is empty, has a result of write_id_files that replaces the dataset.
 void write_named_results(const SavedJob& job, const std::vector<std::string>& label_names,
                          const std::filesystem::path& directory,
                          const std::filesystem::path& id_directory = {});

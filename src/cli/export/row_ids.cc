@@ -35,6 +35,9 @@ std::vector<std::string> list_id_file_names(const DatasetInfo& dataset) {
   if (dataset.pair_count > 0) {
     names.emplace_back(kPairIndexFileName);
   }
+  if (dataset.series) {
+    names.emplace_back(kSensorIndexFileName);
+  }
   return names;
 }
 
@@ -49,11 +52,17 @@ void write_id_files(const Dataset& dataset, const std::filesystem::path& directo
         format_npy_header({get_npy_type<int32_t>(), {2, info.pair_count}, /*is_fortran_order=*/true}),
         directory / kPairIndexFileName);
   }
+  if (info.series) {
+    copy_auxiliary_file(dataset, kSensorNodesFileName,
+                        format_npy_header({get_npy_type<int32_t>(), {info.series->sensor_count}}),
+                        directory / kSensorIndexFileName);
+  }
 }
 
 RowIdReader::RowIdReader(const DatasetInfo& dataset, const std::filesystem::path& directory) {
-  if (dataset.pair_count > 0) {
-    pairs_.emplace(directory / kPairIndexFileName);
+  if (dataset.pair_count > 0 || dataset.series) {
+    row_nodes_.emplace(directory / (dataset.series ? kSensorIndexFileName : kPairIndexFileName));
+    nodes_per_row_ = dataset.series ? 1 : 2;
     lines_per_offset_ = 1;
   }
   if (!dataset.has_node_ids) {
@@ -70,7 +79,8 @@ RowIdReader::RowIdReader(const DatasetInfo& dataset, const std::filesystem::path
 }
 
 std::vector<std::string> RowIdReader::list_column_names() const {
-  return pairs_ ? std::vector<std::string>{"source", "destination"} : std::vector<std::string>{"node_id"};
+  return nodes_per_row_ == 2 ? std::vector<std::string>{"source", "destination"}
+                             : std::vector<std::string>{"node_id"};
 }
 
 std::string_view RowIdReader::read_line(uint64_t& offset) const {
@@ -84,16 +94,16 @@ std::string_view RowIdReader::read_line(uint64_t& offset) const {
 }
 
 std::vector<std::string> RowIdReader::read_ids(uint64_t first_row, uint64_t row_count) const {
-  std::vector<int64_t> nodes(pairs_ ? 2 * row_count : row_count);
-  if (pairs_) {
-    pairs_->read_elements(2 * first_row, std::span(nodes));
+  std::vector<int64_t> nodes(nodes_per_row_ * row_count);
+  if (row_nodes_) {
+    row_nodes_->read_elements(nodes_per_row_ * first_row, std::span(nodes));
   } else {
     std::iota(nodes.begin(), nodes.end(), first_row);
   }
   std::vector<std::string> ids(nodes.size());
   if (!lines_.is_open()) {
     std::ranges::transform(nodes, ids.begin(), [](int64_t node) { return std::to_string(node); });
-  } else if (pairs_) {
+  } else if (row_nodes_) {
     // Separate loops let the cache misses overlap.
     std::vector<uint64_t> offsets(nodes.size());
     for (size_t index = 0; index < nodes.size(); ++index) {

@@ -1,4 +1,4 @@
-// The IDs of the node or pair to which each row of the results belongs.
+// The IDs of the node, pair or sensor to which each row of the results belongs.
 #pragma once
 
 #include <boost/iostreams/device/mapped_file.hpp>
@@ -13,8 +13,9 @@
 namespace halograph {
 
 constexpr const char* kPairIndexFileName = "pair_index.npy";
+constexpr const char* kSensorIndexFileName = "sensor_index.npy";
 
-// Those of node_ids.txt and pair_index.npy that the results of `dataset` have.
+// Those of node_ids.txt, pair_index.npy and sensor_index.npy that the results of `dataset` have.
 std::vector<std::string> list_id_file_names(const DatasetInfo& dataset);
 
 // Writes and syncs these files.
@@ -35,10 +36,12 @@ class RowIdReader {
   // Advances `offset` to the next line.
   std::string_view read_line(uint64_t& offset) const;
 
-  std::optional<NpyReader> pairs_;
+  // The nodes of each pair or sensor.
+  std::optional<NpyReader> row_nodes_;
+  uint64_t nodes_per_row_ = 1;
   // Not open if a node's ID is its row.
   boost::iostreams::mapped_file_source lines_;
-  // Only pairs need random access, so for nodes most offsets are left out.
+  // Only pairs and sensors need random access, so for nodes most offsets are left out.
   uint64_t lines_per_offset_ = 4096;
   LargeVector<uint64_t> line_offsets_;
 };

@@ -30,6 +30,28 @@ NodeTargets make_targets(const DatasetInfo& info, uint32_t node_count, const IsT
   return targets;
 }
 
+// The training nodes of a sample are its sensors. Which readings they have affects no time.
+class SampleSeries final : public SeriesReader {
+ public:
+  SampleSeries(const ShardData& data, uint32_t channel_count) : channel_count_(channel_count) {
+    for (size_t row = 0; row < data.input_node_ids.size(); ++row) {
+      if (data.targets.splits[row] == Split::kTrain) {
+        sensors_.push_back({data.input_node_ids[row]});
+      }
+    }
+  }
+
+  std::span<const Sensor> get_sensors() const override { return sensors_; }
+
+  void read_readings(TimeRange range, LargeVector<float>& readings) override {
+    readings.assign(sensors_.size() * range.get_step_count() * channel_count_, 1);
+  }
+
+ private:
+  uint32_t channel_count_;
+  std::vector<Sensor> sensors_;
+};
+
 std::vector<ShardId> choose_shards(const DatasetInfo& info, std::span<const ShardId> shards,
                                    uint32_t node_count) {
   size_t begin = shards.size() / 2;
@@ -57,6 +79,7 @@ SamplePartition read_sample_partition(const Dataset& dataset, const PartitionMap
   ThreadPool pool(1);
   SamplePartition sample{
       dataset.read_shards(choose_shards(info, get_partition_shards(map, partition), node_count), pool)};
+  sample.channel_count = info.series ? info.series->channel_count : 0;
   ShardData& data = sample.data;
   node_count = std::min(node_count, sample.get_node_count());
   data.edge_offsets.resize(node_count + 1);
@@ -144,6 +167,9 @@ ShardData make_partition_copy(const SamplePartition& sample, PartitionId partiti
   data.shards = {partition};
   data.input_node_ids.resize(node_count);
   std::iota(data.input_node_ids.begin(), data.input_node_ids.end(), partition * node_count);
+  if (sample.channel_count > 0) {
+    data.series = std::make_shared<SampleSeries>(data, sample.channel_count);
+  }
   const uint32_t owner_count = std::max(partition_count - 1, 1U);
   for (GlobalNodeId& source : data.edge_sources) {
     if (source < node_count) {

@@ -9,6 +9,7 @@ namespace halograph {
 struct SamplePartition {
   ShardData data;
   uint32_t halo_row_count = 0;
+  uint32_t channel_count = 0;  // of the series, if the dataset has one
   uint64_t cut_edge_count = 0;
 
   uint32_t get_node_count() const { return data.edge_offsets.size() - 1; }

@@ -22,7 +22,8 @@ bool is_layout_name(const std::string& name) {
 
 bool is_target_file_name(const std::string& name) {
   static const std::regex kTargetName(
-      R"(((edge_)?labels|edge_label_(index|features)|sample_weights)\.npy|label_names\.txt)");
+      R"(((edge_)?labels|edge_label_(index|features)|sample_weights)\.npy|label_names\.txt|)"
+      R"((series(_node_index)?|timestamps)\.npy|(series_node_ids|channel_names)\.txt)");
   return matches_file_name(name, kTargetName) || is_split_file_name(name);
 }
 

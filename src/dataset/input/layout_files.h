@@ -9,6 +9,11 @@ namespace halograph {
 
 constexpr const char* kPairIndexInputName = "edge_label_index.npy";
 constexpr const char* kPairLabelsInputName = "edge_labels.npy";
+constexpr const char* kSeriesInputName = "series.npy";
+constexpr const char* kTimestampsInputName = "timestamps.npy";
+constexpr const char* kSeriesNodeIndexInputName = "series_node_index.npy";
+constexpr const char* kSeriesNodeIdsInputName = "series_node_ids.txt";
+constexpr const char* kChannelNamesInputName = "channel_names.txt";
 
 // Whether `name` is that of a file of the NumPy layout.
 bool is_layout_name(const std::string& name);

@@ -115,10 +115,10 @@ void validate_derivation(const PrepareOptions& options) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} is a dataset, so --categorical-columns needs --features or --add-features", input);
   }
-  if (!changes_targets(options) && !changes_features && !changes_pairs) {
+  if (!changes_targets(options) && !changes_features && !changes_pairs && options.series == SeriesOptions()) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} is already a dataset; to derive another from it, pass --labels, --splits, --train-ids, "
-                "--redraw-split, --pairs, --features or --add-features",
+                "--redraw-split, --pairs, --features, --add-features, --series or --append-series",
                 input);
   }
   if ((((options.task && !changes_pairs) || !tables.label_columns.empty()) && tables.labels_file.empty()) ||

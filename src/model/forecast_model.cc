@@ -1,0 +1,278 @@
+#include "model/forecast_model.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "common/error.h"
+#include "common/random.h"
+#include "model/forecast_metrics.h"
+#include "model/forecast_spec.h"
+#include "model/loss_function.h"
+#include "model/window_loader.h"
+
+namespace halograph {
+namespace {
+
+using program::kNoValue;
+
+// What an evaluation takes from one window.
+struct WindowUse {
+  Split split = Split::kNone;
+  std::optional<size_t> forecast_index;
+};
+
+// A job with forecast_times has the metrics of those windows.
+std::map<int64_t, WindowUse> plan_evaluation(const ModelSpec& spec, std::span<const int64_t> forecast_times,
+                                             bool is_final) {
+  std::map<int64_t, WindowUse> windows;
+  for (size_t index = 0; index < forecast_times.size(); ++index) {
+    windows[forecast_times[index]].forecast_index = index;
+  }
+  for (const auto& [split, prefix] : kSplitPrefixes) {
+    if (spec.config.forecast_times.empty()) {
+      for (const int64_t time_index : select_evaluation_windows(spec, split, is_final)) {
+        windows[time_index].split = split;
+      }
+      continue;
+    }
+    const TimeRange range = get_split_windows(spec, split);
+    for (auto& [time_index, use] : windows) {
+      use.split = time_index >= range.begin && time_index < range.end ? split : use.split;
+    }
+  }
+  return windows;
+}
+
+JobConfig select_default_loss(JobConfig config) {
+  config.loss = config.loss == "auto" ? "mae" : config.loss;
+  return config;
+}
+
+class ForecastModel final : public Model {
+ public:
+  ForecastModel(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool)
+      : spec_(spec),
+        program_(*spec.program),
+        loss_function_(select_default_loss(spec.config)),
+        sensor_rows_(graph),
+        runner_(spec_, graph, exchange, pool),
+        scheduler_(runner_.get_scheduler()),
+        loader_(spec_, std::move(graph.series), sensor_rows_, runner_) {}
+
+  int get_first_cached_point() const override { return 0; }
+
+  const RowMasks& get_loss_masks() const override { return runner_.get_loss_masks(); }
+
+  // The passes add up the losses of the observed targets, whose number is known only after the last one.
+  double compute_gradient(std::span<const float> weights, Step step, const Boundary& boundary,
+                          std::span<float> gradient, std::span<float> /*statistics*/) override {
+    check_invariant(boundary.stale == nullptr, "a forecasting job has no cached rows");
+    const std::vector<int64_t> batch = select_training_windows(spec_, step);
+    next_step_ = step + 1;
+    announce_windows(batch);
+    runner_.load_weights(weights);
+    std::ranges::fill(gradient, 0);
+    LossSum total;
+    for (size_t index = 0; index < batch.size(); ++index) {
+      total.add_sum(run_training_pass(batch[index], hash_keys(spec_.config.seed, step, index), boundary));
+      runner_.visit_gradients([&](size_t offset, std::span<const float> values, bool /*is_update*/) {
+        std::ranges::transform(values, gradient.subspan(offset), &gradient[offset], std::plus());
+      });
+    }
+    boundary.fresh.sum_over_partitions({&total.target_count, 1});
+    const double target_count = std::max(total.target_count, 1.0);
+    runner_.visit_gradients([&](size_t offset, std::span<const float> values, bool is_update) {
+      // A buffer, such as a running mean, gets the mean of the windows' updates.
+      const double divisor = is_update ? static_cast<double>(batch.size()) : target_count;
+      for (float& value : gradient.subspan(offset, values.size())) {
+        value = static_cast<float>(value / divisor);
+      }
+    });
+    return total.loss / target_count;
+  }
+
+  std::vector<double> evaluate_nodes(std::span<const float> weights, FreshBoundary& boundary,
+                                     NodeOutputs* outputs, RankedScores* /*ranked_scores*/) override {
+    const bool is_final = outputs != nullptr;
+    const std::vector<int64_t> forecast_times =
+        is_final ? list_forecast_times(spec_) : std::vector<int64_t>();
+    const std::map<int64_t, WindowUse> windows = plan_evaluation(spec_, forecast_times, is_final);
+    std::vector<int64_t> time_indices;
+    std::ranges::transform(windows, std::back_inserter(time_indices),
+                           [](const auto& entry) { return entry.first; });
+    announce_windows(std::move(time_indices));
+    if (is_final) {
+      outputs->scores.resize(get_sensor_range().end * forecast_times.size() * spec_.output_count);
+      outputs->sensor_columns.resize(get_sensor_range().end);
+      std::ranges::transform(loader_.get_sensors(), outputs->sensor_columns.begin(), &Sensor::input_column);
+    }
+    runner_.load_weights(weights);
+    std::vector sums(kSplitPrefixes.size(), ForecastSums(spec_.output_count));
+    for (const auto& [time_index, use] : windows) {
+      loader_.load_window(time_index);
+      runner_.run_pass(program_.evaluation_schedule, 0, {boundary});
+      if (use.split != Split::kNone) {
+        add_window_errors(sums[static_cast<size_t>(use.split) - 1]);
+      }
+      if (use.forecast_index) {
+        copy_forecasts(*use.forecast_index, forecast_times.size(), outputs->scores);
+      }
+    }
+    return flatten_forecast_sums(sums, is_final);
+  }
+
+ private:
+  struct LossSum {
+    void add_sum(const LossSum& other) {
+      loss += other.loss;
+      target_count += other.target_count;
+    }
+
+    double loss = 0;
+    double target_count = 0;
+  };
+
+  RowRange get_sensor_range() const { return {0, static_cast<uint32_t>(sensor_rows_.rows.size())}; }
+
+  // The batch of the next step follows them.
+  void announce_windows(std::vector<int64_t> time_indices) {
+    if (next_step_ < spec_.config.steps) {
+      std::ranges::copy(select_training_windows(spec_, next_step_), std::back_inserter(time_indices));
+    }
+    loader_.announce_windows(time_indices);
+  }
+
+  // Adds the results of add_row(index, sum) for all `indices` in a fixed order.
+  template <typename Sum, typename AddRow>
+  void sum_rows(RowRange indices, const Sum& zero, Sum& total, void (Sum::*add_sum)(const Sum&),
+                const AddRow& add_row) {
+    struct alignas(64) ChunkSum {
+      Sum sum;
+    };
+    std::vector<ChunkSum> chunk_sums(scheduler_.get_chunk_count(), {zero});
+    scheduler_.run_tiles(indices, [&](const Tile& tile) {
+      for (uint32_t index = tile.get_rows().begin; index < tile.get_rows().end; ++index) {
+        add_row(index, chunk_sums[tile.get_chunk_index()].sum);
+      }
+    });
+    for (const ChunkSum& chunk : chunk_sums) {
+      (total.*add_sum)(chunk.sum);
+    }
+  }
+
+  LossSum run_training_pass(int64_t time_index, uint64_t dropout_seed, const Boundary& boundary) {
+    loader_.load_window(time_index);
+    LossSum total;
+    runner_.run_pass(program_.training_schedule, dropout_seed, boundary, [&](const MatrixView& scores) {
+      sum_rows({0, static_cast<uint32_t>(sensor_rows_.sensors.size())}, {}, total, &LossSum::add_sum,
+               [&](LocalRowId row, LossSum& sum) { apply_task_loss(row, scores, sum); });
+    });
+    if (program_.training.losses != kNoValue) {
+      const MatrixView losses = runner_.get_output(program_.training_schedule, program_.training.losses);
+      sum_rows(get_sensor_range(), {}, total, &LossSum::add_sum,
+               [&](uint32_t sensor, LossSum& sum) { sum.add_sum(read_captured_loss(sensor, losses)); });
+    }
+    return total;
+  }
+
+  // Replaces the row of `scores` with its gradient.
+  void apply_task_loss(LocalRowId row, const MatrixView& scores, LossSum& sum) const {
+    float* values = scores.get_row(row);
+    const uint32_t sensor = sensor_rows_.sensors[row];
+    const std::span<const float> targets =
+        sensor == kNoSensor ? std::span<const float>() : loader_.get_targets(sensor);
+    for (size_t column = 0; column < targets.size(); ++column) {
+      const bool is_observed = !std::isnan(targets[column]);
+      const LossValue value =
+          is_observed ? compute_loss(values[column], targets[column], column) : LossValue();
+      values[column] = value.derivative;
+      sum.add_sum({value.loss, is_observed ? 1.0 : 0.0});
+    }
+    std::fill(values + targets.size(), values + scores.column_count, 0);
+  }
+
+  LossValue compute_loss(float score, float target, size_t column) const {
+    return loss_function_.compute_regression_loss(score - loader_.standardize_reading(target, column));
+  }
+
+  // A captured loss is a node's mean over its observed targets.
+  LossSum read_captured_loss(uint32_t sensor, const MatrixView& losses) const {
+    const double target_count = loader_.count_observed_targets(sensor);
+    return {target_count > 0 ? target_count * *losses.get_row(sensor_rows_.rows[sensor]) : 0, target_count};
+  }
+
+  float find_last_reading(uint32_t sensor, size_t channel) const {
+    const std::span<const float> inputs = loader_.get_inputs(sensor);
+    const size_t channel_count = spec_.series->channel_count;
+    for (size_t end = inputs.size(); end > 0; end -= channel_count) {
+      if (const float reading = inputs[end - channel_count + channel]; !std::isnan(reading)) {
+        return reading;
+      }
+    }
+    return loader_.restore_reading(0, channel);
+  }
+
+  void add_sensor_errors(uint32_t sensor, const float* scores, ForecastSums& sums) const {
+    const std::span<const float> targets = loader_.get_targets(sensor);
+    const size_t channel_count = spec_.series->channel_count;
+    for (size_t channel = 0; channel < channel_count; ++channel) {
+      const double last_reading = find_last_reading(sensor, channel);
+      for (size_t column = channel; column < targets.size(); column += channel_count) {
+        if (const double target = targets[column]; !std::isnan(target)) {
+          sums.model[column].add_error(loader_.restore_reading(scores[column], column) - target, target);
+          sums.last_value[column].add_error(last_reading - target, target);
+          ++sums.target_count;
+          if (program_.evaluation.losses == kNoValue) {
+            sums.loss += compute_loss(scores[column], targets[column], column).loss;
+          }
+        }
+      }
+    }
+  }
+
+  void add_window_errors(ForecastSums& total) {
+    const program::Schedule& schedule = program_.evaluation_schedule;
+    const MatrixView scores = runner_.get_output(schedule, program_.evaluation.scores);
+    const bool has_captured_loss = program_.evaluation.losses != kNoValue;
+    const MatrixView losses =
+        has_captured_loss ? runner_.get_output(schedule, program_.evaluation.losses) : scores;
+    sum_rows(get_sensor_range(), ForecastSums(spec_.output_count), total, &ForecastSums::add_sums,
+             [&](uint32_t sensor, ForecastSums& sums) {
+               add_sensor_errors(sensor, scores.get_row(sensor_rows_.rows[sensor]), sums);
+               sums.loss += has_captured_loss ? read_captured_loss(sensor, losses).loss : 0;
+             });
+  }
+
+  void copy_forecasts(size_t forecast_index, size_t forecast_count, std::span<float> forecasts) {
+    const MatrixView scores = runner_.get_output(program_.evaluation_schedule, program_.evaluation.scores);
+    scheduler_.run_tiles(get_sensor_range(), [&](const Tile& tile) {
+      for (size_t sensor = tile.get_rows().begin; sensor < tile.get_rows().end; ++sensor) {
+        const float* values = scores.get_row(sensor_rows_.rows[sensor]);
+        const std::span output =
+            forecasts.subspan((sensor * forecast_count + forecast_index) * spec_.output_count);
+        for (size_t column = 0; column < spec_.output_count; ++column) {
+          output[column] = loader_.restore_reading(values[column], column);
+        }
+      }
+    });
+  }
+
+  ModelSpec spec_;
+  const program::CompiledProgram& program_;
+  LossFunction loss_function_;
+  SensorRows sensor_rows_;
+  ProgramRunner runner_;
+  TileScheduler& scheduler_;
+  WindowLoader loader_;
+  Step next_step_ = 0;  // a hint for the reader only
+};
+
+}  // namespace
+
+std::unique_ptr<Model> make_forecast_model(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange,
+                                           ThreadPool& pool) {
+  return std::make_unique<ForecastModel>(spec, graph, exchange, pool);
+}
+
+}  // namespace halograph
