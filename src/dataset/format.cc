@@ -35,7 +35,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInfo, node_count, edge_count, feature_
 
 namespace {
 
-constexpr int kLatestFormatVersion = 3;
+constexpr int kLatestFormatVersion = 4;
 constexpr const char* kFeatureNameHashesKey = "feature_name_hashes";
 constexpr const char* kEdgeFeatureNameHashesKey = "edge_feature_name_hashes";
 constexpr const char* kEdgeFeatureCountKey = "edge_feature_count";
@@ -47,6 +47,8 @@ constexpr const char* kPairFeatureCountKey = "pair_feature_count";
 constexpr const char* kLinkPredictionKey = "is_link_prediction";
 constexpr const char* kTrainingNegativesKey = "has_training_negatives";
 constexpr const char* kNegativeEdgeWeightsKey = "has_negative_edge_weights";
+constexpr const char* kSeriesKey = "series";
+constexpr const char* kSeriesStorageKey = "series_storage";
 constexpr const char* kSampleWeightsKey = "has_sample_weights";
 // An object with the keys below. It is part of kFeatureNameHashesKey, which `checksum` does not cover.
 constexpr const char* kPreparationKey = "preparation";
@@ -174,12 +176,18 @@ bool has_valid_counts(const DatasetManifest& manifest) {
       return false;
     }
   }
+  if (const std::optional<SeriesInfo>& series = info.series;
+      series && (!is_valid_storage(manifest.series_storage, *series) ||
+                 series->sensor_count > info.node_count || series->channel_count != info.output_count ||
+                 info.task != Task::kRegression || info.pair_count > 0 || info.has_sample_weights)) {
+    return false;
+  }
   return manifest.feature_files.size() <= kMaxFeatureFileCount && info.pair_count <= kMaxEdgeCount &&
          (info.pair_feature_count == 0 || info.pair_feature_count == info.edge_feature_count) &&
          info.edge_feature_count <= kMaxEdgeFeatureCount && info.node_count >= 1 &&
-         info.node_count <= kMaxNodeCount && info.edge_count <= kMaxEdgeCount && info.feature_count >= 1 &&
-         info.feature_count <= kMaxFeatureCount && info.output_count >= 1 &&
-         info.output_count <= kMaxOutputCount &&
+         info.node_count <= kMaxNodeCount && info.edge_count <= kMaxEdgeCount &&
+         (info.feature_count >= 1 || info.series) && info.feature_count <= kMaxFeatureCount &&
+         info.output_count >= 1 && info.output_count <= kMaxOutputCount &&
          (info.label_names.empty() || info.label_names.size() == info.output_count);
 }
 
@@ -206,6 +214,9 @@ DatasetManifest convert_manifest(const nlohmann::json& object, const std::string
   manifest.info.task = parse_task(object.at("task").get<std::string>());
   read_optional_dataset_keys(object, manifest.info);
   manifest.feature_files = object.value(kFeatureFilesKey, std::vector<FeatureFile>());
+  if (manifest.info.series) {
+    object.at(kSeriesStorageKey).get_to(manifest.series_storage);
+  }
   if (!has_valid_counts(manifest)) {
     throw_invalid_manifest(location, "a count is out of range");
   }
@@ -221,12 +232,16 @@ std::string format_feature_hashes_name(size_t index) { return fmt::format("featu
 std::vector<std::string> list_dataset_file_names() {
   std::vector<std::string> names = {kManifestFileName,   kEdgesFileName,      kNodesFileName,
                                     kShardTableFileName, kShardGraphFileName, kStoredMapsFileName,
-                                    kNodeIdsFileName,    kPairNodesFileName,  kNodeSidesFileName};
-  for (const RowFileNames& file : {kPairFile, kPairFeatureFile, kSampleWeightFile}) {
+                                    kNodeIdsFileName,    kPairNodesFileName,  kSensorNodesFileName,
+                                    kChunkKeysFileName,  kNodeSidesFileName};
+  for (const RowFileNames& file : {kPairFile, kPairFeatureFile, kSampleWeightFile, kSensorFile}) {
     names.insert(names.end(), {file.rows, file.blocks});
   }
   for (size_t index = 0; index < kMaxFeatureFileCount; ++index) {
     names.insert(names.end(), {format_feature_file_name(index), format_feature_hashes_name(index)});
+  }
+  for (size_t index = 0; index < kMaxSeriesFileCount; ++index) {
+    names.push_back(format_series_file_name(index));
   }
   return names;
 }
@@ -235,7 +250,8 @@ std::vector<RowFileNames> list_row_files(const DatasetInfo& info) {
   std::vector<RowFileNames> files;
   for (const auto& [file, is_present] :
        {std::pair(kPairFile, info.pair_count > 0), std::pair(kPairFeatureFile, info.pair_feature_count > 0),
-        std::pair(kSampleWeightFile, info.has_sample_weights)}) {
+        std::pair(kSampleWeightFile, info.has_sample_weights),
+        std::pair(kSensorFile, info.series.has_value())}) {
     if (is_present) {
       files.push_back(file);
     }
@@ -247,6 +263,9 @@ FeatureFile describe_node_file(const DatasetManifest& manifest) {
   const DatasetInfo& info = manifest.info;
   FeatureFile node_file{static_cast<uint32_t>(2 + (info.pair_count > 0 ? 1 : get_target_word_count(info))),
                         info.feature_count};
+  if (info.series) {
+    node_file.skipped_word_count = 1 + manifest.series_storage.unused_node_word_count;
+  }
   for (const FeatureFile& file : manifest.feature_files) {
     node_file.feature_count -= file.feature_count;
   }
@@ -263,6 +282,10 @@ Bytes format_dataset_manifest(const DatasetManifest& manifest) {
   }
   if (!list_row_files(manifest.info).empty()) {
     object["format_version"] = 3;
+  }
+  if (manifest.info.series) {
+    object["format_version"] = 4;
+    object[kSeriesStorageKey] = manifest.series_storage;
   }
   object["task"] = get_task_name(manifest.info.task);
   object["auxiliary_files"] = manifest.auxiliary_files;
@@ -300,6 +323,9 @@ void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object
     object[kLinkPredictionKey] = info.is_link_prediction;
     object[kTrainingNegativesKey] = info.has_training_negatives;
   }
+  if (info.series) {
+    object[kSeriesKey] = format_series_info(*info.series);
+  }
   if (info.has_negative_edge_weights) {
     object[kNegativeEdgeWeightsKey] = true;
   }
@@ -325,6 +351,9 @@ void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info)
     object.at(kPairFeatureCountKey).get_to(info.pair_feature_count);
     object.at(kLinkPredictionKey).get_to(info.is_link_prediction);
     object.at(kTrainingNegativesKey).get_to(info.has_training_negatives);
+  }
+  if (object.contains(kSeriesKey)) {
+    info.series = parse_series_info(object.at(kSeriesKey));
   }
   info.has_negative_edge_weights = object.value(kNegativeEdgeWeightsKey, false);
   info.has_sample_weights = object.value(kSampleWeightsKey, false);

@@ -23,7 +23,7 @@ void replace_outputs(const JobConfig& config, DatasetInfo& dataset) {
       output_count >= 1 && output_count <= kMaxOutputCount;
   const Task task = is_valid ? parse_task(setting.substr(0, separator)) : dataset.task;
   const bool keeps_labels = has_classes_of_model(dataset, task, output_count);
-  if (!is_valid || (config.steps > 0 && !keeps_labels)) {
+  if (!is_valid || dataset.series || (config.steps > 0 && !keeps_labels)) {
     throw_error(ErrorCode::kInvalidArgument,
                 "model_outputs is {:?} with steps={}, expected a form such as multiclass:7 with steps=0",
                 setting, config.steps);

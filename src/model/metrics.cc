@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/error.h"
+#include "model/forecast_metrics.h"
 #include "model/metric_sums.h"
 #include "model/pair_spec.h"
 
@@ -169,6 +170,9 @@ void add_constant_metric(const ModelSpec& spec, const Layout& layout, std::span<
 }  // namespace
 
 Metrics compute_metrics(const ModelSpec& spec, std::span<const double> sums) {
+  if (spec.series) {
+    return compute_forecast_metrics(spec, sums);
+  }
   const Layout layout(spec);
   check_invariant(sums.size() == layout.get_sum_count(), "sums is a result of evaluate_nodes");
   Metrics metrics;
@@ -193,7 +197,7 @@ SelectionMetric get_selection_metric(const ModelSpec& spec) {
     name = "roc_auc";
   } else if (name == "auto") {
     const char* classification_name = spec.task == Task::kMulticlass ? "accuracy" : "f1";
-    name = is_regression ? "rmse" : classification_name;
+    name = spec.series ? "mae" : is_regression ? "rmse" : classification_name;
   }
   if (is_regression != (name == "mae" || name == "rmse")) {
     throw_error(ErrorCode::kInvalidArgument, "metric is {}, but the task is {}; expected {}", name,

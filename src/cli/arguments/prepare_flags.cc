@@ -4,6 +4,7 @@
 #include <array>
 
 #include "cli/arguments/import_flags.h"
+#include "cli/arguments/series_flags.h"
 #include "cli/export/weights_description.h"
 #include "cli/interruption.h"
 #include "cli/notice.h"
@@ -94,6 +95,7 @@ void add_prepare_flags(CLI::App& command, PrepareOptions& options) {
       ->type_name("PATH")
       ->group(group);
   add_import_flags(command, options.import_options);
+  add_series_flags(command, options.series);
 }
 
 DatasetInfo run_prepare(PrepareOptions options) {

@@ -7,6 +7,7 @@
 #include "cli/export/job_report.h"
 #include "cli/export/model_input.h"
 #include "cli/export/node_results.h"
+#include "cli/export/series_match.h"
 #include "cli/export/staged_results.h"
 #include "cli/export/weights_description.h"
 #include "cli/interruption.h"
@@ -16,6 +17,7 @@
 #include "dataset/job_view.h"
 #include "dataset/preparation_migration.h"
 #include "model/architecture.h"
+#include "model/forecast_spec.h"
 #include "model/pair_spec.h"
 #include "training/initial_architecture.h"
 #include "training/trainer.h"
@@ -29,6 +31,7 @@ struct PredictFlags {
   std::filesystem::path output_directory;
   int worker_count = 1;
   ResultSelection selection;
+  std::string times;
   bool allows_mismatch = false;
   bool overwrites = false;
   ClientOptions client;
@@ -50,6 +53,9 @@ PrepareOptions adapt_targets(PrepareOptions options, const DatasetInfo& training
   options.task = options.task.value_or(training.task);
   options.output_count = training.output_count;
   options.draws_split = training.split_seed.has_value();
+  if (training.series && !options.series.missing_reading) {
+    options.series.missing_reading = training.series->missing_reading;
+  }
   ImportOptions& import_options = options.import_options;
   import_options.is_link_prediction = training.is_link_prediction;
   if (training.pair_count > 0) {
@@ -206,7 +212,7 @@ std::unique_ptr<JobEnvironment> make_environment(const PredictFlags& flags, Prep
 // that this command has prepared the targets, and so has found no training link among the edges.
 nlohmann::json select_metrics(const SavedJob& job, const DatasetInfo& training, const DatasetInfo& graph,
                               bool is_prepared_for_model) {
-  const bool has_split = graph.validation_count + graph.test_count > 0;
+  const bool has_split = graph.validation_count + graph.test_count > 0 || graph.series;
   nlohmann::json metrics = nlohmann::json::object();
   if ((!graph.label_names.empty() && graph.label_names.size() != training.label_names.size()) ||
       find_renamed_output(training, graph) || has_ambiguous_class_numbers(training, graph)) {
@@ -259,6 +265,7 @@ void run_predict_command(const PredictFlags& flags) {
   const std::string& location = environment->get_dataset_location();
   const DatasetInfo graph = open_dataset(location)->get_info();
   check_pairs_match_training(training, graph);
+  check_series_matches_training(config, training, graph, flags.allows_mismatch);
   if (!flags.allows_mismatch) {
     check_edge_feature_names(make_model_spec(config, training), training, graph);
     check_graph_matches_training(training, graph, flags.input.is_prepared());
@@ -269,7 +276,10 @@ void run_predict_command(const PredictFlags& flags) {
       check_link_labels_are_known(training, graph, options);
     }
   }
-  const ModelSpec spec = make_model_spec(adapt_config_to_graph(config, training, graph), graph);
+  JobConfig graph_config = adapt_config_to_graph(config, training, graph);
+  graph_config.forecast_times = flags.times.empty() && graph.series ? "last" : flags.times;
+  const ModelSpec spec = make_model_spec(graph_config, graph);
+  validate_series_spec(spec);
   check_pair_features_match_training(spec, training, graph);
   ResultSelection selection = flags.selection;
   // Links are ranked by their scores.
@@ -298,8 +308,10 @@ void run_predict_command(const PredictFlags& flags) {
       select_metrics(job, training, graph, !flags.input.is_prepared() || flags.input.replaces_pairs()));
   staging.publish_files(summary);
   fmt::print("Wrote the predictions of {} {} to {}: {}\n", count_predictions(graph),
-             graph.pair_count > 0 ? "pairs" : "nodes", flags.output_directory.native(),
-             describe_metrics(summary));
+             graph.series           ? "sensors"
+             : graph.pair_count > 0 ? "pairs"
+                                    : "nodes",
+             flags.output_directory.native(), describe_metrics(summary));
 }
 
 void add_predict_command(CLI::App& app) {
@@ -314,6 +326,11 @@ void add_predict_command(CLI::App& app) {
       ->required();
   add_workers_flag(*command, flags->worker_count)->capture_default_str();
   add_result_flags(*command, flags->selection);
+  command
+      ->add_option("--times", flags->times,
+                   "Where a forecasting model's forecasts begin: last (the default), train, validation, "
+                   "test, times, or ranges FIRST..LAST, with commas")
+      ->type_name("LIST");
   command->add_flag("--allow-mismatch", flags->allows_mismatch,
                     "Match feature columns by position, and accept a dataset whose reverse edges or "
                     "replacements of missing values are not those of training");

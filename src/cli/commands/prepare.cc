@@ -1,14 +1,29 @@
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "cli/arguments/common_flags.h"
 #include "cli/arguments/prepare_flags.h"
 #include "cli/commands.h"
+#include "cli/terminal_text.h"
+#include "common/timestamp.h"
 
 namespace halograph {
 namespace {
 
 constexpr int kMaxThreadCount = 4096;
 constexpr const char* kDerivationGroup = "If the input is a dataset";
+
+void print_series_summary(const SeriesInfo& series, std::span<const std::string> channel_names) {
+  fmt::print("  series    {} sensors, {} channels{}{}\n", series.sensor_count, series.channel_count,
+             channel_names.empty() ? "" : ": ",
+             escape_for_terminal(fmt::to_string(fmt::join(channel_names, ", "))));
+  fmt::print("  times     {} steps of {}, from {} to {}\n", series.time_count,
+             format_interval(series.interval_microseconds), format_time_index(0, series),
+             format_time_index(series.time_count - 1, series));
+  fmt::print("  periods   {} train, {} validation, {} test steps\n",
+             series.get_period(Split::kTrain).get_step_count(),
+             series.get_period(Split::kValidation).get_step_count(),
+             series.get_period(Split::kTest).get_step_count());
+}
 
 void print_dataset_summary(const PrepareOptions& options, const DatasetInfo& info) {
   fmt::print("Prepared {}\n", options.output_directory.native());
@@ -21,11 +36,15 @@ void print_dataset_summary(const PrepareOptions& options, const DatasetInfo& inf
   if (info.pair_count > 0) {
     fmt::print("  targets   {} node pairs, {} features\n", info.pair_count, info.pair_feature_count);
   }
-  fmt::print("  task      {}, {} outputs{}\n",
-             info.is_link_prediction ? "link-prediction" : get_task_name(info.task), info.output_count,
-             info.has_sample_weights ? ", with sample weights" : "");
-  fmt::print("  splits    {} train, {} validation, {} test\n", info.train_count, info.validation_count,
-             info.test_count);
+  if (info.series) {
+    print_series_summary(*info.series, info.label_names);
+  } else {
+    fmt::print("  task      {}, {} outputs{}\n",
+               info.is_link_prediction ? "link-prediction" : get_task_name(info.task), info.output_count,
+               info.has_sample_weights ? ", with sample weights" : "");
+    fmt::print("  splits    {} train, {} validation, {} test\n", info.train_count, info.validation_count,
+               info.test_count);
+  }
   fmt::print("  checksum  {}\n", info.checksum);
 }
 
@@ -49,6 +68,11 @@ void add_prepare_command(CLI::App& app) {
   command
       ->add_option("--add-features", options->added_features_file,
                    "More feature columns, in the format of --features")
+      ->type_name("FILE")
+      ->group(kDerivationGroup);
+  command
+      ->add_option("--append-series", options->series.appended_path,
+                   "Later readings, in a format of --series, which extend the test period")
       ->type_name("FILE")
       ->group(kDerivationGroup);
   command->add_flag("--redraw-split", options->redraws_split, "Replace the split with one drawn from --seed")

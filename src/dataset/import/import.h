@@ -185,6 +185,8 @@ struct ImportContext {
   bool is_link_prediction = false;
   // Whether the task is known to be multilabel or regression.
   bool has_numeric_targets = false;
+  // Whether --series is given, so that features are optional.
+  bool has_series = false;
   // Whether --feature-columns is given.
   bool selects_features = false;
   bool refuses_missing_features = false;

@@ -76,7 +76,9 @@ void import_npz_file(const std::filesystem::path& path, ImportContext& context) 
   // extract_member reports a required member that is absent.
   if (adjacency_prefix.empty()) {
     members_by_output.emplace("edge_index.npy", "edge_index.npy");
-    members_by_output.emplace("features.npy", "features.npy");
+    if (!context.has_series && !archive.has_member(kSeriesInputName)) {
+      members_by_output.emplace("features.npy", "features.npy");
+    }
   }
   uint64_t node_count = 0;
   for (const auto& [output_name, member] : members_by_output) {

@@ -89,9 +89,12 @@ void write_default_features(uint64_t node_count, ImportContext& context) {
   }
   write_degree_features(degrees, context.output_directory);
   context.findings.has_generated_features = true;
-  context.findings.notes.push_back(
-      fmt::format("{} input has no node features, so each node gets two: 1 and log(1 + degree).",
-                  context.selects_features || context.findings.other_names.empty() ? "The" : "warning: the"));
+  // Beside a series, the model gets none.
+  if (!context.has_series) {
+    context.findings.notes.push_back(fmt::format(
+        "{} input has no node features, so each node gets two: 1 and log(1 + degree).",
+        context.selects_features || context.findings.other_names.empty() ? "The" : "warning: the"));
+  }
 }
 
 }  // namespace halograph

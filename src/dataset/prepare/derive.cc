@@ -18,6 +18,7 @@
 #include "dataset/prepare/node_input.h"
 #include "dataset/prepare/node_writer.h"
 #include "dataset/prepare/pair_writer.h"
+#include "dataset/prepare/series_preparation.h"
 
 namespace halograph {
 namespace {
@@ -357,6 +358,9 @@ class Derivation {
 PrepareResult derive_dataset(const PrepareOptions& options, const fs::path& import_directory,
                              StagingDirectory& staging) {
   validate_derivation(options);
+  if (options.series != SeriesOptions() || open_dataset(options.input_path)->get_info().series) {
+    return derive_series_dataset(options, staging);
+  }
   PrepareOptions inherited_options = options;
   // The user has decided about the copies and the outliers of the parts that are kept.
   const DatasetInfo parent = open_dataset(options.input_path)->get_info();

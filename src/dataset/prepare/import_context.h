@@ -39,6 +39,7 @@ inline ImportContext make_import_context(const PrepareOptions& options,
                                        options.import_options.tables.accepts_ambiguous_input,
           .is_link_prediction = options.import_options.is_link_prediction,
           .has_numeric_targets = options.task.value_or(Task::kMulticlass) != Task::kMulticlass,
+          .has_series = !options.series.input_path.empty(),
           .min_feature_file_bytes = options.min_feature_file_bytes};
 }
 

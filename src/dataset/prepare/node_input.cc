@@ -11,7 +11,12 @@ namespace {
 
 TargetInput read_node_targets(const std::filesystem::path& directory, uint32_t node_count,
                               const PrepareOptions& options, ImportFindings& findings) {
-  if (has_pair_files(directory)) {
+  const bool has_series = !options.series.input_path.empty();
+  if (has_series && std::filesystem::exists(directory / "labels.npy")) {
+    findings.notes.emplace_back(
+        "warning: the labels are not used, because the targets are the series' readings");
+  }
+  if (has_pair_files(directory) || has_series) {
     return make_unlabeled_nodes(node_count);
   }
   return read_targets(directory, node_count, LabelKind(), options, findings,

@@ -18,6 +18,7 @@
 #include "dataset/prepare/node_input.h"
 #include "dataset/prepare/node_writer.h"
 #include "dataset/prepare/pair_writer.h"
+#include "dataset/prepare/series_preparation.h"
 #include "dataset/prepare/shard_writer.h"
 #include "dataset/staging_directory.h"
 
@@ -215,7 +216,8 @@ ConvertedInput convert_input(const PrepareOptions& options, const fs::path& impo
           compute_reserved_bytes(node_count, kMaxShardGraphEdgeCount, /*feature_count=*/0));
     }
   };
-  fs::path directory = import_input(options.input_path, options.import_options, context);
+  fs::path directory = complete_series_layout(
+      import_input(options.input_path, options.import_options, context), options.series, context);
   if (options.model_pair_feature_count && !has_pair_files(directory)) {
     link_graph_files(std::exchange(directory, import_directory), import_directory);
     fs::create_symlink("edge_index.npy", directory / kPairIndexInputName);
@@ -278,6 +280,7 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
     options.assignment_file = input.findings.reordered_assignment_file;
   }
   fs::path input_directory = input.directory;
+  select_series_input(input_directory, options);
   const uint32_t node_count = count_nodes(input_directory);
   EdgeInput edges(input_directory, node_count, options.allows_negative_weights);
   Workspace workspace(
@@ -340,6 +343,14 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   }
 
   info.preparation.has_label_copies = findings.has_label_copies;
+  if (const fs::path& path = options.series.input_path; !path.empty()) {
+    const bool shares_node_rows = path == input.directory || path == options.input_path;
+    add_series(options,
+               {staging.get_path(), write_manifest()->get_info().shard_offsets, global_ids,
+                shares_node_rows && !findings.has_distinct_node_ids},
+               manifest, findings.notes, workspace);
+  }
+
   check_categories_fit_job_record(info);
   workspace.get_progress().begin_phase("syncing to disk", 1, 1);
   PrepareResult result{write_manifest()->get_info(), std::move(findings.notes)};

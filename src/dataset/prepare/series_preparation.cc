@@ -14,7 +14,9 @@
 #include "dataset/input/feature_input.h"
 #include "dataset/input/text_lines.h"
 #include "dataset/input_description.h"
+#include "dataset/node_sides.h"
 #include "dataset/npy.h"
+#include "dataset/prepare/dataset_replacement.h"
 #include "dataset/prepare/derived_input.h"
 #include "dataset/prepare/import_context.h"
 #include "dataset/prepare/parent_dataset.h"
@@ -301,7 +303,6 @@ void validate_series_derivation(const PrepareOptions& options, const DatasetInfo
         "of a dataset without a series, and then pass --series",
         input);
   }
-  validate_derivation(options);
   if (!series.input_path.empty() && !series.appended_path.empty()) {
     throw_error(ErrorCode::kInvalidArgument,
                 "--series replaces the series, so --append-series is not allowed");
@@ -339,7 +340,8 @@ std::map<std::string, bool> list_shared_files(const DatasetManifest& parent, con
   for (const RowFileNames& file : list_row_files(parent.info)) {
     files.erase(file.blocks);
   }
-  for (const char* name : {kPairNodesFileName, kSensorNodesFileName, kChunkKeysFileName}) {
+  for (const char* name :
+       {kPairNodesFileName, kNodeSidesFileName, kSensorNodesFileName, kChunkKeysFileName}) {
     files.erase(name);
   }
   return files;
@@ -438,6 +440,7 @@ PrepareResult derive_series_dataset(const PrepareOptions& options, StagingDirect
   workspace.get_progress().begin_phase("syncing to disk", 1, 1);
   write_file_atomically(directory / kManifestFileName, format_dataset_manifest(manifest));
   PrepareResult result{open_dataset(directory)->get_info(), std::move(notes)};
+  check_dataset_may_be_replaced(options, result.info);
   staging.publish_files();
   return result;
 }
