@@ -7,6 +7,7 @@
 #include "common/checksum.h"
 #include "dataset/byte_source.h"
 #include "dataset/format.h"
+#include "dataset/manifest_reader.h"
 #include "dataset/node_sides.h"
 
 namespace halograph {
@@ -60,7 +61,7 @@ class ShardedDataset final : public Dataset {
         source_(open_byte_source(location_, options)),
         read_block_count_(options.read_block_count),
         is_cancelled_(options.is_cancelled) {
-    manifest_ = parse_dataset_manifest(read_manifest_text(), location_);
+    manifest_ = parse_dataset_manifest(read_manifest_text(*source_, location_), location_);
     DatasetInfo& info = manifest_.info;
     if (!options.expected_checksum.empty() && options.expected_checksum != info.checksum) {
       throw_error(ErrorCode::kConflict, "dataset {} has changed: checksum={}, expected {}", location_,
@@ -184,26 +185,6 @@ class ShardedDataset final : public Dataset {
   }
 
  private:
-  Bytes read_manifest_text() const {
-    Bytes text;
-    try {
-      text = source_->read_small_file(kManifestFileName, kMaxManifestBytes);
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kNotFound) {
-        throw;
-      }
-      throw_error(ErrorCode::kNotFound,
-                  "{} is not a dataset: it has no {}; create one with `halograph prepare`", location_,
-                  kManifestFileName);
-    }
-    // A maintenance or login page with status 200 does not show that the dataset is damaged.
-    if (is_http_url(location_) && text.find("\"checksum\"") == Bytes::npos) {
-      throw_error(ErrorCode::kNotFound, "the server of {} answers with another page than a dataset's {}",
-                  location_, kManifestFileName);
-    }
-    return text;
-  }
-
   const AuxiliaryFile& get_auxiliary_file(const std::string& name) const {
     const auto file = manifest_.auxiliary_files.find(name);
     if (file == manifest_.auxiliary_files.end()) {
@@ -329,7 +310,7 @@ class ShardedDataset final : public Dataset {
         throw;
       }
       // The reply may have been a maintenance page. It is damage only if the server still has the manifest.
-      read_manifest_text();
+      read_manifest_text(*source_, location_);
       source_->read_range(request);
     }
   }

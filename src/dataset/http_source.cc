@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
-#include <condition_variable>
 #include <cstdlib>
 #include <ctime>
 #include <optional>
@@ -14,6 +13,8 @@
 
 #include "common/backoff.h"
 #include "common/http_client.h"
+#include "common/scope_exit.h"
+#include "dataset/download_window.h"
 #include "dataset/range_cache.h"
 
 namespace halograph {
@@ -24,7 +25,6 @@ using namespace std::chrono_literals;
 // A failed request loses at most one part.
 constexpr uint64_t kPartBytes = uint64_t{2} << 20;
 constexpr int kMinConnectionCount = 4;
-constexpr int kMaxConnectionCount = 8;
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 2s;
 
@@ -75,27 +75,6 @@ void add_file_size(const std::string& content_range, FileSizes& file_sizes) {
     file_sizes.insert(content_range.substr(index + 1));
   }
 }
-
-// A lock that kMaxConnectionCount threads can hold. std::counting_semaphore can lose wake-ups in GCC 12.
-class ConnectionLimit {
- public:
-  void lock() {
-    std::unique_lock guard(mutex_);
-    released_.wait(guard, [this] { return holder_count_ < kMaxConnectionCount; });
-    ++holder_count_;
-  }
-
-  void unlock() {
-    const std::lock_guard guard(mutex_);
-    --holder_count_;
-    released_.notify_one();
-  }
-
- private:
-  std::mutex mutex_;
-  std::condition_variable released_;
-  int holder_count_ = 0;
-};
 
 class HttpSource final : public ByteSource {
  public:
@@ -154,10 +133,20 @@ class HttpSource final : public ByteSource {
             .max_response_bytes = byte_count};
   }
 
+  HttpResponse send_within_window(const HttpRequest& request) const {
+    window_.begin_request();
+    const Instant start_time = get_system_runtime().get_time();
+    uint64_t received_byte_count = 0;
+    const ScopeExit end_request(
+        [&] { window_.end_request(received_byte_count, get_system_runtime().get_time() - start_time); });
+    HttpResponse response = client_.send_request(request);
+    received_byte_count = response.body.size();
+    return response;
+  }
+
   // Sets `retry_after` and throws unless the status is 200, or 206 or 416 for a range.
   HttpResponse send_once(const HttpRequest& request, Duration& retry_after) const {
-    const std::lock_guard connection(connection_limit_);
-    HttpResponse response = client_.send_request(request);
+    HttpResponse response = send_within_window(request);
     const int status = response.status;
     if (status != 200 && !(request.range && (status == 206 || status == 416))) {
       retry_after = parse_retry_after(response.headers);
@@ -256,7 +245,7 @@ class HttpSource final : public ByteSource {
   const Duration retry_after_limit_;
   const Duration request_timeout_;
   mutable HttpClient client_;
-  mutable ConnectionLimit connection_limit_;
+  mutable DownloadWindow window_;
   mutable std::optional<RangeCache> cache_;
 };
 

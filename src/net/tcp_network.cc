@@ -60,6 +60,13 @@ void shorten_retransmission_timeout(int descriptor) {
   }
 }
 
+// A control connection carries too little for fast retransmission. If each loss doubled its timeout, four
+// in a row on a full link would look like a failed worker (journal/cold-start.md).
+void limit_retransmission_backoff(int descriptor) {
+  const int is_enabled = 1;
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &is_enabled, sizeof(is_enabled));
+}
+
 void configure_socket(int descriptor) {
   set_close_on_exec(descriptor);
   select_congestion_control(descriptor);
@@ -289,6 +296,9 @@ class TcpNetwork final : public Network {
       pending_handshakes_.erase(handshake_index);
     });
     const Service service = co_await connection->get_stream().authenticate_as_server(credentials_);
+    if (service == Service::kControl) {
+      limit_retransmission_backoff(connection->get_stream().get_socket().native_handle());
+    }
     co_return get_service_handler(service);
   }
 
@@ -306,6 +316,9 @@ class TcpNetwork final : public Network {
         connection->begin_authentication();
         if (target->service == Service::kProbe) {
           throw boost::system::system_error(asio::error::eof);
+        }
+        if (target->service == Service::kControl) {
+          limit_retransmission_backoff(connection->get_stream().get_socket().native_handle());
         }
         co_await connection->get_stream().authenticate_as_client(credentials_, target->service);
       } else {

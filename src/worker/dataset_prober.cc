@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "common/text.h"
+#include "dataset/manifest_reader.h"
 
 namespace halograph {
 
@@ -75,6 +76,10 @@ void DatasetProber::update_probe(const proto::ProbeOrder& order, const std::stri
 DatasetProber::Result DatasetProber::probe_dataset(const std::string& location,
                                                    const std::vector<std::string>& roots) const {
   try {
+    // Every idle worker probes the datasets of all jobs, so their shard tables would fill the server's link.
+    if (is_http_url(location)) {
+      return {.checksum = probe_remote_dataset(location)};
+    }
     const std::unique_ptr<Dataset> dataset = environment_.open_dataset(location, {.roots = roots});
     return {.checksum = dataset->get_info().checksum, .modification_time = dataset->read_modification_time()};
   } catch (const Error& error) {

@@ -12,6 +12,7 @@
 #include "common/files.h"
 #include "common/random.h"
 #include "common/subprocess.h"
+#include "dataset/manifest_reader.h"
 #include "dataset/npy.h"
 #include "dataset/prepare/prepare.h"
 #include "tests/support/error_matchers.h"
@@ -238,12 +239,14 @@ TEST_F(HttpSourceTest, ADerivedDatasetUsesTheCachedRangesOfItsParent) {
     };
     prepare_dataset({.input_path = root_ / "edges.csv",
                      .output_directory = root_ / "parent",
+                     .overwrites = true,
                      .min_feature_file_bytes = min_feature_file_bytes,
                      .thread_count = 1});
     EXPECT_EQ(fs::exists(root_ / "parent/features_0.bin"), min_feature_file_bytes == 0);
     prepare_dataset({.input_path = root_ / "parent",
                      .import_options = {.tables = {.labels_file = root_ / "labels.npy"}},
                      .output_directory = root_ / "derived",
+                     .overwrites = true,
                      .thread_count = 1});
     const ShardData parent = read_shards("parent");
     ASSERT_TRUE(fs::remove(root_ / "derived/edges.bin") && fs::remove(root_ / "derived/features_0.bin"));
@@ -260,8 +263,10 @@ TEST_F(HttpSourceTest, ADerivedDatasetUsesTheCachedRangesOfItsParent) {
 TEST_F(HttpSourceTest, ServesADatasetAndRefusesItOnceItHasChanged) {
   const auto prepare_graph = [&](ByteView edges) {
     write_file_atomically(root_ / "edges.csv", edges);
-    prepare_dataset(
-        {.input_path = root_ / "edges.csv", .output_directory = root_ / "graph", .thread_count = 1});
+    prepare_dataset({.input_path = root_ / "edges.csv",
+                     .output_directory = root_ / "graph",
+                     .overwrites = true,
+                     .thread_count = 1});
   };
   const auto read_edges = [](const Dataset& dataset) {
     ThreadPool pool(2);
@@ -276,6 +281,20 @@ TEST_F(HttpSourceTest, ServesADatasetAndRefusesItOnceItHasChanged) {
   EXPECT_THAT([&] { read_edges(*dataset); }, throws_error(ErrorCode::kCorruption, "has changed"));
   EXPECT_THAT([&] { open_dataset(get_url("graph"), {.expected_checksum = dataset->get_info().checksum}); },
               throws_error(ErrorCode::kConflict, "has changed"));
+}
+
+TEST_F(HttpSourceTest, AProbeReadsOnlyTheManifestAndOneByte) {
+  write_file_atomically(root_ / "edges.csv", "src,dst\n0,1\n1,2\n2,0\n");
+  prepare_dataset(
+      {.input_path = root_ / "edges.csv", .output_directory = root_ / "files/graph", .thread_count = 1});
+  EXPECT_EQ(probe_remote_dataset(get_url("files/graph")),
+            open_dataset(root_ / "files/graph")->get_info().checksum);
+  ASSERT_TRUE(wait_until([&] { return count_requests() == 2; }));
+  EXPECT_THAT(read_file(root_ / "access.log"), testing::HasSubstr("shards.bin HTTP/1.1\" 206 1 "));
+  EXPECT_THAT([&] { probe_remote_dataset(get_url("no-ranges/graph")); },
+              throws_error(ErrorCode::kInvalidArgument, "Range"));
+  EXPECT_THAT([&] { probe_remote_dataset(get_url("files")); },
+              throws_error(ErrorCode::kNotFound, "not a dataset"));
 }
 
 TEST_F(HttpSourceTest, FollowsARedirectWhoseBodyIsLongerThanTheRange) {
