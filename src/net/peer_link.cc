@@ -63,7 +63,10 @@ PeerLink::PeerLink(bool connects_first, Instant now, Duration probe_interval)
       last_probe_time_(now),
       last_chunk_time_(now) {}
 
-size_t PeerLink::send_message(uint8_t tag, Bytes message, Instant now) {
+size_t PeerLink::send_message(uint8_t tag, Bytes message, Instant now, bool needs_acknowledgment) {
+  const FrameKind last_kind =
+      needs_acknowledgment ? FrameKind::kLastChunkToAcknowledge : FrameKind::kLastChunk;
+  ++unacknowledged_message_count_;
   const auto buffer = std::make_shared<const Bytes>(std::move(message));
   ByteView unsent = *buffer;
   size_t frame_byte_count = 0;
@@ -73,10 +76,10 @@ size_t PeerLink::send_message(uint8_t tag, Bytes message, Instant now) {
     if (!unsent.empty()) {
       ByteWriter(frame.suffix).write_value<uint64_t>(buffer->size());
     }
-    append_trailer(frame.suffix, unsent.empty() ? FrameKind::kLastChunk : FrameKind::kChunk, tag, now);
+    append_trailer(frame.suffix, unsent.empty() ? last_kind : FrameKind::kChunk, tag, now);
     frame_byte_count += frame.get_size();
     ++sent_chunk_count_;
-    unacknowledged_chunks_.push_back({frame, now});
+    unacknowledged_chunks_.push_back({frame, now, unsent.empty()});
     if (current_connection_) {
       current_connection_->send_message(frame);
     }
@@ -89,7 +92,8 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
   const auto trailer = take_last_value<Trailer>(frame);
   const auto kind = static_cast<FrameKind>(trailer.kind);
   const auto chunks_ahead = static_cast<int32_t>(trailer.chunk_index - received_chunk_count_);
-  const bool is_chunk = kind == FrameKind::kChunk || kind == FrameKind::kLastChunk;
+  const bool is_last_chunk = kind == FrameKind::kLastChunk || kind == FrameKind::kLastChunkToAcknowledge;
+  const bool is_chunk = is_last_chunk || kind == FrameKind::kChunk;
   if (kind > FrameKind::kProbe || (is_chunk && chunks_ahead > 0)) {
     throw_error(ErrorCode::kCorruption,
                 "mesh frame has kind={} and chunk_index={}, expected chunk_index <= {}", trailer.kind,
@@ -98,8 +102,7 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
   const uint64_t message_size = kind == FrameKind::kChunk ? take_last_value<uint64_t>(frame) : 0;
   unacknowledged_receive_cost_ += is_chunk ? frame.size() + kChunkBookkeepingBytes : 0;
   // The sender holds the whole message until its last chunk is acknowledged.
-  const bool ends_large_message =
-      kind == FrameKind::kLastChunk && partial_message_.size() >= kAcknowledgmentBytes;
+  const bool ends_large_message = is_last_chunk && partial_message_.size() >= kAcknowledgmentBytes;
 
   Delivery delivery{.round_trip_time =
                         apply_acknowledgment(trailer.received_chunk_count, trailer.hold_time, now)};
@@ -125,11 +128,11 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
     append_chunk(std::move(frame), message_size);
     ++received_chunk_count_;
     last_chunk_time_ = now;
-    if (kind == FrameKind::kLastChunk) {
+    if (is_last_chunk) {
       delivery.tagged_message.emplace(trailer.tag, std::exchange(partial_message_, {}));
     }
   }
-  if (kind == FrameKind::kProbe || ends_large_message ||
+  if (kind == FrameKind::kProbe || kind == FrameKind::kLastChunkToAcknowledge || ends_large_message ||
       unacknowledged_receive_cost_ >= kAcknowledgmentBytes) {
     send_control_frame(*connection, FrameKind::kAcknowledgment, now);
   }
@@ -366,6 +369,7 @@ std::optional<Duration> PeerLink::apply_acknowledgment(uint32_t received_count, 
   std::optional<Duration> round_trip_time;
   for (; std::ssize(unacknowledged_chunks_) > outstanding_count; unacknowledged_chunks_.pop_front()) {
     round_trip_time = now - unacknowledged_chunks_.front().send_time - hold_time * kHoldTimeUnit;
+    unacknowledged_message_count_ -= unacknowledged_chunks_.front().is_last ? 1 : 0;
   }
   return hold_time == kUnknownHoldTime ? std::nullopt : round_trip_time;
 }

@@ -30,8 +30,10 @@ class PeerLink {
   // `connects_first` is true at exactly one end. The other end connects only after a delay.
   PeerLink(bool connects_first, Instant now, Duration probe_interval = kDefaultProbeInterval);
 
-  // Returns the size of the frames that carry `message`.
-  size_t send_message(uint8_t tag, Bytes message, Instant now);
+  // Returns the size of the frames that carry `message`. Unless it `needs_acknowledgment`, that may wait for
+  // the peer's next frame.
+  size_t send_message(uint8_t tag, Bytes message, Instant now, bool needs_acknowledgment = false);
+  size_t get_unacknowledged_message_count() const { return unacknowledged_message_count_; }
 
   // Processes one frame from `connection`. Throws kCorruption.
   Delivery receive_frame(const std::shared_ptr<Connection>& connection, Bytes frame, Instant now);
@@ -80,11 +82,12 @@ class PeerLink {
   uint64_t get_opening_count() const { return opening_count_; }
 
  private:
-  enum class FrameKind : uint8_t { kLastChunk, kChunk, kAcknowledgment, kProbe };
+  enum class FrameKind : uint8_t { kLastChunk, kChunk, kLastChunkToAcknowledge, kAcknowledgment, kProbe };
 
   struct SentChunk {
     SharedMessage frame;
     Instant send_time;
+    bool is_last = false;  // of its message
   };
 
   struct ConnectionState {
@@ -128,6 +131,7 @@ class PeerLink {
 
   uint32_t sent_chunk_count_ = 0;
   std::deque<SentChunk> unacknowledged_chunks_;
+  size_t unacknowledged_message_count_ = 0;
 
   uint32_t received_chunk_count_ = 0;
   Instant last_chunk_time_;

@@ -8,6 +8,7 @@
 #include "net/mailbox.h"
 #include "net/peer_link.h"
 #include "net/round_trip.h"
+#include "net/send_window.h"
 
 namespace halograph {
 namespace {
@@ -21,6 +22,17 @@ constexpr size_t kRoundTripSampleCount = 32;
 using LinkId = std::pair<PartitionId, Lane>;
 
 bool is_loopback_address(const std::string& address) { return is_loopback_host(parse_address(address).host); }
+
+std::vector<PartitionId> find_first_on_each_host(const std::vector<std::string>& addresses) {
+  std::unordered_map<std::string, PartitionId> first_partitions;
+  std::vector<PartitionId> result(addresses.size());
+  for (PartitionId partition = 0; partition < addresses.size(); ++partition) {
+    // Without parsing, because the address of a peer that is never used need not be valid.
+    const std::string host = addresses[partition].substr(0, addresses[partition].rfind(':'));
+    result[partition] = first_partitions.try_emplace(host, partition).first->second;
+  }
+  return result;
+}
 
 // What a TCP connection adds to `frame_byte_count` bytes: the length prefix and TLS 1.3 records.
 size_t get_framing_byte_count(size_t frame_byte_count, bool uses_tls) {
@@ -42,7 +54,8 @@ class LinkTable final : public ConnectionPool::User {
         max_optional_attempt_delay_(membership_.failure_timeout * 3 / 4),
         mailbox_(runtime),
         maintenance_condition_(runtime.make_condition_variable()),
-        last_maintenance_time_(runtime.get_time()) {}
+        last_maintenance_time_(runtime.get_time()),
+        send_window_(probe_interval_) {}
 
   const MeshMembership& get_membership() const { return membership_; }
   Mailbox& get_mailbox() const { return mailbox_; }
@@ -50,10 +63,17 @@ class LinkTable final : public ConnectionPool::User {
   void send_message(LinkId id, uint8_t tag, Bytes message, TrafficClass traffic) {
     const std::lock_guard lock(mutex_);
     const Instant now = runtime_.get_time();
-    Link& link = get_link(id, now);
-    const size_t frame_byte_count = link.stream.send_message(tag, std::move(message), now);
-    traffic_.add_bytes(traffic, frame_byte_count + get_framing_byte_count(frame_byte_count, link.uses_tls));
-    connect_if_due(id, link, now);
+    SendWindow::Message outgoing = {id.first, tag, std::move(message), traffic};
+    if (id.second != Lane::kRows) {
+      transmit_message(id.second, {std::move(outgoing)}, now);
+    } else if (std::optional<SendWindow::Message> small = send_window_.submit_message(std::move(outgoing))) {
+      transmit_message(id.second, {std::move(*small)}, now);
+    } else {
+      Link& link = get_link(id, now);
+      link.stream.request_connection();
+      connect_if_due(id, link, now);
+      transmit_queued_messages(now);
+    }
   }
 
   void request_connection(LinkId id) {
@@ -116,13 +136,21 @@ class LinkTable final : public ConnectionPool::User {
       next_optional_attempt_time_ = std::max(next_optional_attempt_time_, now + delay);
     }
     link.stream.add_answered_connection(connection, now);
+    transmit_queued_messages(now);
     return true;
   }
 
   void handle_frame(const std::shared_ptr<Connection>& connection, Bytes frame) override {
     std::unique_lock lock(mutex_);
     const LinkId id = connection_links_.at(connection.get());
-    auto delivery = links_.at(id).stream.receive_frame(connection, std::move(frame), runtime_.get_time());
+    const Instant now = runtime_.get_time();
+    PeerLink& stream = links_.at(id).stream;
+    auto delivery = stream.receive_frame(connection, std::move(frame), now);
+    if (id.second == Lane::kRows) {
+      send_window_.record_acknowledgment(id.first, stream.get_unacknowledged_message_count(),
+                                         delivery.round_trip_time);
+      transmit_queued_messages(now);
+    }
     if (delivery.round_trip_time) {
       round_trip_times_[round_trip_count_++ % kRoundTripSampleCount] = {id.first, *delivery.round_trip_time};
     }
@@ -143,6 +171,7 @@ class LinkTable final : public ConnectionPool::User {
   std::vector<IdleConnection> release_connections() override {
     const std::lock_guard lock(mutex_);
     is_stopped_ = true;
+    send_window_ = SendWindow(probe_interval_);
     std::vector<IdleConnection> connections;
     for (auto& [id, link] : std::exchange(links_, {})) {
       if (std::shared_ptr<Connection> connection = link.stream.release_connection()) {
@@ -161,6 +190,7 @@ class LinkTable final : public ConnectionPool::User {
       const Duration pause = get_pause(now);
       observe_links(now, pause);
       last_maintenance_time_ = now;
+      transmit_queued_messages(now);
       Instant deadline = now + probe_interval_ / kMaintenanceRoundsPerProbe;
       for (auto& [id, link] : links_) {
         link.stream.probe_if_silent(now);
@@ -218,6 +248,25 @@ class LinkTable final : public ConnectionPool::User {
     bool uses_tls;
     std::optional<Instant> request_time;  // of the link's creation or latest attempt, until the peer answers
   };
+
+  void transmit_message(Lane lane, SendWindow::Departure departure, Instant now) {
+    auto& [peer, tag, bytes, traffic] = departure.message;
+    Link& link = get_link({peer, lane}, now);
+    const size_t frame_byte_count =
+        link.stream.send_message(tag, std::move(bytes), now, departure.needs_acknowledgment);
+    traffic_.add_bytes(traffic, frame_byte_count + get_framing_byte_count(frame_byte_count, link.uses_tls));
+    connect_if_due({peer, lane}, link, now);
+  }
+
+  void transmit_queued_messages(Instant now) {
+    // A link that has lost its connection opens another only for a message that it holds.
+    const auto was_connected = [&](PartitionId peer) {
+      return links_.at({peer, Lane::kRows}).stream.get_opening_count() > 0;
+    };
+    while (std::optional<SendWindow::Departure> departure = send_window_.take_departure(was_connected, now)) {
+      transmit_message(Lane::kRows, std::move(*departure), now);
+    }
+  }
 
   void observe_links(Instant now, Duration pause) {
     opened_connection_count_ = pending_handshake_count_ = 0;
@@ -293,6 +342,7 @@ class LinkTable final : public ConnectionPool::User {
   std::unique_ptr<ConditionVariable> maintenance_condition_;
   Instant last_maintenance_time_;
   bool is_stopped_ = false;
+  SendWindow send_window_;  // of Lane::kRows
   std::map<LinkId, Link> links_;
   std::unordered_map<const Connection*, LinkId> connection_links_;
   Instant next_optional_attempt_time_ = Instant::min();
@@ -309,7 +359,10 @@ class LinkTable final : public ConnectionPool::User {
 class NetworkMesh final : public PeerMesh {
  public:
   NetworkMesh(ConnectionPool& pool, Runtime& runtime, MeshMembership membership)
-      : pool_(pool), links_(pool, runtime, std::move(membership)) {
+      : pool_(pool),
+        runtime_(runtime),
+        first_on_host_(find_first_on_each_host(membership.addresses)),
+        links_(pool, runtime, std::move(membership)) {
     maintenance_thread_ = runtime.start_thread("mesh", [this] { links_.maintain_links(); });
     pool.attach_user(links_);
   }
@@ -332,10 +385,11 @@ class NetworkMesh final : public PeerMesh {
   }
 
   void post_receive(QueueId queue, ReceiveHandler handler) override {
-    if (queue.peer != get_partition()) {
-      links_.request_connection({queue.peer, queue.lane});
-    }
-    links_.get_mailbox().post_receive(queue, std::move(handler));
+    add_receive(queue, std::move(handler), /*is_eager=*/false);
+  }
+
+  void post_eager_receive(QueueId queue, ReceiveHandler handler) override {
+    add_receive(queue, std::move(handler), /*is_eager=*/true);
   }
 
   void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
@@ -351,6 +405,10 @@ class NetworkMesh final : public PeerMesh {
 
   TrafficCounts get_sent_byte_counts() const override { return links_.get_sent_byte_counts(); }
 
+  Instant get_time() const override { return runtime_.get_time(); }
+
+  PartitionId get_first_on_host(PartitionId partition) const override { return first_on_host_[partition]; }
+
   std::vector<PartitionId> get_unreachable_peers(Duration timeout) const override {
     return links_.get_unreachable_peers(timeout);
   }
@@ -360,7 +418,16 @@ class NetworkMesh final : public PeerMesh {
   MeshStatistics get_statistics() const override { return links_.get_statistics(); }
 
  private:
+  void add_receive(QueueId queue, ReceiveHandler handler, bool is_eager) {
+    if (queue.peer != get_partition()) {
+      links_.request_connection({queue.peer, queue.lane});
+    }
+    links_.get_mailbox().post_receive(queue, std::move(handler), is_eager);
+  }
+
   ConnectionPool& pool_;
+  Runtime& runtime_;
+  std::vector<PartitionId> first_on_host_;  // by partition
   LinkTable links_;
   std::unique_ptr<Thread> maintenance_thread_;
 };

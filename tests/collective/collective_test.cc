@@ -122,8 +122,9 @@ TEST_P(CollectiveTest, OverlappingRoundsDeliverEachPayloadToItsNeighbor) {
         neighbors.push_back(other);
       }
     }
-    AllToAll all_to_all(transport, neighbors, 1000);
-    EXPECT_EQ(all_to_all.is_relayed(), GetParam() > 128);
+    AllToAll all_to_all(transport, neighbors,
+                        agree_on_round_size(transport, neighbors.size(), 1000, /*is_single_use=*/false));
+    EXPECT_EQ(all_to_all.is_relayed(), GetParam() > 32);
     constexpr std::array<uint8_t, 3> kTags = {1, 2, 1};
     for (const int round : {0, 1, 2}) {
       std::vector<Bytes> payloads(neighbors.size());
@@ -157,7 +158,7 @@ TEST_P(CollectiveTest, PairedRoundsDeliverPayloadsInsideAndOutsideThePairing) {
   run_partitions_in_memory(GetParam(), [&](Transport& transport) {
     const PartitionId partition = transport.get_partition();
     const std::vector<PartitionId> others = list_other_partitions(transport);
-    AllToAll all_to_all(transport, others, 1000);
+    AllToAll all_to_all(transport, others, RoundSize{static_cast<double>(others.size()), 1000});
     for (const Pairing pairing : pairings) {
       std::vector<Bytes> payloads(others.size());
       std::ranges::transform(others, payloads.begin(), [&](PartitionId other) {
@@ -180,7 +181,7 @@ TEST_P(CollectiveTest, PairedRoundsDeliverPayloadsInsideAndOutsideThePairing) {
 TEST(AllToAllTest, RelaysWhileWaitingInAnAllReduce) {
   run_partitions_in_memory(131, [&](Transport& transport) {
     const std::vector<PartitionId> others = list_other_partitions(transport);
-    AllToAll all_to_all(transport, others, 1000);
+    AllToAll all_to_all(transport, others, RoundSize{static_cast<double>(others.size()), 1000});
     ASSERT_TRUE(all_to_all.is_relayed());
     const std::vector<Bytes> payloads(others.size(), "rows");
     std::vector<float> values(1);
@@ -254,7 +255,7 @@ TEST(RelayRouteTest, APairingHalvesTheMessagesOfAThousandPartitions) {
 
 TEST(AllToAllTest, SparseRoundsSendNoMessageForAnEmptyPayload) {
   run_partitions_in_memory(2, [&](Transport& transport) {
-    AllToAll all_to_all(transport, {1 - transport.get_partition()}, 10);
+    AllToAll all_to_all(transport, {1 - transport.get_partition()}, RoundSize{1, 10});
     for (const Bytes payload : {"", "rows", ""}) {
       all_to_all.start_sparse_round(0, {payload}, TrafficClass::kBoundary);
     }
