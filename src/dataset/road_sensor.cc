@@ -5,8 +5,10 @@
 #include "common/arithmetic.h"
 #include "common/parallel.h"
 #include "dataset/format.h"
+#include "dataset/input/layout_files.h"
 #include "dataset/npy.h"
 #include "dataset/road_sensor_graph.h"
+#include "dataset/road_sensor_readings.h"
 #include "dataset/staging_directory.h"
 
 namespace halograph {
@@ -94,18 +96,27 @@ uint64_t generate_road_sensor_graph(const RoadSensorOptions& options) {
         "generate road-sensor: got nodes={} and features={}, expected 1 to {} nodes and 2 to {} features",
         options.node_count, options.feature_count, kMaxNodeCount, kMaxFeatureCount);
   }
-  StagingDirectory staging(options.output_directory,
-                           {"generator.json", "edge_index.npy", "features.npy", "labels.npy",
-                            "train_index.npy", "valid_index.npy", "test_index.npy"});
+  StagingDirectory staging(
+      options.output_directory,
+      {"generator.json", "edge_index.npy", "features.npy", "labels.npy", "train_index.npy", "valid_index.npy",
+       "test_index.npy", kSeriesInputName, kSeriesNodeIndexInputName, kTimestampsInputName});
   const RoadSensorGraph graph(options);
   ProgressMeter progress(options.report_progress);
   const uint64_t edge_count = write_edges(graph, staging.get_path(), progress);
   write_nodes(graph, options, staging.get_path(), progress);
-  write_splits(options.node_count, staging.get_path(), progress);
+  std::string series_keys;
+  if (options.time_step_count == 0) {
+    write_splits(options.node_count, staging.get_path(), progress);
+  } else {
+    std::filesystem::remove(staging.get_path() / "labels.npy");
+    write_readings(graph, options, staging.get_path(), progress);
+    series_keys = fmt::format(R"(, "time_steps": {}, "reading_share": {})", options.time_step_count,
+                              options.reading_share);
+  }
   write_file_atomically(staging.get_path() / "generator.json",
-                        fmt::format(R"({{"graph": "road-sensor", "nodes": {}, "features": {}, "seed": {}}})"
+                        fmt::format(R"({{"graph": "road-sensor", "nodes": {}, "features": {}, "seed": {}{}}})"
                                     "\n",
-                                    options.node_count, options.feature_count, options.seed));
+                                    options.node_count, options.feature_count, options.seed, series_keys));
   progress.begin_phase("syncing to disk", 1, 1);
   staging.publish_files();
   return edge_count;

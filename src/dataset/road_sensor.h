@@ -17,13 +17,16 @@ struct RoadSensorOptions {
   uint32_t node_count = 0;
   uint32_t feature_count = 32;
   uint64_t seed = 0;
+  // If not 0, readings of this many steps replace the labels and the splits; see road_sensor_readings.h.
+  uint64_t time_step_count = 0;
+  double reading_share = 1;  // of the districts, whose sensors have readings
   // Must be absent, empty, or an earlier result of the generator.
   std::filesystem::path output_directory;
   ProgressCallback report_progress;
 };
 
 // Writes the NumPy layout on all cores in constant memory, and returns the number of directed edges.
-// The files are a function of node_count, feature_count and seed.
+// The files are a function of the other options.
 uint64_t generate_road_sensor_graph(const RoadSensorOptions& options);
 
 }  // namespace halograph

@@ -124,6 +124,12 @@ class RoadSensorGraph {
     return get_class(offset < kSensorCount ? get_partner(district, offset / kCorridorWidth) : district);
   }
 
+  // The district at the other end of `corridor`.
+  uint32_t get_partner(uint32_t district, uint32_t corridor) const {
+    const uint32_t partner_rank = matchings_[corridor].map_index(district) ^ 1;
+    return partner_rank < district_count_ ? matchings_[corridor].unmap_index(partner_rank) : district;
+  }
+
  private:
   // The missing nodes of an incomplete last district are nodes of the first.
   int32_t get_node_id(uint32_t district, uint32_t offset, const EdgeList& edges) const {
@@ -142,11 +148,6 @@ class RoadSensorGraph {
 
   uint32_t get_class(uint32_t district) const {
     return convert_to_index(hash_keys(seed_, RandomStream::kClass, district), kClassCount);
-  }
-
-  uint32_t get_partner(uint32_t district, uint32_t corridor) const {
-    const uint32_t partner_rank = matchings_[corridor].map_index(district) ^ 1;
-    return partner_rank < district_count_ ? matchings_[corridor].unmap_index(partner_rank) : district;
   }
 
   // Joins `pair_count` distinct random pairs. `is_same_set` says that `left` and `right` are the same nodes.

@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "common/random.h"
 #include "model/dense_layer.h"
+#include "model/forecast_spec.h"
 #include "model/input_projection.h"
 #include "model/layer_decorator.h"
 #include "model/layer_norm.h"
@@ -136,7 +137,7 @@ std::vector<TensorSpec> list_encoder_tensors(const ModelSpec& spec) {
     }
   }
   if (spec.config.input_projection) {
-    append_dense_tensors(kInputProjectionName, spec.feature_count, spec.config.hidden, tensors);
+    append_dense_tensors(kInputProjectionName, count_model_inputs(spec), spec.config.hidden, tensors);
   }
   if (has_linear_head(spec)) {
     append_dense_tensors(kHeadName, spec.config.hidden, get_node_output_width(spec), tensors);
@@ -266,7 +267,7 @@ bool is_hidden_layer(const ModelSpec& spec, int layer_index) {
 }
 
 uint32_t get_input_width(const ModelSpec& spec, int layer_index) {
-  return has_hidden_input(spec, layer_index) ? spec.config.hidden : spec.feature_count;
+  return has_hidden_input(spec, layer_index) ? spec.config.hidden : count_model_inputs(spec);
 }
 
 uint32_t get_output_width(const ModelSpec& spec, int layer_index) {

@@ -151,6 +151,16 @@ Standardization get_encoder_standardization(const ModelSpec& spec) {
   if (spec.pairs) {
     standardization.targets.clear();
   }
+  if (spec.series) {
+    // The outputs repeat the channels for each step of the horizon.
+    const std::vector<ColumnScaling> channels = std::exchange(standardization.targets, {});
+    for (uint32_t first = 0; first < spec.output_count; first += spec.series->channel_count) {
+      for (const ColumnScaling& channel : channels) {
+        standardization.targets.push_back(
+            {first + channel.begin, first + channel.end, channel.offset, channel.scale});
+      }
+    }
+  }
   return standardization;
 }
 

@@ -1,11 +1,27 @@
 #include "model/forecast_metrics.h"
 
+#include <algorithm>
+#include <charconv>
 #include <cmath>
 
+#include "common/arithmetic.h"
 #include "common/error.h"
 
 namespace halograph {
 namespace {
+
+constexpr std::string_view kStepInfix = "_at_";
+constexpr std::string_view kChannelInfix = "_of_channel_";
+
+// The step of the horizon that the metric describes, or 0.
+int64_t parse_horizon_step(std::string_view key) {
+  int64_t step = 0;
+  if (const size_t offset = key.find(kStepInfix);
+      offset != std::string_view::npos && key.find("hits") == std::string_view::npos) {
+    std::from_chars(key.begin() + offset + kStepInfix.size(), key.end(), step);
+  }
+  return step;
+}
 
 // Calls visit_sum(double&) for each sum, in the order of flatten_forecast_sums.
 template <typename Sums, typename Visitor>
@@ -44,11 +60,11 @@ void add_detailed_metrics(const ModelSpec& spec, std::span<const ErrorSums> outp
   const size_t horizon = spec.config.horizon;
   for (size_t step = 0; step < horizon; ++step) {
     add_error_metrics(outputs.subspan(step * channel_count), channel_count, 1, prefix,
-                      fmt::format("_at_{}", step + 1), metrics);
+                      fmt::format("{}{}", kStepInfix, step + 1), metrics);
   }
   for (size_t channel = 0; channel_count > 1 && channel < channel_count; ++channel) {
     add_error_metrics(outputs.subspan(channel), horizon, channel_count, prefix,
-                      fmt::format("_of_channel_{}", channel), metrics);
+                      fmt::format("{}{}", kChannelInfix, channel), metrics);
   }
 }
 
@@ -87,6 +103,19 @@ std::vector<double> flatten_forecast_sums(std::span<const ForecastSums> splits, 
     visit_sums(split, [&](double sum) { sums.push_back(sum); });
   }
   return sums;
+}
+
+Metrics thin_detailed_metrics(Metrics metrics, int64_t max_step_count) {
+  int64_t horizon = 0;
+  for (const auto& [key, value] : metrics) {
+    horizon = std::max(horizon, parse_horizon_step(key));
+  }
+  std::erase_if(metrics, [&](const auto& metric) {
+    const int64_t step = parse_horizon_step(metric.first);
+    return metric.first.find(kChannelInfix) != std::string::npos ||
+           (step > 0 && (max_step_count == 0 || step % divide_rounding_up(horizon, max_step_count) != 0));
+  });
+  return metrics;
 }
 
 Metrics compute_forecast_metrics(const ModelSpec& spec, std::span<const double> sums) {

@@ -41,6 +41,10 @@ struct ForecastSums {
 // split gets metrics for each step of the horizon and for each channel.
 std::vector<double> flatten_forecast_sums(std::span<const ForecastSums> splits, bool is_detailed);
 
+// Leaves the metrics of at most `max_step_count` evenly spaced steps of the horizon, and none of a channel.
+// Only a job's result has room for all of them.
+Metrics thin_detailed_metrics(Metrics metrics, int64_t max_step_count);
+
 // compute_metrics for a forecasting job.
 Metrics compute_forecast_metrics(const ModelSpec& spec, std::span<const double> sums);
 

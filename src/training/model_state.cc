@@ -8,6 +8,7 @@
 
 #include "dataset/job_view.h"
 #include "model/constant_baseline.h"
+#include "model/forecast_metrics.h"
 #include "model/optimizer_defaults.h"
 #include "model/program_spec.h"
 #include "training/accuracy_policy.h"
@@ -301,7 +302,7 @@ void record_scheduled_evaluation(const ModelSpec& spec, const Metrics& metrics, 
 void record_final_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state) {
   proto::ModelState& previous = *state.mutable_final_evaluation_undo()->mutable_previous_selection();
   copy_selection(state, previous);
-  record_evaluation(spec, metrics, state);
+  record_evaluation(spec, thin_detailed_metrics(metrics, /*max_step_count=*/0), state);
   if (state.best_step() == previous.best_step()) {
     previous.clear_best_weights();
   }

@@ -3,7 +3,7 @@
 The `halograph` binary does the work. It is HALOGRAPH_BINARY or, without that variable, the one on PATH.
 """
 
-from .arrays import derive_dataset, prepare_arrays
+from .arrays import append_series, derive_dataset, prepare_arrays
 from .capture import export_model
 from .cluster import Cluster, Job, Sweep
 from .dataset import Dataset, prepare_files
@@ -23,7 +23,7 @@ from .parquet import prepare_dgl_chunks, prepare_parquet
 from .progress import Progress
 from .pyg_data import prepare_pyg_data
 from .results import Results
-from .training import predict_nodes, predict_pairs, train_model
+from .training import predict_nodes, predict_pairs, predict_series, train_model
 
 __version__ = "0.4.1"
 
@@ -44,10 +44,12 @@ __all__ = [
     "UnsupportedModelError",
     "UsageError",
     "WaitTimeoutError",
+    "append_series",
     "derive_dataset",
     "export_model",
     "predict_nodes",
     "predict_pairs",
+    "predict_series",
     "prepare_arrays",
     "prepare_dgl_chunks",
     "prepare_files",

@@ -4,6 +4,7 @@ import contextlib
 import math
 import re
 import sys
+import warnings
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence, Set
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -29,7 +30,7 @@ def prepare_arrays(
     output_directory: StrPath,
     *,
     edge_index: ArrayLike,
-    features: ArrayLike,
+    features: ArrayLike | None = None,
     labels: ArrayLike | None = None,
     train_index: ArrayLike | None = None,
     valid_index: ArrayLike | None = None,
@@ -40,8 +41,12 @@ def prepare_arrays(
     edge_labels: ArrayLike | None = None,
     edge_label_features: ArrayLike | None = None,
     sample_weights: ArrayLike | None = None,
+    series: ArrayLike | None = None,
+    timestamps: ArrayLike | None = None,
+    series_node_index: ArrayLike | None = None,
     node_ids: Names | None = None,
     label_names: Names | None = None,
+    channel_names: Names | None = None,
     quiet: bool = False,
     **options: object,
 ) -> Dataset:
@@ -50,7 +55,10 @@ def prepare_arrays(
     `edge_index` and the splits hold row indices; a split may also be a bool mask. `node_ids` names the rows,
     and `label_names` the classes or output columns. `labels` may be strings, where None and "" are unlabeled.
     With `edge_label_index` or `edge_labels`, the splits and `sample_weights` refer to those node pairs.
+    With `series` and its `timestamps`, the dataset is for forecasting, and `features` are optional.
     """
+    if features is None and series is None:
+        raise InputError("features is None, which only a dataset with a series allows")
     arrays = {
         "edge_index": edge_index,
         "features": features,
@@ -64,8 +72,11 @@ def prepare_arrays(
         "edge_labels": edge_labels,
         "edge_label_features": edge_label_features,
         "sample_weights": sample_weights,
+        "series": series,
+        "timestamps": timestamps,
+        "series_node_index": series_node_index,
     }
-    names = {"node_ids": node_ids, "label_names": label_names}
+    names = {"node_ids": node_ids, "label_names": label_names, "channel_names": channel_names}
     with write_layout(output_directory, arrays, names, options) as directory:
         return prepare_files(directory, output_directory, quiet=quiet, **options)
 
@@ -97,6 +108,30 @@ def derive_dataset(
     with write_layout(output_directory, arrays, {"label_names": label_names}, options) as directory:
         files = {path.stem.replace("_index", "_ids"): path for path in directory.iterdir()}
         return prepare_files(parent, output_directory, quiet=quiet, **files, **options)
+
+
+def append_series(
+    dataset: StrPath,
+    output_directory: StrPath,
+    series: Any,
+    *,
+    timestamps: ArrayLike | None = None,
+    series_node_ids: Names | None = None,
+    quiet: bool = False,
+    **options: object,
+) -> Dataset:
+    """Makes a dataset with later readings, which shares the earlier ones with `dataset`.
+
+    `series` is a table, in a file or a DataFrame, or an array with its `timestamps`. The array's sensors are
+    `series_node_ids` or, in a dataset without node IDs, by default those of `dataset`.
+    """
+    if timestamps is None:
+        if hasattr(series, "__dlpack__") or series_node_ids is not None:
+            raise InputError("an array of readings, and series_node_ids, need timestamps")
+        return prepare_files(dataset, output_directory, quiet=quiet, append_series=series, **options)
+    arrays = {"labels": None, "series": series, "timestamps": timestamps}
+    with write_layout(output_directory, arrays, {"series_node_ids": series_node_ids}, options) as directory:
+        return prepare_files(dataset, output_directory, quiet=quiet, append_series=directory, **options)
 
 
 def convert_to_mask(parameter: str, rows: Any, node_count: int) -> NDArray[Any]:
@@ -143,7 +178,9 @@ def write_layout(
         arrays, names = {**arrays, label_key: classes}, {**names, "label_names": class_names}
     with make_conversion_directory(output_directory, options) as directory:
         for name, values in arrays.items():
-            if values is not None:
+            if values is not None and name == "timestamps":
+                np.save(directory / f"{name}.npy", convert_timestamps(values))
+            elif values is not None:
                 write_array(directory / f"{name}.npy", values)
         for name, lines in names.items():
             if lines is not None:
@@ -151,6 +188,23 @@ def write_layout(
         file_pattern = re.compile(rf"{re.escape(str(directory))}/(\w+)\.(?:npy|txt)")
         with translate_input_errors(lambda message: file_pattern.sub(r"\1", message)):
             yield directory
+
+
+def convert_timestamps(values: Any) -> NDArray[Any]:
+    """Returns numbers or datetime64. Times with a time zone become Unix seconds."""
+    times = np.asarray(values.cpu() if is_tensor(values) else values)
+    if times.dtype.kind not in "OSUT":
+        return times
+    if times.size > 0 and all(getattr(time, "tzinfo", None) for time in times.flat):
+        return np.array([time.timestamp() for time in times.flat])
+    try:
+        with warnings.catch_warnings():
+            warnings.simplefilter("error")  # NumPy would drop a time zone with only a warning.
+            return times.astype("datetime64[us]")
+    except (ValueError, TypeError, Warning) as error:
+        raise InputError(
+            f"timestamps must be datetime64, Unix seconds, or datetimes with or without a time zone: {error}"
+        ) from None
 
 
 def is_tensor(values: object) -> bool:

@@ -47,6 +47,7 @@ def prepare_parquet(
     pairs: TableSource | None = None,
     pair_columns: Sequence[str] = (),
     pair_feature_columns: Columns = (),
+    series: TableSource | None = None,
     quiet: bool = False,
     **options: object,
 ) -> Dataset:
@@ -57,7 +58,8 @@ def prepare_parquet(
     "valid", "test" or null, or maps these names to bool columns. `categorical_columns` of either table become
     one-hot features; the prefix "nodes:" or "edges:" selects one table. `edge_label_columns` and
     `edge_split_column` are columns of `pairs` or, without that table, of `edges`. In `ignore_columns`, the
-    prefix "edges:" keeps a column of `edges` from being taken for such a target.
+    prefix "edges:" keeps a column of `edges` from being taken for such a target. `series` has the readings of a
+    dataset for forecasting, whose columns get their roles as those of a text table do.
     """
     from .node_columns import select_columns
     from .pair_tables import PairTargets, format_header, write_pair_table
@@ -194,7 +196,9 @@ def prepare_parquet(
         flags["text_labels"] = label_table.has_text_labels() and not is_link_prediction
         edge_table.write_table(flags["edges"], format_header(edge_table, new_names))
         with translate_input_errors(lambda message: translate_locations(message, tables)):
-            return prepare_files(directory, output_directory, quiet=quiet, **merge_options(flags, options))
+            return prepare_files(
+                directory, output_directory, quiet=quiet, series=series, **merge_options(flags, options)
+            )
 
 
 def list_columns(columns: Columns | None) -> list[str]:

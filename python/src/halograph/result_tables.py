@@ -2,7 +2,7 @@
 
 import math
 import tempfile
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -50,35 +50,30 @@ def list_value_columns(name: str, values: NDArray[Any], label_names: Sequence[st
     return list(zip(label_names or default_names, map(pa.array, matrix.T), strict=True))
 
 
-def write_result_table(
+def convert_to_ids(nodes: NDArray[Any], node_ids: Any | None, text_ids: bool) -> Any:
+    """Without `node_ids`, a node's ID is its row."""
+    return (
+        pa.array(nodes).cast(pa.string() if text_ids else pa.int64())
+        if node_ids is None
+        else node_ids.take(nodes)
+    )
+
+
+def write_batches(
     path: Path,
     arrays: Mapping[str, NDArray[Any]],
-    node_ids: Any | None,
-    pair_index: NDArray[Any] | None,
     label_names: Sequence[str],
-    text_ids: bool,
+    make_key_columns: Callable[[int, int], dict[str, Any]],
 ) -> None:
-    """Replaces `path` only with a complete file. Without `node_ids`, a node's ID is its row."""
+    """Replaces `path` only with a complete file. `make_key_columns(start, end)` identifies those rows."""
     row_count = len(arrays["prediction"])
     batch_size = (
         ROW_GROUP_VALUE_COUNT // (2 + sum(math.prod(array.shape[1:]) for array in arrays.values())) + 1
     )
 
-    def convert_to_ids(nodes: NDArray[Any]) -> Any:
-        return (
-            pa.array(nodes).cast(pa.string() if text_ids else pa.int64())
-            if node_ids is None
-            else node_ids.take(nodes)
-        )
-
     def make_batch(start: int) -> Any:
         end = min(start + batch_size, row_count)
-        nodes = (
-            {"node_id": np.arange(start, end)}
-            if pair_index is None
-            else {"source": pair_index[0, start:end], "destination": pair_index[1, start:end]}
-        )
-        columns = {name: convert_to_ids(rows) for name, rows in nodes.items()}
+        columns = make_key_columns(start, end)
         for array_name, array in arrays.items():
             for name, column in list_value_columns(array_name, array[start:end], label_names):
                 # A label may have the name of another column.
@@ -96,3 +91,47 @@ def write_result_table(
             for start in range(0, row_count, batch_size):
                 writer.write_table(make_batch(start) if start > 0 else first_batch)
         temporary_path.replace(path)
+
+
+def write_result_table(
+    path: Path,
+    arrays: Mapping[str, NDArray[Any]],
+    node_ids: Any | None,
+    pair_index: NDArray[Any] | None,
+    label_names: Sequence[str],
+    text_ids: bool,
+) -> None:
+    def make_id_columns(start: int, end: int) -> dict[str, Any]:
+        nodes = (
+            {"node_id": np.arange(start, end)}
+            if pair_index is None
+            else {"source": pair_index[0, start:end], "destination": pair_index[1, start:end]}
+        )
+        return {name: convert_to_ids(rows, node_ids, text_ids) for name, rows in nodes.items()}
+
+    write_batches(path, arrays, label_names, make_id_columns)
+
+
+def write_forecast_table(
+    path: Path,
+    forecasts: NDArray[Any],
+    node_ids: Any | None,
+    sensor_index: NDArray[Any],
+    times: NDArray[Any],
+    time_zone: str | None,
+    channel_names: Sequence[str],
+    text_ids: bool,
+) -> None:
+    """`times` has the predicted times in the shape [time, horizon]."""
+
+    def make_key_columns(start: int, end: int) -> dict[str, Any]:
+        sensors, time_indices, steps = np.unravel_index(np.arange(start, end), forecasts.shape[:3])
+        return {
+            "node_id": convert_to_ids(sensor_index[sensors], node_ids, text_ids),
+            "time": pa.array(times[time_indices, steps], pa.timestamp("us", time_zone)),
+            "horizon": pa.array(steps + 1),
+        }
+
+    write_batches(
+        path, {"prediction": forecasts.reshape(-1, forecasts.shape[3])}, channel_names, make_key_columns
+    )

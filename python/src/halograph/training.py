@@ -1,6 +1,5 @@
 """Jobs on a temporary cluster on this host."""
 
-import os
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -16,6 +15,7 @@ from .options import ModelChoice, StrPath
 from .parquet import Columns, TableSource, list_columns
 from .progress import Progress, ProgressCallback
 from .results import Results
+from .series_tables import convert_series_tables, needs_arrow
 
 
 class ProgressReporter:
@@ -106,6 +106,25 @@ def predict_nodes(
     return Results(output_directory)
 
 
+def predict_series(
+    run_directory: StrPath,
+    dataset: StrPath,
+    output_directory: StrPath,
+    *,
+    times: Any = "last",
+    **options: Any,
+) -> Results:
+    """Runs `halograph predict --times`, with the `options` of `predict_nodes`.
+
+    `times` are where the forecasts begin: "last", the name of a split, or one or more times. With input files
+    as `dataset`, `series` may be in Parquet or a DataFrame.
+    """
+    if hasattr(times, "dtype") and times.dtype.kind == "M":
+        times = [str(time) for time in (times if getattr(times, "ndim", 0) else [times])]
+    with convert_series_tables(options, output_directory) as flags, convert_command_errors():
+        return predict_nodes(run_directory, dataset, output_directory, times=times, **flags)
+
+
 def predict_pairs(
     run_directory: StrPath,
     dataset: StrPath,
@@ -163,10 +182,3 @@ def predict_pairs(
             del flags["pair_columns"]
         with translate_input_errors(lambda message: translate_locations(message, {path: table})):
             return run_prediction(**flags)
-
-
-def needs_arrow(table: TableSource) -> bool:
-    """Whether `table` is a DataFrame or in Parquet, which the binary does not read."""
-    if not isinstance(table, str | os.PathLike):
-        return True
-    return any(path.suffix.lower() in (".parquet", ".pq") for path in [Path(table), *Path(table).rglob("*")])

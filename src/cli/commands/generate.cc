@@ -30,6 +30,16 @@ void add_generate_command(CLI::App& app) {
   command->add_option("--features", options->feature_count, "Features per node")
       ->capture_default_str()
       ->check(make_range_validator(2, kMaxFeatureCount));
+  CLI::Option* time_steps = command
+                                ->add_option("--time-steps", options->time_step_count,
+                                             "Five-minute steps of sensor readings, which replace the labels")
+                                ->check(make_range_validator(2, kMaxTimeCount));
+  command
+      ->add_option("--reading-share", options->reading_share,
+                   "Share of the sensors, 31% of the nodes, that have readings")
+      ->capture_default_str()
+      ->check(make_range_validator(0, 1))
+      ->needs(time_steps);
   command->add_option("--seed", options->seed, "Random seed")->capture_default_str();
   command->add_option("--output", options->output_directory, "Directory to write")
       ->required()

@@ -16,6 +16,7 @@
 #include "common/checksum.h"
 #include "dataset/job_view.h"
 #include "dataset/preparation_migration.h"
+#include "dataset/series_format.h"
 #include "model/architecture.h"
 #include "model/forecast_spec.h"
 #include "model/pair_spec.h"
@@ -303,6 +304,9 @@ void run_predict_command(const PredictFlags& flags) {
                             {"selection_metric", training_summary.at("selection_metric")}};
   if (graph.pair_count > 0) {
     summary["pair_count"] = graph.pair_count;
+  }
+  if (graph.series) {
+    summary["series"] = format_series_info(*graph.series);
   }
   summary.update(
       select_metrics(job, training, graph, !flags.input.is_prepared() || flags.input.replaces_pairs()));

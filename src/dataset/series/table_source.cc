@@ -34,12 +34,17 @@ size_t find_time_column(const Table& table, const SeriesOptions& options) {
   if (const std::optional<size_t> column = find_column(table, make_time_role(options))) {
     return *column;
   }
-  const std::vector<std::vector<std::string>>& rows = table.get_layout().sample_rows;
-  if (const std::optional<ParsedTime> time = parse_time(rows[0][0]);
-      time && time->notation != TimeNotation::kUnixSeconds) {
-    return 0;
+  std::vector<size_t> date_columns;
+  for (size_t column = 0; column < table.get_column_count(); ++column) {
+    const std::optional<ParsedTime> time = parse_time(table.get_layout().sample_rows[0][column]);
+    date_columns.insert(date_columns.end(), time && time->notation != TimeNotation::kUnixSeconds ? 1 : 0,
+                        column);
   }
-  throw_missing_column(table, "times", "--time-column");
+  if (date_columns.empty()) {
+    throw_missing_column(table, "times", "--time-column");
+  }
+  check_one_column(table, date_columns, "--time-column");
+  return date_columns[0];
 }
 
 ParsedTime parse_row_time(const Row& row, size_t column) {
