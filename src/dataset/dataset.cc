@@ -9,6 +9,7 @@
 #include "dataset/format.h"
 #include "dataset/manifest_reader.h"
 #include "dataset/node_sides.h"
+#include "dataset/stored_series.h"
 
 namespace halograph {
 namespace {
@@ -103,6 +104,20 @@ class ShardedDataset final : public Dataset {
     return data;
   }
 
+  std::unique_ptr<SeriesReader> open_series(std::span<const ShardId> shards) const override {
+    if (!get_info().series) {
+      return nullptr;
+    }
+    const auto read_series_range = [this](const RangeRequest& request) {
+      read_range(request);
+      count_read_block();
+    };
+    ThreadPool pool(1);
+    return open_stored_series({location_, manifest_, *source_, read_series_range, sensor_counts_,
+                               read_auxiliary_file(kChunkKeysFileName)},
+                              shards, read_sensors(shards, pool));
+  }
+
   uint64_t count_shard_pairs(ShardId shard) const override { return pair_counts_[shard]; }
 
   ShardData read_shard_targets(std::span<const ShardId> shards, ThreadPool& pool) const override {
@@ -146,9 +161,16 @@ class ShardedDataset final : public Dataset {
     if (is_http_url(location_)) {
       return;
     }
-    for (const BlockFile* file : list_nonempty_files()) {
+    const auto read_last_byte = [&](const std::string& name, uint64_t byte_count) {
       char byte = 0;
-      read_range({file->name, file->offsets.back() - 1, {&byte, 1}, /*content_checksum=*/"", [] {}});
+      read_range({name, byte_count - 1, {&byte, 1}, /*content_checksum=*/"", [] {}});
+    };
+    for (const BlockFile* file : list_nonempty_files()) {
+      read_last_byte(file->name, file->offsets.back());
+    }
+    for (size_t index = 0; const int64_t step_count : manifest_.series_storage.file_step_counts) {
+      read_last_byte(format_series_file_name(index++),
+                     compute_series_bytes(manifest_, sensor_counts_, step_count));
     }
   }
 
@@ -208,7 +230,8 @@ class ShardedDataset final : public Dataset {
 
   // The rows of a shard that have a target: its pairs or, in a dataset without any, its nodes.
   std::vector<const BlockFile*> list_nonempty_files() const {
-    std::vector files = {&edge_file_, &node_file_, &pair_file_, &pair_feature_file_, &sample_weight_file_};
+    std::vector files = {&edge_file_,         &node_file_,          &pair_file_,
+                         &pair_feature_file_, &sample_weight_file_, &sensor_file_};
     for (const BlockFile& file : feature_files_) {
       files.push_back(&file);
     }
@@ -217,7 +240,9 @@ class ShardedDataset final : public Dataset {
   }
 
   uint64_t count_target_rows(ShardId shard) const {
-    return get_info().pair_count > 0 ? pair_counts_[shard] : table_[shard].node_count;
+    return get_info().series           ? sensor_counts_[shard]
+           : get_info().pair_count > 0 ? pair_counts_[shard]
+                                       : table_[shard].node_count;
   }
 
   std::vector<RowBlock> read_row_blocks(const RowFileNames& names) const {
@@ -259,6 +284,38 @@ class ShardedDataset final : public Dataset {
     if (info.has_sample_weights) {
       sample_weight_file_ = open_row_file(kSampleWeightFile, 1);
     }
+    if (info.series) {
+      std::ranges::transform(read_row_blocks(kSensorFile), std::back_inserter(sensor_counts_),
+                             &RowBlock::row_count);
+      sensor_file_ = open_row_file(kSensorFile, sizeof(Sensor) / sizeof(uint32_t));
+    }
+  }
+
+  std::vector<Sensor> read_sensors(std::span<const ShardId> shards, ThreadPool& pool) const {
+    std::vector<uint64_t> offsets = {0};
+    for (const ShardId shard : shards) {
+      offsets.push_back(offsets.back() + sensor_counts_[shard]);
+    }
+    std::vector<Sensor> sensors(offsets.back());
+    read_blocks(sensor_file_, shards, pool, [&](size_t index, ByteReader& block) {
+      return std::ranges::all_of(
+          read_array(block, sensors.data() + offsets[index], sensor_counts_[shards[index]]),
+          [&](const Sensor& sensor) { return sensor.input_column < get_info().series->sensor_count; });
+    });
+    return sensors;
+  }
+
+  // Sensors have the order of their nodes.
+  void mark_sensor_nodes(ThreadPool& pool, ShardData& data) const {
+    auto node = data.input_node_ids.begin();
+    for (const Sensor& sensor : read_sensors(data.shards, pool)) {
+      node = std::find(node, data.input_node_ids.end(), sensor.node);
+      if (node == data.input_node_ids.end()) {
+        throw_error(ErrorCode::kCorruption, "{}/{} has node {} out of order", location_, sensor_file_.name,
+                    sensor.node);
+      }
+      data.targets.splits[node++ - data.input_node_ids.begin()] = Split::kTrain;
+    }
   }
 
   // Reads the nodes and pairs of data.shards, with the features of nodes.bin unless data.features is empty.
@@ -273,10 +330,13 @@ class ShardedDataset final : public Dataset {
     NodeTargets& targets = has_pairs ? data.pairs.targets : data.targets;
     targets.splits.resize(row_count);
     targets.classes.resize(info.task == Task::kMulticlass ? row_count : 0);
-    targets.values.resize(info.task == Task::kMulticlass ? 0 : row_count * info.output_count);
+    targets.values.resize(info.task == Task::kMulticlass || info.series ? 0 : row_count * info.output_count);
     read_blocks(node_file_, data.shards, pool, [&](size_t index, ByteReader& block) {
       return decode_nodes(block, table_[data.shards[index]].node_count, positions[index].first_node, data);
     });
+    if (info.series) {
+      mark_sensor_nodes(pool, data);
+    }
     if (has_pairs) {
       if (has_auxiliary_file(kNodeSidesFileName)) {
         data.pairs.node_sides = parse_node_sides(read_auxiliary_file(kNodeSidesFileName), info.node_count);
@@ -315,10 +375,14 @@ class ShardedDataset final : public Dataset {
     }
   }
 
-  void verify_block(const std::string& file_name, uint64_t offset, ByteView bytes, uint64_t hash) const {
+  void count_read_block() const {
     if (read_block_count_ != nullptr) {
       ++*read_block_count_;
     }
+  }
+
+  void verify_block(const std::string& file_name, uint64_t offset, ByteView bytes, uint64_t hash) const {
+    count_read_block();
     if (compute_hash(bytes) != hash) {
       throw_error(
           ErrorCode::kCorruption,
@@ -448,10 +512,14 @@ class ShardedDataset final : public Dataset {
     bool is_valid = true;
     for (uint64_t node = first_node; node < first_node + node_count; ++node) {
       data.input_node_ids[node] = block.read_value<InputNodeId>();
-      const auto split = block.read_value<uint32_t>();
       is_valid &= data.input_node_ids[node] < info.node_count;
-      is_valid &= info.pair_count > 0 ? block.read_value<int32_t>() < 0
-                                      : decode_target(block, node, split, data.targets);
+      if (info.series) {
+        block.read_bytes(manifest_.series_storage.unused_node_word_count * sizeof(uint32_t));
+      } else {
+        const auto split = block.read_value<uint32_t>();
+        is_valid &= info.pair_count > 0 ? block.read_value<int32_t>() < 0
+                                        : decode_target(block, node, split, data.targets);
+      }
       if (data.features.empty()) {
         block.read_bytes(node_layout_.feature_count * sizeof(float));
       } else {
@@ -471,11 +539,13 @@ class ShardedDataset final : public Dataset {
   BlockFile node_file_{kNodesFileName};
   FeatureFile node_layout_;
   std::vector<BlockFile> feature_files_;
-  std::vector<uint64_t> pair_counts_;  // by shard
+  std::vector<uint64_t> pair_counts_;    // by shard
+  std::vector<uint64_t> sensor_counts_;  // by shard; empty without a series
   // These have no blocks if the dataset lacks the file.
   BlockFile pair_file_;
   BlockFile pair_feature_file_;
   BlockFile sample_weight_file_;
+  BlockFile sensor_file_;
 };
 
 }  // namespace

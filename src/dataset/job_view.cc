@@ -109,7 +109,9 @@ void adapt_shards(const JobConfig& config, const DatasetInfo& dataset, ShardData
   standardize_matrix(view.standardization.edge_features, view.edge_feature_count, shards.edge_features, pool);
   standardize_matrix(view.standardization.edge_features, view.edge_feature_count, shards.pairs.features,
                      pool);
-  standardize_targets(view.standardization.targets, view.output_count, targets);
+  if (!view.series) {
+    standardize_targets(view.standardization.targets, view.output_count, targets);
+  }
 }
 
 void adapt_job_settings(const DatasetInfo& training, const DatasetInfo& dataset, JobConfig& config) {
