@@ -5,7 +5,6 @@
 #include "common/arithmetic.h"
 #include "common/parallel.h"
 #include "dataset/format.h"
-#include "dataset/input/layout_files.h"
 #include "dataset/npy.h"
 #include "dataset/road_sensor_graph.h"
 #include "dataset/road_sensor_readings.h"
@@ -99,7 +98,7 @@ uint64_t generate_road_sensor_graph(const RoadSensorOptions& options) {
   StagingDirectory staging(
       options.output_directory,
       {"generator.json", "edge_index.npy", "features.npy", "labels.npy", "train_index.npy", "valid_index.npy",
-       "test_index.npy", kSeriesInputName, kSeriesNodeIndexInputName, kTimestampsInputName});
+       "test_index.npy", "series.npy", "series_node_index.npy", "timestamps.npy"});
   const RoadSensorGraph graph(options);
   ProgressMeter progress(options.report_progress);
   const uint64_t edge_count = write_edges(graph, staging.get_path(), progress);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/parallel.h"
-#include "dataset/input/layout_files.h"
 #include "dataset/npy.h"
 
 namespace halograph::road_sensor {
@@ -70,10 +69,10 @@ void write_readings(const RoadSensorGraph& graph, const RoadSensorOptions& optio
   std::vector<int32_t> nodes(positions.size());
   std::ranges::transform(positions, nodes.begin(),
                          [&](uint32_t position) { return graph.get_input_node_id(position); });
-  write_npy_file(directory / kSeriesNodeIndexInputName, nodes);
+  write_npy_file(directory / "series_node_index.npy", nodes);
 
-  const NpyWriter<int64_t> time_writer(directory / kTimestampsInputName);
-  const NpyWriter<float> reading_writer(directory / kSeriesInputName);
+  const NpyWriter<int64_t> time_writer(directory / "timestamps.npy");
+  const NpyWriter<float> reading_writer(directory / "series.npy");
   const uint64_t value_count = options.time_step_count * positions.size();
   progress.begin_phase("writing readings", 0.95, value_count);
   ThreadPool(get_core_count())

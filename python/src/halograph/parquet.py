@@ -58,8 +58,8 @@ def prepare_parquet(
     "valid", "test" or null, or maps these names to bool columns. `categorical_columns` of either table become
     one-hot features; the prefix "nodes:" or "edges:" selects one table. `edge_label_columns` and
     `edge_split_column` are columns of `pairs` or, without that table, of `edges`. In `ignore_columns`, the
-    prefix "edges:" keeps a column of `edges` from being taken for such a target. `series` has the readings of a
-    dataset for forecasting, whose columns get their roles as those of a text table do.
+    prefix "edges:" keeps a column of `edges` from being taken for such a target. `series` has the readings
+    of a dataset for forecasting, whose columns get their roles as those of a text table do.
     """
     from .node_columns import select_columns
     from .pair_tables import PairTargets, format_header, write_pair_table
