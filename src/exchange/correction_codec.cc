@@ -5,7 +5,6 @@
 #include <cmath>
 #include <cstring>
 
-#include "common/random.h"
 #include "exchange/correction_symbols.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -32,9 +31,20 @@ constexpr float kSquareUnits = kMagnitudeUnits * kMagnitudeUnits;
 constexpr uint32_t kGroupColumns = 8;
 constexpr uint32_t kGoldenRatio = 0x9e3779b9;
 
-// Its upper half seeds the dither, and its lowest bits sample the row.
-HWY_INLINE uint64_t hash_row(uint64_t key, uint32_t row) {
-  return mix_bits(key + row * 0x9e3779b97f4a7c15ULL);
+// Adding this rounds a magnitude below 2^22 to an integer, which is then in the sum's lowest bits.
+constexpr float kRoundingAddend = 0x1.8p23F;
+constexpr auto kRoundingAddendBits = std::bit_cast<uint32_t>(kRoundingAddend);
+// Peaks are overestimated by this factor, so that no rounding error takes a code out of its range.
+constexpr float kPeakMargin = 1 + 0x1p-16F;
+
+// Of kLaneCount rows. A hash seeds its row's dither, and its lowest bits sample the row.
+HWY_INLINE WordVector hash_rows(uint64_t key, uint32_t first_row) {
+  WordVector hashes = (hn::Set(kWords, first_row) + get_lane_indices()) * hn::Set(kWords, kGoldenRatio) +
+                      hn::Set(kWords, static_cast<uint32_t>(key));
+  hashes = hn::Xor(hashes, hn::ShiftRight<16>(hashes)) * hn::Set(kWords, 0x7feb352d);
+  hashes += hn::Set(kWords, key >> 32);
+  hashes = hn::Xor(hashes, hn::ShiftRight<15>(hashes)) * hn::Set(kWords, 0x846ca68b);
+  return hn::Xor(hashes, hn::ShiftRight<16>(hashes));
 }
 
 // Rounds half away from zero. A NaN may become any value, since a cache is only a prediction.
@@ -43,8 +53,9 @@ HWY_INLINE void store_cache(FloatVector values, uint16_t* cache) {
   hn::StoreU(hn::TruncateTo(kHalfWords, upper_halves), kHalfWords, cache);
 }
 
-HWY_INLINE IntegerVector get_square_units(FloatVector magnitude_units) {
-  return hn::ConvertTo(kIntegers, magnitude_units * magnitude_units);
+HWY_INLINE WordVector get_square_units(FloatVector magnitude_units) {
+  return get_bits(magnitude_units * magnitude_units + hn::Set(kFloats, kRoundingAddend)) -
+         hn::Set(kWords, kRoundingAddendBits);
 }
 
 // A width that is known at compile time, or 0, and whether the rows have padding columns.
@@ -84,24 +95,20 @@ HWY_INLINE auto visit_row_shape(uint32_t width, const Body& body) {
   return width % kColumnAlignment == 0 ? body(RowShape<0, false>{width}) : body(RowShape<0, true>{width});
 }
 
-// Subtractive dither: with u uniform in [0, 1), a residual has the code floor(residual / interval + h + u),
-// where 2h is the largest code. The code minus (h + u - 0.5) then has a uniform error in [-0.5, 0.5].
+// Subtractive dither: with u uniform in [0, 1), a residual has the code residual / interval + offset, rounded
+// to an integer. The offset is u - 0.5 plus half the largest code. The code minus the offset then has a
+// uniform error in [-0.5, 0.5].
 class Dither {
  public:
-  HWY_INLINE Dither(uint64_t row_hash, uint32_t bits)
-      : counters_(hn::Set(kWords, row_hash >> 32) + get_lane_indices() * hn::Set(kWords, kGoldenRatio)),
-        base_(hn::Set(kFloats, 0.5F * static_cast<float>((1 << bits) - 3))) {}
+  HWY_INLINE Dither(uint32_t row_hash, const SymbolFormat& format)
+      : counters_(hn::Set(kWords, row_hash) + get_lane_indices() * hn::Set(kWords, kGoldenRatio)),
+        base_(hn::Set(kFloats, format.offset_base)) {}
 
-  // h + u for the next kLaneCount columns.
+  // For the next kLaneCount columns.
   HWY_INLINE FloatVector draw_offsets() {
     const WordVector hashes = hn::Xor(counters_, hn::ShiftRight<15>(counters_)) * hn::Set(kWords, 0x2c1b3c6d);
     counters_ += hn::Set(kWords, kLaneCount * kGoldenRatio);
     return get_floats(hn::Or(hn::ShiftRight<9>(hashes), get_bits(hn::Set(kFloats, 1)))) + base_;
-  }
-
-  // In intervals.
-  static HWY_INLINE FloatVector decode_codes(IntegerVector codes, FloatVector offsets) {
-    return hn::ConvertTo(kFloats, codes) - offsets + hn::Set(kFloats, 0.5F);
   }
 
  private:
@@ -171,100 +178,100 @@ class CodeReader {
   [[maybe_unused]] WordVector positions_;  // of each lane's code in its group, in bits
 };
 
-// By row of a batch. Magnitudes are compared as integers, where NaN is the largest.
+// A lane per row. Magnitudes are in kMagnitudeUnits, and compared as integers, where NaN is the largest.
 struct ResidualSizes {
-  float peaks[kBatchRowCount];
-  int32_t energies[kBatchRowCount];    // sums of squares, rounded down; only valid below kMaxSampledPeak
-  int32_t value_bits[kBatchRowCount];  // 0 if the fresh row is all zeros
+  IntegerVector peaks;
+  IntegerVector energies;    // sums of squares, which are only valid below kMaxSampledPeak
+  IntegerVector value_bits;  // 0 if the fresh row is all zeros
 };
 
 template <typename Combine>
-HWY_INLINE void store_row_totals(const IntegerVector (&rows)[kLaneCount], const Combine& combine,
-                                 void* totals) {
-  const FloatVector result = reduce_rows(
-      [&](uint32_t row) HALOGRAPH_INLINE { return hn::BitCast(kFloats, rows[row]); },
-      [&](FloatVector left, FloatVector right) HALOGRAPH_INLINE {
-        return hn::BitCast(kFloats, combine(hn::BitCast(kIntegers, left), hn::BitCast(kIntegers, right)));
-      });
-  std::memcpy(totals, &result, kLaneCount * sizeof(float));
+HWY_INLINE IntegerVector combine_lanes(const IntegerVector (&rows)[kLaneCount], const Combine& combine) {
+  return hn::BitCast(
+      kIntegers, reduce_rows([&](uint32_t row) HALOGRAPH_INLINE { return hn::BitCast(kFloats, rows[row]); },
+                             [&](FloatVector left, FloatVector right) HALOGRAPH_INLINE {
+                               return hn::BitCast(kFloats, combine(hn::BitCast(kIntegers, left),
+                                                                   hn::BitCast(kIntegers, right)));
+                             }));
 }
 
+// The lanes from `row_count` on repeat the last row.
 template <typename Shape>
-HWY_INLINE void measure_residuals(Shape shape, const float* values, const uint16_t* cache, uint32_t row_count,
-                                  float inverse_bound, ResidualSizes& sizes) {
+HWY_INLINE ResidualSizes measure_residuals(Shape shape, const float* values, const uint16_t* cache,
+                                           uint32_t row_count, float inverse_bound) {
   const size_t stride = shape.get_stride();
-  const FloatVector units = hn::Set(kFloats, inverse_bound * kMagnitudeUnits);
+  const FloatVector units = hn::Set(kFloats, inverse_bound * (kMagnitudeUnits * kPeakMargin));
   const IntegerVector max_units = hn::BitCast(kIntegers, hn::Set(kFloats, kMaxSampledPeak * kMagnitudeUnits));
-  for (uint32_t first_row = 0; first_row < row_count; first_row += kLaneCount) {
-    IntegerVector peaks[kLaneCount];
-    IntegerVector energies[kLaneCount];
-    IntegerVector value_bits[kLaneCount];
-    for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
-      const size_t offset = std::min(first_row + lane, row_count - 1) * stride;
-      IntegerVector peak = hn::Zero(kIntegers);
-      IntegerVector energy = peak;
-      FloatVector any_bits = hn::Zero(kFloats);
+  IntegerVector peaks[kLaneCount];
+  IntegerVector energies[kLaneCount];
+  IntegerVector value_bits[kLaneCount];
+  for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+    const size_t offset = std::min(lane, row_count - 1) * stride;
+    IntegerVector peak = hn::Zero(kIntegers);
+    WordVector energy = hn::Zero(kWords);
+    FloatVector any_bits = hn::Zero(kFloats);
 #pragma GCC unroll 2
-      for (uint32_t column = 0; column < stride; column += kLaneCount) {
-        const FloatVector fresh = shape.load_values(values + offset, column);
-        const auto magnitudes =
-            hn::BitCast(kIntegers, hn::Abs((fresh - shape.load_cache(cache + offset, column)) * units));
-        peak = hn::Max(peak, magnitudes);
-        energy += get_square_units(hn::BitCast(kFloats, hn::Min(magnitudes, max_units)));
-        any_bits = hn::Or(any_bits, fresh);
-      }
-      peaks[lane] = peak;
-      energies[lane] = energy;
-      value_bits[lane] = hn::BitCast(kIntegers, hn::Abs(any_bits));
+    for (uint32_t column = 0; column < stride; column += kLaneCount) {
+      const FloatVector fresh = shape.load_values(values + offset, column);
+      const auto magnitudes =
+          hn::BitCast(kIntegers, hn::Abs((fresh - shape.load_cache(cache + offset, column)) * units));
+      peak = hn::Max(peak, magnitudes);
+      energy += get_square_units(hn::BitCast(kFloats, hn::Min(magnitudes, max_units)));
+      any_bits = hn::Or(any_bits, fresh);
     }
-    const auto find_maximum = [](auto left, auto right) HALOGRAPH_INLINE { return hn::Max(left, right); };
-    const auto add_values = [](auto left, auto right) HALOGRAPH_INLINE { return left + right; };
-    store_row_totals(peaks, find_maximum, sizes.peaks + first_row);
-    store_row_totals(energies, add_values, sizes.energies + first_row);
-    store_row_totals(value_bits, find_maximum, sizes.value_bits + first_row);
+    peaks[lane] = peak;
+    energies[lane] = hn::BitCast(kIntegers, energy);
+    value_bits[lane] = hn::BitCast(kIntegers, hn::Abs(any_bits));
   }
+  const auto find_maximum = [](auto left, auto right) HALOGRAPH_INLINE { return hn::Max(left, right); };
+  const auto add_values = [](auto left, auto right) HALOGRAPH_INLINE { return left + right; };
+  return {combine_lanes(peaks, find_maximum), combine_lanes(energies, add_values),
+          combine_lanes(value_bits, find_maximum)};
 }
 
 // A row that is sent with the probability q has the mean square error (energy + variance) / q - energy, where
 // the variance is that of its codes. This takes the lowest q for which that is at most 1.
-HWY_INLINE uint8_t choose_symbol(const ResidualSizes& sizes, uint32_t row, float energy_unit,
-                                 uint64_t row_hash) {
-  constexpr auto kCodeBase =
-      static_cast<int32_t>(std::bit_cast<uint32_t>(kMinPeak * kMagnitudeUnits) >> kPeakCodeShift);
-  const auto peak_code = static_cast<uint32_t>(
-      std::max((std::bit_cast<int32_t>(sizes.peaks[row]) >> kPeakCodeShift) + 1 - kCodeBase, 0));
-  if (sizes.value_bits[row] == 0) {
-    return kZeroSymbol;
-  }
-  if (peak_code > kMaxPeakCode) [[unlikely]] {
-    return kExactSymbol;
-  }
-  const float interval = kSymbolFormats[kFirstCodedSymbols[0] + peak_code].interval;
-  const float energy = static_cast<float>(sizes.energies[row]) * energy_unit + 1 / kSquareUnits;
-  const float sent_energy = energy + interval * interval * (1.0F / 12);
-  uint32_t shift = 0;
+HWY_INLINE IntegerVector choose_symbols(const ResidualSizes& sizes, uint32_t width, WordVector row_hashes) {
+  const auto set_lanes = [](uint32_t value)
+                             HALOGRAPH_INLINE { return hn::Set(kIntegers, static_cast<int32_t>(value)); };
+  constexpr uint32_t kCodeBase = std::bit_cast<uint32_t>(kMinPeak * kMagnitudeUnits) >> kPeakCodeShift;
+  const IntegerVector zeros = hn::Zero(kIntegers);
+  const IntegerVector peak_codes =
+      hn::Max(hn::ShiftRight<kPeakCodeShift>(sizes.peaks) - set_lanes(kCodeBase - 1), zeros);
+  const IntegerVector sampled_codes = hn::Min(peak_codes, set_lanes(kMaxSampledPeakCode + 1));
+  const FloatVector variances = hn::GatherIndex(kFloats, kSampledVariances.data(), sampled_codes);
+  const FloatVector energies = hn::ConvertTo(kFloats, sizes.energies) *
+                                   hn::Set(kFloats, 1 / (kSquareUnits * static_cast<float>(width))) +
+                               hn::Set(kFloats, 0.5F / kSquareUnits);
+  IntegerVector symbols = peak_codes + set_lanes(kFirstCodedSymbols[0]);
   HALOGRAPH_UNROLL
-  for (uint32_t candidate = 1; candidate <= kMaxSamplingShift; ++candidate) {
-    shift += static_cast<uint32_t>(sent_energy * static_cast<float>(1 << candidate) <= energy + 1);
+  for (uint32_t shift = 1; shift <= kMaxSamplingShift; ++shift) {
+    const auto is_within_bound =
+        hn::Le((energies + variances) * hn::Set(kFloats, static_cast<float>(1 << shift)),
+               energies + hn::Set(kFloats, 1));
+    const auto is_sent =
+        hn::Eq(hn::And(hn::BitCast(kIntegers, row_hashes), set_lanes((1 << shift) - 1)), zeros);
+    symbols = hn::IfThenElse(hn::RebindMask(kIntegers, is_within_bound),
+                             hn::IfThenElseZero(is_sent, peak_codes + set_lanes(kFirstCodedSymbols[shift])),
+                             symbols);
   }
-  shift *= static_cast<uint32_t>(peak_code <= kMaxSampledPeakCode);
-  return (kFirstCodedSymbols[shift] + peak_code) *
-         static_cast<uint32_t>((row_hash & ((1U << shift) - 1)) == 0);
+  symbols = hn::IfThenElse(hn::Gt(peak_codes, set_lanes(kMaxPeakCode)), set_lanes(kExactSymbol), symbols);
+  return hn::IfThenElse(hn::Eq(sizes.value_bits, zeros), set_lanes(kZeroSymbol), symbols);
 }
 
 // Returns the sum of the squared errors, in square units. `payload` may be at or before `values`.
 template <typename Shape>
-HWY_INLINE IntegerVector encode_row(Shape shape, const SymbolFormat& format, float bound, float inverse_bound,
-                                    uint64_t row_hash, const float* values, uint16_t* cache,
-                                    std::byte* payload) {
+HWY_INLINE WordVector encode_row(Shape shape, const SymbolFormat& format, float bound, float inverse_bound,
+                                 uint32_t row_hash, const float* values, uint16_t* cache,
+                                 std::byte* payload) {
   const uint32_t bits = format.bits_per_value;
   const FloatVector interval = hn::Set(kFloats, format.interval * bound);
   const FloatVector inverse_interval = hn::Set(kFloats, format.inverse_interval * inverse_bound);
   const FloatVector gain = hn::Set(kFloats, format.gain);
   const FloatVector error_units = hn::Set(kFloats, format.interval * kMagnitudeUnits);
-  const IntegerVector max_code = hn::Set(kIntegers, (1 << bits) - 1);
-  Dither dither(row_hash, bits);
-  IntegerVector squared_errors = hn::Zero(kIntegers);
+  const FloatVector addend = hn::Set(kFloats, kRoundingAddend);
+  Dither dither(row_hash, format);
+  WordVector squared_errors = hn::Zero(kWords);
   const size_t stride = shape.get_stride();
 #pragma GCC unroll 2
   for (uint32_t block = 0; block < stride; block += kColumnAlignment) {
@@ -274,12 +281,11 @@ HWY_INLINE IntegerVector encode_row(Shape shape, const SymbolFormat& format, flo
       const FloatVector cached = shape.load_cache(cache, column);
       const FloatVector residual = (shape.load_values(values, column) - cached) * inverse_interval;
       const FloatVector offsets = dither.draw_offsets();
-      const IntegerVector codes = hn::Min(hn::ConvertTo(kIntegers, residual + offsets), max_code);
-      const FloatVector decoded = shape.clear_padding(Dither::decode_codes(codes, offsets), column);
+      const FloatVector codes = residual + offsets + addend;
+      const FloatVector decoded = shape.clear_padding(codes - addend - offsets, column);
       store_cache(cached + decoded * interval, cache + column);
       squared_errors += get_square_units((decoded * gain - residual) * error_units);
-      hn::StoreU(hn::TruncateTo(kHalfWords, hn::BitCast(kWords, codes)), kHalfWords,
-                 block_codes + column - block);
+      hn::StoreU(hn::TruncateTo(kHalfWords, get_bits(codes)), kHalfWords, block_codes + column - block);
     }
     pack_group(block_codes, bits, payload);
     pack_group(block_codes + kGroupColumns, bits, payload + bits);
@@ -305,7 +311,6 @@ HWY_NOINLINE EncodedRows encode_shaped_rows(Shape shape, CorrectedRows rows, std
   const size_t stride = shape.get_stride();
   // With a bound of 0, this makes every peak infinite or NaN.
   const float inverse_bound = rows.error_bound > 0 ? 1 / rows.error_bound : INFINITY;
-  const float energy_unit = 1 / (kSquareUnits * static_cast<float>(shape.get_width()));
   std::byte* const payload_begin = payload;
   uint64_t squared_errors = 0;
   for (size_t first_row = 0; first_row < rows.symbols.size(); first_row += kBatchRowCount) {
@@ -313,20 +318,28 @@ HWY_NOINLINE EncodedRows encode_shaped_rows(Shape shape, CorrectedRows rows, std
     const float* values = rows.values + first_row * stride;
     uint16_t* cache = rows.cache + first_row * stride;
     uint8_t* symbols = &rows.symbols[first_row];
-    ResidualSizes sizes;
-    measure_residuals(shape, values, cache, row_count, inverse_bound, sizes);
-    uint64_t row_hashes[kBatchRowCount];
+    uint32_t row_hashes[kBatchRowCount];
+    int32_t chosen_symbols[kBatchRowCount];
+    int32_t cached_energies[kBatchRowCount];  // 0 for a row that is sent
+    for (uint32_t row = 0; row < row_count; row += kLaneCount) {
+      const ResidualSizes sizes = measure_residuals(shape, values + row * stride, cache + row * stride,
+                                                    row_count - row, inverse_bound);
+      const WordVector hashes = hash_rows(rows.key, rows.first_row + first_row + row);
+      const IntegerVector lane_symbols = choose_symbols(sizes, shape.get_width(), hashes);
+      hn::StoreU(hashes, kWords, row_hashes + row);
+      hn::StoreU(lane_symbols, kIntegers, chosen_symbols + row);
+      hn::StoreU(hn::IfThenElseZero(hn::Eq(lane_symbols, hn::Set(kIntegers, kCachedSymbol)), sizes.energies),
+                 kIntegers, cached_energies + row);
+    }
     uint32_t sent_rows[kBatchRowCount];
     uint32_t sent_count = 0;
     for (uint32_t row = 0; row < row_count; ++row) {
-      row_hashes[row] = hash_row(rows.key, rows.first_row + first_row + row);
-      const uint8_t symbol = choose_symbol(sizes, row, energy_unit, row_hashes[row]);
-      symbols[row] = symbol;
+      symbols[row] = chosen_symbols[row];
       sent_rows[sent_count] = row;
-      sent_count += static_cast<uint32_t>(symbol != kCachedSymbol);
-      squared_errors += sizes.energies[row] * static_cast<uint64_t>(symbol == kCachedSymbol);
+      sent_count += static_cast<uint32_t>(chosen_symbols[row] != kCachedSymbol);
+      squared_errors += cached_energies[row];
     }
-    IntegerVector batch_errors = hn::Zero(kIntegers);
+    WordVector batch_errors = hn::Zero(kWords);
     for (const uint32_t row : std::span(sent_rows, sent_count)) {
       const uint8_t symbol = symbols[row];
       if (symbol > kExactSymbol) [[likely]] {
@@ -340,24 +353,25 @@ HWY_NOINLINE EncodedRows encode_shaped_rows(Shape shape, CorrectedRows rows, std
       }
       payload += get_payload_size(symbol, shape.get_width());
     }
-    squared_errors += hn::GetLane(hn::SumOfLanes(kWords, hn::BitCast(kWords, batch_errors)));
+    squared_errors += hn::GetLane(hn::SumOfLanes(kWords, batch_errors));
   }
   return {static_cast<size_t>(payload - payload_begin), static_cast<double>(squared_errors) / kSquareUnits};
 }
 
 template <typename Shape>
-HWY_INLINE void decode_row(Shape shape, const SymbolFormat& format, float bound, uint64_t row_hash,
+HWY_INLINE void decode_row(Shape shape, const SymbolFormat& format, float bound, uint32_t row_hash,
                            const std::byte* payload, float* values, uint16_t* cache) {
   const FloatVector interval = hn::Set(kFloats, format.interval * bound);
   const FloatVector gain = hn::Set(kFloats, format.gain);
   const CodeReader reader(payload, format.bits_per_value);
-  Dither dither(row_hash, format.bits_per_value);
+  Dither dither(row_hash, format);
   const size_t stride = shape.get_stride();
 #pragma GCC unroll 4
   for (uint32_t column = 0; column < stride; column += kLaneCount) {
     const FloatVector cached = shape.load_cache(cache, column);
     const FloatVector correction =
-        shape.clear_padding(Dither::decode_codes(reader.read_codes(column), dither.draw_offsets()), column) *
+        shape.clear_padding(hn::ConvertTo(kFloats, reader.read_codes(column)) - dither.draw_offsets(),
+                            column) *
         interval;
     store_cache(cached + correction, cache + column);
     hn::StoreU(cached + correction * gain, kFloats, values + column);
@@ -369,6 +383,10 @@ HWY_NOINLINE void decode_shaped_rows(Shape shape, CorrectedRows rows, const std:
   const size_t stride = shape.get_stride();
   for (size_t first_row = 0; first_row < rows.symbols.size(); first_row += kBatchRowCount) {
     const uint32_t row_count = std::min<size_t>(kBatchRowCount, rows.symbols.size() - first_row);
+    uint32_t row_hashes[kBatchRowCount];
+    for (uint32_t index = 0; index < row_count; index += kLaneCount) {
+      hn::StoreU(hash_rows(rows.key, rows.first_row + first_row + index), kWords, row_hashes + index);
+    }
     // Two lists replace a branch that the processor cannot predict.
     size_t sent_rows[kBatchRowCount];
     size_t cached_rows[kBatchRowCount];
@@ -389,8 +407,8 @@ HWY_NOINLINE void decode_shaped_rows(Shape shape, CorrectedRows rows, const std:
       float* values = rows.values + row * stride;
       uint16_t* cache = rows.cache + row * stride;
       if (symbol > kExactSymbol) [[likely]] {
-        decode_row(shape, kSymbolFormats[symbol], rows.error_bound, hash_row(rows.key, rows.first_row + row),
-                   payload, values, cache);
+        decode_row(shape, kSymbolFormats[symbol], rows.error_bound, row_hashes[row - first_row], payload,
+                   values, cache);
       } else if (symbol == kZeroSymbol) {
         std::fill_n(values, stride, 0);
         fill_zero_row(shape, cache);

@@ -39,7 +39,8 @@ struct SymbolFormat {
   // These are 0 unless the payload has codes.
   float interval = 0;  // between the values of consecutive codes
   float inverse_interval = 0;
-  float gain = 0;  // the inverse of the probability
+  float gain = 0;         // the inverse of the probability
+  float offset_base = 0;  // half the largest code, less 1.5
 };
 
 // Uses the fewest bits for which the variance of the dithered rounding, interval^2 / 12, is at most 1.
@@ -47,8 +48,12 @@ constexpr SymbolFormat make_coded_format(uint32_t peak_code, uint32_t sampling_s
   const double peak = std::bit_cast<float>((kPeakCodeBase + peak_code) << kPeakCodeShift);
   for (uint8_t bits = kMinCodeBits; bits <= kMaxCodeBits; ++bits) {
     if (const double interval = 2 * peak / ((1 << bits) - 1); interval * interval <= 12) {
-      return {true, bits, static_cast<float>(interval), static_cast<float>(1 / interval),
-              static_cast<float>(1 << sampling_shift)};
+      return {true,
+              bits,
+              static_cast<float>(interval),
+              static_cast<float>(1 / interval),
+              static_cast<float>(1 << sampling_shift),
+              static_cast<float>((1 << (bits - 1)) - 2)};
     }
   }
   return {};
@@ -67,6 +72,16 @@ inline constexpr std::array<SymbolFormat, 256> kSymbolFormats = [] {
     }
   }
   return formats;
+}();
+
+// By peak code, the variance of the dithered rounding. The last one lets no row be sampled.
+inline constexpr std::array<float, kMaxSampledPeakCode + 2> kSampledVariances = [] {
+  std::array<float, kMaxSampledPeakCode + 2> variances{};
+  for (uint32_t code = 0; code <= kMaxSampledPeakCode; ++code) {
+    variances[code] = make_coded_format(code, 0).interval * make_coded_format(code, 0).interval / 12;
+  }
+  variances.back() = 1;
+  return variances;
 }();
 
 constexpr size_t get_payload_size(uint8_t symbol, size_t width) {

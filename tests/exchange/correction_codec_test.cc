@@ -106,10 +106,16 @@ Transfer transfer_rows(const RowCase& rows, uint64_t key) {
   return result;
 }
 
+uint32_t hash_row(uint64_t key, uint32_t row) {
+  uint32_t hash = row * 0x9e3779b9U + static_cast<uint32_t>(key);
+  hash = (hash ^ hash >> 16) * 0x7feb352dU + static_cast<uint32_t>(key >> 32);
+  hash = (hash ^ hash >> 15) * 0x846ca68bU;
+  return hash ^ hash >> 16;
+}
+
 // A scalar implementation of docs/design/exchange.md in fp64, which shares no table with the codec.
 struct ReferenceRow {
-  ReferenceRow(const RowCase& rows, size_t row, uint64_t key)
-      : hash(mix_bits(key + row * 0x9e3779b97f4a7c15ULL)) {
+  ReferenceRow(const RowCase& rows, size_t row, uint64_t key) : hash(hash_row(key, row)) {
     for (size_t index = row * rows.get_stride(); residuals.size() < rows.width; ++index) {
       residuals.push_back((double{rows.values[index]} - widen_bf16(rows.cache[index])) / rows.bound);
       peak = std::max(peak, std::abs(residuals.back()));
@@ -137,12 +143,12 @@ struct ReferenceRow {
       const size_t position = column * bits + bit;
       code |= (std::to_integer<int>(payload[position / 8]) >> position % 8 & 1) << bit;
     }
-    const uint32_t counter = static_cast<uint32_t>(hash >> 32) + column * 0x9e3779b9U;
+    const uint32_t counter = hash + column * 0x9e3779b9U;
     const double dither = std::ldexp((counter ^ counter >> 15) * 0x2c1b3c6dU >> 9, -23);
     return (code - dither + 0.5) * interval - rounded_peak;
   }
 
-  uint64_t hash;
+  uint32_t hash;
   std::vector<double> residuals;
   double peak = 0;
   double energy = 0;
@@ -180,10 +186,10 @@ TEST(CorrectionCodecTest, AgreesWithAScalarReference) {
   for (const uint32_t width : kWidths) {
     SCOPED_TRACE(width);
     const RowCase rows = make_rows(width, 301, 0.0123F, width);
-    const Transfer transfer = transfer_rows(rows, /*key=*/width);
+    const Transfer transfer = transfer_rows(rows, hash_keys(width));
     const std::byte* payload = transfer.payload.data();
     for (size_t row = 0; row < rows.get_row_count(); ++row) {
-      ReferenceRow reference(rows, row, width);
+      ReferenceRow reference(rows, row, hash_keys(width));
       const size_t index = row * rows.get_stride();
       if (const uint8_t symbol = transfer.symbols[row]; symbol == kCachedSymbol) {
         EXPECT_LE(reference.energy, 1);
