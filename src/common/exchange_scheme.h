@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "common/job_config.h"
 
@@ -17,7 +18,13 @@ enum class ExchangeScheme : uint8_t {
   kGuarded,  // The guard switches between exact rows and the background refresh.
 };
 
-// The only reader of JobConfig::exchange, apart from its validation.
+// Only these functions read JobConfig::exchange.
 ExchangeScheme select_exchange_scheme(const JobConfig& config);
+
+// Throws kInvalidArgument for a setting that the selected exchange would ignore.
+void validate_exchange_settings(const JobConfig& config);
+
+// "exact", "corrected", "background" or "guarded".
+std::string_view format_exchange_scheme(ExchangeScheme scheme);
 
 }  // namespace halograph

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
+#include "common/exchange_scheme.h"
 
 namespace halograph {
 namespace {
@@ -69,10 +70,7 @@ void read_field(const JobConfigField& field, const nlohmann::json& value, Number
 }
 
 void validate_combination(const JobConfig& config) {
-  const int64_t bits = config.wire_bits;
-  if (bits != 0 && bits != 4 && bits != 8 && bits != 16 && bits != 32) {
-    throw_error(ErrorCode::kInvalidArgument, "wire_bits is {}, expected 4, 8, 16 or 32", bits);
-  }
+  validate_exchange_settings(config);
   if ((config.model == kProgramModel) == config.program.empty()) {
     throw_error(ErrorCode::kInvalidArgument,
                 "model is {}, but the settings have {} program of a captured model", config.model,
@@ -210,16 +208,28 @@ std::span<const JobConfigField> get_job_config_fields() {
            "Windows per split in an evaluation; auto is 32 to 512, and all test windows at the end", 0, 1e9}),
       {"forecast_times", &Config::forecast_times,
        "The times to forecast from, with 0 steps; predict --times sets it"},
+      // corrected sends several times fewer bytes than exact, with any model. auto does not select it,
+      // because the accuracy matrix has not run with it. Select it for a large graph
+      // (journal/corrected-exchange.md).
+      {"exchange",
+       &Config::exchange,
+       "How halo rows travel: in fp32, as corrections of cached rows, or a step late; auto lets the guard "
+       "choose",
+       0,
+       0,
+       {"auto", "exact", "corrected", "background"}},
+      {"row_tolerance", &Config::row_tolerance,
+       "Error bound of a corrected embedding, relative to the spread of the rows", 1e-4, 1},
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
       // 4 halves the bytes of stale rows. It is not the default, because the accuracy matrix has only one
       // cell with it. Select it when the network limits the steps (journal/default-rounding.md).
-      make_zero_automatic({"wire_bits", &Config::wire_bits,
-                           "Bits per stale value: 4, 8, 16 or 32; auto is 8, and 4 can cost accuracy", 0,
-                           32}),
-      {"correction", &Config::correction, "Predict the drift of cached halo rows"},
+      make_zero_automatic(
+          {"wire_bits", &Config::wire_bits,
+           "Bits per value of background rows: 4, 8, 16 or 32; auto is 8, and 4 can cost accuracy", 0, 32}),
+      {"correction", &Config::correction, "Predict the drift of background rows"},
       {"guard", &Config::guard,
-       "Switch to fresh exchange when staleness costs accuracy, and damp loss spikes"},
+       "With exchange auto, use exact rows when staleness costs accuracy, and damp loss spikes"},
       make_automatic(
           {"synchronous_steps", &Config::synchronous_steps,
            "First steps that run as synchronous training; auto is at least 128 with the guard, and "

@@ -69,7 +69,7 @@ std::optional<CorrectionSettings> select_correction_settings(const JobConfig& co
 
 bool reads_corrected_caches(const JobConfig& config, Step step) {
   const std::optional<CorrectionSettings> settings = select_correction_settings(config, step);
-  return settings && step % settings->keyframe_interval != 0 && select_correction_settings(config, step - 1);
+  return settings && step % settings->keyframe_interval != 0;
 }
 
 // On the wire: the step as a varint, the origin, the error bound in bf16, any column means in bf16, one
@@ -104,7 +104,7 @@ MatrixView CorrectedCoding::start_round(const FreshRound& round) {
   const size_t value_count = size_t{std::max(round.sent_offsets.back(), round.received_offsets.back())} *
                              pad_column_count(round.width);
   if (round_rows_.size() < value_count) {
-    round_rows_ = LargeVector<float>();
+    release_round_rows();
     round_rows_.resize(value_count);
   }
   return get_round_rows(round.sent_offsets);
@@ -302,7 +302,7 @@ void CorrectedCoding::trace_frame(std::string_view event, const Frame& frame, By
 void CorrectedCoding::release_caches() {
   sent_caches_.assign(neighbors_.size(), {});
   received_caches_.assign(neighbors_.size(), {});
-  round_rows_ = LargeVector<float>();
+  release_round_rows();
 }
 
 void CorrectedCoding::save_received_caches(size_t neighbor, Bytes& output) const {

@@ -31,15 +31,15 @@ struct CorrectionSettings {
 // Nothing if the training pass of `step` has exact rows.
 std::optional<CorrectionSettings> select_correction_settings(const JobConfig& config, Step step);
 
-// Whether that pass reads the caches of the previous one.
+// Whether that pass reads the caches of the previous one, if that was corrected.
 bool reads_corrected_caches(const JobConfig& config, Step step);
 
 // A round is start_round, encode_frames and decode_frames. Frames are indexed like `neighbors`.
 class CorrectedCoding {
  public:
-  // `neighbors` and `pool` must outlive the coding.
+  // `pool` must outlive the coding.
   CorrectedCoding(uint32_t own_index, std::span<const uint32_t> neighbors, ThreadPool& pool)
-      : own_index_(own_index), neighbors_(neighbors), pool_(pool) {}
+      : own_index_(own_index), neighbors_(neighbors.begin(), neighbors.end()), pool_(pool) {}
 
   // A pair whose caches are not those of step - 1 has a keyframe too. `trace` may be null.
   void start_pass(Step step, const CorrectionSettings& settings, const RowTrace* trace);
@@ -52,10 +52,13 @@ class CorrectedCoding {
   MatrixView decode_frames(std::vector<Bytes> frames);
 
   // These describe the rounds since start_pass. The age is that of the oldest row in use.
+  uint32_t get_round_count() const { return channel_; }
   Step get_max_age() const { return max_age_; }
   const CorrectionSums& get_embedding_sums() const { return embedding_sums_; }
   const CorrectionSums& get_gradient_sums() const { return gradient_sums_; }
 
+  // Frees the memory that only a round needs.
+  void release_round_rows() { round_rows_ = LargeVector<float>(); }
   // Frees all memory. The next pass is a keyframe, so all neighbors must do the same.
   void release_caches();
 
@@ -89,7 +92,7 @@ class CorrectedCoding {
   static ChannelCaches parse_caches(ByteView state);
 
   uint32_t own_index_;
-  std::span<const uint32_t> neighbors_;
+  std::vector<uint32_t> neighbors_;
   ThreadPool& pool_;
   // By neighbor.
   std::vector<ChannelCaches> sent_caches_{neighbors_.size()};

@@ -9,7 +9,14 @@
 
 namespace halograph {
 
-void FreshExchange::start_pass(Step step, TrafficClass traffic, const RowTrace* trace) {
+void FreshExchange::start_pass(Step step, TrafficClass traffic, const RowTrace* trace,
+                               const std::optional<CorrectionSettings>& correction) {
+  is_corrected_pass_ = correction.has_value();
+  if (correction) {
+    coding_.start_pass(step, *correction, trace);
+  } else {
+    coding_.release_round_rows();  // The exact frames take that memory.
+  }
   step_ = step;
   traffic_ = traffic;
   trace_ = trace;
@@ -25,9 +32,14 @@ size_t FreshExchange::get_frame_size(std::span<const uint32_t> offsets, size_t n
 template <typename Visitor>
 void FreshExchange::visit_slots(std::span<const uint32_t> offsets, std::span<const uint32_t> slots,
                                 const Visitor& visit_row) {
-  const size_t row_bytes = round_.width * sizeof(float);
+  size_t row_bytes = round_.width * sizeof(float);
   RowRange frame_slots;
   char* frame_rows = nullptr;
+  if (is_corrected_round()) {
+    row_bytes = corrected_rows_.get_stride_bytes();
+    frame_slots = {0, corrected_rows_.row_count};
+    frame_rows = static_cast<char*>(corrected_rows_.data);
+  }
   for (size_t index = 0; index < slots.size(); ++index) {
     const uint32_t slot = slots[index];
     if (slot == kNoSlot) {
@@ -44,6 +56,10 @@ void FreshExchange::visit_slots(std::span<const uint32_t> offsets, std::span<con
 
 void FreshExchange::start_round(const FreshRound& round) {
   round_ = round;
+  if (is_corrected_round()) {
+    corrected_rows_ = coding_.start_round(round);
+    return;
+  }
   frames_.assign(collective_.get_neighbors().size(), {});
   pool_.run_tasks(frames_.size(), [&](size_t neighbor, int /*thread_index*/) {
     if (const size_t byte_count = get_frame_size(round.sent_offsets, neighbor); byte_count > 0) {
@@ -77,22 +93,22 @@ void FreshExchange::trace_frames(std::string_view event) const {
 }
 
 void FreshExchange::send_rows() {
-  trace_frames("send");
+  if (is_corrected_round()) {
+    frames_ = coding_.encode_frames();
+  } else {
+    trace_frames("send");
+  }
   collective_.start_sparse_round(kFreshRowsTag, std::exchange(frames_, {}), traffic_);
 }
 
 void FreshExchange::wait_for_rows() {
   frames_ = collective_.finish_sparse_round(
       kFreshRowsTag, [&](size_t neighbor) { return get_frame_size(round_.received_offsets, neighbor) > 0; });
-  for (size_t neighbor = 0; neighbor < frames_.size(); ++neighbor) {
-    const Bytes& frame = frames_[neighbor];
-    const size_t expected_size = get_frame_size(round_.received_offsets, neighbor);
-    if (frame.size() != expected_size || (expected_size > 0 && !frame.starts_with(header_))) {
-      throw_error(ErrorCode::kCorruption,
-                  "block {} sent a row frame of {} bytes, expected {} bytes with version={}",
-                  collective_.get_neighbors()[neighbor], frame.size(), expected_size, step_);
-    }
+  if (is_corrected_round()) {
+    corrected_rows_ = coding_.decode_frames(std::exchange(frames_, {}));
+    return;
   }
+  validate_exact_frames();
   trace_frames("receive");
   if (trace_ != nullptr) {
     trace_->trace_use(step_, format_channel_name(round_.point, round_.has_gradients), /*phase_count=*/1,
@@ -102,6 +118,41 @@ void FreshExchange::wait_for_rows() {
                         }
                         return ByteReader(frames_[neighbor], "row frame").read_varint();
                       });
+  }
+}
+
+void FreshExchange::validate_exact_frames() const {
+  for (size_t neighbor = 0; neighbor < frames_.size(); ++neighbor) {
+    const Bytes& frame = frames_[neighbor];
+    const size_t expected_size = get_frame_size(round_.received_offsets, neighbor);
+    if (frame.size() != expected_size || (expected_size > 0 && !frame.starts_with(header_))) {
+      throw_error(ErrorCode::kCorruption,
+                  "block {} sent a row frame of {} bytes, expected {} bytes with version={}",
+                  collective_.get_neighbors()[neighbor], frame.size(), expected_size, step_);
+    }
+  }
+}
+
+void FreshExchange::save_caches(Bytes& output) const {
+  Bytes caches;
+  for (size_t neighbor = 0; neighbor < collective_.get_neighbors().size(); ++neighbor) {
+    caches.clear();
+    coding_.save_received_caches(neighbor, caches);
+    ByteWriter(output).write_sized(caches);
+  }
+}
+
+void FreshExchange::restore_caches(ByteReader& reader) {
+  std::vector<Bytes> payloads(collective_.get_neighbors().size());
+  for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
+    payloads[neighbor] = reader.read_sized();
+    coding_.restore_received_caches(neighbor, payloads[neighbor]);
+  }
+  reader.expect_end();
+  collective_.start_round(kCacheStateTag, std::move(payloads), TrafficClass::kSetup);
+  payloads = collective_.finish_round(kCacheStateTag);
+  for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
+    coding_.restore_sent_caches(neighbor, std::exchange(payloads[neighbor], {}));
   }
 }
 

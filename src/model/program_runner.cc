@@ -5,6 +5,7 @@
 
 #include "model/architecture.h"
 #include "model/index_inputs.h"
+#include "model/program_rounds.h"
 #include "program/operators.h"
 
 namespace halograph {
@@ -96,6 +97,7 @@ void ProgramRunner::load_weights(std::span<const float> weights) {
 void ProgramRunner::run_pass(const program::Schedule& schedule, uint64_t dropout_seed,
                              const Boundary& boundary, const ApplyLoss& apply_loss) {
   std::set<const program::Value*> exchanged_values;
+  ProgramRounds rounds(program_.graph, schedule, boundary.fresh);
   executor_.run_schedule(
       schedule, dropout_seed,
       [&](const program::Value& value, const MatrixView& rows, const program::RunLocalWork& run_local_work) {
@@ -109,7 +111,7 @@ void ProgramRunner::run_pass(const program::Schedule& schedule, uint64_t dropout
         } else if (boundary.stale != nullptr) {
           exchange_.exchange_cached_rows(value, rows, *boundary.stale, spec_.config.hidden);
         } else {
-          exchange_.exchange_fresh_rows(value, rows, boundary.fresh, run_local_work);
+          exchange_.exchange_fresh_rows(value, rows, rounds.select_value(value), run_local_work);
         }
       });
 }

@@ -16,10 +16,32 @@ std::string_view get_decision_cause(std::string_view decision) {
   return separator_index == std::string_view::npos ? decision : decision.substr(separator_index + 2);
 }
 
+// The job has had `step` updates.
+std::string describe_corrected_reason(const JobConfig& config, Step step, const proto::StepSummary& summary) {
+  if (step == 0 && config.synchronous_steps <= 0) {
+    return "fresh: no step has filled the caches yet";
+  }
+  if (step <= config.synchronous_steps) {
+    return fmt::format("fresh until step {}: the job is in its synchronous start",
+                       std::min(config.synchronous_steps, config.steps));
+  }
+  return summary.is_fresh()
+             ? "fresh: the last step exchanged no hidden rows, or repeated a non-finite pass"
+             : fmt::format("stale until the last step: cached rows are corrected to row_tolerance={}",
+                           config.row_tolerance);
+}
+
 }  // namespace
 
 std::string describe_exchange_reason(const JobConfig& config, size_t partition_count, Step step,
                                      const proto::StepSummary& summary) {
+  const ExchangeScheme scheme = select_exchange_scheme(config);
+  if (scheme == ExchangeScheme::kCorrected) {
+    return describe_corrected_reason(config, step, summary);
+  }
+  if (scheme == ExchangeScheme::kExact && config.staleness >= kMinStaleBound) {
+    return "fresh until the last step: exchange is exact";
+  }
   if (!has_stale_schedule(config)) {
     return fmt::format("fresh until the last step: staleness is {}, and stale rows need at least {}",
                        config.staleness, kMinStaleBound);
@@ -37,8 +59,9 @@ std::string describe_exchange_reason(const JobConfig& config, size_t partition_c
     if (summary.is_fresh()) {
       return fmt::format("fresh until step {}: the caches are being rebuilt", step);
     }
-    return config.guard ? "stale until the guard raises an alarm: its signals are within their limits"
-                        : "stale until the last step: the guard is off";
+    return scheme == ExchangeScheme::kGuarded
+               ? "stale until the guard raises an alarm: its signals are within their limits"
+               : "stale until the last step: the guard is off";
   }
   const std::string& decision = summary.guard_decision();
   const std::string_view cause = step >= summary.fresh_mode_end_step() ? "that step fills the caches"

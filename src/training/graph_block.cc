@@ -64,8 +64,11 @@ int GraphBlock::count_cached_points() const {
 
 uint64_t GraphBlock::estimate_round_bytes() const {
   const JobConfig& config = spec_.config;
+  constexpr int64_t kCorrectedBits = 4;
+  const int64_t bits =
+      select_exchange_scheme(config) == ExchangeScheme::kCorrected ? kCorrectedBits : config.wire_bits;
   const uint64_t channel_bytes =
-      uint64_t{layout_.boundary_groups.get_slot_count()} * config.hidden * config.wire_bits / 8;
+      uint64_t{layout_.boundary_groups.get_slot_count()} * config.hidden * bits / 8;
   return uses_stale_rows(config, collective_->get_block_count())
              ? channel_bytes * count_cached_points() / get_phase_count(config)
              : channel_bytes;
@@ -85,6 +88,7 @@ void GraphBlock::create_caches() {
 }
 
 void GraphBlock::release_caches() {
+  fresh_exchange_->release_caches();
   if (stale_exchange_) {
     stale_exchange_->apply_pending_frames();
     stale_exchange_.reset();
@@ -96,6 +100,8 @@ void GraphBlock::save_caches(Step step, Bytes& cache_state) {
   ByteWriter(cache_state).write_value(make_cache_header(step, layout_));
   if (stale_exchange_) {
     stale_exchange_->save_state(cache_state);
+  } else if (reads_corrected_caches(spec_.config, step)) {
+    fresh_exchange_->save_caches(cache_state);
   }
 }
 
@@ -108,6 +114,10 @@ bool GraphBlock::restore_caches(Step step, ByteView cache_state) {
   if (unusable_count[0] > 0) {
     return false;
   }
+  if (!stale_exchange_) {
+    fresh_exchange_->restore_caches(reader);
+    return true;
+  }
   stale_exchange_->restore_state(step, reader);
   reader.expect_end();
   stale_exchange_->restore_references();
@@ -117,16 +127,29 @@ bool GraphBlock::restore_caches(Step step, ByteView cache_state) {
 PassOutputs GraphBlock::compute_gradient(const PassInputs& inputs, std::span<float> gradient,
                                          std::span<float> statistics) {
   const RowTrace* trace = inputs.is_traced && trace_ ? &*trace_ : nullptr;
-  fresh_exchange_->start_pass(inputs.step, TrafficClass::kBoundary, trace);
+  const std::optional<CorrectionSettings> correction =
+      inputs.allows_corrections && collective_->get_block_count() > 1
+          ? select_correction_settings(spec_.config, inputs.step)
+          : std::nullopt;
+  fresh_exchange_->start_pass(inputs.step, TrafficClass::kBoundary, trace, correction);
   if (stale_exchange_) {
     stale_exchange_->start_pass(inputs.step, trace);
   }
   const Boundary boundary = {*fresh_exchange_, stale_exchange_.get(), inputs.denoises_rows};
   const double loss = model_->compute_gradient(inputs.weights, inputs.step, boundary, gradient, statistics);
-  if (!stale_exchange_) {
-    return {.loss = loss, .effects = {.curvatures = std::vector<double>(spec_.config.layers - 1)}};
+  const CorrectedCoding& coding = fresh_exchange_->get_coding();
+  is_corrected_pass_ = correction && coding.get_round_count() > 0;
+  if (stale_exchange_) {
+    return {loss, stale_exchange_->get_max_staleness(), stale_exchange_->take_effects()};
   }
-  return {loss, stale_exchange_->get_max_staleness(), stale_exchange_->take_effects()};
+  PassOutputs outputs = {.loss = loss,
+                         .effects = {.curvatures = std::vector<double>(spec_.config.layers - 1)}};
+  if (is_corrected_pass_) {
+    outputs.max_staleness = coding.get_max_age();
+    outputs.effects.embedding_corrections = coding.get_embedding_sums();
+    outputs.effects.gradient_corrections = coding.get_gradient_sums();
+  }
+  return outputs;
 }
 
 Metrics GraphBlock::evaluate_weights(std::span<const float> weights, Step step, bool keeps_outputs) {

@@ -25,6 +25,7 @@ struct PassInputs {
   Step step = 0;
   bool denoises_rows = false;  // as in Boundary
   bool is_traced = true;
+  bool allows_corrections = true;  // if the job has the corrected exchange
 };
 
 // One block's share.
@@ -49,20 +50,24 @@ class GraphBlock {
 
   // A stale period starts with empty caches, which its first pass fills.
   void create_caches();
-  void release_caches();
   bool has_caches() const { return stale_exchange_ != nullptr; }
+  // Also frees the caches of the corrected exchange, whose next pass is then a keyframe.
+  void release_caches();
 
   // Replaces `cache_state` with the caches that the pass of `step` reads. It changes no later result.
   void save_caches(Step step, Bytes& cache_state);
-  // Requires has_caches(). Returns false, on every block, unless each has the output of save_caches for this
-  // step and layout. Throws kCorruption for a malformed one.
+  // Requires has_caches() or the corrected exchange. Returns false, on every block, unless each has the
+  // output of save_caches for this step and layout. Throws kCorruption for a malformed one.
   bool restore_caches(Step step, ByteView cache_state);
 
   // `gradient` and `statistics` are as in Model::compute_gradient.
   PassOutputs compute_gradient(const PassInputs& inputs, std::span<float> gradient,
                                std::span<float> statistics);
-  // Whether the last pass used no row of an earlier step.
-  bool is_fresh_pass() const { return !stale_exchange_ || stale_exchange_->is_fresh_pass(); }
+  // Whether the last pass was corrected, and whether it was neither that nor used a row of an earlier step.
+  bool is_corrected_pass() const { return is_corrected_pass_; }
+  bool is_fresh_pass() const {
+    return stale_exchange_ ? stale_exchange_->is_fresh_pass() : !is_corrected_pass_;
+  }
 
   // Returns the whole graph's metrics. With `keeps_outputs`, the block keeps its outputs for take_results.
   Metrics evaluate_weights(std::span<const float> weights, Step step, bool keeps_outputs);
@@ -85,6 +90,7 @@ class GraphBlock {
   std::optional<RowTrace> trace_;
   std::optional<FreshExchange> fresh_exchange_;
   std::unique_ptr<StaleExchange> stale_exchange_;  // null without caches
+  bool is_corrected_pass_ = false;
   NodeOutputs outputs_;
 };
 

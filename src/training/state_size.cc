@@ -1,12 +1,14 @@
 #include "training/state_size.h"
 
+#include "common/exchange_scheme.h"
 #include "model/optimizer.h"
 #include "model/whitening_layout.h"
 
 namespace halograph {
 
 uint64_t bound_state_array_bytes(const ModelSpec& spec, bool is_speculative) {
-  const bool has_averaging = is_whitened(spec.config) || (spec.config.guard && spec.config.staleness > 0);
+  const bool has_averaging =
+      is_whitened(spec.config) || select_exchange_scheme(spec.config) == ExchangeScheme::kGuarded;
   // The weights and two moments, and the two arrays of weight averaging.
   const uint64_t updater_array_count = spec.config.steps > 0 && has_averaging ? 5 : 3;
   const uint64_t weight_count = get_weight_count(spec);

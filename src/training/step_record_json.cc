@@ -33,6 +33,13 @@ void add_participation(const proto::StepRecord& record, nlohmann::ordered_json& 
 
 }  // namespace
 
+nlohmann::ordered_json format_correction_statistics(const proto::CorrectionStatistics& statistics) {
+  return {{"embedding_error", statistics.embedding_error()},
+          {"gradient_error", statistics.gradient_error()},
+          {"embedding_bits_per_value", statistics.embedding_bits_per_value()},
+          {"gradient_bits_per_value", statistics.gradient_bits_per_value()}};
+}
+
 nlohmann::ordered_json format_step_record(const proto::StepRecord& record) {
   nlohmann::ordered_json line = {{"step", record.step()},
                                  {"generation", record.generation()},
@@ -40,7 +47,9 @@ nlohmann::ordered_json format_step_record(const proto::StepRecord& record) {
                                  {"max_staleness", record.max_staleness()},
                                  {"exchange_mode", record.is_fresh() ? "fresh" : "stale"},
                                  {"weights_digest", encode_hex(record.weights_digest())}};
-  if (!record.is_fresh()) {
+  if (record.has_correction()) {
+    line.update(format_correction_statistics(record.correction()));
+  } else if (!record.is_fresh()) {
     line["cache_error_before_correction"] = record.cache_error_before_correction();
     line["cache_error_after_correction"] = record.cache_error_after_correction();
   }

@@ -9,4 +9,7 @@ namespace halograph {
 
 nlohmann::ordered_json format_step_record(const proto::StepRecord& record);
 
+// The keys that a corrected step has in the history and in the progress.
+nlohmann::ordered_json format_correction_statistics(const proto::CorrectionStatistics& statistics);
+
 }  // namespace halograph

@@ -31,6 +31,20 @@ float get_relative_error(double squared_error, double squared_norm) {
   return squared_norm > 0 ? static_cast<float>(std::sqrt(std::max(squared_error, 0.0) / squared_norm)) : 0;
 }
 
+proto::CorrectionStatistics summarize_corrections(const StalenessEffects& effects) {
+  const auto get_bits_per_value = [](const CorrectionSums& sums) {
+    return sums.value_count > 0 ? static_cast<float>(sums.bit_count / sums.value_count) : 0;
+  };
+  const CorrectionSums& embeddings = effects.embedding_corrections;
+  const CorrectionSums& gradients = effects.gradient_corrections;
+  proto::CorrectionStatistics statistics;
+  statistics.set_embedding_error(get_relative_error(embeddings.squared_errors, embeddings.value_count));
+  statistics.set_gradient_error(get_relative_error(gradients.squared_errors, gradients.value_count));
+  statistics.set_embedding_bits_per_value(get_bits_per_value(embeddings));
+  statistics.set_gradient_bits_per_value(get_bits_per_value(gradients));
+  return statistics;
+}
+
 // The part of a job that is the same on every partition: the model state, the optimizer and the history.
 class PartitionTrainer final : public Trainer {
  public:
@@ -91,10 +105,12 @@ class PartitionTrainer final : public Trainer {
                                          : std::nullopt;
     StepTotals totals = compute_gradient(requests);
     // Coded or predicted rows may leave the domain of a function, or the range of int16.
-    const bool repeats_pass = has_caches() && is_guard_enabled(spec_.config) && !is_pass_finite(totals);
+    const bool repeats_pass =
+        (is_corrected_pass() || (has_caches() && is_guard_enabled(spec_.config))) && !is_pass_finite(totals);
     if (repeats_pass) {
       release_caches();
-      totals = compute_gradient(requests);
+      totals = compute_gradient(*updater_, state_.step(), requests, /*is_traced=*/true,
+                                /*allows_corrections=*/false);
     }
     is_state_resumable_ = false;
     if (rolls_back) {
@@ -128,7 +144,7 @@ class PartitionTrainer final : public Trainer {
     }
     return SurvivorState{.step = state_.step(),
                          .model_state = serialize_model_state(),
-                         .has_caches = policy_.get_mode() != ExchangeMode::kFresh};
+                         .has_caches = policy_.get_mode() != ExchangeMode::kFresh || has_corrected_caches()};
   }
 
   Snapshot take_snapshot(std::vector<Bytes> spare_buffers) override {
@@ -213,7 +229,7 @@ class PartitionTrainer final : public Trainer {
 
   bool restore_caches(std::span<const Bytes> cache_states) {
     bool is_restored = true;
-    if (state_.step() > 0 && has_caches()) {
+    if (state_.step() > 0 && (has_caches() || has_corrected_caches())) {
       blocks_.run_blocks([&](GraphBlock& block, size_t index) {
         is_restored = block.restore_caches(state_.step(),
                                            index < cache_states.size() ? cache_states[index] : ByteView());
@@ -261,10 +277,10 @@ class PartitionTrainer final : public Trainer {
   }
 
   // Leaves the whole graph's gradient in reduction_.
-  StepTotals compute_gradient(const WeightUpdater& updater, Step step, StepRequests requests,
-                              bool is_traced) {
+  StepTotals compute_gradient(const WeightUpdater& updater, Step step, StepRequests requests, bool is_traced,
+                              bool allows_corrections = true) {
     const PassInputs inputs = {updater.get_parameters().weights, step, policy_.should_denoise_rows(),
-                               is_traced};
+                               is_traced, allows_corrections};
     reduction_->set_statistic_count(optimizer_->get_statistic_count(step));
     max_staleness_ = 0;
     blocks_.run_blocks([&](GraphBlock& block, size_t index) {
@@ -324,16 +340,23 @@ class PartitionTrainer final : public Trainer {
 
   bool has_caches() const { return blocks_.get_first_block().has_caches(); }
 
+  bool is_corrected_pass() const { return blocks_.get_first_block().is_corrected_pass(); }
+
+  // Whether the next pass reads caches that the last step has left.
+  bool has_corrected_caches() const {
+    return !state_.history().empty() && state_.history().rbegin()->has_correction() &&
+           reads_corrected_caches(spec_.config, state_.step());
+  }
+
   void release_caches() {
-    if (has_caches()) {
-      blocks_.run_blocks([](GraphBlock& block, size_t /*index*/) { block.release_caches(); });
-    }
+    blocks_.run_blocks([](GraphBlock& block, size_t /*index*/) { block.release_caches(); });
   }
 
   void apply_exchange_mode() {
-    if (policy_.get_mode() == ExchangeMode::kFresh) {
+    const bool is_fresh = policy_.get_mode() == ExchangeMode::kFresh;
+    if (is_fresh && has_caches()) {
       release_caches();
-    } else if (!has_caches()) {
+    } else if (!is_fresh && !has_caches()) {
       store_rollback_state();
       blocks_.run_blocks([](GraphBlock& block, size_t /*index*/) { block.create_caches(); });
     }
@@ -364,6 +387,9 @@ class PartitionTrainer final : public Trainer {
     record.set_cache_error_before_correction(
         get_relative_error(errors.errors_before_correction, errors.rows));
     record.set_cache_error_after_correction(get_relative_error(errors.errors_after_correction, errors.rows));
+    if (is_corrected_pass()) {
+      *record.mutable_correction() = summarize_corrections(totals.effects);
+    }
     record_arithmetic(block_map_, arithmetic_hash_, state_);
     record_build(state_.step() - 1, state_);
   }

@@ -25,6 +25,10 @@ void update_summary(proto::StepSummary& summary, const proto::StepRecord& record
   summary.set_is_fresh(record.is_fresh());
   summary.set_cache_error_before_correction(record.cache_error_before_correction());
   summary.set_cache_error_after_correction(record.cache_error_after_correction());
+  summary.clear_correction();
+  if (record.has_correction()) {
+    *summary.mutable_correction() = record.correction();
+  }
   if (!record.guard_decision().empty()) {
     summary.set_guard_decision(record.guard_decision());
   }

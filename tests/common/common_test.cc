@@ -6,6 +6,7 @@
 
 #include "common/checksum.h"
 #include "common/cluster_config.h"
+#include "common/exchange_scheme.h"
 #include "common/files.h"
 #include "common/job_config.h"
 #include "common/large_vector.h"
@@ -66,6 +67,37 @@ TEST(JobConfigTest, RoundTripsAndNamesInvalidSettings) {
                                                                                        {"epochs", 3},
                                                                                        {"heads", 2}}) {
     const nlohmann::json object = {{name, value}};
+    EXPECT_THAT([&] { parse_job_config(object); }, throws_error(ErrorCode::kInvalidArgument, name));
+  }
+}
+
+TEST(JobConfigTest, SettingsSelectTheExchangeScheme) {
+  for (const auto& [settings, expected_scheme] : std::vector<std::pair<std::string, std::string>>{
+           {R"({})", "guarded"},
+           {R"({"staleness": 1})", "guarded"},
+           {R"({"staleness": 0})", "exact"},
+           {R"({"guard": false})", "background"},
+           {R"({"guard": false, "staleness": 3})", "exact"},
+           {R"({"exchange": "exact"})", "exact"},
+           {R"({"exchange": "background", "wire_bits": 4, "correction": false})", "background"},
+           {R"({"exchange": "corrected", "guard": false, "wire_bits": 8, "row_tolerance": 0.1})",
+            "corrected"},
+           {R"({"exchange": "corrected", "staleness": 0, "wire_bits": 32, "row_tolerance": 0.1})",
+            "exact"}}) {
+    const JobConfig config = parse_job_config(nlohmann::json::parse(settings));
+    EXPECT_EQ(format_exchange_scheme(select_exchange_scheme(config)), expected_scheme) << settings;
+  }
+}
+
+TEST(JobConfigTest, RefusesSettingsOfAnotherExchange) {
+  for (const auto& [exchange, name, value] :
+       std::vector<std::tuple<std::string, std::string, nlohmann::json>>{
+           {"corrected", "wire_bits", 4},
+           {"corrected", "correction", false},
+           {"corrected", "row_tolerance", 0},
+           {"auto", "row_tolerance", 0.1},
+           {"background", "row_tolerance", 0.1}}) {
+    const nlohmann::json object = {{"exchange", exchange}, {name, value}};
     EXPECT_THAT([&] { parse_job_config(object); }, throws_error(ErrorCode::kInvalidArgument, name));
   }
 }

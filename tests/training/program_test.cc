@@ -188,6 +188,26 @@ TEST(ProgramTest, WeightsAndMetricsHaveTheSameBitsWithEveryThreadCount) {
   }
 }
 
+// Half of the programs also reduce to the sources, with sums and maxima.
+TEST(ProgramTest, CorrectedGradientIsWithinItsToleranceAndRecomputationKeepsItsBits) {
+  const MemoryGraph graph = make_graph(400);
+  for (uint32_t seed = 0; seed < 24; ++seed) {
+    JobConfig config = make_config(ProgramGenerator(seed).generate_program(seed % 2 == 0).dump(), 1);
+    const std::vector<float> expected = compute_moments(graph, config, 3);
+    config.exchange = "corrected";
+    config.staleness = 4;
+    config.row_tolerance = 0.001;
+    const std::vector<float> moments = compute_moments(graph, config, 3);
+    const double squared_error =
+        std::inner_product(moments.begin(), moments.end(), expected.begin(), 0.0, std::plus(),
+                           [](double left, double right) { return (left - right) * (left - right); });
+    const double squared_norm = std::inner_product(expected.begin(), expected.end(), expected.begin(), 0.0);
+    EXPECT_LT(std::sqrt(squared_error / squared_norm), 0.02) << "seed=" << seed;
+    config.recompute_activations = "on";
+    EXPECT_TRUE(compute_moments(graph, config, 3) == moments) << "seed=" << seed;
+  }
+}
+
 TEST(ProgramTest, FreshGradientHasTheSameBitsWithEveryStalenessBound) {
   const MemoryGraph graph = make_graph(400);
   for (uint32_t seed = 0; seed < 10; ++seed) {

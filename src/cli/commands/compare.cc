@@ -16,6 +16,7 @@
 #include "cli/progress_bar.h"
 #include "cli/table.h"
 #include "common/byte_count.h"
+#include "common/exchange_scheme.h"
 #include "model/metrics.h"
 #include "training/trainer.h"
 
@@ -39,7 +40,7 @@ constexpr std::string_view kGuardedSynchronous = "guarded-synchronous";
 
 // The last one is the synchronous variant with the job's damping and averaging.
 std::vector<std::string_view> list_variants(const JobConfig& config) {
-  if (config.guard && config.staleness > 0) {
+  if (select_exchange_scheme(config) == ExchangeScheme::kGuarded) {
     return {kJob, kSynchronous, kGuardedSynchronous};
   }
   return {kJob, kSynchronous};

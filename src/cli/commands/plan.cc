@@ -15,6 +15,7 @@
 #include "cli/progress_bar.h"
 #include "common/byte_count.h"
 #include "dataset/format.h"
+#include "exchange/schedule.h"
 #include "model/architecture.h"
 #include "program/program.h"
 #include "training/resource_estimate.h"
@@ -137,6 +138,19 @@ Json find_column_maximum(const Json& partitions, const char* key) {
   return (*std::max_element(partitions.begin(), partitions.end(), is_less))[key];
 }
 
+std::string_view predict_exchange(const PlannedJob& job) {
+  const JobConfig& config = job.spec.config;
+  const ExchangeScheme scheme = select_exchange_scheme(config);
+  const bool has_hidden_rows =
+      job.spec.program ? ModelCosts(job.spec).step_cost->exchange_count > 0 : config.layers > 1;
+  const bool has_cached_rows = scheme == ExchangeScheme::kCorrected
+                                   ? has_hidden_rows || job.spec.pairs
+                                   : has_stale_schedule(config) && config.layers > 1;
+  const bool is_exact =
+      !has_cached_rows || job.layout.partition_count == 1 || config.synchronous_steps >= config.steps;
+  return format_exchange_scheme(is_exact ? ExchangeScheme::kExact : scheme);
+}
+
 Json compute_plan(const PlanOptions& options) {
   const JobConfig requested_config = options.job_flags.read_config();
   const bool splits_hubs = is_linear_in_neighbors(requested_config);
@@ -161,6 +175,7 @@ Json compute_plan(const PlanOptions& options) {
       {"workers", options.worker_count},
       {"threads", config.threads},
       {"precision", config.precision},
+      {"exchange", predict_exchange(job)},
       {"is_step_time_calibrated", job.calibration.has_value()},
       {"network_mbit_per_second", options.network_mbit_per_second},
       {"node_count", info.node_count},
@@ -207,9 +222,9 @@ void print_plan(const Json& plan) {
       fmt::print("  {:<31}{:.4f}\n", key, plan[key].get<double>());
     }
   }
-  fmt::print("\nEstimates for the most demanding worker (threads={}, precision={}, {} Mbit/s)\n",
+  fmt::print("\nEstimates for the most demanding worker (threads={}, precision={}, exchange={}, {} Mbit/s)\n",
              plan["threads"].dump(), plan["precision"].get<std::string>(),
-             plan["network_mbit_per_second"].get<double>());
+             plan["exchange"].get<std::string>(), plan["network_mbit_per_second"].get<double>());
   for (const char* key : kByteCountKeys) {
     fmt::print("  {:<31}{}\n", key, format_byte_count(plan[key]));
   }

@@ -15,6 +15,7 @@
 #include "net/transport.h"
 #include "training/exchange_reason.h"
 #include "training/job_map.h"
+#include "training/step_record_json.h"
 #include "training/step_summary.h"
 
 namespace halograph {
@@ -289,6 +290,9 @@ json report_job_progress(ClusterState& state, Job& job) {
                    {"requested_workers", record.requested_worker_count()},
                    {"recovery_count", record.totals().recovery_count()},
                    {"rebalance_count", record.totals().rebalance_count()}};
+  if (summary.has_correction()) {
+    progress.update(json(format_correction_statistics(summary.correction())));
+  }
   progress.update(format_model_selection(job));
   progress.update(format_scheduling(job));
   progress["exchange_reason"] =

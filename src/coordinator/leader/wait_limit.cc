@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/exchange_scheme.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/preemption.h"
 #include "coordinator/leader/recovery_cost.h"
@@ -13,7 +14,8 @@ namespace {
 
 // A job that is still exact may be sensitive to the rounding of another block map.
 bool tolerates_numerical_change(const Job& job) {
-  return job.record.is_generation_running() && job.config.rebalance && job.config.staleness > 0 &&
+  return job.record.is_generation_running() && job.config.rebalance &&
+         select_exchange_scheme(job.config) != ExchangeScheme::kExact &&
          job.record.summary().has_ended_synchronous_start();
 }
 
