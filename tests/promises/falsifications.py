@@ -402,3 +402,43 @@ def export_weights_of_another_step(evidence, job):
 def save_last_step_again_without_resumption(evidence, job):
     reply = job.get_replies("checkpoint")[-1]
     job.requests.append(reply | {"body": reply["body"] | {"generation": reply["body"]["generation"] + 1}})
+
+
+def use_corrected_rows_beyond_the_bound(job):
+    def edit_event(event):
+        event["oldest_versions"] = dict.fromkeys(
+            event["oldest_versions"], event["step"] - job.staleness_bound - 1
+        )
+
+    edit_trace_events(job, "use_corrected", edit_event)
+
+
+def report_younger_corrected_rows(job):
+    def edit_event(event):
+        event["oldest_versions"] = dict.fromkeys(event["oldest_versions"], event["step"])
+
+    edit_trace_events(job, "use_corrected", edit_event)
+
+
+def omit_keyframes(job):
+    for name in ("send_corrections", "receive_corrections"):
+        edit_trace_events(job, name, lambda event: event.update(is_keyframe=event["version"] == 0))
+
+
+def send_no_corrections(job):
+    edit_trace_events(job, "send_corrections", lambda event: event.update(corrected_rows="00"))
+
+
+def report_fresh_history(job):
+    for entry in job.result["history"]:
+        entry["max_staleness"] = 0
+
+
+# For a job with the corrected exchange.
+CORRECTED_FALSIFICATIONS = [
+    (Promise.TRACED_STALENESS, use_corrected_rows_beyond_the_bound),
+    (Promise.TRACE_MATCHES, report_younger_corrected_rows),
+    (Promise.TRACE_MATCHES, omit_keyframes),
+    (Promise.TRACE_MATCHES, send_no_corrections),
+    (Promise.REPORTED_STALENESS, report_fresh_history),
+]

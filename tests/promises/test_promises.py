@@ -10,9 +10,10 @@ from pathlib import Path
 
 import pytest
 from e2e_support import LocalCluster, make_community_graph, prepare_graph, train_graph, wait_until
-from falsifications import FALSIFICATIONS
+from falsifications import CORRECTED_FALSIFICATIONS, FALSIFICATIONS
 from promise_checker.checker import check_evidence
 from promise_checker.checks.coverage import is_stale_default_result
+from promise_checker.checks.traces import check_job_traces
 from promise_checker.evidence import Evidence, load_records
 from promise_checker.local.fault_catalog import FAULTS, REPEATED_JOB_FAULTS
 from promise_checker.local.network import can_create_namespaces
@@ -118,6 +119,22 @@ def test_promises_hold_for_default_jobs_that_return_weights_of_stale_steps(tmp_p
 def test_promises_hold_for_stale_jobs_with_hubs(tmp_path):
     flags = ["--no-namespaces", "--workload", "hubs", "--seed", 7]
     run_checker(tmp_path / "run", *flags, "--faults", "kill_worker", "lose_cache")
+
+
+def test_promises_hold_for_corrected_jobs(tmp_path):
+    flags = ["--no-namespaces", "--workload", "corrected", "--config", json.dumps({"steps": 200})]
+    summaries = run_checker(tmp_path / "run", *flags, "--faults", "kill_worker", "lose_cache", "kill_worker")
+    assert all(summary["fresh_step_count"] == 0 for summary in summaries)
+    job = next(
+        job
+        for job in Evidence(load_records(tmp_path / "run/records"), 0.001).jobs.values()
+        if job.submission["role"] == "disturbed" and job.result
+    )
+    assert not check_job_traces(job).violations
+    for promise, falsify_job in CORRECTED_FALSIFICATIONS:
+        falsified_job = copy.deepcopy(job)
+        falsify_job(falsified_job)
+        assert promise in check_job_traces(falsified_job).violations, falsify_job.__name__
 
 
 def test_promises_hold_for_damped_jobs(tmp_path):

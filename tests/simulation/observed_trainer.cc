@@ -60,7 +60,8 @@ class ObservedTrainer final : public Trainer {
       }
     };
     if (has_defect(Defect::kLooseBound)) {
-      ++options.config.staleness;
+      // A corrected row's age is below the bound, and seldom close to it.
+      options.config.staleness += options.config.exchange == "corrected" ? 16 : 1;
     }
     record_event("graph load");
     spend_step_times(1);

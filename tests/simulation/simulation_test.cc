@@ -140,6 +140,25 @@ TEST(SimulationTest, StaleJobsWithASlowWorkerSurviveFaults) {
       {"history continues across a recovery", "digest after a move or rebuild", "finished job extended"});
 }
 
+std::vector<Scenario> select_corrected_exchange(std::vector<Scenario> scenarios) {
+  for (Scenario& scenario : scenarios) {
+    for (JobScenario& job : scenario.jobs) {
+      job.config.exchange = "corrected";
+      job.config.staleness = std::max<int64_t>(job.config.staleness, 4);
+      job.config.wire_bits = 0;
+      job.config.correction = true;
+    }
+  }
+  return scenarios;
+}
+
+TEST(SimulationTest, CorrectedJobsSurviveFaults) {
+  expect_events(select_corrected_exchange(draw_selected_scenarios(60)),
+                {"corrected row read from the cache", "corrected row read from a checkpoint", "caches built",
+                 "survivors' step without caches", "digest of the undisturbed run",
+                 "digest after a move or rebuild", "finished job extended"});
+}
+
 // The formats, the guard and the synchronous start are the defaults.
 TEST(SimulationTest, JobsWithTheDefaultSettingsSurviveFaults) {
   std::vector<Scenario> scenarios = draw_selected_scenarios(8);
@@ -608,6 +627,12 @@ void expect_detection(Defect defect, const std::string& checker, uint64_t first_
 }
 
 TEST(SimulationCheckerTest, CatchesRowsBeyondTheBound) { expect_detection(Defect::kLooseBound, "staleness"); }
+
+TEST(SimulationCheckerTest, CatchesCorrectedRowsBeyondTheBound) {
+  EXPECT_THAT(
+      SeedRunner().run_scenarios(select_corrected_exchange(draw_scenarios(1, 8, Defect::kLooseBound))),
+      testing::Contains(testing::Field(&Outcome::message, testing::HasSubstr("outside staleness"))));
+}
 
 TEST(SimulationCheckerTest, CatchesUnsyncedPieces) { expect_detection(Defect::kIgnoredSync, "durability"); }
 

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <map>
+#include <nlohmann/json_fwd.hpp>
 #include <set>
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <vector>
 
 #include "common/ids.h"
 
@@ -23,6 +25,20 @@ class StalenessChecker {
   // The job, the generation, the sender, the receiver and the version.
   using FrameId = std::tuple<std::string, Generation, PartitionId, PartitionId, Step>;
 
+  // The job, the generation, the sender, the receiver and the channel.
+  using StreamId = std::tuple<std::string, Generation, PartitionId, PartitionId, std::string>;
+
+  // What the frames of the corrected exchange imply.
+  struct CorrectedRows {
+    Step frame_version = -1;
+    std::vector<Step> versions;  // by row; first_step - 1 stands for any version from a checkpoint
+  };
+
+  void check_corrections(const std::string& job_id, Step first_step, const nlohmann::json& record);
+  void check_corrected_use(const std::string& job_id, int64_t staleness_bound, Step first_step,
+                           const nlohmann::json& record);
+
+  std::map<StreamId, CorrectedRows> corrected_rows_;
   std::map<FrameId, std::set<std::string>> sent_checksums_;
   // With the channel and the phase.
   std::set<std::tuple<FrameId, std::string, size_t>> received_rows_;

@@ -177,6 +177,7 @@ def build_parser() -> argparse.ArgumentParser:
                 "slow-workers",
                 "main",
                 "guarded-int16",
+                "corrected",
                 "captured",
                 "automatic",
                 "stale-result",

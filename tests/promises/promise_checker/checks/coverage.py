@@ -29,6 +29,7 @@ def count_history_features(history: list[Record]) -> dict[str, int]:
     partition_counts = list(pairwise(list_partition_counts(history)))
     return {
         "stale steps": sum(entry["max_staleness"] > 0 for entry in history),
+        "corrected steps": sum("embedding_error" in entry for entry in history),
         "switches to fresh": sum(decision.startswith("switches to fresh") for decision in decisions),
         "returns to stale": sum(decision.startswith("returns to stale") for decision in decisions),
         "restarts at a stale step": sum(entry["max_staleness"] > 0 for entry in restarts),
@@ -44,6 +45,7 @@ def is_stale_default_result(summary: Record) -> bool:
     """Whether check_accuracy judges weights that the default guard has trained with stale rows."""
     return bool(
         summary["is_finished"]
+        and summary["config"].get("exchange", "auto") == "auto"
         and summary["config"]["guard"]
         and summary["config"]["synchronous_steps"] == "auto"
         and summary["max_staleness"] > 0

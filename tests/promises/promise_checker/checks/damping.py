@@ -36,7 +36,10 @@ def count_undamped_steps(config: Record) -> int:
 def check_factors(job: JobEvidence, result: Record, report: Report) -> None:
     """A recovery that forgot the factor would raise it to 1 at once."""
     history = result["history"]
-    has_guard = job.submission["config"].get("guard", True) and job.staleness_bound > 0
+    config = job.submission["config"]
+    has_guard = (
+        config.get("exchange", "auto") == "auto" and config.get("guard", True) and job.staleness_bound > 0
+    )
     damped_steps = [entry["step"] for entry in history if "learning_rate_factor" in entry]
     undamped_step_count = count_undamped_steps(result["summary"]["config"])
     report.check_promise(

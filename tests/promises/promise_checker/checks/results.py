@@ -110,7 +110,7 @@ def find_restore_time(job: JobEvidence, generation: int) -> float:
 def compute_min_wait_seconds(job: JobEvidence) -> float:
     """The grace period, unless the job may be rebalanced and may use stale rows."""
     config, timeout = job.submission["config"], float(job.submission["failure_timeout"])
-    if config.get("staleness") == 0 or not config.get("rebalance", True):
+    if config.get("staleness") == 0 or config.get("exchange") == "exact" or not config.get("rebalance", True):
         return 3 * timeout
     return min(max(3, 0.3 * timeout), timeout)
 

@@ -10,6 +10,7 @@ from functools import lru_cache
 from ..evidence import Evidence, JobEvidence, create_process_pool
 from ..records import Record
 from ..report import Promise, Report
+from .corrected_rows import RowVersions
 
 TRACE_NAME = re.compile(r"trace\.generation-(\d+)\.partition-(\d+)\.jsonl")
 # A wide run has hundreds of millions of these lines, too many to parse each as JSON.
@@ -17,13 +18,13 @@ FRAME_EVENT = re.compile(
     r'\{"event":"(send|receive)","generation":[0-9]+,"partition":[0-9]+,"peer":([0-9]+),"version":([0-9]+),'
     r'("channels":[^]]+],"phases":[^]]+]),"byte_count":([0-9]+),"checksum":"([^"]+)"}'
 )
-# A peer, and the layout of some frames: their "channels" and "phases" as logged.
+# A peer, and the layout of some frames: their "channels" and "phases" as logged, or their "channel".
 Stream = tuple[int, str]
 
 
 @dataclass
 class TraceSummary:
-    """Of one partition in one generation. A frame is the text "version byte_count checksum"."""
+    """Of one partition in one generation. A frame's text starts with "version byte_count checksum"."""
 
     sent_frames: dict[Stream, list[str]] = field(default_factory=lambda: defaultdict(list))
     received_frames: dict[Stream, list[str]] = field(default_factory=lambda: defaultdict(list))
@@ -31,6 +32,10 @@ class TraceSummary:
     # By sender and channel, the last received version of each phase.
     received_versions: dict[tuple[int, str], dict[int, int]] = field(
         default_factory=lambda: defaultdict(dict)
+    )
+    # By sender and channel.
+    corrected_rows: dict[tuple[int, str], RowVersions] = field(
+        default_factory=lambda: defaultdict(RowVersions)
     )
 
 
@@ -54,7 +59,44 @@ def check_use(job: JobEvidence, name: str, event: Record, summary: TraceSummary,
             if version is not None:
                 used_passes.add((peer, version))
                 is_received &= version == received[phase] if phase in received else version < first_step
-    ages = [step - version for _, version in used_passes] or [0]
+    check_ages(job, name, event, [version for _, version in used_passes], is_received, summary, report)
+
+
+def check_corrected_use(
+    job: JobEvidence, name: str, event: Record, summary: TraceSummary, report: Report
+) -> None:
+    step, versions = event["step"], event["oldest_versions"]
+    first_step = next(iter(summary.staleness_by_step), step)
+    is_received = all(
+        summary.corrected_rows[int(peer), event["channel"]].matches_use(step, version, first_step)
+        for peer, version in versions.items()
+    )
+    check_ages(job, name, event, list(versions.values()), is_received, summary, report)
+
+
+def record_corrections(event: Record, summary: TraceSummary) -> None:
+    """Both ends must also agree on the rows that a frame corrects."""
+    fields = ("version", "byte_count", "checksum", "is_keyframe", "row_count", "corrected_rows")
+    frame = " ".join(str(event[name]) for name in fields)
+    stream = event["peer"], event["channel"]
+    if event["event"] == "send_corrections":
+        summary.sent_frames[stream].append(frame)
+    else:
+        summary.received_frames[stream].append(frame)
+        summary.corrected_rows[stream].apply_frame(event)
+
+
+def check_ages(
+    job: JobEvidence,
+    name: str,
+    event: Record,
+    versions: list[int],
+    is_received: bool,
+    summary: TraceSummary,
+    report: Report,
+) -> None:
+    step = event["step"]
+    ages = [step - version for version in versions] or [0]
     is_within_bound = min(ages) >= 0 and max(ages) <= job.staleness_bound
     report.check_promise(Promise.TRACED_STALENESS, is_within_bound, name, event)
     report.check_promise(Promise.TRACE_MATCHES, is_received, name, "received no frame for", event)
@@ -77,6 +119,10 @@ def check_reader(job: JobEvidence, name: str, lines: Iterable[str], report: Repo
                     summary.received_versions[peer, channel].update(versions)
         elif (event := json.loads(line))["event"] == "use":
             check_use(job, name, event, summary, report)
+        elif event["event"] == "use_corrected":
+            check_corrected_use(job, name, event, summary, report)
+        elif event["event"] in ("send_corrections", "receive_corrections"):
+            record_corrections(event, summary)
         elif event["event"] in ("send", "receive"):
             raise ValueError(f"{name} has a line that does not match FRAME_EVENT: {line}")
     return summary

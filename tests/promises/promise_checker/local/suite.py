@@ -118,6 +118,13 @@ SCENARIOS = {
         workload="denoised",
         config={},
     ),
+    "corrected": Scenario(
+        (*CRASHES, *PREEMPTIONS, *MAP_CHANGES, "lose_cache", "silence_busy_worker", "isolate_machine"),
+        ("corrected steps", "restarts at a stale step", "comparable digests", "moves"),
+        (Promise.ACCURACY,),
+        workload="corrected",
+        config={},
+    ),
     "stale-result": Scenario(
         (*CRASHES, *MAP_CHANGES, "lose_cache", "preempt_jobs", "silence_busy_worker"),
         ("stale results of default jobs", "restarts at a stale step", "cache rebuilds", "moves"),

@@ -101,6 +101,7 @@ class Shape:
 DEFAULT_GUARD_CONFIG: dict[str, Any] = {"model": "sage", "dropout": 0, "learning_rate_schedule": "constant"}
 DEFAULT_GUARD_CONFIG |= {"guard": True, "synchronous_steps": "auto", "precision": "auto", "wire_bits": 8}
 ROLLBACK_CONFIG = DEFAULT_GUARD_CONFIG | {"hidden": 16, "seed": 1}
+CORRECTED_CONFIG = {"exchange": "corrected", "synchronous_steps": "auto", "wire_bits": 8, "precision": "auto"}
 SHAPES = {
     "small": Shape(make_low_cut_graph, (400, 2000, 4000)),
     "slow-workers": Shape(
@@ -126,6 +127,8 @@ SHAPES = {
         | {"learning_rate": 0.0007, "guard": True, "synchronous_steps": 8},
         slow_worker_indexes=SLOW_WORKER_INDEXES,
     ),
+    # The checkpoint intervals put checkpoints at keyframes and between them.
+    "corrected": Shape(make_low_cut_graph, (400, 1000), worker_counts=(4, 3), config=CORRECTED_CONFIG),
     # It needs PyTorch Geometric.
     "captured": Shape(
         make_low_cut_graph,
