@@ -51,6 +51,8 @@ class CapturingRunner(Runner):
         self._export_lock = threading.Lock()
 
     def make_flags(self, job: Job) -> list[object]:
+        if "layer" not in job.settings:
+            return super().make_flags(job)
         settings = dict(job.settings)
         layer_name, seed = str(settings.pop("layer")), settings["seed"]
         loss_scale = float(settings.pop("loss_scale", 0))

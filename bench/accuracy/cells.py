@@ -48,7 +48,16 @@ COMBINATION_VALUES: dict[str, tuple[float, ...]] = {
 MAX_COMBINATION_WORK = 80_000
 # The settings that the synchronous runs of a job do not share.
 EXCHANGE_SETTINGS = frozenset(
-    {"staleness", "wire_bits", "correction", "guard", "precision", "synchronous_steps"}
+    {
+        "exchange",
+        "row_tolerance",
+        "staleness",
+        "wire_bits",
+        "correction",
+        "guard",
+        "precision",
+        "synchronous_steps",
+    }
 )
 
 

@@ -14,7 +14,7 @@ Metrics = dict[str, float]
 
 def make_reference(job: Job) -> Job:
     shared = {name: value for name, value in job.settings.items() if name not in EXCHANGE_SETTINGS}
-    return replace(job, settings={**shared, "staleness": 0, "precision": "fp32"})
+    return replace(job, settings={**shared, "staleness": 0, "precision": "fp32"}, control="")
 
 
 def make_guarded_reference(job: Job) -> Job:
@@ -79,11 +79,15 @@ def measure_reference_spread(runner: Runner, cell: Cell, job: Job, step: int, sp
     return max(scores) - min(scores)
 
 
-def compare_job(runner: Runner, cell: Cell, seed: int) -> Comparison:
+def make_job(runner: Runner, cell: Cell, seed: int) -> Job:
     # The whitened optimizer's own interval is part of its early stopping.
     defaults: Settings = {} if "optimizer" in cell.settings else {"evaluation_interval": EVALUATION_INTERVAL}
     worker_count = cell.worker_count or runner.graphs[cell.graph].partition_count
-    job = Job(cell.graph, worker_count, {**defaults, **cell.settings, "seed": seed}, cell.moves)
+    return Job(cell.graph, worker_count, {**defaults, **cell.settings, "seed": seed}, cell.moves)
+
+
+def compare_job(runner: Runner, cell: Cell, seed: int) -> Comparison:
+    job = make_job(runner, cell, seed)
     outcome = runner.run_job(job)
     metrics, *expected = (list_metrics(cell, run) for run in (outcome, *run_references(runner, job)))
     gaps = {

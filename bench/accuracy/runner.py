@@ -26,6 +26,8 @@ class Job:
     worker_count: int
     settings: Settings
     moves: Moves = ()
+    # "masks" or "weights" changes what should not matter: the dropout masks, or the initial weights by 0.1%.
+    control: str = ""
 
 
 class Runner:
@@ -56,7 +58,8 @@ class Runner:
 
     def make_flags(self, job: Job) -> list[object]:
         moves = [argument for move in job.moves for argument in ("--move", *move)]
-        return ["--workers", job.worker_count, "--config", json.dumps(job.settings), *moves]
+        control = ["--control", job.control] if job.control else []
+        return ["--workers", job.worker_count, "--config", json.dumps(job.settings), *moves, *control]
 
     def run_job(self, job: Job) -> Outcome:
         key = json.dumps(astuple(job), sort_keys=True)

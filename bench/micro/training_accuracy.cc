@@ -15,6 +15,7 @@
 #include "collective/block_router.h"
 #include "common/files.h"
 #include "common/median.h"
+#include "common/random.h"
 #include "dataset/partition/block_map.h"
 #include "dataset/partition/partition_map.h"
 #include "exchange/partition_builder.h"
@@ -26,6 +27,7 @@
 #include "net/memory_transport.h"
 #include "tests/support/idle_boundary.h"
 #include "training/model_state.h"
+#include "training/step_record_json.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -139,6 +141,17 @@ JobOutcome run_generation(const Dataset& dataset, const GenerationPlan& plan, bo
   return outcome;
 }
 
+void apply_control(const std::string& control, JobConfig& config, std::span<float> weights) {
+  constexpr int64_t kMaskSeedOffset = 1'000'000'007;
+  // A uniform draw from [-0.5, 0.5) times this has a standard deviation of 0.1%.
+  constexpr float kPerturbationRange = 3.464e-3F;
+  for (size_t index = 0; index < weights.size() && control == "weights"; ++index) {
+    weights[index] *=
+        1 + kPerturbationRange * (convert_to_unit_interval(hash_keys(config.seed, index)) - 0.5F);
+  }
+  config.seed += control == "masks" ? kMaskSeedOffset : 0;
+}
+
 nlohmann::json describe_outcome(const JobOutcome& outcome) {
   const auto get_bytes = [&](TrafficClass traffic) {
     return outcome.sent_bytes[static_cast<size_t>(traffic)];
@@ -155,6 +168,9 @@ nlohmann::json describe_outcome(const JobOutcome& outcome) {
       {"guard_decisions", nlohmann::json::array()}};
   for (const proto::StepRecord& record : outcome.state.history()) {
     description["losses"].push_back(static_cast<float>(record.loss()));
+    if (record.has_correction()) {
+      description["corrections"].push_back(nlohmann::json(format_correction_statistics(record.correction())));
+    }
     if (!record.guard_decision().empty()) {
       description["guard_decisions"].push_back({record.step(), record.guard_decision()});
     }
@@ -178,6 +194,7 @@ int main(int argument_count, char** arguments) {
   uint32_t partition_count = 0;
   std::string config = "{}";
   std::string weights_path;
+  std::string control;
   bool ignores_cut_edges = false;
   std::vector<int64_t> moves;  // pairs of a step and a partition count
   CLI::App application("Trains one job in this process and prints its metrics as JSON.");
@@ -185,6 +202,9 @@ int main(int argument_count, char** arguments) {
   application.add_option("--workers", partition_count, "Number of partitions")->required();
   application.add_option("--config", config, "Job settings as a JSON object");
   application.add_option("--initial-weights", weights_path, "A safetensors file");
+  application
+      .add_option("--control", control, "Draw other dropout masks, or perturb the initial weights by 0.1%")
+      ->check(CLI::IsMember({"masks", "weights"}));
   application.add_flag("--ignore-cut-edges", ignores_cut_edges,
                        "Use zeros for the halo rows of the hidden layers");
   application
@@ -199,10 +219,13 @@ int main(int argument_count, char** arguments) {
     nlohmann::json settings = {{"rebalance", false}};
     settings.update(nlohmann::json::parse(config));
     GenerationPlan plan = {{resolve_job_config(parse_job_config(settings), 1)}};
-    if (!weights_path.empty()) {
+    if (!weights_path.empty() || !control.empty()) {
       const ModelSpec spec = make_model_spec(plan.options.config, dataset->get_info());
       plan.options.config = spec.config;
-      plan.model_state = make_initial_model_state(spec, decode_safetensors(spec, read_file(weights_path)));
+      std::vector<float> weights = weights_path.empty() ? make_initial_weights(spec)
+                                                        : decode_safetensors(spec, read_file(weights_path));
+      apply_control(control, plan.options.config, weights);
+      plan.model_state = make_initial_model_state(spec, weights);
     }
     moves.insert(moves.begin(), partition_count);
     moves.push_back(std::numeric_limits<Step>::max());

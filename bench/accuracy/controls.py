@@ -1,0 +1,107 @@
+"""Judges approximate jobs against their references and controls. docs/guide/accuracy.md states the rule."""
+
+import statistics
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+import scipy.stats
+
+from bench.accuracy.results import MAX_GAP_POINTS
+
+CLASSIFICATION_SEED_COUNT = 10
+MIN_CHAOTIC_SEED_COUNT = 2
+CHAOTIC_SEED_COUNT = 20
+SIGNIFICANCE_LEVEL = 0.05
+# It stands for a job's result, because early stopping ends runs at different steps.
+RESULT_STEP = 0
+
+# One run's score minus its reference's, in points, by last step and split.
+Gaps = dict[tuple[int, str], float]
+
+
+@dataclass(frozen=True)
+class SeedGaps:
+    seed: int
+    job: Gaps
+    controls: list[Gaps]
+
+
+@dataclass(frozen=True)
+class CellGaps:
+    name: str
+    chaotic_steps: frozenset[int]
+    seeds: list[SeedGaps]
+
+
+def find_chaotic_steps(controls_by_seed: Sequence[Sequence[Gaps]]) -> list[int]:
+    """The last steps at which a control is over a point from its reference in enough seeds."""
+    deviating_steps = [
+        {step for gaps in controls for (step, _), gap in gaps.items() if abs(gap) > MAX_GAP_POINTS}
+        for controls in controls_by_seed
+    ]
+    return sorted(
+        step
+        for step in set().union(*deviating_steps)
+        if sum(step in steps for steps in deviating_steps) >= MIN_CHAOTIC_SEED_COUNT
+    )
+
+
+def list_worst_gaps(gaps: Gaps) -> dict[int, float]:
+    """By last step, the minimum over the splits."""
+    worst_gaps: dict[int, float] = {}
+    for (step, _), gap in gaps.items():
+        worst_gaps[step] = min(gap, worst_gaps.get(step, gap))
+    return worst_gaps
+
+
+def list_misses(gaps: Gaps) -> dict[int, float]:
+    return {step: gap for step, gap in list_worst_gaps(gaps).items() if gap < -MAX_GAP_POINTS}
+
+
+def is_significantly_negative(gaps: Sequence[float]) -> bool:
+    """By a one-sided t-test."""
+    critical_value = float(scipy.stats.t.ppf(1 - SIGNIFICANCE_LEVEL, len(gaps) - 1))
+    return bool(statistics.mean(gaps) < -critical_value * statistics.stdev(gaps) / len(gaps) ** 0.5)
+
+
+def list_cell_failures(cell: CellGaps) -> list[str]:
+    failures = [
+        f"{cell.name}: seed {run.seed} has the gap {gap:.2f} at {f'step {step}' if step else 'its result'}"
+        for run in cell.seeds
+        for step, gap in list_misses(run.job).items()
+        if step not in cell.chaotic_steps
+    ]
+    if RESULT_STEP not in cell.chaotic_steps:
+        return failures
+    if len(cell.seeds) < CHAOTIC_SEED_COUNT:
+        return [*failures, f"{cell.name}: has {len(cell.seeds)} seeds, expected {CHAOTIC_SEED_COUNT}"]
+    for step, split in cell.seeds[0].job:
+        if step == RESULT_STEP:
+            gaps = [run.job[step, split] for run in cell.seeds]
+            if is_significantly_negative(gaps):
+                failures.append(f"{cell.name}: the mean {split} gap is {statistics.mean(gaps):.2f}")
+    return failures
+
+
+def measure_miss_shares(cells: Iterable[CellGaps], judges_results: bool) -> tuple[float, float]:
+    """Of the jobs and of the controls, at the chaotic results or at the chaotic earlier steps."""
+    job_misses: list[bool] = []
+    control_misses: list[bool] = []
+    for cell in cells:
+        steps = {step for step in cell.chaotic_steps if (step == RESULT_STEP) == judges_results}
+        for run in cell.seeds:
+            for misses, runs in ((job_misses, [run.job]), (control_misses, run.controls)):
+                for worst_gaps in map(list_worst_gaps, runs):
+                    misses += [worst_gaps[step] < -MAX_GAP_POINTS for step in steps & worst_gaps.keys()]
+    return statistics.fmean(job_misses or [0]), statistics.fmean(control_misses or [0])
+
+
+def list_failures(cells: Sequence[CellGaps]) -> list[str]:
+    failures = [failure for cell in cells for failure in list_cell_failures(cell)]
+    for judges_results, name in ((True, "results"), (False, "earlier steps")):
+        job_share, control_share = measure_miss_shares(cells, judges_results)
+        if job_share > control_share:
+            failures.append(
+                f"chaotic {name}: {job_share:.1%} of jobs miss, and {control_share:.1%} of controls"
+            )
+    return failures
