@@ -4,7 +4,6 @@ import contextlib
 import fcntl
 import json
 import os
-import re
 import shutil
 import tempfile
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -16,7 +15,7 @@ from numpy.typing import NDArray
 
 from .binary import check_option_names, run_command
 from .errors import CommandError, InputError
-from .options import StrPath
+from .options import StrPath, require_local_path
 
 # The size of one chunk of a conversion, in array elements.
 CHUNK_VALUE_COUNT = 1 << 20
@@ -84,10 +83,7 @@ def make_conversion_directory(
     """
     check_option_names("prepare", option_names)
     # The binary refuses a URL too, but only after the conversion has created it as a relative path.
-    if re.match(r"[A-Za-z][-+.A-Za-z0-9]*:/", os.fspath(output_directory)):
-        raise InputError(
-            f"output_directory is the URL '{output_directory}', expected a path on a mounted file system"
-        )
+    require_local_path("output_directory", output_directory)
     output_path = Path(output_directory).resolve()
     directory = output_path.with_name(f".{output_path.name}.input")
     try:

@@ -8,8 +8,16 @@ import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal, TypeAlias
 
+from .errors import InputError
+
 StrPath: TypeAlias = str | os.PathLike[str]
 ModelChoice: TypeAlias = Literal["final", "best"]
+
+
+def require_local_path(name: str, path: StrPath) -> None:
+    """A URL would become a relative path. pathlib leaves only one of its slashes."""
+    if re.match(r"[A-Za-z][-+.A-Za-z0-9]*:/", os.fspath(path)):
+        raise InputError(f"{name} is the URL '{os.fspath(path)}', expected a path on a mounted file system")
 
 
 def format_flags(options: Mapping[str, object]) -> list[str]:

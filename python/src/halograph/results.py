@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .errors import InputError
-from .options import ModelChoice, StrPath
+from .options import ModelChoice, StrPath, require_local_path
 
 if TYPE_CHECKING:
     import torch
@@ -90,6 +90,7 @@ class Results:
 
         The IDs are integers if all are, unless `text_ids` is true.
         """
+        require_local_path("path", path)
         from .result_tables import read_id_array, write_result_table
 
         arrays = {"prediction": self.read_predictions()}

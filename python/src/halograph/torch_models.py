@@ -27,6 +27,7 @@ from torch_geometric.utils import scatter
 
 from .input_hooks import register_input_transforms, register_output_transform, remove_uncaptured_hooks
 from .object_graph import copy_module
+from .options import require_local_path
 from .script_hooks import enable_scripting
 
 WEIGHT_FILE_NAMES = {"final": "model.safetensors", "best": "best_model.safetensors"}
@@ -491,5 +492,9 @@ def load_model(
 
 def save_weights(model: torch.nn.Module, path: str | os.PathLike[str]) -> None:
     """Writes a file for `initial_weights`. A model from `load_model` keeps the metadata of its file."""
-    tensors = {key: tensor.contiguous() for key, tensor in model.state_dict().items()}
+    require_local_path("path", path)
+    # safetensors refuses tensors that share their memory, as those of a layer with two names do.
+    tensors = {
+        key: tensor.clone(memory_format=torch.contiguous_format) for key, tensor in model.state_dict().items()
+    }
     save_file(tensors, path, metadata={"format": "pt", **getattr(model, "halograph_metadata", {})})

@@ -297,3 +297,13 @@ def test_stock_encoder_of_a_built_in_model_without_extensions_is_accepted():
 def test_direct_call_of_forward_applies_the_standardization():
     model = torch_models.build_model(STANDARDIZED, Network())
     torch.testing.assert_close(model.forward(FEATURES, EDGE_INDEX), model(FEATURES, EDGE_INDEX))
+
+
+def test_weights_of_a_layer_with_two_names_are_saved_under_both(tmp_path):
+    from halograph.torch_models import save_weights
+    from safetensors.torch import load_file
+
+    layer = torch.nn.Linear(2, 2)
+    module = torch.nn.ModuleDict({"first": layer, "second": layer})
+    save_weights(module, tmp_path / "weights.safetensors")
+    torch.testing.assert_close(load_file(tmp_path / "weights.safetensors"), dict(module.state_dict()))

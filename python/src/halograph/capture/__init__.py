@@ -4,7 +4,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from ..options import StrPath
+from ..options import StrPath, require_local_path
 
 if TYPE_CHECKING:
     import torch
@@ -23,6 +23,7 @@ def export_model(
     per row. Raises UnsupportedModelError unless the program has the module's outputs and gradients on a
     generated graph. Needs the extra `torch`.
     """
+    require_local_path("output_directory", output_directory)
     from .export import capture_model, write_model
 
     return write_model(capture_model(module, example_data, loss), module, Path(output_directory))
