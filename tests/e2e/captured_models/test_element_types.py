@@ -14,7 +14,6 @@ FEATURES = torch.randn(300, 2, generator=GENERATOR)
 EDGE_INDEX = torch.randint(300, (2, 1200), generator=GENERATOR)
 # No operation below depends on its dtype for these values.
 EXAMPLE_FEATURES = torch.zeros_like(FEATURES)
-LACKS_INTEGERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a program has only floats")
 
 
 class Network(torch.nn.Module):
@@ -62,9 +61,16 @@ def assign_column(dtype, x, _):
         scatter_masks,
         reduce_masks,
         lambda *arguments: assign_column(torch.bool, *arguments),
-        pytest.param(lambda x, _: ((x[:, 0] > 0) * 300).to(torch.uint8), marks=LACKS_INTEGERS),
-        pytest.param(lambda x, _: x.sum(dim=1, dtype=torch.long), marks=LACKS_INTEGERS),
-        pytest.param(average_integers, marks=LACKS_INTEGERS),
+        lambda x, _: ((x[:, 0] > 0) * 300).to(torch.uint8),
+        lambda x, _: x.sum(dim=1, dtype=torch.long),
+        average_integers,
+        lambda *arguments: assign_column(torch.long, *arguments),
+        lambda x, _: (30 * x[:, 0]).to(torch.int8) * 5 - (30 * x[:, 1]).to(torch.int8),
+        lambda x, _: -(x[:, 0] > 0).byte(),
+        lambda x, _: (100 * x[:, 0]).long() // 7 + (100 * x[:, 1]).long() % -7,
+        lambda x, _: (100 * x[:, 0]).int().div(7, rounding_mode="trunc") + (100 * x[:, 1]).long().fmod(7),
+        lambda x, _: x[:, 0].long().masked_fill(x[:, 1] > 0, 2.5),
+        lambda x, _: x[:, 0].floor() + x[:, 1].ceil(),
     ],
     ids=[
         "add",
@@ -77,6 +83,13 @@ def assign_column(dtype, x, _):
         "overflow",
         "truncation",
         "mean",
+        "integer_assignment",
+        "narrow_product",
+        "negation",
+        "floor_division",
+        "truncated_division",
+        "fraction_as_filling",
+        "floor",
     ],
 )
 def test_job_has_the_result_of_pytorch_beyond_the_values_of_the_example(compute_column):
@@ -89,9 +102,38 @@ def test_job_has_the_result_of_pytorch_beyond_the_values_of_the_example(compute_
     np.testing.assert_allclose(run.read_scores(), expected, atol=1e-4)
 
 
-def test_assignment_to_integers_is_refused():
-    with pytest.raises(halograph.UnsupportedModelError, match=r"it rounds to torch\.int64"):
-        export_module(Network(lambda *arguments: assign_column(torch.long, *arguments)))
+@pytest.mark.parametrize(
+    "compute_column",
+    [
+        lambda x, _: (10_000 * x[:, 0]).long() * 2_654_435_761 % 1000,
+        lambda x, _: (10**9 * x[:, 0]).long() + 1 - (10**9 * x[:, 0]).long(),
+        lambda x, _: (10**9 * x[:, 0]).long() + 1 == (10**9 * x[:, 0]).long(),
+        lambda x, _: (10**5 * x[:, 0]).int() * (10**5 * x[:, 1]).int(),
+    ],
+    ids=["hash", "difference", "comparison", "overflow"],
+)
+def test_integer_that_float32_cannot_hold_fails_the_job(compute_column):
+    dataset = halograph.prepare_arrays(
+        "dataset", edge_index=EDGE_INDEX, features=FEATURES, labels=FEATURES[:, 0]
+    )
+    with pytest.raises(halograph.JobFailedError, match="in integer arithmetic; expected a magnitude below"):
+        halograph.train_model(
+            dataset, "run", model=export_module(Network(compute_column)), workers=1, steps=1
+        )
+
+
+def test_large_counts_may_be_added_and_compared():
+    def compute_column(x, _):
+        first, second = ((x[:, column] > 0).sum() * 10**6 for column in (0, 1))
+        return x[:, 0] * (first > second + first) + first / (first + second - 1).clamp(min=1)
+
+    module = Network(compute_column)
+    dataset = halograph.prepare_arrays(
+        "dataset", edge_index=EDGE_INDEX, features=FEATURES, labels=FEATURES[:, 0]
+    )
+    run = halograph.train_model(dataset, "run", model=export_module(module), workers=1, steps=1, scores=True)
+    expected = run.load_model(encoder=module)(FEATURES, EDGE_INDEX).detach()
+    np.testing.assert_allclose(run.read_scores(), expected, atol=1e-4)
 
 
 @pytest.mark.parametrize(
@@ -116,14 +158,7 @@ def test_module_is_refused_only_if_its_result_needs_float64(add_offset):
     [
         pytest.param(-1, torch.long, id="-1"),
         pytest.param(-100, torch.float32, id="-100"),
-        pytest.param(
-            255,
-            torch.float32,
-            id="255",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="it may be a real target"
-            ),
-        ),
+        pytest.param(255, torch.float32, id="255"),
     ],
 )
 def test_loss_must_treat_a_missing_label_as_it_treats_the_marker_of_the_example(marker, dtype):
@@ -142,12 +177,22 @@ def test_loss_must_treat_a_missing_label_as_it_treats_the_marker_of_the_example(
         export_loss(lambda scores, y: (scores - (y == 1).float()).square() * (y != marker))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it takes NaN for neither 0 nor 1")
-def test_weighted_loss_that_masks_only_the_marker_is_refused():
+@pytest.mark.parametrize("has_marker", [False, True])
+@pytest.mark.parametrize(
+    "apply_mask",
+    [
+        lambda losses, y: losses * (y != -1),
+        lambda losses, y: losses.masked_fill(y < 0, 0),
+        lambda losses, y: losses * (y + 1 != 0),
+        lambda losses, y: losses * ((y != -1) + 0.1),
+    ],
+    ids=["unequal", "negative", "shifted", "smoothed"],
+)
+def test_weighted_loss_that_masks_only_the_marker_is_refused(apply_mask, has_marker):
     def compute_losses(scores, y):
-        return ((scores - (y == 1).float()).square() * torch.where(y == 0, 1.0, 2.0) * (y != -1)).sum(dim=1)
+        return apply_mask((scores - (y == 1).float()).square() * torch.where(y == 0, 1.0, 2.0), y).sum(dim=1)
 
-    labels = (FEATURES > 0).float().masked_fill(FEATURES.abs() < 0.5, -1)
+    labels = (FEATURES > 0).float().masked_fill((FEATURES.abs() < 0.5) & has_marker, -1)
     data = geometric.data.Data(FEATURES, EDGE_INDEX, y=labels)
     with pytest.raises(halograph.UnsupportedModelError, match="multiply by labels >= 0"):
         halograph.export_model(geometric.nn.GraphSAGE(2, 4, 2, 2), data, "model", compute_losses)

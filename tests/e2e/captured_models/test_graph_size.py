@@ -7,7 +7,10 @@ import warnings
 import halograph
 import numpy as np
 import pytest
-from test_user_models import CLASS_COUNT, DATA, geometric, torch
+import test_user_models
+from test_user_models import CLASS_COUNT, DATA, assert_close, geometric, load_weights, torch
+
+dataset = test_user_models.dataset
 
 
 class Network(torch.nn.Module):
@@ -136,3 +139,19 @@ def divide_by_stored_conversions(x, _):
 )
 def test_size_may_be_checked_and_passed_to_pytorch(function, tmp_path):
     assert export_program(function, tmp_path) == export_program(lambda x, _: x / x.size(0), tmp_path)
+
+
+@pytest.mark.parametrize(
+    "compute_factor",
+    [
+        lambda data: 1 / len(data.x),
+        lambda data: 1 / (data.num_nodes - 1),
+        lambda data: data.x.size(0) ** -0.5,
+        lambda data: 0.01 * data.num_edges / data.x.numel(),
+    ],
+    ids=["reciprocal", "difference", "root", "ratio"],
+)
+def test_arithmetic_on_sizes_follows_the_graph_of_the_job(compute_factor, dataset, run_job, tmp_path):
+    module = Network(lambda x, data: x - x.sum(dim=0) * compute_factor(data))
+    run = run_job(dataset, "--model", halograph.export_model(module, DATA, tmp_path / "model"), "--steps", 1)
+    assert_close(run.read_array("scores"), load_weights(module, run)(DATA))

@@ -1,7 +1,5 @@
 """Captured models with probabilities as scores, edge weights that are not stored, or indices as inputs."""
 
-import re
-
 import halograph
 import numpy as np
 import pytest
@@ -48,20 +46,12 @@ class Classifier(torch.nn.Module):
         (lambda x: torch.nn.functional.softplus(x) - np.log(2), 0),
         (torch.nn.functional.elu, 0),
         (torch.nn.functional.mish, 0),
+        pytest.param(lambda x: torch.nn.functional.softplus(x, beta=2), 0.5, id="scaled_softplus"),
         pytest.param(
-            lambda x: torch.nn.functional.softplus(x, beta=2),
-            0.5,
-            id="scaled_softplus",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="its bounds are too wide"),
+            lambda x: 1 - torch.stack([x, -x], dim=2).softmax(2)[:, :, 1], 0.5, id="complement_of_softmax"
         ),
-        pytest.param(
-            lambda x: 1 - torch.stack([x, -x], dim=2).softmax(2)[:, :, 1],
-            0.5,
-            id="complement_of_softmax",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a quotient has no upper bound"
-            ),
-        ),
+        (lambda x: (x / (1 + x.abs()) + 1) / 2, 0.5),
+        (lambda x: torch.stack([x, -x], dim=2).log_softmax(2)[:, :, 0].exp().square().sqrt(), 0.5),
         (lambda x: x * x.sigmoid(), 0),
         (torch.relu, 0),
         (torch.tanh, 0),
@@ -121,10 +111,6 @@ def test_dataset_of_a_matrix_of_ones_has_weights_for_a_captured_model(tmp_path):
         )
 
 
-class UnknownIndexError(Exception):
-    """A job accepted an index beyond its table."""
-
-
 def encode_index(table, index):
     return torch.nn.functional.one_hot(index, 40).float() @ table.weight
 
@@ -147,22 +133,13 @@ class LookupNetwork(torch.nn.Module):
     [
         lambda table, index: table(index),
         lambda table, index: table.weight[index],
-        pytest.param(
-            encode_index,
-            marks=pytest.mark.xfail(
-                strict=True, raises=UnknownIndexError, reason="its program equals that of =="
-            ),
-        ),
-        pytest.param(
-            lambda table, index: table(39 - index),
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="only inputs are checked"
-            ),
-        ),
+        encode_index,
+        lambda table, index: table(39 - index),
+        lambda table, index: table.weight.t().expand(len(index), -1).gather(1, index[:, None]),
     ],
-    ids=["embedding", "index", "one_hot", "computed"],
+    ids=["embedding", "index", "one_hot", "computed", "gather"],
 )
-def test_index_outside_its_table_fails_the_job(look_up):
+def test_index_outside_its_table_fails_the_job(look_up, request):
     def make_indices(row_count, entry_count):
         rows = torch.arange(row_count)
         return torch.stack([rows % 2 - 1, rows % entry_count], dim=1)
@@ -187,14 +164,13 @@ def test_index_outside_its_table_fails_the_job(look_up):
     halograph.export_model(LookupNetwork(look_up), data, "model")
 
     train("valid")
-    with pytest.raises(halograph.HalographError, match="column 1 of x in a table of 40 entries"):
+    is_computed = request.node.callspec.id == "computed"
+    index_name = "a computed integer" if is_computed else "column 1 of x"
+    with pytest.raises(halograph.HalographError, match=f"{index_name} in a table of 40 entries"):
         train("standardized", edge_entry_count=5, standardize=True)
-    try:
+    message = "has the negative value -1" if is_computed else "column 1 of edge_attr .* has the value 40"
+    with pytest.raises(halograph.HalographError, match=message):
         train("unknown", edge_entry_count=41)
-    except halograph.HalographError as error:
-        assert re.search(r"column 1 of edge_attr .* has the value 40", str(error))
-    else:
-        raise UnknownIndexError
 
 
 class SharedTableNetwork(torch.nn.Module):
@@ -212,19 +188,7 @@ class SharedTableNetwork(torch.nn.Module):
         return self.table(indices.flatten()).view(len(x), 4).sum(dim=1)
 
 
-UNCHECKED_INDEX = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only inputs are checked"
-)
-
-
-@pytest.mark.parametrize(
-    "index_form",
-    [
-        "flattened",
-        pytest.param("per_edge", marks=UNCHECKED_INDEX),
-        pytest.param("rearranged", marks=UNCHECKED_INDEX),
-    ],
-)
+@pytest.mark.parametrize("index_form", ["flattened", "per_edge", "rearranged"])
 def test_index_among_several_columns_must_be_in_its_table(index_form):
     def train(name, features):
         dataset = halograph.prepare_arrays(
@@ -259,20 +223,13 @@ def train_with_negative_indices(module):
         lambda table, index: table.weight[index].tanh().masked_fill((index == -1)[:, None], 2),
         lambda table, index: table(torch.where(index < 0, index + 40, index)),
         lambda table, index: torch.cat([table.weight, torch.zeros(1, 1)])[index],
-        pytest.param(
-            lambda table, index: torch.where(index[:, None] == torch.arange(40), table.weight[:, 0], 0).sum(
-                1, True
-            ),
-            marks=pytest.mark.xfail(
-                strict=True, raises=halograph.JobFailedError, reason="it equals a lookup"
-            ),
+        lambda table, index: torch.where(index[:, None] == torch.arange(40), table.weight[:, 0], 0).sum(
+            1, True
         ),
-        pytest.param(
-            lambda table, index: table.weight[index] * (index != 5)[:, None],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="any mask disables the check"),
-        ),
+        lambda table, index: table.weight[index] * (index != 5)[:, None],
+        lambda table, index: table.weight[index],
     ],
-    ids=["masked", "filled", "wrapped", "padded", "comparison", "other_mask"],
+    ids=["masked", "filled", "wrapped", "padded", "comparison", "other_mask", "no_mask"],
 )
 def test_negative_index_gives_the_result_of_pytorch(look_up):
     np.testing.assert_allclose(*train_with_negative_indices(LookupNetwork(look_up)), atol=1e-4)
@@ -303,10 +260,15 @@ class EmbeddingNetwork(torch.nn.Module):
 
 @pytest.mark.parametrize(
     "make_module",
-    [lambda: LookupNetwork(lambda table, index: table.weight[index]), EmbeddingNetwork],
-    ids=["index", "embedding"],
+    [
+        lambda: LookupNetwork(
+            lambda table, index: table.weight.index_select(0, index) * (index != 5)[:, None]
+        ),
+        EmbeddingNetwork,
+    ],
+    ids=["index_select", "embedding"],
 )
-def test_negative_index_without_a_mask_fails_the_job(make_module):
+def test_negative_index_that_pytorch_refuses_fails_the_job(make_module):
     with pytest.raises(halograph.HalographError, match=r"column 1 of .* the negative value -1"):
         train_with_negative_indices(make_module())
 

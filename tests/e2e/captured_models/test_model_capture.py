@@ -80,6 +80,15 @@ def test_module_that_no_program_equals_is_refused(function, message, tmp_path):
         halograph.export_model(FunctionModel(function), DATA, tmp_path)
 
 
+def test_attribute_of_data_that_a_job_lacks_is_named(tmp_path):
+    class LabelNetwork(geometric.nn.GraphSAGE):
+        def forward(self, data):
+            return super().forward(data.x * data.y[:, None], data.edge_index)
+
+    with pytest.raises(halograph.UnsupportedModelError, match="attributes y of data"):
+        halograph.export_model(LabelNetwork(4, 4, 1), DATA, tmp_path)
+
+
 @pytest.mark.parametrize("has_run", [False, True])
 def test_cached_graph_is_refused(has_run, tmp_path):
     module = geometric.nn.GCNConv(4, 4, cached=True)

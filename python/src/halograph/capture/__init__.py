@@ -1,6 +1,6 @@
 """Captures a PyTorch Geometric module as a program. Its submodules need the extra `torch`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -15,15 +15,21 @@ def export_model(
     example_data: Any,
     output_directory: StrPath,
     loss: "Callable[..., torch.Tensor] | None" = None,
+    *,
+    prediction_columns: Sequence[int] | None = None,
 ) -> Path:
     """Writes the computation and the present weights of `module`, for the job setting `model`.
 
-    The parameters of `module.forward` select `x`, `edge_index`, `edge_weight` and `edge_attr` of the `Data`
-    object `example_data`. `loss(scores, labels)` or `loss(scores, labels, sample_weights)` returns one value
-    per row. Raises UnsupportedModelError unless the program has the module's outputs and gradients on a
-    generated graph. Needs the extra `torch`.
+    The parameters of `module.forward` select `x`, `edge_index`, `edge_weight`, `edge_attr`, `series`,
+    `series_mask` and `time_features` of the `Data` object `example_data`. `loss(scores, labels)` or
+    `loss(scores, labels, sample_weights)` returns one value per row. If there are more scores than targets,
+    `prediction_columns` has the score that predicts each target, by default its median or mean. Raises
+    UnsupportedModelError unless the program has the module's outputs and gradients on a generated graph.
+    Needs the extra `torch`.
     """
     require_local_path("output_directory", output_directory)
     from .export import capture_model, write_model
 
-    return write_model(capture_model(module, example_data, loss), module, Path(output_directory))
+    return write_model(
+        capture_model(module, example_data, loss, prediction_columns), module, Path(output_directory)
+    )

@@ -2,9 +2,12 @@
 
 import math
 from collections.abc import Callable
+from typing import Any
 
 import torch
+from torch import Tensor
 
+from .integers import convert_type, divide_integers, is_integer, round_down
 from .program import UnsupportedOperationError, Value
 from .rules import Call, register_rule
 from .symbols import Operand, Symbol, join_domains, make_references
@@ -67,7 +70,7 @@ FORMULAS: dict[str, Callable[..., Symbol]] = {
     "logical_and": lambda apply, x, y: apply("select", x, apply("select", y, 1, 0), 0),
     "logical_or": lambda apply, x, y: apply("select", x, 1, apply("select", y, 1, 0)),
     "where": lambda apply, condition, x, y: apply("select", condition, x, y),
-    "masked_fill": lambda apply, x, mask, y: apply("select", mask, y, x),
+    "trunc": lambda apply, x: apply("truncate", x),
 }
 
 
@@ -82,6 +85,21 @@ def apply_formula(call: Call, *operands: Operand, **options: float) -> Symbol:
     return convert_sum(call, result) if call.name == "add" else result
 
 
+@register_rule("masked_fill")
+def fill_masked_elements(call: Call, symbol: Symbol, mask: Symbol, content: Operand) -> Symbol:
+    if isinstance(content, Symbol):
+        content = convert_type(call.context, content, call.result.dtype)
+    elif not call.result.dtype.is_floating_point:
+        content = torch.tensor(content).to(call.result.dtype).item()
+    return call.context.apply_operator("select", mask, content, symbol)
+
+
+@register_rule("floor", "ceil")
+def round_elements(call: Call, symbol: Symbol) -> Symbol:
+    apply, sign = call.context.apply_operator, 1 if call.name == "floor" else -1
+    return apply("multiply", round_down(call.context, apply("multiply", symbol, sign)), sign)
+
+
 @register_rule("detach")
 def stop_gradient(call: Call, symbol: Symbol) -> Symbol:
     context = call.context
@@ -93,9 +111,23 @@ def stop_gradient(call: Call, symbol: Symbol) -> Symbol:
 
 @register_rule("div")
 def divide_elements(call: Call, left: Operand, right: Operand, rounding_mode: str | None = None) -> Symbol:
-    if rounding_mode is not None:
-        raise UnsupportedOperationError(f"it has rounding_mode={rounding_mode!r}")
-    return call.context.apply_operator("divide", left, right)
+    if rounding_mode is None:
+        return call.context.apply_operator("divide", left, right)
+    if not is_integer(call.result.dtype):
+        raise UnsupportedOperationError("it rounds a quotient of floats; convert them to integers first")
+    return divide_integers(call.context, left, right, rounding_mode)
+
+
+@register_rule("floor_divide")
+def divide_rounding_down(call: Call, left: Operand, right: Operand) -> Symbol:
+    return divide_elements(call, left, right, "floor")
+
+
+@register_rule("remainder", "fmod")
+def compute_remainder(call: Call, left: Operand, right: Operand) -> Symbol:
+    apply = call.context.apply_operator
+    quotient = divide_elements(call, left, right, "floor" if call.name == "remainder" else "trunc")
+    return apply("subtract", left, apply("multiply", quotient, right))
 
 
 @register_rule("pow")
@@ -105,6 +137,8 @@ def raise_to_power(call: Call, base: Operand, exponent: Operand) -> Symbol:
         value = call.context.builder.values[call.context.build_value(exponent.references)]
         exponent = value.attributes[0] if value.operator == "constant" else exponent
     if isinstance(exponent, Symbol):
+        if is_integer(call.result.dtype):
+            raise UnsupportedOperationError("its result is an integer, and its exponent is no constant")
         power = apply("exp", apply("multiply", apply("log", apply("select", base, base, 1)), exponent))
         return apply("select", base, power, apply("equal", exponent, 0))
     if exponent == 0:
@@ -221,15 +255,15 @@ def combine_masks(call: Call, *masks: Symbol) -> Symbol:
     return FORMULAS[call.name.replace("bitwise", "logical")](call.context.apply_operator, *masks)
 
 
-@register_rule("native_dropout")
-def apply_dropout(call: Call, symbol: Symbol, probability: float, _: bool) -> tuple[Symbol, None]:
+def drop_elements(call: Call, symbol: Symbol, probability: float, is_kept: Tensor) -> Symbol:
+    """`is_kept` is the mask that PyTorch drew."""
     context, axis = call.context, symbol.row_axis
     if axis is None or probability > MAX_DROPOUT_PROBABILITY:
         raise UnsupportedOperationError(
             f"dropout needs rows of nodes or edges, and a probability of at most {MAX_DROPOUT_PROBABILITY}"
         )
     entry_count = symbol.references.shape[axis] // len(symbol.domains)
-    all_masks = call.result[1].unflatten(axis, (-1, entry_count)).movedim(axis, 0).flatten(1)
+    all_masks = torch.unflatten(is_kept, axis, (-1, entry_count)).movedim(axis, 0).flatten(1)
     masks = all_masks.split([context.row_counts[domain] for domain in symbol.domains])
     results = []
     for part, mask in zip(symbol.split_domains(), masks, strict=True):
@@ -237,4 +271,20 @@ def apply_dropout(call: Call, symbol: Symbol, probability: float, _: bool) -> tu
         context.dropout_masks.append((part.domains[0], mask))
         index = context.builder.apply_operator("dropout", context.build_rows(part), attributes=attributes)
         results.append(part.replace_references(make_references(index, part.references.shape)))
-    return join_domains(results), None
+    return join_domains(results)
+
+
+@register_rule("native_dropout")
+def apply_dropout(call: Call, symbol: Symbol, probability: float, _: bool) -> tuple[Symbol, None]:
+    return drop_elements(call, symbol, probability, call.result[1]), None
+
+
+@register_rule("bernoulli")
+def draw_mask(call: Call, symbol: Symbol, probability: Operand | None = None, **_: Any) -> Symbol:
+    """The dropout within nn.GRU and attention draws its mask so."""
+    if not isinstance(probability, float) or not 0 < probability < 1:
+        raise UnsupportedOperationError("it draws random numbers, which only dropout may do")
+    ones = symbol.replace_references(call.context.convert_operand(1).references.expand_as(symbol.references))
+    return call.context.apply_operator(
+        "greater", drop_elements(call, ones, 1 - probability, call.result != 0), 0
+    )

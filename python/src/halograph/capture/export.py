@@ -5,7 +5,7 @@ import inspect
 import itertools
 import json
 import traceback
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -13,27 +13,31 @@ import safetensors.torch
 import torch
 
 from ..errors import InputError, UnsupportedModelError
+from .label_checks import has_probability_scores, verify_missing_labels
 from .module_checks import require_plain_tensors
+from .prediction_columns import select_predictions
 from .python_state import PythonState
-from .recording import LossFunction, Recorder, Recording, Subject, select_arguments
-from .sample_graph import SampleGraph, generate_sample_graphs, select_example_subgraph
-from .size_branches import require_size_independence
+from .recording import LossFunction, Recorder, Recording, Subject, UnsupportedDataAttribute, select_arguments
+from .repetition import compress_values
+from .sample_graph import SampleGraph, generate_sample_graphs, list_inputs, select_example_subgraph
+from .size_branches import find_size_expressions, require_size_independence
 from .source_location import describe_location
 from .symbolic_sizes import SizeObserver
 from .verification import (
     require_standard_gradients,
     verify_evaluation,
-    verify_missing_labels,
     verify_recording,
 )
 
 MAX_PROGRAM_BYTES = 128 << 10
+# These bound the part of the example on which the program is verified, and all its values there.
+MAX_EXAMPLE_ROW_COUNT = 20_000
+MAX_EXAMPLE_ELEMENT_COUNT = 1 << 28
 
 
 def initialize_lazy_tensors(module: torch.nn.Module, example_data: Any) -> None:
     if any(map(torch.nn.parameter.is_lazy, itertools.chain(module.parameters(), module.buffers()))):
-        names = ("x", "edge_index", "edge_weight", "edge_attr")
-        inputs = {name: tensor for name in names if (tensor := getattr(example_data, name, None)) is not None}
+        inputs = list_inputs(example_data) | {"edge_index": example_data.edge_index}
         modes = {submodule: submodule.training for submodule in module.modules()}
         with torch.no_grad():
             module.eval()(**select_arguments(module, inputs))
@@ -96,10 +100,16 @@ def record_on_graph(
     except UnsupportedModelError:
         raise
     except Exception as error:
+        location = describe_location(traceback.extract_tb(error.__traceback__))
+        if UnsupportedDataAttribute.__name__ in str(error):
+            raise UnsupportedModelError(
+                f"forward reads one of the attributes {', '.join(sorted(graph.other_names))} of data, but a "
+                f"job does not pass to it; make it columns of x or edge_attr:{location}"
+            ) from error
         raise UnsupportedModelError(
             f"the module fails on a generated graph of {graph.node_count} nodes. It must "
             "run on any graph, so it can have neither a cached graph (cached=True) nor a parameter per node. "
-            f"{type(error).__name__}: {error}{describe_location(traceback.extract_tb(error.__traceback__))}"
+            f"{type(error).__name__}: {error}{location}"
         ) from error
 
 
@@ -129,20 +139,33 @@ def record_repeatedly(subject: Subject, example_data: Any, widths: set[int]) -> 
     torch.default_generator.manual_seed(0)
     graphs = generate_sample_graphs(example_data, widths, has_labels=subject.loss is not None)
     perturb_parameters(subject.module)
-    program = record_on_graph(subject, next(graphs)).program
+    first_graph = next(graphs)
+    program = record_on_graph(subject, first_graph).program
     perturb_parameters(subject.module)
     graph = next(graphs)
-    require_equal_programs(program, record_on_graph(subject, graph).program, graph.node_count)
-    require_size_independence(program, lambda observer: record_on_graph(subject, graph, observer).program)
+
+    def trace_symbolically(observer: SizeObserver) -> dict[str, Any]:
+        return record_on_graph(subject, graph, observer).program
+
+    if record_on_graph(subject, graph).program != program:
+        # The module may compute a number from the graph's size, which the program must then compute too.
+        subject.size_expressions = find_size_expressions(trace_symbolically)
+        program = record_on_graph(subject, first_graph).program if subject.size_expressions else program
+        require_equal_programs(program, record_on_graph(subject, graph).program, graph.node_count)
+    require_size_independence(program, trace_symbolically)
     return record_on_graph(subject, graph)
 
 
 def verify_program(module: torch.nn.Module, example_data: Any, recording: Recording) -> None:
     verify_recording(recording)
-    verify_evaluation(module, recording.program, select_example_subgraph(example_data))
+    width = sum(entry[2] for entry in recording.program["values"] if entry[1] != "global")
+    row_count = min(
+        MAX_EXAMPLE_ROW_COUNT, max(MAX_EXAMPLE_ELEMENT_COUNT // width, recording.graph.node_count)
+    )
+    verify_evaluation(module, recording.program, select_example_subgraph(example_data, row_count))
 
 
-def record_verified_program(subject: Subject, example_data: Any, widths: set[int]) -> dict[str, Any]:
+def record_verified_program(subject: Subject, example_data: Any, widths: set[int]) -> Recording:
     with subject.state.isolate_changes():
         recording = record_repeatedly(subject, example_data, widths)
         try:
@@ -163,14 +186,29 @@ def record_verified_program(subject: Subject, example_data: Any, widths: set[int
                     raise error from None
         require_standard_gradients(recording)
         verify_missing_labels(recording)
-    return recording.program
+    return recording
+
+
+def format_program(program: dict[str, Any]) -> str:
+    text = json.dumps(program | {"values": compress_values(program["values"])}, separators=(",", ":"))
+    if len(text) > MAX_PROGRAM_BYTES:
+        raise UnsupportedModelError(
+            f"the program has {len(text)} bytes, expected at most {MAX_PROGRAM_BYTES}; use fewer layers"
+        )
+    return text
 
 
 @torch.enable_grad()
 @use_default_dtype(torch.float32)
-def capture_model(module: torch.nn.Module, example_data: Any, loss: LossFunction | None) -> str:
+def capture_model(
+    module: torch.nn.Module,
+    example_data: Any,
+    loss: LossFunction | None,
+    prediction_columns: Sequence[int] | None,
+) -> str:
     """Returns the text of the verified program."""
-    for name in ["x", "edge_index", *([] if loss is None else ["y"])]:
+    inputs = list_inputs(example_data)
+    for name in ["series" if "series" in inputs else "x", "edge_index", *([] if loss is None else ["y"])]:
         if getattr(example_data, name, None) is None:
             raise UnsupportedModelError(
                 f"example_data has no attribute {name}, expected a Data object with it"
@@ -178,14 +216,17 @@ def capture_model(module: torch.nn.Module, example_data: Any, loss: LossFunction
     adapted_loss = None if loss is None else adapt_loss(loss, example_data)
     initialize_lazy_tensors(module, example_data)
     require_plain_tensors(module)
-    widths = set(example_data.x.shape[1:]).union(*(tensor.shape for tensor in module.state_dict().values()))
+    widths = {size for name, tensor in inputs.items() for size in tensor.shape[name != "time_features" :]}
+    widths.update(*(tensor.shape for tensor in module.state_dict().values()))
     subject = Subject(module, adapted_loss, find_training_modes(module, loss), PythonState(module, loss))
-    text = json.dumps(record_verified_program(subject, example_data, widths), separators=(",", ":"))
-    if len(text) > MAX_PROGRAM_BYTES:
-        raise UnsupportedModelError(
-            f"the program has {len(text)} bytes, expected at most {MAX_PROGRAM_BYTES}; use fewer layers"
-        )
-    return text
+    # With oneDNN, an LSTM is one opaque operator.
+    with torch.backends.mkldnn.flags(enabled=False, allow_tf32=None):
+        recording = record_verified_program(subject, example_data, widths)
+    recording.program = select_predictions(recording, prediction_columns)
+    with use_default_dtype(torch.float64):
+        if has_probability_scores(recording):
+            recording.program["has_probability_scores"] = True
+    return format_program(recording.program)
 
 
 def write_model(program: str, module: torch.nn.Module, output_directory: Path) -> Path:

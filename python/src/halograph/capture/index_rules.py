@@ -5,13 +5,15 @@ gathering and scattering leave it as it is, and a program needs no operator that
 """
 
 import functools
+import math
 from collections.abc import Sequence
 from typing import Any
 
 import torch
 
-from .element_rules import convert_sum
-from .program import DESTINATION, UnsupportedOperationError, Value
+from .element_rules import convert_sum, stop_gradient
+from .integers import apply_overflow, divide_integers, is_integer
+from .program import DESTINATION, MAX_EXACT_INTEGER, UnsupportedOperationError, Value
 from .reduction_rules import compute_sum, sum_rows
 from .rules import Call, register_rule
 from .shape_rules import require_column_axes
@@ -66,11 +68,48 @@ def gather_rows(call: Call, table: Symbol, axis: int, index: Symbol) -> Symbol:
     return join_domains(parts)
 
 
+def check_index(call: Call, index: Symbol, entry_count: int) -> Symbol:
+    """Only Python's indexing counts a negative index from the end."""
+    if entry_count > MAX_EXACT_INTEGER:
+        raise UnsupportedOperationError(
+            f"its table has {entry_count} entries, expected at most {MAX_EXACT_INTEGER}"
+        )
+    return call.context.apply_check(
+        "check_index", index, (-entry_count if call.name == "index" else 0, entry_count)
+    )
+
+
+def look_up_entries(call: Call, table: Symbol, axis: int, index: Symbol) -> Symbol:
+    """Replaces `axis` of a global table with the axes of `index`."""
+    if index.dtype in (torch.bool, torch.uint8):
+        raise UnsupportedOperationError(
+            "it selects entries by a mask; multiply by the mask, or use torch.where"
+        )
+    context, entries = call.context, table.references.movedim(axis, 0)
+    table_value, parts = context.build_value(entries), []
+    for part in check_index(call, index, len(entries)).split_domains():
+        index_value = context.build_value(part.references)
+        shape = part.references.shape + entries.shape[1:]
+        domain = context.builder.values[index_value].domain
+        result = context.builder.add_value(
+            Value("lookup", domain, math.prod(shape), (index_value, table_value))
+        )
+        index_axes = list(range(index.rank))
+        references = make_references(result, shape).movedim(
+            index_axes, [axis + other for other in index_axes]
+        )
+        parts.append(
+            Symbol(references, None if part.row_axis is None else part.row_axis + axis, part.domains)
+        )
+    return join_domains(parts)
+
+
 def choose_columns(call: Call, table: Symbol, axis: int, index: Symbol) -> Symbol:
     """As torch.gather along an axis of columns, for an index such as the labels."""
     require_column_axes(table, axis)
     apply, axis = call.context.apply_operator, axis % table.rank
     positions = torch.arange(table.references.shape[axis]).view(-1, *[1] * (table.rank - axis - 1))
+    index = check_index(call, index, len(positions))
     is_chosen = apply("equal", index.insert_axis(axis + 1), call.context.make_constant(positions))
     return compute_sum(call, apply("select", is_chosen, table.insert_axis(axis), 0), axis + 1)
 
@@ -83,6 +122,14 @@ def gather_elements(call: Call, table: Symbol, axis: int, index: Symbol, **_: An
 @register_rule("index_select")
 def select_entries(call: Call, table: Symbol, axis: int, index: Symbol) -> Symbol:
     axis %= table.rank
+    is_constant = all(value.operator == "constant" for value in call.context.list_values(index))
+    if (
+        table.row_axis is None
+        and not (is_constant and index.row_axis is None)
+        and not call.context.has_graph_structure(index)
+        and not (index.rank == 1 and is_single_graph_index(call, table, axis, index))
+    ):
+        return look_up_entries(call, table, axis, index)
     if index.row_axis is None and not table.is_row_axis(axis):
         selection: Any = (*[slice(None)] * axis, read_constant_index(call, index))
         references = table.references[selection]
@@ -91,14 +138,21 @@ def select_entries(call: Call, table: Symbol, axis: int, index: Symbol) -> Symbo
         return Symbol(references, table.row_axis + references.dim() - table.rank, table.domains)
     if index.rank != 1:
         raise UnsupportedOperationError(f"its index has {index.rank} axes, expected 1")
-    if (
-        table.row_axis is not None
-        or call.context.has_graph_structure(index)
-        or is_single_graph_index(call, table, axis, index)
-    ):
-        return gather_rows(call, table, axis, index)
-    shape = [-1 if position == axis else 1 for position in range(table.rank)]
-    return choose_columns(call, table, axis, Symbol(index.references.reshape(shape), axis, index.domains))
+    return gather_rows(call, table, axis, index)
+
+
+@register_rule("embedding")
+def embed_indices(
+    call: Call, table: Symbol, index: Symbol, padding_index: int = -1, scales_gradient: bool = False, *_: Any
+) -> Symbol:
+    if scales_gradient:
+        raise UnsupportedOperationError("it has scale_grad_by_freq=True")
+    apply, rows = call.context.apply_operator, select_entries(call, table, 0, index)
+    if padding_index < 0:
+        return rows
+    # The index is a number here, even if it equals a count of nodes.
+    is_padding = apply("equal", index, call.context.make_constant(torch.tensor(padding_index)))
+    return apply("select", is_padding.insert_axis(-1), stop_gradient(call, rows), rows)
 
 
 def filter_edges(call: Call, symbol: Symbol, mask: Symbol) -> Symbol:
@@ -185,7 +239,13 @@ def scatter_rows(
             call, apply("add", reduce_rows(call, rows, index), target if include_self else 0)
         )
         if reduction == "mean":
-            result = apply("divide", result, apply("add" if include_self else "maximum", count, 1))
+            divisor = apply("add" if include_self else "maximum", count, 1)
+            if is_integer(call.result.dtype):
+                result = divide_integers(
+                    call.context, apply_overflow(call.context, result, call.result.dtype), divisor, "floor"
+                )
+            else:
+                result = apply("divide", result, divisor)
     elif reduction in ("amax", "amin"):
         sign = 1 if reduction == "amax" else -1
         result = reduce_rows(call, apply("multiply", rows, sign), index, is_maximum=True)

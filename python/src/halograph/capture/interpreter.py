@@ -1,7 +1,7 @@
 """Evaluates a program on a whole graph in PyTorch, which also gives its gradients."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -32,10 +32,15 @@ ROW_FUNCTIONS: dict[str, Callable[..., Tensor]] = {
     "tanh": torch.tanh,
     "leaky_relu": functional.leaky_relu,
     "gelu": functional.gelu,
+    "truncate": lambda rows: rows.detach().trunc(),
+    # PyTorch has run on the same rows, and a job does these checks.
+    "check_index": lambda rows, *_: rows,
+    "check_integer": lambda rows, _: rows,
     "normalize": lambda rows: functional.layer_norm(rows, rows.shape[1:]),
     "concatenate": lambda *parts: torch.cat(parts, dim=1),
     "linear": lambda rows, weight: functional.linear(rows, weight.reshape(-1, rows.shape[1])),
     "sum_rows": lambda rows: rows.sum(dim=0, keepdim=True),
+    "sum_outer_products": lambda left, right: (left.t() @ right).reshape(1, -1),
 }
 # The attribute of `Data` that each input operator reads.
 INPUT_NAMES = {
@@ -44,6 +49,9 @@ INPUT_NAMES = {
     "sample_weights": "sample_weight",
     "edge_features": "edge_attr",
     "edge_weights": "edge_weight",
+    "series": "series",
+    "series_mask": "series_mask",
+    "time_features": "time_features",
 }
 
 
@@ -52,6 +60,12 @@ def list_columns(layout: Sequence[int]) -> Tensor:
     for size, stride in zip(layout[1::2], layout[2::2], strict=True):
         columns = columns.unsqueeze(-1) + stride * torch.arange(size)
     return columns.flatten()
+
+
+def look_up_entries(index: Tensor, table: Tensor, width: int) -> Tensor:
+    entries = table.reshape(-1, width // index.shape[1])
+    is_valid = (index >= -len(entries)) & (index < len(entries))
+    return torch.where(is_valid[..., None], entries[torch.where(is_valid, index, 0).long()], 0).flatten(1)
 
 
 def reduce_by_index(operator: str, rows: Tensor, index: Tensor, row_count: int) -> Tensor:
@@ -70,13 +84,19 @@ class Interpreter:
         self._tensors = tensors
         self._dropout_masks = dropout_masks
 
-    def evaluate_values(self, entries: Sequence[Sequence[Any]]) -> list[Tensor]:
-        """Returns a matrix for each of a program's `values`."""
+    def evaluate_values(
+        self, entries: Sequence[Sequence[Any]], given_values: Mapping[int, Tensor] | None = None
+    ) -> list[Tensor]:
+        """Returns a matrix for each of a program's `values`. `given_values` replace some, by index."""
         results: list[Tensor] = []
         for operator, domain, width, indices, *rest in entries:
             inputs, attributes = [results[index] for index in indices], rest[0] if rest else []
-            if operator in ROW_FUNCTIONS:
+            if given_values and len(results) in given_values:
+                results.append(given_values[len(results)])
+            elif operator in ROW_FUNCTIONS:
                 results.append(ROW_FUNCTIONS[operator](*inputs, *attributes))
+            elif operator == "lookup":
+                results.append(look_up_entries(inputs[0], inputs[1], width))
             elif inputs:
                 results.append(
                     self._transform_rows(operator, domain, inputs[0], entries[indices[0]][1], attributes)
@@ -95,8 +115,9 @@ class Interpreter:
         if operator == "training_shares":
             return torch.ones(self._graph.node_count, 1)
         rows = self._graph.tensors[INPUT_NAMES[operator]]
+        rows = rows[None] if domain == "global" else rows
         rows = rows.reshape(len(rows), rows.shape[1:].numel()).to(torch.get_default_dtype())
-        return rows if domain == "node" else rows[self._graph.select_edges(domain)]
+        return rows if domain in ("node", "global") else rows[self._graph.select_edges(domain)]
 
     def _transform_rows(
         self, operator: str, domain: str, rows: Tensor, input_domain: str, attributes: Sequence[Any]

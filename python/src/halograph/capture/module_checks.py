@@ -3,9 +3,7 @@
 import torch
 
 from ..errors import UnsupportedModelError
-
-# Above this, fp32 does not hold every integer.
-MAX_INTEGER = 1 << 24
+from .program import MAX_EXACT_INTEGER
 
 
 def require_plain_tensors(module: torch.nn.Module) -> None:
@@ -15,8 +13,10 @@ def require_plain_tensors(module: torch.nn.Module) -> None:
             raise UnsupportedModelError(f"the state_dict entry {key} is not a dense tensor with elements")
         if tensor._backward_hooks or tensor._post_accumulate_grad_hooks:
             raise UnsupportedModelError(f"the parameter {key} has a gradient hook")
-        if not tensor.is_floating_point() and tensor.double().abs().max() > MAX_INTEGER:
-            raise UnsupportedModelError(f"{key} has an integer beyond {MAX_INTEGER}, which fp32 would round")
+        if not tensor.is_floating_point() and tensor.double().abs().max() > MAX_EXACT_INTEGER:
+            raise UnsupportedModelError(
+                f"{key} has an integer beyond {MAX_EXACT_INTEGER}, which fp32 would round"
+            )
         other_key, other = entries_by_address.setdefault(tensor.data_ptr(), (key, tensor))
         if other is not tensor:
             raise UnsupportedModelError(f"{other_key} and {key} share memory; use one Parameter for both")

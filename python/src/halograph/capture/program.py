@@ -9,6 +9,9 @@ SOURCE, DESTINATION = 0, 1
 GRAPH_STRUCTURE = {"endpoint", "node_index", "is_loop", "is_non_loop"}
 # JSON has no infinity. This number rounds to it in fp32.
 INFINITY = 1e39
+# Above this, fp32 does not hold every integer.
+MAX_EXACT_INTEGER = 1 << 24
+MAX_ROW_WIDTH = 1 << 16
 
 
 class UnsupportedOperationError(Exception):
@@ -37,9 +40,13 @@ class ProgramBuilder:
             raise UnsupportedOperationError(
                 "it computes with node indices, which may only gather, scatter and select self-loops"
             )
-        if value.operator == "sum_rows" and self.forbids_row_sums:
+        if value.operator in ("sum_rows", "sum_outer_products") and self.forbids_row_sums:
             raise UnsupportedOperationError(
                 "a loss must compute each row by itself, as with reduction='none'"
+            )
+        if value.domain != "global" and value.width > MAX_ROW_WIDTH:
+            raise UnsupportedOperationError(
+                f"it has {value.width} values per node or edge, expected at most {MAX_ROW_WIDTH}"
             )
         if value not in self._indices:
             self._indices[value] = len(self.values)

@@ -2,9 +2,11 @@
 
 import dataclasses
 import inspect
+import math
 from collections.abc import Callable, Collection
 from typing import Any, TypeAlias
 
+import sympy
 import torch
 from torch import Tensor
 from torch_geometric.data import Data
@@ -14,12 +16,12 @@ from ..input_hooks import format_class_name
 from .interpreter import INPUT_NAMES
 from .program import DESTINATION, SOURCE, Value
 from .python_state import PythonState
-from .sample_graph import SampleGraph
+from .sample_graph import INPUT_DOMAINS, SampleGraph
 from .symbolic_sizes import SizeObserver
 from .symbols import Symbol, SymbolicContext, make_references
 from .tracer import FunctionMode, Tracer
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 LossFunction: TypeAlias = Callable[..., Tensor]
 
@@ -34,6 +36,8 @@ class Subject:
     state: PythonState
     # By ID, the tensors that earlier passes computed.
     earlier_tensors: dict[int, Tensor] = dataclasses.field(default_factory=dict)
+    # See SymbolicContext.
+    size_expressions: list[sympy.Expr] = dataclasses.field(default_factory=list)
 
     def set_mode(self, is_training: bool) -> None:
         # An override of `train` may freeze further submodules, so parents come last.
@@ -88,7 +92,7 @@ def select_arguments(
 class Recorder:
     def __init__(self, subject: Subject, graph: SampleGraph, size_observer: SizeObserver | None) -> None:
         self._subject, self._module, self._loss, self._graph = subject, subject.module, subject.loss, graph
-        self._context = SymbolicContext(graph.count_rows())
+        self._context = SymbolicContext(graph.count_rows(), subject.size_expressions)
         self._builder = self._context.builder
         self._tracer = Tracer(self._context, subject.earlier_tensors)
         self._function_mode = FunctionMode(self._tracer, size_observer)
@@ -152,9 +156,14 @@ class Recorder:
         inputs = {name: tensor.clone() for name, tensor in self._graph.tensors.items()}
         for operator, name in INPUT_NAMES.items():
             if name in inputs:
-                domain, shape = "edge" if name.startswith("edge") else "node", inputs[name][:1].shape
+                domain = INPUT_DOMAINS.get(name, "node")
+                row_axis, shape = (
+                    (None, inputs[name].shape) if domain == "global" else (0, inputs[name][:1].shape)
+                )
                 value = self._builder.add_value(Value(operator, domain, shape.numel()))
-                self._tracer.bind_symbol(inputs[name], Symbol(make_references(value, shape), 0, (domain,)))
+                self._tracer.bind_symbol(
+                    inputs[name], Symbol(make_references(value, shape), row_axis, (domain,))
+                )
         endpoints = [
             make_references(self._builder.add_value(Value("endpoint", "edge", 1, (), (endpoint,))), [1])
             for endpoint in (SOURCE, DESTINATION)
@@ -165,20 +174,18 @@ class Recorder:
     def _trace_module(self, mode: str) -> None:
         self._subject.set_mode(mode == "training")
         inputs = self._bind_inputs()
-        labels, weights = inputs.pop("y", None), inputs.pop("sample_weight", None)
+        targets = [inputs.pop(name) for name in ("y", "sample_weight") if name in inputs]
         arguments = select_arguments(self._module, inputs, self._graph.other_names)
         with self._function_mode, self._tracer:
             scores = self._module(**arguments)
         self._add_output(mode, "scores", scores)
         if self._loss is not None:
-            self._trace_loss(mode, self._loss, scores, [labels, weights])
+            self._trace_loss(mode, self._loss, scores, targets)
         self._has_float64_values |= self._tracer.has_float64_values()
         self._tracer.finish_pass(self._get_tensors().values())
         self._subject.state.check_pass(mode)
 
-    def _trace_loss(
-        self, mode: str, loss: LossFunction, scores: Tensor, targets: list[Tensor | None]
-    ) -> None:
+    def _trace_loss(self, mode: str, loss: LossFunction, scores: Tensor, targets: list[Tensor]) -> None:
         symbol, scores = self._tracer.get_symbol(scores), scores.clone()
         if mode == "training":
             # This discards the gradient of other nodes, which is NaN where they have no label.
@@ -187,16 +194,27 @@ class Recorder:
             symbol = self._context.apply_operator("select", mask_symbol, symbol, 0)
         self._tracer.bind_symbol(scores, symbol)
         self._builder.forbids_row_sums = True
+        self._context.checked_nodes = self._find_labeled_nodes(targets[0])
         with self._function_mode, self._tracer:
             losses = loss(scores, *targets)
         self._builder.forbids_row_sums = False
+        self._context.checked_nodes = None
         self._add_output(mode, "losses", losses)
+
+    def _find_labeled_nodes(self, labels: Tensor) -> int:
+        """A job has NaN for a missing value, and -1 for a missing class."""
+        builder = self._builder
+        value = self._context.build_rows(self._tracer.get_symbol(labels))
+        width = builder.values[value].width
+        lower_bound = -math.inf if labels.is_floating_point() or width > 1 else -1
+        is_labeled = builder.apply_operator("greater", value, builder.add_constant([lower_bound], width))
+        return builder.add_value(Value("sum_columns", "node", 1, (is_labeled,), (0, width, 0)))
 
     def _add_output(self, mode: str, name: str, output: object) -> None:
         node_count = self._graph.node_count
         if (
             not isinstance(output, Tensor)
-            or output.dim() not in (1, 2)
+            or output.dim() == 0
             or len(output) != node_count
             or (name == "losses" and output.numel() != node_count)
         ):
@@ -215,12 +233,19 @@ class Recorder:
     def _find_embeddings(self) -> None:
         """They are the input of the last linear map of the nodes, unless that skips layers of another."""
         builder = self._builder
+        # By value, whether it reads the nodes' inputs, and a bit for each tensor that it reads.
+        reads_nodes: list[bool] = []
+        tensor_bits: list[int] = []
+        for operator, _, _, indices, attributes in builder.values:
+            reads_nodes.append(
+                operator in ("features", "series") or any(reads_nodes[index] for index in indices)
+            )
+            tensor_bits.append(1 << int(attributes[0]) if operator == "tensor" else 0)
+            for index in indices:
+                tensor_bits[-1] |= tensor_bits[index]
 
         def rank_input(index: int) -> tuple[bool, int]:
-            operators = [
-                builder.values[dependency].operator for dependency in builder.list_dependencies([index])
-            ]
-            return "features" in operators, operators.count("tensor")
+            return reads_nodes[index], tensor_bits[index].bit_count()
 
         used_indices = builder.list_dependencies([self._roots["evaluation", "scores"]])
         inputs = [

@@ -7,6 +7,7 @@ from typing import Any, TypeAlias
 import torch
 
 from .element_rules import FORMULAS, convert_sum, stop_gradient
+from .integers import convert_type
 from .program import UnsupportedOperationError, Value
 from .rules import Call, register_rule
 from .shape_rules import select_index, stack_symbols, transpose_axes, unbind_axis
@@ -76,6 +77,8 @@ def count_elements(call: Call, symbol: Symbol, axes: Axes) -> Operand:
 
 @register_rule("sum")
 def compute_sum(call: Call, symbol: Symbol, axes: Axes = None, keeps_axes: bool = False, **_: Any) -> Symbol:
+    if call.name == "sum":
+        symbol = convert_type(call.context, symbol, call.result.dtype)
     total = reduce_axes(call, "sum_columns", symbol, axes, keeps_axes)
     return convert_sum(call, total) if call.name == "sum" else total
 
@@ -159,7 +162,7 @@ def apply_layer_norm(
     axes = list(range(symbol.rank - len(shape), symbol.rank))
     is_whole_row = math.prod(shape) == symbol.split_domains()[0].references.numel()
     if is_whole_row and symbol.row_axis not in axes and epsilon == NORMALIZATION_EPSILON:
-        normalized = call.context.apply_operator("normalize", symbol)
+        normalized = call.context.map_rows("normalize", symbol)
     else:
         mean = compute_mean(call, symbol, axes, keeps_axes=True)
         variance = compute_variance(call, symbol, axes, correction=0, keepdim=True)
@@ -225,12 +228,28 @@ def sum_products(call: Call, left: Symbol, right: Symbol) -> Symbol:
     )
 
 
+def sum_outer_products(call: Call, left: Symbol, right: Symbol) -> Symbol:
+    """As left.t() @ right, for matrices with the same rows of nodes or edges."""
+    context, shape = call.context, [left.references.shape[1], right.references.shape[1]]
+    total = context.builder.add_constant([0])
+    for parts in zip(left.split_domains(), right.split_domains(), strict=True):
+        for rows in zip(*(torch.split(part.references, 1) for part in parts), strict=True):
+            inputs = tuple(context.build_rows(parts[0].replace_references(row)) for row in rows)
+            product = context.builder.add_value(
+                Value("sum_outer_products", "global", math.prod(shape), inputs)
+            )
+            total = context.builder.apply_operator("add", total, product)
+    return Symbol(make_references(total, shape))
+
+
 @register_rule("mm")
 def multiply_matrices(call: Call, left: Symbol, right: Symbol) -> Symbol:
     if left.row_axis is None and right.row_axis == 1:
         return transpose_axes(
             call, multiply_matrices(call, transpose_axes(call, right), transpose_axes(call, left))
         )
+    if (left.row_axis, right.row_axis) == (1, 0) and left.domains == right.domains:
+        return sum_outer_products(call, transpose_axes(call, left), right)
     if left.row_axis == 1 or right.row_axis is not None:
         return sum_products(call, left, right)
     context, width = call.context, right.references.shape[1]
@@ -241,7 +260,7 @@ def multiply_matrices(call: Call, left: Symbol, right: Symbol) -> Symbol:
     products = []
     for rows, value in zip(inputs, values, strict=True):
         index = context.builder.add_value(Value("linear", value.domain, width, (rows, weight)))
-        if value.domain == "node" and (left.domains == ("node",) or rows in gathered_inputs):
+        if value.domain == "node" and (set(left.domains) == {"node"} or rows in gathered_inputs):
             context.node_maps.add(index)
         products.append(make_references(index, [width]))
     return left.replace_references(torch.stack(products))

@@ -10,8 +10,15 @@ from torch import Tensor
 
 from ..errors import UnsupportedModelError
 
-MAX_EXAMPLE_NODE_COUNT = 20_000
-MAX_EXAMPLE_EDGE_COUNT = 20_000
+# The domains of the example's attributes that `forward` may select, apart from edge_index.
+INPUT_DOMAINS = {
+    "x": "node",
+    "edge_weight": "edge",
+    "edge_attr": "edge",
+    "series": "node",
+    "series_mask": "node",
+    "time_features": "global",
+}
 
 
 @dataclasses.dataclass
@@ -63,13 +70,28 @@ def select_rows(tensor: Tensor, indices: Tensor) -> Tensor:
     return rows.to(torch.get_default_dtype()) if rows.is_floating_point() else rows
 
 
+def list_inputs(example_data: Any) -> dict[str, Tensor]:
+    """Returns the attributes of INPUT_DOMAINS that the example has."""
+    return {
+        name: tensor for name in INPUT_DOMAINS if (tensor := getattr(example_data, name, None)) is not None
+    }
+
+
+def select_global_inputs(example_data: Any) -> dict[str, Tensor]:
+    return {
+        name: select_rows(tensor[None], torch.tensor(0))
+        for name, tensor in list_inputs(example_data).items()
+        if INPUT_DOMAINS[name] == "global"
+    }
+
+
 def generate_sample_graphs(
     example_data: Any, widths: Collection[int], has_labels: bool
 ) -> Iterator[SampleGraph]:
     """Yields graphs of rising sizes. The tracer recognizes an axis of nodes or edges by its size, so no such
     size divides one of `widths`."""
     tensor_names = {name for name, value in example_data if isinstance(value, Tensor)}
-    other_names = tensor_names - {"x", "edge_index", "edge_weight", "edge_attr"}
+    other_names = tensor_names - {"edge_index", *INPUT_DOMAINS}
     for index in itertools.count():
         node_count, non_loop_count, loop_count = 211 + 46 * index, 787 + 94 * index, 109 + 22 * index
         edge_count = non_loop_count + loop_count
@@ -77,13 +99,14 @@ def generate_sample_graphs(
         sizes += [non_loop_count + node_count, edge_count + node_count]
         if any(width % size == 0 for width in widths for size in sizes if width > 0):
             continue
-        row_counts = {"x": node_count, "edge_weight": edge_count, "edge_attr": edge_count}
-        tensors = {
-            name: sample_rows(example_data, name, row_count)
-            for name, row_count in (row_counts | ({"y": node_count} if has_labels else {})).items()
-            if getattr(example_data, name, None) is not None
+        row_counts = {"node": node_count, "edge": edge_count}
+        tensors = select_global_inputs(example_data) | {
+            name: sample_rows(example_data, name, row_counts[INPUT_DOMAINS[name]])
+            for name in list_inputs(example_data)
+            if INPUT_DOMAINS[name] in row_counts
         }
         if has_labels:
+            tensors["y"] = sample_rows(example_data, "y", node_count)
             tensors["sample_weight"] = torch.rand(node_count) + 0.5
         yield SampleGraph(
             node_count,
@@ -92,14 +115,16 @@ def generate_sample_graphs(
         )
 
 
-def select_example_subgraph(example_data: Any) -> SampleGraph:
-    """Returns the example's first nodes, with the first edges among them."""
-    node_count = min(len(example_data.x), MAX_EXAMPLE_NODE_COUNT)
+def select_example_subgraph(example_data: Any, max_node_count: int) -> SampleGraph:
+    """Returns the example's first nodes, with at most as many of the first edges among them."""
+    inputs = list_inputs(example_data)
+    node_count = min(len(inputs["x"] if "x" in inputs else inputs["series"]), max_node_count)
     edge_index = example_data.edge_index.cpu().long()
-    edges = (edge_index < node_count).all(dim=0).nonzero().flatten()[:MAX_EXAMPLE_EDGE_COUNT]
-    tensors = {
-        name: select_rows(getattr(example_data, name), indices)
-        for name, indices in {"x": torch.arange(node_count), "edge_weight": edges, "edge_attr": edges}.items()
-        if getattr(example_data, name, None) is not None
+    edges = (edge_index < node_count).all(dim=0).nonzero().flatten()[:max_node_count]
+    indices = {"node": torch.arange(node_count), "edge": edges}
+    tensors = select_global_inputs(example_data) | {
+        name: select_rows(tensor, indices[INPUT_DOMAINS[name]])
+        for name, tensor in inputs.items()
+        if INPUT_DOMAINS[name] in indices
     }
     return SampleGraph(node_count, {"edge_index": edge_index[:, edges], **tensors})

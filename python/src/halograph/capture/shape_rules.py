@@ -5,6 +5,7 @@ from typing import Any
 
 import torch
 
+from .integers import convert_type
 from .program import UnsupportedOperationError, Value
 from .rules import Call, register_rule
 from .symbols import Operand, Symbol, join_domains, make_references
@@ -25,24 +26,16 @@ def keep_symbol(_: Call, symbol: Symbol) -> Symbol:
 
 @register_rule("clone", "_to_copy", "lift_fresh_copy")
 def copy_symbol(call: Call, symbol: Symbol, **_: Any) -> Symbol:
-    dtype = call.result.dtype
-    if dtype == torch.bool and symbol.dtype != torch.bool:
-        return call.context.apply_operator("select", symbol, 1, 0)
-    if symbol.dtype.is_floating_point and dtype not in (torch.float32, torch.float64):
-        raise UnsupportedOperationError(f"it rounds to {dtype}, but a program computes in float32")
-    return symbol.replace_references(symbol.references.clone())
+    result = convert_type(call.context, symbol, call.result.dtype)
+    return result.replace_references(result.references.clone())
 
 
 @register_rule("copy", "fill", "full_like")
 def fill_symbol(call: Call, _: object, content: Operand, *__: Any, **___: Any) -> Symbol:
-    # The verification on any graph finds a constant that the conversion changes.
-    if (
-        call.name in ("copy", "fill")
-        and isinstance(content, Symbol)
-        and content.dtype != call.result.dtype
-        and any(value.operator != "constant" for value in call.context.list_values(content))
-    ):
-        content = copy_symbol(call, content)
+    if isinstance(content, Symbol):
+        content = copy_symbol(call, content) if call.name in ("copy", "fill") else content
+    elif not call.result.dtype.is_floating_point:
+        content = torch.tensor(content).to(call.result.dtype).item()
     expanded = call.context.expand_symbol(call.context.convert_operand(content), call.result.shape)
     return expanded.replace_references(expanded.references.clone(memory_format=torch.contiguous_format))
 
@@ -70,20 +63,28 @@ def make_range(call: Call, *_: Any, **__: Any) -> Symbol:
     return Symbol(make_references(index, [1]), 0, ("node",))
 
 
+def find_period(domains: tuple[str, ...]) -> tuple[str, ...]:
+    """Returns the shortest prefix whose repetitions give `domains`."""
+    prefixes = (domains[:length] for length in range(1, len(domains) + 1))
+    return next(prefix for prefix in prefixes if prefix * (len(domains) // len(prefix)) == domains)
+
+
 @register_rule("view", "_unsafe_view", "squeeze", "unsqueeze")
 def reshape_symbol(call: Call, symbol: Symbol, *_: Any) -> Symbol:
     shape = list(call.result.shape)
     if symbol.row_axis is None:
         return Symbol(symbol.references.reshape(shape))
-    row_count = call.context.count_rows(symbol.domains)
-    outer_size = symbol.references.shape[: symbol.row_axis].numel()
+    # The axes before that of the rows may merge with it, which repeats its domains, or separate again.
+    period = find_period(symbol.domains)
+    row_count = call.context.count_rows(period)
+    outer_size = symbol.references.shape[: symbol.row_axis].numel() * len(symbol.domains) // len(period)
     for axis, size in enumerate(shape):
-        if call.result.shape[:axis].numel() == outer_size and size % row_count == 0:
-            shape[axis] = size // row_count * len(symbol.domains)
-            return Symbol(symbol.references.reshape(shape), axis, symbol.domains)
-    raise UnsupportedOperationError(
-        "it splits the axis of the nodes or edges, or merges it into an earlier axis"
-    )
+        repetition_count, remainder = divmod(outer_size, call.result.shape[:axis].numel())
+        if remainder == 0 and size % (repetition_count * row_count) == 0:
+            shape[axis] = size // row_count * len(period)
+            call.context.register_domains(period * repetition_count)
+            return Symbol(symbol.references.reshape(shape), axis, period * repetition_count)
+    raise UnsupportedOperationError("it splits the axis of the nodes or edges")
 
 
 @register_rule("expand")
@@ -139,6 +140,12 @@ def split_axis(call: Call, symbol: Symbol, sizes: Any, axis: int = 0) -> list[Sy
     return [symbol.replace_references(chunk) for chunk in call.function(symbol.references, sizes, axis)]
 
 
+@register_rule("unfold")
+def unfold_axis(_: Call, symbol: Symbol, axis: int, size: int, step: int) -> Symbol:
+    require_column_axes(symbol, axis)
+    return symbol.replace_references(symbol.references.unfold(axis, size, step))
+
+
 @register_rule("flip")
 def flip_axes(_: Call, symbol: Symbol, axes: list[int]) -> Symbol:
     require_column_axes(symbol, *axes)
@@ -149,7 +156,7 @@ def flip_axes(_: Call, symbol: Symbol, axes: list[int]) -> Symbol:
 def pad_axes(call: Call, symbol: Symbol, counts: list[int], number: float = 0) -> Symbol:
     require_column_axes(symbol, *(-1 - position // 2 for position, count in enumerate(counts) if count))
     reference = int(call.context.convert_operand(number).references)
-    return symbol.replace_references(call.function(symbol.references, counts, reference))
+    return symbol.replace_references(torch.constant_pad_nd(symbol.references, counts, reference))
 
 
 @register_rule("repeat")

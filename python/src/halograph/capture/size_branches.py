@@ -6,6 +6,8 @@ import traceback
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
+import sympy
+
 from ..errors import UnsupportedModelError
 from ..object_graph import LIBRARY_NAMES
 from .source_location import describe_location
@@ -47,6 +49,13 @@ def trace_symbolically(
         if conversion.builtin_name in conversion.frame.f_globals:
             raise make_conversion_error(conversion.location)
         stack.enter_context(replace_builtin(conversion))
+
+
+def find_size_expressions(trace: Callable[[SizeObserver], Program]) -> list[sympy.Expr]:
+    """Returns the functions of the numbers of rows that the module passes to PyTorch."""
+    with contextlib.ExitStack() as stack, contextlib.suppress(UnsupportedModelError):
+        return trace_symbolically(trace, {}, stack)[1].list_arguments()
+    return []
 
 
 def require_size_independence(program: Program, trace: Callable[[SizeObserver], Program]) -> None:

@@ -33,6 +33,14 @@ ROW_COUNTS = {
 }
 
 
+def is_algebraic(expression: sympy.Expr) -> bool:
+    """Any other expression, such as that of `size // 5000`, may be equal on most graphs but not all."""
+    return all(
+        part.is_Atom or part.is_Add or part.is_Mul or (part.is_Pow and part.exp.is_number)
+        for part in sympy.preorder_traversal(expression)
+    )
+
+
 def contains_span(outer: dis.Positions | None, inner: dis.Positions | None) -> bool:
     """False if a span is unknown."""
     if outer is None or inner is None or None in (*outer, *inner):
@@ -92,9 +100,19 @@ class SizeObserver:
         self.decisions: dict[sympy.Basic, tuple[bool, str]] = {}
         # Those whose number did not go straight to PyTorch.
         self.conversions: list[Conversion] = []
+        # The expressions of the sizes that PyTorch got.
+        self.arguments: set[sympy.Expr] = set()
 
     def make_size(self, size: int, domains: Sequence[str]) -> "SymbolicSize":
         return SymbolicSize(self, size, sum(ROW_COUNTS[domain] for domain in domains))
+
+    def list_arguments(self) -> list[sympy.Expr]:
+        """Returns the algebraic `arguments`, in symbols that name the domains whose rows they count."""
+        node, loop, non_loop = sympy.symbols("node loop non_loop")
+        counts = {NODE_COUNT: node - 2, LOOP_COUNT: loop, NON_LOOP_COUNT: non_loop - 2}
+        return sorted(
+            (argument.subs(counts) for argument in self.arguments if is_algebraic(argument)), key=str
+        )
 
     def decide_condition(self, condition: sympy.Basic, result: bool) -> bool:
         if not condition.free_symbols:
@@ -135,11 +153,6 @@ class SymbolicSize(torch.SymInt):
     @property  # type: ignore[misc]
     def __class__(self) -> type:
         return type(self.value)
-
-    @property
-    def is_polynomial(self) -> bool:
-        """Any other expression, such as that of `size // 5000`, may be equal on most graphs but not all."""
-        return bool(self.expression.is_polynomial())
 
     def __bool__(self) -> bool:
         return bool(self != 0)

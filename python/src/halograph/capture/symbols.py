@@ -5,10 +5,13 @@ of a tensor applies to its references too, so it needs no operator until a compu
 """
 
 import dataclasses
+import functools
+import math
 from collections.abc import Callable, Sequence
 from typing import TypeAlias
 
 import numpy as np
+import sympy
 import torch
 from torch import Tensor
 
@@ -17,14 +20,18 @@ from .program import GRAPH_STRUCTURE, ProgramBuilder, UnsupportedOperationError,
 # A reference is the value's index times this, plus the column.
 COLUMN_LIMIT = 1 << 32
 MAX_VIEW_RANK = 6
-MAX_PART_COUNT = 256
+MAX_INPUT_COUNT = 256
+MAX_PART_COUNT = 4096
+# Narrower slices of an element-wise operator's operands are concatenated, because each would be padded.
+MIN_SLICE_WIDTH = 16
 MAX_CONSTANT_SIZE = 4096
 
 
 @dataclasses.dataclass
 class Symbol:
     """Along `row_axis`, the tensor has the rows of each of `domains`, such as the edges and then a self-loop
-    per node. There, `references` has one row's entries per domain. A global tensor has no `row_axis`."""
+    per node, or the nodes once for each time step. There, `references` has one row's entries per domain.
+    A global tensor has no `row_axis`."""
 
     references: Tensor
     row_axis: int | None = None
@@ -88,16 +95,40 @@ def find_layout(columns: Tensor) -> tuple[int, ...] | None:
     return (int(columns[0]), *(dimensions or [1, 1])) if len(dimensions) <= 2 * MAX_VIEW_RANK else None
 
 
-class SymbolicContext:
-    """Turns symbols into values. `row_counts` has the size of each domain in the graph that is traced."""
+def group_elements(operands: Sequence[Tensor]) -> list[Tensor]:
+    """Groups the positions of equally long references, so that each operand is one value in each group.
 
-    def __init__(self, row_counts: dict[str, int]) -> None:
+    A group follows the columns of the first operand that repeats none, which then needs no copy.
+    """
+    columns = next((columns for columns in operands if len(torch.unique(columns)) == len(columns)), None)
+    keys = torch.stack(list(operands)) // COLUMN_LIMIT
+    order = torch.arange(keys.shape[1]) if columns is None else columns.argsort()
+    if (keys == keys[:, :1]).all():
+        return [order]
+    for row in keys.flip(0):
+        order = order[row[order].argsort(stable=True)]
+    groups = order.tensor_split(keys[:, order].diff().any(dim=0).nonzero().flatten() + 1)
+    return list(groups) if len(groups) * MIN_SLICE_WIDTH <= len(order) else [torch.arange(len(order))]
+
+
+class SymbolicContext:
+    """Turns symbols into values. `row_counts` has the size of each domain in the graph that is traced.
+
+    A number that equals one of `size_expressions` on that graph stands for it. Their symbols name domains.
+    """
+
+    def __init__(self, row_counts: dict[str, int], size_expressions: Sequence[sympy.Expr]) -> None:
+        self._size_expressions = [
+            (float(expression.subs(row_counts)), expression) for expression in size_expressions
+        ]
         self.builder = ProgramBuilder()
         self.row_counts = row_counts
         # The mask of each dropout, with its domain and one row per node or edge.
         self.dropout_masks: list[tuple[str, Tensor]] = []
         # The linear maps of the nodes' own rows. Other messages of appended self-loops have that domain too.
         self.node_maps: set[int] = set()
+        # While a loss is traced, the value that is 0 for the nodes without labels, which are not checked.
+        self.checked_nodes: int | None = None
         self._domains_by_size: dict[float, tuple[str, ...]] = {}
         for domains in [*((domain,) for domain in row_counts), ("edge", "node"), ("non_loop", "node")]:
             self.register_domains(domains)
@@ -108,6 +139,9 @@ class SymbolicContext:
     def register_domains(self, domains: tuple[str, ...]) -> None:
         """From now on, a new axis or a number of this size means the rows of `domains`."""
         self._domains_by_size[self.count_rows(domains)] = domains
+
+    def is_row_count(self, number: float) -> bool:
+        return number in self._domains_by_size
 
     def expand_symbol(self, symbol: Symbol, shape: Sequence[int]) -> Symbol:
         """Broadcasts to the shape of a tensor."""
@@ -149,11 +183,26 @@ class SymbolicContext:
             return operand
         if operand in self._domains_by_size:
             return self.make_row_count(self._domains_by_size[operand])
+        for number, expression in self._size_expressions:
+            if math.isclose(operand, number, rel_tol=1e-12):
+                return self._build_expression(expression)
         return Symbol(make_references(self.builder.add_constant([operand]), ()))
 
     def list_values(self, symbol: Symbol) -> list[Value]:
         indices = torch.unique(symbol.references // COLUMN_LIMIT)
         return [self.builder.values[index] for index in indices.tolist()]
+
+    def read_constant(self, symbol: Symbol) -> Tensor | None:
+        """Returns the numbers of the symbol's references in float64, if all are constants."""
+        if any(value.operator != "constant" for value in self.list_values(symbol)):
+            return None
+        numbers = [
+            (attributes := self.builder.values[reference // COLUMN_LIMIT].attributes)[
+                reference % COLUMN_LIMIT % len(attributes)
+            ]
+            for reference in symbol.references.flatten().tolist()
+        ]
+        return torch.tensor(numbers, dtype=torch.float64).reshape(symbol.references.shape)
 
     def has_graph_structure(self, operand: Operand) -> bool:
         return isinstance(operand, Symbol) and any(
@@ -172,8 +221,9 @@ class SymbolicContext:
         indices, columns = references // COLUMN_LIMIT, references % COLUMN_LIMIT
         if (indices == indices[0]).all():
             return self._select_columns(int(indices[0]), columns)
-        distinct_indices = dict.fromkeys(torch.unique_consecutive(indices).tolist())
-        positions = [(indices == index).nonzero().flatten() for index in distinct_indices]
+        order = indices.argsort(stable=True)
+        groups = order.tensor_split(indices[order].diff().nonzero().flatten() + 1)
+        positions = sorted(groups, key=lambda group: int(group[0]))
         joined = self._concatenate_values([self.build_value(references[group]) for group in positions])
         return self._select_columns(joined, torch.cat(positions).argsort())
 
@@ -191,14 +241,34 @@ class SymbolicContext:
         """Broadcasts the operands, and calls `build_result` with their values in each domain."""
         results = []
         for parts in zip(*(symbol.split_domains() for symbol in self.align_operands(*operands)), strict=True):
-            index = build_result(*(self.build_value(part.references) for part in parts))
-            results.append(parts[0].replace_references(make_references(index, parts[0].references.shape)))
+            columns = [part.references.flatten() for part in parts]
+            result = torch.empty_like(columns[0])
+            for group in [slice(None)] if parts[0].row_axis is None else group_elements(columns):
+                index = build_result(*(self.build_value(references[group]) for references in columns))
+                result[group] = make_references(index, [self.builder.values[index].width])
+            results.append(parts[0].replace_references(result.view(parts[0].references.shape)))
         return join_domains(results)
 
     def apply_operator(self, operator: str, *operands: Operand, attributes: tuple[float, ...] = ()) -> Symbol:
         return self.map_elements(
             lambda *inputs: self.builder.apply_operator(operator, *inputs, attributes=attributes), *operands
         )
+
+    def map_rows(self, operator: str, symbol: Symbol) -> Symbol:
+        """Applies an operator that keeps the width, but reads whole rows."""
+        results = []
+        for part in symbol.split_domains():
+            index = self.builder.apply_operator(operator, self.build_value(part.references))
+            results.append(part.replace_references(make_references(index, part.references.shape)))
+        return join_domains(results)
+
+    def apply_check(self, operator: str, operand: Operand, attributes: tuple[float, ...]) -> Symbol:
+        """`operator` is check_index or check_integer."""
+        symbol = self.convert_operand(operand)
+        if self.checked_nodes is not None and symbol.domains == ("node",):
+            mask = symbol.replace_references(make_references(self.checked_nodes, [1] * symbol.rank))
+            symbol = self.apply_operator("select", mask, symbol, 0)
+        return self.apply_operator(operator, symbol, attributes=attributes)
 
     def align_operands(self, *operands: Operand) -> list[Symbol]:
         symbols = [self.convert_operand(operand) for operand in operands]
@@ -213,6 +283,18 @@ class SymbolicContext:
         row_axis, domains = layouts.pop() if layouts else (None, ("global",))
         shape = np.broadcast_shapes(*(symbol.references.shape for symbol in symbols))
         return [Symbol(symbol.references.expand(shape), row_axis, domains) for symbol in symbols]
+
+    def _build_expression(self, expression: sympy.Expr) -> Symbol:
+        if expression.is_number:
+            return Symbol(make_references(self.builder.add_constant([float(expression)]), ()))
+        if expression.is_Symbol:
+            return self.make_row_count([expression.name])
+        if expression.is_Pow:
+            return self.apply_operator(
+                "power", self._build_expression(expression.base), attributes=(float(expression.exp),)
+            )
+        combine = functools.partial(self.apply_operator, "add" if expression.is_Add else "multiply")
+        return functools.reduce(combine, map(self._build_expression, expression.args))
 
     def _select_columns(self, index: int, columns: Tensor) -> int:
         value = self.builder.values[index]
@@ -232,6 +314,9 @@ class SymbolicContext:
             raise UnsupportedOperationError(
                 f"its input consists of {len(indices)} slices, expected at most {MAX_PART_COUNT}"
             )
+        if len(indices) > MAX_INPUT_COUNT:
+            starts = range(0, len(indices), MAX_INPUT_COUNT)
+            indices = [self._concatenate_values(indices[start : start + MAX_INPUT_COUNT]) for start in starts]
         values = [self.builder.values[index] for index in indices]
         domain = next((value.domain for value in values if value.domain != "global"), "global")
         inputs = tuple(self.builder.broadcast_value(index, domain) for index in indices)

@@ -15,12 +15,13 @@ from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_mod
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from ..errors import UnsupportedModelError
-from . import index_rules  # noqa: F401 (It and its imports register the rules.)
+from . import convolution_rules, index_rules  # noqa: F401 (They and their imports register the rules.)
 from .element_rules import stop_gradient
+from .integers import check_operands, limit_result
 from .program import UnsupportedOperationError
 from .rules import RULES, Call
 from .source_location import describe_location
-from .symbolic_sizes import SizeObserver, SymbolicSize
+from .symbolic_sizes import SizeObserver, SymbolicSize, is_algebraic
 from .symbols import Symbol, SymbolicContext
 
 TENSOR_PROPERTIES = vars(torch._C.TensorBase)
@@ -69,6 +70,15 @@ class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         with _disable_current_modes():
             return self._is_global_constant(self.get_symbol(tensor))
 
+    def check_index(self, index: Tensor, entry_count: int) -> Tensor:
+        """Returns a copy of `index`, for which a job fails unless it is from 0 to `entry_count` - 1."""
+        result = index.clone()
+        if not self.is_constant(result):
+            with _disable_current_modes():
+                symbol = self.context.apply_check("check_index", self.get_symbol(result), (0, entry_count))
+            self.bind_symbol(result, symbol)
+        return result
+
     def has_float64_values(self) -> bool:
         """Whether a tensor of the current pass has that dtype, and is no constant."""
         return any(
@@ -116,7 +126,8 @@ class Tracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
             return self._trace_without_rule(function, arguments, options)
         call = Call(self.context, name, function, function(*arguments, **options))
         try:
-            results = RULES[name](call, *symbols, **option_symbols)
+            operands = check_operands(call, symbols, option_symbols.get("alpha", 1))
+            results = limit_result(call, RULES[name](call, *operands, **option_symbols))
         except (TypeError, ValueError, RuntimeError) as error:
             raise UnsupportedOperationError(f"its rule does not support these arguments ({error})") from error
         if name == "detach" and (arguments[0].requires_grad or self._is_decomposing):
@@ -189,6 +200,7 @@ def resolve_sizes(observer: SizeObserver, value: Any, sizes: list[SymbolicSize])
         return slice(*resolve_sizes(observer, (value.start, value.stop, value.step), sizes))
     if isinstance(value, SymbolicSize):
         sizes.append(value)
+        observer.arguments.add(value.expression)
         return value.value
     if isinstance(value, int | float | np.number):
         observer.accept_argument(float(value))
@@ -217,7 +229,7 @@ class FunctionMode(TorchFunctionMode):
         result = self._call_function(func, args, kwargs)
         # Python code may read the values of a constant tensor.
         is_constant = bool(sizes) and isinstance(result, Tensor) and self._tracer.is_constant(result)
-        if is_constant or not all(size.is_polynomial for size in sizes):
+        if is_constant or not all(is_algebraic(size.expression) for size in sizes):
             raise UnsupportedModelError(
                 f"cannot capture {func.__name__}, because a constant depends on the graph's size:"
                 f"{describe_location(traceback.extract_stack())}"
@@ -234,7 +246,8 @@ class FunctionMode(TorchFunctionMode):
             result = torch.native_dropout(args[0], kwargs["p"], True)[0]
             return args[0].copy_(result) if kwargs["inplace"] else result
         if func is functional.one_hot and (class_count := [*args[1:], *kwargs.values(), -1][0]) > 0:
-            return (args[0].unsqueeze(-1) == torch.arange(class_count)).long()
+            index = self._tracer.check_index(args[0], class_count)
+            return (index.unsqueeze(-1) == torch.arange(class_count)).long()
         is_conversion = func in (Tensor.numpy, Tensor.tolist, Tensor.__array__)
         if func == TENSOR_PROPERTIES["data"].__set__ or (
             is_conversion and not self._tracer.is_constant(args[0])

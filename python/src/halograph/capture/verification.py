@@ -15,7 +15,7 @@ TOLERANCE = 1e-3
 
 
 def require_close(subject: str, actual: Tensor, expected: Tensor, min_norm: float = 1e-6) -> None:
-    actual, expected = actual.detach().flatten().double(), expected.detach().flatten().double()
+    actual, expected = (tensor.detach().to_dense().flatten().double() for tensor in (actual, expected))
     if not expected.isfinite().all():
         raise UnsupportedModelError(
             f"in PyTorch, {subject} is not finite on a generated graph, which has isolated nodes, duplicate "
@@ -66,40 +66,11 @@ def verify_recording(recording: Recording) -> None:
     )
     # The gradient of a bias before a batch normalization consists of rounding errors.
     min_norm = 1e-3 * max(
-        1e-6, *(float(torch.linalg.vector_norm(gradient)) for gradient in expected_gradients)
+        1e-6, *(float(torch.linalg.vector_norm(gradient.to_dense())) for gradient in expected_gradients)
     )
     for index, actual, expected in zip(indices, gradients, expected_gradients, strict=True):
         subject = f"the gradient of {program['tensors'][index]['key']}"
         require_close(subject, actual, expected, min_norm)
-
-
-@torch.no_grad()
-def verify_missing_labels(recording: Recording) -> None:
-    """In a multilabel job, a negative label is NaN. A loss must not take only that for 0 or 1."""
-    graph, program = recording.graph, recording.program
-    labels = graph.tensors.get("y")
-    if labels is None or labels.dim() != 2:
-        return
-    labels = labels.to(torch.get_default_dtype())
-    is_missing = labels < 0
-    if set(labels[~is_missing].tolist()) != {0, 1} or len(set(labels[is_missing].tolist())) != 1:
-        return
-    tensors = [tensor.to(labels.dtype) for tensor in recording.initial_tensors]
-    entries = program["values"][: program["training"]["losses"] + 1]
-
-    def compute_losses(targets: Tensor) -> Tensor:
-        sample = SampleGraph(graph.node_count, graph.tensors | {"y": targets})
-        losses = Interpreter(sample, tensors, recording.dropout_masks).evaluate_values(entries)[-1]
-        return losses[~is_missing.all(dim=1)]
-
-    job_losses = compute_losses(labels.masked_fill(is_missing, torch.nan))
-    if not torch.allclose(job_losses, compute_losses(labels), rtol=TOLERANCE) and any(
-        torch.allclose(job_losses, compute_losses(labels.masked_fill(is_missing, label))) for label in (0, 1)
-    ):
-        raise UnsupportedModelError(
-            "a negative label of example_data.y is NaN in a multilabel job, and the loss then takes it for 0 "
-            "or 1; compute with torch.where(labels >= 0, labels, 0), and multiply by labels >= 0"
-        )
 
 
 def require_standard_gradients(recording: Recording) -> None:
