@@ -1,1 +1,1 @@
-add_halograph_module(collective halograph_net)
+add_halograph_module(collective halograph_net halograph_kernels)

@@ -1,43 +1,51 @@
-// Element-wise sums whose bits depend neither on the order of the terms nor on which worker has which.
-//
-// The exponent range is divided into fixed bins of W bits, and a term into one signed digit per bin. A
-// partial sum keeps the integer sums of the digits in the highest bin that any term reaches and in the one
-// below, so merging is associative and needs no agreed scale (Demmel and Nguyen's binned summation). A
-// partial sum has twice the bytes of a term. See journal/blocks.md.
+// Element-wise sums whose bits depend neither on the order of the terms nor on which worker has which. They
+// take one all-reduce, in which a partial sum has twice the bytes of a total. See journal/blocks.md.
 #pragma once
 
-#include <concepts>
-#include <cstdint>
 #include <span>
 #include <vector>
 
-#include "net/transport.h"
+#include "collective/all_reduce.h"
+#include "kernels/binned_sum.h"
 
 namespace halograph {
 
-constexpr uint32_t kMaxReproducibleTermCount = 2047;
-
-// Before the total is rounded to a Value, each term is off by at most 2^-W of the largest one, where W is 30
-// for float or 60 for double, less the bit width of max_term_count. A sole nonzero term is the total.
-// Infinities and NaNs add as in IEEE 754. A total of zero is positive.
+// BinnedArithmetic states the error.
 template <std::floating_point Value>
 class ReproducibleSum {
  public:
   // Every element has at most `max_term_count` terms over all partitions, which pass the same count.
-  explicit ReproducibleSum(uint32_t max_term_count);
+  explicit ReproducibleSum(uint32_t max_term_count) : arithmetic_(max_term_count) {}
 
   // Precedes each sum.
-  void reset_sums(size_t element_count);
+  void reset_sums(size_t element_count) { sums_.assign(element_count, {}); }
 
   // Adds one term to each element.
-  void add_terms(std::span<const Value> terms);
+  void add_terms(std::span<const Value> terms) { arithmetic_.add_terms(terms, sums_); }
 
   // A collective call, which gives every partition the same `totals`.
-  void reduce_sums(Transport& transport, std::span<Value> totals, TrafficClass traffic);
+  void reduce_sums(Transport& transport, std::span<Value> totals, TrafficClass traffic) {
+    const ReductionOperator reduction = {
+        sizeof(Sum), sizeof(Value),
+        [&](ByteView terms, std::span<char> partials) {
+          arithmetic_.merge_sums(view_as<const Sum>(terms), view_as<Sum>(partials));
+        },
+        [&](ByteView partials, std::span<char> results) {
+          arithmetic_.round_sums(view_as<const Sum>(partials), view_as<Value>(results));
+        }};
+    all_reduce(transport, reduction, view_as<char>(std::span(sums_)), view_as<char>(totals), traffic);
+  }
 
  private:
-  int bin_bits_;
-  std::vector<char> partials_;
+  using Sum = BinnedSum<Value>;
+
+  template <typename Element, typename Range>
+  static std::span<Element> view_as(Range range) {
+    return {reinterpret_cast<Element*>(range.data()), view_bytes(range).size() / sizeof(Element)};
+  }
+
+  BinnedArithmetic<Value> arithmetic_;
+  std::vector<Sum> sums_;
 };
 
 }  // namespace halograph

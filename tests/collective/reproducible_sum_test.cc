@@ -9,6 +9,7 @@
 #include <random>
 
 #include "net/memory_transport.h"
+#include "tests/support/instruction_sets.h"
 
 namespace halograph {
 namespace {
@@ -87,7 +88,7 @@ TYPED_TEST_SUITE(ReproducibleSumTest, ValueTypes);
 
 TYPED_TEST(ReproducibleSumTest, TotalsAreWithinTheErrorBoundOfTheExactSum) {
   using Limits = TestFixture::Limits;
-  for (const uint32_t term_count : {1U, 2U, 3U, 15U, 16U, 127U, 1000U, kMaxReproducibleTermCount}) {
+  for (const uint32_t term_count : {1U, 2U, 3U, 15U, 16U, 127U, 1000U, kMaxBinnedTermCount}) {
     const auto count_bits = static_cast<int>(std::bit_width(term_count));
     const int bin_bits = (std::same_as<TypeParam, float> ? 30 : 60) - count_bits;
     const auto terms =
@@ -126,6 +127,8 @@ TYPED_TEST(ReproducibleSumTest, BitsDependNeitherOnTheOrderNorOnThePartitions) {
       EXPECT_TRUE(view_bytes(this->sum_terms(terms, partition_count)) == view_bytes(expected))
           << "term_count=" << term_count << " partition_count=" << partition_count;
     }
+    run_on_each_instruction_set(
+        [&] { EXPECT_TRUE(view_bytes(this->sum_terms(terms, 2)) == view_bytes(expected)); });
   }
 }
 
