@@ -18,6 +18,7 @@
 #include "exchange/schedule.h"
 #include "model/architecture.h"
 #include "program/program.h"
+#include "training/job_map.h"
 #include "training/resource_estimate.h"
 #include "training/trainer.h"
 
@@ -70,33 +71,39 @@ struct PlannedJob {
 PlannedJob make_planned_job(const JobConfig& config, const PlannedGraph& graph, bool skips_timing) {
   const DatasetInfo& info = graph.info;
   PlannedJob job{make_model_spec(config, info),
-                 make_job_layout(info, graph.partitions, graph.exchange_counts)};
+                 make_job_layout(info, graph.blocks, graph.block_exchange_counts)};
   validate_model_spec(job.spec);
   if (!skips_timing) {
     ModelSpec sample_spec = job.spec;
     if (is_captured(config)) {
       sample_spec.config.program = program::remove_value_checks(config.program);
     }
-    job.calibration = calibrate_step_time(sample_spec, info, graph.partitions[graph.typical_index],
+    job.calibration = calibrate_step_time(sample_spec, info, graph.blocks[graph.typical_index],
                                           job.layout, graph.make_sample);
   }
   return job;
 }
 
-double estimate_compute_seconds(const PlannedJob& job, const ResourceEstimate& estimate) {
+double estimate_compute_seconds(const PlannedJob& job, const ResourceEstimate& estimate, double block_count) {
   const StepCalibration calibration = job.calibration.value_or(StepCalibration{});
   const auto byte_count =
       static_cast<double>(estimate.boundary_bytes_per_step + estimate.all_reduce_bytes_per_step);
   const double speedup = std::max(1.0, kParallelEfficiency * static_cast<double>(job.spec.config.threads));
-  return (calibration.fixed_seconds + calibration.scale * estimate.core_seconds_per_step +
+  return (block_count * calibration.fixed_seconds + calibration.scale * estimate.core_seconds_per_step +
           kNetworkCoreSecondsPerByte * byte_count) /
          speedup;
 }
 
-Json describe_partition(const PlanOptions& options, const PlannedJob& job, PartitionId partition,
-                        const PartitionSize& size, const ExchangeCounts& counts) {
-  const ResourceEstimate estimate = estimate_resources(job.spec, size, job.layout, counts);
-  const double compute_seconds = estimate_compute_seconds(job, estimate);
+std::vector<ResourceEstimate> estimate_partitions(const ModelSpec& spec, const PlannedGraph& graph) {
+  return estimate_partition_resources(ModelCosts(spec), graph.info, {graph.blocks, graph.block_exchange_counts},
+                                      {graph.partitions, graph.exchange_counts}, graph.block_partitions);
+}
+
+Json describe_partition(const PlanOptions& options, const PlannedJob& job, const PlannedGraph& graph, PartitionId partition,
+                        const ResourceEstimate& estimate, const ResourceEstimate& recomputing_estimate) {
+  const PartitionSize& size = graph.partitions[partition];
+  const auto block_count = std::ranges::count(graph.block_partitions, partition);
+  const double compute_seconds = estimate_compute_seconds(job, estimate, static_cast<double>(block_count));
   const double seconds_per_byte = 8e-6 / options.network_mbit_per_second;
   // Boundary rows travel during the computation; the all-reduce follows it.
   const double step_seconds = std::max(compute_seconds, seconds_per_byte * estimate.boundary_bytes_per_step) +
@@ -104,6 +111,7 @@ Json describe_partition(const PlanOptions& options, const PlannedJob& job, Parti
   const uint64_t connection_bytes = options.uses_loopback ? kLoopbackConnectionBytes : kTlsConnectionBytes;
   return {
       {"partition", partition},
+      {"block_count", block_count},
       {"node_count", size.node_count},
       {"edge_count", size.edge_count},
       {"cut_edge_count", size.cut_edge_count},
@@ -114,7 +122,7 @@ Json describe_partition(const PlanOptions& options, const PlannedJob& job, Parti
       {"reserved_memory_bytes", estimate.reserved_memory_bytes},
       {"min_reserved_memory_bytes",
        std::min(estimate.reserved_memory_bytes,
-                estimate_resources(job.recomputing_spec, size, job.layout, counts).reserved_memory_bytes)},
+                recomputing_estimate.reserved_memory_bytes)},
       {"checkpoint_bytes", estimate.checkpoint_bytes},
       {"result_bytes", estimate.result_bytes},
       {"boundary_bytes_per_step", estimate.boundary_bytes_per_step},
@@ -153,26 +161,27 @@ std::string_view predict_exchange(const PlannedJob& job) {
 
 Json compute_plan(const PlanOptions& options) {
   const JobConfig requested_config = options.job_flags.read_config();
-  const bool splits_hubs = is_linear_in_neighbors(requested_config);
+  require_block_per_worker(requested_config, options.worker_count);
   GraphSizes sizes = options.sizes;
   // The assumed graph has the weights that a captured model reads.
   sizes.info.has_edge_weights =
       is_captured(requested_config) && make_model_spec(requested_config, sizes.info).config.edge_weights;
   const PlannedGraph graph = options.dataset_location.empty()
-                                 ? divide_sizes(sizes, options.worker_count, splits_hubs)
-                                 : measure_dataset(options.dataset_location, options.worker_count,
-                                                   splits_hubs, options.assignment_directory);
+                                 ? divide_sizes(sizes, requested_config, options.worker_count)
+                                 : measure_dataset(options.dataset_location, requested_config, options.worker_count, options.assignment_directory);
   const DatasetInfo& info = graph.info;
   const JobConfig config = add_default_layers(make_model_spec(resolve_job_config(requested_config, 1), info));
   const PlannedJob job = make_planned_job(config, graph, options.skips_timing);
+  const std::vector<ResourceEstimate> estimates = estimate_partitions(job.spec, graph);
+  const std::vector<ResourceEstimate> recomputing_estimates = estimate_partitions(job.recomputing_spec, graph);
   Json partitions = Json::array();
   for (PartitionId partition = 0; partition < graph.partitions.size(); ++partition) {
-    partitions.push_back(describe_partition(options, job, partition, graph.partitions[partition],
-                                            graph.exchange_counts[partition]));
+    partitions.push_back(describe_partition(options, job, graph, partition, estimates[partition], recomputing_estimates[partition]));
   }
   const double node_count = info.node_count;
   Json plan = {
       {"workers", options.worker_count},
+      {"block_count", graph.blocks.size()},
       {"threads", config.threads},
       {"precision", config.precision},
       {"exchange", predict_exchange(job)},

@@ -4,9 +4,12 @@
 #include <cmath>
 
 #include "common/arithmetic.h"
+#include "dataset/partition/block_placement.h"
 #include "dataset/partition/load_model.h"
 #include "dataset/partition/pair_counts.h"
 #include "dataset/partition/partition_statistics.h"
+#include "model/architecture.h"
+#include "training/job_map.h"
 
 namespace halograph {
 namespace {
@@ -69,30 +72,33 @@ ExchangeCounts estimate_symmetric_counts(const PartitionSize& partition, double 
 
 }  // namespace
 
-PlannedGraph measure_dataset(const std::string& location, int worker_count, bool splits_hubs,
+PlannedGraph measure_dataset(const std::string& location, const JobConfig& config, int worker_count,
                              const std::filesystem::path& assignment_directory) {
   const std::shared_ptr<Dataset> dataset = open_dataset(location);
-  const PartitionMap map = compute_partition_map(*dataset, worker_count, splits_hubs);
+  const PartitionMap map = compute_job_map(*dataset, config, worker_count);
+  const PartitionMap block_map = get_block_map(map);
   ThreadPool pool(get_core_count());
   if (!assignment_directory.empty()) {
     write_assignment_files(*dataset, map, assignment_directory, pool);
   }
-  PartitionStatistics statistics = measure_partitions(*dataset, map, pool, splits_hubs);
-  add_pair_counts(*dataset, map, statistics.partitions);
-  const PartitionId typical_index = find_typical_partition(statistics.partitions);
-  return {
-      dataset->get_info(),
-      std::move(statistics.partitions),
-      std::move(statistics.exchange_counts),
-      statistics.boundary_node_count,
-      [=](uint32_t node_count) { return read_sample_partition(*dataset, map, typical_index, node_count); },
-      typical_index};
+  const auto measure_map = [&](const PartitionMap& measured_map) {
+    PartitionStatistics statistics = measure_partitions(*dataset, measured_map, pool, is_linear_in_neighbors(config));
+    add_pair_counts(*dataset, measured_map, statistics.partitions);
+    return statistics;
+  };
+  const PartitionStatistics statistics = measure_map(map);
+  const PartitionStatistics blocks = block_map == map ? statistics : measure_map(block_map);
+  const PartitionId typical_index = find_typical_partition(blocks.partitions);
+  return {dataset->get_info(), statistics.partitions, statistics.exchange_counts, blocks.partitions,
+          blocks.exchange_counts, get_block_partitions(map), statistics.boundary_node_count,
+          [=](uint32_t node_count) { return read_sample_partition(*dataset, block_map, typical_index, node_count); },
+          typical_index};
 }
 
-PlannedGraph divide_sizes(const GraphSizes& sizes, int worker_count, bool splits_hubs) {
-  if (sizes.info.node_count == 0) {
-    throw_error(ErrorCode::kInvalidArgument, "plan needs a dataset, or --nodes and --edges");
-  }
+namespace {
+
+// With one block per worker.
+PlannedGraph divide_evenly(const GraphSizes& sizes, int worker_count, bool splits_hubs) {
   PartitionSize size{divide_rounding_up(sizes.info.node_count, worker_count),
                      sizes.info.edge_count / worker_count};
   if (worker_count > 1) {
@@ -113,8 +119,23 @@ PlannedGraph divide_sizes(const GraphSizes& sizes, int worker_count, bool splits
   std::ranges::transform(partitions, counts.begin(), [&](const PartitionSize& partition) {
     return estimate_symmetric_counts(partition, sizes.training_share);
   });
-  return {info, std::move(partitions), std::move(counts), std::nullopt,
+  return {info, partitions, counts, partitions, counts, {}, std::nullopt,
           [=](uint32_t node_count) { return generate_sample_partition(info, size, node_count); }};
+}
+
+}  // namespace
+
+PlannedGraph divide_sizes(const GraphSizes& sizes, const JobConfig& config, int worker_count) {
+  if (sizes.info.node_count == 0) {
+    throw_error(ErrorCode::kInvalidArgument, "plan needs a dataset, or --nodes and --edges");
+  }
+  const bool splits_hubs = is_linear_in_neighbors(config);
+  PlannedGraph graph = divide_evenly(sizes, static_cast<int>(choose_block_count(config, worker_count)), splits_hubs);
+  PlannedGraph workers = divide_evenly(sizes, worker_count, splits_hubs);
+  graph.partitions = std::move(workers.partitions);
+  graph.exchange_counts = std::move(workers.exchange_counts);
+  graph.block_partitions = assign_blocks(std::vector<double>(graph.blocks.size(), 1), worker_count);
+  return graph;
 }
 
 }  // namespace halograph

@@ -23,19 +23,22 @@ struct PlannedGraph {
   DatasetInfo info;
   std::vector<PartitionSize> partitions;
   std::vector<ExchangeCounts> exchange_counts;  // by partition
+  std::vector<PartitionSize> blocks;
+  std::vector<ExchangeCounts> block_exchange_counts;
+  std::vector<PartitionId> block_partitions;
   // Unknown without a dataset.
   std::optional<uint64_t> boundary_node_count;
-  // Samples the partition at typical_index, which has the median load.
+  // Samples the block at typical_index, which has the median load.
   SampleSource make_sample;
   size_t typical_index = 0;
 };
 
 // Reads every edge. Writes the assignment files unless `assignment_directory` is empty.
-PlannedGraph measure_dataset(const std::string& location, int worker_count, bool splits_hubs,
+PlannedGraph measure_dataset(const std::string& location, const JobConfig& config, int worker_count,
                              const std::filesystem::path& assignment_directory);
 
-// Equal partitions, except that the last one has the node of the largest degree. Throws kInvalidArgument
+// Equal blocks, except that the last one has the node of the largest degree. Throws kInvalidArgument
 // without a node count.
-PlannedGraph divide_sizes(const GraphSizes& sizes, int worker_count, bool splits_hubs);
+PlannedGraph divide_sizes(const GraphSizes& sizes, const JobConfig& config, int worker_count);
 
 }  // namespace halograph
