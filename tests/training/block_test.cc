@@ -33,6 +33,7 @@ struct BlockCase {
 std::vector<BlockCase> list_cases() {
   return {{"Exact", {.hidden = 16, .dropout = 0.2, .staleness = 0}},
           {"Stale", {.hidden = 16, .dropout = 0.2, .guard = false, .precision = "int16"}},
+          {"Corrected", {.hidden = 16, .dropout = 0.2, .exchange = "corrected"}},
           {"Guarded", {.model = "gcn", .hidden = 16, .synchronous_steps = 6}},
           {"Attention", {.model = "gat", .layers = 2, .hidden = 8, .heads = 2, .guard = false}},
           {"Whitened", {.hidden = 16, .optimizer = "whitened", .staleness = 0}},

@@ -78,8 +78,8 @@ PlannedJob make_planned_job(const JobConfig& config, const PlannedGraph& graph, 
     if (is_captured(config)) {
       sample_spec.config.program = program::remove_value_checks(config.program);
     }
-    job.calibration = calibrate_step_time(sample_spec, info, graph.blocks[graph.typical_index],
-                                          job.layout, graph.make_sample);
+    job.calibration = calibrate_step_time(sample_spec, info, graph.blocks[graph.typical_index], job.layout,
+                                          graph.make_sample);
   }
   return job;
 }
@@ -95,12 +95,14 @@ double estimate_compute_seconds(const PlannedJob& job, const ResourceEstimate& e
 }
 
 std::vector<ResourceEstimate> estimate_partitions(const ModelSpec& spec, const PlannedGraph& graph) {
-  return estimate_partition_resources(ModelCosts(spec), graph.info, {graph.blocks, graph.block_exchange_counts},
+  return estimate_partition_resources(ModelCosts(spec), graph.info,
+                                      {graph.blocks, graph.block_exchange_counts},
                                       {graph.partitions, graph.exchange_counts}, graph.block_partitions);
 }
 
-Json describe_partition(const PlanOptions& options, const PlannedJob& job, const PlannedGraph& graph, PartitionId partition,
-                        const ResourceEstimate& estimate, const ResourceEstimate& recomputing_estimate) {
+Json describe_partition(const PlanOptions& options, const PlannedJob& job, const PlannedGraph& graph,
+                        PartitionId partition, const ResourceEstimate& estimate,
+                        const ResourceEstimate& recomputing_estimate) {
   const PartitionSize& size = graph.partitions[partition];
   const auto block_count = std::ranges::count(graph.block_partitions, partition);
   const double compute_seconds = estimate_compute_seconds(job, estimate, static_cast<double>(block_count));
@@ -109,28 +111,26 @@ Json describe_partition(const PlanOptions& options, const PlannedJob& job, const
   const double step_seconds = std::max(compute_seconds, seconds_per_byte * estimate.boundary_bytes_per_step) +
                               seconds_per_byte * estimate.all_reduce_bytes_per_step;
   const uint64_t connection_bytes = options.uses_loopback ? kLoopbackConnectionBytes : kTlsConnectionBytes;
-  return {
-      {"partition", partition},
-      {"block_count", block_count},
-      {"node_count", size.node_count},
-      {"edge_count", size.edge_count},
-      {"cut_edge_count", size.cut_edge_count},
-      {"halo_row_count", size.halo_row_count},
-      {"neighbor_count", size.neighbor_count},
-      {"load", size.load},
-      {"memory_bytes", estimate.memory_bytes + estimate.connection_count * connection_bytes},
-      {"reserved_memory_bytes", estimate.reserved_memory_bytes},
-      {"min_reserved_memory_bytes",
-       std::min(estimate.reserved_memory_bytes,
-                recomputing_estimate.reserved_memory_bytes)},
-      {"checkpoint_bytes", estimate.checkpoint_bytes},
-      {"result_bytes", estimate.result_bytes},
-      {"boundary_bytes_per_step", estimate.boundary_bytes_per_step},
-      {"boundary_bytes_per_fresh_step", estimate.boundary_bytes_per_fresh_step},
-      {"boundary_bytes_per_evaluation", estimate.boundary_bytes_per_evaluation},
-      {"all_reduce_bytes_per_step", estimate.all_reduce_bytes_per_step},
-      {"compute_seconds_per_step", compute_seconds},
-      {"step_seconds", step_seconds}};
+  return {{"partition", partition},
+          {"block_count", block_count},
+          {"node_count", size.node_count},
+          {"edge_count", size.edge_count},
+          {"cut_edge_count", size.cut_edge_count},
+          {"halo_row_count", size.halo_row_count},
+          {"neighbor_count", size.neighbor_count},
+          {"load", size.load},
+          {"memory_bytes", estimate.memory_bytes + estimate.connection_count * connection_bytes},
+          {"reserved_memory_bytes", estimate.reserved_memory_bytes},
+          {"min_reserved_memory_bytes",
+           std::min(estimate.reserved_memory_bytes, recomputing_estimate.reserved_memory_bytes)},
+          {"checkpoint_bytes", estimate.checkpoint_bytes},
+          {"result_bytes", estimate.result_bytes},
+          {"boundary_bytes_per_step", estimate.boundary_bytes_per_step},
+          {"boundary_bytes_per_fresh_step", estimate.boundary_bytes_per_fresh_step},
+          {"boundary_bytes_per_evaluation", estimate.boundary_bytes_per_evaluation},
+          {"all_reduce_bytes_per_step", estimate.all_reduce_bytes_per_step},
+          {"compute_seconds_per_step", compute_seconds},
+          {"step_seconds", step_seconds}};
 }
 
 double sum_column(const Json& partitions, const char* key) {
@@ -168,15 +168,18 @@ Json compute_plan(const PlanOptions& options) {
       is_captured(requested_config) && make_model_spec(requested_config, sizes.info).config.edge_weights;
   const PlannedGraph graph = options.dataset_location.empty()
                                  ? divide_sizes(sizes, requested_config, options.worker_count)
-                                 : measure_dataset(options.dataset_location, requested_config, options.worker_count, options.assignment_directory);
+                                 : measure_dataset(options.dataset_location, requested_config,
+                                                   options.worker_count, options.assignment_directory);
   const DatasetInfo& info = graph.info;
   const JobConfig config = add_default_layers(make_model_spec(resolve_job_config(requested_config, 1), info));
   const PlannedJob job = make_planned_job(config, graph, options.skips_timing);
   const std::vector<ResourceEstimate> estimates = estimate_partitions(job.spec, graph);
-  const std::vector<ResourceEstimate> recomputing_estimates = estimate_partitions(job.recomputing_spec, graph);
+  const std::vector<ResourceEstimate> recomputing_estimates =
+      estimate_partitions(job.recomputing_spec, graph);
   Json partitions = Json::array();
   for (PartitionId partition = 0; partition < graph.partitions.size(); ++partition) {
-    partitions.push_back(describe_partition(options, job, graph, partition, estimates[partition], recomputing_estimates[partition]));
+    partitions.push_back(describe_partition(options, job, graph, partition, estimates[partition],
+                                            recomputing_estimates[partition]));
   }
   const double node_count = info.node_count;
   Json plan = {

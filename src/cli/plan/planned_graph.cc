@@ -82,16 +82,24 @@ PlannedGraph measure_dataset(const std::string& location, const JobConfig& confi
     write_assignment_files(*dataset, map, assignment_directory, pool);
   }
   const auto measure_map = [&](const PartitionMap& measured_map) {
-    PartitionStatistics statistics = measure_partitions(*dataset, measured_map, pool, is_linear_in_neighbors(config));
+    PartitionStatistics statistics =
+        measure_partitions(*dataset, measured_map, pool, is_linear_in_neighbors(config));
     add_pair_counts(*dataset, measured_map, statistics.partitions);
     return statistics;
   };
   const PartitionStatistics statistics = measure_map(map);
   const PartitionStatistics blocks = block_map == map ? statistics : measure_map(block_map);
   const PartitionId typical_index = find_typical_partition(blocks.partitions);
-  return {dataset->get_info(), statistics.partitions, statistics.exchange_counts, blocks.partitions,
-          blocks.exchange_counts, get_block_partitions(map), statistics.boundary_node_count,
-          [=](uint32_t node_count) { return read_sample_partition(*dataset, block_map, typical_index, node_count); },
+  return {dataset->get_info(),
+          statistics.partitions,
+          statistics.exchange_counts,
+          blocks.partitions,
+          blocks.exchange_counts,
+          get_block_partitions(map),
+          statistics.boundary_node_count,
+          [=](uint32_t node_count) {
+            return read_sample_partition(*dataset, block_map, typical_index, node_count);
+          },
           typical_index};
 }
 
@@ -119,8 +127,11 @@ PlannedGraph divide_evenly(const GraphSizes& sizes, int worker_count, bool split
   std::ranges::transform(partitions, counts.begin(), [&](const PartitionSize& partition) {
     return estimate_symmetric_counts(partition, sizes.training_share);
   });
-  return {info, partitions, counts, partitions, counts, {}, std::nullopt,
-          [=](uint32_t node_count) { return generate_sample_partition(info, size, node_count); }};
+  return {
+      info,         partitions,
+      counts,       partitions,
+      counts,       {},
+      std::nullopt, [=](uint32_t node_count) { return generate_sample_partition(info, size, node_count); }};
 }
 
 }  // namespace
@@ -130,7 +141,8 @@ PlannedGraph divide_sizes(const GraphSizes& sizes, const JobConfig& config, int 
     throw_error(ErrorCode::kInvalidArgument, "plan needs a dataset, or --nodes and --edges");
   }
   const bool splits_hubs = is_linear_in_neighbors(config);
-  PlannedGraph graph = divide_evenly(sizes, static_cast<int>(choose_block_count(config, worker_count)), splits_hubs);
+  PlannedGraph graph =
+      divide_evenly(sizes, static_cast<int>(choose_block_count(config, worker_count)), splits_hubs);
   PlannedGraph workers = divide_evenly(sizes, worker_count, splits_hubs);
   graph.partitions = std::move(workers.partitions);
   graph.exchange_counts = std::move(workers.exchange_counts);

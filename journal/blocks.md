@@ -1,0 +1,51 @@
+# Blocks
+
+## The problem
+
+A job's bits depended on its workers. The partition map fixed the halo and the order of the gradient's sums, so every shrink, resize or rebalance rebuilt the caches and changed the digest. An exact job therefore waited 30 s for a lost worker, and work could not follow a slow machine.
+
+The result now depends on a block map, and workers only run blocks. One block per worker is the old job, on the same code.
+
+## The sum
+
+| Option | Bytes up, down | Rounds | Outcome |
+|---|---|---|---|
+| fp32 along a fixed tree of the blocks | 4 per subtree, 4 | 1 | Not built. A worker with scattered blocks sends one vector for each |
+| int64 with one exponent per tensor, guessed from the last step | 8, 8 | 1, or 2 after a wrong guess | Not built. It keeps state between steps and needs a flag for non-finite values. Adam rescales each element, so an element far below its tensor's largest must keep its digits |
+| **Two bins per element** | 8, 4 | 1 | Chosen. No state and no agreed scale |
+
+The all-reduce of the main job's model sends 942 kB per step over 16 workers, 1.5 times the bytes of fp32, with one block per worker as with eight. Its rounds are the same, although a vector of twice the size may take slices sooner.
+
+A partial sum with a single nonzero term holds that value itself. This was needed for the running statistics of captured models, which one block adds to the zeros of the others. It also leaves a job on one worker unchanged.
+
+| Merging one value, on one AVX2 core | ns |
+|---|---|
+| With branches and 64-bit integers | 9.3 to 10.2 |
+| Without branches, in 32-bit lanes | 3.1 to 3.3 |
+
+A table of powers of two instead of `ldexp` took the final rounding from 7 ns to 2 or 3.
+
+## Switching blocks
+
+The first plan gave each block a thread. It was not built, for three reasons. The hang detector and the straggler statistics read the clock of one training thread. Each thread takes its own malloc arena. And a hand-over needs the kernel's scheduler while the pool's threads spin.
+
+Fibers have none of these, and the simulation already had them. A collective call costs 0.7 to 0.9 µs per block, so 16 blocks with 20 calls add 0.3 ms to a step. The first block uses the caller's stack, and makes the worker's transport calls, so a worker with one block has no fiber.
+
+All blocks make the same calls, which reduces scheduling to lockstep. A block yields at a send too. Otherwise the first would compute its interior before the last had sent anything.
+
+## Cost
+
+[The benchmarks](../docs/benchmarks.md#blocks) have the method. The three runs of each, in ms per step:
+
+| Graph | Exchange | 16 blocks | 128 blocks |
+|---|---|---|---|
+| road-sensor | exact | 152.6, 148.1, 149.6 | 154.1, 166.1, 165.3 |
+| | stale | 126.8, 127.5, 130.0 | 126.8, 132.0, 131.3 |
+| power-law | exact | 169.5, 170.3, 172.9 | 207.0, 199.9, 199.9 |
+| | stale | 159.6, 150.3, 156.5 | 177.3, 178.2, 173.8 |
+
+On the power-law graph, a remote row travels once for each block that reads it, which adds 20% to the bytes and the memory.
+
+With 16 blocks, the stale job on road-sensor had one digest on 1, 3, 8 and 16 workers.
+
+One block per worker stays the default, because exact steps miss their targets, and because a move still starts a generation in which every worker loads all its blocks.
