@@ -94,16 +94,18 @@ void read_program_shape(JobConfig& config, int64_t channel_count) {
   config.horizon = config.horizon == 0 ? count_steps(targets) : config.horizon;
 }
 
-// Cached rows would belong to another window.
-void select_exact_rows(JobConfig& config) {
+// Cached rows would belong to another window. The corrected exchange uses none, because each of its passes is
+// then a keyframe.
+void exclude_cached_rows(JobConfig& config) {
   const ExchangeScheme scheme = select_exchange_scheme(config);
-  if (scheme == ExchangeScheme::kBackground || scheme == ExchangeScheme::kCorrected) {
+  if (scheme == ExchangeScheme::kBackground) {
     throw_error(ErrorCode::kInvalidArgument,
-                "a forecasting job exchanges exact rows, because each pass has another window; remove the "
-                "settings exchange={} and guard={}",
+                "exchange={} with guard={} refreshes cached rows in the background, but each pass of a "
+                "forecasting job has another "
+                "window; set exchange to exact or corrected",
                 config.exchange, config.guard ? "on" : "off");
   }
-  config.staleness = 0;
+  config.staleness = scheme == ExchangeScheme::kGuarded ? 0 : config.staleness;
 }
 
 void require_windows(const ModelSpec& spec, Split split, std::string_view split_name) {
@@ -179,7 +181,7 @@ void attach_series(ModelSpec& spec) {
                 config.horizon, kMaxWindowValueCount / channel_count, kMaxOutputCount / channel_count,
                 channel_count);
   }
-  select_exact_rows(config);
+  exclude_cached_rows(config);
   spec.output_count = config.horizon * channel_count;
 }
 

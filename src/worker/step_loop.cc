@@ -6,6 +6,7 @@
 #include "dataset/partition/partition_map_json.h"
 
 #include "common/json_parser.h"
+#include "model/forecast_metrics.h"
 #include "training/job_map.h"
 #include "training/model_state.h"
 #include "training/step_summary.h"
@@ -43,6 +44,15 @@ void update_summary(proto::StepSummary& summary, const proto::ModelState& state)
   summarize_model_state(state, summary);
   for (const proto::StepRecord& record : state.history()) {
     update_summary(summary, record);
+  }
+  // The dashboard shows the result's errors by step of the horizon.
+  constexpr int64_t kMaxHorizonStepCount = 24;
+  const Metrics results(state.final_metrics().begin(), state.final_metrics().end());
+  const Metrics averages = thin_detailed_metrics(results, 0);
+  for (const auto& [key, value] : thin_detailed_metrics(results, kMaxHorizonStepCount)) {
+    if (!averages.contains(key)) {
+      (*summary.mutable_metrics())[key] = value;
+    }
   }
 }
 

@@ -33,6 +33,7 @@ class Dataset:
             self.feature_count: int = manifest["feature_count"]
             self.edge_feature_count: int = manifest.get("edge_feature_count", 0)
             self.pair_count: int = manifest.get("pair_count", 0)
+            self.series: dict[str, Any] | None = manifest.get("series")
             self.output_count: int = manifest["output_count"]
             self.task: str = manifest["task"]
             self.label_names: list[str] = manifest["label_names"]
@@ -55,9 +56,14 @@ class Dataset:
 def prepare_files(
     input_path: StrPath, output_directory: StrPath, *, quiet: bool = False, **options: object
 ) -> Dataset:
-    """Runs `halograph prepare`. `options` are any of its flags, such as label_columns=["speed"]."""
-    with convert_command_errors():
-        run_command("prepare", [input_path], {**options, "output": output_directory}, quiet=quiet)
+    """Runs `halograph prepare`. `options` are any of its flags, such as label_columns=["speed"].
+
+    `series` and `append_series` may also be in Parquet or DataFrames.
+    """
+    from .series_tables import convert_series_tables
+
+    with convert_series_tables(options, output_directory) as flags, convert_command_errors():
+        run_command("prepare", [input_path], {**flags, "output": output_directory}, quiet=quiet)
     return Dataset(output_directory)
 
 

@@ -1,6 +1,7 @@
 """Reads the directory that train, export or predict wrote."""
 
 import json
+import re
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -42,7 +43,10 @@ class Results:
         write_events(self.read_history(), log_directory)
 
     def read_predictions(self) -> NDArray[Any]:
-        """Returns each node's or pair's class index, labels or values."""
+        """Returns each node's or pair's class index, labels or values.
+
+        Forecasts are [sensor, time, horizon, channel]; see read_sensor_ids and read_forecast_times.
+        """
         return self._map_array("predictions.npy", "the job had not finished when it was exported")
 
     def read_predictions_by_id(self) -> dict[str, Any]:
@@ -54,7 +58,8 @@ class Results:
         predictions = self.read_predictions()
         if predictions.dtype == np.int32 and self._has_file("label_names.txt"):
             predictions = np.array(self.read_label_names(), dtype=object)[predictions]
-        return dict(zip(self.read_node_ids(), predictions.tolist(), strict=True))
+        ids = self.read_sensor_ids() if self.has_forecasts() else self.read_node_ids()
+        return dict(zip(ids, predictions.tolist(), strict=True))
 
     def read_scores(self) -> NDArray[np.float32]:
         """Returns the output layer, before softmax or sigmoid."""
@@ -85,13 +90,35 @@ class Results:
         pairs, ids = self.read_pair_index(), self.read_node_ids()
         return [(ids[source], ids[destination]) for source, destination in pairs.T.tolist()]
 
+    def has_forecasts(self) -> bool:
+        """Returns whether the predictions are forecasts of a series."""
+        return self._has_file("forecast_times.npy")
+
+    def read_sensor_ids(self) -> list[str]:
+        """Returns the user's node ID of each row of the forecasts."""
+        ids = self.read_node_ids()
+        return [ids[node] for node in self._read_sensor_index().tolist()]
+
+    def read_forecast_times(self) -> NDArray[np.datetime64]:
+        """Returns the time of the first step of each forecast. It is in UTC if the input's times were."""
+        return self._map_array("forecast_times.npy", "only a finished forecasting job has it")
+
+    def read_horizon_metrics(self) -> dict[str, list[float | None]]:
+        """Returns metrics such as test_mae and last_value_test_mae for each step of the horizon."""
+        values = {}
+        for key, value in self.read_summary().items():
+            if match := re.fullmatch(r"(.*_(?:mae|rmse|mape))_at_(\d+)", key):
+                values[match[1], int(match[2])] = value
+        steps = range(1, max((step for _, step in values), default=0) + 1)
+        return {name: [values.get((name, step)) for step in steps] for name, _ in values}
+
     def write_parquet(self, path: StrPath, *, text_ids: bool = False) -> None:
         """Writes the columns of predictions.csv, and any scores and embeddings. Needs the extra `parquet`.
 
         The IDs are integers if all are, unless `text_ids` is true.
         """
         require_local_path("path", path)
-        from .result_tables import read_id_array, write_result_table
+        from .result_tables import read_id_array, write_forecast_table, write_result_table
 
         arrays = {"prediction": self.read_predictions()}
         if self._has_file("scores.npy"):
@@ -99,16 +126,29 @@ class Results:
         if self._has_file("embeddings.npy") and not self.has_pairs():
             arrays["embedding"] = self.read_embeddings()
         self._find_file("predictions.csv", "export the finished job where its dataset can be read")
-        write_result_table(
-            Path(path),
-            arrays,
-            read_id_array(self.directory / "node_ids.txt", text_ids)
-            if self._has_file("node_ids.txt")
-            else None,
-            self.read_pair_index() if self.has_pairs() else None,
-            self.read_label_names() if self._has_file("label_names.txt") else [],
-            text_ids,
-        )
+        id_path = self.directory / "node_ids.txt"
+        node_ids = read_id_array(id_path, text_ids) if self._has_file(id_path.name) else None
+        label_names = self.read_label_names() if self._has_file("label_names.txt") else []
+        if self.has_forecasts():
+            series = self._read_description()["series"]
+            steps = np.arange(arrays["prediction"].shape[2]) * np.timedelta64(
+                series["interval_microseconds"], "us"
+            )
+            times = self.read_forecast_times()[:, None] + steps
+            time_zone = None if series["time_notation"] == "local" else "UTC"
+            write_forecast_table(
+                Path(path),
+                arrays["prediction"],
+                node_ids,
+                self._read_sensor_index(),
+                times,
+                time_zone,
+                label_names,
+                text_ids,
+            )
+        else:
+            pair_index = self.read_pair_index() if self.has_pairs() else None
+            write_result_table(Path(path), arrays, node_ids, pair_index, label_names, text_ids)
 
     def read_label_names(self) -> list[str]:
         """Returns the name of each class or output column."""
@@ -127,6 +167,9 @@ class Results:
         if weights in WEIGHT_FILE_NAMES:
             self._refuse_foreign_file(WEIGHT_FILE_NAMES[weights], f"the job has no {weights} weights")
         return load_model(self.directory, weights, encoder)
+
+    def _read_sensor_index(self) -> NDArray[np.int32]:
+        return self._map_array("sensor_index.npy", "export a forecasting job where its dataset can be read")
 
     def _read_description(self) -> dict[str, Any]:
         """Returns the part of the summary that has the dataset's counts."""

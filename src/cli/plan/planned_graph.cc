@@ -10,6 +10,7 @@
 #include "dataset/partition/partition_statistics.h"
 #include "model/architecture.h"
 #include "training/job_map.h"
+#include "training/trainer.h"
 
 namespace halograph {
 namespace {
@@ -72,9 +73,13 @@ ExchangeCounts estimate_symmetric_counts(const PartitionSize& partition, double 
 
 }  // namespace
 
-PlannedGraph measure_dataset(const std::string& location, const JobConfig& config, int worker_count,
+PlannedGraph measure_dataset(const std::string& location, const JobConfig& requested_config, int worker_count,
                              const std::filesystem::path& assignment_directory) {
   const std::shared_ptr<Dataset> dataset = open_dataset(location);
+  // A series makes the model a program, whose hubs are not split.
+  const JobConfig config = dataset->get_info().series
+                               ? make_model_spec(requested_config, dataset->get_info()).config
+                               : requested_config;
   const PartitionMap map = compute_job_map(*dataset, config, worker_count);
   const PartitionMap block_map = get_block_map(map);
   ThreadPool pool(get_core_count());
