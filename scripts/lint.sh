@@ -37,6 +37,7 @@ run_mypy() {
 failed_checks=()
 check_cpp_format || failed_checks+=(clang-format)
 scripts/check_includes.sh || failed_checks+=(includes)
+"$python" scripts/check_private_names.py || failed_checks+=(names)
 check_shell_scripts || failed_checks+=(shellcheck)
 if has_python_packages; then
   run_ruff || failed_checks+=(ruff)

@@ -12,6 +12,7 @@ import os
 import re
 import subprocess
 import sys
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -21,16 +22,22 @@ BUILD_DIRECTORY = REPOSITORY / "build/release"
 CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "halograph/clang-tidy"
 
 
-def read_dependencies() -> dict[str, list[str]]:
-    """Maps each object file to the files that it was compiled from. Paths are relative to BUILD_DIRECTORY."""
+def read_dependencies() -> dict[Path, list[str]]:
+    """Maps each source to the files that were compiled with it, as paths relative to BUILD_DIRECTORY."""
     output = subprocess.check_output(["ninja", "-C", BUILD_DIRECTORY, "-t", "deps"], text=True)
-    records = (record.splitlines() for record in output.strip().split("\n\n"))
-    return {lines[0].partition(": ")[0]: [line.strip() for line in lines[1:]] for lines in records}
+    dependencies = defaultdict(list)
+    for record in sorted(output.strip().split("\n\n")):
+        paths = [line.strip() for line in record.splitlines()[1:]]
+        for source in (path for path in paths if path.endswith(".cc")):
+            dependencies[(BUILD_DIRECTORY / source).resolve()] += paths
+    return dict(dependencies)
 
 
 @functools.cache
 def hash_file(path: str) -> bytes:
-    return hashlib.sha256((BUILD_DIRECTORY / path).read_bytes()).digest()
+    """The log of ninja may still name a deleted file."""
+    file = BUILD_DIRECTORY / path
+    return hashlib.sha256(file.read_bytes() if file.exists() else b"").digest()
 
 
 def compute_input_hashes(sources: list[Path]) -> dict[Path, str]:
@@ -43,11 +50,8 @@ def compute_input_hashes(sources: list[Path]) -> dict[Path, str]:
     for entry in json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text()):
         if (source := Path(entry["file"]).resolve()) in digests:
             compiled_sources.add(source)
-            arguments = entry["command"].split()
             digests[source].update(entry["command"].replace(str(REPOSITORY), "").encode())
-            digests[source].update(
-                b"".join(map(hash_file, dependencies[arguments[arguments.index("-o") + 1]]))
-            )
+            digests[source].update(b"".join(map(hash_file, dependencies[source])))
     if missing_sources := digests.keys() - compiled_sources:
         sys.exit(f"{BUILD_DIRECTORY} has no compile command for {', '.join(map(str, missing_sources))}")
     return {source: digest.hexdigest() for source, digest in digests.items()}

@@ -9,8 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMinRetryDelay = 100ms;
-constexpr Duration kMaxRetryDelay = 2s;
+constexpr Duration kMinArchiveRetryDelay = 100ms;
+constexpr Duration kMaxArchiveRetryDelay = 2s;
 constexpr uint64_t kCopyBytes = uint64_t{4} << 20;
 
 }  // namespace
@@ -242,7 +242,8 @@ Instant CheckpointArchiver::archive_checkpoint() {
   if (!failure.empty()) {
     const Instant now = runtime_.get_time();
     checkpoint->retry_deadline = std::min(checkpoint->retry_deadline, now + response_timeout_);
-    retry_time = now + compute_backoff(kMinRetryDelay, kMaxRetryDelay, checkpoint->failure_count++);
+    retry_time =
+        now + compute_backoff(kMinArchiveRetryDelay, kMaxArchiveRetryDelay, checkpoint->failure_count++);
   }
   lock.unlock();
   notify_change_();

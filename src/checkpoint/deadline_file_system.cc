@@ -10,7 +10,7 @@ namespace fs = std::filesystem;
 constexpr double kMinBytesPerSecond = 1 << 20;
 // A large file passes to the helper thread in blocks of this size, which makes the thread switches
 // negligible.
-constexpr size_t kBlockBytes = size_t{1} << 20;
+constexpr size_t kBytesPerOperation = size_t{1} << 20;
 
 }  // namespace
 
@@ -31,11 +31,11 @@ class DeadlineFileSystem::File final : public WritableFile {
   void append_bytes(ByteView bytes) override {
     while (!bytes.empty()) {
       check_invariant(shared_ != nullptr, "a file is not written after a failure");
-      const ByteView part = bytes.substr(0, kBlockBytes - shared_->block.size());
+      const ByteView part = bytes.substr(0, kBytesPerOperation - shared_->block.size());
       shared_->block += part;
       byte_count_ += part.size();
       bytes.remove_prefix(part.size());
-      if (!is_buffered_ || shared_->block.size() == kBlockBytes) {
+      if (!is_buffered_ || shared_->block.size() == kBytesPerOperation) {
         write_block(/*syncs_file=*/false);
       }
     }

@@ -14,7 +14,7 @@ constexpr int64_t kIntervalSeconds = 300;
 constexpr int64_t kStepsPerHour = 12;
 constexpr int64_t kCorridorDelay = kStepsPerHour / 2;
 constexpr float kMissingShare = 0.02F;
-constexpr uint64_t kValuesPerTask = 1 << 16;
+constexpr uint64_t kReadingsPerTask = 1 << 16;
 
 enum class ReadingStream : uint8_t { kEquipment = 100, kFreeSpeed, kCongestion, kNoise, kOutage };
 
@@ -76,9 +76,9 @@ void write_readings(const RoadSensorGraph& graph, const RoadSensorOptions& optio
   const uint64_t value_count = options.time_step_count * positions.size();
   progress.begin_phase("writing readings", 0.95, value_count);
   ThreadPool(get_core_count())
-      .run_tasks(divide_rounding_up(value_count, kValuesPerTask), [&](size_t task, int) {
-        const uint64_t begin = task * kValuesPerTask;
-        std::vector<float> readings(std::min(kValuesPerTask, value_count - begin));
+      .run_tasks(divide_rounding_up(value_count, kReadingsPerTask), [&](size_t task, int) {
+        const uint64_t begin = task * kReadingsPerTask;
+        std::vector<float> readings(std::min(kReadingsPerTask, value_count - begin));
         std::vector<int64_t> times;
         for (uint64_t index = begin; index < begin + readings.size(); ++index) {
           const auto step = static_cast<int64_t>(index / positions.size());

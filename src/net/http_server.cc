@@ -25,7 +25,7 @@ using asio::ip::tcp;
 using RequestParser = http::request_parser<http::string_body>;
 
 constexpr uint32_t kMaxHeaderBytes = 16 << 10;
-constexpr size_t kReadBufferBytes = 64 << 10;
+constexpr size_t kHttpReadBufferBytes = 64 << 10;
 constexpr size_t kBytesPerIdleTimeout = 64 << 10;
 constexpr size_t kMaxUncountedBodyBytes = 1 << 20;
 constexpr auto kDrainTimeout = std::chrono::seconds(1);
@@ -295,7 +295,7 @@ class BeastServer final : public HttpServer {
     connection->socket.socket().shutdown(tcp::socket::shutdown_send);
     connection->socket.expires_after(kDrainTimeout);
     for (connection->buffer.clear();;) {
-      co_await connection->socket.async_read_some(connection->buffer.prepare(kReadBufferBytes),
+      co_await connection->socket.async_read_some(connection->buffer.prepare(kHttpReadBufferBytes),
                                                   use_awaitable);
     }
   }
@@ -368,7 +368,7 @@ class BeastServer final : public HttpServer {
       const http::response<http::string_body> message(http::status::continue_, 11);
       co_await write_response(stream, connection, message);
     }
-    connection.buffer.reserve(kReadBufferBytes);
+    connection.buffer.reserve(kHttpReadBufferBytes);
     while (!parser.is_done()) {
       connection.idle_since = std::chrono::steady_clock::now();
       connection.socket.expires_after(options_.idle_timeout);

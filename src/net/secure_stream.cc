@@ -19,7 +19,7 @@ constexpr size_t kProofBytes = 32;
 constexpr int kKeepAliveIdleSeconds = 120;
 constexpr int kKeepAliveIntervalSeconds = 20;
 
-bool is_loopback_address(const asio::ip::address& address) {
+bool is_loopback_ip_address(const asio::ip::address& address) {
   if (address.is_v6() && address.to_v6().is_v4_mapped()) {
     return make_address_v4(asio::ip::v4_mapped, address.to_v6()).is_loopback();
   }
@@ -143,7 +143,7 @@ asio::awaitable<void> SecureStream::start_session(StreamCredentials& credentials
   set_tcp_option(socket_, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
   const auto server =
       role == asio::ssl::stream_base::server ? socket_.local_endpoint() : socket_.remote_endpoint();
-  if (is_loopback_address(server.address())) {
+  if (is_loopback_ip_address(server.address())) {
     bound_server_port_ = server.port();
     co_return;
   }

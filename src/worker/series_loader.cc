@@ -12,7 +12,7 @@
 namespace halograph {
 namespace {
 
-constexpr Duration kAbortPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kSeriesAbortPollInterval = std::chrono::milliseconds(100);
 
 // What the readers of one partition share.
 struct OpenDataset {
@@ -151,12 +151,13 @@ class SeriesLoader::Reader final : public SeriesReader {
     uint64_t seen_block_count = source.block_count;
     // It is counted in intervals, so a pause of this process uses up only one of them.
     Duration blocked_time{};
-    while (!queue_->condition->wait_until(lock, loader_.environment_.runtime.get_time() + kAbortPollInterval,
+    while (!queue_->condition->wait_until(lock,
+                                          loader_.environment_.runtime.get_time() + kSeriesAbortPollInterval,
                                           [&] { return queue_->finished_reads.contains(range); })) {
       loader_.run_->throw_if_aborted();
       const uint64_t block_count = source.block_count;
       blocked_time = std::exchange(seen_block_count, block_count) == block_count
-                         ? blocked_time + kAbortPollInterval
+                         ? blocked_time + kSeriesAbortPollInterval
                          : Duration{};
       if (blocked_time >= timeout) {
         throw_error(ErrorCode::kUnavailable, "read the series of dataset {}: blocked for more than {:.3g} s",

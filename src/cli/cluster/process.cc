@@ -16,7 +16,7 @@ namespace halograph {
 namespace {
 
 constexpr Duration kKillTimeout = std::chrono::seconds(60);
-constexpr Duration kPollInterval = std::chrono::milliseconds(5);
+constexpr Duration kProcessPollInterval = std::chrono::milliseconds(5);
 
 struct ProcessStatus {
   pid_t parent_pid = 0;
@@ -72,7 +72,7 @@ void signal_and_wait(std::vector<ProcessId>& running_ids, int signal_number, Dur
   const Instant deadline = runtime.get_time() + timeout;
   while (!running_ids.empty() && runtime.get_time() < deadline) {
     if (is_process_running(running_ids.back())) {
-      runtime.sleep_for(kPollInterval);
+      runtime.sleep_for(kProcessPollInterval);
     } else {
       running_ids.pop_back();
     }

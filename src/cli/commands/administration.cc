@@ -191,7 +191,7 @@ void add_administration_commands(CLI::App& app) {
            "NAME", "The user's name");
 }
 
-const CommandRegistration kRegistration(70, add_administration_commands);
+const CommandRegistration kAdministrationRegistration(70, add_administration_commands);
 
 }  // namespace
 }  // namespace halograph

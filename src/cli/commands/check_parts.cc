@@ -27,7 +27,7 @@ void add_check_parts_command(CLI::App& app) {
       ->required();
 }
 
-const CommandRegistration kRegistration(22, add_check_parts_command);
+const CommandRegistration kCheckPartsRegistration(22, add_check_parts_command);
 
 }  // namespace
 }  // namespace halograph

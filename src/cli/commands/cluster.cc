@@ -280,7 +280,7 @@ void add_cluster_commands(CLI::App& app) {
       ->check(make_range_validator(0.0, 86400.0));
 }
 
-const CommandRegistration kRegistration(80, add_cluster_commands);
+const CommandRegistration kClusterRegistration(80, add_cluster_commands);
 
 }  // namespace
 }  // namespace halograph

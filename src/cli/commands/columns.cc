@@ -54,7 +54,7 @@ void add_columns_command(CLI::App& app) {
   add_table_flags(*command, *options);
 }
 
-const CommandRegistration kRegistration(21, add_columns_command);
+const CommandRegistration kColumnsRegistration(21, add_columns_command);
 
 }  // namespace
 }  // namespace halograph

@@ -231,7 +231,7 @@ void add_compare_command(CLI::App& app) {
   add_optional_cluster_flags(*command, flags->client);
 }
 
-const CommandRegistration kRegistration(44, add_compare_command);
+const CommandRegistration kCompareRegistration(44, add_compare_command);
 
 }  // namespace
 }  // namespace halograph

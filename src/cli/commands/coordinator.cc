@@ -193,7 +193,7 @@ void add_coordinator_command(CLI::App& app) {
   command->callback([arguments] { run_coordinator(*arguments); });
 }
 
-const CommandRegistration kRegistration(81, add_coordinator_command);
+const CommandRegistration kCoordinatorRegistration(81, add_coordinator_command);
 
 }  // namespace
 }  // namespace halograph

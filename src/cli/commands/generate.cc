@@ -47,7 +47,7 @@ void add_generate_command(CLI::App& app) {
   command->callback([options] { run_generate(*options); });
 }
 
-const CommandRegistration kRegistration(10, add_generate_command);
+const CommandRegistration kGenerateRegistration(10, add_generate_command);
 
 }  // namespace
 }  // namespace halograph

@@ -29,7 +29,7 @@ struct TableFlags {
   std::string sort_key;
 };
 
-void print_partitions(json partitions) {
+void print_partition_progress(json partitions) {
   if (partitions.size() > kMaxListedPartitionCount) {
     fmt::print("The {} slowest of {} partitions; --json lists all:\n", kMaxListedPartitionCount,
                partitions.size());
@@ -103,7 +103,7 @@ void print_status(ApiClient& client, const TableFlags& flags) {
   }
   if (!progress.at("partitions").empty()) {
     fmt::print("\n");
-    print_partitions(progress.at("partitions"));
+    print_partition_progress(progress.at("partitions"));
   }
 }
 
@@ -184,7 +184,7 @@ void add_table_commands(CLI::App& app) {
   list->add_option("--state", flags->state, "Only jobs in this state, or the unfinished ones");
 }
 
-const CommandRegistration kRegistration(51, add_table_commands);
+const CommandRegistration kJobTablesRegistration(51, add_table_commands);
 
 }  // namespace
 }  // namespace halograph

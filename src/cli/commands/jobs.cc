@@ -241,7 +241,7 @@ void add_job_commands(CLI::App& app) {
   add_command("delete", "Delete a job that has ended, with its checkpoints and results", delete_job);
 }
 
-const CommandRegistration kRegistration(50, add_job_commands);
+const CommandRegistration kJobsRegistration(50, add_job_commands);
 
 }  // namespace
 }  // namespace halograph

@@ -343,7 +343,7 @@ void add_predict_command(CLI::App& app) {
   add_optional_cluster_flags(*command, flags->client);
 }
 
-const CommandRegistration kRegistration(42, add_predict_command);
+const CommandRegistration kPredictRegistration(42, add_predict_command);
 
 }  // namespace
 }  // namespace halograph

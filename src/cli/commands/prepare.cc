@@ -81,7 +81,7 @@ void add_prepare_command(CLI::App& app) {
   command->callback([options] { print_dataset_summary(*options, run_prepare(*options)); });
 }
 
-const CommandRegistration kRegistration(20, add_prepare_command);
+const CommandRegistration kPrepareRegistration(20, add_prepare_command);
 
 }  // namespace
 }  // namespace halograph

@@ -160,7 +160,7 @@ void add_profile_command(CLI::App& app) {
   add_client_flags(*command, flags->client);
 }
 
-const CommandRegistration kRegistration(55, add_profile_command);
+const CommandRegistration kProfileRegistration(55, add_profile_command);
 
 }  // namespace
 }  // namespace halograph

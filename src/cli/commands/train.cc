@@ -441,7 +441,7 @@ void add_train_command(CLI::App& app) {
   flags->input.add_to_command(*command);
 }
 
-const CommandRegistration kRegistration(40, add_train_command);
+const CommandRegistration kTrainRegistration(40, add_train_command);
 
 }  // namespace
 }  // namespace halograph

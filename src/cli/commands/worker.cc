@@ -246,7 +246,7 @@ void add_worker_command(CLI::App& app) {
   command->callback([arguments] { run_worker(*arguments); });
 }
 
-const CommandRegistration kRegistration(82, add_worker_command);
+const CommandRegistration kWorkerRegistration(82, add_worker_command);
 
 }  // namespace
 }  // namespace halograph

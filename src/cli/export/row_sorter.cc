@@ -11,7 +11,7 @@
 namespace halograph {
 namespace {
 
-constexpr int kMaxThreadCount = 4;
+constexpr int kMaxSorterThreadCount = 4;
 
 uint64_t compute_row_bytes(NpyHeader header) {
   header.shape.front() = 1;
@@ -88,7 +88,7 @@ void RowSorter::sort_region(size_t region_index) const {
 }
 
 void RowSorter::finish_file() {
-  ThreadPool(std::min(kMaxThreadCount, get_core_count()))
+  ThreadPool(std::min(kMaxSorterThreadCount, get_core_count()))
       .run_tasks(added_row_counts_.size(), [this](size_t region_index, int) {
         throw_if_interrupted();
         sort_region(region_index);

@@ -80,7 +80,7 @@ std::optional<size_t> find_equal_time(const Vocabulary& vocabulary, std::string_
   return std::nullopt;
 }
 
-std::vector<size_t> match_selector(const Table& table, const std::string& selector) {
+std::vector<size_t> match_categorical_selector(const Table& table, const std::string& selector) {
   for (const std::string_view prefix : {"edges:", "nodes:"}) {
     if (selector.starts_with(prefix)) {
       return (prefix == "edges:") == is_edge_table(table)
@@ -237,7 +237,7 @@ ColumnVocabularies select_categorical_columns(const Table& table, const TableOpt
                                               const ImportContext& context) {
   ColumnVocabularies vocabularies;
   for (const std::string& selector : options.categorical_columns) {
-    for (const size_t column : match_selector(table, selector)) {
+    for (const size_t column : match_categorical_selector(table, selector)) {
       vocabularies[column] = {get_column_name(table, column)};
     }
   }
@@ -262,7 +262,7 @@ void append_categorical_columns(const ColumnVocabularies& vocabularies,
 void remove_matched_selectors(const Table& table, const ColumnVocabularies& vocabularies,
                               std::vector<std::string>& selectors) {
   std::erase_if(selectors, [&](const std::string& selector) {
-    return std::ranges::any_of(match_selector(table, selector),
+    return std::ranges::any_of(match_categorical_selector(table, selector),
                                [&](size_t column) { return vocabularies.contains(column); });
   });
 }

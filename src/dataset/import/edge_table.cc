@@ -216,7 +216,8 @@ void refuse_contradicting_comments(EdgeTable& edges, const ColumnRole& source,
   });
 }
 
-void report_roles(const EdgeTable& edges, std::span<const size_t> other_columns, ImportContext& context) {
+void report_edge_roles(const EdgeTable& edges, std::span<const size_t> other_columns,
+                       ImportContext& context) {
   const Table& table = edges.table;
   context.findings.notes.push_back(fmt::format(
       "{}: {} lead from column {} to column {}{}{}{}{}.", table.get_path().native(), table.get_role(),
@@ -234,7 +235,7 @@ struct EdgeRoles {
   ColumnRole weight;
 };
 
-std::vector<size_t> list_unused_columns(const EdgeTable& edges) {
+std::vector<size_t> list_unused_edge_columns(const EdgeTable& edges) {
   std::vector<size_t> columns = list_used_columns(edges);
   columns.insert(columns.end(), edges.endpoint_columns.begin(), edges.endpoint_columns.end());
   return list_other_columns(edges.table, columns);
@@ -282,7 +283,7 @@ void assign_columns(EdgeTable& edges, const EdgeRoles& roles, const TableOptions
   }
   check_labels_have_no_other_role(edges);
 
-  const std::vector<size_t> unused_columns = list_unused_columns(edges);
+  const std::vector<size_t> unused_columns = list_unused_edge_columns(edges);
   const bool has_positional_weight = !table.has_header() && roles.weight.selector.empty() &&
                                      unused_columns == std::vector<size_t>{2} &&
                                      describe_values(table, 2).width > 0;
@@ -309,7 +310,7 @@ void assign_columns(EdgeTable& edges, const EdgeRoles& roles, const TableOptions
   if (edges.targets.labels.empty()) {
     check_no_label_is_ignored(table, unused_columns, options, context);
   }
-  report_roles(edges, list_unused_columns(edges), context);
+  report_edge_roles(edges, list_unused_edge_columns(edges), context);
 }
 
 // The selectors of `selectors` with kEdgeSelectorPrefix, without it.

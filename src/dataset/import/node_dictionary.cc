@@ -18,13 +18,13 @@
 namespace halograph {
 namespace {
 
-constexpr uint64_t kMaxNodeCount = std::numeric_limits<InputNodeId>::max();
+constexpr uint64_t kMaxDictionarySize = std::numeric_limits<InputNodeId>::max();
 constexpr size_t kLookupGroupSize = 64;
 
 void check_node_count(uint64_t node_count) {
-  if (node_count > kMaxNodeCount) {
+  if (node_count > kMaxDictionarySize) {
     throw_error(ErrorCode::kResourceExhausted, "the input has at least {} nodes; the limit is {}", node_count,
-                kMaxNodeCount);
+                kMaxDictionarySize);
   }
 }
 

@@ -13,7 +13,7 @@ namespace {
 // A task's values. It matches the memory of a block of text.
 constexpr size_t kValuesPerRange = size_t{1} << 16;
 
-struct RowRange {
+struct TableRowRange {
   const ColumnBlock* block = nullptr;
   size_t begin = 0;
   size_t end = 0;
@@ -26,10 +26,10 @@ std::vector<size_t> list_all_columns(size_t column_count) {
 }
 
 // Reads `columns` of the next blocks, until they have as many ranges as `blocks` has elements.
-std::vector<RowRange> read_row_ranges(ColumnFile& file, std::span<const size_t> columns,
-                                      std::span<ColumnBlock> blocks, ThreadPool& pool) {
+std::vector<TableRowRange> read_row_ranges(ColumnFile& file, std::span<const size_t> columns,
+                                           std::span<ColumnBlock> blocks, ThreadPool& pool) {
   const size_t rows_per_range = kValuesPerRange / std::max<size_t>(columns.size(), 1) + 1;
-  std::vector<RowRange> ranges;
+  std::vector<TableRowRange> ranges;
   size_t block_count = 0;
   while (ranges.size() < blocks.size() && file.read_next_header(blocks[block_count])) {
     const ColumnBlock& block = blocks[block_count++];
@@ -96,7 +96,7 @@ void Table::read_column_file(std::optional<std::vector<size_t>> used_columns, Im
     used_columns = list_all_columns(file.get_column_names().size());
   }
   std::ranges::sort(*used_columns);
-  const auto parse_range = [&](const RowRange& range, size_t slot) {
+  const auto parse_range = [&](const TableRowRange& range, size_t slot) {
     const ColumnBlock& block = *range.block;
     std::vector<BlockColumn> columns =
         is_column_file_ ? block.columns : std::vector<BlockColumn>(layout_.column_count);
@@ -111,7 +111,7 @@ void Table::read_column_file(std::optional<std::vector<size_t>> used_columns, Im
   };
 
   std::vector<ColumnBlock> blocks(count_blocks_per_round(context));
-  for (std::vector<RowRange> ranges;
+  for (std::vector<TableRowRange> ranges;
        !(ranges = read_row_ranges(file, *used_columns, blocks, context.pool)).empty();) {
     for (size_t first = 0; first < ranges.size(); first += blocks.size()) {
       std::vector<std::exception_ptr> errors(std::min(blocks.size(), ranges.size() - first));

@@ -327,7 +327,7 @@ std::vector<bool> find_number_columns(std::span<const Fields> rows, size_t colum
 }
 
 // False for a symbol such as "->", and for a unit such as "(km)".
-bool is_word(const std::string& text) { return !text.starts_with('(') && !normalize_name(text).empty(); }
+bool is_name_word(const std::string& text) { return !text.starts_with('(') && !normalize_name(text).empty(); }
 
 // The names in the last comment if it has the form of the rows and default names, as SNAP and numpy.savetxt
 // write a header. Prose has spaces and such words too, so a comment with spaces must start with the ID
@@ -375,7 +375,7 @@ std::vector<std::string> split_words(std::string_view text) {
   std::string line(text);
   std::ranges::replace_if(line, [](char byte) { return byte == ',' || byte == ';' || byte == '|'; }, ' ');
   Fields words = split_fields(line, kWhitespaceDelimiter);
-  std::erase_if(words, std::not_fn(is_word));
+  std::erase_if(words, std::not_fn(is_name_word));
   return words;
 }
 

@@ -13,7 +13,7 @@
 namespace halograph {
 namespace {
 
-constexpr uint64_t kElementsPerRead = uint64_t{1} << 18;
+constexpr uint64_t kElementsPerScan = uint64_t{1} << 18;
 
 // The first name with a part that matches `pattern`, or null.
 const std::string* find_name(std::span<const std::string> names, const char* pattern) {
@@ -48,7 +48,7 @@ void write_degree_features(std::span<const uint32_t> degrees, const std::filesys
   std::vector<float> features;
   for (uint64_t node = 0; node < degrees.size(); ++node) {
     features.insert(features.end(), {1, static_cast<float>(std::log1p(degrees[node]))});
-    if (features.size() >= kElementsPerRead || node + 1 == degrees.size()) {
+    if (features.size() >= kElementsPerScan || node + 1 == degrees.size()) {
       writer.append_values(features);
       features.clear();
     }
@@ -80,8 +80,8 @@ void write_default_features(uint64_t node_count, ImportContext& context) {
   const uint64_t element_count = edges.get_row_count() * edges.get_column_count();
   std::vector<uint32_t> degrees(node_count);
   std::vector<int64_t> endpoints;
-  for (uint64_t first = 0; first < element_count; first += kElementsPerRead) {
-    endpoints.resize(std::min(kElementsPerRead, element_count - first));
+  for (uint64_t first = 0; first < element_count; first += kElementsPerScan) {
+    endpoints.resize(std::min(kElementsPerScan, element_count - first));
     edges.read_elements(first, std::span(endpoints));
     for (const int64_t node : endpoints) {
       degrees[node] += degrees[node] < UINT32_MAX ? 1 : 0;

@@ -8,7 +8,7 @@
 namespace halograph {
 namespace {
 
-constexpr int kMaxBalancingRoundCount = 8;
+constexpr int kMaxRefinementBalancingRoundCount = 8;
 constexpr int kMaxSearchRoundCount = 8;
 // A search ends this many moves after its best state.
 constexpr size_t kMaxMovesWithoutGain = 16;
@@ -223,7 +223,7 @@ bool PartitionRefiner::run_balancing_round(double max_fill) {
 }
 
 void PartitionRefiner::balance_parts(double max_fill) {
-  for (int round = 0; round < kMaxBalancingRoundCount && run_balancing_round(max_fill); ++round) {
+  for (int round = 0; round < kMaxRefinementBalancingRoundCount && run_balancing_round(max_fill); ++round) {
   }
 }
 

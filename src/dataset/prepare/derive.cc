@@ -26,7 +26,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // The memory outside the buffers: a node's global ID, and its old and new split.
-constexpr uint64_t kBytesPerNode = 7;
+constexpr uint64_t kDerivationBytesPerNode = 7;
 
 // A new target is often one of the features, and a new feature may be the target.
 void report_label_copies(const Dataset& dataset, const fs::path& scratch_directory,
@@ -144,7 +144,7 @@ class Derivation {
         : has_pair_files(import_directory_)
             ? sizeof(uint64_t) * node_count + compute_pair_memory_bytes(import_directory_, options_)
             : 0;
-    return kProgramBytes + kBytesPerNode * node_count + pair_bytes + side_bytes;
+    return kProgramBytes + kDerivationBytesPerNode * node_count + pair_bytes + side_bytes;
   }
 
   ImportFindings import_files() const {
