@@ -14,6 +14,11 @@ ModelScore get_model_score(const ModelSpec& spec, const Metrics& metrics) {
   return {find_metric(metrics, get_selection_metric(spec).key), find_metric(metrics, "train_loss")};
 }
 
+// A result's ROC-AUC may be more precise than that of a scheduled evaluation. All other metrics are equal.
+bool has_roc_auc(const Metrics& metrics) {
+  return std::ranges::any_of(metrics, [](const auto& metric) { return metric.first.ends_with("roc_auc"); });
+}
+
 }  // namespace
 
 double compute_validation_error(Task task, const Metrics& metrics) {
@@ -45,7 +50,7 @@ std::optional<EvaluatedLosses> Evaluator::compute_losses(std::span<const float> 
                          compute_validation_error(context_.spec.task, metrics)};
 }
 
-std::vector<Bytes> Evaluator::evaluate_result() {
+std::vector<Bytes> Evaluator::evaluate_result(bool is_evaluation_deferred) {
   const ModelSpec& spec = context_.spec;
   proto::ModelState& state = context_.state;
   // Those of state.weights, to which the blocks' outputs then belong.
@@ -63,6 +68,10 @@ std::vector<Bytes> Evaluator::evaluate_result() {
   if (!state.history().empty() && state.history().rbegin()->metrics().empty()) {
     if (!metrics) {
       metrics = evaluate_weights(average, /*keeps_outputs=*/true);
+    }
+    if (is_evaluation_deferred &&
+        is_evaluation_scheduled(spec.config, state.target_forecast(), state.step())) {
+      record_scheduled_evaluation(spec, has_roc_auc(*metrics) ? evaluate_weights(average) : *metrics, state);
     }
     record_final_evaluation(spec, *metrics, state);
   }

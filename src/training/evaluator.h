@@ -33,8 +33,9 @@ class Evaluator {
   // Runs between two steps, and records nothing. Absent if the graph has no validation nodes.
   std::optional<EvaluatedLosses> compute_losses(std::span<const float> weights);
 
-  // Selects the job's result, and returns each block's GraphBlock::take_results for it.
-  std::vector<Bytes> evaluate_result();
+  // Selects the job's result, and returns each block's GraphBlock::take_results for it. With
+  // `is_evaluation_deferred`, its forward pass also replaces the last step's call of evaluate_if_due.
+  std::vector<Bytes> evaluate_result(bool is_evaluation_deferred);
 
   // Records nothing. See GraphBlock::evaluate_weights.
   Metrics evaluate_weights(std::span<const float> weights, bool keeps_outputs = false);

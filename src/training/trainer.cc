@@ -63,7 +63,7 @@ class PartitionTrainer final : public Trainer {
 
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
                         std::span<const Bytes> cache_states) override {
-    is_state_resumable_ = false;
+    is_state_resumable_ = is_evaluation_deferred_ = false;
     previous_state_.reset();
     blocks_.end_generation();
     transport_ = &transport;
@@ -119,7 +119,12 @@ class PartitionTrainer final : public Trainer {
     const UpdateDecision decision = update_weights(totals, evaluated_losses, repeats_pass);
     record_step(totals, decision);
     const bool has_replay_ended = replay_verifier_->verify_step(state_);
-    evaluator_.evaluate_if_due(updater_->get_model_weights());
+    // Only a replay saves its last step before the result, which it may compute on another block map.
+    is_evaluation_deferred_ =
+        state_.step() >= spec_.config.steps && !has_replay_ended && !replay_verifier_->has_record();
+    if (!is_evaluation_deferred_) {
+      evaluator_.evaluate_if_due(updater_->get_model_weights());
+    }
     is_finished_ = continue_after_step(spec_, has_replay_ended, state_).is_finished();
     is_state_resumable_ = !is_finished_ && !replay_verifier_->has_record();
     if (is_state_resumable_) {
@@ -173,7 +178,7 @@ class PartitionTrainer final : public Trainer {
     }
     record_arithmetic_change(arithmetic_hash_, state_);
     record_build(state_.step(), state_);
-    return evaluator_.evaluate_result();
+    return evaluator_.evaluate_result(is_evaluation_deferred_);
   }
 
   bool is_finished() const override { return is_finished_; }
@@ -411,6 +416,7 @@ class PartitionTrainer final : public Trainer {
   proto::ModelState state_;
   Evaluator evaluator_{{spec_, blocks_, state_, [this] { end_phase_(TrainerPhase::kEvaluation); }}};
   bool is_finished_ = false;
+  bool is_evaluation_deferred_ = false;          // from the last step to compute_results
   bool is_state_resumable_ = false;              // as a SurvivorState
   std::optional<SurvivorState> previous_state_;  // during a step that has an evaluation
   StepHistory history_;
