@@ -53,6 +53,16 @@ TEST_F(DatasetComparisonTest, JobFailsIfAnIdleWorkerHasAnotherVersion) {
   EXPECT_THAT(get_reason(), HasSubstr("checksum second on worker c, expected first"));
 }
 
+TEST_F(DatasetComparisonTest, SuccessNeedsNoPeriodicCheck) {
+  auto& versions = *heartbeats_.at("c").mutable_dataset_versions();
+  versions = get_directive("c").probe_order().version_requests();
+  versions.at(0).set_checksum("first");
+  send_heartbeat("c");
+  state_.pending.outdated_job_ids.insert(get_job().record.job_id());
+  commit_changes();
+  EXPECT_EQ(get_progress()["state"], "succeeded");
+}
+
 TEST_F(DatasetComparisonTest, OlderCopyIsIgnoredIfTheLatestVersionIsRequired) {
   change_record(state_, get_job()).set_dataset_modification_time(100);
   send_answer("c", "second", /*request_age=*/0, /*modification_time=*/99);

@@ -48,6 +48,8 @@ std::string describe_mismatch(const Job& job, const std::string& worker, const s
       job.record.has_dataset_modification_time() ? ", and that worker's copy is not older" : "");
 }
 
+}  // namespace
+
 void compare_job_dataset(ClusterState& state, Job& job) {
   DatasetComparison& comparison = job.dataset_comparison;
   comparison.start_time = std::min(comparison.start_time, state.now);
@@ -75,8 +77,6 @@ void compare_job_dataset(ClusterState& state, Job& job) {
     change_record(state, job).set_awaits_dataset_comparison(false);
   }
 }
-
-}  // namespace
 
 std::vector<proto::DatasetVersion> list_dataset_version_requests(const ClusterState& state) {
   std::map<std::string_view, uint64_t> request_numbers;

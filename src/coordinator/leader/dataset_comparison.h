@@ -18,6 +18,9 @@ namespace halograph {
 // For every worker's ProbeOrder: one request per location.
 std::vector<proto::DatasetVersion> list_dataset_version_requests(const ClusterState& state);
 
+// One step of the comparison of a job that awaits_dataset_comparison.
+void compare_job_dataset(ClusterState& state, Job& job);
+
 // Fails the jobs whose dataset differs on a worker, and ends the comparisons that lack no answer. Call it
 // periodically.
 void compare_dataset_copies(ClusterState& state);

@@ -33,6 +33,10 @@ void reconcile_job(ClusterState& state, Job& job) {
   if (job.record.state() == proto::JobRecord::UPLOADING) {
     return;
   }
+  // A short job would otherwise wait for the next periodic check.
+  if (job.record.awaits_dataset_comparison() && is_awaiting_success(job)) {
+    compare_job_dataset(state, job);
+  }
   advance_checkpoints(state, job);
   renew_pause_checkpoint(state, job);
   advance_cancellation(state, job);
