@@ -96,4 +96,6 @@ def start_cluster(
                 f"worker-{index}",
             )
         cluster.wait_for_workers(len(topology.machines))
+        # A new cluster holds back its first change for 2.5 s, which would count toward the first job's time.
+        cluster.run_client("user", "add", "benchmark")
         yield cluster
