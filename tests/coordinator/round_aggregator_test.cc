@@ -90,7 +90,8 @@ TEST(RoundAggregatorTest, MatchesAGlobalClockInAnyOrderOfRepeatedBatches) {
     std::mt19937_64 random(seed);
     const size_t worker_count = seed == 0 ? 1000 : 2 + random() % 20;
     ReferenceJob job(worker_count);
-    job.first_clock_rate = 1.0001;
+    const double drift = seed % 2 == 0 ? 0 : 1e-4;
+    job.first_clock_rate = 1 + drift;
     for (int step = 0; step < 100; ++step) {
       std::vector<double> seconds(worker_count);
       std::ranges::generate(seconds, [&] { return std::lognormal_distribution(-3.0, 0.5)(random); });
@@ -106,11 +107,13 @@ TEST(RoundAggregatorTest, MatchesAGlobalClockInAnyOrderOfRepeatedBatches) {
     }
     const json view = job.format_view();
     const json& passes = view["phases"][0];
-    SCOPED_TRACE(fmt::format("seed {}: {}", seed, view.dump()));
+    // The drift of 16 steps may add up before a calibration, and each of those steps may have that error.
+    const double tolerance = 1e-4 + 16 * drift * job.end_time;
+    SCOPED_TRACE(fmt::format("seed {}", seed));
     EXPECT_EQ(passes["measured_round_count"], 100);
-    EXPECT_NEAR(passes["half_seconds"], job.half_seconds, 0.005 * job.half_seconds);
-    EXPECT_NEAR(passes["last_seconds"], job.last_seconds, 0.005 * job.last_seconds);
-    EXPECT_NEAR(view["phases"][1]["last_seconds"], 100 * kAllReduceSeconds, 0.01);
+    EXPECT_NEAR(passes["half_seconds"], job.half_seconds, tolerance);
+    EXPECT_NEAR(passes["last_seconds"], job.last_seconds, tolerance);
+    EXPECT_NEAR(view["phases"][1]["last_seconds"], 100 * kAllReduceSeconds, tolerance);
     EXPECT_EQ(view["last_workers"][0]["worker"], job.context.workers.back().worker);
     EXPECT_EQ(view["last_workers"][0]["reason"], "host");
     EXPECT_LT(job.profile.ByteSizeLong(), 1500);

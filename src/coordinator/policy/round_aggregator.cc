@@ -229,14 +229,19 @@ void RoundAggregator::add_round(const RoundContext& context, proto::PhaseProfile
   const Round::Phase phase = timelines_.front().rounds.front().phase;
   double min_duration = INFINITY;
   double max_finish_time = 0;
+  double max_unstopped_time = 0;
   double sent_byte_count = 0;
   for (const WorkerTimeline& timeline : timelines_) {
     const double duration = sum_values(timeline.rounds.front().seconds);
     min_duration = std::min(min_duration, duration);
     max_finish_time = std::max(max_finish_time, timeline.offset_seconds + duration);
+    max_unstopped_time = std::max(max_unstopped_time, timeline.offset_seconds + duration -
+                                                          timeline.rounds.front().seconds[Round::HOST]);
     sent_byte_count += static_cast<double>(timeline.rounds.front().sent_byte_count);
   }
-  const double end_time = phase == Round::ALL_REDUCES ? min_duration : max_finish_time;
+  // The shortest all-reduce is that of the last worker to enter, unless its host keeps it from leaving.
+  const double end_time =
+      phase == Round::ALL_REDUCES ? std::min(min_duration, max_unstopped_time) : max_finish_time;
 
   std::vector<ActivitySeconds> activities;
   activities.reserve(timelines_.size());
