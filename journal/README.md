@@ -60,7 +60,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [activation-recomputation](activation-recomputation.md) | A job that lacks memory recomputes layers by binomial checkpointing. | Current |
 | [real-size-partition](real-size-partition.md) | Large buffers are released between phases, and halo features travel in rounds. | Current |
 | [large-workers](large-workers.md) | A worker with many cores has an event loop per thread and NUMA-local rows. | Current |
-| [time-outside-steps](time-outside-steps.md) | Loading keeps four ranges in flight, and the set-up builds its matrices by counting sort. | Current |
+| [time-outside-steps](time-outside-steps.md) | Loading keeps four ranges in flight, and the set-up builds its matrices by counting sort. Evaluations do not overlap with steps. | Current |
 | [setup-speed](setup-speed.md) | The set-up copies the features once and keeps two rounds in flight. The links bound it. | Current |
 
 ## Models and optimizers
@@ -173,6 +173,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [one-host-speed](one-host-speed.md) | Where the CPU time and memory went on one host, with bf16. | **Superseded** by [fp32-tuning](fp32-tuning.md) and [cost-beyond-bytes](cost-beyond-bytes.md) |
 | [real-machines](real-machines.md) | The first runs on 64 and 920 machines: the slowest machine sets the step time. | **Superseded** by [modes-on-machines](modes-on-machines.md) and [hundreds-of-machines](hundreds-of-machines.md) |
 | [time-breakdown](time-breakdown.md) | Each phase of the main job on 64 machines, beside the hardware's limit, with its long tail. | Current |
+| [profile](profile.md) | The leader joins every round of every worker on one timeline, which replaces the phase log. | Current |
 | [main-job-tables](main-job-tables.md) | The same table for release 0.4.1, and after each large change since. | Current |
 | [correctness-costs](correctness-costs.md) | The fixes of 0.4.1 cost the main job 3% of its time, within the noise, and a save nothing measurable. | Current |
 | [hundreds-of-machines](hundreds-of-machines.md) | Three of three jobs finished on 300 machines, hardly faster than on 64. | Current |

@@ -6,7 +6,7 @@
 
 The job ran at full size: 20 million nodes (generator seed 90417) on 64 one-core virtual machines with AVX2, each capped at 400 Mbit/s, with warm dataset caches. The hosts are shared, and the network is a user-space tunnel on each worker's core.
 
-The build was c63e108f, which is 0.4.1 in development plus a log of each worker's clock, CPU times and `/proc/stat` at every phase. The log's own cost was not measured. `python -m bench.phase_times JOB_ID WORKER_LOG...` prints the figures below.
+The build was c63e108f, which is 0.4.1 in development plus a log of each worker's clock, CPU times and `/proc/stat` at every phase. The log's own cost was not measured. `bench/phase_times.py` of 6c0bb148 printed the figures below; [`halograph profile`](profile.md) has replaced both.
 
 Three runs took 175.5, 167.3 and 162.4 s, with one digest, 335 stale steps, and no fault or move. One run with `--staleness 0` took 224.5 s. An independent forward pass gave their weights a validation accuracy of 94.40 and 94.44%.
 

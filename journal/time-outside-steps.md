@@ -62,3 +62,40 @@ hands out freed pages first. The cost then follows the peak memory, at about 2 m
 | Touch the job's memory during its waits, or keep it between jobs | 0.5 to 0.9 s | It helps only under a hypervisor that takes idle memory back, and an idle worker should hold none |
 | Entropy coding of the final caches | 0.15 s | A new piece format |
 | No caches in the final checkpoint | 0.5 s | [It breaks a promise](checkpoint-schedule.md) |
+
+## The second round
+
+Release 0.4.1 spent 23 s of the main job outside its steps, and about 2.4 s of even the smallest timed job were in no phase. These measurements use 16 pinned workers on one 32-core host, with links of 400 Mbit/s, three times each.
+
+### The 2.4 s belong to a new cluster, not to a job
+
+The guess was polling periods, heartbeat delays and commits. A job of two steps on 20,000 nodes showed otherwise:
+
+| Job | `job_seconds` | In no phase | `submit` | `wait` |
+|---|---|---|---|---|
+| The cluster's first | 2.61 to 3.50 | 2.35 to 2.52 | 2.38 to 2.52 | |
+| Its second | 0.24 to 0.26 | 0.17 to 0.19 | 0.14 to 0.16 | 0.15 to 0.16 |
+| Two steps on 2.5 million nodes | 1.25 to 1.39 | 0.09 to 0.12 | 0.11 to 0.15 | 1.19 to 1.29 |
+
+A leader with a new store accepts no change for 2.5 s, so that a worker with an earlier history can connect first. Every benchmark started a cluster and submitted at once. The wait protects stored jobs, and happens once in a cluster's life, so it stays; the benchmarks now let it pass. `train` never had it, and takes 0.53 to 0.63 s for that job from the command's start to its end.
+
+### Changes
+
+| Change | Gain |
+|---|---|
+| The result's forward pass also gives the last step's scheduled evaluation, which had been the same pass with the same weights | One of the main job's 17 passes. It took 0.13 to 0.14 s on 2.5 million nodes |
+| A finished job compares the workers' dataset versions at once, instead of at the next periodic check | Up to 0.1 s. The small jobs above waited 39 to 80 ms between their save and their success |
+
+A binary or multilabel task still runs both passes, because its result refines the ROC-AUC and an extended job must have the history of a longer one.
+
+### Overlapping an evaluation with the next step
+
+Not built. An evaluation took 0.14 s: 44% computing, 12% sending and 43% waiting for rows. Only that wait can be hidden.
+
+| Option | Why not |
+|---|---|
+| Stop the pass after its send, run a step, and repeat the pass with the rows that have arrived | It needs no change in a model, but repeats the hidden layers, which take as long as the wait. The step's own rows would also queue behind the evaluation's on the same link |
+| Keep the evaluation's activations during the step | It is the only form that gains the whole wait. Every model would have to run two passes at once, and the metrics would arrive after a checkpoint or a survivor's state may need them |
+| Add the evaluation's sums to the next step's all-reduce | The exchange has already made all workers meet: only 1 to 2% of an evaluation is waiting for slower workers |
+
+The wait is the time of the bytes, so sending fewer rows shortens both it and the sending.

@@ -6,6 +6,7 @@ import { formatCount, formatDuration, formatNumber, formatPercent, formatTime } 
 import { renderLineChart } from "./line_chart.js";
 import { formatEarlyStopping, getCurveSource, getJobMetric } from "./metrics.js";
 import { renderPartitions, resetPartitionSelection } from "./partition_panel.js";
+import { renderProfile } from "./profile_panel.js";
 
 function formatDescription({ job_id, owner, dataset, dataset_info, config }) {
   const graph = `${formatCount(dataset_info.node_count)} nodes, ${formatCount(dataset_info.edge_count)} edges`;
@@ -106,6 +107,7 @@ function renderDetails({ progress, job, history, logs }) {
   renderChart("loss-chart", "loss", formatNumber, "loss", "validation_loss");
   renderChart("metric-chart", metric.label, metric.formatValue, metric.trainingKey, metric.key);
   renderPartitions(progress);
+  renderProfile(job?.summary?.profile);
   renderExchange(progress);
   updateChildren(getElement("events"), logs ? createEventList(logs.events) : createNote("Loading…"));
 }

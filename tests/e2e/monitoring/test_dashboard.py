@@ -1,5 +1,7 @@
 """The dashboard in headless Chromium, against real clusters and, for 1,000 partitions, a mock API."""
 
+import time
+
 import pytest
 from e2e_support import REPOSITORY, EndlessJob, send_request, wait_until
 from e2e_support.browser import ARROW_DOWN, ARROW_RIGHT, ENTER, TAB, is_browser_installed, run_browser
@@ -553,3 +555,24 @@ def test_a_comparison_keeps_numbers_on_one_line_and_names_automatic_values(brows
     assert line_count == 1
     assert get_column(browser, "#compared-jobs", "checkpoint_interval") == ["auto"]
     browser.wait_for_text("#compared-metrics", "hits@10")
+
+
+def test_worker_that_stalls_in_bursts_is_named(browser, start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", 60, machines=3)
+    job = EndlessJob(cluster, small_dataset, 3, "--rebalance", "off")
+    worker = job.get_workers()[1]
+    sign_in(browser, get_url(cluster), cluster.token, job.job_id)
+
+    def stall_until_named():
+        cluster.pause_process(worker)
+        time.sleep(1.5)
+        cluster.resume_process(worker)
+        time.sleep(0.5)
+        notices = " ".join(browser.get_texts("#profile-notices p, #stragglers p"))
+        return all(text in notices for text in (f"{worker} on machine", "its host", "the median")) and notices
+
+    notices = wait_until(stall_until_named, "the dashboard's notices")
+    assert "No straggler" not in notices
+    last_worker = cluster.get_json(f"/v1/jobs/{job.job_id}/profile")["last_workers"][0]
+    assert (last_worker["worker"], last_worker["reason"]) == (worker, "host")
+    assert get_column(browser, "#profile-workers", "Last worker")[0] == worker
