@@ -10,14 +10,14 @@ install_packages iproute2 nftables e2fsprogs nginx-light openssl chromium chromi
   python3-numpy
 install_python
 
-# A process-level test runs a whole cluster, so it counts as several cores.
+# A process-level test runs a whole cluster, but spends much of its time in waits.
 core_count=$(nproc)
 ctest_log=build/release/ctest.log
 ctest --test-dir build/release --parallel $(((core_count + 1) / 2)) --output-on-failure --no-tests=error \
   >"$ctest_log" 2>&1 &
 ctest_pid=$!
 
-pytest_flags=(--numprocesses $((core_count / 4 + 1)) --durations 10)
+pytest_flags=(--numprocesses $((core_count < 8 ? core_count / 2 + 1 : core_count / 4 + 4)) --durations 10)
 if has_python_packages; then
   pytest_flags+=(--dist worksteal) # Debian's pytest-xdist lacks it.
 fi
