@@ -11,6 +11,7 @@ from typing import Any
 
 import safetensors.torch
 import torch
+from torch.nn.attention import SDPBackend, sdpa_kernel
 
 from ..errors import InputError, UnsupportedModelError
 from .label_checks import has_probability_scores, verify_missing_labels
@@ -134,6 +135,18 @@ def use_default_dtype(dtype: torch.dtype) -> Iterator[None]:
         torch.set_default_dtype(previous_dtype)
 
 
+@contextlib.contextmanager
+def disable_fused_layers() -> Iterator[None]:
+    """Otherwise an LSTM and an attention are each one operator, with a backward pass of its own."""
+    backend: Any = torch.backends.mkldnn
+    was_enabled, backend.enabled = backend.enabled, False
+    try:
+        with sdpa_kernel(SDPBackend.MATH):
+            yield
+    finally:
+        backend.enabled = was_enabled
+
+
 def record_repeatedly(subject: Subject, example_data: Any, widths: set[int]) -> Recording:
     """The second graph reveals what the module keeps from the first."""
     torch.default_generator.manual_seed(0)
@@ -219,8 +232,7 @@ def capture_model(
     widths = {size for name, tensor in inputs.items() for size in tensor.shape[name != "time_features" :]}
     widths.update(*(tensor.shape for tensor in module.state_dict().values()))
     subject = Subject(module, adapted_loss, find_training_modes(module, loss), PythonState(module, loss))
-    # With oneDNN, an LSTM is one opaque operator.
-    with torch.backends.mkldnn.flags(enabled=False, allow_tf32=None):
+    with disable_fused_layers():
         recording = record_verified_program(subject, example_data, widths)
     recording.program = select_predictions(recording, prediction_columns)
     with use_default_dtype(torch.float64):
