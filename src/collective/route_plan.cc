@@ -48,6 +48,8 @@ NetworkCosts add_connection_costs(const RoundSize& size, NetworkCosts costs) {
   } else if (constexpr NetworkCosts kDefaults; size.payload_count > kMaxAffordableNeighbors) {
     costs.byte_seconds = std::min(costs.byte_seconds,
                                   costs.message_seconds * kDefaults.byte_seconds / kDefaults.message_seconds);
+    costs.hop_seconds = std::min(costs.hop_seconds,
+                                 costs.message_seconds * kDefaults.hop_seconds / kDefaults.message_seconds);
   }
   return costs;
 }

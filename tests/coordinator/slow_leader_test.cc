@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/leader/leader.h"
+#include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_sessions.h"
 #include "coordinator/reachability_monitor.h"
 #include "tests/coordinator/leader_fixture.h"
@@ -96,6 +97,65 @@ TEST_F(SlowLeaderTest, WaitsABoundedTimeForWorkersThatItIsTooSlowToAccept) {
 TEST_F(SlowLeaderTest, ProbesOfAListeningWorkerBackOff) {
   run_checks(9s);
   EXPECT_THAT(probe_counts_.at("a"), testing::AllOf(testing::Ge(5), testing::Le(10)));
+}
+
+// Worker "f" is silent. In every second, the first `lossy_count` others need a retransmission.
+class LossyLeaderTest : public SlowLeaderTest {
+ protected:
+  LossyLeaderTest() {
+    for (const auto& [name, heartbeat] : heartbeats_) {
+      join_worker(name);
+    }
+    silent_connection_ = std::static_pointer_cast<FakeConnection>(connections_.extract("f").mapped());
+    silent_connection_->is_responsive = false;
+  }
+
+  FakeConnection& get_connection(const std::string& name) {
+    return static_cast<FakeConnection&>(*connections_.at(name));
+  }
+
+  void run_with_losses(int second_count, int lossy_count) {
+    for (int half_second = 0; half_second < 2 * second_count; ++half_second) {
+      for (int index = 0; index < lossy_count; ++index) {
+        get_connection(std::string(1, "abcde"[index])).has_timed_out = half_second % 2 == 0;
+      }
+      run_checks(500ms);
+    }
+  }
+
+  std::shared_ptr<FakeConnection> silent_connection_;
+};
+
+TEST_F(LossyLeaderTest, AwaitsASilentWorkerUntilTheLossesHaveEnded) {
+  run_with_losses(40, /*lossy_count=*/3);
+  run_checks(9s);
+  EXPECT_EQ(list_lost_workers(), "");
+  run_checks(1s);
+  EXPECT_EQ(list_lost_workers(), "f");
+}
+
+TEST_F(LossyLeaderTest, LastingLossesDelayAnEvictionByABoundedTime) {
+  run_with_losses(121, /*lossy_count=*/3);
+  EXPECT_EQ(list_lost_workers(), "f");
+}
+
+TEST_F(LossyLeaderTest, TheLossesOfAFewWorkersDelayNoEviction) {
+  run_with_losses(11, /*lossy_count=*/2);
+  EXPECT_EQ(list_lost_workers(), "f");
+}
+
+TEST_F(LossyLeaderTest, LossesDoNotExplainTheSilenceOfAWorkerWhoseHostResponds) {
+  silent_connection_->is_responsive = true;
+  run_with_losses(11, /*lossy_count=*/5);
+  EXPECT_EQ(list_lost_workers(), "f");
+}
+
+TEST_F(LossyLeaderTest, ExcludesAWorkerThatReceivesNothingOnlyAfterTheLosses) {
+  get_connection("e").has_timed_out = true;
+  run_with_losses(40, /*lossy_count=*/3);
+  EXPECT_EQ(get_exclusion_reason(state_.workers.at("e")), "");
+  run_checks(10s);
+  EXPECT_THAT(get_exclusion_reason(state_.workers.at("e")), testing::HasSubstr("MTU"));
 }
 
 // Returns how many of the directives on `connection` have the field.

@@ -91,11 +91,51 @@ void WorkerSessions::handle_heartbeat(const std::shared_ptr<Connection>& connect
 void WorkerSessions::check_directive_delivery(Worker& worker, Session& session) {
   Instant& start_time = session.retransmission_start_time;
   start_time = session.connection->is_retransmitting() ? std::min(start_time, state_.now) : kNoDeadline;
-  if (has_lasted(state_, start_time, get_timeouts(state_).delivery)) {
+  if (has_lasted(state_, start_time, get_timeouts(state_).delivery) &&
+      (has_lasted(state_, start_time, get_timeouts(state_).link_opening) || !is_own_link_lossy())) {
     exclude_worker(state_, worker,
                    fmt::format("worker {} does not receive the leader's packets; check the MTU of its link",
                                worker.info.name()));
   }
+}
+
+// It takes a system call per worker, so it begins only when the messages of one are overdue.
+void WorkerSessions::observe_retransmissions() {
+  const Duration timeout = get_timeouts(state_).report;
+  const bool is_needed = std::ranges::any_of(sessions_, [&](const auto& item) {
+    const Worker* worker = find_worker(state_, item.first);
+    return worker != nullptr && worker->status != WorkerStatus::kLost &&
+           (has_lasted(state_, worker->heartbeat_time, timeout) ||
+            has_lasted(state_, item.second.retransmission_start_time, timeout));
+  });
+  for (auto& [name, session] : sessions_) {
+    const bool is_observed = is_needed && session.connection;
+    const bool is_retransmitting = is_observed && session.connection->is_retransmitting();
+    if (std::exchange(session.was_retransmitting, is_retransmitting) && is_observed && !is_retransmitting) {
+      session.retransmission_end_time = state_.now;
+    }
+  }
+}
+
+// Whether many workers have lately received a packet only after its retransmission, as when downloads fill
+// the link of this machine. A failed worker or a broken link never gives this evidence.
+bool WorkerSessions::is_own_link_lossy() const {
+  constexpr size_t kMinWorkerCount = 3;
+  constexpr size_t kWorkersPerLoss = 8;
+  const Instant earliest_time = state_.now - get_timeouts(state_).failure;
+  const size_t worker_count = std::ranges::count_if(
+      sessions_, [&](const auto& item) { return item.second.retransmission_end_time > earliest_time; });
+  return worker_count >= std::max(kMinWorkerCount, sessions_.size() / kWorkersPerLoss);
+}
+
+// A worker sends no further heartbeat while the acknowledgments of its last ones are lost.
+bool WorkerSessions::can_loss_explain_silence(const std::string& name) const {
+  const Timeouts timeouts = get_timeouts(state_);
+  const auto session = sessions_.find(name);
+  return session != sessions_.end() && state_.workers.contains(name) &&
+         !has_lasted(state_, state_.workers.at(name).heartbeat_time, timeouts.link_opening) &&
+         (!session->second.connection || !session->second.connection->is_host_responsive(timeouts.report)) &&
+         is_own_link_lossy();
 }
 
 bool WorkerSessions::accept_connection(const std::shared_ptr<Connection>& connection,
@@ -195,6 +235,7 @@ void WorkerSessions::check_failures(Duration input_delay) {
       }
     }
   }
+  observe_retransmissions();
   const FailureDetector::Verdict verdict = failure_detector_.check_timeouts(state_.now, input_delay);
   if (verdict.is_leader_isolated && state_.config.coordinators.size() > 1) {
     throw_error(ErrorCode::kUnavailable, "no heartbeat has arrived for the failure timeout");
@@ -213,7 +254,9 @@ void WorkerSessions::check_failures(Duration input_delay) {
                 connected_count);
   }
   for (const std::string& name : verdict.silent_workers) {
-    evict_worker(name, fmt::format("it was silent for {} s", state_.config.failure_timeout_seconds));
+    if (!can_loss_explain_silence(name)) {
+      evict_worker(name, fmt::format("it was silent for {} s", state_.config.failure_timeout_seconds));
+    }
   }
   for (const std::string& name : list_replaceable_members(state_, verdict.unusual_silences)) {
     evict_worker(name, fmt::format("it was silent for {:.1f} s, also towards its peers",

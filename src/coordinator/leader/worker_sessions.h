@@ -62,12 +62,17 @@ class WorkerSessions {
     Instant metadata_directive_time;
     Instant directive_time;
     Instant retransmission_start_time = kNoDeadline;
+    bool was_retransmitting = false;                   // at the latest observe_retransmissions
+    Instant retransmission_end_time = Instant::min();  // of the latest one that succeeded
     // Earlier processes with this name. One that wakes up must not displace its live successor.
     std::set<uint64_t> replaced_incarnations;
   };
 
   bool accept_connection(const std::shared_ptr<Connection>& connection, const proto::Heartbeat& heartbeat);
   void check_directive_delivery(Worker& worker, Session& session);
+  void observe_retransmissions();
+  bool is_own_link_lossy() const;
+  bool can_loss_explain_silence(const std::string& name) const;
   void detach_connection(Session& session);
   void probe_worker(const Worker& worker, Session& session);
   void probe_after_cut(const Worker& worker, Session& session);
