@@ -84,6 +84,7 @@ class HttpSource final : public ByteSource {
         retry_timeout_(options.retry_timeout),
         retry_after_limit_(options.retry_after_limit),
         request_timeout_(options.request_timeout),
+        restart_timeout_(options.restart_timeout),
         client_(make_client_options()) {
     if (!options.cache_directory.empty()) {
       cache_.emplace(options.cache_directory, options.max_cache_bytes);
@@ -144,9 +145,28 @@ class HttpSource final : public ByteSource {
     return response;
   }
 
+  // On a full link, the server's TCP backs off for up to a minute, also after the link has become idle.
+  HttpResponse send_with_restarts(const HttpRequest& request) const {
+    HttpRequest attempt = request;
+    for (attempt.idle_timeout = restart_timeout_;
+         attempt.range && attempt.idle_timeout <= 2 * restart_timeout_ &&
+         attempt.idle_timeout < idle_timeout_;
+         attempt.idle_timeout *= 2) {
+      const Instant deadline = get_system_runtime().get_time() + request.timeout;
+      try {
+        return send_within_window(attempt);
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::kTimeout || get_system_runtime().get_time() >= deadline) {
+          throw;
+        }
+      }
+    }
+    return send_within_window(request);
+  }
+
   // Sets `retry_after` and throws unless the status is 200, or 206 or 416 for a range.
   HttpResponse send_once(const HttpRequest& request, Duration& retry_after) const {
-    HttpResponse response = send_within_window(request);
+    HttpResponse response = send_with_restarts(request);
     const int status = response.status;
     if (status != 200 && !(request.range && (status == 206 || status == 416))) {
       retry_after = parse_retry_after(response.headers);
@@ -244,6 +264,7 @@ class HttpSource final : public ByteSource {
   const Duration retry_timeout_;
   const Duration retry_after_limit_;
   const Duration request_timeout_;
+  const std::chrono::seconds restart_timeout_;
   mutable HttpClient client_;
   mutable DownloadWindow window_;
   mutable std::optional<RangeCache> cache_;

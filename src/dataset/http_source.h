@@ -23,6 +23,9 @@ struct HttpSourceOptions {
   // A Retry-After that ends within this time of the first failure is awaited, and restarts retry_timeout.
   Duration retry_after_limit = std::chrono::seconds(90);
   Duration request_timeout = DatasetOptions().request_timeout;
+  // A download that has received nothing for this long restarts on a new connection. The next attempt waits
+  // twice as long, and the later ones for idle_timeout.
+  std::chrono::seconds restart_timeout = std::chrono::seconds(4);
 };
 
 // Reads the files below `base_url` with range requests. Connection failures, timeouts and the statuses 408,

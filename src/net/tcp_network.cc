@@ -65,6 +65,13 @@ void shorten_retransmission_timeout(int descriptor) {
 void limit_retransmission_backoff(int descriptor) {
   const int is_enabled = 1;
   ::setsockopt(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &is_enabled, sizeof(is_enabled));
+  // Since Linux 6.15. The kernel derives a connection's lifetime from it, unless that is set too.
+  constexpr int kMaxTimeoutOption = 44;  // TCP_RTO_MAX_MS
+  const int max_timeout_milliseconds = 2'000;
+  const int lifetime_milliseconds = 300'000;
+  if (::setsockopt(descriptor, IPPROTO_TCP, kMaxTimeoutOption, &max_timeout_milliseconds, sizeof(int)) == 0) {
+    ::setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &lifetime_milliseconds, sizeof(int));
+  }
 }
 
 void configure_socket(int descriptor) {

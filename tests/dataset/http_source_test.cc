@@ -307,6 +307,17 @@ TEST_F(HttpSourceTest, RequestTimeoutEndsARequestThatMakesProgress) {
   expect_error(get_url("slower"), 2 << 20, ErrorCode::kUnavailable, "timed out");
 }
 
+TEST_F(HttpSourceTest, RestartsAStalledDownloadBeforeItCountsAsAFailure) {
+  options_.restart_timeout = 1s;
+  options_.idle_timeout = 2s;
+  options_.retry_timeout = 0s;
+  ::kill(pid_, SIGSTOP);
+  ::waitpid(pid_, nullptr, WUNTRACED);
+  expect_error(get_url("files"), 8, ErrorCode::kUnavailable, "last 2 seconds");
+  ::kill(pid_, SIGCONT);
+  EXPECT_TRUE(wait_until([&] { return count_requests() == 2; }));
+}
+
 TEST_F(HttpSourceTest, OnlyARequestWithoutProgressTimesOut) {
   options_.idle_timeout = 4s;
   options_.retry_timeout = 0s;
