@@ -1,5 +1,7 @@
 # All-reduce and all-to-all at up to 1,000 partitions
 
+The choice of a route, and the thread that forwards, [have since changed](relays.md).
+
 ## Problem
 
 On the road-sensor graph almost every partition is a neighbor of every other. At 1,000 partitions of 20,000
