@@ -13,6 +13,7 @@
 #include "model/tile_scheduler.h"
 #include "model/whitening_layout.h"
 #include "training/accuracy_policy.h"
+#include "training/corrected_estimate.h"
 #include "training/forecast_estimate.h"
 #include "training/job_shape.h"
 #include "training/memory_estimate.h"
@@ -138,6 +139,7 @@ double bound_memory_bytes(const ModelCosts& model, const PartitionSize& partitio
   const double training_count = layout.training_share * layout.mean_node_count * layout.partition_count;
   const double max_share =
       std::min(training_count / std::max(static_cast<double>(partition.node_count), 1.0), 1.0);
+  const PairEstimate pairs = estimate_pair_costs(model.spec, partition, /*is_upper_bound=*/true);
   double byte_count = 0;
   for (const double node_factor : {1 - kHaloSampleError, 1 + kHaloSampleError}) {
     JobLayout scaled_layout = layout;
@@ -146,10 +148,11 @@ double bound_memory_bytes(const ModelCosts& model, const PartitionSize& partitio
       JobShape job(model, partition, scaled_layout,
                    bound_exchange_counts(partition, std::lerp(layout.training_share, max_share, fraction)));
       job.is_upper_bound = true;
-      byte_count = std::max(byte_count, estimate_memory_bytes(job));
+      byte_count = std::max(
+          byte_count, estimate_memory_bytes(job) + estimate_corrected_exchange(job, pairs).memory_bytes);
     }
   }
-  return byte_count;
+  return byte_count + pairs.memory_bytes;
 }
 
 // The step time relative to GraphSAGE's.
@@ -355,24 +358,27 @@ ResourceEstimate estimate_resources(const ModelCosts& model, const PartitionSize
       static_cast<double>(estimate_scheduler_bytes(spec, static_cast<LocalRowId>(partition.node_count)));
   const double connection_count = estimate_connection_count(job, partition, layout);
   const PairEstimate pairs = estimate_pair_costs(spec, partition, /*is_upper_bound=*/false);
-  const double max_pair_bytes = estimate_pair_costs(spec, partition, /*is_upper_bound=*/true).memory_bytes;
+  const CorrectedEstimate corrected = estimate_corrected_exchange(job, pairs);
   const auto endpoint_bytes = static_cast<uint64_t>(pairs.sent_bytes_per_pass);
   const auto endpoint_step_bytes = endpoint_bytes + static_cast<uint64_t>(pairs.fetched_bytes_per_pass);
   const PassTraffic fresh_traffic = estimate_fresh_step_traffic(job, layout);
+  PassTraffic step_traffic = job.is_stale ? estimate_stale_step_traffic(job, layout) : fresh_traffic;
+  step_traffic.byte_count *= corrected.size_ratio;
+  step_traffic.mean_byte_count *= corrected.size_ratio;
   return {
-      .memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(job) + fixed_bytes + pairs.memory_bytes),
+      .memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(job) + fixed_bytes + pairs.memory_bytes +
+                                            corrected.memory_bytes),
       .reserved_memory_bytes = static_cast<uint64_t>(
           kMemoryMarginFactor *
-              (bound_memory_bytes(model, partition, layout) + fixed_bytes + max_pair_bytes +
+              (bound_memory_bytes(model, partition, layout) + fixed_bytes +
                kSurvivorStateCopyCount * model_state_bytes + bound_rollback_bytes(model, job)) +
           kBytesPerConnection * connection_count),
       .checkpoint_bytes = static_cast<uint64_t>(model_state_bytes + job.get_saved_predictor_bytes() +
-                                                job.get_saved_cache_bytes()),
+                                                job.get_saved_cache_bytes() + corrected.checkpoint_bytes),
       .result_bytes = static_cast<uint64_t>(job.get_result_bytes()),
       .boundary_bytes_per_step =
-          endpoint_step_bytes +
-          estimate_sent_bytes(job, layout,
-                              job.is_stale ? estimate_stale_step_traffic(job, layout) : fresh_traffic),
+          static_cast<uint64_t>(corrected.size_ratio * static_cast<double>(endpoint_step_bytes)) +
+          estimate_sent_bytes(job, layout, step_traffic),
       .boundary_bytes_per_fresh_step = endpoint_step_bytes + estimate_sent_bytes(job, layout, fresh_traffic),
       .boundary_bytes_per_evaluation =
           endpoint_bytes + estimate_sent_bytes(job, layout, estimate_evaluation_traffic(job, layout)),

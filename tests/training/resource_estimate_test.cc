@@ -73,7 +73,9 @@ void expect_estimated_bytes(const MemoryGraph& graph, JobConfig config) {
     };
     const uint64_t step_bytes =
         config.guard ? estimate.boundary_bytes_per_fresh_step : estimate.boundary_bytes_per_step;
-    EXPECT_NEAR(get_sent_bytes(TrafficClass::kBoundary) / step_bytes, 1, 0.05);
+    // The size of corrections depends on the values.
+    EXPECT_NEAR(get_sent_bytes(TrafficClass::kBoundary) / step_bytes, 1,
+                config.exchange == "corrected" ? 0.4 : 0.05);
     EXPECT_NEAR(get_sent_bytes(TrafficClass::kEvaluation) / estimate.boundary_bytes_per_evaluation, 1, 0.05);
     if (config.guard) {
       return;  // A checkpoint of the synchronous start has no caches.
@@ -88,18 +90,21 @@ void expect_estimated_bytes(const MemoryGraph& graph, JobConfig config) {
 // The halo is large, so that frame headers and the predictor's samples are a small part of the bytes.
 TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAnEvaluationAndACheckpoint) {
   const MemoryGraph graph = make_graph_with_hub();
-  const std::vector<JobConfig> configs = {{.staleness = 0, .guard = false},
-                                          {.staleness = 1, .wire_bits = 4, .guard = false},
-                                          {.wire_bits = 4, .guard = false},
-                                          {.wire_bits = 4},
-                                          {.guard = false},
-                                          {.layers = 2},
-                                          {.layers = 5, .guard = false, .precision = "int16"},
-                                          {.model = "gcn", .layers = 5},
-                                          {.model = "gin"},
-                                          {.model = "gat"},
-                                          {.input_projection = true},
-                                          {.optimizer = "whitened", .staleness = 0, .guard = false}};
+  const std::vector<JobConfig> configs = {
+      {.staleness = 0, .guard = false},
+      {.staleness = 1, .wire_bits = 4, .guard = false},
+      {.wire_bits = 4, .guard = false},
+      {.wire_bits = 4},
+      {.guard = false},
+      {.dropout = 0.1, .exchange = "corrected", .guard = false},
+      {.model = "gat", .dropout = 0.1, .exchange = "corrected", .guard = false},
+      {.layers = 2},
+      {.layers = 5, .guard = false, .precision = "int16"},
+      {.model = "gcn", .layers = 5},
+      {.model = "gin"},
+      {.model = "gat"},
+      {.input_projection = true},
+      {.optimizer = "whitened", .staleness = 0, .guard = false}};
   for (size_t index = 0; index < configs.size(); ++index) {
     SCOPED_TRACE(index);
     expect_estimated_bytes(graph, configs[index]);
