@@ -141,18 +141,26 @@ size_t get_paired_hop_count(uint32_t partition_count, const RoutePlan& plan, uin
   return modulus == 1 ? plan.hop_count : hop_count;
 }
 
-double estimate_hops_per_payload(uint32_t partition_count, const RoundSize& size, uint32_t modulus) {
-  return count_hops_per_payload(
-      divide_rounding_up(partition_count, modulus),
-      get_paired_hop_count(partition_count, plan_route(partition_count, size), modulus));
+double estimate_hops_per_payload(uint32_t partition_count, const RoundSize& size, uint32_t modulus,
+                                 double payload_bytes) {
+  const RoutePlan plan = plan_route(partition_count, size);
+  return payload_bytes > static_cast<double>(plan.max_relayed_bytes)
+             ? 1
+             : count_hops_per_payload(divide_rounding_up(partition_count, modulus),
+                                      get_paired_hop_count(partition_count, plan, modulus));
 }
 
 double estimate_peer_count(uint32_t partition_count, const RoundSize& size, uint32_t modulus,
-                           double neighbor_count) {
+                           double neighbor_count, double max_round_bytes) {
   const RoundSize setup_size = get_setup_round_size(partition_count);
+  const RoutePlan plan = plan_route(partition_count, size);
+  const double large_payload_count =
+      plan.is_relayed()
+          ? std::min(neighbor_count, max_round_bytes / static_cast<double>(plan.max_relayed_bytes))
+          : 0;
   return std::min(partition_count - 1.0,
                   count_route_peers(partition_count, setup_size, 1, setup_size.payload_count) +
-                      count_route_peers(partition_count, size, 1, neighbor_count) +
+                      count_route_peers(partition_count, size, 1, neighbor_count) + large_payload_count +
                       (modulus > 1 ? count_route_peers(partition_count, size, modulus, neighbor_count) : 0));
 }
 

@@ -38,15 +38,17 @@ RoutePlan measure_and_plan_route(Transport& transport, const RoundSize& size, ui
 // The hop count of `plan` for a round whose Pairing has `modulus`: the lowest that adds no message to a hop.
 size_t get_paired_hop_count(uint32_t partition_count, const RoutePlan& plan, uint32_t modulus);
 
-// The mean number of messages that carry a payload of a round whose Pairing has `modulus`; 1 without
-// relaying. These estimates assume the default costs.
-double estimate_hops_per_payload(uint32_t partition_count, const RoundSize& size, uint32_t modulus);
+// The mean number of messages that carry a payload of `payload_bytes` in a round whose Pairing has `modulus`;
+// 1 without relaying. These estimates assume the default costs.
+double estimate_hops_per_payload(uint32_t partition_count, const RoundSize& size, uint32_t modulus,
+                                 double payload_bytes);
 
 // About how many partitions exchange messages with one partition in a job that has exchange_with_all, rounds
 // without a Pairing, and rounds with every residue of `modulus`.
 // The mean `size` chooses the route, and a direct one leads to each of the worker's own `neighbor_count`.
+// So do the large payloads of its largest round, which has `max_round_bytes`.
 double estimate_peer_count(uint32_t partition_count, const RoundSize& size, uint32_t modulus,
-                           double neighbor_count);
+                           double neighbor_count, double max_round_bytes);
 
 // The size of a round of exchange_with_all.
 inline RoundSize get_setup_round_size(uint32_t partition_count) {

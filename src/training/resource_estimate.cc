@@ -115,10 +115,11 @@ RoundSize estimate_round_size(const JobShape& job, const JobLayout& layout) {
 
 // A worker relays an equal share of the rows of all workers, however many it has itself.
 uint64_t estimate_sent_bytes(const JobShape& job, const JobLayout& layout, const PassTraffic& traffic) {
+  const double payload_count = traffic.round_count * layout.mean_neighbor_count / traffic.phases;
   const double hop_count = estimate_hops_per_payload(layout.partition_count, estimate_round_size(job, layout),
-                                                     static_cast<uint32_t>(traffic.phases));
-  const double header_bytes =
-      kPayloadHeaderBytes * traffic.round_count * layout.mean_neighbor_count / traffic.phases;
+                                                     static_cast<uint32_t>(traffic.phases),
+                                                     traffic.mean_byte_count / std::max(payload_count, 1.0));
+  const double header_bytes = kPayloadHeaderBytes * payload_count;
   return static_cast<uint64_t>(traffic.byte_count + (hop_count - 1) * traffic.mean_byte_count +
                                hop_count * header_bytes);
 }
@@ -127,8 +128,10 @@ uint64_t estimate_sent_bytes(const JobShape& job, const JobLayout& layout, const
 double estimate_connection_count(const JobShape& job, const PartitionSize& partition,
                                  const JobLayout& layout) {
   const auto modulus = static_cast<uint32_t>(job.phases);
+  const PassTraffic evaluation = estimate_evaluation_traffic(job, layout);
   return estimate_peer_count(layout.partition_count, estimate_round_size(job, layout), modulus,
-                             partition.neighbor_count) +
+                             partition.neighbor_count,
+                             evaluation.byte_count / std::max(evaluation.round_count, 1.0)) +
          std::min(layout.partition_count - 1.0, kMaxReductionGroupSize - 1.0);
 }
 

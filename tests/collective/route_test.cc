@@ -85,6 +85,7 @@ class MeshRouteTest : public NetworkFixture {
  protected:
   void open_meshes(uint32_t partition_count, int disconnect_period = INT_MAX) {
     std::vector<std::string> addresses;
+    addresses.reserve(partition_count);
     for (PartitionId partition = 0; partition < partition_count; ++partition) {
       addresses.push_back(networks_.emplace_back(make_network(), disconnect_period).get_address());
     }
