@@ -65,7 +65,7 @@ TEST(FreshExchangeTest, RefusesEveryTruncationTrailingBytesAndAnotherStep) {
   const Matrix rows(ElementType::kFloat32, 3, kWidth);
   for (const Bytes& frame : frames) {
     EXPECT_THAT([&] { receive_frame(frame, rows.get_view()); },
-                throws_error(ErrorCode::kCorruption, "partition 0 sent a row frame"))
+                throws_error(ErrorCode::kCorruption, "block 0 sent a row frame"))
         << "size=" << frame.size();
   }
 }
