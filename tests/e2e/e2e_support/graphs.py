@@ -78,8 +78,12 @@ def move_targets_to_pairs(graph: Graph, pairs: NDArray[Any], labels: NDArray[Any
 
 
 def prepare_graph(graph: Graph, directory: Path, *flags: object) -> Path:
-    """Writes `graph` to directory/input, prepares it and returns directory/dataset."""
+    """Writes `graph` to directory/input, prepares it and returns directory/dataset.
+
+    A feature may determine the labels, as in many synthetic tasks.
+    """
     dataset = directory / "dataset"
+    flags += ("--overwrite", "--allow-label-copies")
     run_halograph("prepare", graph.write_files(directory / "input"), "--output", dataset, *flags)
     return dataset
 

@@ -183,7 +183,9 @@ def test_a_derived_dataset_keeps_the_vocabularies_of_its_features(graph, tmp_pat
     run_prepare(write_road_tables(graph), "--categorical-columns=zone")
     added = write_rows(tmp_path / "added.csv", "id,side", zip(NODE_IDS, NODE_IDS % 2, strict=True))
     for flag, expected_columns in {"--add-features": ["zone", "side"], "--features": ["side"]}.items():
-        run_halograph("prepare", "dataset", flag, added, "--categorical-columns=side", "--output=derived")
+        run_halograph(
+            "prepare", "dataset", flag, added, "--categorical-columns=side", "--output=derived", "--overwrite"
+        )
         vocabularies = get_vocabularies(read_dataset(tmp_path / "derived"))["nodes"]
         assert [vocabulary["column"] for vocabulary in vocabularies] == expected_columns
 
@@ -206,7 +208,7 @@ def test_parquet_and_csv_give_the_same_encoding(graph, tmp_path):
     expected = import_graph(graph, "--categorical-columns", ",".join(columns))
 
     def prepare_tables(nodes, **options):
-        options = {"categorical_columns": columns, **options}
+        options = {"categorical_columns": columns, "overwrite": True, **options}
         return read_dataset(halograph.prepare_parquet("other", edges=edges, nodes=nodes, **options).directory)
 
     assert prepare_tables(nodes).manifest == expected.manifest

@@ -31,7 +31,7 @@ def run_derivation(dataset, output_directory, *flags, exit_status=0, **files):
         path.write_text(contents) if isinstance(contents, str) else np.save(path, contents)
         flags += (f"--{name.replace('_', '-')}", path)
     return run_halograph(
-        "prepare", dataset, "--output", output_directory, *flags, exit_status=exit_status
+        "prepare", dataset, "--overwrite", "--output", output_directory, *flags, exit_status=exit_status
     ).stderr
 
 
@@ -150,9 +150,9 @@ def test_a_given_split_loses_its_unlabeled_nodes_or_is_redrawn(small_graph, smal
     assert_same_contents(tmp_path / "redrawn", prepare_graph(graph, tmp_path))
 
 
-def test_a_target_that_is_a_stored_feature_is_reported(small_graph, small_dataset, tmp_path):
+def test_a_target_that_is_a_stored_feature_is_refused(small_graph, small_dataset, tmp_path):
     assert "feature columns 5 are a copy" in run_derivation(
-        small_dataset, tmp_path / "derived", labels=small_graph.features[:, 5] * 3
+        small_dataset, tmp_path / "derived", exit_status=1, labels=small_graph.features[:, 5] * 3
     )
 
 

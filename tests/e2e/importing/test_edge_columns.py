@@ -75,9 +75,9 @@ def test_table_has_the_same_values_as_nodes_edges_and_pairs(tmp_path, seed):
         for name, path in paths.items():
             (tables[name].to_csv if is_text else tables[name].to_parquet)(path, index=False)
         if is_text:
-            halograph.prepare_files(paths.pop("edges"), "dataset", **paths, **options)
+            halograph.prepare_files(paths.pop("edges"), "dataset", overwrite=True, **paths, **options)
         else:
-            halograph.prepare_parquet("dataset", **paths, **options)
+            halograph.prepare_parquet("dataset", overwrite=True, **paths, **options)
         stored = (read_dataset if role == "nodes" else read_pairs)(tmp_path / "dataset")
         return np.column_stack([stored.features, stored.labels, stored.splits, stored.sample_weights])
 

@@ -31,7 +31,7 @@ def test_a_copy_of_the_labels_is_a_feature_only_on_request(graph, columns):
     write_tables(graph, **columns)
     assert '"copy" are a copy or a code of the labels' in read_refusal(graph)
     assert import_graph(graph, "--ignore-columns", "copy").manifest["feature_count"] == 2
-    assert "warning: the feature" in run_prepare(graph, "--feature-columns", "speed,copy")
+    assert "warning: the feature" in run_prepare(graph, "--allow-label-copies")
 
 
 def test_columns_without_numbers_are_named_and_left_out(graph):

@@ -28,7 +28,9 @@ def prepare_input(tmp_path):
     """Returns what `prepare` prints about the dataset, including its checksum."""
 
     def run_prepare(*arguments):
-        result = run_halograph("prepare", *arguments, "--output", tmp_path / "dataset", "--threads", 2)
+        result = run_halograph(
+            "prepare", *arguments, "--overwrite", "--output", tmp_path / "dataset", "--threads", 2
+        )
         return result.stdout.partition("\n")[2]
 
     return run_prepare

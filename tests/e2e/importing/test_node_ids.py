@@ -118,8 +118,8 @@ def test_isolated_edge_that_may_be_a_header_is_refused(tmp_path, parts, flags):
     )
 
 
-def test_other_isolated_edges_and_connected_names_are_data(tmp_path):
-    parts = ["source,target\na,b\nann,bob\nparent,child\n", "child,b\ncat,dog\n"]
+def test_isolated_edges_of_codes_and_connected_names_are_data(tmp_path):
+    parts = ["source,target\na,b\nann@x,bob@x\nparent,child\n", "child,b\ncat7,dog\n"]
     assert import_graph(write_parts(tmp_path / "edges", parts), "--text-ids").manifest["edge_count"] == 5
 
 

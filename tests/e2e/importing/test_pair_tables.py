@@ -68,7 +68,7 @@ def test_pair_table_replaces_the_targets_of_any_input(tmp_path, form):
         targets = (
             {"edge_labels": EDGES[0] % 3}
             if form == "pair_dataset"
-            else {"labels": FEATURES + 1, "sample_weights": np.ones(NODE_COUNT)}
+            else {"labels": FEATURES[::-1] + 1, "sample_weights": np.ones(NODE_COUNT)}
         )
         graph = write_layout(tmp_path, edge_features=EDGE_FEATURES, train_index=np.arange(9), **targets)
         (graph / "node_ids.txt").write_text("\n".join(NODE_IDS))

@@ -36,11 +36,13 @@ def write_file(name, table=None):
 
 
 def import_nodes(nodes, edges=EDGE_TABLE, **options):
-    return read_dataset(halograph.prepare_parquet("dataset", edges=edges, nodes=nodes, **options).directory)
+    return read_dataset(
+        halograph.prepare_parquet("dataset", edges=edges, nodes=nodes, overwrite=True, **options).directory
+    )
 
 
 def count_edges(edges, **options):
-    return halograph.prepare_parquet("dataset", edges=edges, **options).edge_count
+    return halograph.prepare_parquet("dataset", edges=edges, overwrite=True, **options).edge_count
 
 
 def write_label_partitions(texts):

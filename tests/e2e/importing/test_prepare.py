@@ -80,7 +80,7 @@ def test_checksum_depends_on_the_seed_but_not_on_threads_memory_or_edge_order(tm
 
     expected_checksum = prepare("input", "--threads", 1)
     assert prepare("shuffled", "--threads", 7, "--memory-limit", "140MiB") == expected_checksum
-    assert prepare("input", "--seed", 1) != expected_checksum
+    assert prepare("input", "--seed", 1, "--overwrite") != expected_checksum
 
 
 def test_other_forms_of_the_arrays_give_the_same_dataset(prepare_arrays):

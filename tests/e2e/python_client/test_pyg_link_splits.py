@@ -27,7 +27,7 @@ def split_links(data, **options):
 
 
 def prepare_pairs(data, **options):
-    return read_pairs(halograph.prepare_pyg_data(data, "dataset", **options).directory)
+    return read_pairs(halograph.prepare_pyg_data(data, "dataset", overwrite=True, **options).directory)
 
 
 @pytest.mark.parametrize("attributes", [{}, {"y": torch.zeros(NODE_COUNT, dtype=torch.long)}])

@@ -31,7 +31,9 @@ def write_partitions(table, directory, partition_columns):
 
 def import_tables(nodes, edge_columns=None, **options):
     edges = pa.table(EDGE_COLUMNS | (edge_columns or {}))
-    return read_dataset(halograph.prepare_parquet("dataset", edges=edges, nodes=nodes, **options).directory)
+    return read_dataset(
+        halograph.prepare_parquet("dataset", edges=edges, nodes=nodes, overwrite=True, **options).directory
+    )
 
 
 def make_masks():

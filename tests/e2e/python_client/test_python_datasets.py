@@ -109,7 +109,7 @@ def test_pyg_data_may_be_sparse_or_bfloat16_and_have_several_splits(small_graph,
     data.x = features.bfloat16()
     data.edge_weight = torch.full([8000], 0.5)
     data.edge_attr = data.edge_index.T
-    stored = read_dataset(halograph.prepare_pyg_data(data, tmp_path / "dataset", split_index=0).directory)
+    stored = read_dataset(halograph.prepare_pyg_data(data, tmp_path / "first", split_index=0).directory)
     np.testing.assert_array_equal(stored.features, data.x.detach().float())
     np.testing.assert_array_equal(stored.edge_weight, data.edge_weight)
     np.testing.assert_array_equal(stored.edge_features, stored.edge_index.T)
@@ -174,10 +174,10 @@ def test_parquet_with_integer_ids_weights_masks_and_several_targets(write_parque
     assert sorted(zip(*stored.edge_index, stored.edge_weight, strict=True)) == [(0, 1, 2), (2, 0, 0.5)]
     assert stored.splits[0] == stored.splits[2] != stored.splits[1]
 
-    assert halograph.prepare_parquet(tmp_path / "dataset", edges=edges, undirected=True).edge_count == 4
+    assert halograph.prepare_parquet(tmp_path / "undirected", edges=edges, undirected=True).edge_count == 4
     assert (
         halograph.prepare_parquet(
-            tmp_path / "dataset", edges=edges, nodes=nodes, feature_columns=[]
+            tmp_path / "degrees", edges=edges, nodes=nodes, feature_columns=[]
         ).feature_count
         == 2
     )
@@ -251,14 +251,16 @@ def test_data_frames_parquet_and_csv_give_their_columns_the_same_roles(small_gra
         ({"feature_columns": ["x_5", "x_2"]}, 2),
     ]:
         options = {"edge_feature_columns": "length", **selection}
-        expected = halograph.prepare_files(tmp_path / "csv", tmp_path / "expected", **options)
+        expected = halograph.prepare_files(tmp_path / "csv", tmp_path / "expected", overwrite=True, **options)
         assert (expected.feature_count, expected.edge_feature_count, expected.output_count) == (
             feature_count,
             1,
             4,
         )
         for source in (nodes, [nodes[:300], nodes[300:]], tmp_path / "nodes.parquet"):
-            dataset = halograph.prepare_parquet(tmp_path / "dataset", edges=edges, nodes=source, **options)
+            dataset = halograph.prepare_parquet(
+                tmp_path / "dataset", edges=edges, nodes=source, overwrite=True, **options
+            )
             assert read_dataset(dataset.directory).manifest == read_dataset(expected.directory).manifest
 
     with pytest.raises(halograph.InputError, match='"code" are a copy'):

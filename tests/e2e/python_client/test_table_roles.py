@@ -164,10 +164,12 @@ def prepare_with_column(table, file_format, make_values):
         tables[table]["vehicle"] = make_values(len(ids))
     flags = {"edge_label_columns": "label"} if table == "edges" else {}
     if file_format == "parquet":
-        return read_dataset(halograph.prepare_parquet("dataset", **tables, **flags).directory).manifest
+        return read_dataset(
+            halograph.prepare_parquet("dataset", overwrite=True, **tables, **flags).directory
+        ).manifest
     for name, frame in tables.items():
         frame.to_csv(f"{name}.csv", index=False)
-    dataset = halograph.prepare_files("edges.csv", "dataset", nodes="nodes.csv", **flags)
+    dataset = halograph.prepare_files("edges.csv", "dataset", nodes="nodes.csv", overwrite=True, **flags)
     return read_dataset(dataset.directory).manifest
 
 
@@ -201,13 +203,13 @@ def test_unnamed_index_of_dask_is_no_feature():
     assert halograph.prepare_parquet("dataset", nodes=nodes, edges=ENDPOINTS).feature_count == 1
     for flag in ("ignore_columns", "feature_columns"):
         dataset = halograph.prepare_parquet(
-            "dataset", nodes=nodes, edges=ENDPOINTS, **{flag: ["__null_dask_index__"]}
+            "dataset", nodes=nodes, edges=ENDPOINTS, overwrite=True, **{flag: ["__null_dask_index__"]}
         )
         assert dataset.feature_count == 1
     selection = nodes.columns[1:]
     assert (
         halograph.prepare_parquet(
-            "dataset", nodes=nodes.assign(__index_level_0__=0), edges=ENDPOINTS, feature_columns=selection
+            "selected", nodes=nodes.assign(__index_level_0__=0), edges=ENDPOINTS, feature_columns=selection
         ).feature_count
         == 2
     )
@@ -339,7 +341,9 @@ def test_predicted_pairs_may_have_a_label_named_target(names):
         NODES.to_csv("nodes.csv", index=False)
         ENDPOINTS.assign(rise=labels).to_csv("edges.csv", index=False, header=[*names, "rise"])
         columns = {"source_column": names[0], "destination_column": names[1], "edge_label_columns": "rise"}
-        dataset = halograph.prepare_files("edges.csv", "dataset", nodes="nodes.csv", **columns)
+        dataset = halograph.prepare_files(
+            "edges.csv", "dataset", nodes="nodes.csv", shared_ids=True, **columns
+        )
     else:
         arrays = {"edge_index": EDGES, "edge_label_index": EDGES, "edge_labels": labels}
         dataset = halograph.prepare_arrays("dataset", features=NODES[["size"]].to_numpy(), **arrays)

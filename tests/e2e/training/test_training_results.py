@@ -164,7 +164,7 @@ def test_predictions_have_the_shape_of_the_labels_and_give_the_reported_metric(t
     directory = graph.write_files(tmp_path / "input")
     (directory / "node_ids.txt").write_text("".join(f"n{index}\n" for index in range(300)))
 
-    run = train_graph(directory, tmp_path / "run", 3, "--task", task, "--steps", 50)
+    run = train_graph(directory, tmp_path / "run", 3, "--task", task, "--steps", 50, "--allow-label-copies")
 
     predictions = run.read_array()
     assert (predictions.shape, predictions.dtype) == (shape, graph.labels.dtype)
