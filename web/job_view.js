@@ -2,6 +2,7 @@
 import { openCancelDialog, renderCancelDialog } from "./cancel_dialog.js";
 import { createFacts, createJobBadges, createNote, createStepProgress, hasJobEnded } from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
+import { renderForecastErrors } from "./forecast_panel.js";
 import { formatCount, formatDuration, formatNumber, formatPercent, formatTime } from "./format.js";
 import { renderLineChart } from "./line_chart.js";
 import { formatEarlyStopping, getCurveSource, getJobMetric } from "./metrics.js";
@@ -106,6 +107,7 @@ function renderDetails({ progress, job, history, logs }) {
   };
   renderChart("loss-chart", "loss", formatNumber, "loss", "validation_loss");
   renderChart("metric-chart", metric.label, metric.formatValue, metric.trainingKey, metric.key);
+  renderForecastErrors(progress.metrics);
   renderPartitions(progress);
   renderProfile(job?.summary?.profile);
   renderExchange(progress);

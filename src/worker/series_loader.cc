@@ -14,18 +14,6 @@ namespace {
 
 constexpr Duration kSeriesAbortPollInterval = std::chrono::milliseconds(100);
 
-// What the readers of one partition share.
-struct OpenDataset {
-  std::string location;
-  std::atomic<uint64_t> block_count = 0;
-  std::unique_ptr<Dataset> dataset;
-};
-
-struct FinishedRead {
-  LargeVector<float> readings;
-  std::exception_ptr exception;
-};
-
 [[noreturn]] void throw_read_error(const std::exception_ptr& exception) {
   try {
     std::rethrow_exception(exception);
@@ -38,6 +26,18 @@ struct FinishedRead {
 }
 
 }  // namespace
+
+// What the readers of one partition share.
+struct SeriesLoader::OpenDataset {
+  std::string location;
+  std::atomic<uint64_t> block_count = 0;
+  std::unique_ptr<Dataset> dataset;
+};
+
+struct SeriesLoader::FinishedRead {
+  LargeVector<float> readings;
+  std::exception_ptr exception;
+};
 
 struct SeriesLoader::ReadQueue {
   // The first announced ranges, which are read or being read.

@@ -31,6 +31,8 @@ class SeriesLoader {
 
  private:
   class Reader;
+  struct OpenDataset;
+  struct FinishedRead;
   struct ReadQueue;
 
   // A blocked read keeps its thread, so that the end of a job does not wait for it.

@@ -45,7 +45,10 @@ void update_summary(proto::StepSummary& summary, const proto::ModelState& state)
   for (const proto::StepRecord& record : state.history()) {
     update_summary(summary, record);
   }
-  // The dashboard shows the result's errors by step of the horizon.
+}
+
+// The dashboard shows the errors of a forecasting job's result by step of the horizon.
+void add_horizon_metrics(proto::StepSummary& summary, const proto::ModelState& state) {
   constexpr int64_t kMaxHorizonStepCount = 24;
   const Metrics results(state.final_metrics().begin(), state.final_metrics().end());
   const Metrics averages = thin_detailed_metrics(results, 0);
@@ -386,6 +389,7 @@ void StepLoop::save_final_checkpoint() {
     if (const auto& state = context_.trainer.get_model_state(); partition == 0 && !state.history().empty()) {
       update_summary(*report.mutable_summary(), get_last_record(state));
       summarize_model_state(state, *report.mutable_summary());
+      add_horizon_metrics(*report.mutable_summary(), state);
     }
   });
   writer.add_pieces(std::move(payloads), /*is_last=*/true);

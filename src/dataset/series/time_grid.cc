@@ -98,6 +98,15 @@ void refuse_date_digits(const ReadingSource& source, const GapSummary& gaps) {
   }
 }
 
+// A spreadsheet counts days from 1900. These are its years 1970 to 2099, and less than a day of Unix seconds.
+void refuse_serial_dates(const ReadingSource& source, const GapSummary& gaps) {
+  if (source.get_columns().time_notation == TimeNotation::kUnixSeconds &&
+      gaps.first.earlier.time >= 25'569 * kMicrosecondsPerSecond && gaps.last_time < 73'051 * kMicrosecondsPerSecond) {
+    refuse_gap(source, gaps.first,
+               "these look like a spreadsheet's serial dates, but numbers are Unix seconds; write dates as 2024-03-01");
+  }
+}
+
 std::array<double, 3> parse_shares(std::span<const std::string> time_split) {
   std::array<double, 3> shares = {0.7, 0.1, 0.2};
   bool is_valid = time_split.empty() || time_split.size() == shares.size();
@@ -138,6 +147,7 @@ void extend_time_grid(ReadingSource& source, SeriesInfo& series, std::vector<std
   refuse_date_digits(source, gaps);
   SeriesInfo extended = series;
   if (series.time_count == 0) {
+    refuse_serial_dates(source, gaps);
     extended.start_time = gaps.first.earlier.time;
     extended.interval_microseconds = std::ranges::max_element(gaps.length_counts, {}, [](const auto& entry) {
                                        return entry.second;

@@ -6,6 +6,7 @@ import pytest
 from e2e_support import REPOSITORY, EndlessJob, send_request, wait_until
 from e2e_support.browser import ARROW_DOWN, ARROW_RIGHT, ENTER, TAB, is_browser_installed, run_browser
 from e2e_support.mock_coordinator import JOB_ID, run_mock_coordinator
+from e2e_support.series import make_sensor_graph
 
 HTML_TEXT = '<img class="injected" src=x onerror="document.title=1"></h1>&amp;'
 
@@ -576,3 +577,17 @@ def test_worker_that_stalls_in_bursts_is_named(browser, start_cluster, small_dat
     last_worker = cluster.get_json(f"/v1/jobs/{job.job_id}/profile")["last_workers"][0]
     assert (last_worker["worker"], last_worker["reason"]) == (worker, "host")
     assert get_column(browser, "#profile-workers", "Last worker")[0] == worker
+
+
+def test_a_forecasting_job_shows_its_errors_beside_the_baseline(browser, shared_cluster, tmp_path):
+    dataset = make_sensor_graph().prepare_dataset(tmp_path)
+    job_id = shared_cluster.submit_job(dataset, 2, "--window", 4, "--horizon", 3, "--steps", 3)
+    summary = shared_cluster.finish_job(job_id, tmp_path / "run").read_summary()
+
+    sign_in(browser, get_url(shared_cluster), shared_cluster.token, job_id)
+    browser.wait_for_text("#forecast-errors", "step 3 ahead")
+
+    keys = ["validation_mae", "test_mae", "test_mae_at_1", "test_mae_at_2", "test_mae_at_3"]
+    for heading, prefix in {"MAE": "", "Last-value MAE": "last_value_"}.items():
+        values = list(map(float, get_column(browser, "#forecast-errors", heading)))
+        assert values == pytest.approx([summary[prefix + key] for key in keys], rel=1e-3)

@@ -1,0 +1,122 @@
+"""Prints the test errors of forecasting jobs on a graph's speeds, as means over seeds.
+
+Usage: PYTHONPATH=python/src python -m bench.models.forecast_accuracy SPEEDS.npz [--seeds N] [--jobs ...]
+
+The file has `speed` [time, node] at five-minute steps from midnight, and `edge_index`, as for Los-loop.
+The model is a linear layer of width 32, two residual GraphSAGE layers and a linear head. Each job is scored
+at its best validation step.
+"""
+
+import argparse
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import halograph
+import numpy as np
+import torch
+from torch import Tensor
+from torch_geometric.data import Data
+from torch_geometric.nn import SAGEConv
+
+WINDOW, WIDTH = 12, 32
+BUILT_IN_MODEL = {
+    "input_projection": True,
+    "residual": True,
+    "layers": 2,
+    "linear_head": True,
+    "hidden": WIDTH,
+}
+JOBS: dict[str, dict[str, Any]] = {
+    "no-edges": {"has_edges": False},
+    "window": {},
+    "time-of-day": {"time_features": "day"},
+    "horizon-3": {"time_features": "day", "horizon": 3},
+    "noise": {"is_noise": True, "loss": "mse"},
+}
+
+
+class WindowNetwork(torch.nn.Module):
+    """Adds each layer's input after the ReLU, where the built-in model adds it before. It reads no mask."""
+
+    def __init__(self, time_feature_count: int, horizon: int) -> None:
+        super().__init__()
+        self.projection = torch.nn.Linear(WINDOW + time_feature_count, WIDTH)
+        self.layers = torch.nn.ModuleList(SAGEConv(WIDTH, WIDTH) for _ in range(2))
+        self.head = torch.nn.Linear(WIDTH, horizon)
+
+    def forward(self, series: Tensor, edge_index: Tensor, time_features: Tensor | None = None) -> Tensor:
+        inputs = series.flatten(1)
+        if time_features is not None:
+            inputs = torch.cat([inputs, time_features[-1].expand(len(series), -1)], dim=1)
+        hidden = self.projection(inputs).relu()
+        for layer in self.layers:
+            hidden = hidden + layer(hidden, edge_index).relu()
+        return torch.as_tensor(self.head(hidden))
+
+
+def run_job(options: argparse.Namespace, name: str, seed: int, directory: Path) -> dict[str, Any]:
+    settings = {"horizon": 12, **JOBS[name]}
+    arrays = np.load(options.path)
+    speeds = arrays["speed"]
+    if settings.pop("is_noise", False):
+        speeds = np.random.default_rng(seed).normal(50, 10, speeds.shape)
+    edges = arrays["edge_index"][:, : None if settings.pop("has_edges", True) else 0]
+    dataset = halograph.prepare_arrays(
+        directory / "dataset",
+        edge_index=edges,
+        series=speeds,
+        timestamps=300 * np.arange(len(speeds)),
+        quiet=True,
+    )
+    if options.captured:
+        torch.manual_seed(seed)
+        example = Data(
+            edge_index=torch.as_tensor(arrays["edge_index"]), series=torch.randn(speeds.shape[1], WINDOW, 1)
+        )
+        example.time_features = torch.randn(WINDOW, 2) if "time_features" in settings else None
+        module = WindowNetwork(2 * ("time_features" in settings), settings["horizon"])
+        settings["model"] = halograph.export_model(module, example, directory / "model")
+    else:
+        settings |= BUILT_IN_MODEL
+    # A rule that never stops the job still makes it return its best model.
+    settings |= {"steps": 2000, "evaluation_interval": 100, "early_stopping_evaluations": 100}
+    run = halograph.train_model(
+        dataset,
+        directory / "run",
+        workers=1,
+        threads=1,
+        seed=seed,
+        learning_rate=0.003,
+        quiet=True,
+        **settings,
+    )
+    return run.read_summary()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("path", type=Path)
+    parser.add_argument("--seeds", type=int, default=3)
+    parser.add_argument("--jobs", nargs="+", choices=JOBS, default=list(JOBS))
+    parser.add_argument(
+        "--captured", action="store_true", help="capture the model instead of using the built-in one"
+    )
+    options = parser.parse_args()
+    for name in options.jobs:
+        summaries = []
+        for seed in range(options.seeds):
+            with tempfile.TemporaryDirectory() as directory:
+                summaries.append(run_job(options, name, seed, Path(directory)))
+        for prefix in ("", "last_value_"):
+            keys = [f"{prefix}test_{key}" for key in ("mae", "rmse", "mae_at_3", "mae_at_6", "mae_at_12")]
+            means = [
+                f"{key} {np.mean([summary[key] for summary in summaries]):.3f}"
+                for key in keys
+                if key in summaries[0]
+            ]
+            print(name, *means, flush=True)
+
+
+if __name__ == "__main__":
+    main()

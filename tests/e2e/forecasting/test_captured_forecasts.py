@@ -1,0 +1,101 @@
+"""Captured models that read windows of a series, against the same modules in PyTorch."""
+
+import halograph
+import numpy as np
+import pytest
+import torch
+from e2e_support.series import Windows, compute_errors, make_sensor_graph
+from torch_geometric.data import Data
+from torch_geometric.nn import GCNConv
+
+WINDOW, HORIZON, CHANNEL_COUNT, BATCH_SIZE = 5, 3, 2, 3
+GRAPH = make_sensor_graph(channel_count=CHANNEL_COUNT, feature_count=2, missing_share=0.3)
+WINDOWS = Windows(GRAPH, WINDOW, HORIZON, ("day", "week"))
+
+
+class RecurrentGraphNetwork(torch.nn.Module):
+    def __init__(self, scores_per_target):
+        super().__init__()
+        self.recurrence = torch.nn.GRU(2 * CHANNEL_COUNT + 4, 8, batch_first=True)
+        self.layer = GCNConv(8 + 2, 8)
+        self.head = torch.nn.Linear(8, HORIZON * CHANNEL_COUNT * scores_per_target)
+
+    def forward(self, x, edge_index, series, series_mask, time_features):
+        inputs = torch.cat([series, series_mask, time_features.expand(len(series), -1, -1)], dim=2)
+        state = torch.cat([self.recurrence(inputs)[1][0], x], dim=1)
+        return self.head(self.layer(state, edge_index).tanh())
+
+
+def compute_absolute_losses(scores, targets):
+    is_observed = ~targets.isnan()
+    errors = (scores - torch.where(is_observed, targets, 0)).abs() * is_observed
+    return errors.sum(dim=1) / is_observed.sum(dim=1).clamp(min=1)
+
+
+def compute_pinball_losses(scores, targets):
+    is_observed, levels = ~targets.isnan(), torch.tensor([0.1, 0.5, 0.9])
+    errors = torch.where(is_observed, targets, 0)[:, :, None] - scores.view(len(scores), -1, 3)
+    losses = torch.maximum(levels * errors, (levels - 1) * errors).mean(dim=2) * is_observed
+    return losses.sum(dim=1) / is_observed.sum(dim=1).clamp(min=1)
+
+
+def make_window_data(time):
+    series, mask, time_features = (torch.tensor(array).float() for array in WINDOWS.get_inputs(time))
+    targets = torch.tensor((WINDOWS.get_targets(time) - WINDOWS.mean) / WINDOWS.deviation).float().flatten(1)
+    graph = (torch.tensor(GRAPH.features), torch.tensor(GRAPH.edge_index))
+    return Data(*graph, y=targets, series=series, series_mask=mask, time_features=time_features)
+
+
+def compute_scores(module, data):
+    return module(data.x, data.edge_index, data.series, data.series_mask, data.time_features)
+
+
+@pytest.mark.parametrize(("loss", "scores_per_target"), [(None, 1), (compute_pinball_losses, 3)])
+def test_losses_and_metrics_equal_those_of_pytorch(loss, scores_per_target, shared_cluster, tmp_path):
+    torch.manual_seed(0)
+    module = RecurrentGraphNetwork(scores_per_target)
+    model = halograph.export_model(module, make_window_data(20), tmp_path / "model", loss)
+    flags = ("--model", model, "--time-features", "day,week", "--batch-size", BATCH_SIZE, "--steps", 8)
+
+    job_id = shared_cluster.submit_job(GRAPH.prepare_dataset(tmp_path), 3, *flags, "--learning-rate", 0.01)
+    run = shared_cluster.finish_job(job_id, tmp_path / "run")
+
+    optimizer, losses = torch.optim.Adam(module.parameters(), 0.01), []
+    for step in range(8):
+        batch = [make_window_data(time) for time in WINDOWS.select_batch(0, step, BATCH_SIZE)]
+        scores, targets = (
+            torch.cat([compute_scores(module, data) for data in batch]),
+            torch.cat([data.y for data in batch]),
+        )
+        counts = (~targets.isnan()).sum(dim=1)
+        mean_loss = ((loss or compute_absolute_losses)(scores, targets) * counts).sum() / counts.sum()
+        optimizer.zero_grad()
+        mean_loss.backward()
+        optimizer.step()
+        losses.append(mean_loss.item())
+    assert run.read_losses() == pytest.approx(losses, rel=1e-5)
+    times = WINDOWS.list_times("test")
+    scores = torch.stack([compute_scores(module, make_window_data(time)) for time in times]).detach().numpy()
+    medians = scores.reshape(len(times), -1, HORIZON, CHANNEL_COUNT, scores_per_target)[
+        ..., scores_per_target // 2
+    ]
+    errors = compute_errors(
+        medians * WINDOWS.deviation + WINDOWS.mean, np.stack(list(map(WINDOWS.get_targets, times)))
+    )
+    assert run.read_summary()["test_mae"] == pytest.approx(errors["mae"], rel=1e-4)
+    assert (run.read_summary()["config"]["window"], run.read_summary()["config"]["horizon"]) == (
+        WINDOW,
+        HORIZON,
+    )
+
+
+def test_a_job_must_supply_the_window_of_its_model(shared_cluster, tmp_path):
+    model = halograph.export_model(RecurrentGraphNetwork(1), make_window_data(20), tmp_path / "model")
+    arguments = ("submit", GRAPH.prepare_dataset(tmp_path), "--workers", 1, "--model", model)
+
+    for flags, message in {
+        ("--time-features", "day"): "reads 20 values of time_features",
+        ("--time-features", "day,week", "--window", 4): "reads 10 values of series",
+        ("--time-features", "day,week", "--horizon", 4): "has 6 outputs",
+    }.items():
+        assert message in shared_cluster.run_command(*arguments, *flags, exit_status=1).stderr
