@@ -81,8 +81,11 @@ json describe_architecture(const ModelSpec& spec) {
 
 bool is_architecture_setting(std::string_view name) {
   static const json settings = describe_architecture({});
-  return settings.contains(name) || name == "program" || name == "decoder" || name == "window" ||
-         name == "horizon" || name == "time_features";
+  return settings.contains(name) || name == "program" || name == "decoder" || is_window_setting(name);
+}
+
+bool is_window_setting(std::string_view name) {
+  return name == "window" || name == "horizon" || name == "time_features";
 }
 
 json parse_architecture(std::string_view text) {

@@ -17,6 +17,9 @@ nlohmann::json describe_architecture(const ModelSpec& spec);
 // Whether `name` is a key of describe_architecture.
 bool is_architecture_setting(std::string_view name);
 
+// Those of them that describe the windows of a forecasting job.
+bool is_window_setting(std::string_view name);
+
 // Reads an object with some or all of those keys. Throws kInvalidArgument for anything else.
 nlohmann::json parse_architecture(std::string_view text);
 

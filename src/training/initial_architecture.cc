@@ -1,7 +1,6 @@
 #include "training/initial_architecture.h"
 
 #include <algorithm>
-#include <array>
 #include <nlohmann/json.hpp>
 #include <optional>
 
@@ -54,8 +53,7 @@ void require_determined_architecture(const json& settings, const ModelSpec& spec
              !list_architecture_conflicts(spec, *other).empty();
     };
     // No stock class has pre_norm, so it is off unless it is given. The windows have their defaults.
-    constexpr std::array kDefaultedNames = {"pre_norm", "window", "horizon", "time_features"};
-    if (is_architecture_setting(field.name) && std::ranges::count(kDefaultedNames, field.name) == 0 &&
+    if (is_architecture_setting(field.name) && field.name != "pre_norm" && !is_window_setting(field.name) &&
         !settings.contains(field.name) && std::ranges::any_of(list_setting_values(field), fits_weights_too)) {
       names.push_back(field.name);
       const bool is_number = std::holds_alternative<int64_t JobConfig::*>(field.member);

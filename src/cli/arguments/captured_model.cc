@@ -10,6 +10,23 @@
 #include "program/program.h"
 
 namespace halograph {
+namespace {
+
+// The module receives standardized readings, whatever its other inputs are.
+bool reads_series(const nlohmann::json& settings) {
+  if (!settings.value("program", nlohmann::json()).is_string()) {
+    return false;
+  }
+  const program::Program program = program::parse_program(settings.at("program").get<std::string>());
+  for (program::ValueId id = 0; id < program.graph.get_value_count(); ++id) {
+    if (program.graph[id].opcode == program::Opcode::kSeries) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 std::filesystem::path load_captured_model(nlohmann::json& settings,
                                           const std::filesystem::path& base_directory) {
@@ -53,14 +70,15 @@ void complete_program_settings(const nlohmann::json& given_settings, nlohmann::j
   for (const auto& [name, value] : given_settings.items()) {
     // Settings that were copied from a job have the program's values.
     if (!given_settings.contains("program") && name != "model" && name != "standardize" &&
-        name != "decoder" && name != "edge_features" &&
+        name != "decoder" && name != "edge_features" && !is_window_setting(name) &&
         (name == "dropout" || is_architecture_setting(name))) {
       throw_error(ErrorCode::kInvalidArgument,
                   "the setting {} does not apply to a captured model; change the module and export it again",
                   name);
     }
   }
-  if (!is_inherited && settings.value("standardize", nlohmann::json("auto")) == "auto") {
+  if (!is_inherited && settings.value("standardize", nlohmann::json("auto")) == "auto" &&
+      !reads_series(settings)) {
     settings["standardize"] = "off";
   }
 }

@@ -101,9 +101,11 @@ void refuse_date_digits(const ReadingSource& source, const GapSummary& gaps) {
 // A spreadsheet counts days from 1900. These are its years 1970 to 2099, and less than a day of Unix seconds.
 void refuse_serial_dates(const ReadingSource& source, const GapSummary& gaps) {
   if (source.get_columns().time_notation == TimeNotation::kUnixSeconds &&
-      gaps.first.earlier.time >= 25'569 * kMicrosecondsPerSecond && gaps.last_time < 73'051 * kMicrosecondsPerSecond) {
+      gaps.first.earlier.time >= 25'569 * kMicrosecondsPerSecond &&
+      gaps.last_time < 73'051 * kMicrosecondsPerSecond) {
     refuse_gap(source, gaps.first,
-               "these look like a spreadsheet's serial dates, but numbers are Unix seconds; write dates as 2024-03-01");
+               "these look like a spreadsheet's serial dates, but numbers are Unix seconds; write dates as "
+               "2024-03-01");
   }
 }
 

@@ -182,6 +182,17 @@ def test_corrected_rows_belong_to_the_window_of_their_pass(run_forecast, tmp_pat
     np.testing.assert_allclose(corrected.read_losses(), exact.read_losses(), rtol=0.005)
 
 
+def test_a_block_map_has_one_digest_on_any_workers_and_threads(run_forecast, tmp_path):
+    dataset = make_sensor_graph(node_count=400, sensor_count=5).prepare_dataset(tmp_path)
+    flags = (*SHORT_JOB, "--blocks", 8, "--dropout", 0.2, "--evaluation-windows", 2)
+
+    first = run_forecast(dataset, *flags, "--threads", 2, worker_count=1)
+    second = run_forecast(dataset, *flags, "--threads", 1, worker_count=3)
+
+    assert first.read_digest() == second.read_digest()
+    np.testing.assert_array_equal(first.read_array(), second.read_array())
+
+
 def test_a_resumed_job_has_the_digest_of_an_uninterrupted_one(shared_cluster, run_forecast, tmp_path):
     dataset = make_sensor_graph().prepare_dataset(tmp_path)
     job_id = shared_cluster.submit_job(dataset, 3, *SHORT_JOB[:-1], 3)

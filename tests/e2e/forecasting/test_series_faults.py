@@ -101,7 +101,7 @@ def test_a_blocked_read_does_not_keep_the_workers_of_a_cancelled_job(
     job_id = cluster.submit_job(f"{server.root}/dataset", 2, *FLAGS)
     wait_until(lambda: server.series_byte_counts, "a read of the series")
 
-    cluster.run_command("cancel", job_id)
+    cluster.run_command("cancel", job_id, "--no-save")
 
     cluster.finish_job(cluster.submit_job(dataset, 2, *FLAGS, "--steps", 2), tmp_path / "run")
     assert not server.is_open.is_set()
