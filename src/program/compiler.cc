@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "program/differentiation.h"
 #include "program/exchange_placement.h"
+#include "program/fusion.h"
 #include "program/operators.h"
 #include "program/simplification.h"
 #include "program/value_ranges.h"
@@ -103,6 +104,7 @@ CompiledProgram compile_program(Program source) {
   ValueGraph partitioned;
   place_exchanges(hoisted, std::span(roots).subspan(kTrainingScores), partitioned);
   place_exchanges(hoisted, std::span(roots).first(kTrainingScores), partitioned);
+  partitioned = narrow_edge_sums(partitioned, roots);
   std::ranges::copy(add_loss_gradients({&partitioned, std::exchange(roots[kTrainingScores], kNoValue)},
                                        {&partitioned, roots[kTrainingLosses]}, program.tensors),
                     std::back_inserter(roots));

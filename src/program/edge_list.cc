@@ -125,13 +125,18 @@ RowBlock EdgeList::get_block(const Section& section, EdgeIndex first_edge) const
           .edge_weights = weights_.empty() ? nullptr : &weights_[first_edge]};
 }
 
-CsrMatrix make_adjacency(const PartitionGraph& graph, Domain domain, uint32_t endpoint, ThreadPool& pool) {
+CsrMatrix make_adjacency(const PartitionGraph& graph, Domain domain, uint32_t endpoint, bool has_weights,
+                         ThreadPool& pool) {
   CsrMatrix matrix;
   matrix.offsets.assign(graph.in_edges.offsets.size(), 0);
   matrix.columns.reserve(graph.in_edges.columns.size());
+  matrix.weights.reserve(has_weights ? graph.in_edges.columns.size() : 0);
   visit_edges(graph.in_edges, [&](const ListedEdge& edge) {
     if (domain != (edge.source == edge.destination ? Domain::kNonLoop : Domain::kLoop)) {
       matrix.columns.push_back(edge.source);
+      if (has_weights) {
+        matrix.weights.push_back(graph.in_edges.weights[edge.index]);
+      }
       ++matrix.offsets[edge.destination + 1];
     }
   });

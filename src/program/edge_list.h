@@ -60,6 +60,7 @@ class EdgeList {
 };
 
 // The matrix whose row i has the other endpoints of the edges of `domain` whose `endpoint` is row i.
-CsrMatrix make_adjacency(const PartitionGraph& graph, Domain domain, uint32_t endpoint, ThreadPool& pool);
+CsrMatrix make_adjacency(const PartitionGraph& graph, Domain domain, uint32_t endpoint, bool has_weights,
+                         ThreadPool& pool);
 
 }  // namespace halograph::program

@@ -170,6 +170,10 @@ void map_elements(program::Opcode opcode, std::span<const IndexedRows> inputs, f
       return map_unary([=](Vector a) HALOGRAPH_INLINE { return apply_slope(a, a); });
     case kLeakyReluGradient:
       return map_binary(apply_slope);
+    case kReluDropoutGradient:
+      return map_binary([=](Vector a, Vector b) HALOGRAPH_INLINE {
+        return hn::IfThenElseZero(is_positive_or_nan(a), hn::Mul(b, broadcast_value(parameter)));
+      });
     case kGelu:
       return map_unary(
           [](Vector a) HALOGRAPH_INLINE { return hn::Mul(a, compute_normal_distribution(a).cumulative); });

@@ -81,7 +81,7 @@ struct BoundInstruction {
   Location output;
   const Matrix* gathered_rows = nullptr;
   const std::array<SparseMatrix, 2>* adjacency = nullptr;
-  std::optional<PackedWeights> weights;
+  std::vector<PackedWeights> weights;
   // Access::kRowSum has one of the two.
   std::unique_ptr<ChunkSums> chunk_sums;
   EntrySums* entry_sums = nullptr;
@@ -186,7 +186,7 @@ class Executor::StageRun {
       prepare_scatter(bound);
     } else if (get_access(value) == Access::kRowSum) {
       prepare_row_sums(bound);
-    } else if (value.opcode == Opcode::kLinear || value.opcode == Opcode::kTransposedLinear) {
+    } else if (is_product(value)) {
       pack_weights(bound);
     }
   }
@@ -219,12 +219,14 @@ class Executor::StageRun {
   }
 
   void pack_weights(BoundInstruction& bound) const {
-    const uint32_t input_count = graph_[bound.value->inputs[0]].width;
     const uint32_t output_count = bound.value->width;
     const bool is_transposed = bound.value->opcode == Opcode::kTransposedLinear;
-    bound.weights.emplace(ElementType::kFloat32, input_count, output_count)
-        .assign_values(bound.inputs[1].rows.get_row(0), is_transposed ? output_count : 1,
-                       is_transposed ? 1 : input_count);
+    for (size_t index = 0; index + 1 < bound.inputs.size(); index += 2) {
+      const uint32_t input_count = graph_[bound.value->inputs[index]].width;
+      bound.weights.emplace_back(ElementType::kFloat32, input_count, output_count)
+          .assign_values(bound.inputs[index + 1].rows.get_row(0), is_transposed ? output_count : 1,
+                         is_transposed ? 1 : input_count);
+    }
   }
 
   // The buffers of which a tile reads or writes its own rows.
@@ -322,7 +324,7 @@ class Executor::StageRun {
       bound.evaluate_tile({graph_, *bound.value, block, inputs,
                            bound.chunk_sums ? bound.chunk_sums->start_tile(thread_index)
                                             : bound.output.resolve_rows(block.rows, scratch),
-                           dropout_seed_, bound.gathered_rows, bound.weights ? &*bound.weights : nullptr,
+                           dropout_seed_, bound.gathered_rows, bound.weights,
                            bound.adjacency ? &(*bound.adjacency)[block.is_secondary ? 1 : 0] : nullptr,
                            bound.entry_sums, thread_index});
     }
@@ -381,8 +383,8 @@ Executor::Executor(const CompiledProgram& program, PartitionGraph graph, bool ha
 
 void Executor::add_adjacency(const PartitionGraph& graph, const Value& aggregation) {
   const uint32_t endpoint = aggregation.get_integer(0);
-  const CsrMatrix matrix =
-      make_adjacency(graph, static_cast<Domain>(aggregation.get_integer(1)), endpoint, pool_);
+  const CsrMatrix matrix = make_adjacency(graph, static_cast<Domain>(aggregation.get_integer(1)), endpoint,
+                                          aggregation.attributes[2] != 0, pool_);
   Adjacency& adjacency = adjacencies_[aggregation.attributes];
   adjacency[0] = SparseMatrix(matrix, owned_rows_, halo_rows_.end, kTileRowCount, pool_);
   if (endpoint == kSource) {

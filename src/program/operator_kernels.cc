@@ -33,6 +33,11 @@ void copy_input(const Operands& operands, size_t index, const MatrixView& output
   apply_element_function(Opcode::kBroadcast, operands.inputs.subspan(index), 0, output.column_count, output);
 }
 
+Dropout get_dropout(const Operands& operands) {
+  return {hash_keys(operands.dropout_seed, operands.value.get_integer(1)),
+          static_cast<float>(operands.value.attributes[0])};
+}
+
 // Of an operator whose second input has the factors.
 ColumnGroups get_scaled_groups(const Operands& operands) {
   const uint32_t count = operands.graph[operands.value.inputs[1]].width;
@@ -88,12 +93,18 @@ void evaluate_normalization_gradient(const Operands& operands) {
 }
 
 void evaluate_dropout(const Operands& operands) {
-  const Value& value = operands.value;
   copy_input(operands, 0, operands.output);
-  apply_dropout(
-      operands.output,
-      {hash_keys(operands.dropout_seed, value.get_integer(1)), static_cast<float>(value.attributes[0])},
-      operands.block.dropout_keys);
+  apply_dropout(operands.output, get_dropout(operands), operands.block.dropout_keys);
+}
+
+void evaluate_relu_dropout(const Operands& operands) {
+  apply_relu_and_dropout(operands.inputs[0].matrix, get_dropout(operands), operands.block.dropout_keys,
+                         operands.output);
+}
+
+void evaluate_relu_dropout_gradient(const Operands& operands) {
+  apply_element_function(Opcode::kReluDropoutGradient, operands.inputs, get_dropout(operands).get_scale(),
+                         operands.value.width, operands.output);
 }
 
 void evaluate_view(const Operands& operands) {
@@ -104,6 +115,12 @@ void evaluate_column_reduction(const Operands& operands) {
   const Value& value = operands.value;
   fill_with_identity(get_reduction(value), value.width, operands.output);
   scatter_columns(get_reduction(value), operands.inputs[0].matrix, get_column_view(value), operands.output);
+}
+
+void evaluate_column_addition(const Operands& operands) {
+  copy_input(operands, 0, operands.output);
+  scatter_columns(Reduction::kSum, operands.inputs[1].matrix, get_column_view(operands.value),
+                  operands.output);
 }
 
 void evaluate_concatenation(const Operands& operands) {
@@ -117,8 +134,12 @@ void evaluate_concatenation(const Operands& operands) {
 }
 
 void evaluate_linear_map(const Operands& operands) {
-  multiply_rows(operands.inputs[0].matrix, *operands.weights, operands.output,
-                {.bias = operands.inputs.size() > 2 ? operands.inputs[2].get_row(0) : nullptr});
+  std::array<ProductTerm, kMaxTermCount> terms;
+  for (size_t index = 0; index < operands.weights.size(); ++index) {
+    terms[index] = {operands.inputs[2 * index].matrix, &operands.weights[index]};
+  }
+  multiply_rows(std::span(terms).first(operands.weights.size()), operands.output,
+                {.bias = operands.inputs.size() % 2 == 1 ? operands.inputs.back().get_row(0) : nullptr});
 }
 
 void evaluate_gather(const Operands& operands) {

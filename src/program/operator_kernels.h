@@ -13,6 +13,9 @@ namespace halograph::program {
 
 class EntrySums;
 
+// Of a fused linear map.
+constexpr size_t kMaxTermCount = 8;
+
 // Consecutive nodes or edges. Each array starts at the first of them.
 struct RowBlock {
   RowRange rows = {0, 1};
@@ -36,7 +39,7 @@ struct Operands {
   MatrixView output;
   uint64_t dropout_seed = 0;
   const Matrix* gathered_rows = nullptr;  // for Access::kGather
-  const PackedWeights* weights = nullptr;
+  std::span<const PackedWeights> weights;
   const SparseMatrix* adjacency = nullptr;
   EntrySums* entry_sums = nullptr;
   int thread_index = 0;
@@ -51,8 +54,11 @@ void evaluate_constant(const Operands& operands);
 void evaluate_normalization(const Operands& operands);
 void evaluate_normalization_gradient(const Operands& operands);
 void evaluate_dropout(const Operands& operands);
+void evaluate_relu_dropout(const Operands& operands);
+void evaluate_relu_dropout_gradient(const Operands& operands);
 void evaluate_view(const Operands& operands);
 void evaluate_column_reduction(const Operands& operands);
+void evaluate_column_addition(const Operands& operands);
 void evaluate_concatenation(const Operands& operands);
 void evaluate_linear_map(const Operands& operands);
 void evaluate_gather(const Operands& operands);

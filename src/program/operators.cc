@@ -206,6 +206,8 @@ constexpr auto
                  derive_reduced_maximum<kView, kSumColumns>},
                 {kConcatenate, "concatenate", Access::kRowWise, is_concatenation, evaluate_concatenation,
                  derive_concatenation},
+                // The compiler fuses a sum of these or of kTransposedLinear into one, with a pair of inputs
+                // for each and optionally a global bias.
                 {kLinear, "linear", Access::kRowWise, is_linear_map, evaluate_linear_map, derive_linear_map,
                  kProduct},
                 {kLookup, "lookup", Access::kRowWise, is_lookup, evaluate_lookup, derive_lookup},
@@ -227,16 +229,23 @@ constexpr auto
                 {kGeluGradient, "gelu_gradient", Access::kRowWise, nullptr, evaluate_elements},
                 {kNormalizeGradient, "normalize_gradient", Access::kRowWise, nullptr,
                  evaluate_normalization_gradient},
+                // kDropout of a ReLU. Its derivative reads the mask from its result, which is the first
+                // input.
+                {kReluDropout, "relu_dropout", Access::kRowWise, nullptr, evaluate_relu_dropout},
+                {kReluDropoutGradient, "relu_dropout_gradient", Access::kRowWise, nullptr,
+                 evaluate_relu_dropout_gradient},
                 {kTransposedLinear, "transposed_linear", Access::kRowWise, nullptr, evaluate_linear_map,
                  nullptr, kProduct},
                 // The gradient of a kLookup's table, from that of its result and from its index.
                 {kSumEntries, "sum_entries", Access::kRowSum, nullptr, evaluate_entry_sums},
+                // kAdd of a kSumColumns that widens its input, as the gradient of a slice does.
+                {kAddColumns, "add_columns", Access::kRowWise, nullptr, evaluate_column_addition},
                 // kMultiply by a kView that repeats each column, and the transposed kSumColumns of a
                 // kMultiply.
                 {kScaleGroups, "scale_groups", Access::kRowWise, nullptr, evaluate_group_scaling},
                 {kGroupProducts, "group_products", Access::kRowWise, nullptr, evaluate_group_products},
                 // kSumEdges of a kGather from the other endpoint. The second attribute is the Domain of the
-                // edges.
+                // edges, and the third is 1 if their weights scale the terms.
                 {kAggregate, "aggregate", Access::kGather, nullptr, evaluate_aggregation, nullptr, kProduct},
                 // From Domain::kLocal to Domain::kNode, and back.
                 {kOwnedRows, "owned_rows", Access::kRowWise, nullptr, evaluate_elements,
@@ -271,7 +280,8 @@ bool reads_indexed_rows(const Value& value) {
 }
 
 bool may_overwrite_input(const Value& value) {
-  constexpr std::array kOtherOpcodes = {kScaleGroups, kDropout, kNormalize, kNormalizeGradient};
+  constexpr std::array kOtherOpcodes = {kScaleGroups, kDropout,           kReluDropout, kReluDropoutGradient,
+                                        kNormalize,   kNormalizeGradient, kZeroHalo,    kAddColumns};
   return get_operator(value.opcode).evaluate_tile == evaluate_elements ||
          std::ranges::count(kOtherOpcodes, value.opcode) > 0;
 }

@@ -10,7 +10,7 @@
 namespace halograph::program {
 namespace {
 
-// Of a SparseMatrix, with its padding and its prefetch lists.
+// Of a SparseMatrix, with its padding and its prefetch lists. Weights double it.
 constexpr double kAdjacencyBytesPerEdge = 8;
 constexpr double kAdjacencyBytesPerRow = 8;
 // Of an EdgeList: the endpoints, the mask and the dropout key.
@@ -18,12 +18,15 @@ constexpr double kIndexBytesPerEdge = 13;
 
 // The padded size of the weight that the value multiplies or sums, or 0.
 double count_weight_elements(const ValueGraph& graph, const Value& value) {
-  if (value.opcode != Opcode::kLinear && value.opcode != Opcode::kTransposedLinear &&
-      value.opcode != Opcode::kSumOuterProducts) {
-    return 0;
+  if (value.opcode == Opcode::kSumOuterProducts) {
+    return 1.0 * pad_column_count(graph[value.inputs[0]].width) *
+           pad_column_count(graph[value.inputs[1]].width);
   }
-  const Value& other = value.opcode == Opcode::kSumOuterProducts ? graph[value.inputs[1]] : value;
-  return 1.0 * pad_column_count(graph[value.inputs[0]].width) * pad_column_count(other.width);
+  double count = 0;
+  for (size_t index = 0; is_product(value) && index + 1 < value.inputs.size(); index += 2) {
+    count += 1.0 * pad_column_count(graph[value.inputs[index]].width) * pad_column_count(value.width);
+  }
+  return count;
 }
 
 // The memory that a StageRun allocates, for the stage that needs the most of each kind.
@@ -125,7 +128,7 @@ MemoryCost compute_memory_cost(const CompiledProgram& program, bool has_training
     if (graph[id].domain == Domain::kGlobal) {
       fixed_value_count += pad_column_count(graph[id].width) + kColumnAlignment;
     } else if (graph[id].opcode == Opcode::kAggregate && adjacencies.insert(graph[id].attributes).second) {
-      cost.bytes_per_edge += kAdjacencyBytesPerEdge;
+      cost.bytes_per_edge += (1 + graph[id].attributes[2]) * kAdjacencyBytesPerEdge;
       cost.bytes_per_row += kAdjacencyBytesPerRow;
     }
   }

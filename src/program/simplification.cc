@@ -1,6 +1,7 @@
 #include "program/simplification.h"
 
 #include <array>
+#include <functional>
 
 #include "program/operators.h"
 
@@ -134,36 +135,39 @@ class SumFactorizer {
   uint32_t endpoint_;
 };
 
-// A tile of owned rows can read a local value directly. The first input of a sum selects its rows, though,
-// and a collective overwrites its input.
-void bypass_owned_rows(const ValueGraph& graph, Value& value) {
-  const bool keeps_first = get_access(value) == Access::kRowSum || get_access(value) == Access::kCollective;
-  for (ValueId& input : std::span(value.inputs).subspan(keeps_first ? 1 : 0)) {
-    input = graph[input].opcode == kOwnedRows ? graph[input].inputs[0] : input;
-  }
+// The column that `term` repeats, if it is such a view.
+Term find_repeated_column(Term term) {
+  return term->opcode == kView && term.get_input()->width == 1 ? term.get_input() : Term();
 }
 
-// Whether `layout` repeats each of `count` columns consecutively, which gives `width` columns.
-bool is_group_layout(const std::vector<double>& layout, double count, double width) {
-  return layout == std::vector<double>{0, count, 1, width / count, 0} ||
-         (count == 1 && layout == std::vector<double>{0, width, 0});
-}
-
-void fuse_column_groups(const ValueGraph& graph, Value& value) {
-  if (value.opcode == kSumColumns) {
-    if (const Value& input = graph[value.inputs[0]];
-        input.opcode == kMultiply && input.domain == value.domain &&
-        is_group_layout(value.attributes, value.width, input.width)) {
-      value = {kGroupProducts, value.domain, value.width, input.inputs};
+// Applies the linear map `value` to the sources of `term` instead of to `term`. Returns no term unless
+// `term` consists of sums, gathers and factors per row for which `is_exclusive` holds.
+// NOLINTNEXTLINE(misc-no-recursion): `depth` bounds it.
+Term project_sources(const Value& value, Term term, const std::function<bool(Term)>& is_exclusive,
+                     int depth) {
+  ValueGraph& graph = *term.graph;
+  if (term->opcode == kGather && term->get_integer(0) == kSource) {
+    const Term rows = term.get_input();
+    return graph.is_static(rows.id) || graph.may_be_non_finite(rows.id)
+               ? Term()
+               : gather_endpoint(
+                     add_term(graph, {kLinear, rows->domain, value.width, {rows.id, value.inputs[1]}}),
+                     term->domain, kSource);
+  }
+  if (depth == 0 || !is_exclusive(term)) {
+    return {};
+  }
+  if (term->opcode == kSumEdges && term->get_integer(0) == kDestination) {
+    const Term messages = project_sources(value, term.get_input(), is_exclusive, depth - 1);
+    return messages ? sum_edges(messages) : Term();
+  }
+  for (size_t index = 0; index < 2 && term->opcode == kMultiply; ++index) {
+    if (const Term factor = find_repeated_column(term.get_input(index))) {
+      const Term rows = project_sources(value, term.get_input(1 - index), is_exclusive, depth - 1);
+      return rows ? rows * make_view(factor, {0, 1.0 * value.width, 0}) : Term();
     }
   }
-  for (size_t index = 0; index < 2 && value.opcode == kMultiply; ++index) {
-    if (const Value& input = graph[value.inputs[index]];
-        input.opcode == kView && input.domain != Domain::kGlobal &&
-        is_group_layout(input.attributes, graph[input.inputs[0]].width, input.width)) {
-      value = {kScaleGroups, value.domain, value.width, {value.inputs[1 - index], input.inputs[0]}};
-    }
-  }
+  return {};
 }
 
 }  // namespace
@@ -183,36 +187,30 @@ ValueGraph hoist_edge_values(const ValueGraph& graph, std::span<ValueId> roots) 
   return result;
 }
 
-ValueGraph fuse_operators(const ValueGraph& graph, std::span<ValueId> roots) {
-  std::vector<uint32_t> use_counts(graph.get_value_count());
-  for (const ValueId id : graph.list_dependencies(roots)) {
-    for (const ValueId input : graph[id].inputs) {
-      ++use_counts[input];
-    }
-  }
+ValueGraph narrow_edge_sums(const ValueGraph& graph, std::span<ValueId> roots) {
+  constexpr int kMaxDepth = 3;
+  const std::vector<uint32_t> use_counts = graph.count_uses(roots);
+  std::vector<uint32_t> new_use_counts;
+  const auto is_exclusive = [&](Term term) {
+    return term.id < new_use_counts.size() && new_use_counts[term.id] == 1;
+  };
   ValueGraph result;
-  rewrite_values(graph, roots, [&](ValueId id, Value value) {
-    if (value.opcode == kStopGradient) {
-      return value.inputs[0];
-    }
-    bypass_owned_rows(result, value);
-    fuse_column_groups(result, value);
+  rewrite_values(graph, roots, [&](ValueId id, const Value& value) {
     const Term input = {&result, value.inputs.empty() ? kNoValue : value.inputs[0]};
-    if (value.opcode == kSumEdges && input->opcode == kGather && input->attributes != value.attributes) {
-      value.opcode = kAggregate;
-      value.inputs = input->inputs;
-      value.attributes.push_back(static_cast<double>(input->domain));
-    } else if (value.opcode == kSumEdges && input->opcode == kScaleGroups &&
-               input.get_input()->domain == input->domain) {
-      // The first input of a scatter selects its edges.
-      value.inputs = input->inputs;
-    } else if (value.opcode == kAdd && input->opcode == kLinear && input->inputs.size() == 2 &&
-               input->domain == value.domain && use_counts[graph[id].inputs[0]] == 1 &&
-               result[value.inputs[1]].domain == Domain::kGlobal) {
-      value.opcode = kLinear;
-      value.inputs = {input->inputs[0], input->inputs[1], value.inputs[1]};
+    Term term;
+    if (value.opcode == kLinear && value.domain == Domain::kNode &&
+        pad_column_count(value.width) < pad_column_count(input->width)) {
+      term = project_sources(value, input, is_exclusive, kMaxDepth);
+    } else if (value.opcode == kDivide && input->opcode == kSumEdges && !result.is_static(input.id)) {
+      if (const Term divisor = find_repeated_column({&result, value.inputs[1]});
+          divisor && result.is_static(divisor.id)) {
+        term = input * make_view(make_constant_like(divisor, 1) / divisor, {0, 1.0 * value.width, 0});
+      }
     }
-    return result.add_value(value);
+    term = term ? term : add_term(result, value);
+    new_use_counts.resize(result.get_value_count());
+    new_use_counts[term.id] += use_counts[id];
+    return term.id;
   });
   return result;
 }

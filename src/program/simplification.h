@@ -13,7 +13,8 @@ namespace halograph::program {
 // and the endpoints' factors of a sum. The last makes a softmax's denominator a division per node.
 ValueGraph hoist_edge_values(const ValueGraph& graph, std::span<ValueId> roots);
 
-// Removes copies, and selects the fused kernels, which have no derivative rules.
-ValueGraph fuse_operators(const ValueGraph& graph, std::span<ValueId> roots);
+// Applies a linear map that narrows a sum over edges to the sum's sources, and turns a mean's division into a
+// product. It follows place_exchanges, so it changes no exchange point.
+ValueGraph narrow_edge_sums(const ValueGraph& graph, std::span<ValueId> roots);
 
 }  // namespace halograph::program

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "common/error.h"
 #include "kernels/indexing.h"
@@ -63,9 +64,12 @@ bool has_executable_domains(const ValueGraph& graph, const Value& value) {
     default:
       break;
   }
-  if (value.opcode == Opcode::kLinear || value.opcode == Opcode::kTransposedLinear ||
-      value.opcode == Opcode::kLookup) {
-    return covers_rows(first, value.domain) && are_covering(other_inputs, Domain::kGlobal);
+  if (is_product(value) || value.opcode == Opcode::kLookup) {
+    // The inputs are pairs of rows and a global value, and possibly one more global value.
+    return std::ranges::all_of(std::views::iota(size_t{0}, value.inputs.size()), [&](size_t index) {
+      const bool has_rows = index % 2 == 0 && index + 1 < value.inputs.size();
+      return covers_rows(graph[value.inputs[index]].domain, has_rows ? value.domain : Domain::kGlobal);
+    });
   }
   const Domain loop = value.opcode == Opcode::kZeroHalo ? Domain::kNode : value.domain;
   return std::ranges::all_of(value.inputs, [&](ValueId id) {
@@ -81,12 +85,16 @@ bool has_executable_widths(const ValueGraph& graph, const Value& value) {
     case Opcode::kSumColumns:
     case Opcode::kMaxColumns:
       return is_layout(value.attributes, get_width(0), value.width);
+    case Opcode::kAddColumns:
+      return get_width(0) == value.width && is_layout(value.attributes, get_width(1), value.width);
     case Opcode::kConcatenate:
       return true;  // No rewrite changes its parts' widths.
     case Opcode::kLinear:
     case Opcode::kTransposedLinear:
-      return get_width(1) == get_width(0) * value.width &&
-             (value.inputs.size() == 2 || get_width(2) == value.width);
+      return std::ranges::all_of(
+                 std::views::iota(size_t{0}, value.inputs.size() / 2),
+                 [&](size_t term) { return get_width(2 * term + 1) == get_width(2 * term) * value.width; }) &&
+             (value.inputs.size() % 2 == 0 || get_width(value.inputs.size() - 1) == value.width);
     case Opcode::kLookup:
       return value.width % get_width(0) == 0 && get_width(1) % (value.width / get_width(0)) == 0;
     case Opcode::kSumEntries:

@@ -50,6 +50,16 @@ std::vector<ValueId> ValueGraph::list_dependencies(std::span<const ValueId> root
   return ids;
 }
 
+std::vector<uint32_t> ValueGraph::count_uses(std::span<const ValueId> roots) const {
+  std::vector<uint32_t> use_counts(values_.size());
+  for (const ValueId id : list_dependencies(roots)) {
+    for (const ValueId input : values_[id].inputs) {
+      ++use_counts[input];
+    }
+  }
+  return use_counts;
+}
+
 Term apply_operator(Opcode opcode, std::initializer_list<Term> inputs, std::vector<double> attributes) {
   const Term first = *inputs.begin();
   Value value{opcode, Domain::kGlobal, first->width, {}, std::move(attributes)};

@@ -79,8 +79,11 @@ enum class Opcode : uint8_t {
   kLeakyReluGradient,
   kGeluGradient,
   kNormalizeGradient,
+  kReluDropout,
+  kReluDropoutGradient,
   kTransposedLinear,
   kSumEntries,
+  kAddColumns,
   kScaleGroups,
   kGroupProducts,
   kAggregate,
@@ -129,6 +132,9 @@ class ValueGraph {
 
   // The ascending IDs of `roots` and of all values on which they depend. Skips kNoValue.
   std::vector<ValueId> list_dependencies(std::span<const ValueId> roots) const;
+
+  // By ID, how often the dependencies of `roots` read the value.
+  std::vector<uint32_t> count_uses(std::span<const ValueId> roots) const;
 
  private:
   std::deque<Value> values_;
@@ -183,6 +189,10 @@ inline Term operator+(Term left, Term right) { return apply_operator(Opcode::kAd
 inline Term operator-(Term left, Term right) { return apply_operator(Opcode::kSubtract, {left, right}); }
 inline Term operator*(Term left, Term right) { return apply_operator(Opcode::kMultiply, {left, right}); }
 inline Term operator/(Term left, Term right) { return apply_operator(Opcode::kDivide, {left, right}); }
+
+inline bool is_product(const Value& value) {
+  return value.opcode == Opcode::kLinear || value.opcode == Opcode::kTransposedLinear;
+}
 
 // Whether the value only repeats a smaller one, so that storing or sending it would be wasteful.
 bool is_expansion(const ValueGraph& graph, const Value& value);
