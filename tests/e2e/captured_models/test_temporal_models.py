@@ -184,13 +184,12 @@ def test_first_losses_equal_those_of_pytorch(name, run_job, tmp_path):
     assert_equal_losses(WindowOfColumns(MODELS[name]()), GRAPH, run_job, tmp_path)
 
 
-def test_size_of_a_recurrent_program_does_not_grow_with_its_window(run_job, tmp_path):
+def test_recurrence_over_a_long_window_has_a_short_program(run_job, tmp_path):
     torch.manual_seed(0)
     module = WindowOfColumns(MODELS["gru"]())
-    short_model = halograph.export_model(module, DATA, tmp_path / "short")
-    long_model = assert_equal_losses(module, make_temporal_graph(window=288), run_job, tmp_path, step_count=2)
+    model = assert_equal_losses(module, make_temporal_graph(window=288), run_job, tmp_path, step_count=2)
 
-    assert (long_model / "program.json").stat().st_size < 1.5 * (short_model / "program.json").stat().st_size
+    assert (model / "program.json").stat().st_size < 10_000
 
 
 def test_dropout_between_recurrent_layers_is_captured(tmp_path):

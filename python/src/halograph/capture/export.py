@@ -203,7 +203,9 @@ def record_verified_program(subject: Subject, example_data: Any, widths: set[int
 
 
 def format_program(program: dict[str, Any]) -> str:
-    text = json.dumps(program | {"values": compress_values(program["values"])}, separators=(",", ":"))
+    text = json.dumps(program, separators=(",", ":"))
+    if len(text) > MAX_PROGRAM_BYTES:
+        text = json.dumps(program | {"values": compress_values(program["values"])}, separators=(",", ":"))
     if len(text) > MAX_PROGRAM_BYTES:
         raise UnsupportedModelError(
             f"the program has {len(text)} bytes, expected at most {MAX_PROGRAM_BYTES}; use fewer layers"
