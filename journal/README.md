@@ -69,6 +69,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 |---|---|---|
 | [model-options](model-options.md) | `model.json` names a subclass wherever PyTorch Geometric's class would compute something else. | Current |
 | [programs](programs.md) | Users' modules are traced into programs, which the cluster runs without PyTorch. | Current |
+| [temporal-programs](temporal-programs.md) | Programs check indices and integers at run time, unroll time, and sum in a tree that the graph fixes. | Current |
 | [edge-features](edge-features.md) | Edge features lie beside the weights in `edges.bin`, and GAT learns from them better than GINE. | Current |
 | [pair-targets](pair-targets.md) | A decoder scores node pairs from fresh embeddings, with sampled negatives. | Current |
 | [standardization](standardization.md) | Datasets keep raw values, and jobs standardize only badly scaled columns. | Current |
