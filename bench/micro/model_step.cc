@@ -172,7 +172,8 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--layer-norm", options.config.layer_norm);
   app.add_flag("--input-projection", options.config.input_projection);
   app.add_option("--steps", options.config.steps)->check(CLI::PositiveNumber);
-  app.add_option("--precision", options.config.precision)->check(CLI::IsMember({"fp32", "auto", "int16"}));
+  app.add_option("--precision", options.config.precision)
+      ->check(CLI::IsMember({"fp32", "auto", "int16", "mixed"}));
   app.add_option("--threads", options.config.threads);
   app.add_flag("--recompute-activations", options.recomputes_activations);
   app.add_flag("--fresh", options.is_fresh, "Time fresh passes instead of stale ones");

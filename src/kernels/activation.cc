@@ -84,12 +84,7 @@ bool is_dropped(const Dropout& dropout, InputNodeId node, uint32_t column) {
   return (uses_high_half ? bits : bits << 16) < get_threshold(dropout);
 }
 
-void write_activations(const ActivationOutput& output) {
-  if (output.rows.type == ElementType::kInt16) {
-    return internal::write_int16_activations(output);
-  }
-  HALOGRAPH_DISPATCH(activate_rows)(output);
-}
+void write_activations(const ActivationOutput& output) { HALOGRAPH_DISPATCH(activate_rows)(output); }
 
 void apply_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes) {
   if (dropout.probability > 0) {
@@ -99,9 +94,6 @@ void apply_dropout(const MatrixView& values, const Dropout& dropout, const Input
 
 void apply_activation_derivative(const Dropout& dropout, const MatrixView& output,
                                  const MatrixView& gradient) {
-  if (output.type == ElementType::kInt16) {
-    return internal::apply_int16_derivative(dropout, output, gradient);
-  }
   HALOGRAPH_DISPATCH(mask_gradient)(dropout, output, gradient);
 }
 

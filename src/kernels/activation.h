@@ -21,7 +21,7 @@ struct Dropout {
 // The scalar definition of the mask.
 bool is_dropped(const Dropout& dropout, InputNodeId node, uint32_t column);
 
-// The operands of ReLU and dropout, with equal shapes. They are fp32, but `rows` may be kInt16.
+// The fp32 operands of ReLU and dropout, with equal shapes.
 struct ActivationOutput {
   // Before the ReLU. A kernel that computes them in registers writes them only with `keeps_values`.
   MatrixView values;
@@ -51,10 +51,4 @@ void apply_dropout(const MatrixView& values, const Dropout& dropout, const Input
 void apply_activation_derivative(const Dropout& dropout, const MatrixView& output,
                                  const MatrixView& gradient);
 
-namespace internal {
-
-void write_int16_activations(const ActivationOutput& output);
-void apply_int16_derivative(const Dropout& dropout, const MatrixView& output, const MatrixView& gradient);
-
-}  // namespace internal
 }  // namespace halograph

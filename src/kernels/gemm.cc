@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "common/error.h"
-#include "kernels/int16_product.h"
 #include "kernels/rows.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -156,10 +155,6 @@ std::span<const ProductTerm> convert_terms(std::span<const ProductTerm> terms) {
       buffer.resize(std::max(buffer.size(), size_t{rows.row_count} * rows.column_count));
       converted_terms[index].rows = {buffer.data(), type, rows.row_count, rows.column_count,
                                      rows.column_count};
-      if (type == ElementType::kInt16) {
-        converted_terms[index].rows.row_scales =
-            buffer.data() + size_t{rows.row_count} * rows.column_count / 2;
-      }
       copy_rows(rows, converted_terms[index].rows);
     }
   }
@@ -200,19 +195,13 @@ PackedMatrix pack_rows(const MatrixView& rows, std::span<uint32_t> buffer) {
 PackedWeights::PackedWeights(ElementType type, uint32_t input_count, uint32_t output_count)
     : input_count_(input_count),
       output_count_(output_count),
-      matrix_{.type = type == ElementType::kInt16 ? type : get_product_type(type),
-              .column_count = pad_column_count(output_count)},
-      output_scales_(type == ElementType::kInt16 ? matrix_.column_count : 0, 0) {
+      matrix_{.type = get_product_type(type), .column_count = pad_column_count(output_count)} {
   matrix_.depth = get_depth(matrix_.type, pad_column_count(input_count));
   words_.assign(divide_rounding_up(output_count, kPanelWidth) * kPanelWidth * matrix_.depth, 0);
   matrix_.words = words_.data();
 }
 
 void PackedWeights::assign_values(const float* values, size_t input_stride, size_t output_stride) {
-  if (matrix_.type == ElementType::kInt16) {
-    return internal::quantize_weights({values, input_count_, input_stride, output_count_, output_stride},
-                                      matrix_, words_.data(), output_scales_.data());
-  }
   constexpr uint32_t kBlockRowCount = kColumnAlignment;
   std::array<float, kBlockRowCount * kPanelWidth> block;
   std::array<float, kBlockRowCount * kPanelWidth> converted;
@@ -248,9 +237,6 @@ void multiply_rows(std::span<const ProductTerm> terms, const MatrixView& output,
     needs_conversion |= term.rows.type != weights.type;
   }
   terms = needs_conversion ? convert_terms(terms) : terms;
-  if (!terms.empty() && terms[0].rows.type == ElementType::kInt16) {
-    return internal::multiply_int16_rows(terms, output, options);
-  }
   HALOGRAPH_DISPATCH(multiply_terms)(terms, output, options);
 }
 

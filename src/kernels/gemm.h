@@ -1,4 +1,4 @@
-// Dense matrix products over row tiles. Sums are fp32, or exact with kInt16 weights. Results may differ in
+// Dense matrix products over row tiles. Sums are fp32. Results may differ in
 // rounding between instruction sets.
 #pragma once
 
@@ -15,7 +15,7 @@ namespace halograph {
 ElementType get_product_type(ElementType type);
 
 // A view of a matrix as panels of kPanelWidth columns, one after the other. A panel has `depth` rows of
-// 32-bit words. A word is one fp32 value, or the values of two consecutive bf16 rows, or two kInt16 codes.
+// 32-bit words. A word is one fp32 value, or the values of two consecutive bf16 rows.
 struct PackedMatrix {
   static constexpr uint32_t kPanelWidth = 32;
 
@@ -56,15 +56,12 @@ class PackedWeights {
   uint32_t get_used_depth() const {
     return matrix_.type == ElementType::kFloat32 ? input_count_ : matrix_.depth;
   }
-  // Of kInt16 weights, by padded output.
-  const float* get_output_scales() const { return output_scales_.data(); }
 
  private:
   uint32_t input_count_;
   uint32_t output_count_;
   PackedMatrix matrix_;
   LargeVector<uint32_t> words_;
-  LargeVector<float> output_scales_;
 };
 
 struct ProductTerm {

@@ -1,5 +1,8 @@
 #include "kernels/logistic.h"
 
+#include <array>
+#include <numeric>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/logistic.cc"
 #include <hwy/foreach_target.h>
@@ -17,7 +20,8 @@ void compute_logistic_losses(MatrixView logits, MatrixView targets, const float*
   const FloatVector zero = hn::Zero(kFloats);
   const FloatVector one = hn::Set(kFloats, 1);
   for (uint32_t row = 0; row < logits.row_count; ++row) {
-    FloatVector sum = zero;
+    // By column modulo kColumnAlignment, which is the same order on every instruction set.
+    std::array<float, kColumnAlignment> sums = {};
     for (uint32_t column = 0; column < logits.column_count; column += kLaneCount) {
       const FloatVector logit = hn::LoadU(kFloats, logits.get_row(row) + column);
       const FloatVector target = hn::LoadU(kFloats, targets.get_row(row) + column);
@@ -33,10 +37,11 @@ void compute_logistic_losses(MatrixView logits, MatrixView targets, const float*
       const FloatVector slope = hn::Div(hn::NegMulAdd(predicted, odds, other), hn::Add(one, odds));
       const FloatVector gradient =
           hn::Mul(hn::IfThenElse(is_positive, slope, hn::Neg(slope)), hn::Set(kFloats, scale));
-      sum = hn::Add(sum, hn::IfThenZeroElse(hn::IsNaN(target), loss));
+      float* sum = &sums[column % kColumnAlignment];
+      hn::StoreU(hn::Add(hn::LoadU(kFloats, sum), hn::IfThenZeroElse(hn::IsNaN(target), loss)), kFloats, sum);
       hn::StoreU(hn::IfThenZeroElse(hn::IsNaN(target), gradient), kFloats, logits.get_row(row) + column);
     }
-    losses[row] = hn::GetLane(hn::SumOfLanes(kFloats, sum));
+    losses[row] = std::reduce(sums.begin(), sums.end());
   }
 }
 

@@ -1,4 +1,4 @@
-// Row-major matrices of fp32, bf16 or int16 values, the operands of all kernels.
+// Row-major matrices of fp32 or bf16 values, the operands of all kernels.
 #pragma once
 
 #include <algorithm>
@@ -12,8 +12,8 @@
 
 namespace halograph {
 
-// bf16 is the type of the boundary exchange's caches and samples. int16_rows.h describes kInt16.
-enum class ElementType : uint8_t { kFloat32, kBfloat16, kInt16 };
+// bf16 is the type of the boundary exchange's caches and samples.
+enum class ElementType : uint8_t { kFloat32, kBfloat16 };
 
 constexpr size_t get_element_size(ElementType type) { return type == ElementType::kFloat32 ? 4 : 2; }
 
@@ -40,9 +40,8 @@ struct MatrixView {
   void* data = nullptr;
   ElementType type = ElementType::kFloat32;
   uint32_t row_count = 0;
-  uint32_t column_count = 0;    // a multiple of kColumnAlignment
-  uint32_t stride = 0;          // in elements
-  float* row_scales = nullptr;  // null unless the type is kInt16
+  uint32_t column_count = 0;  // a multiple of kColumnAlignment
+  uint32_t stride = 0;        // in elements
 
   size_t get_stride_bytes() const { return stride * get_element_size(type); }
 
@@ -57,12 +56,8 @@ struct MatrixView {
   }
 
   MatrixView get_rows(RowRange rows) const {
-    return {static_cast<std::byte*>(data) + rows.begin * get_stride_bytes(),
-            type,
-            rows.get_row_count(),
-            column_count,
-            stride,
-            row_scales != nullptr ? row_scales + rows.begin : nullptr};
+    return {static_cast<std::byte*>(data) + rows.begin * get_stride_bytes(), type, rows.get_row_count(),
+            column_count, stride};
   }
 
   bool is_contiguous() const { return stride == column_count; }
@@ -73,14 +68,9 @@ struct MatrixView {
     return {data, type, 1, row_count * column_count, row_count * column_count};
   }
 
-  // In kInt16, the columns must be whole blocks.
   MatrixView get_columns(uint32_t first_column, uint32_t count) const {
-    return {static_cast<std::byte*>(data) + first_column * get_element_size(type),
-            type,
-            row_count,
-            count,
-            stride,
-            row_scales};
+    return {static_cast<std::byte*>(data) + first_column * get_element_size(type), type, row_count, count,
+            stride};
   }
 };
 
@@ -98,37 +88,19 @@ class Matrix {
  public:
   Matrix() = default;
   // Pads `column_count`.
-  Matrix(ElementType type, uint32_t row_count, uint32_t column_count)
-      : Matrix(type, row_count, column_count, 0) {}
+  Matrix(ElementType type, uint32_t row_count, uint32_t column_count);
   Matrix(Matrix&&) = default;
   Matrix& operator=(Matrix&&) = default;
-
-  // A matrix that has the type that `current_type` has at each use, which is kFloat32 or kInt16. Both share
-  // their memory, so a change of the type leaves the values undefined. `current_type` must outlive the
-  // matrix.
-  static Matrix make_switchable(const ElementType& current_type, uint32_t row_count, uint32_t column_count);
-
-  // The half of a switchable matrix that its kInt16 rows do not use.
-  std::span<std::byte> get_spare_bytes() const {
-    return view_.get_bytes().first(int16_view_.get_bytes().size());
-  }
 
   // A matrix in the memory of this one, which it must not outlive.
   Matrix share_memory() const;
 
-  const MatrixView& get_view() const {
-    return current_type_ != nullptr && *current_type_ == ElementType::kInt16 ? int16_view_ : view_;
-  }
+  const MatrixView& get_view() const { return view_; }
   MatrixView get_rows(RowRange rows) const { return get_view().get_rows(rows); }
 
  private:
-  Matrix(ElementType type, uint32_t row_count, uint32_t column_count, size_t prefix_bytes);
-
   LargeVector<std::byte> bytes_;
   MatrixView view_;
-  // These are empty unless the matrix is switchable.
-  const ElementType* current_type_ = nullptr;
-  MatrixView int16_view_;
 };
 
 }  // namespace halograph

@@ -12,24 +12,26 @@ namespace {
 
 constexpr float kVarianceEpsilon = 1e-5F;
 
-// One vector of partial sums for each lane of the result.
-struct LaneSums {
-  HWY_INLINE LaneSums() {
+// Lane i is the mean of row i. add_columns(column, sums) adds one vector of each row to its element of
+// `sums`.
+template <typename AddColumns>
+HWY_INLINE FloatVector compute_means(uint32_t width, const AddColumns& add_columns) {
+  const auto add_vectors = [](FloatVector first, FloatVector second)
+                               HALOGRAPH_INLINE { return hn::Add(first, second); };
+  const auto sum_columns = [&](size_t first_column) HALOGRAPH_INLINE {
+    FloatVector sums[kLaneCount];
     HALOGRAPH_UNROLL
     for (FloatVector& sum : sums) {
       sum = hn::Zero(kFloats);
     }
-  }
-
-  HWY_INLINE FloatVector compute_means(uint32_t width) const {
-    const FloatVector totals = reduce_rows([&](uint32_t index) HALOGRAPH_INLINE { return sums[index]; },
-                                           [](FloatVector first, FloatVector second)
-                                               HALOGRAPH_INLINE { return hn::Add(first, second); });
-    return hn::Mul(totals, hn::Set(kFloats, 1 / static_cast<float>(width)));
-  }
-
-  FloatVector sums[kLaneCount];
-};
+    for (size_t column = first_column; column < width; column += kColumnAlignment) {
+      add_columns(column, sums);
+    }
+    return reduce_rows([&](uint32_t index) HALOGRAPH_INLINE { return sums[index]; }, add_vectors);
+  };
+  return hn::Mul(reduce_lines(width, sum_columns, add_vectors),
+                 hn::Set(kFloats, 1 / static_cast<float>(width)));
+}
 
 HWY_INLINE FloatMask find_used_columns(size_t column, size_t width) {
   return hn::FirstN(kFloats, std::clamp(width, column, column + kLaneCount) - column);
@@ -109,27 +111,26 @@ void standardize_rows(MatrixView rows, uint32_t width, float* inverse_deviations
     const auto load_values = [&](size_t row, size_t column) HALOGRAPH_INLINE {
       return hn::LoadU(kFloats, rows.get_row(first_row + row) + column);
     };
-    LaneSums values;
-    for (size_t column = 0; column < width; column += kLaneCount) {
+    const auto add_values = [&](size_t column, FloatVector* sums) HALOGRAPH_INLINE {
       visit_group_rows(row_count, [&](size_t row) HALOGRAPH_INLINE {
-        values.sums[row] = hn::Add(values.sums[row], load_values(row, column));
+        sums[row] = hn::Add(sums[row], load_values(row, column));
       });
-    }
+    };
     float means[kLaneCount];
-    hn::StoreU(values.compute_means(width), kFloats, means);
+    hn::StoreU(compute_means(width, add_values), kFloats, means);
     const auto center_values = [&](size_t row, size_t column, FloatMask is_used) HALOGRAPH_INLINE {
       return hn::IfThenElseZero(is_used, hn::Sub(load_values(row, column), hn::Set(kFloats, means[row])));
     };
-    LaneSums squares;
-    for (size_t column = 0; column < width; column += kLaneCount) {
+    const auto add_squares = [&](size_t column, FloatVector* sums) HALOGRAPH_INLINE {
       const FloatMask is_used = find_used_columns(column, width);
       visit_group_rows(row_count, [&](size_t row) HALOGRAPH_INLINE {
         const FloatVector centered = center_values(row, column, is_used);
-        squares.sums[row] = hn::MulAdd(centered, centered, squares.sums[row]);
+        sums[row] = hn::MulAdd(centered, centered, sums[row]);
       });
-    }
+    };
     float scales[kLaneCount];
-    const FloatVector variances = hn::Add(squares.compute_means(width), hn::Set(kFloats, kVarianceEpsilon));
+    const FloatVector variances =
+        hn::Add(compute_means(width, add_squares), hn::Set(kFloats, kVarianceEpsilon));
     hn::StoreU(hn::Div(hn::Set(kFloats, 1), hn::Sqrt(variances)), kFloats, scales);
     std::copy_n(scales, row_count, inverse_deviations + first_row);
     // A non-temporal store needs whole cache lines.
@@ -185,14 +186,13 @@ void project_gradient(MatrixView normalized, uint32_t width, const float* invers
     };
     // By row, the mean of get_values(row, column) times the weight.
     const auto store_means = [&](float* means, const auto& get_values) HALOGRAPH_INLINE {
-      LaneSums products;
-      for (size_t column = 0; column < width; column += kLaneCount) {
+      const auto add_products = [&](size_t column, FloatVector* sums) HALOGRAPH_INLINE {
         const FloatVector weight = load_or_fill(weights.weight, column, 1);
         visit_group_rows(row_count, [&](size_t row) HALOGRAPH_INLINE {
-          products.sums[row] = hn::MulAdd(get_values(row, column), weight, products.sums[row]);
+          sums[row] = hn::MulAdd(get_values(row, column), weight, sums[row]);
         });
-      }
-      hn::StoreU(products.compute_means(width), kFloats, means);
+      };
+      hn::StoreU(compute_means(width, add_products), kFloats, means);
     };
     float means[kLaneCount];
     float covariances[kLaneCount];

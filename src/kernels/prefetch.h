@@ -36,10 +36,7 @@ void prefetch_values(std::span<Value> values, size_t begin, size_t count) {
 class PrefetchQueue {
  public:
   // These do nothing outside a tile or if the queue is full. The memory may be freed while it is queued.
-  void add_rows(const MatrixView& rows) {
-    add_bytes(std::as_bytes(std::span(rows.row_scales, rows.row_scales != nullptr ? rows.row_count : 0)));
-    add_bytes(rows.get_bytes());
-  }
+  void add_rows(const MatrixView& rows) { add_bytes(rows.get_bytes()); }
 
   // Those of `count` values from `begin` on that exist.
   template <typename Value>
@@ -52,7 +49,7 @@ class PrefetchQueue {
   // `indices` must stay valid until finish_tiles.
   void add_indexed_rows(const MatrixView& matrix, std::span<const uint32_t> indices) {
     add_range({static_cast<const std::byte*>(matrix.data), indices.data(), indices.size(),
-               matrix.get_stride_bytes(), matrix.row_scales});
+               matrix.get_stride_bytes()});
   }
 
   // Derives the rate from the preceding tiles, and drops what was queued for the last one.
@@ -107,8 +104,6 @@ class PrefetchQueue {
     const uint32_t* indices = nullptr;  // null if the rows are consecutive
     size_t row_count = 0;
     size_t row_bytes = 0;
-    const float* row_scales =
-        nullptr;  // Those of indexed rows are mostly in the cache, and do not count as lines.
   };
 
   [[gnu::always_inline]] void prefetch_current_range() {
@@ -125,13 +120,9 @@ class PrefetchQueue {
       } while (--range.row_count > 0 && due_lines > 0);
       current_.first_row = range.first_row;
     } else {
-      const auto prefetch_rows = [&](size_t row_bytes,
-                                     const float* row_scales) __attribute__((always_inline)) {
+      const auto prefetch_rows = [&](size_t row_bytes) __attribute__((always_inline)) {
         do {
           const size_t row = *range.indices++;
-          if (row_scales != nullptr) {
-            prefetch_line(row_scales + row);
-          }
 #pragma GCC unroll 2
           for (size_t offset = 0; offset < row_bytes; offset += kCacheLineBytes) {
             prefetch_line(range.first_row + row * row_bytes + offset);
@@ -141,11 +132,11 @@ class PrefetchQueue {
       };
       // For the narrowest rows, constants save two thirds of the instructions.
       if (range.row_bytes == kCacheLineBytes) {
-        prefetch_rows(kCacheLineBytes, range.row_scales);
+        prefetch_rows(kCacheLineBytes);
       } else if (range.row_bytes == 2 * kCacheLineBytes) {
-        prefetch_rows(2 * kCacheLineBytes, range.row_scales);
+        prefetch_rows(2 * kCacheLineBytes);
       } else {
-        prefetch_rows(range.row_bytes, range.row_scales);
+        prefetch_rows(range.row_bytes);
       }
       current_.indices = range.indices;
     }

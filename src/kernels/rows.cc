@@ -1,7 +1,6 @@
 #include "kernels/rows.h"
 
 #include "common/error.h"
-#include "kernels/int16_rows.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/rows.cc"
@@ -85,9 +84,6 @@ void copy_rows(const MatrixView& source, const MatrixView& destination, const Co
                       (options.source_rows != nullptr || options.destination_rows != nullptr ||
                        source.row_count == destination.row_count),
                   "the operands of copy_rows have matching shapes");
-  if (source.type == ElementType::kInt16 || destination.type == ElementType::kInt16) {
-    return internal::copy_int16_rows(source, destination, options);
-  }
   if (options.source_rows == nullptr && options.destination_rows == nullptr &&
       options.row_scales == nullptr && source.is_contiguous() && destination.is_contiguous()) {
     HALOGRAPH_DISPATCH(convert_rows)(source.get_flattened(), destination.get_flattened(), options);

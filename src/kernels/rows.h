@@ -20,9 +20,7 @@ struct CopyOptions {
 };
 
 // Converts between the element types of two matrices with equal column counts, which may be the same matrix.
-// Conversion to bf16 rounds to nearest even and flushes subnormal values to zero. A kInt16 `destination` is
-// another matrix, and takes either options.source_rows of a kInt16 source or options.row_scales of an fp32
-// one.
+// Conversion to bf16 rounds to nearest even and flushes subnormal values to zero.
 void copy_rows(const MatrixView& source, const MatrixView& destination, const CopyOptions& options = {});
 
 void fill_with_zeros(const MatrixView& rows);

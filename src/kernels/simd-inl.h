@@ -43,6 +43,8 @@ using FloatVector = hn::Vec<decltype(kFloats)>;
 using WordVector = hn::Vec<decltype(kWords)>;
 using FloatMask = hn::Mask<decltype(kFloats)>;
 constexpr uint32_t kLaneCount = hn::MaxLanes(kFloats);
+// The vectors that hold kColumnAlignment columns, which is one cache line.
+constexpr size_t kLineVectorCount = kColumnAlignment / kLaneCount;
 constexpr bool kHas32Registers = HWY_TARGET == HWY_AVX3;
 
 HWY_INLINE WordVector get_bits(FloatVector values) { return hn::BitCast(kWords, values); }
@@ -137,6 +139,19 @@ HWY_INLINE FloatVector reduce_rows(const GetVector& get_vector, [[maybe_unused]]
   }
 #endif
   return get_vector(first_row);
+}
+
+// reduce_columns(first_column) is reduce_rows of the vectors that are kColumnAlignment columns apart, from
+// that column on. Combining those gives the same order of sums with AVX2 as with AVX-512.
+template <typename ReduceColumns, typename Combine>
+HWY_INLINE FloatVector reduce_lines(size_t width, const ReduceColumns& reduce_columns,
+                                    const Combine& combine) {
+  FloatVector result = hn::Zero(kFloats);
+  for (size_t column = 0; column < std::min<size_t>(width, kColumnAlignment); column += kLaneCount) {
+    const FloatVector part = reduce_columns(column);
+    result = column == 0 ? part : combine(result, part);
+  }
+  return result;
 }
 
 // With `bypasses_cache`, `address` is aligned to a vector; see should_bypass_cache.

@@ -89,20 +89,30 @@ class LogitGroup {
   // Lane i combines transform(logits, i, column) over all columns. Padding reads as negative infinity.
   template <typename Transform, typename Combine>
   HWY_INLINE FloatVector reduce_logits(const Transform& transform, const Combine& combine) const {
+    return reduce_lines(
+        class_count_,
+        [&](size_t first_column)
+            HALOGRAPH_INLINE { return reduce_columns(first_column, transform, combine); },
+        combine);
+  }
+
+  template <typename Transform, typename Combine>
+  HWY_INLINE FloatVector reduce_columns(size_t first_column, const Transform& transform,
+                                        const Combine& combine) const {
     float results[kLaneCount][kLaneCount];
     const auto load_result = [&](size_t row) HALOGRAPH_INLINE { return hn::LoadU(kFloats, results[row]); };
-    const auto add_columns = [&](size_t column) HALOGRAPH_INLINE {
+    const auto add_columns = [&](size_t column, bool is_first) HALOGRAPH_INLINE {
       const FloatMask is_class = hn::FirstN(kFloats, std::min<size_t>(class_count_ - column, kLaneCount));
       for (size_t row = 0; row < row_count_; ++row) {
         const FloatVector logits = hn::IfThenElse(is_class, hn::LoadU(kFloats, get_row(row) + column),
                                                   hn::Set(kFloats, -std::numeric_limits<float>::infinity()));
         const FloatVector values = transform(logits, row, column);
-        hn::StoreU(column == 0 ? values : combine(load_result(row), values), kFloats, results[row]);
+        hn::StoreU(is_first ? values : combine(load_result(row), values), kFloats, results[row]);
       }
     };
-    add_columns(0);
-    for (size_t column = kLaneCount; column < class_count_; column += kLaneCount) {
-      add_columns(column);
+    add_columns(first_column, true);
+    for (size_t column = first_column + kColumnAlignment; column < class_count_; column += kColumnAlignment) {
+      add_columns(column, false);
     }
     for (size_t row = row_count_; row < kLaneCount; ++row) {
       hn::StoreU(hn::Set(kFloats, 1), kFloats, results[row]);

@@ -21,7 +21,7 @@ struct TileProduct {
 #define HWY_TARGET_INCLUDE "kernels/sparse_product.cc"
 #include <hwy/foreach_target.h>
 
-#include "kernels/int16-inl.h"
+#include "kernels/simd-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
@@ -36,7 +36,7 @@ constexpr uint32_t kSumCount = kHas32Registers ? 16 : 8;
 constexpr size_t kEntryPrefetchDistance = 256;
 
 // Computes kVectorCount * kLaneCount columns of one tile, from `column` on.
-template <bool kIsInt16, bool kIsWeighted, uint32_t kVectorCount>
+template <bool kIsWeighted, uint32_t kVectorCount>
 class ColumnProduct {
  public:
   static HWY_NOINLINE void multiply_columns(const TileProduct& operands, size_t column) {
@@ -55,12 +55,10 @@ class ColumnProduct {
  private:
   static constexpr uint32_t kActiveSlotCount = std::min(kSlotCount, kSumCount / kVectorCount);
   static constexpr uint32_t kActiveSumCount = kActiveSlotCount * kVectorCount;
-  using Element = std::conditional_t<kIsInt16, uint16_t, float>;
   using SlotSums = FloatVector[kActiveSumCount];
 
   HWY_INLINE ColumnProduct(const TileProduct& operands, size_t column)
-      : first_row_(reinterpret_cast<const char*>(operands.source.get_row<Element>(0) + column)),
-        source_scales_(operands.source.row_scales),
+      : first_row_(reinterpret_cast<const char*>(operands.source.get_row(0) + column)),
         stride_bytes_(operands.source.get_stride_bytes()),
         entries_(operands.tile.columns),
         weights_(operands.tile.weights),
@@ -69,37 +67,27 @@ class ColumnProduct {
         output_stride_(operands.output.stride),
         row_scales_(operands.row_scales) {}
 
-  HWY_INLINE const Element* get_source_row(uint32_t row) const {
-    return reinterpret_cast<const Element*>(first_row_ + row * stride_bytes_);
+  HWY_INLINE const float* get_source_row(uint32_t row) const {
+    return reinterpret_cast<const float*>(first_row_ + row * stride_bytes_);
   }
 
   HWY_INLINE void prefetch_sources(const uint32_t* entries) const {
-    entries += SparseMatrix::kPrefetchDistanceBytes / (sizeof(Element) * kVectorCount * kLaneCount);
+    entries += SparseMatrix::kPrefetchDistanceBytes / (sizeof(float) * kVectorCount * kLaneCount);
     if (entries < prefetched_end_) [[unlikely]] {
       HALOGRAPH_UNROLL
       for (uint32_t slot = 0; slot < kActiveSlotCount; ++slot) {
         HALOGRAPH_UNROLL
         for (uint32_t column = 0; column < kVectorCount * kLaneCount;
-             column += kCacheLineBytes / sizeof(Element)) {
+             column += kCacheLineBytes / sizeof(float)) {
           __builtin_prefetch(get_source_row(entries[slot]) + column);
-        }
-        if constexpr (kIsInt16) {
-          __builtin_prefetch(source_scales_ + entries[slot]);
         }
       }
     }
   }
 
   HWY_INLINE FloatVector add_entry(size_t entry, size_t column, FloatVector sum) const {
-    const Element* row = get_source_row(entries_[entry]);
-    if constexpr (kIsInt16) {
-      FloatVector factor = hn::Set(kFloats, source_scales_[entries_[entry]]);
-      factor = kIsWeighted ? hn::Mul(factor, hn::Set(kFloats, weights_[entry])) : factor;
-      return hn::MulAdd(decode_columns<kVectorCount * kLaneCount>(row, column), factor, sum);
-    } else {
-      const FloatVector values = hn::LoadU(kFloats, row + column);
-      return kIsWeighted ? hn::MulAdd(values, hn::Set(kFloats, weights_[entry]), sum) : hn::Add(values, sum);
-    }
+    const FloatVector values = hn::LoadU(kFloats, get_source_row(entries_[entry]) + column);
+    return kIsWeighted ? hn::MulAdd(values, hn::Set(kFloats, weights_[entry]), sum) : hn::Add(values, sum);
   }
 
   // Sums the entries from `begin` to `end` of the current slice's kActiveSlotCount slots from `first_slot`
@@ -124,8 +112,7 @@ class ColumnProduct {
   }
 
   HWY_INLINE void store_sums(const FloatVector* sums, size_t row) const {
-    const FloatVector factor =
-        hn::Set(kFloats, (row_scales_ != nullptr ? row_scales_[row] : 1) * (kIsInt16 ? kDecodedUnit : 1));
+    const FloatVector factor = hn::Set(kFloats, row_scales_ != nullptr ? row_scales_[row] : 1);
     HALOGRAPH_UNROLL
     for (size_t vector = 0; vector < kVectorCount; ++vector) {
       hn::StoreU(hn::Mul(sums[vector], factor), kFloats,
@@ -167,7 +154,6 @@ class ColumnProduct {
   }
 
   const char* first_row_;
-  const float* source_scales_;
   size_t stride_bytes_;
   const uint32_t* entries_;  // of the current slice
   const float* weights_;
@@ -179,30 +165,22 @@ class ColumnProduct {
 
 // Covers the columns from `column` on. Wide groups read whole rows, which avoids conflicts in the cache's
 // sets.
-template <bool kIsInt16, bool kIsWeighted, uint32_t kVectorCount = kSumCount>
+template <bool kIsWeighted, uint32_t kVectorCount = kSumCount>
 void multiply_column_groups(const TileProduct& operands, size_t column) {
   constexpr size_t kWidth = size_t{kVectorCount} * kLaneCount;
   for (; column + kWidth <= operands.output.column_count; column += kWidth) {
-    ColumnProduct<kIsInt16, kIsWeighted, kVectorCount>::multiply_columns(operands, column);
+    ColumnProduct<kIsWeighted, kVectorCount>::multiply_columns(operands, column);
   }
   if constexpr (kWidth > kColumnAlignment) {
-    multiply_column_groups<kIsInt16, kIsWeighted, kVectorCount / 2>(operands, column);
+    multiply_column_groups<kIsWeighted, kVectorCount / 2>(operands, column);
   }
 }
 
 }  // namespace
 
 void multiply_entries(const TileProduct& operands) {
-  const auto multiply_columns = [&]<bool kIsInt16>() {
-    operands.tile.weights != nullptr ? multiply_column_groups<kIsInt16, true>(operands, 0)
-                                     : multiply_column_groups<kIsInt16, false>(operands, 0);
-  };
-#ifdef HALOGRAPH_X86
-  if (operands.source.type == ElementType::kInt16) {
-    return multiply_columns.operator()<true>();
-  }
-#endif
-  multiply_columns.operator()<false>();
+  operands.tile.weights != nullptr ? multiply_column_groups<true>(operands, 0)
+                                   : multiply_column_groups<false>(operands, 0);
 }
 
 }  // namespace halograph::HWY_NAMESPACE
@@ -216,11 +194,10 @@ HWY_EXPORT(multiply_entries);
 void SparseMatrix::multiply_tile(RowRange tile_rows, const Matrix& source, const float* row_scales,
                                  const MatrixView& output) const {
   const MatrixView& rows = source.get_view();
-  check_invariant(
-      output.row_count == tile_rows.get_row_count() && rows.row_count == column_count_ &&
-          (rows.type == ElementType::kFloat32 || (rows.type == ElementType::kInt16 && has_int16_kernels())) &&
-          output.type == ElementType::kFloat32 && rows.column_count == output.column_count,
-      "the operands of multiply_tile match a tile of the sparse matrix");
+  check_invariant(output.row_count == tile_rows.get_row_count() && rows.row_count == column_count_ &&
+                      rows.type == ElementType::kFloat32 && output.type == ElementType::kFloat32 &&
+                      rows.column_count == output.column_count,
+                  "the operands of multiply_tile match a tile of the sparse matrix");
   HALOGRAPH_DISPATCH(multiply_entries)(
       {get_tile_entries(tile_rows, rows.get_stride_bytes()), rows, row_scales, output});
 }

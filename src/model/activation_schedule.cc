@@ -55,13 +55,19 @@ class BufferAssignment {
   std::vector<int> buffers_;  // by point
 };
 
+struct StackShape {
+  int point_count = 0;
+  bool has_layer_norm = false;
+  bool needs_producer_input = false;  // in its pass 3; see Layer
+};
+
 class ScheduleBuilder {
  public:
-  ScheduleBuilder(const ModelSpec& spec, int slot_count)
-      : point_count_(count_points(spec)),
+  ScheduleBuilder(const StackShape& stack, int slot_count)
+      : point_count_(stack.point_count),
         slot_count_(slot_count),
-        has_layer_norm_(spec.config.layer_norm),
-        needs_producer_input_(has_linear_residual(spec) || !get_architecture(spec).has_linear_aggregation),
+        has_layer_norm_(stack.has_layer_norm),
+        needs_producer_input_(stack.needs_producer_input),
         activations_(point_count_),
         normalized_(point_count_),
         is_retained_(point_count_) {}
@@ -154,12 +160,37 @@ class ScheduleBuilder {
   int point_count_;
   int slot_count_;
   bool has_layer_norm_;
-  bool needs_producer_input_;  // in its pass 3; see Layer
+  bool needs_producer_input_;
   BufferAssignment activations_;
   BufferAssignment normalized_;
   std::vector<bool> is_retained_;
   ActivationSchedule schedule_;
 };
+
+ActivationSchedule choose_schedule(const StackShape& stack, bool recomputes_activations) {
+  const int point_count = stack.point_count;
+  const bool has_layer_norm = stack.has_layer_norm;
+  ActivationSchedule schedule{.activation_buffer_count = point_count,
+                              .normalized_buffer_count = has_layer_norm ? point_count : 0};
+  for (int point = 0; point < point_count; ++point) {
+    PointTask task{Kind::kForward, point, point, has_layer_norm ? point : kNoBuffer};
+    schedule.forward_tasks.push_back(task);
+    task.kind = Kind::kBackward;
+    schedule.backward_tasks.insert(schedule.backward_tasks.begin(), task);
+  }
+  // Takes the fewest buffers for which the layers run less than twice on average.
+  for (int slot_count = recomputes_activations ? point_count : 0; slot_count > 0; --slot_count) {
+    ActivationSchedule candidate = ScheduleBuilder(stack, slot_count).build_schedule();
+    if (candidate.count_tasks(has_layer_norm ? Kind::kNormalize : Kind::kRestore) >= point_count) {
+      break;
+    }
+    if (candidate.activation_buffer_count + candidate.normalized_buffer_count <
+        schedule.activation_buffer_count + schedule.normalized_buffer_count) {
+      schedule = std::move(candidate);
+    }
+  }
+  return schedule;
+}
 
 }  // namespace
 
@@ -174,28 +205,12 @@ bool ActivationSchedule::is_restored(int point) const {
 }
 
 ActivationSchedule make_training_schedule(const ModelSpec& spec) {
-  const int point_count = count_points(spec);
-  const bool has_layer_norm = spec.config.layer_norm;
-  ActivationSchedule schedule{.activation_buffer_count = point_count,
-                              .normalized_buffer_count = has_layer_norm ? point_count : 0};
-  for (int point = 0; point < point_count; ++point) {
-    PointTask task{Kind::kForward, point, point, has_layer_norm ? point : kNoBuffer};
-    schedule.forward_tasks.push_back(task);
-    task.kind = Kind::kBackward;
-    schedule.backward_tasks.insert(schedule.backward_tasks.begin(), task);
-  }
-  // Takes the fewest buffers for which the layers run less than twice on average.
-  for (int slot_count = spec.recomputes_activations ? point_count : 0; slot_count > 0; --slot_count) {
-    ActivationSchedule candidate = ScheduleBuilder(spec, slot_count).build_schedule();
-    if (candidate.count_tasks(has_layer_norm ? Kind::kNormalize : Kind::kRestore) >= point_count) {
-      break;
-    }
-    if (candidate.activation_buffer_count + candidate.normalized_buffer_count <
-        schedule.activation_buffer_count + schedule.normalized_buffer_count) {
-      schedule = std::move(candidate);
-    }
-  }
-  return schedule;
+  return choose_schedule({count_points(spec), spec.config.layer_norm, /*needs_producer_input=*/true},
+                         spec.recomputes_activations);
+}
+
+ActivationSchedule make_checkpointed_schedule(int point_count) {
+  return choose_schedule({point_count}, /*recomputes_activations=*/true);
 }
 
 ActivationSchedule make_inference_schedule(const ModelSpec& spec) {

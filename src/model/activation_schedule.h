@@ -42,6 +42,9 @@ struct ActivationSchedule {
 // Without spec.recomputes_activations, every point has its own buffers.
 ActivationSchedule make_training_schedule(const ModelSpec& spec);
 
+// For layers whose backward pass needs only their input, and which thus have no normalized rows.
+ActivationSchedule make_checkpointed_schedule(int point_count);
+
 // The points alternate between two buffers.
 ActivationSchedule make_inference_schedule(const ModelSpec& spec);
 

@@ -20,11 +20,6 @@
 namespace halograph {
 namespace {
 
-// Empty for a residual connection without a weight.
-std::string format_residual_key(const ModelSpec& spec, int layer_index) {
-  return has_linear_residual(spec) ? format_layer_key(layer_index, "res.weight") : "";
-}
-
 std::unique_ptr<Layer> add_model_options(const ModelContext& context, const LayerOptions& options,
                                          std::unique_ptr<Layer> layer) {
   const ModelSpec& spec = context.spec;
@@ -65,6 +60,12 @@ const Architecture& get_architecture(const ModelSpec& spec) {
 }
 
 void validate_architecture(const ModelSpec& spec) {
+  if (spec.config.precision == "mixed" && !uses_subgraphs(spec)) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "precision mixed supports only the built-in sage, gcn and gin, without pre_norm or a forecast; "
+        "pass --precision auto");
+  }
   if (is_captured(spec.config)) {
     return validate_program_spec(spec);
   }
@@ -100,6 +101,9 @@ std::vector<std::string> describe_unused_settings(const ModelSpec& spec) {
   if (config.dropout > 0 && !is_hidden_layer(spec, 0) && !config.input_projection &&
       !architecture.has_own_dropout) {
     notes.emplace_back("--dropout has no effect, because the model has no hidden layer.");
+  }
+  if (config.precision == "int16" && !uses_subgraphs(spec)) {
+    notes.emplace_back("--precision int16 has no effect, because this model computes in fp32.");
   }
   if (config.layer_norm && !uses_layer_norm(spec)) {
     notes.emplace_back("--layer-norm has no effect, because the model has no hidden layer.");
@@ -228,6 +232,14 @@ bool is_norm_key(std::string_view key) { return key.find("norms.") != std::strin
 bool is_linear_in_neighbors(const JobConfig& config) {
   return get_architecture({config}).has_linear_aggregation && !config.input_projection &&
          !needs_layer_program(config);
+}
+
+bool uses_subgraphs(const ModelSpec& spec) {
+  return !spec.program && get_architecture(spec).has_linear_aggregation;
+}
+
+std::string format_residual_key(const ModelSpec& spec, int layer_index) {
+  return has_linear_residual(spec) ? format_layer_key(layer_index, "res.weight") : "";
 }
 
 bool has_linear_residual(const ModelSpec& spec) {

@@ -11,7 +11,7 @@
 #include "kernels/activation.h"
 #include "kernels/sparse_matrix.h"
 #include "model/boundary.h"
-#include "model/convolution.h"
+#include "model/edges.h"
 #include "model/layer.h"
 #include "model/model_spec.h"
 
@@ -45,20 +45,38 @@ enum class EdgeFeatureUse : uint8_t {
   kMessages,   // They are required, and PyTorch Geometric has a layer but no model class.
 };
 
+// The names of the tensors within a layer, for format_layer_key, that give
+//   aggregate * neighbor_weight' + own row * self_weight' + bias,  where ' is the transpose.
+struct ConvolutionKeys {
+  std::string_view neighbor_weight;
+  std::string_view self_weight;  // empty if the layer has none
+  std::string_view bias;
+};
+
+// What an AggregationMatrix may need of the other partitions.
+struct HaloContext {
+  LocalRowId halo_count = 0;
+  std::span<const float> mean_source_scales;  // see PartialMeans
+  StaticExchange& exchange;
+};
+
 struct Architecture {
   std::string_view name;        // the value of JobConfig::model
   std::string_view class_name;  // in torch_geometric.nn.models, or after "Extended" in halograph.torch_models
   std::vector<TensorSpec> (*list_tensors)(const ModelSpec& spec, int layer_index);
-  // A collective call. Row i of `in_edges` has the sources of owned row i. Null if the layer is only a
-  // program.
+  // A collective call. Row i of `in_edges` has the sources of owned row i. Null unless the model can consist
+  // of Layers.
   std::unique_ptr<LayerFactory> (*make_factory)(const ModelContext& context, CsrMatrix in_edges,
-                                                StaticExchange& exchange);
+                                                StaticExchange& exchange) = nullptr;
+  // The same for a layer with has_linear_aggregation, which runs on subgraphs instead.
+  AggregationMatrix (*make_matrix)(CsrMatrix in_edges, const HaloContext& halo) = nullptr;
   // Returns the layer's output for the input `rows`; see layer_program.h.
   program::Term (*build_layer)(const LayerBuilder& layer, program::Term rows) = nullptr;
   // The tensors that map the aggregate and the own row to pre-activations, and the name of a dense layer that
   // follows within the graph layer, if any.
   ConvolutionKeys keys;
   std::string_view dense_name = {};
+  std::string_view inner_norm_name = {};  // of the layer normalization that may precede that dense layer
   EdgeWeightSupport edge_weights = EdgeWeightSupport::kExtended;
   EdgeFeatureUse edge_features = EdgeFeatureUse::kNone;
   // Whether PyTorch Geometric's layer has a linear residual connection, which JobConfig::residual selects
@@ -76,8 +94,8 @@ struct Architecture {
   // Whether the guard may end a job's synchronous start by default. Only layers that average their neighbors
   // with fixed weights have no known miss (journal/bugs/layer-types-missed-accuracy.md).
   bool tolerates_stale_rows = false;
-  // Whether its layers accept kInt16 inputs, and have passed the accuracy check with them.
-  bool supports_int16 = false;
+  // Whether it has passed the accuracy check with int16, so that the precision `auto` may select that.
+  bool tolerates_int16 = false;
   // That scale of each owned row. Null means 1.
   LargeVector<float> (*compute_source_scales)(CsrMatrix in_edges) = nullptr;
 };
@@ -144,6 +162,12 @@ bool is_norm_key(std::string_view key);
 // Whether every layer reads its in-neighbors' inputs only through a fixed weighted sum. Hubs can then be
 // split, and the first layer's aggregate is constant.
 bool is_linear_in_neighbors(const JobConfig& config);
+
+// Whether the model is a SubgraphNetwork. Otherwise it is a program, or consists of Layers.
+bool uses_subgraphs(const ModelSpec& spec);
+
+// Empty for a residual connection without a weight.
+std::string format_residual_key(const ModelSpec& spec, int layer_index);
 
 // Whether every layer adds a learned linear map of its input to its output.
 bool has_linear_residual(const ModelSpec& spec);

@@ -14,13 +14,10 @@ class Destinations {
   Destinations(const ModelContext& context, bool are_training_rows)
       : context_(context), are_training_rows_(are_training_rows) {}
   Destinations(const ModelContext& context, const LayerOptions& options)
-      : context_(context),
-        are_training_rows_(options.computes_training_rows),
-        has_halo_rows_(options.computes_halo_rows) {}
+      : Destinations(context, options.computes_training_rows) {}
 
   uint32_t get_count() const {
-    return are_training_rows_ ? context_.training_rows.size()
-                              : context_.owned_count + (has_halo_rows_ ? context_.halo_count : 0);
+    return are_training_rows_ ? context_.training_rows.size() : context_.owned_count;
   }
   LocalRowId get_owned_row(uint32_t destination) const {
     return are_training_rows_ ? context_.training_rows[destination] : destination;
@@ -40,7 +37,6 @@ class Destinations {
  private:
   const ModelContext& context_;
   bool are_training_rows_;
-  bool has_halo_rows_ = false;
 };
 
 }  // namespace halograph

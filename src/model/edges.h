@@ -7,6 +7,12 @@
 
 namespace halograph {
 
+// A layer aggregates with diag(row_scales) * edges.
+struct AggregationMatrix {
+  CsrMatrix edges;                // one row per owned row
+  LargeVector<float> row_scales;  // or empty for 1
+};
+
 // The sum of the absolute weights of a row's entries. It or its inverse may exceed the range of fp32.
 double compute_weighted_degree(const CsrMatrix& edges, uint32_t row);
 

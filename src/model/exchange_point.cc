@@ -58,14 +58,8 @@ void ExchangePoint::apply_deferred_dropout(Tile tile) const {
 
 void ExchangePoint::restore_activations() {
   is_restoring_ = true;
-  context_.scheduler.run_tiles(context_.grid.owned_tiles, [&](const Tile& tile) {
-    compute_tile(tile);
-    apply_deferred_dropout(tile);
-  });
-  context_.scheduler.run_tiles(get_halo_rows(), [&](const Tile& tile) {
-    read_halo_tile(tile);
-    apply_deferred_dropout(tile);
-  });
+  context_.scheduler.run_tiles(context_.grid.owned_tiles, [&](const Tile& tile) { compute_tile(tile); });
+  context_.scheduler.run_tiles(get_halo_rows(), [&](const Tile& tile) { read_halo_tile(tile); });
 }
 
 void ExchangePoint::propagate_local_tiles(RowRange rows) const {
@@ -80,14 +74,12 @@ void ExchangePoint::compute_tile(Tile tile, const MatrixView* values, uint8_t* a
       .nodes = &context_.input_node_ids[rows.begin],
       .rows = activations_.get_rows(rows),
       .keeps_values = values != nullptr,
-      .bypasses_cache = context_.scheduler.should_bypass_cache(activations_) &&
-                        !(is_restoring_ && deferred_dropout_) &&
-                        !(context_.is_int16_pass() && consumer_.has_message_pass()),
+      .bypasses_cache = context_.scheduler.should_bypass_cache(activations_),
       .active_mask = active_mask};
   MatrixView activations = output.rows;
   if (!output.bypasses_cache) {
     tile.prefetch_next_rows(activations_);
-  } else if (embeddings_ != nullptr || consumer_.has_message_pass()) {
+  } else {
     activations = values ? tile.allocate_rows(ElementType::kFloat32, hidden_width_) : output.values;
     output.cached_rows = activations.get_row(0);
   }
@@ -104,18 +96,13 @@ void ExchangePoint::store_halo_tile(const Tile& tile, const MatrixView& values,
   const RowRange rows = tile.get_rows();
   const MatrixView activations = activations_.get_rows(rows);
   apply_relu_and_dropout(values, dropout, &context_.input_node_ids[rows.begin], activations);
-  for (const LocalRowId row : context_.partial_means.find_halo_rows(rows)) {
-    const RowRange mean{row - rows.begin, row - rows.begin + 1};
-    apply_relu_and_dropout(values.get_rows(mean), Dropout(), nullptr, activations.get_rows(mean));
-  }
   consumer_.compute_messages(tile, activations);
 }
 
-MatrixView ExchangePoint::compute_activation_gradient(
-    Tile& tile, const std::optional<MatrixView>& remote_messages) const {
+MatrixView ExchangePoint::compute_activation_gradient(Tile& tile) const {
   const MatrixView gradient = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
   tile.prefetch_next_rows(activations_);
-  consumer_.propagate_gradient(tile, {gradient, remote_messages});
+  consumer_.propagate_gradient(tile, {gradient});
   return gradient;
 }
 

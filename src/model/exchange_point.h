@@ -70,13 +70,12 @@ class ExchangePoint {
   // The consumer's pass 4 and the producer's pass 3.
   virtual void run_backward_pass() const = 0;
 
-  // Writes the activations of this step's forward pass again, without any exchange. It follows defer_dropout
-  // if that pass did, because int16 rows are then rounded twice.
+  // Writes the activations of this step's forward pass again, without any exchange.
   void restore_activations();
 
   // Makes run_forward_pass store the activations without dropout.
   void defer_dropout() { deferred_dropout_ = std::exchange(dropout_, Dropout()); }
-  // Applies it to the stored activations, and repeats the consumer's pass 1. Partial means remain without it.
+  // Applies it to the stored activations, and repeats the consumer's pass 1.
   void apply_deferred_dropout();
 
  protected:
@@ -95,12 +94,11 @@ class ExchangePoint {
   // derivative.
   void compute_tile(Tile tile, const MatrixView* values = nullptr, uint8_t* active_mask = nullptr) const;
 
-  // Continues the forward pass from halo rows before their ReLU. Partial means already have their dropout.
+  // Continues the forward pass from halo rows before their ReLU.
   void store_halo_tile(const Tile& tile, const MatrixView& values, const Dropout& dropout) const;
 
   // The consumer's pass 4. Returns the gradient of the activations, in the tile's memory.
-  MatrixView compute_activation_gradient(Tile& tile,
-                                         const std::optional<MatrixView>& remote_messages = {}) const;
+  MatrixView compute_activation_gradient(Tile& tile) const;
   void apply_derivative(const Tile& tile, const MatrixView& gradient) const;
 
   const ModelContext& context_;
@@ -120,19 +118,13 @@ class ExchangePoint {
   std::optional<Dropout> deferred_dropout_;
 };
 
-// Exchanges the rows of `plan` within the pass. With `allows_messages`, those are the consumer's messages if
-// they are narrower than its input.
+// Exchanges the rows of `plan` within the pass.
 std::unique_ptr<ExchangePoint> make_fresh_point(const PointContext& context, FreshBoundary& boundary,
-                                                const RowPlan& plan, bool allows_messages);
+                                                const RowPlan& plan);
 
-// Reads cached rows. `boundary_point` is context.point as `boundary` counts. Unless it is null,
-// `deferred_point` is the preceding point, whose deferred dropout follows the computation of the sent rows.
+// Reads cached rows. Unless it is null, `deferred_point` is the preceding point, whose deferred dropout
+// follows the computation of the sent rows.
 std::unique_ptr<ExchangePoint> make_stale_point(const PointContext& context, StaleBoundary& boundary,
-                                                int boundary_point, ExchangePoint* deferred_point);
-
-// The producer computes the halo rows too. Partial means have no inputs, so they travel within the pass
-// through `mean_plan`, which is null if no partition has any.
-std::unique_ptr<ExchangePoint> make_computed_point(const PointContext& context, FreshBoundary& boundary,
-                                                   const RowPlan* mean_plan);
+                                                ExchangePoint* deferred_point);
 
 }  // namespace halograph

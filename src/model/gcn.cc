@@ -5,10 +5,8 @@
 
 #include "common/error.h"
 #include "model/architecture.h"
-#include "model/convolution.h"
 #include "model/edges.h"
 #include "model/layer_program.h"
-#include "model/partial_means.h"
 
 namespace halograph {
 namespace {
@@ -37,32 +35,30 @@ LargeVector<float> compute_source_scales(CsrMatrix in_edges) {
 }
 
 // The same for the owned and halo rows.
-LargeVector<float> fetch_degree_scales(const ModelContext& context, const CsrMatrix& edges,
-                                       StaticExchange& exchange) {
+LargeVector<float> fetch_degree_scales(const CsrMatrix& edges, const HaloContext& halo) {
   LargeVector<float> scales = compute_degree_scales(edges);
   LargeVector<float> sent_scales = scales;
-  std::ranges::copy(context.partial_means.get_source_scales(), std::back_inserter(sent_scales));
-  scales.resize(context.owned_count + context.halo_count);
-  exchange.fetch_halo_rows(std::as_bytes(std::span(sent_scales)),
-                           std::as_writable_bytes(std::span(scales).subspan(context.owned_count)),
-                           sizeof(float));
+  std::ranges::copy(halo.mean_source_scales, std::back_inserter(sent_scales));
+  scales.resize(scales.size() + halo.halo_count);
+  halo.exchange.fetch_halo_rows(std::as_bytes(std::span(sent_scales)),
+                                std::as_writable_bytes(std::span(scales).last(halo.halo_count)),
+                                sizeof(float));
   return scales;
 }
 
-std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatrix in_edges,
-                                           StaticExchange& exchange) {
+AggregationMatrix make_matrix(CsrMatrix in_edges, const HaloContext& halo) {
   check_invariant(std::ranges::none_of(in_edges.weights, [](float weight) { return weight < 0; }),
                   "job admission refuses negative edge weights for gcn");
   CsrMatrix edges = add_self_loops(std::move(in_edges), ExistingSelfLoops::kReplace);
-  const LargeVector<float> scales = fetch_degree_scales(context, edges, exchange);
+  const LargeVector<float> scales = fetch_degree_scales(edges, halo);
   edges.weights.resize(edges.columns.size(), 1);
-  for (LocalRowId row = 0; row < context.owned_count; ++row) {
+  for (LocalRowId row = 0; row < edges.get_row_count(); ++row) {
     for (EdgeIndex entry = edges.offsets[row]; entry < edges.offsets[row + 1]; ++entry) {
       const double scale = double{scales[row]} * scales[edges.columns[entry]];
       edges.weights[entry] = static_cast<float>(edges.weights[entry] * scale);
     }
   }
-  return make_convolution_factory(context, kKeys, std::move(edges), /*row_scales=*/{});
+  return {std::move(edges)};
 }
 
 program::Term build_layer(const LayerBuilder& layer, program::Term rows) {
@@ -86,13 +82,13 @@ program::Term build_layer(const LayerBuilder& layer, program::Term rows) {
 const Architecture kGcnArchitecture = {.name = "gcn",
                                        .class_name = "GCN",
                                        .list_tensors = list_tensors,
-                                       .make_factory = make_factory,
+                                       .make_matrix = make_matrix,
                                        .build_layer = build_layer,
                                        .keys = kKeys,
                                        .edge_weights = EdgeWeightSupport::kNative,
                                        .has_linear_aggregation = true,
                                        .tolerates_stale_rows = true,
-                                       .supports_int16 = true,
+                                       .tolerates_int16 = true,
                                        .compute_source_scales = compute_source_scales};
 
 }  // namespace halograph

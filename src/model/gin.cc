@@ -2,7 +2,6 @@
 // Geometric also normalizes before that ReLU. GINE differs only in the terms of the sum.
 #include "common/error.h"
 #include "model/architecture.h"
-#include "model/convolution.h"
 #include "model/dense_layer.h"
 #include "model/edge_convolution.h"
 #include "model/edges.h"
@@ -44,12 +43,8 @@ std::unique_ptr<Layer> add_second_linear(const ModelContext& context, const Laye
                          /*is_head=*/false);
 }
 
-std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatrix in_edges,
-                                           StaticExchange& /*exchange*/) {
-  CsrMatrix edges = add_self_loops(std::move(in_edges), ExistingSelfLoops::kKeep);
-  return decorate_layers(context,
-                         make_convolution_factory(context, kKeys, std::move(edges), /*row_scales=*/{}),
-                         add_second_linear);
+AggregationMatrix make_matrix(CsrMatrix in_edges, const HaloContext& /*halo*/) {
+  return {add_self_loops(std::move(in_edges), ExistingSelfLoops::kKeep)};
 }
 
 std::vector<TensorSpec> list_gine_tensors(const ModelSpec& spec, int layer_index) {
@@ -101,10 +96,11 @@ void validate_spec(const ModelSpec& spec) {
 const Architecture kGinArchitecture = {.name = "gin",
                                        .class_name = "GIN",
                                        .list_tensors = list_tensors,
-                                       .make_factory = make_factory,
+                                       .make_matrix = make_matrix,
                                        .build_layer = build_layer,
                                        .keys = kKeys,
                                        .dense_name = kSecondLinearName,
+                                       .inner_norm_name = kNormName,
                                        .prefers_linear_head = true,
                                        .validate_spec = validate_spec,
                                        .has_linear_aggregation = true};

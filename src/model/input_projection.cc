@@ -6,7 +6,6 @@
 #include "kernels/rows.h"
 #include "kernels/sparse_features.h"
 #include "model/architecture.h"
-#include "model/centered_linear.h"
 #include "model/source_transform.h"
 
 namespace halograph {
@@ -43,9 +42,6 @@ class InputProjection final : public Layer {
     const MatrixView gradient = tile.allocate_rows(ElementType::kFloat32, context_.spec.config.hidden);
     inner_->propagate_gradient(tile, {.input = gradient});
     apply_activation_derivative(make_dropout(), activations_.get_rows(tile.get_rows()), gradient);
-    if (CenteredLinear* linear = find_int16_linear()) {
-      return linear->add_gradient(tile, gradient);
-    }
     add_column_sums(gradient, bias_.get_gradient(tile));
     transform_.propagate_gradient(tile, gradient, /*input_gradient=*/std::nullopt);
   }
@@ -54,11 +50,6 @@ class InputProjection final : public Layer {
   std::vector<const Matrix*> list_dense_inputs() const override { return inner_->list_dense_inputs(); }
 
  private:
-  CenteredLinear* find_int16_linear() const {
-    CenteredLinear* linear = context_.is_int16_pass() ? context_.centered_linear->get() : nullptr;
-    return linear != nullptr && linear->is_active() ? linear : nullptr;
-  }
-
   Dropout make_dropout() const {
     return context_.training_step
                ? make_hidden_dropout(context_.spec, *context_.training_step, kInputProjectionIndex)
@@ -69,12 +60,8 @@ class InputProjection final : public Layer {
     const RowRange rows = tile.get_rows();
     const MatrixView values = tile.allocate_rows(ElementType::kFloat32, context_.spec.config.hidden);
     tile.prefetch_next_rows(activations_);
-    if (const CenteredLinear* linear = find_int16_linear()) {
-      linear->compute_output(tile, values);
-    } else {
-      transform_.compute_product(tile, features, values);
-      multiply_rows({}, values, {.bias = bias_.values.data(), .accumulate = true});
-    }
+    transform_.compute_product(tile, features, values);
+    multiply_rows({}, values, {.bias = bias_.values.data(), .accumulate = true});
     apply_relu_and_dropout(values, make_dropout(), &context_.input_node_ids[rows.begin],
                            activations_.get_rows(rows));
   }
@@ -91,19 +78,9 @@ class InputProjectionFactory final : public LayerFactory {
   InputProjectionFactory(const ModelContext& context, std::unique_ptr<LayerFactory> inner)
       : context_(context),
         sparse_features_(compress_if_sparse(context.features.get_view())),
-        activations_(
-            context.make_pass_matrix(context.owned_count + context.halo_count, context.spec.config.hidden)),
-        inner_(std::move(inner)) {
-    if (context.centered_linear != nullptr && !sparse_features_) {
-      const CenteredLinear::Term term{
-          context.features.get_view(),
-          &context.parameters.get_linear(fmt::format("{}.weight", kInputProjectionName),
-                                         /*needs_input_gradient=*/false)};
-      *context.centered_linear = std::make_unique<CenteredLinear>(
-          context, std::vector{term},
-          context.parameters.get_vector(fmt::format("{}.bias", kInputProjectionName)));
-    }
-  }
+        activations_(ElementType::kFloat32, context.owned_count + context.halo_count,
+                     context.spec.config.hidden),
+        inner_(std::move(inner)) {}
 
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
     if (options.index > 0) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "common/random.h"
 #include "kernels/rows.h"
@@ -84,18 +85,20 @@ DenseMatrix interleave_inputs(const std::vector<DenseMatrix>& sources, const Inp
 
 }  // namespace
 
+bool is_node_sampled(const ModelSpec& spec, size_t layer_index, InputNodeId node) {
+  const bool is_last = std::cmp_equal(layer_index + 1, spec.config.layers);
+  const double sample_count = layer_index == 0 ? kFeatureSampleCount : kHiddenSampleCount;
+  const auto population = static_cast<double>(is_last ? spec.train_count : spec.node_count);
+  return convert_to_unit_interval(hash_keys(spec.config.seed, layer_index, node)) * population < sample_count;
+}
+
 InputSampler::InputSampler(const ModelContext& context)
     : context_(context), layout_(context.spec), samples_(context.spec.config.layers) {
-  const ModelSpec& spec = context.spec;
   for (size_t layer_index = 0; layer_index < samples_.size(); ++layer_index) {
-    const bool is_last = layer_index + 1 == samples_.size();
-    const double sample_count = layer_index == 0 ? kFeatureSampleCount : kHiddenSampleCount;
-    const auto population = static_cast<double>(is_last ? spec.train_count : spec.node_count);
-    const Destinations destinations(context, is_last);
+    const Destinations destinations(context, layer_index + 1 == samples_.size());
     for (uint32_t destination = 0; destination < destinations.get_count(); ++destination) {
       const LocalRowId row = destinations.get_owned_row(destination);
-      const uint64_t bits = hash_keys(spec.config.seed, layer_index, context.input_node_ids[row]);
-      if (convert_to_unit_interval(bits) * population < sample_count) {
+      if (is_node_sampled(context.spec, layer_index, context.input_node_ids[row])) {
         append_row(row, samples_[layer_index].own_rows);
         append_row(destination, samples_[layer_index].destinations);
       }
@@ -109,19 +112,11 @@ void InputSampler::set_aggregation(const CsrMatrix& edges, std::span<const float
   }
 }
 
-void InputSampler::set_fresh_aggregation(const CsrMatrix& edges, std::span<const float> row_scales,
-                                         bool has_training_rows) {
-  for (Sample& sample :
-       has_training_rows ? std::span(samples_).last(1) : std::span(samples_).first(samples_.size() - 1)) {
-    sample.fresh_aggregates = select_scaled_rows(edges, row_scales, sample.destinations.columns);
-  }
-}
-
 void InputSampler::sample_layer(int layer_index, const Layer& layer, const Matrix& input,
                                 std::span<float> statistics) const {
   const Sample& sample = samples_[layer_index];
   for (const AffineMap& map : layout_.maps) {
-    if (map.layer_index != layer_index || map.blocks[0].statistics_offset >= statistics.size()) {
+    if (map.layer_index != layer_index) {
       continue;
     }
     if (map.input == AffineInput::kFeatures) {
@@ -132,10 +127,7 @@ void InputSampler::sample_layer(int layer_index, const Layer& layer, const Matri
     } else {
       check_invariant(sample.aggregates.get_row_count() == sample.own_rows.get_row_count(),
                       "the layer factory has called set_aggregation");
-      const bool has_plan = !context_.is_stale_pass && layer.get_row_plan() != nullptr;
-      sample_map(map,
-                 std::array{has_plan ? &sample.fresh_aggregates : &sample.aggregates, &sample.own_rows,
-                            &sample.own_rows},
+      sample_map(map, std::array{&sample.aggregates, &sample.own_rows, &sample.own_rows},
                  *layer.get_aggregated_rows(&input), statistics);
     }
   }
@@ -144,17 +136,31 @@ void InputSampler::sample_layer(int layer_index, const Layer& layer, const Matri
 void InputSampler::sample_map(const AffineMap& map, std::span<const CsrMatrix* const> selections,
                               const Matrix& input, std::span<float> statistics) const {
   ThreadPool& pool = context_.scheduler.get_pool();
+  write_map_statistics(
+      map, selections[0]->get_row_count(),
+      [&](size_t weight_index, RowRange rows) {
+        return gather_rows(*selections[weight_index], rows, input, pool);
+      },
+      statistics, pool);
+}
+
+void write_map_statistics(const AffineMap& map, uint32_t sample_count,
+                          const std::function<DenseMatrix(size_t, RowRange)>& gather_inputs,
+                          std::span<float> statistics, ThreadPool& pool) {
+  if (map.blocks[0].statistics_offset >= statistics.size()) {
+    return;
+  }
   std::vector<DenseMatrix> sums;
   sums.reserve(map.blocks.size());
   for (const InputBlock& block : map.blocks) {
     sums.emplace_back(block.get_size() + 1, block.get_size() + 1);
   }
-  const RowRange rows{0, selections[0]->get_row_count()};
+  const RowRange rows{0, sample_count};
   for (size_t batch_index = 0; batch_index * kBatchRowCount < rows.end; ++batch_index) {
     std::vector<DenseMatrix> sources;
-    for (const CsrMatrix* selection : selections.first(map.weights.size())) {
-      sources.push_back(
-          gather_rows(*selection, get_tile_rows(rows, kBatchRowCount, batch_index), input, pool));
+    sources.reserve(map.weights.size());
+    for (size_t weight_index = 0; weight_index < map.weights.size(); ++weight_index) {
+      sources.push_back(gather_inputs(weight_index, get_tile_rows(rows, kBatchRowCount, batch_index)));
     }
     for (size_t index = 0; index < sums.size(); ++index) {
       const DenseMatrix inputs = interleave_inputs(sources, map.blocks[index]);

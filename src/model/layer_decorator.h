@@ -20,14 +20,6 @@ class LayerDecorator : public Layer {
   void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
     inner_->propagate_gradient(tile, gradients);
   }
-  bool has_message_pass() const override { return inner_->has_message_pass(); }
-  bool is_input_precomputed() const override { return inner_->is_input_precomputed(); }
-  uint32_t get_message_width() const override { return inner_->get_message_width(); }
-  const Matrix* get_messages() const override { return inner_->get_messages(); }
-  void compute_message_gradient(Tile tile, const MatrixView& gradient) override {
-    inner_->compute_message_gradient(tile, gradient);
-  }
-  const RowPlan* get_row_plan() const override { return inner_->get_row_plan(); }
   std::vector<const Matrix*> list_dense_inputs() const override { return inner_->list_dense_inputs(); }
 
  protected:

@@ -2,43 +2,34 @@
 
 #include <utility>
 
-#include "common/pages.h"
 #include "model/architecture.h"
 #include "model/optimizer.h"
 
 namespace halograph {
 
 LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatrix in_edges,
-                       const TrainingSetup* setup, TileScheduler& scheduler, StaticExchange& exchange)
+                       bool is_inference_only, TileScheduler& scheduler, StaticExchange& exchange)
     : last_index_(static_cast<int>(spec.config.layers) - 1),
       rows_(rows),
-      precision_(spec),
       parameters_(spec, scheduler),
       context_{.spec = spec,
-               .is_inference_only = setup == nullptr,
+               .is_inference_only = is_inference_only,
                .owned_count = rows.owned_count,
                .halo_count = rows.halo_count,
                .grid = rows.grid,
                .input_node_ids = rows.input_node_ids,
                .training_rows = rows.training_rows,
                .features = rows.features,
-               .partial_means = rows.partial_means,
                .edge_features = rows.edge_features,
                .training_step = training_step_,
                .scheduler = scheduler,
-               .parameters = parameters_,
-               .has_halo_outputs = rows.has_halo_outputs && setup != nullptr,
-               .setup = setup},
+               .parameters = parameters_},
       inference_schedule_(make_inference_schedule(spec)),
-      training_schedule_(setup != nullptr ? make_training_schedule(spec) : ActivationSchedule()) {
-  if (is_whitened(spec.config) && setup != nullptr) {
+      training_schedule_(!is_inference_only ? make_training_schedule(spec) : ActivationSchedule()) {
+  if (is_whitened(spec.config) && !is_inference_only) {
     context_.input_sampler = &input_sampler_.emplace(context_);
   }
-  if (setup != nullptr && accepts_int16(spec)) {
-    context_.centered_linear = &centered_linear_;
-  }
   factory_ = make_layer_factory(context_, std::move(in_edges), exchange);
-  context_.setup = nullptr;
   allocate_buffers();
   make_layers();
 }
@@ -49,40 +40,30 @@ void LayerStack::allocate_buffers() {
   activation_buffers_.resize(
       std::max(inference_schedule_.activation_buffer_count, training_schedule_.activation_buffer_count));
   for (Matrix& buffer : activation_buffers_) {
-    buffer = context_.make_pass_matrix(row_count, width);
-    spare_memory_.push_back(buffer.get_spare_bytes());
+    buffer = Matrix(ElementType::kFloat32, row_count, width);
   }
   normalized_buffers_.resize(training_schedule_.normalized_buffer_count);
   for (Matrix& buffer : normalized_buffers_) {
     buffer = Matrix(ElementType::kFloat32, context_.owned_count, width);
   }
-  for (const PointTask& task : training_schedule_.backward_tasks) {
-    if (task.point < get_first_cached_point() && task.normalized_buffer != PointTask::kNoBuffer) {
-      normalized_buffers_[task.normalized_buffer] = Matrix(ElementType::kFloat32, row_count, width);
-    }
-  }
 }
 
 void LayerStack::make_layers() {
   hidden_rows_.reserve(last_index_);
-  LayerOptions options{.input = &context_.features, .computes_halo_rows = context_.has_halo_outputs};
+  LayerOptions options{.input = &context_.features};
   for (; options.index < last_index_; ++options.index) {
     HiddenRows& rows = hidden_rows_.emplace_back(context_);
     rows.is_restored = training_schedule_.is_restored(options.index);
     assign_buffers(inference_schedule_.forward_tasks[options.index]);
-    options.reusable_output = &rows.activations;
     options.normalized_output = &rows.normalized;
     hidden_layers_.push_back(factory_->make_layer(options));
-    options.computes_halo_rows = false;
     options.normalized_output = nullptr;
-    options.input = std::exchange(options.reusable_output, nullptr);
+    options.input = &rows.activations;
   }
-  for (const PassKind kind : {PassKind::kInference, PassKind::kFreshTraining, PassKind::kStaleTraining}) {
-    options.computes_training_rows = kind != PassKind::kInference;
-    options.can_exchange_messages = allows_messages(kind) && last_index_ > 0;
-    if (kind == PassKind::kInference || !context_.is_inference_only) {
-      output_layers_[static_cast<size_t>(kind)] = factory_->make_layer(options);
-    }
+  inference_output_layer_ = factory_->make_layer(options);
+  if (!context_.is_inference_only) {
+    options.computes_training_rows = true;
+    training_output_layer_ = factory_->make_layer(options);
   }
 }
 
@@ -99,25 +80,15 @@ void LayerStack::release_fresh_buffers() {
   for (HiddenRows& rows : hidden_rows_) {
     rows.received_rows = Matrix();
   }
-  if (accepts_int16(context_.spec)) {
-    std::ranges::for_each(spare_memory_, release_pages);
-  }
-  if (centered_linear_ != nullptr) {
-    centered_linear_->invalidate_cache();
-  }
 }
 
 bool LayerStack::defers_dropout(int point, const Boundary& boundary) const {
   return boundary.stale != nullptr && boundary.denoises_rows && point + 1 < last_index_;
 }
 
-// The optimizer's statistics need the layer's input.
-bool LayerStack::allows_messages(PassKind kind) const {
-  return kind == PassKind::kInference || (kind == PassKind::kFreshTraining && !input_sampler_);
-}
-
 Layer& LayerStack::get_layer(int index) const {
-  return index < last_index_ ? *hidden_layers_[index] : *output_layers_[static_cast<size_t>(pass_kind_)];
+  return index < last_index_ ? *hidden_layers_[index]
+                             : *(training_step_ ? training_output_layer_ : inference_output_layer_);
 }
 
 std::unique_ptr<ExchangePoint> LayerStack::make_exchange_point(int point, const Boundary& boundary,
@@ -126,27 +97,17 @@ std::unique_ptr<ExchangePoint> LayerStack::make_exchange_point(int point, const 
   const PointContext context = {
       context_,          point,     get_layer(point), get_layer(point + 1), hidden_rows_[point],
       gradient_buffers_, embeddings};
-  if (point < get_first_cached_point()) {
-    return make_computed_point(context, boundary.fresh, rows_.mean_plan ? &*rows_.mean_plan : nullptr);
-  }
   if (boundary.stale != nullptr) {
-    return make_stale_point(context, *boundary.stale, point - get_first_cached_point(), deferred_point);
-  }
-  if (const RowPlan* plan = context.consumer.get_row_plan()) {
-    return make_fresh_point(context, boundary.fresh, *plan, allows_messages(pass_kind_));
+    return make_stale_point(context, *boundary.stale, deferred_point);
   }
   const bool precedes_loss = training_step_ && point + 1 == last_index_;
-  return make_fresh_point(context, boundary.fresh, precedes_loss ? rows_.loss_plan : rows_.full_plan,
-                          allows_messages(pass_kind_));
+  return make_fresh_point(context, boundary.fresh, precedes_loss ? rows_.loss_plan : rows_.full_plan);
 }
 
 // A source pass of the first layer. It needs no exchange, because every partition has its halo's features.
 template <typename Body>
 void LayerStack::run_feature_pass(const Body& body) {
   Layer& layer = get_layer(0);
-  if (layer.is_input_precomputed()) {
-    return;
-  }
   for (const TileOrder* tiles : {&context_.grid.owned_tiles, &context_.grid.halo_tiles}) {
     context_.scheduler.run_tiles(*tiles, [&](const Tile& tile) { body(layer, tile); });
   }
@@ -156,16 +117,8 @@ Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optio
                                       const Boundary& boundary, LargeVector<float>* embeddings,
                                       std::span<float> statistics) {
   training_step_ = training_step;
-  pass_kind_ = !training_step   ? PassKind::kInference
-               : boundary.stale ? PassKind::kStaleTraining
-                                : PassKind::kFreshTraining;
-  context_.is_stale_pass = boundary.stale != nullptr;
   context_.head_embeddings = has_linear_head(context_.spec) ? std::exchange(embeddings, nullptr) : nullptr;
-  context_.pass_type = context_.is_stale_pass ? precision_.select_stale_type(weights) : ElementType::kFloat32;
-  if (centered_linear_ != nullptr) {
-    centered_linear_->start_pass(weights, spare_memory_);
-  }
-  parameters_.load_weights(weights, training_step.has_value(), context_.pass_type);
+  parameters_.load_weights(weights, training_step.has_value());
   run_feature_pass([&](Layer& layer, const Tile& tile) {
     layer.compute_messages(tile, context_.features.get_rows(tile.get_rows()));
   });
@@ -200,9 +153,6 @@ void LayerStack::compute_normalized_rows(int point) {
     get_layer(point).compute_output(tile, output);
   };
   context_.scheduler.run_tiles(context_.grid.owned_tiles, compute_tile);
-  if (point < get_first_cached_point()) {
-    context_.scheduler.run_tiles(context_.grid.halo, compute_tile);
-  }
 }
 
 void LayerStack::run_backward_passes(const Boundary& boundary, std::span<float> gradient) {
@@ -211,20 +161,13 @@ void LayerStack::run_backward_passes(const Boundary& boundary, std::span<float> 
     if (task.kind == PointTask::Kind::kNormalize) {
       compute_normalized_rows(task.point);
     } else if (task.kind == PointTask::Kind::kRestore) {
-      const auto point = make_exchange_point(task.point, boundary);
-      if (defers_dropout(task.point, boundary)) {
-        point->defer_dropout();
-      }
-      point->restore_activations();
+      make_exchange_point(task.point, boundary)->restore_activations();
     } else {
       make_exchange_point(task.point, boundary)->run_backward_pass();
     }
   }
   run_feature_pass([](Layer& layer, const Tile& tile) { layer.propagate_gradient(tile, {}); });
   parameters_.collect_gradient(gradient);
-  if (centered_linear_ != nullptr && centered_linear_->is_active()) {
-    centered_linear_->collect_gradient(gradient);
-  }
 }
 
 }  // namespace halograph

@@ -1,7 +1,6 @@
 // The layers of a model, with their activations.
 #pragma once
 
-#include <array>
 #include <memory>
 #include <optional>
 #include <span>
@@ -10,12 +9,9 @@
 #include "kernels/sparse_matrix.h"
 #include "model/activation_schedule.h"
 #include "model/boundary.h"
-#include "model/centered_linear.h"
 #include "model/exchange_point.h"
 #include "model/input_sampler.h"
 #include "model/layer.h"
-#include "model/partial_means.h"
-#include "model/precision.h"
 
 namespace halograph {
 
@@ -26,27 +22,21 @@ struct PartitionRows {
   RowGrid grid;
   LargeVector<InputNodeId> input_node_ids;
   std::vector<LocalRowId> training_rows;
-  PartialMeans partial_means;
   Matrix features;
   LargeVector<float> edge_features;
   // The rows of the last point on which the training loss depends.
   RowMasks loss_masks;
   RowPlan loss_plan;
   RowPlan full_plan;
-  bool has_halo_outputs = false;
-  std::optional<RowPlan> mean_plan;  // see make_computed_point
 };
 
 class LayerStack {
  public:
   // A collective call. `spec`, `rows` and `scheduler` must outlive the stack.
-  // Without `setup`, it runs inference only.
-  LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatrix in_edges, const TrainingSetup* setup,
+  LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatrix in_edges, bool is_inference_only,
              TileScheduler& scheduler, StaticExchange& exchange);
   LayerStack(const LayerStack&) = delete;
   LayerStack& operator=(const LayerStack&) = delete;
-
-  int get_first_cached_point() const { return context_.has_halo_outputs ? 1 : 0; }
 
   // Runs everything before the output layer's pass 2 (see Layer), and returns that layer. Without
   // `training_step` this is inference. Unless `embeddings` is null, it receives the last hidden layer.
@@ -65,15 +55,12 @@ class LayerStack {
   void release_fresh_buffers();
 
  private:
-  enum class PassKind : uint8_t { kInference, kFreshTraining, kStaleTraining };
-
   void allocate_buffers();
   void make_layers();
   void assign_buffers(const PointTask& task);
   void sample_layer(int index, std::span<float> statistics) const;
   bool defers_dropout(int point, const Boundary& boundary) const;
   void compute_normalized_rows(int point);
-  bool allows_messages(PassKind kind) const;
   // The variant for the current pass.
   Layer& get_layer(int index) const;
   std::unique_ptr<ExchangePoint> make_exchange_point(int point, const Boundary& boundary,
@@ -84,9 +71,6 @@ class LayerStack {
 
   int last_index_;
   const PartitionRows& rows_;
-  PrecisionSelector precision_;
-  std::unique_ptr<CenteredLinear> centered_linear_;
-  std::vector<std::span<std::byte>> spare_memory_;  // of the activations
   ParameterStore parameters_;
   std::optional<Step> training_step_;
   ModelContext context_;
@@ -98,8 +82,8 @@ class LayerStack {
   std::optional<InputSampler> input_sampler_;
   std::unique_ptr<LayerFactory> factory_;
   std::vector<std::unique_ptr<Layer>> hidden_layers_;
-  std::array<std::unique_ptr<Layer>, 3> output_layers_;  // by PassKind
-  PassKind pass_kind_ = PassKind::kInference;
+  std::unique_ptr<Layer> inference_output_layer_;
+  std::unique_ptr<Layer> training_output_layer_;
   MatrixPool gradient_buffers_;
 };
 

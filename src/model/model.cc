@@ -2,21 +2,20 @@
 #include "model/model.h"
 
 #include <algorithm>
-#include <array>
 #include <numeric>
 #include <optional>
 #include <utility>
 
 #include "common/error.h"
-#include "common/pages.h"
 #include "kernels/rows.h"
 #include "model/architecture.h"
-#include "model/halo_inputs.h"
 #include "model/layer_stack.h"
 #include "model/loss.h"
 #include "model/node_evaluation.h"
 #include "model/pair_decoder.h"
+#include "model/partition_features.h"
 #include "model/program_model.h"
+#include "model/subgraph_model.h"
 
 namespace halograph {
 namespace {
@@ -35,54 +34,6 @@ TileOrder sort_training_tiles(const LocalGraph& graph, std::span<const LocalRowI
   return scheduler.sort_tiles({0, static_cast<LocalRowId>(training_rows.size())}, positions);
 }
 
-// Releases each block of graph.features after copying it, so that `output` reuses its pages.
-void move_owned_features(LocalGraph& graph, const MatrixView& output, ThreadPool& pool) {
-  LargeVector<LocalRowId> output_rows(graph.owned_count);
-  for (LocalRowId row = 0; row < graph.owned_count; ++row) {
-    output_rows[graph.get_feature_row(row)] = row;
-  }
-  const size_t width = graph.feature_count;
-  const std::span bytes = std::as_writable_bytes(std::span(graph.features));
-  run_byte_blocks(bytes.size(), pool, [&](size_t offset, size_t byte_count) {
-    // A block may start and end within a row.
-    const size_t end = (offset + byte_count) / sizeof(float);
-    for (size_t index = offset / sizeof(float); index < end;) {
-      float* values = output.get_row(output_rows[index / width]);
-      const size_t column = index % width;
-      const size_t value_count = std::min(width - column, end - index);
-      std::copy_n(&graph.features[index], value_count, values + column);
-      if (column == 0) {
-        std::fill(values + width, values + output.column_count, 0);
-      }
-      index += value_count;
-    }
-    if (should_release_pages(bytes.size())) {
-      release_pages(bytes.subspan(offset, byte_count));
-    }
-  });
-  graph.release_features();
-}
-
-// Takes the owned rows' features from `graph` and fetches the halo rows'.
-Matrix load_features(LocalGraph& graph, const PartialMeans& partial_means, StaticExchange& exchange,
-                     TileScheduler& scheduler) {
-  Matrix features(kFloat32, graph.owned_count + graph.halo_count, graph.feature_count);
-  const MatrixView view = features.get_view();
-  move_owned_features(graph, view, scheduler.get_pool());
-  const RowRange halo_rows = {graph.owned_count, view.row_count};
-  if (graph.feature_count < view.column_count) {
-    scheduler.run_tiles(halo_rows,
-                        [&](const Tile& tile) { fill_with_zeros(view.get_rows(tile.get_rows())); });
-  }
-  const Matrix means = partial_means.compute_exact_means(view, scheduler.get_pool());
-  exchange.transfer_rows({.owned_rows = view.get_rows({0, graph.owned_count}).get_bytes(),
-                          .mean_rows = means.get_view().get_bytes(),
-                          .halo_rows = view.get_rows(halo_rows).get_bytes(),
-                          .row_bytes = graph.feature_count * sizeof(float),
-                          .stride_bytes = view.get_stride_bytes()});
-  return features;
-}
-
 class TiledModel final : public Model {
  public:
   TiledModel(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool)
@@ -93,12 +44,11 @@ class TiledModel final : public Model {
               RowGrid(graph, scheduler_),
               std::move(graph.input_node_ids),
               find_training_rows(graph.targets),
-              PartialMeans(spec, graph, rows_.grid, scheduler_),
-              load_features(graph, rows_.partial_means, exchange, scheduler_),
+              load_features(graph, PartialMeans(spec, graph), exchange, scheduler_),
               std::move(graph.edge_features),
               agree_on_read_rows(graph, rows_.training_rows, exchange),
-              make_row_plan(graph.neighbors, &rows_.loss_masks, rows_.grid, rows_.partial_means, scheduler_),
-              make_row_plan(graph.neighbors, nullptr, rows_.grid, rows_.partial_means, scheduler_)},
+              make_row_plan(graph.neighbors, &rows_.loss_masks, rows_.grid, scheduler_),
+              make_row_plan(graph.neighbors, nullptr, rows_.grid, scheduler_)},
         training_tiles_(sort_training_tiles(graph, rows_.training_rows, scheduler_)),
         target_statistics_(compute_target_statistics(spec, graph.targets)),
         decoder_(make_pair_decoder(spec_, graph, exchange, pool)),
@@ -109,14 +59,11 @@ class TiledModel final : public Model {
     if (!spec.config.edge_weights) {
       in_edges.weights = LargeVector<float>();
     }
-    agree_on_halo_outputs(graph, exchange);
-    const TrainingSetup setup = {exchange, graph.neighbors};
     layers_ = std::make_unique<LayerStack>(spec_, rows_, std::move(in_edges),
-                                           has_training_passes(spec_.config) ? &setup : nullptr, scheduler_,
-                                           exchange);
+                                           !has_training_passes(spec_.config), scheduler_, exchange);
   }
 
-  int get_first_cached_point() const override { return layers_->get_first_cached_point(); }
+  int get_first_cached_point() const override { return 0; }
 
   const RowMasks& get_loss_masks() const override { return rows_.loss_masks; }
 
@@ -195,17 +142,6 @@ class TiledModel final : public Model {
     return loss;
   }
 
-  void agree_on_halo_outputs(const LocalGraph& graph, StaticExchange& exchange) {
-    std::array<double, 3> totals = {1.0 * graph.owned_count, 1.0 * graph.halo_count, 1.0 * graph.mean_count};
-    exchange.sum_over_partitions(totals);
-    const auto [owned_count, halo_count, mean_count] = totals;
-    rows_.has_halo_outputs = should_compute_halo_outputs(spec_, owned_count, halo_count);
-    if (rows_.has_halo_outputs && mean_count > 0) {
-      const RowMasks masks = select_partial_means(graph.neighbors, graph.owned_count, rows_.partial_means);
-      rows_.mean_plan = make_row_plan(graph.neighbors, &masks, rows_.grid, rows_.partial_means, scheduler_);
-    }
-  }
-
   ModelSpec spec_;
   TileScheduler scheduler_;
   PartitionRows rows_;
@@ -242,6 +178,9 @@ std::unique_ptr<Model> make_model(const ModelSpec& spec, LocalGraph graph, Stati
                   "the arrays of the LocalGraph have the documented sizes");
   if (spec.program) {
     return make_program_model(spec, graph, exchange, pool);
+  }
+  if (uses_subgraphs(spec)) {
+    return make_subgraph_model(spec, graph, exchange, pool);
   }
   return std::make_unique<TiledModel>(spec, graph, exchange, pool);
 }

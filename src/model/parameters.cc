@@ -38,12 +38,6 @@ void load_transposed(std::span<const float> weights, const TransposedParameter& 
                  });
 }
 
-void change_weight_type(ElementType type, LinearParameter& linear) {
-  const std::vector<int64_t>& shape = linear.layout.shape;
-  linear.forward = PackedWeights(type, shape[1], shape[0]);
-  *linear.backward = PackedWeights(type, shape[0], shape[1]);
-}
-
 }  // namespace
 
 GradientSums::GradientSums(const TensorLayout& layout, uint32_t row_count, uint32_t chunk_count,
@@ -54,14 +48,7 @@ GradientSums::GradientSums(const TensorLayout& layout, uint32_t row_count, uint3
       padded_row_count_(pad_column_count(row_count)),
       chunk_count_(chunk_count),
       is_transposed_(is_transposed),
-      storage_(size_t{chunk_count} * padded_row_count_ * pad_column_count(column_count_)),
-      sums_(storage_) {}
-
-void GradientSums::share_memory(GradientSums& owner, size_t part_index) {
-  check_invariant((part_index + 1) * sums_.size() <= owner.sums_.size(), "the owner's sums have that part");
-  sums_ = owner.sums_.subspan(part_index * sums_.size(), sums_.size());
-  storage_ = LargeVector<float>();
-}
+      sums_(size_t{chunk_count} * padded_row_count_ * pad_column_count(column_count_)) {}
 
 MatrixView GradientSums::get_sums(uint32_t chunk_index) {
   const uint32_t stride = pad_column_count(column_count_);
@@ -138,7 +125,7 @@ VectorParameter& ParameterStore::get_vector(const std::string& key) {
   return vectors_.at(key);
 }
 
-void ParameterStore::load_weights(std::span<const float> weights, bool is_training, ElementType pass_type) {
+void ParameterStore::load_weights(std::span<const float> weights, bool is_training) {
   check_invariant(weights.size() == weight_count_, "weights has get_weight_count values");
   for (auto& [key, vector] : vectors_) {
     std::copy_n(&weights[vector.layout.offset], vector.layout.element_count, vector.values.begin());
@@ -149,12 +136,6 @@ void ParameterStore::load_weights(std::span<const float> weights, bool is_traini
   }
   pool.run_tasks(linears_.size(), [&](size_t index, int /*thread_index*/) {
     LinearParameter& linear = std::next(linears_.begin(), static_cast<ptrdiff_t>(index))->second;
-    if (linear.is_replaced) {
-      return;
-    }
-    if (linear.has_pass_type && linear.forward.get_matrix().type != pass_type) {
-      change_weight_type(pass_type, linear);
-    }
     const float* values = &weights[linear.layout.offset];
     linear.forward.assign_values(values, 1, linear.layout.shape[1]);
     if (is_training && linear.backward != nullptr) {
@@ -184,9 +165,7 @@ void ParameterStore::collect_gradient(std::span<float> gradient) {
 void ParameterStore::write_gradients(std::span<float> gradient) {
   check_invariant(gradient.size() == weight_count_, "gradient has get_weight_count values");
   for (auto& [key, linear] : linears_) {
-    if (!linear.is_replaced) {
-      linear.gradient.collect_gradient(gradient, scheduler_.get_pool());
-    }
+    linear.gradient.collect_gradient(gradient, scheduler_.get_pool());
   }
   for (auto& [key, parameter] : transposed_) {
     parameter.gradient.collect_gradient(gradient, scheduler_.get_pool());

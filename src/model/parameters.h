@@ -24,9 +24,6 @@ class GradientSums {
   GradientSums& operator=(GradientSums&&) = default;
 
   bool is_transposed() const { return is_transposed_; }
-  // Moves the sums to part `part_index` of the memory of `owner`, which has parts of their size. A pass uses
-  // one of the two.
-  void share_memory(GradientSums& owner, size_t part_index);
   MatrixView get_sums(uint32_t chunk_index);
   // Adds the chunks in order and writes the tensor's part of `gradient`.
   void collect_gradient(std::span<float> gradient, ThreadPool& pool);
@@ -38,8 +35,7 @@ class GradientSums {
   uint32_t padded_row_count_;
   uint32_t chunk_count_;
   bool is_transposed_;
-  LargeVector<float> storage_;
-  std::span<float> sums_;
+  LargeVector<float> sums_;
 };
 
 // A weight of shape [output_count, input_count], as in torch.nn.Linear.
@@ -58,10 +54,6 @@ struct LinearParameter {
   }
 
   bool has_hidden_input() const { return gradient.is_transposed(); }
-  // add_gradient for a hidden kInt16 input and the fp32 `output_gradient`.
-  void add_gradient(const Tile& tile, const MatrixView& output_gradient, const Int16Operand& input) {
-    add_int16_transposed_product(input, output_gradient, gradient.get_sums(tile.get_chunk_index()));
-  }
 
   const PackedWeights& get_forward() const { return forward; }
   // Maps an output gradient to an input gradient. A caller of get_linear must have asked for it.
@@ -71,10 +63,6 @@ struct LinearParameter {
   PackedWeights forward;
   std::unique_ptr<PackedWeights> backward;
   GradientSums gradient;
-  // If set, `forward` and `backward` have the type of the current pass.
-  bool has_pass_type = false;
-  // If set, a CenteredLinear computes with this weight in the current pass, and collects its gradient.
-  bool is_replaced = false;
 };
 
 // The weight of a product with a sparse input (kernels/sparse_features.h): fp32, with one row per input.
@@ -106,8 +94,7 @@ class ParameterStore {
   VectorParameter& get_vector(const std::string& key);
 
   // With `is_training`, also prepares the backward pass and zeroes the gradient sums.
-  void load_weights(std::span<const float> weights, bool is_training,
-                    ElementType pass_type = ElementType::kFloat32);
+  void load_weights(std::span<const float> weights, bool is_training);
   void collect_gradient(std::span<float> gradient);
   // The same, but it leaves the tensors that nobody has requested as they are.
   void write_gradients(std::span<float> gradient);

@@ -6,8 +6,7 @@
 
 namespace halograph {
 
-PartialMeans::PartialMeans(const ModelSpec& spec, LocalGraph& graph, const RowGrid& grid,
-                           const TileScheduler& scheduler)
+PartialMeans::PartialMeans(const ModelSpec& spec, LocalGraph& graph)
     : halo_rows_(std::move(graph.mean_halo_rows)) {
   LargeVector<float> row_scales;
   if (const auto compute_scales = get_architecture(spec).compute_source_scales;
@@ -36,13 +35,6 @@ PartialMeans::PartialMeans(const ModelSpec& spec, LocalGraph& graph, const RowGr
     terms_.offsets.push_back(terms_.columns.size());
     source_scales_.push_back(static_cast<float>(scaled_weight_sum / weight_sum));
   }
-  if (graph.mean_count > 0) {
-    sums_ = RowSums(terms_, grid, scheduler);
-  }
-}
-
-std::span<const LocalRowId> PartialMeans::find_halo_rows(RowRange rows) const {
-  return {std::ranges::lower_bound(halo_rows_, rows.begin), std::ranges::lower_bound(halo_rows_, rows.end)};
 }
 
 Matrix PartialMeans::compute_exact_means(const MatrixView& rows, ThreadPool& pool) const {

@@ -8,18 +8,19 @@
 #include <span>
 #include <vector>
 
+#include "kernels/sparse_matrix.h"
 #include "model/local_graph.h"
-#include "model/row_sums.h"
+#include "model/model_spec.h"
 
 namespace halograph {
 
 class PartialMeans {
  public:
   // Takes graph.mean_terms and graph.mean_halo_rows.
-  PartialMeans(const ModelSpec& spec, LocalGraph& graph, const RowGrid& grid, const TileScheduler& scheduler);
+  PartialMeans(const ModelSpec& spec, LocalGraph& graph);
 
-  // The halo rows among `rows` that are partial means. Dropout does not apply to them again.
-  std::span<const LocalRowId> find_halo_rows(RowRange rows) const;
+  // The ascending halo rows that are partial means. Dropout does not apply to them again.
+  std::span<const LocalRowId> get_halo_rows() const { return halo_rows_; }
 
   // The counterpart of Architecture::compute_source_scales for the partial means that this partition sends.
   std::span<const float> get_source_scales() const { return source_scales_; }
@@ -29,11 +30,9 @@ class PartialMeans {
 
   // One row per partial mean that this partition sends. The weights of a row add up to 1.
   const CsrMatrix& get_terms() const { return terms_; }
-  const RowSums& get_sums() const { return sums_; }
 
  private:
   CsrMatrix terms_;
-  RowSums sums_;
   std::vector<LocalRowId> halo_rows_;
   std::vector<float> source_scales_;
 };

@@ -16,8 +16,7 @@ class Residual final : public LayerDecorator {
         has_input_gradient_(has_hidden_input(context.spec, options.index)),
         weight_(weight_key.empty() ? nullptr
                                    : &context.parameters.get_linear(weight_key, has_input_gradient_)),
-        stores_input_gradient_(has_input_gradient_ && !inner_->keeps_output_gradient()),
-        input_gradients_(ElementType::kFloat32, stores_input_gradient_ ? destinations_.get_count() : 0,
+        input_gradients_(ElementType::kFloat32, has_input_gradient_ ? destinations_.get_count() : 0,
                          input_.get_view().column_count) {}
 
   void compute_output(Tile tile, const MatrixView& output) override {
@@ -34,25 +33,17 @@ class Residual final : public LayerDecorator {
     if (weight_ != nullptr) {
       add_weight_gradient(tile, gradient);
     }
-    if (stores_input_gradient_) {
+    if (has_input_gradient_) {
       tile.prefetch_next_rows(input_gradients_);
-      compute_input_gradient(gradient, input_gradients_.get_rows(tile.get_rows()), /*accumulate=*/false);
+      compute_input_gradient(gradient, input_gradients_.get_rows(tile.get_rows()));
     }
     inner_->accept_output_gradient(tile, gradient);
   }
 
   void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
     inner_->propagate_gradient(tile, gradients);
-    if (!gradients.input) {
-      return;
-    }
-    if (stores_input_gradient_) {
+    if (gradients.input) {
       destinations_.add_rows_to_sources(tile, input_gradients_, *gradients.input);
-    } else if (tile.get_rows().begin < context_.owned_count) {
-      const MatrixView gradient = tile.allocate_rows(
-          ElementType::kFloat32, weight_ ? weight_->layout.shape[0] : gradients.input->column_count);
-      inner_->load_output_gradient(tile, gradient);
-      compute_input_gradient(gradient, *gradients.input, /*accumulate=*/true);
     }
   }
 
@@ -63,18 +54,17 @@ class Residual final : public LayerDecorator {
     weight_->add_gradient(tile, packed_gradient, Tile(tile).pack_operand(own_rows));
   }
 
-  void compute_input_gradient(const MatrixView& gradient, const MatrixView& output, bool accumulate) const {
+  void compute_input_gradient(const MatrixView& gradient, const MatrixView& output) const {
     if (weight_ != nullptr) {
-      multiply_rows(gradient, weight_->get_backward(), output, {.accumulate = accumulate});
+      multiply_rows(gradient, weight_->get_backward(), output);
     } else {
-      copy_rows(gradient, output, {.accumulate = accumulate});
+      copy_rows(gradient, output);
     }
   }
 
   const Matrix& input_;
   bool has_input_gradient_;
   LinearParameter* weight_;
-  bool stores_input_gradient_;
   Matrix input_gradients_;  // per destination
 };
 

@@ -1,7 +1,5 @@
 #include "model/row_sums.h"
 
-#include <algorithm>
-
 namespace halograph {
 
 RowGrid::RowGrid(const LocalGraph& graph, const TileScheduler& scheduler)
@@ -11,11 +9,8 @@ RowGrid::RowGrid(const LocalGraph& graph, const TileScheduler& scheduler)
       owned_tiles(scheduler.sort_tiles({0, graph.owned_count}, graph.dataset_positions)),
       halo_tiles(scheduler.sort_tiles(halo, graph.dataset_positions)) {}
 
-RowSums::RowSums(CsrMatrix terms, const RowGrid& grid, const TileScheduler& scheduler)
+RowSums::RowSums(const CsrMatrix& terms, const RowGrid& grid, const TileScheduler& scheduler)
     : sum_count_(terms.get_row_count()) {
-  if (std::ranges::all_of(terms.weights, [](float weight) { return weight == 1; })) {
-    terms.weights.clear();
-  }
   ThreadPool& pool = scheduler.get_pool();
   const uint32_t tile_row_count = scheduler.get_tile_row_count();
   terms_ = SparseMatrix(terms, {0, sum_count_}, grid.halo.end, tile_row_count, pool);
@@ -30,18 +25,14 @@ MatrixView RowSums::compute_sums(Tile& tile, const Matrix& sources) const {
   return sums;
 }
 
-MatrixView RowSums::compute_gradients(Tile& tile, const Matrix& sum_gradients) const {
-  const MatrixView gradient =
-      tile.allocate_rows(ElementType::kFloat32, sum_gradients.get_view().column_count);
-  transposed_terms_.prefetch_tile(tile.get_next_rows(), sum_gradients.get_view());
-  transposed_terms_.multiply_tile(tile.get_rows(), sum_gradients, nullptr, gradient);
-  return gradient;
-}
-
 void RowSums::add_gradients(Tile tile, const Matrix& sum_gradients, const MatrixView& gradient) const {
-  if (sum_count_ > 0) {
-    copy_rows(compute_gradients(tile, sum_gradients), gradient, {.accumulate = true});
+  if (sum_count_ == 0) {
+    return;
   }
+  const MatrixView sums = tile.allocate_rows(ElementType::kFloat32, sum_gradients.get_view().column_count);
+  transposed_terms_.prefetch_tile(tile.get_next_rows(), sum_gradients.get_view());
+  transposed_terms_.multiply_tile(tile.get_rows(), sum_gradients, nullptr, sums);
+  copy_rows(sums, gradient, {.accumulate = true});
 }
 
 }  // namespace halograph

@@ -23,17 +23,13 @@ class RowSums {
  public:
   RowSums() = default;
   // `terms` has one row per sum, and its columns are within grid.boundary.
-  RowSums(CsrMatrix terms, const RowGrid& grid, const TileScheduler& scheduler);
-
-  uint32_t get_sum_count() const { return sum_count_; }
+  RowSums(const CsrMatrix& terms, const RowGrid& grid, const TileScheduler& scheduler);
 
   // For a tile of the sums. `sources` has the owned and halo rows. The result is in the tile's memory.
   MatrixView compute_sums(Tile& tile, const Matrix& sources) const;
 
   // For a boundary tile: adds the part of `sum_gradients`, which has one row per sum, to the fp32 `gradient`.
   void add_gradients(Tile tile, const Matrix& sum_gradients, const MatrixView& gradient) const;
-  // The same into the tile's memory.
-  MatrixView compute_gradients(Tile& tile, const Matrix& sum_gradients) const;
 
  private:
   uint32_t sum_count_ = 0;

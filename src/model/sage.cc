@@ -1,6 +1,5 @@
 // GraphSAGE with mean aggregation: lin_l(mean of the in-neighbors) + lin_r(own row).
 #include "model/architecture.h"
-#include "model/convolution.h"
 #include "model/edges.h"
 #include "model/layer_program.h"
 
@@ -21,15 +20,14 @@ std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {
           make_tensor(kKeys.bias, {output_width})};
 }
 
-std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatrix in_edges,
-                                           StaticExchange& /*exchange*/) {
+AggregationMatrix make_matrix(CsrMatrix in_edges, const HaloContext& /*halo*/) {
   LargeVector<float> row_scales;
   if (in_edges.weights.empty()) {
     row_scales = compute_inverse_degrees(in_edges);
   } else {
     normalize_edge_weights(in_edges);
   }
-  return make_convolution_factory(context, kKeys, std::move(in_edges), std::move(row_scales));
+  return {std::move(in_edges), std::move(row_scales)};
 }
 
 program::Term build_layer(const LayerBuilder& layer, program::Term rows) {
@@ -48,11 +46,11 @@ program::Term build_layer(const LayerBuilder& layer, program::Term rows) {
 const Architecture kSageArchitecture = {.name = "sage",
                                         .class_name = "GraphSAGE",
                                         .list_tensors = list_tensors,
-                                        .make_factory = make_factory,
+                                        .make_matrix = make_matrix,
                                         .build_layer = build_layer,
                                         .keys = kKeys,
                                         .has_linear_aggregation = true,
                                         .tolerates_stale_rows = true,
-                                        .supports_int16 = true};
+                                        .tolerates_int16 = true};
 
 }  // namespace halograph

@@ -11,14 +11,11 @@ RowTile make_row_tile(RowRange rows, const MatrixView& values) {
 
 class StalePoint final : public ExchangePoint {
  public:
-  StalePoint(const PointContext& context, StaleBoundary& boundary, int boundary_point,
-             ExchangePoint* deferred_point)
+  StalePoint(const PointContext& context, StaleBoundary& boundary, ExchangePoint* deferred_point)
       : ExchangePoint(context),
         boundary_(boundary),
-        boundary_point_(boundary_point),
         deferred_point_(deferred_point),
-        active_mask_(context.hidden_rows.active_mask),
-        means_(context_.partial_means.get_sums()) {}
+        active_mask_(context.hidden_rows.active_mask) {}
 
   void run_forward_pass() const override {
     TileScheduler& scheduler = context_.scheduler;
@@ -31,47 +28,28 @@ class StalePoint final : public ExchangePoint {
     scheduler.run_tiles(context_.grid.owned_tiles, [&](const Tile& tile) {
       tile.get_rows().begin < written_end ? write_owned_tile(tile) : compute_tile(tile);
     });
-    if (means_.get_sum_count() > 0) {
-      scheduler.run_tiles({0, means_.get_sum_count()}, [&](Tile tile) {
-        const MatrixView means = means_.compute_sums(tile, activations_);
-        boundary_.write_embeddings(boundary_point_, make_mean_tile(tile, means));
-      });
-    }
-    boundary_.send_embeddings(boundary_point_);
-    boundary_.wait_for_embeddings(boundary_point_);
+    boundary_.send_embeddings(point_);
+    boundary_.wait_for_embeddings(point_);
     scheduler.run_tiles(context_.grid.halo, [&](const Tile& tile) { read_halo_tile(tile); });
   }
 
   void run_backward_pass() const override {
     TileScheduler& scheduler = context_.scheduler;
     propagate_halo_tiles();
-    boundary_.wait_for_gradients(boundary_point_);
-    const Matrix& mean_gradients = gradient_buffers_.get_matrix(means_.get_sum_count(), hidden_width_);
-    scheduler.run_tiles({0, means_.get_sum_count()}, [&](const Tile& tile) {
-      const MatrixView gradient = mean_gradients.get_rows(tile.get_rows());
-      fill_with_zeros(gradient);
-      boundary_.add_remote_gradients(boundary_point_, make_mean_tile(tile, gradient), nullptr);
-    });
+    boundary_.wait_for_gradients(point_);
     scheduler.run_tiles(context_.grid.owned_tiles, [&](Tile tile) {
       if (tile.get_rows().begin >= context_.grid.interior.begin) {
         return propagate_local_tile(tile);
       }
       const MatrixView gradient = compute_activation_gradient(tile);
-      means_.add_gradients(tile, mean_gradients, gradient);
       apply_derivative(tile, gradient);
       // Remote gradients already include the dropout mask.
-      boundary_.add_remote_gradients(boundary_point_, make_row_tile(tile.get_rows(), gradient),
-                                     get_active_mask(tile));
+      boundary_.add_remote_gradients(point_, make_row_tile(tile.get_rows(), gradient), get_active_mask(tile));
       producer_.accept_output_gradient(tile, gradient);
     });
   }
 
  private:
-  RowTile make_mean_tile(const Tile& tile, const MatrixView& values) const {
-    return make_row_tile(
-        {context_.owned_count + tile.get_rows().begin, context_.owned_count + tile.get_rows().end}, values);
-  }
-
   // The tile's part of HiddenRows::active_mask. It also prefetches the next tile's.
   uint8_t* get_active_mask(const Tile& tile) const {
     const size_t row_bytes = pad_column_count(hidden_width_) / kMaskColumnsPerByte;
@@ -84,28 +62,28 @@ class StalePoint final : public ExchangePoint {
     const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
     compute_tile(tile, &values, get_active_mask(tile));
     if (deferred_point_ == nullptr) {
-      boundary_.write_embeddings(boundary_point_, make_row_tile(tile.get_rows(), values));
+      boundary_.write_embeddings(point_, make_row_tile(tile.get_rows(), values));
     }
   }
 
   void write_denoised_tile(Tile tile) const {
     const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
     producer_.compute_output(tile, values);
-    boundary_.write_embeddings(boundary_point_, make_row_tile(tile.get_rows(), values));
+    boundary_.write_embeddings(point_, make_row_tile(tile.get_rows(), values));
   }
 
   void read_halo_tile(Tile tile) const override {
     const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
     tile.prefetch_next_values(context_.input_node_ids);
     tile.prefetch_next_rows(activations_);
-    boundary_.read_halo_embeddings(boundary_point_, make_row_tile(tile.get_rows(), values));
+    boundary_.read_halo_embeddings(point_, make_row_tile(tile.get_rows(), values));
     store_halo_tile(tile, values, dropout_);
   }
 
   void propagate_halo_tiles() const {
     TileScheduler& scheduler = context_.scheduler;
     const RowRange halo_rows = context_.grid.halo;
-    const std::vector<RowRange> required_rows = boundary_.get_required_gradient_rows(boundary_point_);
+    const std::vector<RowRange> required_rows = boundary_.get_required_gradient_rows(point_);
     std::vector<RowRange> other_tiles = {halo_rows};
     for (const RowRange rows : required_rows) {
       RowRange tiles = scheduler.align_to_tiles(halo_rows, rows);
@@ -113,7 +91,7 @@ class StalePoint final : public ExchangePoint {
       other_tiles.push_back({tiles.end, halo_rows.end});
       scheduler.run_tiles(tiles, [&](const Tile& tile) { write_halo_gradient(tile, required_rows); });
     }
-    boundary_.send_gradients(boundary_point_);
+    boundary_.send_gradients(point_);
     // The other halo rows still contribute to the consumer's weight gradients.
     for (const RowRange tiles : other_tiles) {
       scheduler.run_tiles(tiles, [&](const Tile& tile) {
@@ -123,46 +101,30 @@ class StalePoint final : public ExchangePoint {
     }
   }
 
-  // Skips the partial means.
-  void apply_halo_dropout(RowRange rows, const MatrixView& gradient) const {
-    LocalRowId begin = rows.begin;
-    const auto apply_until = [&](LocalRowId end) {
-      if (begin < end) {
-        apply_dropout(gradient.get_rows({begin - rows.begin, end - rows.begin}), dropout_,
-                      &context_.input_node_ids[begin]);
-      }
-      begin = end + 1;
-    };
-    std::ranges::for_each(context_.partial_means.find_halo_rows(rows), apply_until);
-    apply_until(rows.end);
-  }
-
   void write_halo_gradient(Tile tile, std::span<const RowRange> required_rows) const {
     const RowRange rows = tile.get_rows();
     const MatrixView gradient = compute_activation_gradient(tile);
     // Only the owner knows where the ReLU is active now.
-    apply_halo_dropout(rows, gradient);
+    apply_dropout(gradient, dropout_, &context_.input_node_ids[rows.begin]);
     for (const RowRange required : required_rows) {
       const RowRange sent_rows{std::max(rows.begin, required.begin), std::min(rows.end, required.end)};
       if (sent_rows.begin < sent_rows.end) {
         boundary_.write_halo_gradients(
-            boundary_point_, {sent_rows, gradient.get_row(sent_rows.begin - rows.begin), gradient.stride});
+            point_, {sent_rows, gradient.get_row(sent_rows.begin - rows.begin), gradient.stride});
       }
     }
   }
 
   StaleBoundary& boundary_;
-  int boundary_point_;
   ExchangePoint* deferred_point_;
   std::span<uint8_t> active_mask_;
-  const RowSums& means_;
 };
 
 }  // namespace
 
 std::unique_ptr<ExchangePoint> make_stale_point(const PointContext& context, StaleBoundary& boundary,
-                                                int boundary_point, ExchangePoint* deferred_point) {
-  return std::make_unique<StalePoint>(context, boundary, boundary_point, deferred_point);
+                                                ExchangePoint* deferred_point) {
+  return std::make_unique<StalePoint>(context, boundary, deferred_point);
 }
 
 }  // namespace halograph

@@ -8,7 +8,6 @@
 #include "common/error.h"
 #include "common/ids.h"
 #include "kernels/gemm.h"
-#include "kernels/int16_product.h"
 #include "kernels/matrix.h"
 #include "kernels/prefetch.h"
 #include "kernels/rows.h"
@@ -28,11 +27,6 @@ class Tile {
   uint32_t get_row_count() const { return rows_.get_row_count(); }
   // The tiles of one chunk run in order on one thread, so sums per chunk are deterministic.
   uint32_t get_chunk_index() const { return chunk_index_; }
-
-  // Other rows with this tile's chunk and free scratch memory.
-  Tile replace_rows(RowRange rows, RowRange next_rows) const {
-    return {rows, next_rows, chunk_index_, scratch_};
-  }
 
   // Queues the rows of `matrix` that the following tile will use.
   void prefetch_next_rows(const Matrix& matrix) const {
@@ -61,18 +55,7 @@ class Tile {
   MatrixView allocate_rows(ElementType type, uint32_t width) {
     const uint32_t column_count = pad_column_count(width);
     const size_t byte_count = size_t{get_row_count()} * column_count * get_element_size(type);
-    return {allocate_values<std::byte>(byte_count).data(),
-            type,
-            get_row_count(),
-            column_count,
-            column_count,
-            type == ElementType::kInt16 ? allocate_values<float>(get_row_count()).data() : nullptr};
-  }
-
-  // Where to compute the fp32 values that store_buffer then writes to the tile's `rows`.
-  MatrixView select_fp32_buffer(const MatrixView& rows) {
-    return rows.type == ElementType::kFloat32 ? rows
-                                              : allocate_rows(ElementType::kFloat32, rows.column_count);
+    return {allocate_values<std::byte>(byte_count).data(), type, get_row_count(), column_count, column_count};
   }
 
   // pack_rows into scratch memory.
@@ -81,23 +64,11 @@ class Tile {
         rows, allocate_values<uint32_t>(get_packed_word_count(rows.type, rows.row_count, rows.column_count)));
   }
 
-  // The same with pack_int16_rows.
-  Int16Operand pack_int16_operand(const MatrixView& rows) {
-    return pack_int16_rows(
-        rows, allocate_values<uint32_t>(get_int16_word_count(rows.row_count, rows.column_count)));
-  }
-
  private:
   RowRange rows_;
   RowRange next_rows_;
   uint32_t chunk_index_;
   std::span<std::byte> scratch_;
 };
-
-inline void store_buffer(const MatrixView& buffer, const MatrixView& rows) {
-  if (buffer.data != rows.data) {
-    copy_rows(buffer, rows);
-  }
-}
 
 }  // namespace halograph

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "model/architecture.h"
 #include "model/metric_sums.h"
 
 namespace halograph {
@@ -25,14 +26,16 @@ uint32_t get_max_width(const ModelSpec& spec) {
                          spec.pairs ? spec.pairs->feature_count : 0}));
 }
 
-// A program sums its gradient itself.
+// The other models sum their gradient themselves.
+bool has_gradient_sums(const ModelSpec& spec) { return !spec.program && !uses_subgraphs(spec); }
+
 size_t get_chunk_sum_bytes(const ModelSpec& spec) {
-  return spec.program ? sizeof(double) * MetricLayout(spec).get_sum_count()
-                      : sizeof(float) * get_weight_count(spec);
+  return has_gradient_sums(spec) ? sizeof(float) * get_weight_count(spec)
+                                 : sizeof(double) * MetricLayout(spec).get_sum_count();
 }
 
 uint32_t choose_chunk_count(const ModelSpec& spec, size_t row_count, size_t thread_count) {
-  if (spec.program) {
+  if (!has_gradient_sums(spec)) {
     return choose_fixed_chunk_count(row_count, get_chunk_sum_bytes(spec));
   }
   if (thread_count == 1) {

@@ -31,8 +31,8 @@ struct TileOrder {
 };
 
 // A pass is divided into fixed chunks of consecutive tiles, which threads take dynamically. Each chunk index
-// has its own sums, so the result depends on the chunk count but not on timing. That of a program does not
-// depend on the thread count.
+// has its own sums, so the result depends on the chunk count but not on timing. Only for a model of Layers
+// does that depend on the thread count.
 class TileScheduler {
  public:
   TileScheduler(const ModelSpec& spec, LocalRowId owned_count, ThreadPool& pool);

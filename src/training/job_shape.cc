@@ -5,11 +5,9 @@
 #include "exchange/drift_predictor.h"
 #include "exchange/schedule.h"
 #include "model/architecture.h"
-#include "model/halo_inputs.h"
 #include "model/optimizer.h"
-#include "model/partial_sums.h"
-#include "model/precision.h"
 #include "model/program_spec.h"
+#include "model/subgraph_network.h"
 #include "training/forecast_estimate.h"
 
 namespace halograph {
@@ -30,22 +28,19 @@ JobShape::JobShape(const ModelCosts& model_costs, const PartitionSize& partition
       features(pad_column_count(spec.feature_count)),
       hidden(pad_column_count(spec.config.hidden)),
       outputs(pad_column_count(get_node_output_width(spec))),
-      is_convolution(get_architecture(spec).has_linear_aggregation && !spec.program),
+      is_convolution(uses_subgraphs(spec)),
       hidden_width(static_cast<double>(spec.config.hidden)),
-      evaluation_width(is_convolution && !has_linear_head(spec)
-                           ? std::min<double>(hidden_width, get_node_output_width(spec))
+      evaluation_width(is_convolution && uses_messages(spec, /*is_training=*/false)
+                           ? get_node_output_width(spec)
                            : hidden_width),
       loss_width(is_whitened(spec.config) ? hidden_width : evaluation_width),
-      computes_halo_outputs(spec.config.steps != 0 &&
-                            should_compute_halo_outputs(spec, layout.mean_node_count, layout.mean_rows.all)),
-      condenses_edges(spec.config.steps != 0 && is_convolution &&
-                      should_condense_edges(layout.mean_rows.condensed, layout.mean_rows.all)),
-      condenses_loss_edges(is_convolution &&
-                           should_condense_edges(layout.mean_rows.condensed_loss, layout.mean_rows.all)),
+      computes_first_layer_halo(is_convolution &&
+                                should_compute_halo_rows(spec, layout.mean_node_count, layout.mean_rows.all)),
+      computes_halo_outputs(computes_first_layer_halo && !spec.config.input_projection),
       points(static_cast<double>(spec.config.layers - 1)),
       exchanged_points(points - (computes_halo_outputs ? 1 : 0)),
       is_stale(has_stale_schedule(spec.config) && layout.partition_count > 1 && points > 0),
-      uses_int16(is_stale && accepts_int16(spec)),
+      precision(select_precision(spec, is_stale)),
       phases(is_stale ? get_phase_count(spec.config) : 1),
       stale_format{static_cast<uint32_t>(spec.config.hidden), static_cast<uint32_t>(spec.config.wire_bits)} {
   if (spec.program) {

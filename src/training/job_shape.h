@@ -2,6 +2,7 @@
 #pragma once
 
 #include "exchange/row_codec.h"
+#include "model/precision.h"
 #include "training/resource_estimate.h"
 
 namespace halograph {
@@ -13,10 +14,10 @@ struct JobShape {
 
   // Those of `counts` that a fresh pass exchanges at one point, and at the last point of a step.
   double get_fresh_rows(const RowCounts& counts) const {
-    return condenses_edges ? counts.condensed : counts.all;
+    return is_convolution ? counts.condensed : counts.all;
   }
   double get_fresh_loss_rows(const RowCounts& counts) const {
-    return condenses_loss_edges ? counts.condensed_loss : counts.loss;
+    return is_convolution ? counts.condensed_loss : counts.loss;
   }
 
   // The sum over the exchanged points, of which the last has `last_value` and each other `value`.
@@ -44,18 +45,17 @@ struct JobShape {
   double features;
   double hidden;
   double outputs;
-  bool is_convolution;  // whether the layers read their sources through a fixed sparse matrix
+  bool is_convolution;  // see uses_subgraphs
   double hidden_width;
   // Of the last point's rows in an evaluation, and in a fresh step.
   double evaluation_width;
   double loss_width;
-  bool computes_halo_outputs;
-  bool condenses_edges;
-  bool condenses_loss_edges;
+  bool computes_first_layer_halo;  // which may be the input projection
+  bool computes_halo_outputs;      // of the first graph layer
   double points;
   double exchanged_points;
   bool is_stale;
-  bool uses_int16;  // in stale steps
+  Precision precision;  // of most steps
   double phases;
   RowFormat stale_format;
   // Whether memory that depends on exact counts or on timing takes its larger size.

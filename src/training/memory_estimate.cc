@@ -6,14 +6,13 @@
 #include "exchange/static_exchange.h"
 #include "model/activation_schedule.h"
 #include "model/architecture.h"
-#include "model/centered_input.h"
-#include "model/convolution.h"
 #include "model/metric_sums.h"
 #include "model/optimizer.h"
 #include "model/roc_auc.h"
 #include "model/tile_scheduler.h"
 #include "training/forecast_estimate.h"
 #include "training/setup_log.h"
+#include "training/subgraph_estimate.h"
 
 namespace halograph {
 namespace {
@@ -25,18 +24,11 @@ constexpr double kBytesPerPaddingWeight = 8;  // in the packed weights and in th
 constexpr double kIndexBytesPerNode = 30;
 constexpr double kIndexBytesPerSlot = 30;
 constexpr double kBytesPerListedEdge = 5;
-// While edges are condensed, and then as a term of a sum, of its transpose and of the set-up log.
-constexpr double kSetupBytesPerCutEdge = 30;
-constexpr double kBytesPerCondensedCutEdge = 24;
 
 // A worker holds the sent and the received frames of a round, and at times those of the next round.
 double count_frame_copies(const JobShape& job) { return job.is_upper_bound ? 3 : 2; }
 
 double get_max_slot_count(const JobShape& job) { return std::max(job.received.all, job.sent.all); }
-
-bool has_edge_weights(const JobShape& job) {
-  return job.spec.config.model == "gcn" || uses_edge_weights(job.spec);
-}
 
 double get_edge_feature_bytes(const JobShape& job) {
   return uses_edge_features(job.spec) ? 4 * job.edges * job.spec.edge_feature_count : 0;
@@ -44,26 +36,14 @@ double get_edge_feature_bytes(const JobShape& job) {
 
 // One list of all edges with their values.
 double get_edge_list_bytes(const JobShape& job) {
-  return (kBytesPerListedEdge + (has_edge_weights(job) ? 4 : 0)) * (job.edges + job.owned_rows) +
+  return (kBytesPerListedEdge + (job.spec.config.model == "gcn" || uses_edge_weights(job.spec) ? 4 : 0)) *
+             (job.edges + job.owned_rows) +
          get_edge_feature_bytes(job);
 }
 
-bool may_condense_edges(const JobShape& job) {
-  return job.is_convolution && job.exchanged_points > 0 && get_max_slot_count(job) > 0;
-}
-
-// The edges into the owned rows and into the training rows, their transposes, and the condensed forms of
-// each.
+// The edges into the owned rows and into the training rows, and their transposes.
 double estimate_edge_bytes(const JobShape& job) {
-  const double list_bytes = get_edge_list_bytes(job);
-  const bool has_transpose = job.points > (is_linear_in_neighbors(job.spec.config) ? 1 : 0);
-  double byte_count = ((has_transpose ? 2 : 1) + 2 * job.training_share) * list_bytes;
-  if (may_condense_edges(job) && (job.condenses_edges || job.is_upper_bound)) {
-    byte_count += (job.exchanged_points > 1 ? 2 : 1) * list_bytes + kBytesPerCondensedCutEdge * job.cut_edges;
-  }
-  if (may_condense_edges(job) && (job.condenses_loss_edges || job.is_upper_bound)) {
-    byte_count += job.training_share * (2 * list_bytes + kBytesPerCondensedCutEdge * job.cut_edges);
-  }
+  const double byte_count = ((job.points > 0 ? 2 : 1) + 2 * job.training_share) * get_edge_list_bytes(job);
   // The first list of GINE has no copy of the edge features.
   return byte_count - (job.spec.config.model == "gine" ? get_edge_feature_bytes(job) : 0);
 }
@@ -74,41 +54,9 @@ struct LayerValues {
   double per_destination = 0;  // for the backward pass
 };
 
-enum class PassKind : uint8_t { kInference, kFreshStep, kStaleStep };
+enum class PassKind : uint8_t { kFreshStep, kStaleStep };
 
-LayerValues count_convolution_values(const JobShape& job, int index, PassKind kind) {
-  const uint32_t input_width = get_input_width(job.spec, index);
-  const uint32_t output_width = get_output_width(job.spec, index);
-  const double inputs = pad_column_count(input_width);
-  const double outputs = pad_column_count(output_width);
-  if (kind != PassKind::kInference && !has_hidden_input(job.spec, index)) {
-    return {};  // The aggregate of the features belongs to no layer.
-  }
-  const bool is_last = index == job.points;
-  const bool has_training_rows = is_last && kind != PassKind::kInference;
-  const double share = has_training_rows ? job.training_share : 1;
-  const bool exchanges_messages =
-      is_last && index > 0 && kind != PassKind::kStaleStep &&
-      (kind == PassKind::kInference ? job.evaluation_width : job.loss_width) < job.hidden_width;
-  const LayerValues transformed = {outputs, has_training_rows ? outputs : 0};
-  const double weight_count = get_architecture(job.spec).keys.self_weight.empty() ? 1 : 2;
-  const LayerValues aggregated = {0, has_training_rows ? weight_count * inputs : 0};
-  const auto choose_form = [&](double edge_factor) {
-    return exchanges_messages || is_transforming_first_cheaper(job.rows - share * job.owned_rows,
-                                                               edge_factor * share * job.edges, input_width,
-                                                               output_width, has_training_rows)
-               ? transformed
-               : aggregated;
-  };
-  // The halo is sampled, and training nodes may have other degrees than the rest.
-  return !job.is_upper_bound
-             ? choose_form(1)
-             : std::ranges::max(choose_form(0.5), choose_form(2), {}, [&](const LayerValues& values) {
-                 return values.per_source * job.rows + values.per_destination * share * job.owned_rows;
-               });
-}
-
-LayerValues count_layer_values(const JobShape& job, int index, PassKind kind) {
+LayerValues count_layer_values(const JobShape& job, int index) {
   const ModelSpec& spec = job.spec;
   const JobConfig& config = spec.config;
   const double inputs = pad_column_count(get_input_width(spec, index));
@@ -116,9 +64,7 @@ LayerValues count_layer_values(const JobShape& job, int index, PassKind kind) {
   const bool is_hidden = is_hidden_layer(spec, index);
   const bool is_last = index == job.points;
   LayerValues values;
-  if (job.is_convolution) {
-    values = count_convolution_values(job, index, kind);
-  } else if (config.model == "gat") {
+  if (config.model == "gat") {
     const double messages =
         is_hidden ? outputs : pad_column_count(config.heads * get_node_output_width(spec));
     const double terms = (8 * static_cast<double>(config.heads) + 20) / 4;
@@ -129,12 +75,9 @@ LayerValues count_layer_values(const JobShape& job, int index, PassKind kind) {
   if (!get_architecture(spec).dense_name.empty()) {
     values.per_destination += outputs * (config.layer_norm ? 2 : 1);
   }
-  const bool keeps_output_gradient =
-      job.is_convolution && get_architecture(spec).dense_name.empty() && !is_last;
   const bool has_residual = has_linear_residual(spec) || (config.residual && is_hidden);
-  values.per_destination +=
-      (is_last && is_hidden ? (config.layer_norm ? 2 : 1) * outputs : 0) +
-      (has_residual && has_hidden_input(spec, index) && !keeps_output_gradient ? inputs : 0);
+  values.per_destination += (is_last && is_hidden ? (config.layer_norm ? 2 : 1) * outputs : 0) +
+                            (has_residual && has_hidden_input(spec, index) ? inputs : 0);
   values.per_source += index == 0 && config.input_projection ? job.hidden : 0;
   return values;
 }
@@ -149,71 +92,44 @@ double count_input_columns(const JobShape& job) {
 double count_activation_rows(const JobShape& job, PassKind kind) {
   const ActivationSchedule schedule = make_training_schedule(job.spec);
   const double buffer_count = schedule.activation_buffer_count;
-  const double computed_rows = job.computes_halo_outputs ? job.received.all : 0;
-  double row_count =
-      schedule.normalized_buffer_count * job.owned_rows + (job.spec.config.layer_norm ? computed_rows : 0);
-  if (kind == PassKind::kStaleStep) {
-    // Evaluations and the first layer's codes share the other halves of int16 buffers. The weights may select
-    // fp32.
-    const double spare_count =
-        job.uses_int16 && !job.is_upper_bound
-            ? std::min(buffer_count, std::max(2.0, count_input_columns(job) / job.hidden))
-            : buffer_count;
-    return row_count + (buffer_count + spare_count) / 2 * job.rows;
-  }
-  const double fresh_rows = job.get_fresh_rows(job.received);
-  if (schedule.count_tasks(PointTask::Kind::kRestore) == 0) {
-    return row_count + buffer_count * job.owned_rows + computed_rows +
-           job.sum_over_points(fresh_rows, job.loss_width < job.hidden_width ? 0 : fresh_rows);
-  }
-  for (int point = job.computes_halo_outputs ? 1 : 0; point < job.points; ++point) {
-    row_count += schedule.is_restored(point) ? fresh_rows : 0;
+  double row_count = schedule.normalized_buffer_count * job.owned_rows;
+  if (kind == PassKind::kFreshStep) {
+    for (int point = 0; point < job.points; ++point) {
+      row_count += schedule.is_restored(point) ? job.received.all : 0;
+    }
   }
   return row_count + buffer_count * job.rows;
 }
 
-// int16 rows are in the memory of fp32 ones. The activations' scales are not, nor are the first layer's
-// outliers, its sample, and one int16 and two fp32 copies of its weights.
-double estimate_int16_bytes(const JobShape& job) {
-  const double columns = count_input_columns(job);
-  const double outlier_bytes = job.is_upper_bound ? kMaxOutlierShare * sizeof(Outlier) * job.rows : 0;
-  const double sample_rows =
-      std::min<double>(job.rows, static_cast<double>(get_max_sample_row_count(static_cast<size_t>(columns))));
-  return 4 * job.rows * make_training_schedule(job.spec).activation_buffer_count +
-         columns * (outlier_bytes + 4 * sample_rows + 10 * job.hidden);
-}
-
 double estimate_training_layer_bytes(const JobShape& job, PassKind step_kind) {
-  const double first_layer_rows = job.computes_halo_outputs ? job.rows : job.owned_rows;
-  const double aggregate_values =
-      is_linear_in_neighbors(job.spec.config) ? first_layer_rows * job.features : 0;
-  double value_count = aggregate_values + count_activation_rows(job, step_kind) * job.hidden;
-  const auto add_layer = [&](int index, PassKind kind, double destination_count) {
-    const LayerValues values = count_layer_values(job, index, kind);
+  if (job.is_convolution) {
+    return estimate_subgraph_bytes(job).passes;
+  }
+  double value_count = count_activation_rows(job, step_kind) * job.hidden;
+  const auto add_layer = [&](int index, double destination_count) {
+    const LayerValues values = count_layer_values(job, index);
     value_count += values.per_source * job.rows + values.per_destination * destination_count;
   };
   const auto last_index = static_cast<int>(job.points);
   for (int index = 0; index < last_index; ++index) {
-    add_layer(index, PassKind::kFreshStep, index == 0 ? first_layer_rows : job.owned_rows);
+    add_layer(index, job.owned_rows);
   }
-  // Each kind of pass has its own last layer.
-  add_layer(last_index, PassKind::kInference, 0);
-  add_layer(last_index, PassKind::kFreshStep, job.training_share * job.owned_rows);
-  if (job.is_stale) {
-    add_layer(last_index, PassKind::kStaleStep, job.training_share * job.owned_rows);
-  }
-  return 4 * value_count + (job.uses_int16 ? estimate_int16_bytes(job) : 0) + estimate_edge_bytes(job);
+  // Inference and training each have their own last layer.
+  add_layer(last_index, 0);
+  add_layer(last_index, job.training_share * job.owned_rows);
+  return 4 * value_count + estimate_edge_bytes(job);
 }
 
 // The layers of a job without steps.
 double estimate_inference_layer_bytes(const JobShape& job) {
+  if (job.is_convolution) {
+    return estimate_subgraph_bytes(job).passes;
+  }
   double columns = make_inference_schedule(job.spec).activation_buffer_count * job.hidden;
   for (int index = 0; index <= job.points; ++index) {
-    columns += count_layer_values(job, index, PassKind::kInference).per_source;
+    columns += count_layer_values(job, index).per_source;
   }
-  const double unmapped_rows =
-      job.points > 0 && job.points <= 2 && job.evaluation_width < job.hidden_width ? job.received.all : 0;
-  return 4 * (job.rows * columns - unmapped_rows * job.hidden) + get_edge_list_bytes(job);
+  return 4 * job.rows * columns + get_edge_list_bytes(job);
 }
 
 // The frames of the largest round of a fresh step or an evaluation.
@@ -259,7 +175,8 @@ double estimate_exchange_bytes(const JobShape& job, PassKind step_kind) {
     const double gradient_values =
         (job.exchanged_points > 1 ? job.get_fresh_rows(job.sent) * job.hidden : 0) +
         (job.exchanged_points > 0 ? job.get_fresh_loss_rows(job.sent) * job.loss_width : 0);
-    return 4 * gradient_values + fresh_frame_bytes + estimate_saved_state_bytes(job);
+    return (job.is_convolution ? 0 : 4 * gradient_values) + fresh_frame_bytes +
+           estimate_saved_state_bytes(job);
   }
   // Each row has a reference at its sender and a cache at its receiver, and so has its gradient.
   const double cache_bytes = 2 * job.exchanged_points * (job.received.all + job.sent.all) *
@@ -288,10 +205,7 @@ double estimate_final_pass_bytes(const JobShape& job) {
     return estimate_training_layer_bytes(job, get_last_step_kind(job)) + output_bytes +
            estimate_saved_state_bytes(job) + estimate_fresh_frame_bytes(job);
   }
-  // Layers for inference alone exchange all halo rows at every point.
-  const double width = job.points > 1 ? job.hidden_width : job.points * job.evaluation_width;
-  const double frame_bytes = 4 * width * count_frame_copies(job) * get_max_slot_count(job);
-  return estimate_inference_layer_bytes(job) + frame_bytes + output_bytes;
+  return estimate_inference_layer_bytes(job) + estimate_fresh_frame_bytes(job) + output_bytes;
 }
 
 // Of the concurrent rounds that carry the halo's features or their aggregate.
@@ -300,23 +214,13 @@ double estimate_setup_frame_bytes(const JobShape& job) {
          std::min<double>(4 * get_max_slot_count(job) * job.features, kMaxStaticRoundBytes);
 }
 
-// Set-up holds a second copy of the features, then one more list of the edges, and then fetches the
-// aggregate.
+// Set-up holds a second copy of the features, and then further lists of the edges.
 double estimate_setup_bytes(const JobShape& job) {
   const double list_bytes = get_edge_list_bytes(job);
-  const double feature_bytes = 4 * job.rows * job.features;
-  if (job.spec.config.steps == 0) {
-    return estimate_setup_frame_bytes(job) + list_bytes + std::max(feature_bytes, list_bytes);
-  }
-  const double condensed_share = !may_condense_edges(job)                    ? 0
-                                 : job.condenses_edges || job.is_upper_bound ? 1
-                                 : job.condenses_loss_edges                  ? job.training_share
-                                                                             : 0;
-  const double temporary_bytes =
-      std::max(list_bytes + kSetupBytesPerCutEdge * condensed_share * job.cut_edges,
-               job.computes_halo_outputs ? feature_bytes : 0);
-  return estimate_setup_frame_bytes(job) +
-         std::max(list_bytes + feature_bytes, estimate_edge_bytes(job) + temporary_bytes);
+  const double layer_bytes =
+      job.is_convolution ? estimate_subgraph_bytes(job).setup
+                         : list_bytes + (job.spec.config.steps == 0 ? list_bytes : estimate_edge_bytes(job));
+  return estimate_setup_frame_bytes(job) + std::max(list_bytes + 4 * job.rows * job.features, layer_bytes);
 }
 
 // What a worker holds from set-up to the end.

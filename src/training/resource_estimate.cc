@@ -1,6 +1,7 @@
 #include "training/resource_estimate.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <map>
 
@@ -10,6 +11,7 @@
 #include "model/activation_schedule.h"
 #include "model/architecture.h"
 #include "model/optimizer.h"
+#include "model/subgraph_network.h"
 #include "model/tile_scheduler.h"
 #include "model/whitening_layout.h"
 #include "training/accuracy_policy.h"
@@ -29,8 +31,8 @@ constexpr double kSecondsPerActivationByte = 2.2e-10;
 constexpr double kSecondsPerCodedValue = 3.5e-10;
 // After journal/bugs/training-nodes-made-false-stragglers.md.
 constexpr double kSecondsPerLossValue = 2e-9;
-// Of the products, the aggregation and the activations (docs/design/kernels.md).
-constexpr double kRelativeInt16Time = 0.65;
+// By Precision, of the products, the aggregation and the activations (docs/design/kernels.md).
+constexpr std::array kRelativePrecisionTimes = {1.0, 0.65, 0.5};
 // Of restoring a layer's activations, relative to its two passes (journal/activation-recomputation.md).
 constexpr double kRelativeRestoreTime = 0.38;
 // For captured models, after the step times in journal/programs.md.
@@ -136,8 +138,7 @@ double estimate_connection_count(const JobShape& job, const PartitionSize& parti
 }
 
 // Admission reads neither edges nor labels. Its halo count may lie on the other side of
-// should_compute_halo_outputs, and one partition may have all training nodes. A larger share of those can
-// select a smaller form of the last layer, so the shares in between count too.
+// should_compute_halo_rows, and one partition may have all training nodes.
 double bound_memory_bytes(const ModelCosts& model, const PartitionSize& partition, const JobLayout& layout) {
   const double training_count = layout.training_share * layout.mean_node_count * layout.partition_count;
   const double max_share =
@@ -147,13 +148,11 @@ double bound_memory_bytes(const ModelCosts& model, const PartitionSize& partitio
   for (const double node_factor : {1 - kHaloSampleError, 1 + kHaloSampleError}) {
     JobLayout scaled_layout = layout;
     scaled_layout.mean_node_count *= node_factor;
-    for (const double fraction : {0.0, 0.25, 0.5, 0.75, 1.0}) {
-      JobShape job(model, partition, scaled_layout,
-                   bound_exchange_counts(partition, std::lerp(layout.training_share, max_share, fraction)));
-      job.is_upper_bound = true;
-      byte_count = std::max(
-          byte_count, estimate_memory_bytes(job) + estimate_corrected_exchange(job, pairs).memory_bytes);
-    }
+    JobShape job(model, partition, scaled_layout,
+                 bound_exchange_counts(partition, std::max(layout.training_share, max_share)));
+    job.is_upper_bound = true;
+    byte_count = std::max(byte_count,
+                          estimate_memory_bytes(job) + estimate_corrected_exchange(job, pairs).memory_bytes);
   }
   return byte_count + pairs.memory_bytes;
 }
@@ -226,9 +225,13 @@ double estimate_core_seconds(const JobShape& job) {
   const double model_seconds = kSecondsPerMultiplyAdd * multiply_adds * get_relative_product_time() +
                                kSecondsPerAggregatedByte * aggregated_values * sizeof(float) +
                                kSecondsPerActivationByte * job.rows * job.hidden * job.points * sizeof(float);
-  const double restore_count = make_training_schedule(job.spec).count_tasks(PointTask::Kind::kRestore);
+  // Subgraphs also repeat each layer before its backward pass.
+  const double restore_count =
+      job.is_convolution && job.spec.recomputes_activations
+          ? make_recomputation_schedule(job.spec).count_tasks(PointTask::Kind::kRestore) + job.points + 1
+          : make_training_schedule(job.spec).count_tasks(PointTask::Kind::kRestore);
   const double layer_seconds = model_seconds * (1 + kRelativeRestoreTime * restore_count / (job.points + 1)) *
-                                   (job.uses_int16 ? kRelativeInt16Time : 1) +
+                                   kRelativePrecisionTimes.at(static_cast<size_t>(job.precision)) +
                                kSecondsPerCodedValue * coded_values * (1 + 4 / job.phases);
   return layer_seconds * get_relative_step_time(job.spec.config) +
          (job.spec.pairs ? 0 : kSecondsPerLossValue * loss_rows * job.outputs);

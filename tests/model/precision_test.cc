@@ -4,9 +4,10 @@
 
 #include <cmath>
 
-#include "kernels/int16_rows.h"
+#include "kernels/strips.h"
 #include "tests/model/partitioned_model.h"
-#include "tests/support/instruction_sets.h"
+#include "tests/model/relative_error.h"
+#include "tests/support/error_matchers.h"
 
 namespace halograph {
 namespace {
@@ -20,8 +21,8 @@ struct PrecisionCase {
 class PrecisionTest : public testing::TestWithParam<PrecisionCase> {
  protected:
   void SetUp() override {
-    if (!has_int16_kernels()) {
-      GTEST_SKIP() << "the instruction set has no int16 kernels";
+    if (!has_integer_strips()) {
+      GTEST_SKIP() << "the instruction set has no integer strips";
     }
   }
 
@@ -43,64 +44,99 @@ class PrecisionTest : public testing::TestWithParam<PrecisionCase> {
   std::vector<float> weights_ = make_initial_weights(spec_);
 };
 
-TEST_P(PrecisionTest, EveryLowerPrecisionIsInt16InStalePassesOnly) {
+TEST_P(PrecisionTest, AutomaticPrecisionIsInt16InStalePassesOnly) {
   const std::vector<float> fresh_gradient = compute_gradient("fp32", /*is_fresh=*/true);
   const std::vector<float> int16_gradient = compute_gradient("int16");
   EXPECT_TRUE(int16_gradient != compute_gradient("fp32"));
-  for (const char* precision : {"auto", "int16", "bf16", "int8"}) {
+  EXPECT_TRUE(compute_gradient("int16", /*is_fresh=*/true) != fresh_gradient);
+  for (const char* precision : {"auto", "bf16", "int8"}) {
     EXPECT_TRUE(compute_gradient(precision, /*is_fresh=*/true) == fresh_gradient) << precision;
     EXPECT_TRUE(compute_gradient(precision) == int16_gradient) << precision;
   }
 }
 
-TEST_P(PrecisionTest, PassesOfBothFormatsShareMemoryWithoutAffectingEachOther) {
-  const std::vector<float> expected_gradient = compute_gradient("auto");
+TEST_P(PrecisionTest, PassesOfAllFormatsShareMemoryWithoutAffectingEachOther) {
   const std::vector<float> expected_scores =
       make_partitioned_model("fp32", false)->evaluate_nodes(weights_).scores;
-  const auto model = make_partitioned_model("auto", false);
-  for (int round = 0; round < 2; ++round) {
-    EXPECT_TRUE(model->compute_gradient(weights_, 0).gradient == expected_gradient);
-    EXPECT_TRUE(model->evaluate_nodes(weights_).scores == expected_scores);
+  for (const char* precision : {"auto", "mixed"}) {
+    const std::vector<float> expected_gradient = compute_gradient(precision);
+    const auto model = make_partitioned_model(precision, false);
+    for (int round = 0; round < 2; ++round) {
+      EXPECT_TRUE(model->compute_gradient(weights_, 0).gradient == expected_gradient);
+      EXPECT_TRUE(model->evaluate_nodes(weights_).scores == expected_scores);
+    }
   }
 }
 
-TEST_P(PrecisionTest, UnitsOfVeryDifferentMagnitudesSelectFp32) {
+TEST_P(PrecisionTest, UnitsOfVeryDifferentMagnitudesAddNoError) {
   // The last hidden layer's units grow by factors up to 2^10, and the output layer undoes that.
   const auto width = static_cast<size_t>(spec_.config.hidden);
+  std::vector<int> exponents(weights_.size());
   for (const TensorLayout& layout : get_tensor_layouts(spec_)) {
     for (size_t index = 0; index < layout.element_count; ++index) {
-      float& weight = weights_[layout.offset + index];
       if (layout.key.starts_with(spec_.config.layer_norm ? "norms.1." : "convs.1.")) {
-        weight = std::ldexp(weight, static_cast<int>(index * width / layout.element_count % 11));
+        exponents[layout.offset + index] = static_cast<int>(index * width / layout.element_count % 11);
       } else if (layout.key.starts_with("convs.2.") && layout.shape.size() == 2) {
-        weight = std::ldexp(weight, -static_cast<int>(index % width % 11));
+        exponents[layout.offset + index] = -static_cast<int>(index % width % 11);
       }
     }
   }
-  EXPECT_TRUE(compute_gradient("int16") == compute_gradient("fp32"));
+  const std::vector<float> original_weights = weights_;
+  const auto scale_values = [&](std::vector<float> values) {
+    std::ranges::transform(values, exponents, values.begin(),
+                           [](float value, int exponent) { return std::ldexp(value, exponent); });
+    return values;
+  };
+  for (const char* precision : {"int16", "mixed"}) {
+    weights_ = original_weights;
+    const std::vector<float> expected = compute_gradient(precision, /*is_fresh=*/true);
+    weights_ = scale_values(original_weights);
+    EXPECT_LT(compute_relative_error(scale_values(compute_gradient(precision, /*is_fresh=*/true)),
+                                     std::vector<double>(expected.begin(), expected.end())),
+              1e-6)
+        << precision;
+  }
 }
 
-// The fp32 sums of a softmax and of layer normalization depend on the vector width.
-TEST_P(PrecisionTest, Int16GradientHasTheSameBitsOnEveryInstructionSet) {
-  spec_.config.layer_norm = false;
-  weights_ = make_initial_weights(spec_);
-  const std::vector<float> expected = compute_gradient("int16");
-  run_on_each_instruction_set([&] {
-    EXPECT_TRUE(compute_gradient("int16") == (has_int16_kernels() ? expected : compute_gradient("fp32")));
-  });
+// Without dropout, steps differ only in their random roundings.
+TEST_P(PrecisionTest, TheNoiseOfTheMixedFormatAveragesOutOverSteps) {
+  constexpr int kStepCount = 100;
+  spec_.config.dropout = 0;
+  const std::vector<float> int16_gradient = compute_gradient("int16", /*is_fresh=*/true);
+  const std::vector<double> expected(int16_gradient.begin(), int16_gradient.end());
+  const auto model = make_partitioned_model("mixed", /*is_fresh=*/true);
+  std::vector<float> mean(expected.size());
+  double mean_error = 0;
+  for (Step step = 0; step < kStepCount; ++step) {
+    const std::vector<float> gradient = model->compute_gradient(weights_, step).gradient;
+    mean_error += compute_relative_error(gradient, expected) / kStepCount;
+    std::ranges::transform(mean, gradient, mean.begin(),
+                           [](float sum, float value) { return sum + value / kStepCount; });
+  }
+  EXPECT_GT(mean_error, 1e-3);
+  EXPECT_LT(compute_relative_error(mean, expected), 1.4 * mean_error / std::sqrt(kStepCount));
 }
 
-TEST(AcceptsInt16Test, AutoKeepsNarrowModelsAndOtherLayerTypesInFp32) {
-  const auto accepts_config = [](const JobConfig& config) { return accepts_int16({config, 20, 5}); };
-  EXPECT_EQ(accepts_config({.hidden = 17, .precision = "auto"}), has_int16_kernels());
-  EXPECT_FALSE(accepts_config({.hidden = 16, .precision = "auto"}));
-  EXPECT_EQ(accepts_config({.hidden = 16, .precision = "int16"}), has_int16_kernels());
-  EXPECT_FALSE(accepts_config({.model = "gin", .precision = "int16"}));
+TEST(SelectPrecisionTest, AutoKeepsNarrowModelsAndOtherLayerTypesInFp32) {
+  const auto is_reduced = [](const JobConfig& config) {
+    return select_precision({config, 20, 5}, /*is_stale_pass=*/true) != Precision::kFloat32;
+  };
+  EXPECT_EQ(is_reduced({.hidden = 17, .precision = "auto"}), has_integer_strips());
+  EXPECT_FALSE(is_reduced({.hidden = 16, .precision = "auto"}));
+  EXPECT_EQ(is_reduced({.hidden = 16, .precision = "int16"}), has_integer_strips());
+  EXPECT_FALSE(is_reduced({.model = "gin", .precision = "auto"}));
+  EXPECT_EQ(is_reduced({.model = "gin", .precision = "mixed"}), has_integer_strips());
+  EXPECT_FALSE(is_reduced({.model = "gat", .precision = "int16"}));
+}
+
+TEST(SelectPrecisionTest, AModelWithoutTheMixedFormatRefusesIt) {
+  EXPECT_THAT([] { validate_model_spec({{.model = "gat", .precision = "mixed"}, 20, 5}); },
+              throws_error(ErrorCode::kInvalidArgument, "precision mixed supports only"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Models, PrecisionTest,
                          testing::Values(PrecisionCase{"Sage", {.hidden = 32, .dropout = 0.2}},
-                                         PrecisionCase{"SageWithMostlyUncachedFeatures", {.hidden = 40}, 100},
+                                         PrecisionCase{"SageWithManyFeatures", {.hidden = 40}, 100},
                                          PrecisionCase{"GcnWithOptions",
                                                        {.model = "gcn",
                                                         .hidden = 72,

@@ -13,7 +13,8 @@ TEST(TileSchedulerTest, MergesClassesOfRowsAndAnnouncesTheNextTile) {
   constexpr uint32_t kTileRowCount = 128;
   constexpr RowRange kRows = {0, 6 * kTileRowCount - 1};
   ThreadPool pool(1);
-  TileScheduler scheduler({.feature_count = 1, .output_count = 2}, kRows.end, pool);
+  TileScheduler scheduler({.config = {.model = "gat"}, .feature_count = 1, .output_count = 2}, kRows.end,
+                          pool);
   // The first two tiles have every third node.
   std::vector<uint32_t> positions(kRows.end);
   for (uint32_t row = 0; row < kRows.end; ++row) {

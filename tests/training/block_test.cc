@@ -32,6 +32,7 @@ struct BlockCase {
 
 std::vector<BlockCase> list_cases() {
   return {{"Exact", {.hidden = 16, .dropout = 0.2, .staleness = 0}},
+          {"Mixed", {.hidden = 32, .dropout = 0.2, .staleness = 0, .precision = "mixed"}},
           {"Stale", {.hidden = 16, .dropout = 0.2, .guard = false, .precision = "int16"}},
           {"Corrected", {.hidden = 16, .dropout = 0.2, .exchange = "corrected"}},
           {"Guarded", {.model = "gcn", .hidden = 16, .synchronous_steps = 6}},

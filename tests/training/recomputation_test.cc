@@ -6,6 +6,7 @@
 #include "common/random.h"
 #include "model/activation_schedule.h"
 #include "model/architecture.h"
+#include "model/subgraph_network.h"
 #include "program/compiler.h"
 #include "tests/training/hub_graph.h"
 #include "tests/training/training_job.h"
@@ -19,6 +20,12 @@ int64_t count_buffer_columns(const JobConfig& config, const MemoryGraph& graph) 
   if (spec.program) {
     const std::vector<uint32_t>& widths = spec.program->training_plan.buffer_widths;
     return std::reduce(widths.begin(), widths.end());
+  }
+  if (uses_subgraphs(spec)) {
+    // Without recomputation, each layer after the first saves at least one row.
+    return config.hidden * (spec.recomputes_activations
+                                ? make_recomputation_schedule(spec).activation_buffer_count
+                                : config.layers - 1);
   }
   const ActivationSchedule schedule = make_training_schedule(spec);
   return (schedule.activation_buffer_count + schedule.normalized_buffer_count) * config.hidden;
@@ -41,6 +48,9 @@ JobConfig make_random_config(uint64_t seed) {
   config.linear_head = draw_index(4) == 0 ? "on" : "off";
   config.optimizer = is_convolution && !config.pre_norm && draw_index(3) == 0 ? "whitened" : "adam";
   config.precision = draw_index(3) == 0 ? "fp32" : "auto";
+  if (seed % 3 == 1 && config.model != "gat" && config.model != "transformer" && !config.pre_norm) {
+    config.precision = "mixed";
+  }
   config.wire_bits = draw_index(2) == 0 ? 8 : 32;
   config.threads = draw_index(4) == 0 ? 2 : 1;
   config.steps = 11;

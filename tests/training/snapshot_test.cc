@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "kernels/int16_rows.h"
+#include "kernels/strips.h"
 #include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
 #include "training/model_state.h"
@@ -95,7 +95,7 @@ TEST(GuardSnapshotTest, AutomaticPrecisionStartsWithTheBitsOfFp32AndRestoresAcro
   for (int step = 0; step < config.synchronous_steps; ++step) {
     EXPECT_EQ(job.state.history(step).loss(), fp32_job.state.history(step).loss()) << "step=" << step;
   }
-  EXPECT_EQ(job.state.weights() != fp32_job.state.weights(), has_int16_kernels());
+  EXPECT_EQ(job.state.weights() != fp32_job.state.weights(), has_integer_strips());
   EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
               serialize_message(job.state));
 }

@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "kernels/int16_rows.h"
 #include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
 #include "training/model_state.h"
@@ -166,20 +165,18 @@ TEST(TrainerTest, EveryPartitionSeesTheUnionOfRequests) {
   });
 }
 
-TEST(TrainerTest, PassBeyondTheRangeOfInt16IsRepeatedWithFreshRows) {
-  if (!has_int16_kernels()) {
-    GTEST_SKIP() << "the instruction set has no int16 kernels";
-  }
+// The squares of these values are beyond the range of fp32.
+TEST(TrainerTest, HugeFeaturesNeedNoRepeatedPassInInt16) {
   MemoryGraph graph = make_memory_graph(200);
   std::ranges::for_each(graph.features, [](float& value) { value *= 1e21F; });
-  JobConfig config = {.steps = 10, .max_gradient_norm = 1, .staleness = 0};
+  JobConfig config = {.steps = 10, .max_gradient_norm = 1, .synchronous_steps = 8, .precision = "fp32"};
   const std::vector<double> expected_losses = run_job(graph, config, 3).get_losses();
-  config.staleness = config.synchronous_steps = 8;
+  config.precision = "auto";
   const JobOutcome outcome = run_job(graph, config, 3, roll_back_one_step);
 
-  EXPECT_THAT(outcome.state.history(8).guard_decision(), testing::HasSubstr("repeated with fresh rows"));
-  EXPECT_TRUE(outcome.state.history(8).is_fresh());
-  EXPECT_EQ(outcome.get_losses(), expected_losses);
+  EXPECT_THAT(outcome.state.history(8).guard_decision(), testing::Not(testing::HasSubstr("repeated")));
+  EXPECT_FALSE(outcome.state.history(9).is_fresh());
+  EXPECT_NEAR(outcome.get_losses().back() / expected_losses.back(), 1, 0.01);
 }
 
 TEST(TrainerTest, NonFiniteLossFailsEveryPartitionAndKeepsTheState) {

@@ -1,0 +1,333 @@
+#include "kernels/float_product.h"
+
+#include <bit>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernels/float_product.cc"
+#include <hwy/foreach_target.h>
+
+#include "kernels/strip_product-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace halograph::HWY_NAMESPACE {
+namespace {
+
+// A bit mask covers this many terms of a sum, whose dense rows stay in the level 1 cache.
+constexpr size_t kMaskDepth = 64;
+static_assert(kFloatTileRowCount == kMaskDepth);
+// One nonzero value multiplies a group of columns, whose 8 vectors hide the latency of a multiply-add. The
+// narrow group has 4 with AVX-512, which suffices on processors that split its vectors.
+constexpr size_t kNarrowGroupWidth = 64;
+constexpr size_t kGroupWidth = std::max<size_t>(8 * kLaneCount, kNarrowGroupWidth);
+// With a larger share of nonzero values, the dense product is faster.
+constexpr double kMaxDensity = 0.6;
+
+constexpr size_t kUnrollCount = 4;
+
+struct FloatProducts {
+  static HWY_INLINE void add_products(WordVector left, WordVector right, FloatVector& sums) {
+    sums = hn::MulAdd(get_floats(left), get_floats(right), sums);
+  }
+};
+
+HWY_INLINE const uint32_t* get_words(const float* values) {
+  return reinterpret_cast<const uint32_t*>(values);
+}
+
+// Multiplies the first `part_count` parts. `weights` and `bias` begin with the block's columns.
+template <size_t kLineCount>
+HWY_NOINLINE void multiply_columns(FloatRows inputs, size_t part_count, size_t row_count,
+                                   const float* weights, const float* bias, size_t column, RowOutput output,
+                                   Prefetcher& prefetcher) {
+  constexpr size_t kPartCount = kLineCount * kLineVectorCount;
+  const size_t line_stride = inputs.get_column_count() * kLineWordCount;
+  for (size_t first_row = 0; first_row < row_count; first_row += kBlockRowCount) {
+    FloatVector sums[kBlockRowCount][kPartCount];
+    visit_block<kBlockRowCount, kPartCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
+      sums[row][part] = bias != nullptr ? hn::LoadU(kFloats, bias + part * kLaneCount) : hn::Zero(kFloats);
+    });
+    const uint32_t* right = get_words(weights);
+    for (size_t part = 0; part < part_count; ++part) {
+      prefetcher.prefetch_share();
+      const uint32_t* rows[kBlockRowCount];
+      visit_block<kBlockRowCount, 1>([&](size_t row, size_t /*part*/) HALOGRAPH_INLINE {
+        rows[row] = get_words(inputs.parts[part] + inputs.get_row_offset(first_row + row));
+      });
+      repeat_body(inputs.part_column_count / kUnrollCount, [&](size_t index) HALOGRAPH_INLINE {
+        visit_block<kUnrollCount, 1>([&](size_t term, size_t /*part*/) HALOGRAPH_INLINE {
+          add_outer_product<FloatProducts>(
+              [&](size_t row) HALOGRAPH_INLINE { return rows[row] + index * kUnrollCount + term; },
+              right + term * kLineWordCount, line_stride, sums);
+        });
+        right += kUnrollCount * kLineWordCount;
+      });
+    }
+    finish_block(sums, [&](size_t row) HALOGRAPH_INLINE { return first_row + row; }, column, output);
+  }
+}
+
+void multiply_dense_parts(const FloatRows& inputs, size_t part_count, size_t row_count, const float* weights,
+                          const float* bias, const RowOutput& output, const PrefetchedRows& prefetched) {
+  Prefetcher prefetcher(prefetched, count_blocks(row_count, output.column_count) * part_count);
+  visit_block_columns(output.column_count, [&]<size_t kLineCount>(size_t column) HALOGRAPH_INLINE {
+    multiply_columns<kLineCount>(inputs, part_count, row_count, weights + column * inputs.get_column_count(),
+                                 bias != nullptr ? bias + column : nullptr, column, output, prefetcher);
+  });
+}
+
+// `inputs` and `sums` begin with the block's columns.
+template <size_t kLineCount>
+HWY_NOINLINE void add_dense_columns(FloatRows gradient, const float* inputs, std::span<const size_t> offsets,
+                                    float* sums, size_t sum_stride, Prefetcher& prefetcher) {
+  constexpr size_t kPartCount = kLineCount * kLineVectorCount;
+  for (size_t output = 0; output < gradient.part_column_count; output += kBlockRowCount) {
+    prefetcher.prefetch_share();
+    FloatVector block[kBlockRowCount][kPartCount];
+    const auto get_sums = [&](size_t row, size_t part) HALOGRAPH_INLINE {
+      return sums + (output + row) * sum_stride + part * kLaneCount;
+    };
+    visit_block<kBlockRowCount, kPartCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
+      block[row][part] = hn::LoadU(kFloats, get_sums(row, part));
+    });
+    const uint32_t* left = get_words(gradient.parts[0]) + output;
+    repeat_body(offsets.size(), [&](size_t term) HALOGRAPH_INLINE {
+      add_outer_product<FloatProducts>([&](size_t row) HALOGRAPH_INLINE { return left + row; },
+                                       get_words(inputs + offsets[term]), kLineWordCount, block);
+      left += gradient.part_column_count;
+    });
+    visit_block<kBlockRowCount, kPartCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
+      hn::StoreU(block[row][part], kFloats, get_sums(row, part));
+    });
+  }
+}
+
+// Term k of sum i is factors[i * sum_step + k * term_step] * row k of the dense operand.
+struct SparseFactors {
+  std::span<const uint64_t> masks;  // by sum, its nonzero terms
+  const float* factors;
+  size_t sum_step;
+  size_t term_step;
+};
+
+// get_line(k, line) is the address of 16 columns of row k of the dense operand.
+template <size_t kWidth, typename GetLine>
+HWY_NOINLINE void add_nonzero_terms(SparseFactors sparse, GetLine get_line, float* sums, size_t sum_stride,
+                                    Prefetcher& prefetcher) {
+  constexpr size_t kLineCount = kWidth / kColumnAlignment;
+  for (uint64_t mask : sparse.masks) {
+    prefetcher.prefetch_share();
+    FloatVector totals[kLineCount][kLineVectorCount];
+    const auto visit_totals = [&](const auto& body) HALOGRAPH_INLINE {
+      visit_block<kLineCount, kLineVectorCount>([&](size_t line, size_t part) HALOGRAPH_INLINE {
+        body(totals[line][part], line, part * kLaneCount);
+      });
+    };
+    visit_totals([&](FloatVector& total, size_t line, size_t offset) HALOGRAPH_INLINE {
+      total = hn::LoadU(kFloats, sums + line * kColumnAlignment + offset);
+    });
+    for (; mask != 0; mask &= mask - 1) {
+      const size_t term = hwy::Num0BitsBelowLS1Bit_Nonzero64(mask);
+      const FloatVector factor = hn::Set(kFloats, sparse.factors[term * sparse.term_step]);
+      visit_totals([&](FloatVector& total, size_t line, size_t offset) HALOGRAPH_INLINE {
+        total = hn::MulAdd(factor, hn::LoadU(kFloats, get_line(term, line) + offset), total);
+      });
+    }
+    visit_totals([&](FloatVector& total, size_t line, size_t offset) HALOGRAPH_INLINE {
+      hn::StoreU(total, kFloats, sums + line * kColumnAlignment + offset);
+    });
+    sparse.factors += sparse.sum_step;
+    sums += sum_stride;
+  }
+}
+
+bool has_enough_zeros(std::span<const uint64_t> masks, size_t value_count) {
+  size_t nonzero_count = 0;
+  for (const uint64_t mask : masks) {
+    nonzero_count += std::popcount(mask);
+  }
+  return static_cast<double>(nonzero_count) <= kMaxDensity * static_cast<double>(value_count);
+}
+
+HWY_INLINE auto find_zeros(const float* values) { return hn::Eq(load_words(values), hn::Zero(kWords)); }
+
+// By column, its nonzero rows.
+void find_nonzero_rows(const float* values, size_t row_count, std::span<uint64_t> masks) {
+  constexpr size_t kWordBits = 32;
+  for (size_t column = 0; column < masks.size(); column += kLaneCount) {
+    uint32_t halves[2][kLaneCount];
+    for (size_t half = 0; half < 2; ++half) {
+      WordVector bits = hn::Zero(kWords);
+      WordVector row_bit = hn::Set(kWords, 1);
+      for (size_t row = half * kWordBits; row < std::min(row_count, (half + 1) * kWordBits); ++row) {
+        bits = hn::Or(bits, hn::IfThenZeroElse(find_zeros(values + row * masks.size() + column), row_bit));
+        row_bit = hn::Add(row_bit, row_bit);
+      }
+      hn::StoreU(bits, kWords, halves[half]);
+    }
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      masks[column + lane] = halves[0][lane] | uint64_t{halves[1][lane]} << kWordBits;
+    }
+  }
+}
+
+// By kMaskDepth columns of the last part and then by row, its nonzero columns.
+void find_nonzero_columns(const FloatRows& inputs, size_t row_count, std::span<uint64_t> masks) {
+  for (size_t row = 0; row < row_count; ++row) {
+    const float* values = inputs.parts[inputs.part_count - 1] + inputs.get_row_offset(row);
+    for (size_t index = row; index < masks.size(); index += row_count, values += kMaskDepth) {
+      uint64_t zero_bits = 0;
+      HALOGRAPH_UNROLL
+      for (size_t column = 0; column < kMaskDepth; column += kLaneCount) {
+        uint64_t bits = 0;
+        hn::StoreMaskBits(kWords, find_zeros(values + column), reinterpret_cast<uint8_t*>(&bits));
+        zero_bits |= bits << column;
+      }
+      masks[index] = ~zero_bits;
+    }
+  }
+}
+
+// The thread's buffers are valid until its next product.
+template <typename Value>
+std::span<Value> allocate_buffer(size_t count) {
+  static thread_local LargeVector<Value> buffer;
+  buffer.resize(std::max(buffer.size(), count));
+  return std::span(buffer).first(count);
+}
+
+// Rows that are further apart would conflict in the cache's sets, so a group of their columns is copied.
+template <size_t kWidth>
+void add_sparse_columns(const SparseFactors& sparse, const FloatRows& inputs, std::span<const size_t> offsets,
+                        float* sums, const PrefetchedRows& prefetched) {
+  constexpr size_t kHalfWidth = kWidth / 2;
+  constexpr size_t kHalfLineCount = kHalfWidth / kColumnAlignment;
+  const size_t column_count = inputs.get_column_count();
+  Prefetcher prefetcher(prefetched, column_count / kWidth * sparse.masks.size());
+  for (size_t column = 0; column < column_count; column += kWidth) {
+    const auto find_half = [&](size_t index) {
+      return inputs.parts[index / inputs.part_column_count] + index % inputs.part_column_count;
+    };
+    const std::array halves = {find_half(column), find_half(column + kHalfWidth)};
+    const auto get_line = [halves, offsets = offsets.data()](size_t row, size_t line) HALOGRAPH_INLINE {
+      return halves[line / kHalfLineCount] + offsets[row] + line % kHalfLineCount * kColumnAlignment;
+    };
+    if (inputs.part_column_count <= kWidth) {
+      add_nonzero_terms<kWidth>(sparse, get_line, sums + column, column_count, prefetcher);
+      continue;
+    }
+    float* copies = allocate_buffer<float>(kMaskDepth * kWidth).data();
+    const auto get_copy = [copies](size_t row, size_t line)
+                              HALOGRAPH_INLINE { return copies + row * kWidth + line * kColumnAlignment; };
+    for (size_t row = 0; row < offsets.size(); ++row) {
+      visit_block<2 * kHalfLineCount, kLineVectorCount>([&](size_t line, size_t part) HALOGRAPH_INLINE {
+        hn::StoreU(hn::LoadU(kFloats, get_line(row, line) + part * kLaneCount), kFloats,
+                   get_copy(row, line) + part * kLaneCount);
+      });
+    }
+    add_nonzero_terms<kWidth>(sparse, get_copy, sums + column, column_count, prefetcher);
+  }
+}
+
+}  // namespace
+
+void multiply_float_tile(const FloatRows& inputs, size_t row_count, const float* weights, const float* bias,
+                         const RowOutput& output, const PrefetchedRows& prefetched) {
+  const size_t column_count = output.column_count;
+  const size_t width = inputs.part_column_count;
+  const bool is_wide = kLaneCount > 1 && inputs.rows == nullptr && inputs.part_count > 0 &&
+                       width % kMaskDepth == 0 && column_count % kGroupWidth == 0;
+  const std::span masks = allocate_buffer<uint64_t>(is_wide ? width / kMaskDepth * row_count : 0);
+  if (is_wide) {
+    find_nonzero_columns(inputs, row_count, masks);
+  }
+  const bool skips_zeros = is_wide && has_enough_zeros(masks, width * row_count);
+  const bool overwrites_input = output.values == inputs.parts[0] || output.values == inputs.parts[1];
+  if (!skips_zeros && !(overwrites_input && column_count > kMaxBlockLineCount * kColumnAlignment)) {
+    return multiply_dense_parts(inputs, inputs.part_count, row_count, weights, bias, output, prefetched);
+  }
+  float* sums = allocate_buffer<float>(row_count * column_count).data();
+  const size_t dense_part_count = inputs.part_count - (skips_zeros ? 1 : 0);
+  multiply_dense_parts(inputs, dense_part_count, row_count, weights, bias, {sums, output.column_count},
+                       prefetched);
+  const PrefetchedRows no_rows;
+  Prefetcher prefetcher(no_rows, 1);
+  const size_t depth = inputs.get_column_count();
+  for (size_t column = 0; skips_zeros && column < column_count; column += kGroupWidth) {
+    for (size_t input = 0; input < width; input += kMaskDepth) {
+      const float* lines = weights + get_weight_index(dense_part_count * width + input, column, depth);
+      add_nonzero_terms<kGroupWidth>(
+          {masks.subspan(input / kMaskDepth * row_count, row_count), inputs.parts[dense_part_count] + input,
+           width, 1},
+          [lines, depth](size_t term, size_t line)
+              HALOGRAPH_INLINE { return lines + (line * depth + term) * kColumnAlignment; },
+          sums + column, column_count, prefetcher);
+    }
+  }
+  write_row_output(sums, row_count, output);
+}
+
+void add_tile_gradient(const FloatRows& gradient, const FloatRows& inputs, size_t row_count, float* sums,
+                       const PrefetchedRows& prefetched) {
+  size_t offset_values[kFloatTileRowCount];
+  const std::span offsets(offset_values, row_count);
+  for (size_t row = 0; row < row_count; ++row) {
+    offsets[row] = inputs.get_row_offset(row);
+  }
+  const size_t output_count = gradient.part_column_count;
+  const size_t column_count = inputs.get_column_count();
+  const auto has_groups = [&](size_t width) {
+    return kLaneCount > 1 && column_count % width == 0 && inputs.part_column_count % (width / 2) == 0;
+  };
+  if (has_groups(kNarrowGroupWidth)) {
+    const std::span masks = allocate_buffer<uint64_t>(output_count);
+    find_nonzero_rows(gradient.parts[0], row_count, masks);
+    if (has_enough_zeros(masks, output_count * row_count)) {
+      const SparseFactors sparse = {masks, gradient.parts[0], 1, output_count};
+      return has_groups(kGroupWidth)
+                 ? add_sparse_columns<kGroupWidth>(sparse, inputs, offsets, sums, prefetched)
+                 : add_sparse_columns<kNarrowGroupWidth>(sparse, inputs, offsets, sums, prefetched);
+    }
+  }
+  Prefetcher prefetcher(prefetched, count_blocks(output_count, inputs.part_column_count) * inputs.part_count);
+  for (size_t part = 0; part < inputs.part_count; ++part) {
+    visit_block_columns(inputs.part_column_count, [&]<size_t kLineCount>(size_t column) HALOGRAPH_INLINE {
+      add_dense_columns<kLineCount>(gradient, inputs.parts[part] + column, offsets,
+                                    sums + part * inputs.part_column_count + column, column_count,
+                                    prefetcher);
+    });
+  }
+}
+
+void stream_lines(const float* values, size_t count, float* output) {
+  for (size_t index = 0; index < count; index += kLaneCount) {
+    hn::Stream(hn::LoadU(kFloats, values + index), kFloats, output + index);
+  }
+}
+
+}  // namespace halograph::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace halograph {
+
+HWY_EXPORT(multiply_float_tile);
+HWY_EXPORT(add_tile_gradient);
+HWY_EXPORT(stream_lines);
+
+void multiply_float_rows(const FloatRows& inputs, uint32_t row_count, const float* weights, const float* bias,
+                         const RowOutput& output, const PrefetchedRows& prefetched) {
+  HALOGRAPH_DISPATCH(multiply_float_tile)(inputs, row_count, weights, bias, output, prefetched);
+}
+
+void add_float_gradient(const FloatRows& gradient, const FloatRows& inputs, uint32_t row_count, float* sums,
+                        const PrefetchedRows& prefetched) {
+  check_invariant(row_count <= kFloatTileRowCount, "a product has at most kFloatTileRowCount rows");
+  HALOGRAPH_DISPATCH(add_tile_gradient)(gradient, inputs, row_count, sums, prefetched);
+}
+
+void stream_values(const float* values, size_t count, float* output) {
+  HALOGRAPH_DISPATCH(stream_lines)(values, count, output);
+}
+
+}  // namespace halograph
+#endif

@@ -1,0 +1,117 @@
+// The edges of subgraphs in the layout of their aggregation kernel: sliced ELLPACK. Nearby rows are sorted by
+// degree and summed four at a time, which gives the kernel independent sums and fewer unpredictable branches.
+// Results are bit-identical with AVX2 and AVX-512.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/large_vector.h"
+#include "common/parallel.h"
+#include "kernels/row_output.h"
+#include "kernels/sparse_matrix.h"
+#include "kernels/strips.h"
+
+namespace halograph {
+
+// Some rows of a sparse matrix, whose entries are all within `columns`. Both count from their `begin`.
+struct EdgeBlock {
+  RowRange rows;
+  RowRange columns;
+};
+
+class SlicedEdges {
+ public:
+  static constexpr uint32_t kSlotCount = 4;
+  // Rows are sorted within windows of this size, so that the sources of a slice are close together.
+  static constexpr uint32_t kWindowRowCount = 64;
+  static constexpr uint32_t kMaxRowCount = UINT16_MAX;
+  // The slots of a longer slice are parts of one row, whose partial sums have this many terms.
+  static constexpr uint32_t kMaxSharedLength = 128;
+
+  // The codes of this many entries add up in 16 bits. Wider sums have kMaxSharedLength terms, and so 20 bits.
+  static constexpr uint32_t kShortSumLength = INT16_MAX / kMaxInt16Code;
+  // A block of this many columns has a word of codes for each column j and j + 16.
+  static constexpr uint32_t kCodeBlockWidth = 2 * kColumnAlignment;
+
+  // Has `length` entries for each slot, interleaved. Shorter slots are padded with the row of zeros.
+  struct Slice {
+    // Short columns are padded further, for multiply_codes.
+    size_t count_entries(bool has_short_columns) const {
+      return (has_short_columns ? divide_rounding_up(length, kShortSumLength) * kShortSumLength : length) *
+             kSlotCount;
+    }
+
+    uint32_t length : 30;
+    uint32_t is_single_row : 1;  // whether the slots are parts of rows[0]
+    uint32_t has_weights : 1;    // otherwise all are 1, and take no memory
+    std::array<uint16_t, kSlotCount> rows;
+    uint32_t new_column_count;  // of Entries::new_columns
+  };
+
+  // What the kernel reads. `Index` is uint16_t if all blocks have few columns, and otherwise uint32_t.
+  template <typename Index>
+  struct Entries {
+    std::span<const Slice> slices;
+    const Index* columns;
+    const float* weights;
+    // The columns that the preceding slices have not read lately, or none if the sources are in the cache.
+    std::span<const uint32_t> new_columns;
+  };
+
+  SlicedEdges() = default;
+  // With `has_cached_sources`, blocks have at most kMaxRowCount columns, and the kernel does not prefetch
+  // them.
+  SlicedEdges(const CsrMatrix& matrix, std::span<const EdgeBlock> blocks, bool has_cached_sources,
+              ThreadPool& pool);
+
+  // Passes the product of the block and `sources` to `output`. The sources have output.column_count columns,
+  // and one row per column of the block. A row of zeros follows them.
+  void multiply_block(size_t block_index, const float* sources, const RowOutput& output) const;
+
+  bool accepts_codes(uint32_t column_count) const {
+    return has_cached_sources_ && weights_.empty() && column_count % kCodeBlockWidth == 0;
+  }
+  // multiply_block for the sources codes * diag(steps), from encode_sources. It needs accepts_codes.
+  void multiply_codes(size_t block_index, const uint32_t* codes, const float* steps,
+                      const RowOutput& output) const;
+
+ private:
+  struct BlockOffsets {
+    size_t slice = 0;
+    size_t column = 0;
+    size_t weight = 0;
+    size_t new_column = 0;
+  };
+
+  template <typename Index>
+  Entries<Index> get_entries(size_t block_index, const LargeVector<Index>& columns) const {
+    const BlockOffsets& begin = offsets_[block_index];
+    const BlockOffsets& end = offsets_[block_index + 1];
+    return {std::span(slices_).subspan(begin.slice, end.slice - begin.slice), columns.data() + begin.column,
+            weights_.data() + begin.weight,
+            std::span(new_columns_).subspan(begin.new_column, end.new_column - begin.new_column)};
+  }
+
+  template <typename Index>
+  void fill_block(const CsrMatrix& matrix, const EdgeBlock& block, const BlockOffsets& offsets,
+                  std::span<Slice> slices, LargeVector<Index>& columns);
+
+  bool has_cached_sources_ = false;
+  std::vector<BlockOffsets> offsets_;  // [block count + 1]
+  LargeVector<Slice> slices_;
+  // One of the two is empty.
+  LargeVector<uint16_t> short_columns_;
+  LargeVector<uint32_t> long_columns_;
+  LargeVector<float> weights_;
+  LargeVector<uint32_t> new_columns_;
+};
+
+// Writes values * diag(factors) as 16-bit codes of at most kMaxInt16Code, and then a row of zeros. `codes`
+// may be `values`. It needs has_integer_strips.
+void encode_sources(const float* values, const float* factors, uint32_t row_count, uint32_t column_count,
+                    uint32_t* codes);
+
+}  // namespace halograph

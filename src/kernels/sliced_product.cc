@@ -1,0 +1,285 @@
+// The aggregation kernels of SlicedEdges.
+#include "kernels/sliced_edges.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernels/sliced_product.cc"
+#include <hwy/foreach_target.h>
+
+#include "kernels/strips-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace halograph::HWY_NAMESPACE {
+namespace {
+
+using Slice = SlicedEdges::Slice;
+constexpr size_t kSlotCount = SlicedEdges::kSlotCount;
+constexpr size_t kMaxSumCount = kHas32Registers ? 16 : 8;
+
+// The entries of one slice, and the fp32 sources.
+template <typename Index>
+struct FloatOperands {
+  static constexpr size_t kMinLineCount = 1;
+
+  // Sums the entries from `begin` to `end` of kCount slots, from `column` on.
+  template <size_t kCount, size_t kPartCount>
+  HWY_INLINE void sum_entries(size_t first_slot, RowRange range, size_t column, size_t stride,
+                              FloatVector (&sums)[kCount][kPartCount]) const {
+    const auto visit_entries = [&](const auto& add_source) HALOGRAPH_INLINE {
+      for (size_t entry = range.begin * kSlotCount + first_slot; entry < range.end * kSlotCount;
+           entry += kSlotCount) {
+        visit_block<kCount, kPartCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
+          const float* source = sources + column + columns[entry + slot] * stride;
+          add_source(hn::LoadU(kFloats, source + part * kLaneCount), entry + slot, sums[slot][part]);
+        });
+      }
+    };
+    visit_block<kCount, kPartCount>([&](size_t slot, size_t part)
+                                        HALOGRAPH_INLINE { sums[slot][part] = hn::Zero(kFloats); });
+    if (weights == nullptr) {
+      visit_entries([](FloatVector source, size_t /*entry*/, FloatVector& sum)
+                        HALOGRAPH_INLINE { sum = hn::Add(sum, source); });
+    } else {
+      visit_entries([&](FloatVector source, size_t entry, FloatVector& sum) HALOGRAPH_INLINE {
+        sum = hn::MulAdd(source, hn::Set(kFloats, weights[entry]), sum);
+      });
+    }
+  }
+
+  const float* sources;
+  const Index* columns = nullptr;
+  const float* weights = nullptr;  // null if all are 1
+};
+
+#ifdef HALOGRAPH_X86
+
+// The same for codes. It sums both halves of a word together, and the high halves alone.
+struct CodeOperands {
+  static constexpr size_t kMinLineCount = 2;
+
+  template <size_t kCount, size_t kPartCount>
+  HWY_INLINE void sum_entries(size_t first_slot, RowRange range, size_t column, size_t stride,
+                              FloatVector (&sums)[kCount][kPartCount]) const {
+    static_assert(kPartCount == 2 * kLineVectorCount);
+    IntegerVector totals[kCount][kPartCount];
+    visit_block<kCount, kPartCount>([&](size_t slot, size_t part)
+                                        HALOGRAPH_INLINE { totals[slot][part] = hn::Zero(kIntegers); });
+    const uint16_t* end = columns + range.end * kSlotCount;
+    for (const uint16_t* entries = columns + range.begin * kSlotCount + first_slot; entries < end;
+         entries += SlicedEdges::kShortSumLength * kSlotCount) {
+      visit_block<kCount, 1>([&](size_t slot, size_t /*part*/) HALOGRAPH_INLINE {
+        HalfVector halves[kLineVectorCount];
+        visit_block<SlicedEdges::kShortSumLength, kLineVectorCount>([&](size_t term,
+                                                                        size_t part) HALOGRAPH_INLINE {
+          const uint32_t* source = sources + column / 2 + entries[term * kSlotCount + slot] * (stride / 2);
+          const HalfVector codes = get_halves(load_words(source + part * kLaneCount));
+          halves[part] = term == 0 ? codes : hn::Add(halves[part], codes);
+        });
+        visit_block<1, kLineVectorCount>([&](size_t /*row*/, size_t part) HALOGRAPH_INLINE {
+          IntegerVector& both = totals[slot][part];
+          IntegerVector& high = totals[slot][kLineVectorCount + part];
+          both = hn::Add(both,
+                         IntegerVector{HALOGRAPH_X86(madd_epi16)(halves[part].raw, hn::Set(kHalves, 1).raw)});
+          high = hn::Add(high, hn::ShiftRight<16>(hn::BitCast(kIntegers, halves[part])));
+        });
+      });
+    }
+    visit_block<kCount, kPartCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
+      const IntegerVector total =
+          part < kLineVectorCount
+              ? hn::Sub(totals[slot][part], totals[slot][(kLineVectorCount + part) % kPartCount])
+              : totals[slot][part];
+      sums[slot][part] =
+          hn::Mul(hn::ConvertTo(kFloats, total), hn::LoadU(kFloats, steps + column + part * kLaneCount));
+    });
+  }
+
+  const uint32_t* sources;
+  const float* steps;
+  const uint16_t* columns = nullptr;
+  const float* weights = nullptr;  // unused
+};
+
+#endif
+
+template <size_t kLineCount, typename Operands>
+HWY_INLINE void sum_four_rows(const Slice& slice, const Operands& operands, size_t column,
+                              const RowOutput& output) {
+  constexpr size_t kPartCount = kLineCount * kLineVectorCount;
+  constexpr size_t kCount = std::clamp<size_t>(kMaxSumCount / kPartCount, 1, kSlotCount);
+#pragma GCC unroll 1
+  for (size_t first_slot = 0; first_slot < kSlotCount; first_slot += kCount) {
+    FloatVector sums[kCount][kPartCount];
+    operands.sum_entries(first_slot, {0, slice.length}, column, output.column_count, sums);
+    size_t rows[kCount];
+    visit_block<kCount, 1>([&](size_t slot, size_t /*part*/)
+                               HALOGRAPH_INLINE { rows[slot] = slice.rows[first_slot + slot]; });
+    finish_block(sums, [&](size_t slot) HALOGRAPH_INLINE { return rows[slot]; }, column, output);
+  }
+}
+
+template <typename Operands>
+HWY_NOINLINE void sum_single_row(const Slice& slice, Operands operands, RowOutput output) {
+  constexpr size_t kPartCount = Operands::kMinLineCount * kLineVectorCount;
+  for (size_t column = 0; column < output.column_count; column += kPartCount * kLaneCount) {
+    FloatVector totals[1][kPartCount];
+    visit_block<1, kPartCount>([&](size_t /*row*/, size_t part)
+                                   HALOGRAPH_INLINE { totals[0][part] = hn::Zero(kFloats); });
+    for (size_t index = 0; index * SlicedEdges::kMaxSharedLength < slice.length; ++index) {
+      FloatVector sums[kSlotCount][kPartCount];
+      operands.sum_entries(0, get_tile_rows({0, slice.length}, SlicedEdges::kMaxSharedLength, index), column,
+                           output.column_count, sums);
+      visit_block<1, kPartCount>([&](size_t /*row*/, size_t part) HALOGRAPH_INLINE {
+        totals[0][part] = hn::Add(totals[0][part], hn::Add(hn::Add(sums[0][part], sums[1][part]),
+                                                           hn::Add(sums[2][part], sums[3][part])));
+      });
+    }
+    finish_block(
+        totals, [&](size_t /*index*/) HALOGRAPH_INLINE { return size_t{slice.rows[0]}; }, column, output);
+  }
+}
+
+// The lines of an array that the kernel will read after about a microsecond.
+template <typename Value>
+HWY_INLINE void prefetch_stream(const Value* values, size_t count) {
+  constexpr size_t kDistanceBytes = 1536;
+  for (size_t offset = 0; offset < count * sizeof(Value); offset += kCacheLineBytes) {
+    prefetch_line(reinterpret_cast<const std::byte*>(values) + kDistanceBytes + offset);
+  }
+}
+
+// Unless it is 0, kColumnCount is output.column_count. For narrow rows, that constant saves a third of the
+// instructions.
+template <uint32_t kColumnCount, typename Index, typename Operands>
+HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands operands, RowOutput output) {
+  constexpr size_t kPrefetchDistanceBytes = 4096;
+  const size_t stride = output.column_count = kColumnCount != 0 ? kColumnCount : output.column_count;
+  operands.columns = entries.columns;
+  const uint32_t* new_column = entries.new_columns.data();
+  size_t due_count = divide_rounding_up(kPrefetchDistanceBytes, stride * sizeof(float));
+  // The slices read the rows of an addend in no order that the processor could follow.
+  const size_t addend_count = output.addend != nullptr ? output.addend_row_count * stride : 0;
+  size_t due_addend_count = SlicedEdges::kWindowRowCount * stride;
+  size_t addend_index = 0;
+  for (const Slice& slice : entries.slices) {
+    const size_t entry_count = slice.count_entries(std::is_same_v<Index, uint16_t>);
+    prefetch_stream(&slice, 1);
+    prefetch_stream(operands.columns, entry_count);
+    if constexpr (std::is_same_v<Index, uint32_t>) {
+      due_addend_count = std::min(due_addend_count + kSlotCount * stride, addend_count);
+      for (; addend_index < due_addend_count; addend_index += kColumnAlignment) {
+        prefetch_line(output.addend + addend_index);
+      }
+      due_count = std::min<size_t>(due_count + slice.new_column_count,
+                                   std::to_address(entries.new_columns.end()) - new_column);
+      prefetch_stream(new_column, due_count);
+      for (; due_count > 0; --due_count, ++new_column) {
+        for (size_t column = 0; column < stride; column += kColumnAlignment) {
+          prefetch_line(operands.sources + *new_column * stride + column);
+        }
+      }
+    }
+    operands.weights = nullptr;
+    if (slice.has_weights) {
+      prefetch_stream(entries.weights, entry_count);
+      operands.weights = std::exchange(entries.weights, entries.weights + entry_count);
+    }
+    if (slice.is_single_row) {
+      sum_single_row(slice, operands, output);
+    } else {
+      size_t column = 0;
+      for (; column + 2 * kColumnAlignment <= stride; column += 2 * kColumnAlignment) {
+        sum_four_rows<2>(slice, operands, column, output);
+      }
+      if constexpr (Operands::kMinLineCount == 1) {
+        if (column < stride) {
+          sum_four_rows<1>(slice, operands, column, output);
+        }
+      }
+    }
+    operands.columns += entry_count;
+  }
+}
+
+// `kNarrowCount` is the most frequent narrow width of these operands.
+template <uint32_t kNarrowCount, typename Index, typename Operands>
+void select_width(const SlicedEdges::Entries<Index>& entries, const Operands& operands,
+                  const RowOutput& output) {
+  if constexpr (kLaneCount > 1) {
+    if (output.column_count == kNarrowCount) {
+      return multiply_entries<kNarrowCount>(entries, operands, output);
+    }
+  }
+  multiply_entries<0>(entries, operands, output);
+}
+
+}  // namespace
+
+void multiply_short_entries(const SlicedEdges::Entries<uint16_t>& entries, const float* sources,
+                            const RowOutput& output) {
+  select_width<2 * kColumnAlignment>(entries, FloatOperands<uint16_t>{sources}, output);
+}
+
+void multiply_long_entries(const SlicedEdges::Entries<uint32_t>& entries, const float* sources,
+                           const RowOutput& output) {
+  select_width<kColumnAlignment>(entries, FloatOperands<uint32_t>{sources}, output);
+}
+
+#ifdef HALOGRAPH_X86
+
+void multiply_coded_entries(const SlicedEdges::Entries<uint16_t>& entries, const uint32_t* codes,
+                            const float* steps, const RowOutput& output) {
+  select_width<2 * kColumnAlignment>(entries, CodeOperands{codes, steps}, output);
+}
+
+void encode_source_rows(const float* values, const float* factors, size_t row_count, size_t column_count,
+                        uint32_t* codes) {
+  for (size_t row = 0; row < row_count; ++row) {
+    for (size_t column = 0; column < column_count; column += SlicedEdges::kCodeBlockWidth) {
+      HALOGRAPH_UNROLL
+      for (size_t low = 0; low < kColumnAlignment; low += kLaneCount) {
+        const size_t high = low + kColumnAlignment;
+        hn::StoreU(
+            round_to_halves(hn::LoadU(kFloats, values + low), hn::LoadU(kFloats, factors + column + low),
+                            hn::LoadU(kFloats, values + high), hn::LoadU(kFloats, factors + column + high)),
+            kWords, codes + low);
+      }
+      values += SlicedEdges::kCodeBlockWidth;
+      codes += kLineWordCount;
+    }
+  }
+  std::fill_n(codes, column_count / 2, 0);
+}
+
+#endif
+
+}  // namespace halograph::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace halograph {
+
+HWY_EXPORT(multiply_short_entries);
+HWY_EXPORT(multiply_long_entries);
+
+void SlicedEdges::multiply_block(size_t block_index, const float* sources, const RowOutput& output) const {
+  if (has_cached_sources_) {
+    HALOGRAPH_DISPATCH(multiply_short_entries)(get_entries(block_index, short_columns_), sources, output);
+  } else {
+    HALOGRAPH_DISPATCH(multiply_long_entries)(get_entries(block_index, long_columns_), sources, output);
+  }
+}
+
+void SlicedEdges::multiply_codes(size_t block_index, const uint32_t* codes, const float* steps,
+                                 const RowOutput& output) const {
+  check_invariant(accepts_codes(output.column_count), "the edges accept codes of this width");
+  HALOGRAPH_DISPATCH_STRIPS(multiply_coded_entries)(get_entries(block_index, short_columns_), codes, steps,
+                                                    output);
+}
+
+void encode_sources(const float* values, const float* factors, uint32_t row_count, uint32_t column_count,
+                    uint32_t* codes) {
+  HALOGRAPH_DISPATCH_STRIPS(encode_source_rows)(values, factors, row_count, column_count, codes);
+}
+
+}  // namespace halograph
+#endif

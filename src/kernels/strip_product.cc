@@ -1,0 +1,223 @@
+// The plain product of strips, and its weights.
+#include "kernels/strip_product.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernels/strip_product.cc"
+#include <hwy/foreach_target.h>
+
+#include "kernels/strip_product-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+#ifdef HALOGRAPH_X86
+namespace halograph::HWY_NAMESPACE {
+namespace {
+
+// Adds the products of the inputs from `begin` to `end`. `left` is the first line of the block's rows.
+template <typename Products, size_t kPartCount>
+HWY_INLINE void add_inputs(const uint32_t* left, const uint32_t* right, size_t depth, size_t begin,
+                           size_t end, WordVector (&sums)[kBlockRowCount][kPartCount]) {
+  constexpr auto kTermCount = static_cast<size_t>(Products::kFormat);
+  const size_t right_line_stride = count_strip_words(Products::kFormat, depth, kColumnAlignment);
+  left += count_strip_words(Products::kFormat, kStripRowCount, begin);
+  right += count_strip_words(Products::kFormat, begin, kColumnAlignment);
+  repeat_body((end - begin) / kColumnAlignment, [&](size_t /*line*/) HALOGRAPH_INLINE {
+    visit_block<kColumnAlignment / kTermCount, 1>([&](size_t word, size_t /*part*/) HALOGRAPH_INLINE {
+      const auto get_left = [&](size_t row) HALOGRAPH_INLINE {
+        return left + word * kTermCount + row / kTermCount * kLineWordCount + row % kTermCount;
+      };
+      add_outer_product<Products>(get_left, right + word * kLineWordCount, right_line_stride, sums);
+    });
+    left += count_strip_words(Products::kFormat, kStripRowCount, kColumnAlignment);
+    right += count_strip_words(Products::kFormat, kColumnAlignment, kColumnAlignment);
+  });
+}
+
+// `weights` begin with the block's columns.
+template <typename Products, size_t kPartCount>
+HWY_INLINE void compute_sums(const uint32_t* left, const StripWeights& weights,
+                             WordVector (&sums)[kBlockRowCount][kPartCount]) {
+  const auto visit_sums = [](const auto& body)
+                              HALOGRAPH_INLINE { visit_block<kBlockRowCount, kPartCount>(body); };
+  visit_sums([&](size_t row, size_t part) HALOGRAPH_INLINE { sums[row][part] = hn::Zero(kWords); });
+  if constexpr (Products::kFormat != StripFormat::kInt8) {
+    add_inputs<Products>(left, weights.words, weights.depth, 0, weights.depth, sums);
+  } else {
+    const size_t offset_stride = divide_rounding_up(weights.depth, kSegmentDepth) * kLineWordCount;
+    repeat_body(divide_rounding_up(weights.depth, kSegmentDepth), [&](size_t segment) HALOGRAPH_INLINE {
+      const size_t begin = segment * kSegmentDepth;
+      const uint32_t* offsets = weights.offsets + segment * kLineWordCount;
+      const size_t end = std::min<size_t>(begin + kSegmentDepth, weights.depth);
+      if constexpr (Products::kHasHalfSums) {
+        WordVector halves[kBlockRowCount][kPartCount];
+        visit_sums([&](size_t row, size_t part)
+                       HALOGRAPH_INLINE { halves[row][part] = load_part(offsets, offset_stride, part); });
+        add_inputs<Products>(left, weights.words, weights.depth, begin, end, halves);
+        visit_sums([&](size_t row, size_t part) HALOGRAPH_INLINE {
+          sums[row][part] = hn::Add(sums[row][part], add_halves(halves[row][part]));
+        });
+      } else {
+        visit_sums([&](size_t row, size_t part) HALOGRAPH_INLINE {
+          sums[row][part] = hn::Add(sums[row][part], add_halves(load_part(offsets, offset_stride, part)));
+        });
+        add_inputs<Products>(left, weights.words, weights.depth, begin, end, sums);
+      }
+    });
+  }
+}
+
+template <typename Products, size_t kLineCount>
+HWY_NOINLINE void multiply_columns(const uint32_t* strips, size_t row_count, StripWeights weights,
+                                   const float* bias, size_t column, RowOutput output,
+                                   Prefetcher& prefetcher) {
+  constexpr size_t kPartCount = kLineCount * kLineVectorCount;
+  for (size_t first_row = 0; first_row < row_count; first_row += kBlockRowCount) {
+    prefetcher.prefetch_share();
+    const size_t strip_row = first_row % kStripRowCount;
+    WordVector sums[kBlockRowCount][kPartCount];
+    compute_sums<Products>(strips +
+                               count_strip_words(Products::kFormat, first_row - strip_row, weights.depth) +
+                               count_strip_words(Products::kFormat, strip_row, kColumnAlignment),
+                           weights, sums);
+    FloatVector values[kBlockRowCount][kPartCount];
+    HALOGRAPH_UNROLL
+    for (size_t part = 0; part < kPartCount; ++part) {
+      const FloatVector offset =
+          bias != nullptr ? hn::LoadU(kFloats, bias + column + part * kLaneCount) : hn::Zero(kFloats);
+      HALOGRAPH_UNROLL
+      for (size_t row = 0; row < kBlockRowCount; ++row) {
+        values[row][part] = hn::MulAdd(hn::ConvertTo(kFloats, hn::BitCast(kIntegers, sums[row][part])),
+                                       hn::LoadU(kFloats, weights.scales + part * kLaneCount), offset);
+      }
+    }
+    finish_block(values, [&](size_t row) HALOGRAPH_INLINE { return first_row + row; }, column, output);
+  }
+}
+
+// One vector of the outputs of fp32 weights, with scaled inputs.
+struct WeightColumns {
+  HWY_INLINE FloatVector load_weights(size_t input) const {
+    return hn::Mul(hn::LoadU(kFloats, weights + input * kLineWordCount),
+                   hn::Set(kFloats, input_scales[input]));
+  }
+
+  HWY_INLINE WordVector round_pair(size_t input, FloatVector factor) const {
+    return round_to_halves(load_weights(input), factor, load_weights(input + 1), factor);
+  }
+
+  // The value of one kInt16 code, such that none exceeds `max_code` and no sum of the magnitudes `max_norm`.
+  // With `has_half_sums`, a sum has every other pair of the inputs of a segment.
+  HWY_INLINE FloatVector compute_step(float max_code, float max_norm, bool has_half_sums) const {
+    const size_t segment_depth = has_half_sums ? kSegmentDepth : depth;
+    IntegerVector max_weight = hn::Zero(kIntegers);
+    IntegerVector max_sum = hn::Zero(kIntegers);
+    for (size_t begin = 0; begin < depth; begin += segment_depth) {
+      FloatVector sums[2] = {hn::Zero(kFloats), hn::Zero(kFloats)};
+      for (size_t input = begin; input < std::min(begin + segment_depth, depth); input += 4) {
+        HALOGRAPH_UNROLL
+        for (size_t term = 0; term < 4; ++term) {
+          const FloatVector magnitudes = hn::Abs(load_weights(input + term));
+          sums[term / 2] = hn::Add(sums[term / 2], magnitudes);
+          max_weight = hn::Max(max_weight, hn::BitCast(kIntegers, magnitudes));
+        }
+      }
+      max_sum = has_half_sums
+                    ? hn::Max(max_sum, hn::Max(get_magnitude_bits(sums[0]), get_magnitude_bits(sums[1])))
+                    : get_magnitude_bits(hn::Add(sums[0], sums[1]));
+    }
+    const auto divide_bits = [](IntegerVector bits, float divisor) HALOGRAPH_INLINE {
+      return get_magnitude_bits(hn::Mul(hn::BitCast(kFloats, bits), hn::Set(kFloats, 1 / divisor)));
+    };
+    const IntegerVector min_step = get_magnitude_bits(hn::Set(kFloats, std::numeric_limits<float>::min()));
+    return hn::BitCast(kFloats, hn::Max(min_step, hn::Max(divide_bits(max_weight, max_code),
+                                                          divide_bits(max_sum, max_norm))));
+  }
+
+  const float* weights;
+  const float* input_scales;
+  size_t depth;
+};
+
+// Rounding raises each magnitude by less than 1, which the norms leave room for. That of kInt16 codes is at
+// most 1/2, and the rest of their margin covers the rounding of the fp32 norm.
+HWY_INLINE void pack_int16_columns(const WeightColumns& columns, uint32_t* words, float* scales) {
+  const auto max_norm = static_cast<float>(INT32_MAX / kMaxInt16Code - columns.depth);
+  const FloatVector step = columns.compute_step(INT16_MAX - 1, max_norm, /*has_half_sums=*/false);
+  const FloatVector factor = hn::Div(hn::Set(kFloats, 1), step);
+  hn::StoreU(step, kFloats, scales);
+  for (size_t input = 0; input < columns.depth; input += 2, words += kLineWordCount) {
+    hn::StoreU(columns.round_pair(input, factor), kWords, words);
+  }
+}
+
+HWY_INLINE void pack_int8_columns(const WeightColumns& columns, CodeDither& dither, size_t part,
+                                  uint32_t* words, float* scales, uint32_t* offsets) {
+  HWY_ALIGN static constexpr uint8_t kOrder[] = {0, 1, 8, 9, 2, 3, 10, 11, 4, 5, 12, 13, 6, 7, 14, 15};
+  constexpr int32_t kMaxNorm = (kMaxHalfNorm - kSegmentDepth / 2 - 1) << kInt8Shift;
+  const FloatVector step = columns.compute_step(kMaxInt16Code, kMaxNorm, /*has_half_sums=*/true);
+  const FloatVector factor = hn::Div(hn::Set(kFloats, 1), step);
+  hn::StoreU(hn::Mul(step, hn::Set(kFloats, 1 << kInt8Shift)), kFloats, scales);
+  for (size_t begin = 0; begin < columns.depth; begin += kSegmentDepth, offsets += kLineWordCount) {
+    HalfVector sums = hn::Zero(kHalves);
+    for (size_t input = begin; input < std::min(begin + kSegmentDepth, columns.depth); input += 4) {
+      const WordVector bytes =
+          shuffle_bytes(dither.round_to_bytes(columns.round_pair(input, factor),
+                                              columns.round_pair(input + 2, factor), part),
+                        kOrder);
+      hn::StoreU(bytes, kWords, words + input / 4 * kLineWordCount);
+      sums = hn::Add(sums, add_byte_pairs(bytes));
+    }
+    hn::StoreU(hn::BitCast(kWords, hn::Mul(sums, hn::Set(kHalves, -kInt8Offset))), kWords, offsets);
+  }
+}
+
+}  // namespace
+
+void multiply_tile(const uint32_t* strips, size_t row_count, const StripWeights& weights, const float* bias,
+                   const RowOutput& output, const PrefetchedRows& prefetched) {
+  Prefetcher prefetcher(prefetched, count_blocks(row_count, weights.column_count));
+  visit_products(weights.format, [&]<typename Products>(Products /*products*/) HALOGRAPH_INLINE {
+    visit_block_columns(weights.column_count, [&]<size_t kLineCount>(size_t column) HALOGRAPH_INLINE {
+      multiply_columns<Products, kLineCount>(strips, row_count,
+                                             weights.select_outputs(column, kLineCount * kColumnAlignment),
+                                             bias, column, output, prefetcher);
+    });
+  });
+}
+
+void pack_columns(const float* weights, const float* input_scales, uint64_t key, const StripWeights& packed) {
+  CodeDither dither(key);
+  for (size_t column = 0; column < packed.column_count; column += kColumnAlignment) {
+    const StripWeights line = packed.select_outputs(column, kColumnAlignment);
+    HALOGRAPH_UNROLL
+    for (size_t part = 0; part < kLineVectorCount; ++part) {
+      const size_t offset = part * kLaneCount;
+      const WeightColumns columns{weights + column * packed.depth + offset, input_scales, packed.depth};
+      if (packed.format == StripFormat::kInt16) {
+        pack_int16_columns(columns, line.words + offset, line.scales + offset);
+      } else {
+        pack_int8_columns(columns, dither, part, line.words + offset, line.scales + offset,
+                          line.offsets + offset);
+      }
+    }
+  }
+}
+
+}  // namespace halograph::HWY_NAMESPACE
+#endif
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace halograph {
+
+void multiply_strips(const uint32_t* strips, uint32_t row_count, const StripWeights& weights,
+                     const float* bias, const RowOutput& output, const PrefetchedRows& prefetched) {
+  HALOGRAPH_DISPATCH_STRIPS(multiply_tile)(strips, row_count, weights, bias, output, prefetched);
+}
+
+void pack_weights(const float* weights, const float* input_scales, uint64_t key, const StripWeights& packed) {
+  check_invariant(packed.depth <= kMaxInt16Depth, "the depth of integer weights is at most kMaxInt16Depth");
+  HALOGRAPH_DISPATCH_STRIPS(pack_columns)(weights, input_scales, key, packed);
+}
+
+}  // namespace halograph
+#endif

@@ -1,0 +1,482 @@
+#include "model/subgraph_linear.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "common/random.h"
+#include "kernels/rows.h"
+#include "kernels/sparse_features.h"
+
+namespace halograph {
+namespace {
+
+constexpr uint32_t kForwardTileRowCount = kFloatTileRowCount;
+// Smaller columns count as zeros, which keeps their factors finite.
+constexpr float kMinColumnMaximum = 1e-30F;
+constexpr float kInt8Step = 1 << kInt8Shift;
+
+// The largest rounding error of a map's outputs, relative to their typical difference between rows. Regular
+// data has a quarter of it (journal/subgraphs.md).
+constexpr double kMaxInt16Error = 0.0008;
+constexpr float kMaxRangeRatio = 64;
+
+enum RoundedOperand : uint8_t { kInput, kGradient, kWeights };
+
+// From the steps of kInt16 codes, those of their conversion to `format`.
+const float* convert_steps(const float* steps, size_t column_count, StripFormat format, Arena& scratch) {
+  if (format == StripFormat::kInt16) {
+    return steps;
+  }
+  auto* converted = scratch.allocate_values<float>(column_count);
+  std::transform(steps, steps + column_count, converted, [](float step) { return step * kInt8Step; });
+  return converted;
+}
+
+// `weights` has the format and the shape.
+StripWeights prepare_weights(const LargeVector<float>& values, StripWeights weights, const float* input_steps,
+                             uint64_t key, Arena& scratch) {
+  const size_t column_count = weights.column_count;
+  weights.words =
+      scratch.allocate_values<uint32_t>(count_strip_words(weights.format, weights.depth, column_count));
+  weights.scales = scratch.allocate_values<float>(column_count);
+  weights.offsets =
+      scratch.allocate_values<uint32_t>(column_count * divide_rounding_up(weights.depth, kSegmentDepth));
+  pack_weights(values.data(), input_steps, key, weights);
+  return weights;
+}
+
+// A row for each of kSampledPairCount pairs of rows.
+const float* sample_differences(const FloatRows& rows, size_t row_count, Arena& arena) {
+  auto* differences = arena.allocate_values<float>(kSampledPairCount * rows.get_column_count());
+  float* output = differences;
+  for (size_t pair = 0; pair < kSampledPairCount; ++pair) {
+    const size_t row = pair * row_count / (2 * kSampledPairCount);
+    for (const float* part : std::span(rows.parts).first(rows.part_count)) {
+      const float* first = part + rows.get_row_offset(row);
+      output = std::transform(first, first + rows.part_column_count,
+                              part + rows.get_row_offset(row + row_count / 2), output, std::minus());
+    }
+  }
+  return differences;
+}
+
+// The sum of the squares of values * gains. `count` is a multiple of kColumnAlignment.
+double sum_weighted_squares(const float* values, const float* gains, size_t count) {
+  std::array<double, 4> sums = {};
+  for (size_t index = 0; index < count; index += sums.size()) {
+    for (size_t lane = 0; lane < sums.size(); ++lane) {
+      const double product = double{values[index + lane]} * gains[index + lane];
+      sums[lane] += product * product;
+    }
+  }
+  return sums[0] + sums[1] + sums[2] + sums[3];
+}
+
+PrefetchedRows select_float_rows(const FloatRows& matrix, RowRange rows) {
+  const FloatRows rest = matrix.skip_rows(rows.begin);
+  return {{rest.parts[0], rest.part_count > 1 ? rest.parts[1] : nullptr},
+          rest.part_column_count * sizeof(float),
+          rows.get_row_count(),
+          rest.rows};
+}
+
+PrefetchedRows select_output_rows(const RowOutput& output, RowRange rows) {
+  return select_float_rows({{output.values}, 1, output.column_count}, rows);
+}
+
+PrefetchedRows select_strips(const uint32_t* strips, StripFormat format, size_t column_count, RowRange rows) {
+  return {{strips + count_strip_words(format, rows.begin, column_count)},
+          count_strip_words(format, kStripRowCount / 2, column_count) * sizeof(uint32_t),
+          rows.get_row_count() / (kStripRowCount / 2)};
+}
+
+// Calls visit_tile(rows, next_rows).
+template <typename Visitor>
+void visit_tiles(uint32_t row_count, uint32_t tile_row_count, const Visitor& visit_tile) {
+  for (uint32_t begin = 0; begin < row_count; begin += tile_row_count) {
+    const uint32_t end = std::min(begin + tile_row_count, row_count);
+    visit_tile(RowRange{begin, end}, RowRange{end, std::min(end + tile_row_count, row_count)});
+  }
+}
+
+}  // namespace
+
+void compute_steps(const float* maxima, size_t column_count, float max_code, float* steps, float* factors) {
+  for (size_t column = 0; column < column_count; ++column) {
+    const bool is_zero = maxima[column] < kMinColumnMaximum;
+    steps[column] = is_zero ? 0 : maxima[column] / max_code;
+    factors[column] = is_zero ? 0 : max_code / maxima[column];
+  }
+}
+
+SubgraphLinear::SubgraphLinear(LinearShape shape, size_t& sum_count)
+    : shape_(std::move(shape)),
+      part_column_count_(pad_column_count(shape_.part_width)),
+      column_count_(pad_column_count(shape_.output_count)),
+      first_sum_(sum_count),
+      bias_(column_count_, 0) {
+  for (const LinearShape::Term& term : shape_.terms) {
+    part_count_ = std::max(part_count_, term.part + 1);
+  }
+  depth_ = part_count_ * part_column_count_;
+  sum_count += (size_t{depth_} + 1) * column_count_;
+}
+
+// Calls visit_weight(input, output, index in the model's weights).
+template <typename Visitor>
+void SubgraphLinear::visit_weights(const Visitor& visit_weight) const {
+  for (const LinearShape::Term& term : shape_.terms) {
+    // Each line of either side is used up while it is in the cache.
+    visit_tiles(shape_.output_count, kColumnAlignment, [&](RowRange outputs, RowRange /*next_outputs*/) {
+      for (size_t input = 0; input < shape_.part_width; ++input) {
+        for (size_t output = outputs.begin; output < outputs.end; ++output) {
+          visit_weight(size_t{term.part} * part_column_count_ + input, output,
+                       term.weight.offset + output * shape_.part_width + input);
+        }
+      }
+    });
+  }
+}
+
+void SubgraphLinear::load_weights(std::span<const float> weights, bool is_training) {
+  weights_.assign(size_t{depth_} * column_count_, 0);
+  visit_weights([&](size_t input, size_t output, size_t index) {
+    weights_[shape_.has_sparse_input ? input * column_count_ + output
+                                     : get_weight_index(input, output, depth_)] += weights[index];
+  });
+  if (shape_.bias) {
+    std::copy_n(&weights[shape_.bias->offset], shape_.output_count, bias_.begin());
+  }
+  if (!is_training || shape_.has_sparse_input) {
+    return;
+  }
+  gains_.assign(depth_, 0);
+  transposed_weights_.resize(shape_.has_input_gradient ? weights_.size() : 0);
+  for (size_t first_output = 0; first_output < column_count_; first_output += kColumnAlignment) {
+    for (size_t input = 0; input < depth_; ++input) {
+      const float* line = &weights_[get_weight_index(input, first_output, depth_)];
+      gains_[input] += std::transform_reduce(line, line + kColumnAlignment, line, 0.0F);
+      for (size_t index = 0; shape_.has_input_gradient && index < kColumnAlignment; ++index) {
+        transposed_weights_[get_weight_index(first_output + index, input, column_count_)] = line[index];
+      }
+    }
+  }
+  std::ranges::transform(gains_, gains_.begin(), [](float square) { return std::sqrt(square); });
+}
+
+FloatRows SubgraphLinear::get_float_rows(const LinearInput& input) const {
+  return {
+      {input.parts[0].values, input.parts[1].values}, part_count_, part_column_count_, input.feature_rows};
+}
+
+// A few columns of a much larger range would leave the other columns' weights few bits. They may also
+// dominate the outputs of most rows, and so hide the error of the others.
+bool SubgraphLinear::has_balanced_columns(std::span<const float> steps) const {
+  float max_range = 0;
+  for (size_t column = 0; column < steps.size(); ++column) {
+    max_range = std::max(max_range, steps[column] * gains_[column]);
+  }
+  size_t small_count = 0;
+  size_t large_count = 0;
+  for (size_t column = 0; column < steps.size(); ++column) {
+    const float range = steps[column] * gains_[column];
+    small_count += range > 0 && range * kMaxRangeRatio < max_range ? 1 : 0;
+    large_count += range * kMaxRangeRatio >= max_range ? 1 : 0;
+  }
+  return 2 * small_count <= large_count;
+}
+
+// Compares the rounding error of the outputs with their differences between rows. A low quantile of a few
+// pairs of rows ignores outliers, and a difference ignores offsets. Any non-finite value gives false.
+bool SubgraphLinear::is_int16_accurate(std::span<const float> steps, const float* differences) const {
+  constexpr size_t kMaxSmallCount = 1;
+  const double error_variance = sum_weighted_squares(steps.data(), gains_.data(), steps.size()) / 12;
+  size_t small_count = 0;
+  for (size_t pair = 0; pair < kSampledPairCount; ++pair) {
+    const double variance =
+        sum_weighted_squares(differences + pair * steps.size(), gains_.data(), steps.size()) / 2;
+    small_count += error_variance > kMaxInt16Error * kMaxInt16Error * variance ? 1 : 0;
+  }
+  return std::isfinite(error_variance) && small_count <= kMaxSmallCount && has_balanced_columns(steps);
+}
+
+bool SubgraphLinear::allows_integers(const Visit& visit) const {
+  return visit.precision != Precision::kFloat32 && depth_ > 0 &&
+         std::max(depth_, column_count_) <= kMaxInt16Depth &&
+         *visit.first_outlier_layer >= shape_.layer_index;
+}
+
+bool SubgraphLinear::accepts_source_codes(const Visit& visit, const float* sources,
+                                          const float* steps) const {
+  return allows_integers(visit) &&
+         is_int16_accurate({steps, part_column_count_}, sample_differences({{sources}, 1, part_column_count_},
+                                                                           visit.row_count, visit.scratch));
+}
+
+SavedInput SubgraphLinear::compute_output(const Visit& visit, const LinearInput& input,
+                                          const RowOutput& output) const {
+  const ArenaScope scope(visit.scratch);
+  if (shape_.has_sparse_input) {
+    multiply_sparse_rows(visit, input, output);
+    return {};
+  }
+  if (!allows_integers(visit)) {
+    return multiply_floats(visit, input, output);
+  }
+  const auto multiply_outliers = [&] {
+    *visit.first_outlier_layer = shape_.layer_index;
+    return multiply_floats(visit, input, output);
+  };
+  SavedInput saved{.format = visit.precision == Precision::kMixed ? StripFormat::kInt8 : StripFormat::kInt16,
+                   .steps = input.codes.steps};
+  if (input.feature_rows != nullptr) {
+    if (!is_int16_accurate({saved.steps, depth_}, input.codes.differences)) {
+      return multiply_outliers();
+    }
+    multiply_features(visit, input.codes, output);
+    return saved;
+  }
+  auto* steps = visit.get_saved_arena().allocate_values<float>(depth_);
+  auto* factors = visit.scratch.allocate_values<float>(depth_);
+  for (size_t part = 0, column = 0; part < part_count_; ++part, column += part_column_count_) {
+    compute_steps(input.parts[part].maxima, part_column_count_, kMaxInt16Code, steps + column,
+                  factors + column);
+  }
+  if (!is_int16_accurate({steps, depth_},
+                         sample_differences(get_float_rows(input), visit.row_count, visit.scratch))) {
+    return multiply_outliers();
+  }
+  saved.steps = steps;
+  saved.strips = multiply_codes(visit, input, saved, factors, output);
+  return saved;
+}
+
+void SubgraphLinear::multiply_sparse_rows(const Visit& visit, const LinearInput& input,
+                                          const RowOutput& output) const {
+  auto* sums = visit.scratch.allocate_values<float>(size_t{kForwardTileRowCount} * column_count_);
+  visit_tiles(visit.row_count, kForwardTileRowCount, [&](RowRange rows, RowRange /*next_rows*/) {
+    for (size_t row = 0; row < rows.get_row_count(); ++row) {
+      std::ranges::copy(bias_, sums + row * column_count_);
+    }
+    add_sparse_product(*input.sparse_features, input.first_sparse_row + rows.begin,
+                       view_matrix(weights_.data(), depth_, column_count_),
+                       view_matrix(sums, rows.get_row_count(), column_count_));
+    write_row_output(sums, rows.get_row_count(), output.skip_rows(rows.begin));
+  });
+}
+
+SavedInput SubgraphLinear::multiply_floats(const Visit& visit, const LinearInput& input,
+                                           const RowOutput& output) const {
+  const FloatRows inputs = get_float_rows(input);
+  const bool has_features = input.feature_rows != nullptr;
+  std::array<float*, 2> copies = {};
+  const size_t copy_count = visit.saved != nullptr && !has_features ? part_count_ : 0;
+  for (float*& copy : std::span(copies).first(copy_count)) {
+    copy = visit.saved->allocate_values<float>(size_t{visit.row_count} * part_column_count_);
+  }
+  visit_tiles(visit.row_count, kForwardTileRowCount, [&](RowRange rows, RowRange next_rows) {
+    const FloatRows tile = inputs.skip_rows(rows.begin);
+    for (size_t part = 0; part < copy_count; ++part) {
+      stream_values(tile.parts[part], size_t{rows.get_row_count()} * part_column_count_,
+                    copies[part] + size_t{rows.begin} * part_column_count_);
+    }
+    multiply_float_rows(
+        tile, rows.get_row_count(), weights_.data(), bias_.data(), output.skip_rows(rows.begin),
+        has_features ? select_float_rows(inputs, next_rows) : select_output_rows(output, next_rows));
+  });
+  return {.rows = {{copies[0], copies[1]}, part_count_, part_column_count_}};
+}
+
+void SubgraphLinear::multiply_features(const Visit& visit, const FeatureCodes& codes,
+                                       const RowOutput& output) const {
+  constexpr StripFormat kFormat = StripFormat::kInt16;
+  // The smallest product has a strip of rows, which are all the centers here.
+  static constexpr std::array<uint32_t, kStripRowCount> kRows = {};
+  auto* bias = visit.scratch.allocate_values<float>(size_t{kStripRowCount} * column_count_);
+  multiply_float_rows(
+      {{codes.centers}, 1, depth_, kRows.data()}, kStripRowCount, weights_.data(), bias_.data(),
+      {bias, column_count_},
+      select_strips(codes.strips, kFormat, depth_, {0, std::min(kForwardTileRowCount, visit.row_count)}));
+  const StripWeights weights =
+      prepare_weights(weights_, {kFormat, depth_, column_count_}, codes.steps, 0, visit.scratch);
+  visit_tiles(visit.row_count, kForwardTileRowCount, [&](RowRange rows, RowRange next_rows) {
+    multiply_strips(codes.strips + count_strip_words(kFormat, rows.begin, depth_), rows.get_row_count(),
+                    weights, bias, output.skip_rows(rows.begin),
+                    select_strips(codes.strips, kFormat, depth_, next_rows));
+  });
+}
+
+// Returns the saved strips.
+const uint32_t* SubgraphLinear::multiply_codes(const Visit& visit, const LinearInput& input,
+                                               const SavedInput& saved, const float* factors,
+                                               const RowOutput& output) const {
+  constexpr StripFormat kFormat = StripFormat::kInt16;
+  const StripFormat saved_format = saved.format.value_or(kFormat);
+  const StripWeights weights =
+      prepare_weights(weights_, {kFormat, depth_, column_count_}, saved.steps, 0, visit.scratch);
+  uint32_t* saved_strips =
+      visit.saved != nullptr
+          ? visit.saved->allocate_values<uint32_t>(count_strip_words(saved_format, visit.row_count, depth_))
+          : nullptr;
+  auto* tile =
+      visit.scratch.allocate_values<uint32_t>(count_strip_words(kFormat, kForwardTileRowCount, depth_));
+  visit_tiles(visit.row_count, kForwardTileRowCount, [&](RowRange rows, RowRange next_rows) {
+    for (uint32_t part = 0; part < part_count_; ++part) {
+      encode_strips({input.parts[part].values + size_t{rows.begin} * part_column_count_, part_column_count_,
+                     part * part_column_count_},
+                    factors, rows.get_row_count(), depth_, tile);
+    }
+    if (saved_strips != nullptr) {
+      convert_strips(tile, count_strip_words(kFormat, rows.get_row_count(), depth_), saved_format,
+                     hash_keys(visit.key, first_sum_, kInput, rows.begin),
+                     {.left_columns = saved_strips + count_strip_words(saved_format, rows.begin, depth_),
+                      .bypasses_cache = true});
+    }
+    multiply_strips(tile, rows.get_row_count(), weights, bias_.data(), output.skip_rows(rows.begin),
+                    select_output_rows(output, next_rows));
+  });
+  return saved_strips;
+}
+
+void SubgraphLinear::propagate_gradient(const Visit& visit, const LinearInput& features,
+                                        const SavedInput& saved, const MeasuredRows& gradient,
+                                        std::span<const RowOutput> outputs) const {
+  const ArenaScope scope(visit.scratch);
+  float* sums = &visit.gradient_sums[first_sum_ - visit.first_sum];
+  if (shape_.has_sparse_input) {
+    const MatrixView rows = view_matrix(gradient.values, visit.row_count, column_count_);
+    add_column_sums(rows, sums + size_t{depth_} * column_count_);
+    add_transposed_sparse_product(*features.sparse_features, features.first_sparse_row, rows,
+                                  view_matrix(sums, depth_, column_count_));
+  } else if (saved.format) {
+    propagate_codes(visit, features.codes, saved, gradient, sums, outputs);
+  } else {
+    propagate_floats(visit, features.feature_rows != nullptr ? get_float_rows(features) : saved.rows,
+                     gradient.values, sums, outputs);
+  }
+}
+
+void SubgraphLinear::propagate_floats(const Visit& visit, const FloatRows& inputs, const float* gradient,
+                                      float* sums, std::span<const RowOutput> outputs) const {
+  float* transposed_sums = visit.scratch.allocate_zeros(size_t{column_count_} * depth_);
+  visit_tiles(visit.row_count, kFloatTileRowCount, [&](RowRange rows, RowRange next_rows) {
+    const uint32_t row_count = rows.get_row_count();
+    const FloatRows tile = {{gradient + size_t{rows.begin} * column_count_}, 1, column_count_};
+    add_column_sums(view_matrix(tile.parts[0], row_count, column_count_),
+                    sums + size_t{depth_} * column_count_);
+    // The next inputs are prefetched during the last product.
+    const PrefetchedRows next_inputs =
+        part_count_ > 0 ? select_float_rows(inputs, next_rows) : PrefetchedRows();
+    add_float_gradient(tile, inputs.skip_rows(rows.begin), row_count, transposed_sums,
+                       outputs.empty() ? next_inputs : PrefetchedRows());
+    for (size_t part = outputs.size(); part-- > 0;) {
+      multiply_float_rows(tile, row_count, &transposed_weights_[part * part_column_count_ * column_count_],
+                          nullptr, outputs[part].skip_rows(rows.begin),
+                          part == 0 ? next_inputs : PrefetchedRows());
+    }
+  });
+  visit_tiles(column_count_, kColumnAlignment, [&](RowRange columns, RowRange /*next_columns*/) {
+    for (size_t input = 0; input < depth_; ++input) {
+      for (size_t column = columns.begin; column < columns.end; ++column) {
+        sums[input * column_count_ + column] = transposed_sums[column * depth_ + input];
+      }
+    }
+  });
+}
+
+void SubgraphLinear::propagate_codes(const Visit& visit, const FeatureCodes& features,
+                                     const SavedInput& saved, const MeasuredRows& gradient, float* sums,
+                                     std::span<const RowOutput> outputs) const {
+  constexpr StripFormat kInt16 = StripFormat::kInt16;
+  Arena& scratch = visit.scratch;
+  const StripFormat format = saved.format.value_or(kInt16);
+  auto* steps = scratch.allocate_values<float>(column_count_);
+  auto* factors = scratch.allocate_values<float>(column_count_);
+  compute_steps(gradient.maxima, column_count_, format == kInt16 ? kMaxInt16GradientCode : kMaxInt16Code,
+                steps, factors);
+  const TransposedScales scales = {convert_steps(saved.steps, depth_, format, scratch), features.centers,
+                                   convert_steps(steps, column_count_, format, scratch)};
+  const StripWeights weights =
+      outputs.empty()
+          ? StripWeights()
+          : prepare_weights(transposed_weights_, {format, column_count_, depth_}, scales.right_scales,
+                            hash_keys(visit.key, first_sum_, kWeights), scratch);
+  const uint32_t tile_row_count = get_max_transposed_row_count(format);
+  const auto allocate_tile = [&](StripFormat tile_format, size_t column_count) {
+    return scratch.allocate_values<uint32_t>(count_strip_words(tile_format, tile_row_count, column_count));
+  };
+  uint32_t* wide_gradient = allocate_tile(kInt16, column_count_);
+  const StripOutputs gradient_tiles = {
+      .right_columns = allocate_tile(format, column_count_),
+      .rows = format != kInt16 && !outputs.empty() ? allocate_tile(format, column_count_) : nullptr};
+  uint32_t* feature_tile = features.strips != nullptr ? allocate_tile(format, depth_) : nullptr;
+  TransposedProduct product{format, 0, feature_tile, depth_, gradient_tiles.right_columns, column_count_};
+  visit_tiles(visit.row_count, tile_row_count, [&](RowRange rows, RowRange next_rows) {
+    const uint32_t row_count = product.row_count = rows.get_row_count();
+    if (feature_tile != nullptr) {
+      convert_strips(features.strips + count_strip_words(kInt16, rows.begin, depth_),
+                     count_strip_words(kInt16, row_count, depth_), format,
+                     hash_keys(visit.key, first_sum_, kInput, rows.begin), {.left_columns = feature_tile});
+    } else {
+      product.left = saved.strips + count_strip_words(format, rows.begin, depth_);
+    }
+    encode_strips({gradient.values + size_t{rows.begin} * column_count_, column_count_}, factors, row_count,
+                  column_count_, wide_gradient);
+    convert_strips(wide_gradient, count_strip_words(kInt16, row_count, column_count_), format,
+                   hash_keys(visit.key, first_sum_, kGradient, rows.begin), gradient_tiles);
+    add_transposed_strips(product, reinterpret_cast<uint32_t*>(sums),
+                          feature_tile != nullptr ? select_strips(features.strips, kInt16, depth_, next_rows)
+                                                  : select_strips(saved.strips, format, depth_, next_rows));
+    for (size_t part = outputs.size(); part-- > 0;) {
+      multiply_strips(format == kInt16 ? wide_gradient : gradient_tiles.rows, row_count,
+                      weights.select_outputs(part * part_column_count_, part_column_count_), nullptr,
+                      outputs[part].skip_rows(rows.begin));
+    }
+  });
+  decode_transposed_sums(product, reinterpret_cast<uint32_t*>(sums), scales, sums);
+}
+
+void SubgraphLinear::add_tensor_gradients(std::span<const float> sums, std::span<float> gradient) const {
+  sums = sums.subspan(first_sum_);
+  visit_weights([&](size_t input, size_t output, size_t index) {
+    gradient[index] += sums[input * column_count_ + output];
+  });
+  for (size_t output = 0; shape_.bias && output < shape_.output_count; ++output) {
+    gradient[shape_.bias->offset + output] += sums[size_t{depth_} * column_count_ + output];
+  }
+}
+
+FeatureCodes encode_features(const LinearInput& features, uint32_t part_count, uint32_t part_column_count,
+                             uint32_t row_count, Arena& memory, Arena& scratch) {
+  const uint32_t depth = part_count * part_column_count;
+  float* centers = memory.allocate_zeros(depth);
+  auto* steps = memory.allocate_values<float>(depth);
+  auto* strips = memory.allocate_values<uint32_t>(count_strip_words(StripFormat::kInt16, row_count, depth));
+  auto* factors = scratch.allocate_values<float>(depth);
+  float* maxima = scratch.allocate_zeros(depth);
+  const MatrixView rows = view_matrix(scratch.allocate_values<float>(size_t{row_count} * part_column_count),
+                                      row_count, part_column_count);
+  for (uint32_t part = 0, first = 0; part < part_count && row_count > 0; ++part, first += part_column_count) {
+    copy_rows(view_matrix(features.parts[part].values, UINT32_MAX, part_column_count), rows,
+              {.source_rows = features.feature_rows});
+    add_column_sums(rows, centers + first);
+    for (float& center : std::span(centers + first, part_column_count)) {
+      center /= static_cast<float>(row_count);
+    }
+    for (uint32_t row = 0; row < row_count; ++row) {
+      std::transform(rows.get_row(row), rows.get_row(row + 1), centers + first, rows.get_row(row),
+                     std::minus());
+    }
+    raise_column_maxima(rows.get_row(0), row_count, part_column_count, maxima + first);
+    compute_steps(maxima + first, part_column_count, kMaxInt16Code, steps + first, factors + first);
+    encode_strips({rows.get_row(0), part_column_count, first}, factors, row_count, depth, strips);
+  }
+  const FloatRows parts = {{features.parts[0].values, features.parts[1].values},
+                           part_count,
+                           part_column_count,
+                           features.feature_rows};
+  return {strips, centers, steps, row_count > 0 ? sample_differences(parts, row_count, memory) : nullptr};
+}
+
+}  // namespace halograph

@@ -1,0 +1,352 @@
+// What a pass computes for one list of rows.
+#include <algorithm>
+
+#include "common/random.h"
+#include "kernels/prefetch.h"
+#include "kernels/rows.h"
+#include "model/architecture.h"
+#include "model/subgraph_pass.h"
+
+namespace halograph {
+namespace {
+
+float* select_rows(float* matrix, const RowLists& lists, size_t list, size_t column_count) {
+  return matrix + lists.offsets[list] * column_count;
+}
+
+// With the row of zeros that SlicedEdges reads.
+RowOutput allocate_sources(const Visit& visit, uint32_t column_count) {
+  Visit extended = visit;
+  ++extended.row_count;
+  const RowOutput output = allocate_output(extended, column_count);
+  std::fill_n(output.values + size_t{visit.row_count} * column_count, column_count, 0);
+  return output;
+}
+
+RowOutput add_activation_derivative(const Visit& visit, uint8_t* masks, const Dropout& dropout,
+                                    RowOutput output) {
+  const size_t byte_count = size_t{visit.row_count} * output.column_count / kMaskColumnsPerByte;
+  prefetch_values(std::span(masks, byte_count), 0, byte_count);
+  output.masks = masks;
+  output.mask_scale = dropout.get_scale();
+  return output;
+}
+
+// Aggregates visit.row_count `sources`, as 16-bit codes if `can_round(steps)`. Those are in `codes`.
+template <typename CanRound>
+void aggregate_private_rows(const Visit& visit, const SlicedEdges& edges, size_t list,
+                            const MeasuredRows& sources, uint32_t* codes, const RowOutput& output,
+                            const CanRound& can_round) {
+  const uint32_t column_count = output.column_count;
+  if (sources.maxima != nullptr && edges.accepts_codes(column_count)) {
+    auto* steps = visit.scratch.allocate_values<float>(column_count);
+    auto* factors = visit.scratch.allocate_values<float>(column_count);
+    compute_steps(sources.maxima, column_count, kMaxInt16Code, steps, factors);
+    if (can_round(steps)) {
+      encode_sources(sources.values, factors, visit.row_count, column_count, codes);
+      return edges.multiply_codes(list, codes, steps, output);
+    }
+  }
+  edges.multiply_block(list, sources.values, output);
+}
+
+}  // namespace
+
+// No other list of any partition has the same first node and `list_key`, except by chance.
+Visit SubgraphPass::select_list(Visit visit, const RowLists& lists, size_t list, uint64_t list_key) const {
+  visit.row_count = lists.get_range(list).get_row_count();
+  visit.nodes = lists.nodes.data() + lists.offsets[list];
+  visit.key = hash_keys(network_.spec.config.seed, options_.step.value_or(0), list_key, list,
+                        visit.row_count > 0 ? visit.nodes[0] : 0);
+  return visit;
+}
+
+Visit SubgraphPass::make_visit(size_t layer, size_t list, Arena& scratch, Arena* saved) {
+  return select_list({scratch, saved, options_.precision, &first_outlier_layers_[list]},
+                     plan_.get_rows(layer), list, /*list_key=*/0);
+}
+
+float* SubgraphPass::get_own_gradients(size_t subgraph) const {
+  return select_rows(own_gradients_, *network_.plans.subgraphs.rows, subgraph, hidden_column_count_);
+}
+
+void SubgraphPass::export_embeddings(size_t subgraph, const float* values) const {
+  const RowLists& lists = *plan_.outputs;
+  const size_t width = network_.spec.config.hidden;
+  for (size_t index = 0; index < lists.counts[subgraph]; ++index) {
+    std::copy_n(values + index * hidden_column_count_, width,
+                &(*options_.embeddings)[lists.rows[lists.offsets[subgraph] + index] * width]);
+  }
+}
+
+SubgraphLayer::InputObserver SubgraphPass::make_observer(size_t layer, size_t list, Purpose purpose) const {
+  if (options_.embeddings != nullptr && layer == get_last_layer() && has_linear_head(network_.spec)) {
+    return [=, this](size_t unit_index, const LinearInput& input) {
+      if (unit_index + 1 == network_.layers[layer].get_unit_count()) {
+        export_embeddings(list, input.parts[0].values);
+      }
+    };
+  }
+  if (options_.statistics.empty() || purpose != Purpose::kForward) {
+    return {};
+  }
+  size_t first_map = 0;
+  for (const SubgraphLayer& earlier_layer : std::span(network_.layers).first(layer)) {
+    first_map += earlier_layer.get_unit_count();
+  }
+  return [=, this](size_t unit_index, const LinearInput& input) {
+    network_.sampler->copy_samples(first_map + unit_index, list, input);
+  };
+}
+
+// For the aggregates of a list, or their gradients: both are multiplied by the row scales.
+RowOutput SubgraphPass::make_aggregate_output(size_t layer, size_t list, float* values,
+                                              uint32_t column_count) const {
+  const PointPlan& point = *plan_.points[layer - 1];
+  const RowRange rows = point.destinations->get_range(list);
+  prefetch_values(std::span(point.row_scales), rows.begin, rows.get_row_count());
+  return {values, column_count, point.row_scales.empty() ? nullptr : point.row_scales.data() + rows.begin};
+}
+
+LinearInput SubgraphPass::aggregate_sources(const Visit& visit, size_t layer, size_t list, Purpose purpose) {
+  const PointRows& point = points_[layer - 1];
+  const RowOutput aggregates = allocate_output(visit, hidden_column_count_);
+  RowOutput output = make_aggregate_output(layer, list, aggregates.values, hidden_column_count_);
+  LinearInput input{{{{aggregates.values, aggregates.maxima}}}};
+  if (const std::optional<PointPlan::PrivateSources>& sources = point.plan.private_sources) {
+    const SubgraphLayer& first_layer = network_.layers[0];
+    SavedLayer& saved = saved_visits_[layer][list].private_sources;
+    const Visit source_visit = select_list(visit, sources->rows, list, /*list_key=*/1);
+    const bool has_dropout = purpose != Purpose::kDenoising;
+    const RowOutput rows =
+        add_activation(source_visit, has_dropout ? first_layer.make_dropout(options_.step) : Dropout(),
+                       allocate_sources(source_visit, hidden_column_count_));
+    saved.output_masks = rows.masks;
+    first_layer.compute_output(source_visit, options_.step,
+                               network_.features.select_input(sources->rows, list), rows, saved,
+                               make_observer(0, list, purpose));
+    input.parts[kOwnPart] = {rows.values, rows.maxima};
+    output.maxima = point.plan.has_edges[list] ? nullptr : aggregates.maxima;
+    const ArenaScope scope(visit.scratch);
+    aggregate_private_rows(source_visit, sources->edges, list, input.parts[kOwnPart],
+                           visit.scratch.allocate_values<uint32_t>((size_t{source_visit.row_count} + 1) *
+                                                                   hidden_column_count_ / 2),
+                           output, [&](const float* steps) {
+                             return network_.layers[layer].get_first_map().accepts_source_codes(
+                                 source_visit, rows.values, steps);
+                           });
+    output.addend = aggregates.values;
+    output.addend_row_count = visit.row_count;
+  }
+  if (point.plan.has_edges[list]) {
+    output.maxima = aggregates.maxima;
+    point.plan.edges.multiply_block(list, point.values, output);
+  }
+  if (!point.plan.private_sources && network_.layers[layer].reads_own_rows()) {
+    input.parts[kOwnPart] =
+        measure_rows(visit, select_rows(point.values, *point.plan.sources, list, hidden_column_count_),
+                     hidden_column_count_);
+  }
+  return input;
+}
+
+void SubgraphPass::visit_forward(const Visit& visit, size_t layer, size_t list, Purpose purpose) {
+  const RowLists& lists = plan_.get_rows(layer);
+  if (has_message_input(layer)) {
+    RowOutput output = make_aggregate_output(layer, list, get_outputs(list).get_row(0), output_column_count_);
+    output.addend = output.values;
+    output.addend_row_count = visit.row_count;
+    return plan_.points.back()->edges.multiply_block(list, points_.back().values, output);
+  }
+  const SubgraphLayer& row_layer = network_.layers[layer];
+  const LinearInput input = layer == 0 ? network_.features.select_input(lists, list)
+                                       : aggregate_sources(visit, layer, list, purpose);
+  const bool is_last = layer == get_last_layer();
+  RowOutput output{.column_count = row_layer.get_output_column_count()};
+  if (purpose == Purpose::kForward && is_last) {
+    output.values = get_outputs(list).get_row(0);
+  } else if ((purpose == Purpose::kForward || purpose == Purpose::kRestoring) &&
+             !has_message_input(layer + 1)) {
+    output.values = select_rows(points_[layer].values, lists, list, output.column_count);
+  } else {
+    output.values = layer > 0 && !is_last ? input.parts[kAggregatePart].values
+                                          : allocate_output(visit, output.column_count).values;
+    output.maxima = has_message_input(layer + 1) ? allocate_maxima(visit, output.column_count) : nullptr;
+  }
+  SavedLayer& saved = saved_visits_[layer][list].layer;
+  if (!is_last && purpose != Purpose::kDenoising) {
+    output = add_activation(visit, row_layer.make_dropout(options_.step), output);
+    saved.output_masks = output.masks;
+  }
+  if (!is_last && (purpose == Purpose::kForward || purpose == Purpose::kDenoising) &&
+      (is_cached(layer) || defers_dropout(layer))) {
+    return compute_stale_rows(visit, layer, list, input, output, purpose);
+  }
+  row_layer.compute_output(visit, options_.step, input, output, saved, make_observer(layer, list, purpose));
+  if (options_.embeddings != nullptr && layer + 1 == get_last_layer() && !has_linear_head(network_.spec)) {
+    export_embeddings(list, output.values);
+  }
+  if (has_message_input(layer + 1)) {
+    compute_messages(visit, list, {output.values, output.maxima}, purpose);
+  }
+}
+
+// A StaleBoundary needs the rows before their ReLU, so `output` applies separately.
+void SubgraphPass::compute_stale_rows(const Visit& visit, size_t layer, size_t list, const LinearInput& input,
+                                      const RowOutput& output, Purpose purpose) {
+  float* values =
+      layer > 0 ? input.parts[kAggregatePart].values : allocate_output(visit, output.column_count).values;
+  network_.layers[layer].compute_output(visit, options_.step, input, {values, output.column_count},
+                                        saved_visits_[layer][list].layer,
+                                        make_observer(layer, list, purpose));
+  if (is_cached(layer)) {
+    const StaleRounds rounds = make_stale_rounds(layer);
+    if (purpose == Purpose::kDenoising || layer == 0 || !defers_dropout(layer - 1)) {
+      rounds.write_subgraph(list, values, visit.scratch);
+    }
+    if (purpose == Purpose::kDenoising) {
+      return;
+    }
+    rounds.save_active_masks(list, values, visit.scratch);
+  }
+  RowOutput activations = output;
+  if (defers_dropout(layer)) {
+    write_row_output(values, visit.row_count,
+                     {.values = output.values, .column_count = output.column_count, .rectifies = true});
+    // Only their masks are of use.
+    activations.values = values;
+  }
+  write_row_output(values, visit.row_count, activations);
+}
+
+// `rows` are the output of the last hidden layer. The own rows' part of the output layer goes to the outputs.
+void SubgraphPass::compute_messages(const Visit& visit, size_t list, const MeasuredRows& rows,
+                                    Purpose purpose) {
+  const MessageLayer& messages = *network_.messages;
+  SavedVisit& saved = saved_visits_[get_last_layer() - 1][list];
+  const auto select_output = [&](float* values) {
+    return RowOutput{
+        purpose == Purpose::kForward ? values : allocate_output(visit, output_column_count_).values,
+        output_column_count_};
+  };
+  saved.neighbor_messages = messages.neighbor_linear.compute_output(
+      visit, {{rows}},
+      select_output(
+          select_rows(points_.back().values, *plan_.points.back()->sources, list, output_column_count_)));
+  if (const Visit own_visit = select_list(visit, *plan_.outputs, list, /*list_key=*/0);
+      own_visit.row_count > 0) {
+    saved.own_messages =
+        messages.own_linear.compute_output(own_visit, {{rows}}, select_output(get_outputs(list).get_row(0)));
+  }
+}
+
+// The gradient of a hidden layer's rows before their ReLU.
+MeasuredRows SubgraphPass::collect_gradient(const Visit& visit, size_t layer, size_t list) const {
+  const PointRows& point = points_[layer];
+  const SavedVisit& saved = saved_visits_[layer][list];
+  RowOutput output = add_activation_derivative(visit, saved.layer.output_masks,
+                                               network_.layers[layer].make_dropout(options_.step),
+                                               allocate_sources(visit, hidden_column_count_));
+  const RowLists& destinations = *point.plan.destinations;
+  if (!point.plan.private_sources && list < destinations.get_list_count()) {
+    output.addend_row_count = destinations.get_range(list).get_row_count();
+  }
+  if (has_message_input(layer + 1)) {
+    const MessageLayer& messages = *network_.messages;
+    const ArenaScope scope(visit.scratch);
+    if (output.addend_row_count > 0) {
+      const Visit own_visit = select_list(visit, destinations, list, /*list_key=*/0);
+      const RowOutput own_output{output.values, output.column_count};
+      messages.own_linear.propagate_gradient(
+          own_visit, {}, saved.own_messages,
+          measure_rows(own_visit, get_outputs(list).get_row(0), output_column_count_),
+          {&own_output, messages.own_linear.get_part_count()});
+      output.addend = messages.own_linear.get_part_count() > 0 ? output.values : nullptr;
+    }
+    const RowOutput sums = allocate_output(visit, output_column_count_);
+    point.plan.transposed_edges.multiply_block(list, point.gradients, sums);
+    messages.neighbor_linear.propagate_gradient(visit, {}, saved.neighbor_messages,
+                                                {sums.values, sums.maxima}, {&output, 1});
+    return {output.values, output.maxima};
+  }
+  if (output.addend_row_count > 0 && network_.layers[layer + 1].reads_own_rows()) {
+    output.addend = get_own_gradients(list);
+  }
+  point.plan.transposed_edges.multiply_block(list, point.gradients, output);
+  if (is_cached(layer)) {
+    make_stale_rounds(layer).add_remote_gradients(list, {output.values, output.maxima}, visit.scratch);
+  }
+  return {output.values, output.maxima};
+}
+
+void SubgraphPass::visit_backward(const Visit& visit, size_t layer, size_t list) {
+  const RowLists& lists = plan_.get_rows(layer);
+  MeasuredRows gradient;
+  if (layer == get_last_layer()) {
+    const MatrixView outputs = get_outputs(list);
+    std::fill(outputs.get_row(outputs.row_count), outputs.get_row(visit.row_count), 0);
+    if (has_messages_) {
+      return write_row_output(
+          outputs.get_row(0), visit.row_count,
+          make_aggregate_output(layer, list,
+                                select_rows(points_.back().gradients, lists, list, output_column_count_),
+                                output_column_count_));
+    }
+    gradient = measure_rows(visit, outputs.get_row(0), output_column_count_);
+  } else {
+    gradient = collect_gradient(visit, layer, list);
+  }
+  const SubgraphLayer& row_layer = network_.layers[layer];
+  const SavedLayer& saved = saved_visits_[layer][list].layer;
+  if (layer == 0) {
+    return row_layer.propagate_gradient(visit, options_.step, network_.features.select_input(lists, list),
+                                        saved, gradient, {});
+  }
+  if (has_private_sources(layer)) {
+    return propagate_to_private_sources(visit, list, gradient);
+  }
+  const std::array<RowOutput, 2> outputs = {
+      make_aggregate_output(layer, list,
+                            select_rows(points_[layer - 1].gradients, lists, list, hidden_column_count_),
+                            hidden_column_count_),
+      {get_own_gradients(list), hidden_column_count_}};
+  row_layer.propagate_gradient(visit, options_.step, {}, saved, gradient, outputs);
+}
+
+// The backward visit of layer 1, and then that of its sources.
+void SubgraphPass::propagate_to_private_sources(const Visit& visit, size_t list,
+                                                const MeasuredRows& gradient) const {
+  const PointRows& point = points_[0];
+  const PointPlan::PrivateSources& sources = *point.plan.private_sources;
+  const SavedVisit& saved = saved_visits_[1][list];
+  const Visit source_visit = select_list(visit, sources.rows, list, /*list_key=*/1);
+  // A hidden layer's gradient is in scratch memory, with room for the row of zeros.
+  float* aggregates =
+      get_last_layer() > 1 ? gradient.values : allocate_sources(visit, hidden_column_count_).values;
+  RowOutput output = allocate_output(source_visit, hidden_column_count_);
+  std::array<RowOutput, 2> outputs = {make_aggregate_output(1, list, aggregates, hidden_column_count_),
+                                      {output.values, hidden_column_count_}};
+  const bool has_codes =
+      saved.layer.units[0].input.format && sources.transposed_edges.accepts_codes(hidden_column_count_);
+  outputs[0].maxima = has_codes ? allocate_maxima(visit, hidden_column_count_) : nullptr;
+  network_.layers[1].propagate_gradient(visit, options_.step, {}, saved.layer, gradient, outputs);
+  if (point.plan.has_edges[list]) {
+    std::copy_n(aggregates, size_t{visit.row_count} * hidden_column_count_,
+                select_rows(point.gradients, *point.plan.destinations, list, hidden_column_count_));
+  }
+  if (network_.layers[1].reads_own_rows()) {
+    output.addend = output.values;
+    output.addend_row_count = visit.row_count;
+  }
+  const SubgraphLayer& first_layer = network_.layers[0];
+  aggregate_private_rows(visit, sources.transposed_edges, list, {aggregates, outputs[0].maxima},
+                         reinterpret_cast<uint32_t*>(aggregates),
+                         add_activation_derivative(source_visit, saved.private_sources.output_masks,
+                                                   first_layer.make_dropout(options_.step), output),
+                         [](const float* /*steps*/) { return true; });
+  first_layer.propagate_gradient(source_visit, options_.step,
+                                 network_.features.select_input(sources.rows, list), saved.private_sources,
+                                 {output.values, output.maxima}, {});
+}
+
+}  // namespace halograph
