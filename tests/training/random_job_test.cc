@@ -65,6 +65,14 @@ struct RandomJob {
     }
     return data;
   }
+
+  std::vector<ShardData> read_blocks(const PartitionMap& partition_map, PartitionId partition) const {
+    std::vector<ShardData> block_shards;
+    for (const BlockId block : get_partition_blocks(partition_map, partition)) {
+      block_shards.push_back(read_partition(get_block_map(partition_map), block));
+    }
+    return block_shards;
+  }
 };
 
 class JobGenerator {
