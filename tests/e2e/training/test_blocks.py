@@ -66,7 +66,7 @@ def test_worker_count_changes_no_bit_of_batch_normalization(
 
 
 def test_refuses_fewer_blocks_than_workers(shared_cluster, small_dataset):
-    result = shared_cluster.run_command("submit", small_dataset, "--workers", 3, "--blocks", 2, exit_status=2)
+    result = shared_cluster.run_command("submit", small_dataset, "--workers", 3, "--blocks", 2, exit_status=1)
     assert "blocks is 2, expected auto or at least workers=3" in result.stderr
 
 
