@@ -141,6 +141,7 @@ void StepLoop::run_to_completion() {
   if (is_stop_step(get_step())) {
     wait_while_paused();
   }
+  report_reference_time();  // for the limit of a job without steps
   save_final_checkpoint();
 }
 
