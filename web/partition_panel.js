@@ -32,7 +32,8 @@ const formatIdentity = ({ partition, worker, machine }) => `partition ${partitio
 
 function getCondition(partition) {
   if (partition.is_unresponsive) return "unresponsive";
-  return partition.straggler ? "straggler" : "normal";
+  if (partition.straggler) return "straggler";
+  return partition.is_slow ? "slow" : "normal";
 }
 
 function sortBySlowness(partitions) {
@@ -98,12 +99,10 @@ function renderNotices(partitions, stragglers, medianSeconds) {
       : `slow computation, ${formatRatio(partition)}`;
   const formatAge = (partition) => `for ${formatDuration(partition.report_age_seconds)}`;
   const unresponsive = partitions.filter((partition) => partition.is_unresponsive);
-  const isRunning = displayedProgress.state === "running";
-  const slow = sortBySlowness(
-    partitions.filter((entry) => isRunning && getCondition(entry) === "normal" && isSlow(entry, medianSeconds)),
-  );
+  const slow = sortBySlowness(partitions.filter((partition) => getCondition(partition) === "slow"));
   // The straggler detector has no current timings unless the job is stepping.
-  const isClear = isRunning && unresponsive.length + stragglers.length + slow.length === 0;
+  const isClear =
+    displayedProgress.state === "running" && unresponsive.length + stragglers.length + slow.length === 0;
   updateChildren(
     getElement("stragglers"),
     createNotice("Unresponsive (amber)", unresponsive, formatAge),
@@ -138,11 +137,14 @@ export function resetPartitionSelection() {
 
 export function renderPartitions(progress) {
   displayedProgress = progress;
-  const { partitions } = progress;
+  const medianSeconds = computeMedianBusySeconds(progress.partitions);
+  const partitions = progress.partitions.map((partition) => ({
+    ...partition,
+    is_slow: progress.state === "running" && isSlow(partition, medianSeconds),
+  }));
   getElement("partitions").hidden =
     partitions.length === 0 || (hasJobEnded(progress) && !partitions.some(hasTimings));
   if (getElement("partitions").hidden) return;
-  const medianSeconds = computeMedianBusySeconds(partitions);
   const stragglers = sortBySlowness(partitions.filter((partition) => partition.straggler));
   const stragglerIndexes = stragglers.map(({ partition }) => partition);
   const selectedIndex = getSelectedIndex();
