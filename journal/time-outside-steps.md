@@ -81,12 +81,16 @@ A leader with a new store accepts no change for 2.5 s, so that a worker with an 
 
 ### Changes
 
-| Change | Gain |
-|---|---|
-| The result's forward pass also gives the last step's scheduled evaluation, which had been the same pass with the same weights | One of the main job's 17 passes. It took 0.13 to 0.14 s on 2.5 million nodes |
-| A finished job compares the workers' dataset versions at once, instead of at the next periodic check | Up to 0.1 s. The small jobs above waited 39 to 80 ms between their save and their success |
+| Change | Job | Before | After |
+|---|---|---|---|
+| The result's forward pass also gives the last step's scheduled evaluation, which had been the same pass with the same weights | Four steps on 2.5 million nodes; nine runs | 1.85 to 1.94 s, and 159 MB for evaluations | 1.74 to 1.83 s, and 106 MB |
+| A finished job compares the workers' dataset versions at once, instead of at the next periodic check | Two steps on 20,000 nodes; three means of ten runs | 0.223, 0.244, 0.239 s | 0.208, 0.214, 0.206 s |
 
-A binary or multilabel task still runs both passes, because its result refines the ROC-AUC and an extended job must have the history of a longer one.
+The builds bf708d47 and b910bd68 alternated, and had equal digests. The second job has no scheduled evaluation, and the first outlasts the comparison, so each row shows one change. The main job saves one of its 17 forward passes. A binary or multilabel task still runs both passes, because its result refines the ROC-AUC and an extended job must have the history of a longer one.
+
+### The set-up
+
+It is unchanged, at 0.62 to 0.67 s for 156,000 nodes per worker: 40% computing, 16% sending and 43% waiting for rows. A profile of a job without steps has 23% in the kernel's clearing of new pages, and no function of the set-up above 3%. Opening the connections adds 0.17 s to a cluster's first job, and once 1.06 s, whose cause is unknown.
 
 ### Overlapping an evaluation with the next step
 
