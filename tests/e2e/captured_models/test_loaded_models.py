@@ -242,7 +242,11 @@ def test_saved_script_converts_inputs_and_outputs(tmp_path):
     edge_attr = 70 + 9 * torch.randn(300, 2, generator=torch.Generator().manual_seed(1))
     arrays = {"edge_index": EDGE_INDEX, "features": INCOMPLETE_FEATURES, "edge_features": edge_attr}
     dataset = halograph.prepare_arrays(
-        "dataset", **arrays, labels=3000 + 200 * FEATURES[:, 0], missing_features="mean"
+        "dataset",
+        **arrays,
+        labels=3000 + 200 * FEATURES[:, 0],
+        missing_features="mean",
+        allow_label_copies=True,
     )
     data = geometric.data.Data(FEATURES, EDGE_INDEX, edge_attr)
     program = halograph.export_model(EdgeNetwork(), data, "model")

@@ -175,6 +175,7 @@ def test_weights_without_metadata_need_the_settings_that_no_tensor_shows(
     weights = remove_metadata(trained.path / "model.safetensors", tmp_path / "weights")
     options = {"residual": "off", "edge_weights": "on", "standardize": "on"}
     del options[setting]
+    options |= {"allow_foreign_weights": True} if route == "submit" else {}
 
     with pytest.raises(RefusalError, match=f"with --{setting.replace('_', '-')}="):
         start_from_weights(weights, route, **options)
@@ -185,7 +186,9 @@ def test_only_an_upload_without_shapes_needs_its_heads(get_trained_run, start_fr
     trained = get_trained_run("heads")
     weights = remove_metadata(trained.path / "model.safetensors", tmp_path / "weights")
 
-    assert_equal_scores(start_from_weights(weights, edge_weights="off", standardize="on"), trained)
+    assert_equal_scores(
+        start_from_weights(weights, edge_weights="off", standardize="on", allow_foreign_weights=True), trained
+    )
     with pytest.raises(RefusalError, match="do not record heads"):
         start_from_weights(
             weights, "api", model="gat", linear_head="on", edge_weights="off", standardize="on"

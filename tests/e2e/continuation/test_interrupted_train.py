@@ -231,7 +231,7 @@ def test_results_describe_the_trained_dataset_after_it_was_replaced(exports_best
 
     with start_job(dataset, run, *["--export-best"] * exports_best) as (process, cluster, job_id):
         with pause_and_end_job(process, cluster, job_id):
-            run_halograph("prepare", graph, "--output", dataset)
+            run_halograph("prepare", graph, "--overwrite", "--output", dataset)
         assert process.wait() == (1 if exports_best else 0)
 
     assert (run / "node_ids.txt").read_text() == node_ids

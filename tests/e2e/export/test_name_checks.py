@@ -50,7 +50,7 @@ def test_the_named_features_are_checked_after_an_array_was_added(tmp_path):
     run_predict(run, dataset)
     run_predict(run, write_features(tmp_path / "same", {**columns, "c": altitude}))
     assert "in another order" in run_predict(run, swapped, exit_status=1)
-    run_halograph("prepare", swapped, "--output", dataset)
+    run_halograph("prepare", swapped, "--overwrite", "--output", dataset)
     assert "cannot be compared" in run_predict(run, dataset, exit_status=1)
 
 

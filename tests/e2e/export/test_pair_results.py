@@ -152,7 +152,7 @@ def test_directed_model_refuses_only_added_reverse_edges(flow_run, tmp_path):
     edges = pd.DataFrame(EDGE_COLUMNS)
     edges = pd.concat([edges, edges.assign(source=edges["destination"], destination=edges["source"])])
     dataset = halograph.prepare_files(
-        write_graph_tables(tmp_path, edges.to_dict("list")), "dataset", **options
+        write_graph_tables(tmp_path, edges.to_dict("list")), "symmetric-dataset", **options
     )
     assert len(halograph.predict_pairs(flow_run, dataset, "symmetric").read_predictions()) == len(edges)
 

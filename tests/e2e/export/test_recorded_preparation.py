@@ -81,12 +81,20 @@ def test_predict_refuses_a_dataset_with_other_replacements(policy, tmp_path):
     run = train_graph(graph, tmp_path / "run", 1, *JOB, "--missing-features", policy)
     predict = ("predict", run.path, dataset, "--output", tmp_path / "predicted")
 
-    run_halograph("prepare", write_graph_with_outliers(graph, PARTIAL_FEATURES[:, 0]), "--output", dataset)
+    run_halograph(
+        "prepare",
+        write_graph_with_outliers(graph, PARTIAL_FEATURES[:, 0]),
+        "--outliers=keep",
+        "--output",
+        dataset,
+    )
     assert "missing values of feature 0 became" in run_halograph(*predict, exit_status=1).stderr
     train = ("train", dataset, "--workers=1", *JOB, "--initial-weights", run.path / "model.safetensors")
     assert "feature 0 became" in run_halograph(*train, "--output", tmp_path / "tuned", exit_status=1).stderr
 
-    run_halograph("prepare", write_graph_with_outliers(graph, FEATURES[:, 0]), "--output", dataset)
+    run_halograph(
+        "prepare", write_graph_with_outliers(graph, FEATURES[:, 0]), "--overwrite", "--output", dataset
+    )
     run_halograph(*predict)
 
 

@@ -86,7 +86,7 @@ def test_predict_refuses_a_dataset_without_the_reverse_edges_of_training(tmp_pat
     run_halograph("prepare", graph, "--output", tmp_path / "dataset")
     assert "--undirected" in run_halograph(*predict, exit_status=1).stderr
 
-    run_halograph("prepare", graph, "--output", tmp_path / "dataset", "--undirected")
+    run_halograph("prepare", graph, "--output", tmp_path / "dataset", "--undirected", "--overwrite")
     run_halograph(*predict)
 
 
@@ -158,7 +158,7 @@ def test_missing_label_of_training_is_implied(is_derived, tmp_path):
         tmp_path / "graph", label=np.where(NODE_IDS % 5 == 0, -999, FEATURES.prod(axis=1) % 1 + 60)
     )
     if is_derived:
-        run_halograph("prepare", graph, "--output", tmp_path / "parent")
+        run_halograph("prepare", graph, "--outliers=keep", "--output", tmp_path / "parent")
         source, flags = tmp_path / "parent", ["--labels", graph / "nodes.csv", "--redraw-split"]
     else:
         source, flags = graph, []
@@ -170,7 +170,9 @@ def test_missing_label_of_training_is_implied(is_derived, tmp_path):
     tuned = train_graph(
         graph, tmp_path / "tuned", 1, *JOB, *weights, *(["--allow-mismatch"] if is_derived else [])
     )
-    replaced = train_graph(graph, tmp_path / "replaced", 1, *JOB, *weights, "--new-output-layer")
+    replaced = train_graph(
+        graph, tmp_path / "replaced", 1, *JOB, *weights, "--new-output-layer", "--outliers=keep"
+    )
 
     expected = run.read_summary()["test_rmse"]
     assert RunDirectory(tmp_path / "predicted").read_summary()["test_rmse"] == pytest.approx(
@@ -188,17 +190,17 @@ def test_missing_label_of_training_is_implied(is_derived, tmp_path):
 def test_endpoints_have_the_names_of_the_training_input(tmp_path):
     graph = write_tables(tmp_path / "graph")
     write_rows(graph / "edges.csv", "upstream,downstream", EDGES)
-    run = train_graph(graph, tmp_path / "run", 1, *JOB)
+    run = train_graph(graph, tmp_path / "run", 1, *JOB, "--shared-ids")
     write_rows(graph / "edges.csv", "downstream,upstream", EDGES[:, ::-1])
 
     predicted = RunDirectory(tmp_path / "predicted")
     run_halograph("predict", run.path, graph, "--scores", "--output", predicted.path)
 
     np.testing.assert_allclose(predicted.read_array("scores"), run.read_array("scores"), atol=1e-4)
-    run_halograph("prepare", graph, "--output", tmp_path / "reversed")
+    run_halograph("prepare", graph, "--shared-ids", "--output", tmp_path / "reversed")
     write_rows(graph / "edges.csv", "downstream,origin_gauge", EDGES[:, ::-1])
-    for source in (tmp_path / "reversed", graph):
-        command = ("predict", run.path, source, "--output", tmp_path / "refused")
+    for source in ([tmp_path / "reversed"], [graph, "--shared-ids"]):
+        command = ("predict", run.path, *source, "--output", tmp_path / "refused")
         assert "other endpoint" in run_halograph(*command, exit_status=1).stderr
     run_halograph(*command, "--allow-mismatch")
 

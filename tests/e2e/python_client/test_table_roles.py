@@ -215,7 +215,7 @@ def test_unnamed_index_of_dask_is_no_feature():
     )
     nodes = NODES.rename(columns={"id": "__null_dask_index__"})
     dataset = halograph.prepare_parquet(
-        "dataset", nodes=nodes, edges=ENDPOINTS, id_column="__null_dask_index__"
+        "by-index", nodes=nodes, edges=ENDPOINTS, id_column="__null_dask_index__"
     )
     assert dataset.node_count == NODE_COUNT
 
