@@ -24,3 +24,7 @@ The typical step took 375 ms, and the slowest 1% took 1,246 ms. The limit takes 
 **The last ones were slower machines.** In the stale passes, the last worker lost 30 s more to its host than the mean, and needed 18 s more CPU time for equal work. 17 machines were last at least once. In a fresh pass, all others wait for that machine's rows, so its delay shows as waiting for rows.
 
 That gives three changes, which meet only at `Boundary` and `Model`: cheaper arithmetic in every step, small frames instead of fp32 rows in the 129 fresh steps, and work that follows the machines' speed.
+
+## With subgraphs, the corrected exchange and relays
+
+**Question:** on separate machines, what do the new passes, the mixed format and the corrected exchange gain, each by itself and together, what do eight blocks per worker cost, and which row of the table is then the largest? One host has no latency, no cost per packet and no slow machine.
