@@ -264,7 +264,7 @@ def drop_elements(call: Call, symbol: Symbol, probability: float, is_kept: Tenso
         )
     entry_count = symbol.references.shape[axis] // len(symbol.domains)
     all_masks = torch.unflatten(is_kept, axis, (-1, entry_count)).movedim(axis, 0).flatten(1)
-    masks = all_masks.split([context.row_counts[domain] for domain in symbol.domains])
+    masks = torch.split(all_masks, [context.row_counts[domain] for domain in symbol.domains])
     results = []
     for part, mask in zip(symbol.split_domains(), masks, strict=True):
         attributes = (probability, len(context.dropout_masks))
