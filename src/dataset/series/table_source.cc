@@ -59,8 +59,8 @@ ParsedTime parse_row_time(const Row& row, size_t column) {
 }
 
 struct ReadingBatch {
-  std::vector<ReadingKey> keys;
-  std::vector<float> channels;
+  std::vector<ReadingKey> keys;  // by row; without a node if each sensor has a column
+  std::vector<float> readings;
 };
 
 class TableSource final : public ReadingSource {
@@ -196,8 +196,7 @@ class TableSource final : public ReadingSource {
     return nodes;
   }
 
-  void parse_row(const Row& row, const NodeDictionary& dictionary, std::span<const InputNodeId> column_nodes,
-                 ReadingBatch& batch) const {
+  void parse_row(const Row& row, const NodeDictionary& dictionary, ReadingBatch& batch) const {
     const ParsedTime time = parse_row_time(row, time_column_);
     if (time.notation != columns_.time_notation) {
       row.throw_field_error(
@@ -205,15 +204,11 @@ class TableSource final : public ReadingSource {
           "has another notation than the time of the first row; expected dates that all have a "
           "UTC offset, dates that all have none, or Unix seconds");
     }
-    if (id_column_) {
-      batch.keys.push_back({time.timestamp, row.line_number, find_sensor_node(dictionary, row, *id_column_)});
-    }
-    for (const InputNodeId node : column_nodes) {
-      batch.keys.push_back({time.timestamp, row.line_number, node});
-    }
+    batch.keys.push_back(
+        {time.timestamp, row.line_number, id_column_ ? find_sensor_node(dictionary, row, *id_column_) : 0});
     for (const size_t column : reading_columns_) {
       const float reading = row.parse_optional_value(column);
-      batch.channels.push_back(reading == missing_reading_ || std::isnan(reading) ? NAN : reading);
+      batch.readings.push_back(reading == missing_reading_ || std::isnan(reading) ? NAN : reading);
     }
   }
 
@@ -230,16 +225,17 @@ class TableSource final : public ReadingSource {
     constexpr uint64_t kBytesPerBlock = uint64_t{64} << 20;
     ImportContext read_context = context.import_context;
     read_context.memory_limit_bytes = std::min(
-        read_context.memory_limit_bytes, kBytesPerBlock * std::min(read_context.pool.get_thread_count(), 4));
+        read_context.memory_limit_bytes, kBytesPerBlock * std::min(read_context.pool.get_thread_count(), 2));
     table_.read_rows<ReadingBatch>(
-        read_context,
-        [&](const Row& row, ReadingBatch& batch) { parse_row(row, dictionary, column_nodes, batch); },
+        read_context, [&](const Row& row, ReadingBatch& batch) { parse_row(row, dictionary, batch); },
         [&](const ReadingBatch& batch) {
-          for (size_t index = 0; index < batch.keys.size(); ++index) {
-            node_sensors_[batch.keys[index].node] = 0;
-            spool.add_reading(
-                batch.keys[index],
-                std::span(batch.channels).subspan(index * columns_.channel_count, columns_.channel_count));
+          std::span<const float> readings = batch.readings;
+          for (const ReadingKey& key : batch.keys) {
+            for (const InputNodeId node : id_column_ ? std::span(&key.node, 1) : std::span(column_nodes)) {
+              node_sensors_[node] = 0;
+              spool.add_reading({key.time, key.line_number, node}, readings.first(columns_.channel_count));
+              readings = readings.subspan(columns_.channel_count);
+            }
           }
         });
     for (InputNodeId node = 0; node < node_sensors_.size(); ++node) {
