@@ -74,6 +74,13 @@ function createEventList(events) {
 
 function formatExchange(progress) {
   if (progress.exchange_mode === "fresh") return "Fresh: every step uses the current boundary rows.";
+  if (progress.embedding_error !== undefined) {
+    return (
+      `Corrected: boundary rows are at most ${progress.staleness_bound} steps old. ` +
+      `Their error is ${formatPercent(progress.embedding_error)}, ` +
+      `at ${progress.embedding_bits_per_value.toFixed(1)} bits per value.`
+    );
+  }
   const before = formatPercent(progress.cache_error_before_correction);
   const after = formatPercent(progress.cache_error_after_correction);
   return (
