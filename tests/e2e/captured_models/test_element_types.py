@@ -95,7 +95,7 @@ def assign_column(dtype, x, _):
 def test_job_has_the_result_of_pytorch_beyond_the_values_of_the_example(compute_column):
     module = Network(compute_column)
     dataset = halograph.prepare_arrays(
-        "dataset", edge_index=EDGE_INDEX, features=FEATURES, labels=FEATURES[:, 0]
+        "dataset", edge_index=EDGE_INDEX, features=FEATURES, labels=FEATURES[:, 0], allow_label_copies=True
     )
     run = halograph.train_model(dataset, "run", model=export_module(module), workers=1, steps=1, scores=True)
     expected = run.load_model(encoder=module)(FEATURES, EDGE_INDEX).detach()
@@ -114,7 +114,7 @@ def test_job_has_the_result_of_pytorch_beyond_the_values_of_the_example(compute_
 )
 def test_integer_that_float32_cannot_hold_fails_the_job(compute_column):
     dataset = halograph.prepare_arrays(
-        "dataset", edge_index=EDGE_INDEX, features=FEATURES, labels=FEATURES[:, 0]
+        "dataset", edge_index=EDGE_INDEX, features=FEATURES, labels=FEATURES[:, 0], allow_label_copies=True
     )
     with pytest.raises(halograph.JobFailedError, match="in integer arithmetic; expected a magnitude below"):
         halograph.train_model(
@@ -129,7 +129,7 @@ def test_large_counts_may_be_added_and_compared():
 
     module = Network(compute_column)
     dataset = halograph.prepare_arrays(
-        "dataset", edge_index=EDGE_INDEX, features=FEATURES, labels=FEATURES[:, 0]
+        "dataset", edge_index=EDGE_INDEX, features=FEATURES, labels=FEATURES[:, 0], allow_label_copies=True
     )
     run = halograph.train_model(dataset, "run", model=export_module(module), workers=1, steps=1, scores=True)
     expected = run.load_model(encoder=module)(FEATURES, EDGE_INDEX).detach()
