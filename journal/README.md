@@ -72,7 +72,8 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [temporal-programs](temporal-programs.md) | Programs check indices and integers at run time, unroll time, and sum in a tree that the graph fixes. | Current |
 | [edge-features](edge-features.md) | Edge features lie beside the weights in `edges.bin`, and GAT learns from them better than GINE. | Current |
 | [pair-targets](pair-targets.md) | A decoder scores node pairs from fresh embeddings, with sampled negatives. | Current |
-| [standardization](standardization.md) | Datasets keep raw values, and jobs standardize only badly scaled columns. | Current |
+| [standardization](standardization.md) | Datasets keep raw values, and jobs standardize only badly scaled columns. | Current, except for the pooling, which [outliers](outliers.md) restricts |
+| [outliers](outliers.md) | The standardization omits and clips outliers, and pools only columns of similar scales. | Current |
 | [whitened-optimizer](whitened-optimizer.md) | An optional optimizer applies momentum in the coordinates that whiten each layer's input. | Current |
 
 ## Datasets and importing
@@ -83,6 +84,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [partition-maps](partition-maps.md) | A shard's weight includes its halo rows when shards are assigned to workers. | Current |
 | [importing](importing.md) | The importer streams text tables, gives columns their roles by name, and refuses ambiguity. | Current, except for its guesses about comments, part files and text IDs, which [import-structural-rules](import-structural-rules.md) replaced |
 | [import-structural-rules](import-structural-rules.md) | Structure, not the meaning of words, decides which input is ambiguous. | Current |
+| [bipartite-links](bipartite-links.md) | Negatives join the two sides of bipartite links, and two kinds of nodes need their own IDs. | Current |
 | [linear-import](linear-import.md) | Rows in any order pass through an external sort, so importing takes linear time. | Current |
 | [categorical-columns](categorical-columns.md) | `prepare` one-hot encodes the named columns, and the model carries their vocabulary. | Current |
 | [derived-datasets](derived-datasets.md) | New labels or features give a whole dataset that reuses the partition and unchanged files. | Current, except for hard links, which reflinks and copies replaced |

@@ -159,6 +159,19 @@ def test_outliers_of_targets_need_a_decision_and_stay_in_the_test_metrics(flag, 
     assert run.read_summary()["test_mae"] == pytest.approx(np.abs(errors[graph.test_index]).mean(), rel=1e-3)
 
 
+def test_run_of_an_earlier_release_keeps_its_standardization(tmp_path):
+    graph = make_community_graph()
+    graph.features[0, 0] = 1e7
+    layout, flags = graph.write_files(tmp_path / "input"), ("--hidden=4", "--steps=1")
+    run = train_graph(layout, tmp_path / "run", 1, *flags, "--outliers=keep")
+    path = run.path / ".halograph/settings.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"release": "0.4.0"}))
+
+    result = run_halograph("train", layout, "--workers=1", "--threads=1", *flags, "--output", run.path)
+
+    assert "already finished" in result.stderr
+
+
 def make_wide_matrix(column_count, units):
     return np.random.default_rng(6).normal(size=(100, column_count)) * np.resize(units, column_count)
 
