@@ -16,9 +16,6 @@ constexpr uint64_t kHashStream = 0xc0dec;
 // A task codes about this many values.
 constexpr uint32_t kSegmentValueCount = 1 << 15;
 
-// What the caches of a frame start from.
-enum class Origin : uint8_t { kPreviousStep, kZeros, kColumnMeans };
-
 uint16_t truncate_to_bf16(float value) { return std::bit_cast<uint32_t>(value) >> 16; }
 float convert_from_bf16(uint16_t value) { return std::bit_cast<float>(uint32_t{value} << 16); }
 
@@ -36,13 +33,6 @@ double count_rows_that_repay_means(const RowStatistics& statistics) {
   const double offset = std::max(-min_mean, max_mean);
   return offset == 0 ? INFINITY : 16 / std::min(offset / (kPeakPerScale * statistics.scale), kMaxSavedBits);
 }
-
-struct Segment {
-  RowRange rows;  // of its frame
-  const std::byte* payload = nullptr;
-  EncodedRows encoded;
-  uint8_t max_age = 0;
-};
 
 uint8_t update_ages(std::span<const uint8_t> symbols, bool is_keyframe, uint8_t* ages) {
   uint8_t max_age = 0;
@@ -75,6 +65,17 @@ bool reads_corrected_caches(const JobConfig& config, Step step) {
 // On the wire: the step as a varint, the origin, the error bound in bf16, any column means in bf16, one
 // symbol per row, and the rows' payloads.
 struct CorrectedCoding::Frame {
+  // What the caches start from.
+  enum class Origin : uint8_t { kPreviousStep, kZeros, kColumnMeans };
+
+  // The rows of one task.
+  struct Segment {
+    RowRange rows;
+    const std::byte* payload = nullptr;
+    EncodedRows encoded;
+    uint8_t max_age = 0;
+  };
+
   bool is_keyframe() const { return origin != Origin::kPreviousStep; }
 
   uint32_t neighbor = 0;
@@ -135,8 +136,8 @@ std::vector<CorrectedCoding::Frame> CorrectedCoding::list_frames(std::span<const
     cache.width = round_.width;
     cache.rows.resize(size_t{row_count} * values.stride);
     cache.ages.resize(row_count);
-    Frame& frame =
-        frames.emplace_back(neighbor, &cache, is_keyframe ? Origin::kZeros : Origin::kPreviousStep);
+    Frame& frame = frames.emplace_back(neighbor, &cache,
+                                       is_keyframe ? Frame::Origin::kZeros : Frame::Origin::kPreviousStep);
     frame.symbols.resize(row_count);
     frame.rows = {.width = round_.width,
                   .symbols = frame.symbols,
@@ -152,9 +153,9 @@ std::vector<CorrectedCoding::Frame> CorrectedCoding::list_frames(std::span<const
 // Calls body(frame, segment, rows) after it has reset the caches of a keyframe.
 template <typename Body>
 void CorrectedCoding::run_segments(std::span<Frame> frames, const Body& body) {
-  std::vector<std::pair<const Frame*, Segment*>> tasks;
+  std::vector<std::pair<const Frame*, Frame::Segment*>> tasks;
   for (Frame& frame : frames) {
-    for (Segment& segment : frame.segments) {
+    for (Frame::Segment& segment : frame.segments) {
       tasks.emplace_back(&frame, &segment);
     }
   }
@@ -189,12 +190,12 @@ std::vector<Bytes> CorrectedCoding::encode_frames() {
     frame.rows.error_bound = error_bound;
     frame.rows.key = get_frame_key(own_index_, neighbors_[frame.neighbor]);
     if (frame.is_keyframe() && static_cast<double>(frame.symbols.size()) > min_row_count) {
-      frame.origin = Origin::kColumnMeans;
+      frame.origin = Frame::Origin::kColumnMeans;
       std::ranges::transform(statistics.column_means, std::back_inserter(frame.column_means),
                              truncate_to_bf16);
     }
   }
-  run_segments(frames, [](const Frame& /*frame*/, Segment& segment, const CorrectedRows& rows) {
+  run_segments(frames, [](const Frame& /*frame*/, Frame::Segment& segment, const CorrectedRows& rows) {
     auto* payload = reinterpret_cast<std::byte*>(rows.values);
     segment.payload = payload;
     segment.encoded = encode_corrections(rows, payload);
@@ -208,7 +209,7 @@ std::vector<Bytes> CorrectedCoding::encode_frames() {
   for (const Frame& frame : frames) {
     sums.value_count += static_cast<double>(frame.symbols.size() * round_.width);
     sums.bit_count += static_cast<double>(8 * outputs[frame.neighbor].size());
-    for (const Segment& segment : frame.segments) {
+    for (const Frame::Segment& segment : frame.segments) {
       sums.squared_errors += segment.encoded.squared_errors * relative_bound * relative_bound;
     }
     trace_frame("send_corrections", frame, outputs[frame.neighbor]);
@@ -218,7 +219,7 @@ std::vector<Bytes> CorrectedCoding::encode_frames() {
 
 Bytes CorrectedCoding::write_frame(const Frame& frame) const {
   size_t max_size = 2 * sizeof(Step) + view_bytes(frame.column_means).size() + frame.symbols.size();
-  for (const Segment& segment : frame.segments) {
+  for (const Frame::Segment& segment : frame.segments) {
     max_size += segment.encoded.payload_size;
   }
   Bytes bytes;
@@ -229,7 +230,7 @@ Bytes CorrectedCoding::write_frame(const Frame& frame) const {
   writer.write_value(truncate_to_bf16(frame.rows.error_bound));
   writer.write_bytes(view_bytes(frame.column_means));
   writer.write_bytes(view_bytes(frame.symbols));
-  for (const Segment& segment : frame.segments) {
+  for (const Frame::Segment& segment : frame.segments) {
     writer.write_bytes(view_bytes(std::span(segment.payload, segment.encoded.payload_size)));
   }
   return bytes;
@@ -240,10 +241,10 @@ void CorrectedCoding::parse_frame(Bytes& bytes, Frame& frame) const {
   bytes.resize(bytes.size() + kPayloadSlackBytes);
   ByteReader reader(ByteView(bytes).substr(0, bytes.size() - kPayloadSlackBytes), "frame of corrected rows");
   const auto version = static_cast<Step>(reader.read_varint());
-  const auto origin = reader.read_value<Origin>();
+  const auto origin = reader.read_value<Frame::Origin>();
   const float bound = convert_from_bf16(reader.read_value<uint16_t>());
-  if (version != step_ || origin > Origin::kColumnMeans ||
-      (origin != Origin::kPreviousStep) != frame.is_keyframe() ||
+  if (version != step_ || origin > Frame::Origin::kColumnMeans ||
+      (origin != Frame::Origin::kPreviousStep) != frame.is_keyframe() ||
       !(bound == 0 || (bound >= kMinErrorBound && bound <= kMaxErrorBound))) {
     throw_error(ErrorCode::kCorruption,
                 "sender {} sent corrected rows with version={}, origin={} and error_bound={}, expected "
@@ -253,13 +254,13 @@ void CorrectedCoding::parse_frame(Bytes& bytes, Frame& frame) const {
   }
   frame.rows.error_bound = bound;
   frame.rows.key = get_frame_key(neighbors_[frame.neighbor], own_index_);
-  if (origin == Origin::kColumnMeans) {
+  if (origin == Frame::Origin::kColumnMeans) {
     frame.column_means.resize(round_.width);
     std::ranges::generate(frame.column_means, [&] { return reader.read_value<uint16_t>(); });
   }
   reader.read_bytes(frame.symbols.size())
       .copy(reinterpret_cast<char*>(frame.symbols.data()), frame.symbols.size());
-  for (Segment& segment : frame.segments) {
+  for (Frame::Segment& segment : frame.segments) {
     const size_t payload_size = validate_symbols(
         frame.rows.symbols.subspan(segment.rows.begin, segment.rows.get_row_count()), round_.width);
     segment.payload = reinterpret_cast<const std::byte*>(reader.read_bytes(payload_size).data());
@@ -272,13 +273,13 @@ MatrixView CorrectedCoding::decode_frames(std::vector<Bytes> inputs) {
   pool_.run_tasks(frames.size(), [&](size_t index, int /*thread_index*/) {
     parse_frame(inputs[frames[index].neighbor], frames[index]);
   });
-  run_segments(frames, [](const Frame& frame, Segment& segment, const CorrectedRows& rows) {
+  run_segments(frames, [](const Frame& frame, Frame::Segment& segment, const CorrectedRows& rows) {
     decode_corrections(rows, segment.payload);
     segment.max_age = update_ages(rows.symbols, frame.is_keyframe(), &frame.cache->ages[rows.first_row]);
   });
   std::vector<std::optional<Step>> oldest_versions(neighbors_.size());
   for (const Frame& frame : frames) {
-    const Step age = std::ranges::max(frame.segments, {}, &Segment::max_age).max_age;
+    const Step age = std::ranges::max(frame.segments, {}, &Frame::Segment::max_age).max_age;
     max_age_ = std::max(max_age_, age);
     oldest_versions[frame.neighbor] = step_ - age;
     const ByteView input = inputs[frame.neighbor];
