@@ -28,6 +28,7 @@ HALOGRAPH_VARIANTS = {
     "synchronous": ["--staleness", "0", "--precision", "fp32"],
     "no-checkpoints": [],
     "no-guard": ["--guard", "off"],
+    "corrected": ["--exchange", "corrected"],
 }
 GLOO_VARIANTS = {"gloo-synchronous": [], "gloo-pipelined": ["--pipelined"]}
 DEEP_FLAGS = ["--layers", "5", "--residual", "--layer-norm"]
