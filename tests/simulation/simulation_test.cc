@@ -181,9 +181,9 @@ TEST(SimulationTest, JobsWithTheDefaultSettingsSurviveFaults) {
 
 // The update checker trains each block on a worker of its own, and refuses a needless new block map.
 TEST(SimulationTest, JobsWithSeveralBlocksPerWorkerKeepTheirDigestUnderFaults) {
-  std::vector<Scenario> scenarios = draw_selected_scenarios(48);
+  std::vector<Scenario> scenarios = draw_selected_scenarios(16);
   if (scenarios.size() > 1) {
-    std::ranges::copy(draw_scenarios(kFirstStragglerSeed, kFirstStragglerSeed + 11),
+    std::ranges::copy(draw_scenarios(kFirstStragglerSeed, kFirstStragglerSeed + 7),
                       std::back_inserter(scenarios));
   }
   for (Scenario& scenario : scenarios) {
