@@ -72,8 +72,12 @@ program::Outputs build_outputs(const ModelSpec& spec, bool is_training, program:
 }  // namespace
 
 bool needs_layer_program(const JobConfig& config) {
-  return !is_captured(config) &&
-         (config.pre_norm || config.window > 0 || get_architecture({config}).make_factory == nullptr);
+  if (is_captured(config)) {
+    return false;
+  }
+  const Architecture& architecture = get_architecture({config});
+  return config.pre_norm || config.window > 0 ||
+         (architecture.make_factory == nullptr && architecture.make_matrix == nullptr);
 }
 
 program::Program build_layer_program(const ModelSpec& spec) {
