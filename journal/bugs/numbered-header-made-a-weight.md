@@ -14,6 +14,6 @@ A run that this release resumed or fine-tuned from such a model counts as new, s
 
 The header `0.0,1.0,distance` still gave no names, because the rule shared its test with the detection of an unstated header. Widening that test would have refused every list of floats whose first edge is 0 to 1. So the detection is unchanged, and a row that is known to be the header keeps its names after two numbers of at most 2. A version that took any two lost the weights below `80 160 weighted`, as an independent retest found.
 
-**Open.** `2,3,timestamp` has the form of such a line of counts, and still makes a weight.
+**Later.** Larger numbers made a weight too. The other fields are now names, and the header needs `--weight-column` if one of its numbers could count the rows.
 
 **Tests.** `test_header_of_counts_gives_no_names`, `test_names_after_numbered_endpoints_select_the_columns` and `test_name_after_other_numbers_than_0_and_1_selects_the_column`, whose case `counts` is expected to fail.
