@@ -80,6 +80,7 @@ The model chose the fastest route in all four cases above. On a host with a slow
 - Set-up rounds use fixed costs, because a survivor must be able to repeat their messages. They now relay above 24 neighbors too, which
   opens 15 connections instead of 63 for the first round.
 - Above 100 neighbors a measurement can only add hops, because admission counts the memory of connections in advance.
+  For the same reason, no payload below 16 KiB goes directly there.
 - Timing the routes in real steps was rejected: steps vary by 25%, and a trial of direct sends opens every connection.
 
 ## The all-reduce

@@ -14,6 +14,8 @@ namespace {
 constexpr double kMaxAlwaysDirectNeighbors = 24;
 // Up to this many, every worker has the memory for a connection to each, whatever the route.
 constexpr double kMaxAffordableNeighbors = 100;
+// Among more, a smaller payload is not worth the buffers of a connection, which are eight times as large.
+constexpr uint64_t kMinBytesPerConnection = 16 << 10;
 // The CPU time of the handshakes.
 constexpr double kConnectionSeconds = 3e-3;
 
@@ -36,8 +38,10 @@ double estimate_relay_seconds(size_t member_count, size_t hop_count, double byte
 }
 
 // The size at which the further hops of a payload cost as much as a message.
-uint64_t compute_max_relayed_bytes(double further_hop_count, const NetworkCosts& costs) {
-  return static_cast<uint64_t>(costs.message_seconds / (further_hop_count * costs.byte_seconds));
+uint64_t compute_max_relayed_bytes(const RoundSize& size, double further_hop_count,
+                                   const NetworkCosts& costs) {
+  return std::max(static_cast<uint64_t>(costs.message_seconds / (further_hop_count * costs.byte_seconds)),
+                  size.payload_count > kMaxAffordableNeighbors ? kMinBytesPerConnection : 0);
 }
 
 // Adds the costs of connections. Admission counts their memory by the default costs, so among many neighbors
@@ -61,8 +65,8 @@ CostedPlan plan_without_gateways(uint32_t partition_count, const RoundSize& size
        ++hop_count) {
     if (const double seconds = estimate_relay_seconds(partition_count, hop_count, size.byte_count, costs);
         seconds < best.seconds) {
-      best = {{hop_count,
-               compute_max_relayed_bytes(count_hops_per_payload(partition_count, hop_count) - 1, costs)},
+      best = {{hop_count, compute_max_relayed_bytes(
+                              size, count_hops_per_payload(partition_count, hop_count) - 1, costs)},
               seconds};
     }
   }
@@ -83,7 +87,7 @@ CostedPlan plan_with_gateways(const std::vector<PartitionId>& gateways, size_t h
                                (partitions_per_gateway - 1) * (gateway_costs.message_seconds +
                                                                size.byte_count * gateway_costs.byte_seconds);
   return {
-      {hop_count, compute_max_relayed_bytes(count_hops_per_payload(gateway_count, hop_count), costs),
+      {hop_count, compute_max_relayed_bytes(size, count_hops_per_payload(gateway_count, hop_count), costs),
        gateways},
       2 * local_seconds + estimate_relay_seconds(gateway_count, hop_count,
                                                  partitions_per_gateway * size.byte_count, gateway_costs)};
