@@ -278,7 +278,8 @@ void add_tile_gradient(const FloatRows& gradient, const FloatRows& inputs, size_
   const auto has_groups = [&](size_t width) {
     return kLaneCount > 1 && column_count % width == 0 && inputs.part_column_count % (width / 2) == 0;
   };
-  if (has_groups(kNarrowGroupWidth)) {
+  // With fewer outputs, the masks cost more than they save.
+  if (output_count > kColumnAlignment && has_groups(kNarrowGroupWidth)) {
     const std::span masks = allocate_buffer<uint64_t>(output_count);
     find_nonzero_rows(gradient.parts[0], row_count, masks);
     if (has_enough_zeros(masks, output_count * row_count)) {

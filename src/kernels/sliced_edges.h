@@ -71,6 +71,13 @@ class SlicedEdges {
   // and one row per column of the block. A row of zeros follows them.
   void multiply_block(size_t block_index, const float* sources, const RowOutput& output) const;
 
+  // The sources that multiply_block will prefetch, in that order. It is empty after the last block.
+  std::span<const uint32_t> list_new_sources(size_t block_index) const {
+    return block_index + 1 < offsets_.size() && !has_cached_sources_
+               ? get_entries(block_index, long_columns_).new_columns
+               : std::span<const uint32_t>();
+  }
+
   bool accepts_codes(uint32_t column_count) const {
     return has_cached_sources_ && weights_.empty() && column_count % kCodeBlockWidth == 0;
   }

@@ -19,6 +19,7 @@ constexpr size_t kMaxSumCount = kHas32Registers ? 16 : 8;
 template <typename Index>
 struct FloatOperands {
   static constexpr size_t kMinLineCount = 1;
+  static constexpr size_t kMaxLineCount = kLaneCount > 1 ? 4 : 1;
 
   // Sums the entries from `begin` to `end` of kCount slots, from `column` on.
   template <size_t kCount, size_t kPartCount>
@@ -55,6 +56,7 @@ struct FloatOperands {
 // The same for codes. It sums both halves of a word together, and the high halves alone.
 struct CodeOperands {
   static constexpr size_t kMinLineCount = 2;
+  static constexpr size_t kMaxLineCount = 2;
 
   template <size_t kCount, size_t kPartCount>
   HWY_INLINE void sum_entries(size_t first_slot, RowRange range, size_t column, size_t stride,
@@ -117,24 +119,39 @@ HWY_INLINE void sum_four_rows(const Slice& slice, const Operands& operands, size
   }
 }
 
-template <typename Operands>
-HWY_NOINLINE void sum_single_row(const Slice& slice, Operands operands, RowOutput output) {
-  constexpr size_t kPartCount = Operands::kMinLineCount * kLineVectorCount;
-  for (size_t column = 0; column < output.column_count; column += kPartCount * kLaneCount) {
-    FloatVector totals[1][kPartCount];
-    visit_block<1, kPartCount>([&](size_t /*row*/, size_t part)
-                                   HALOGRAPH_INLINE { totals[0][part] = hn::Zero(kFloats); });
-    for (size_t index = 0; index * SlicedEdges::kMaxSharedLength < slice.length; ++index) {
-      FloatVector sums[kSlotCount][kPartCount];
-      operands.sum_entries(0, get_tile_rows({0, slice.length}, SlicedEdges::kMaxSharedLength, index), column,
-                           output.column_count, sums);
-      visit_block<1, kPartCount>([&](size_t /*row*/, size_t part) HALOGRAPH_INLINE {
-        totals[0][part] = hn::Add(totals[0][part], hn::Add(hn::Add(sums[0][part], sums[1][part]),
-                                                           hn::Add(sums[2][part], sums[3][part])));
+template <size_t kLineCount, typename Operands>
+HWY_NOINLINE void sum_single_row(const Slice& slice, Operands operands, size_t column, RowOutput output) {
+  constexpr size_t kPartCount = kLineCount * kLineVectorCount;
+  FloatVector totals[1][kPartCount];
+  visit_block<1, kPartCount>([&](size_t /*row*/, size_t part)
+                                 HALOGRAPH_INLINE { totals[0][part] = hn::Zero(kFloats); });
+  constexpr size_t kCount = std::clamp<size_t>(kMaxSumCount / kPartCount, 1, kSlotCount);
+  for (size_t index = 0; index * SlicedEdges::kMaxSharedLength < slice.length; ++index) {
+    for (size_t first_slot = 0; first_slot < kSlotCount; first_slot += kCount) {
+      FloatVector sums[kCount][kPartCount];
+      operands.sum_entries(first_slot, get_tile_rows({0, slice.length}, SlicedEdges::kMaxSharedLength, index),
+                           column, output.column_count, sums);
+      visit_block<kCount, kPartCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
+        totals[0][part] = hn::Add(totals[0][part], sums[slot][part]);
       });
     }
-    finish_block(
-        totals, [&](size_t /*index*/) HALOGRAPH_INLINE { return size_t{slice.rows[0]}; }, column, output);
+  }
+  finish_block(
+      totals, [&](size_t /*index*/) HALOGRAPH_INLINE { return size_t{slice.rows[0]}; }, column, output);
+}
+
+// Covers the columns from `column` on. Wide groups read more of each row at once, which avoids conflicts in
+// the cache's sets.
+template <size_t kLineCount, typename Operands>
+HWY_INLINE void sum_column_groups(const Slice& slice, const Operands& operands, size_t column,
+                                  const RowOutput& output) {
+  for (; column + kLineCount * kColumnAlignment <= output.column_count;
+       column += kLineCount * kColumnAlignment) {
+    slice.is_single_row ? sum_single_row<kLineCount>(slice, operands, column, output)
+                        : sum_four_rows<kLineCount>(slice, operands, column, output);
+  }
+  if constexpr (kLineCount > Operands::kMinLineCount) {
+    sum_column_groups<kLineCount / 2>(slice, operands, column, output);
   }
 }
 
@@ -151,7 +168,7 @@ HWY_INLINE void prefetch_stream(const Value* values, size_t count) {
 // instructions.
 template <uint32_t kColumnCount, typename Index, typename Operands>
 HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands operands, RowOutput output) {
-  constexpr size_t kPrefetchDistanceBytes = 4096;
+  constexpr size_t kPrefetchDistanceBytes = 16384;
   const size_t stride = output.column_count = kColumnCount != 0 ? kColumnCount : output.column_count;
   operands.columns = entries.columns;
   const uint32_t* new_column = entries.new_columns.data();
@@ -183,19 +200,8 @@ HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands
       prefetch_stream(entries.weights, entry_count);
       operands.weights = std::exchange(entries.weights, entries.weights + entry_count);
     }
-    if (slice.is_single_row) {
-      sum_single_row(slice, operands, output);
-    } else {
-      size_t column = 0;
-      for (; column + 2 * kColumnAlignment <= stride; column += 2 * kColumnAlignment) {
-        sum_four_rows<2>(slice, operands, column, output);
-      }
-      if constexpr (Operands::kMinLineCount == 1) {
-        if (column < stride) {
-          sum_four_rows<1>(slice, operands, column, output);
-        }
-      }
-    }
+    sum_column_groups<kColumnCount != 0 ? kColumnCount / kColumnAlignment : Operands::kMaxLineCount>(
+        slice, operands, 0, output);
     operands.columns += entry_count;
   }
 }

@@ -81,8 +81,29 @@ PrefetchedRows select_float_rows(const FloatRows& matrix, RowRange rows) {
           rest.rows};
 }
 
-PrefetchedRows select_output_rows(const RowOutput& output, RowRange rows) {
-  return select_float_rows({{output.values}, 1, output.column_count}, rows);
+// The share of the upcoming rows for product `index` of the `count` that a tile of `rows` has.
+PrefetchedRows select_upcoming_rows(const Visit& visit, RowRange rows, size_t index = 0, size_t count = 1) {
+  PrefetchedRows share = visit.upcoming_rows;
+  const auto find_border = [&](size_t product) {
+    return share.row_count * (rows.begin * count + rows.get_row_count() * product) /
+           (visit.row_count * count);
+  };
+  const size_t begin = find_border(index);
+  share.row_count = find_border(index + 1) - begin;
+  if (share.rows != nullptr) {
+    share.rows += begin;
+  } else if (share.row_count > 0) {
+    share.matrices[0] = static_cast<const std::byte*>(share.matrices[0]) + begin * share.row_bytes;
+  }
+  return share;
+}
+
+// For a forward product, which otherwise prefetches its next outputs.
+PrefetchedRows select_next_rows(const Visit& visit, const RowOutput& output, RowRange rows,
+                                RowRange next_rows) {
+  return visit.upcoming_rows.row_count > 0
+             ? select_upcoming_rows(visit, rows)
+             : select_float_rows({{output.values}, 1, output.column_count}, next_rows);
 }
 
 PrefetchedRows select_strips(const uint32_t* strips, StripFormat format, size_t column_count, RowRange rows) {
@@ -281,9 +302,10 @@ SavedInput SubgraphLinear::multiply_floats(const Visit& visit, const LinearInput
       stream_values(tile.parts[part], size_t{rows.get_row_count()} * part_column_count_,
                     copies[part] + size_t{rows.begin} * part_column_count_);
     }
-    multiply_float_rows(
-        tile, rows.get_row_count(), weights_.data(), bias_.data(), output.skip_rows(rows.begin),
-        has_features ? select_float_rows(inputs, next_rows) : select_output_rows(output, next_rows));
+    multiply_float_rows(tile, rows.get_row_count(), weights_.data(), bias_.data(),
+                        output.skip_rows(rows.begin),
+                        has_features ? select_float_rows(inputs, next_rows)
+                                     : select_next_rows(visit, output, rows, next_rows));
   });
   return {.rows = {{copies[0], copies[1]}, part_count_, part_column_count_}};
 }
@@ -334,7 +356,7 @@ const uint32_t* SubgraphLinear::multiply_codes(const Visit& visit, const LinearI
                       .bypasses_cache = true});
     }
     multiply_strips(tile, rows.get_row_count(), weights, bias_.data(), output.skip_rows(rows.begin),
-                    select_output_rows(output, next_rows));
+                    select_next_rows(visit, output, rows, next_rows));
   });
   return saved_strips;
 }
@@ -365,15 +387,13 @@ void SubgraphLinear::propagate_floats(const Visit& visit, const FloatRows& input
     const FloatRows tile = {{gradient + size_t{rows.begin} * column_count_}, 1, column_count_};
     add_column_sums(view_matrix(tile.parts[0], row_count, column_count_),
                     sums + size_t{depth_} * column_count_);
-    // The next inputs are prefetched during the last product.
     const PrefetchedRows next_inputs =
         part_count_ > 0 ? select_float_rows(inputs, next_rows) : PrefetchedRows();
-    add_float_gradient(tile, inputs.skip_rows(rows.begin), row_count, transposed_sums,
-                       outputs.empty() ? next_inputs : PrefetchedRows());
+    add_float_gradient(tile, inputs.skip_rows(rows.begin), row_count, transposed_sums, next_inputs);
     for (size_t part = outputs.size(); part-- > 0;) {
       multiply_float_rows(tile, row_count, &transposed_weights_[part * part_column_count_ * column_count_],
                           nullptr, outputs[part].skip_rows(rows.begin),
-                          part == 0 ? next_inputs : PrefetchedRows());
+                          select_upcoming_rows(visit, rows, part, outputs.size()));
     }
   });
   visit_tiles(column_count_, kColumnAlignment, [&](RowRange columns, RowRange /*next_columns*/) {
@@ -431,7 +451,8 @@ void SubgraphLinear::propagate_codes(const Visit& visit, const FeatureCodes& fea
     for (size_t part = outputs.size(); part-- > 0;) {
       multiply_strips(format == kInt16 ? wide_gradient : gradient_tiles.rows, row_count,
                       weights.select_outputs(part * part_column_count_, part_column_count_), nullptr,
-                      outputs[part].skip_rows(rows.begin));
+                      outputs[part].skip_rows(rows.begin),
+                      select_upcoming_rows(visit, rows, part, outputs.size()));
     }
   });
   decode_transposed_sums(product, reinterpret_cast<uint32_t*>(sums), scales, sums);

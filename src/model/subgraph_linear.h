@@ -31,6 +31,8 @@ struct Visit {
   // In a backward pass, zeros for the model's gradient sums from `first_sum` on.
   std::span<float> gradient_sums;
   size_t first_sum = 0;
+  // What the thread will read after the visit's products, which prefetch it.
+  PrefetchedRows upcoming_rows;
 };
 
 // Contiguous fp32 rows.
@@ -90,6 +92,7 @@ class SubgraphLinear {
   SubgraphLinear(LinearShape shape, size_t& sum_count);
 
   uint32_t get_part_count() const { return part_count_; }
+  size_t get_depth() const { return depth_; }
   uint32_t get_output_column_count() const { return column_count_; }
 
   void load_weights(std::span<const float> weights, bool is_training);

@@ -82,16 +82,17 @@ class SubgraphPass {
   // These are defined in subgraph_visits.cc.
   Visit select_list(Visit visit, const RowLists& lists, size_t list, uint64_t list_key) const;
   Visit make_visit(size_t layer, size_t list, Arena& scratch, Arena* saved);
+  PrefetchedRows select_next_sources(const Visit& visit, size_t point, size_t list, bool has_gradients) const;
   SubgraphLayer::InputObserver make_observer(size_t layer, size_t list, Purpose purpose) const;
   void export_embeddings(size_t subgraph, const float* values) const;
   LinearInput aggregate_sources(const Visit& visit, size_t layer, size_t list, Purpose purpose);
-  void visit_forward(const Visit& visit, size_t layer, size_t list, Purpose purpose);
+  void visit_forward(Visit visit, size_t layer, size_t list, Purpose purpose);
   void compute_stale_rows(const Visit& visit, size_t layer, size_t list, const LinearInput& input,
                           const RowOutput& output, Purpose purpose);
   void compute_messages(const Visit& visit, size_t list, const MeasuredRows& rows, Purpose purpose);
-  void visit_backward(const Visit& visit, size_t layer, size_t list);
+  void visit_backward(Visit visit, size_t layer, size_t list);
   MeasuredRows collect_gradient(const Visit& visit, size_t layer, size_t list) const;
-  void propagate_to_private_sources(const Visit& visit, size_t list, const MeasuredRows& gradient) const;
+  void propagate_to_private_sources(Visit visit, size_t list, const MeasuredRows& gradient) const;
   RowOutput make_aggregate_output(size_t layer, size_t list, float* values, uint32_t column_count) const;
 
   size_t get_last_layer() const { return plan_.points.size(); }

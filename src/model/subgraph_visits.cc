@@ -66,6 +66,19 @@ Visit SubgraphPass::make_visit(size_t layer, size_t list, Arena& scratch, Arena*
                      plan_.get_rows(layer), list, /*list_key=*/0);
 }
 
+// Those of the next list, which the thread usually visits next. Without locality, they would not fit the
+// cache.
+PrefetchedRows SubgraphPass::select_next_sources(const Visit& visit, size_t point, size_t list,
+                                                 bool has_gradients) const {
+  const PointRows& rows = points_[point];
+  const std::span sources =
+      (has_gradients ? rows.plan.transposed_edges : rows.plan.edges).list_new_sources(list + 1);
+  return {{has_gradients ? rows.gradients : rows.values},
+          pad_column_count(rows.width) * sizeof(float),
+          std::min<size_t>(sources.size(), size_t{2} * visit.row_count),
+          sources.data()};
+}
+
 float* SubgraphPass::get_own_gradients(size_t subgraph) const {
   return select_rows(own_gradients_, *network_.plans.subgraphs.rows, subgraph, hidden_column_count_);
 }
@@ -150,7 +163,7 @@ LinearInput SubgraphPass::aggregate_sources(const Visit& visit, size_t layer, si
   return input;
 }
 
-void SubgraphPass::visit_forward(const Visit& visit, size_t layer, size_t list, Purpose purpose) {
+void SubgraphPass::visit_forward(Visit visit, size_t layer, size_t list, Purpose purpose) {
   const RowLists& lists = plan_.get_rows(layer);
   if (has_message_input(layer)) {
     RowOutput output = make_aggregate_output(layer, list, get_outputs(list).get_row(0), output_column_count_);
@@ -161,6 +174,9 @@ void SubgraphPass::visit_forward(const Visit& visit, size_t layer, size_t list, 
   const SubgraphLayer& row_layer = network_.layers[layer];
   const LinearInput input = layer == 0 ? network_.features.select_input(lists, list)
                                        : aggregate_sources(visit, layer, list, purpose);
+  if (layer > 0 && !has_private_sources(layer)) {
+    visit.upcoming_rows = select_next_sources(visit, layer - 1, list, /*has_gradients=*/false);
+  }
   const bool is_last = layer == get_last_layer();
   RowOutput output{.column_count = row_layer.get_output_column_count()};
   if (purpose == Purpose::kForward && is_last) {
@@ -187,6 +203,7 @@ void SubgraphPass::visit_forward(const Visit& visit, size_t layer, size_t list, 
     export_embeddings(list, output.values);
   }
   if (has_message_input(layer + 1)) {
+    visit.upcoming_rows = {};
     compute_messages(visit, list, {output.values, output.maxima}, purpose);
   }
 }
@@ -279,7 +296,7 @@ MeasuredRows SubgraphPass::collect_gradient(const Visit& visit, size_t layer, si
   return {output.values, output.maxima};
 }
 
-void SubgraphPass::visit_backward(const Visit& visit, size_t layer, size_t list) {
+void SubgraphPass::visit_backward(Visit visit, size_t layer, size_t list) {
   const RowLists& lists = plan_.get_rows(layer);
   MeasuredRows gradient;
   if (layer == get_last_layer()) {
@@ -295,6 +312,7 @@ void SubgraphPass::visit_backward(const Visit& visit, size_t layer, size_t list)
     gradient = measure_rows(visit, outputs.get_row(0), output_column_count_);
   } else {
     gradient = collect_gradient(visit, layer, list);
+    visit.upcoming_rows = select_next_sources(visit, layer, list, /*has_gradients=*/true);
   }
   const SubgraphLayer& row_layer = network_.layers[layer];
   const SavedLayer& saved = saved_visits_[layer][list].layer;
@@ -314,7 +332,7 @@ void SubgraphPass::visit_backward(const Visit& visit, size_t layer, size_t list)
 }
 
 // The backward visit of layer 1, and then that of its sources.
-void SubgraphPass::propagate_to_private_sources(const Visit& visit, size_t list,
+void SubgraphPass::propagate_to_private_sources(Visit visit, size_t list,
                                                 const MeasuredRows& gradient) const {
   const PointRows& point = points_[0];
   const PointPlan::PrivateSources& sources = *point.plan.private_sources;
@@ -329,6 +347,12 @@ void SubgraphPass::propagate_to_private_sources(const Visit& visit, size_t list,
   const bool has_codes =
       saved.layer.units[0].input.format && sources.transposed_edges.accepts_codes(hidden_column_count_);
   outputs[0].maxima = has_codes ? allocate_maxima(visit, hidden_column_count_) : nullptr;
+  const LinearInput features = network_.features.select_input(sources.rows, list);
+  if (saved.private_sources.units[0].input.format) {
+    visit.upcoming_rows = {{features.codes.strips},
+                           network_.layers[0].get_first_map().get_depth() * sizeof(int16_t),
+                           source_visit.row_count};
+  }
   network_.layers[1].propagate_gradient(visit, options_.step, {}, saved.layer, gradient, outputs);
   if (point.plan.has_edges[list]) {
     std::copy_n(aggregates, size_t{visit.row_count} * hidden_column_count_,
@@ -344,8 +368,7 @@ void SubgraphPass::propagate_to_private_sources(const Visit& visit, size_t list,
                          add_activation_derivative(source_visit, saved.private_sources.output_masks,
                                                    first_layer.make_dropout(options_.step), output),
                          [](const float* /*steps*/) { return true; });
-  first_layer.propagate_gradient(source_visit, options_.step,
-                                 network_.features.select_input(sources.rows, list), saved.private_sources,
+  first_layer.propagate_gradient(source_visit, options_.step, features, saved.private_sources,
                                  {output.values, output.maxima}, {});
 }
 
