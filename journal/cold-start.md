@@ -33,7 +33,7 @@ At 20 Mbit/s and 8 packets, 0.4.1 lost 48% of all packets and evicted 12 workers
 | Probes without the table, a window of requests, linear timeouts, and the leader's evidence | 70, 41, 67 | 121, 121, 122 | 0 | 0, 0, 1 | 2, 1, 1 |
 | **Restarts after 4 s, and a retransmission timeout of at most 2 s** | **28, 30, 32** | 131, 130, 133 | 0 | 0 | 7, 4, 1 |
 
-The parts of a row were not timed by themselves, except at 20 Mbit/s, in one run each: without the leader's evidence, one worker was
+One run of the final script and build took 35 s, with no eviction or exclusion. The parts of a row were not timed by themselves, except at 20 Mbit/s, in one run each: without the leader's evidence, one worker was
 still evicted, and so it was with the first form of that evidence.
 
 - **A wrong guess:** that fewer connections would end the losses. With one per worker, 38% of the packets were still lost. A

@@ -61,6 +61,10 @@ Other sizes, as the step and then the CPU time of process and tunnel. The model'
 - **Writing on the sending thread** saved 0.7 ms of CPU time and 75 context switches, and no time. It needs a lock around each TLS
   session, so it was dropped. For the same reason, copies and TLS records were left alone: the whole process is a quarter of the cost.
 
+The machines' segment counters include the tunnel's own. On one host with TLS and an MTU of 60,000, a step of 64 workers with 4 KB frames
+sent 240 segments per worker directly and 61 over two hops, bare acknowledgments included. Linux delays those by at most about 40 ms on
+such a path, which is less than the time between rounds, so about half of the messages still cause one.
+
 **What remains is the tail.** The best step is 3.3 times the mean machine's arithmetic, and its CPU time for messages is 30 ms. Without
 any round, a step with 5.5 ms of arithmetic took 34 ms on 64 machines, and one with 17 ms took 114 to 213 on 254. Each wait for all
 machines costs the longest stall among them, so the next gain needs fewer rounds or balanced work, not cheaper messages.
@@ -78,7 +82,8 @@ The model chose the fastest route in all four cases above. On a host with a slow
 - **Each payload decides for itself.** One whose further hops would cost more than a message goes directly, and the relay carries
   only a marker. So evaluations and the few heavy neighbors of an uneven graph no longer double their bytes.
 - Set-up rounds use fixed costs, because a survivor must be able to repeat their messages. They now relay above 24 neighbors too, which
-  opens 15 connections instead of 63 for the first round.
+  opens 15 connections instead of 63 for the first round. On new connections it took 0.23 s on 64 machines, 0.7 s on 254 and 2.3 s with
+  1,016 workers. The direct round was not timed, and later jobs reuse the connections.
 - Above 100 neighbors a measurement can only add hops, because admission counts the memory of connections in advance.
   For the same reason, no payload below 16 KiB goes directly there.
 - Timing the routes in real steps was rejected: steps vary by 25%, and a trial of direct sends opens every connection.
@@ -110,3 +115,4 @@ A prototype above the transport limited the unacknowledged messages, in 8 rounds
 [Pacing had failed before](collectives.md#a-failure-pacing-large-rounds), because it followed the receiver's training thread, so
 every late worker held up all later messages. `SendWindow` is in the transport, whose thread acknowledges at once. It admits 2 MiB or
 8 messages, more on long paths, and a silent peer loses its share after a second. Rounds below 1 MiB cause no acknowledgment.
+That implementation has not been timed on separate machines.
