@@ -17,8 +17,11 @@ constexpr double kBitsPerValueWithDropout = 4.5;
 // The padded values of one direction, at all exchange points.
 double count_values(const JobShape& job, const RowCounts& counts) {
   if (const auto& cost = job.model.step_cost) {
-    const double max_padding = (kColumnAlignment - 1) * cost->exchange_count / 2;
-    return counts.all * (std::max(cost->fetched_width, cost->returned_width) + max_padding);
+    const double point_count = std::max(cost->exchange_count / 2, 1.0);
+    const double mean_width = std::max(cost->fetched_width, cost->returned_width) / point_count;
+    return counts.all * point_count *
+           (job.is_upper_bound ? mean_width + kColumnAlignment - 1
+                               : pad_column_count(static_cast<uint32_t>(std::ceil(mean_width))));
   }
   const double loss_columns = pad_column_count(static_cast<uint32_t>(job.loss_width));
   return job.sum_over_points(job.get_fresh_rows(counts) * job.hidden,
