@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(halograph VERSION 0.4.1 LANGUAGES CXX)
+project(halograph VERSION 0.5.0 LANGUAGES CXX)
 
 option(HALOGRAPH_BUILD_TESTS "Build the tests and microbenchmarks" ON)
 set(HALOGRAPH_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")

@@ -25,7 +25,7 @@ from .pyg_data import prepare_pyg_data
 from .results import Results
 from .training import predict_nodes, predict_pairs, predict_series, train_model
 
-__version__ = "0.4.1"
+__version__ = "0.5.0"
 
 __all__ = [
     "ApiError",
