@@ -19,7 +19,7 @@ A worker needs 24 steps of its own shards, at a random time. The options were co
 
 The key is the hash of the whole chunk, so the writer holds one chunk. A chunk therefore has at most 4 million values, or a single step. A window of 24 steps reads 31 on average with chunks of 8, and 39 with chunks of 16. The format stores the length.
 
-The key first covered only the readings in the input's order. Two datasets with the same readings and different shards would then have shared entries of the HTTP cache, whose blocks could pass the check with other sensors in them. It now covers the blocks as they are stored.
+In the first design, the key covered only the readings in the input's order. Two datasets with the same readings and different shards would then have shared entries of the HTTP cache, whose blocks could pass the check with other sensors in them. It now covers the blocks as they are stored.
 
 Appending starts a new file and links the old ones. Other derived datasets copy their files, so that a write to one cannot damage both, but a copy of terabytes per week is no option. `nodes.bin` is never rewritten: the words of any earlier labels are declared unused.
 
@@ -27,9 +27,9 @@ A table may be in any order, and one sorted by sensor is common. It is sorted in
 
 | Peak memory on Los-loop, 2,016 steps of 207 sensors | Once | Repeated 100 times |
 |---|---|---|
-| `prepare` of arrays | 25.5 MB | 25.3 MB |
-| `prepare` of a wide CSV file, with a key per reading and 4 blocks of text in flight | 55.9 MB | 84.6 MB |
-| The same with a key per row and 2 blocks, measured only together | 55.8 MB | 56.3 MB |
+| `prepare` of arrays | 26.1 MB | 25.9 MB |
+| `prepare` of a wide CSV file, with a key per reading and 4 blocks of text in flight | 57.2 MB | 86.7 MB |
+| The same with a key per row and 2 blocks, measured only together | 57.2 MB | 57.7 MB |
 | A worker, of two | 32.5 MB | 32.4 MB |
 
 These are single runs. Variants of a clean table found one silent misread: a spreadsheet's serial dates were taken as Unix seconds. They are refused, as are the digits of dates.
@@ -42,7 +42,7 @@ The window is a program input of its own, and not more columns of the features. 
 
 The numerical core sees a `SeriesReader`, to which it announces the windows of this step and the next. The worker's reader has a thread per block, which stays 1 MiB or one window ahead. A wait for it is subject to the timeouts of loading shards, and ends when the generation does.
 
-The errors of each step of the horizon were first part of every final record. A horizon of 48 would have exceeded the 16 KiB that a restored summary may have, so only the result has them.
+The errors of each step of the horizon were first part of every final record. A horizon of 48 could have exceeded the 16 KiB that a restored summary may have, so only the result has them.
 
 Setting the staleness of a forecasting job to 0 once the dataset is known made a repeated `train` command differ from its own run, which is compared before the input is read. No test of forecasting resumed that way. The property test over all kinds of jobs now does.
 

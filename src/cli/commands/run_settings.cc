@@ -114,6 +114,11 @@ std::vector<SettingChange> list_changed_settings(const nlohmann::json& recorded,
       previous.erase(get_flag_name(name));
     }
   }
+  // A series, which only the dataset shows, makes this exchange exact.
+  if (previous.value(get_flag_name("window"), nlohmann::json(0)) != 0 &&
+      recorded.value(get_flag_name("exchange"), "") == "auto") {
+    previous.erase(get_flag_name("staleness"));
+  }
   if (may_change_learning_rate) {
     previous.erase(kLearningRateKey);
   }

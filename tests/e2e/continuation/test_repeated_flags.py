@@ -18,8 +18,8 @@ SCHEDULE = {"steps": 120, "checkpoint_interval": 20, "keep_checkpoints": 100, "a
 def test_the_kinds_cover_every_setting(small_dataset, tmp_path):
     names = train_graph(small_dataset, tmp_path / "run", 1, "--steps", 0).read_summary()["config"].keys()
     drawn_names = {name for kind in JOB_KINDS for name in draw_settings(kind)} | SCHEDULE.keys()
-    # --model sets the first, and the second excludes training.
-    assert names - drawn_names == {"program", "model_outputs"}
+    # --model sets the first, and the others exclude training.
+    assert names - drawn_names == {"program", "model_outputs", "forecast_times"}
 
 
 @pytest.mark.parametrize("kind", JOB_KINDS)

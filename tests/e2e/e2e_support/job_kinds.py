@@ -12,6 +12,7 @@ import pytest
 
 from .graphs import Graph, make_community_graph, move_targets_to_pairs, prepare_graph
 from .run_directory import train_graph
+from .series import make_sensor_graph
 
 # By name: the task, the settings of the model, and those of the run that gives its --initial-weights.
 JOB_KINDS: dict[str, tuple[str, dict[str, Any], dict[str, Any] | None]] = {
@@ -28,6 +29,12 @@ JOB_KINDS: dict[str, tuple[str, dict[str, Any], dict[str, Any] | None]] = {
     "captured links": ("links", {}, None),
     "captured fine-tuned": ("scaled classes", {}, {}),
     "captured standardized": ("classes", {"standardize": "auto"}, {"standardize": "on"}),
+    "forecast": ("series", {"staleness": 8}, None),
+    "corrected forecast": (
+        "series",
+        {"exchange": "corrected", "row_tolerance": 0.05, "staleness": 8, "blocks": 4},
+        None,
+    ),
 }
 _COMMON_VALUES: dict[str, list[Any]] = {
     "optimizer": ["adam", "adamw"],
@@ -58,12 +65,26 @@ _COMMON_VALUES: dict[str, list[Any]] = {
 }
 _CLASS_VALUES = {"loss": ["auto", "focal"], "class_weights": ["", "balanced"], "target_metric": [0, 1]}
 _REGRESSION_VALUES = {"loss": ["auto", "huber"], "metric": ["auto", "mae"], "target_metric": [0, 1e-9]}
+_FORECAST_VALUES: dict[str, list[Any]] = {
+    "window": ["auto", 5],
+    "horizon": ["auto", 3],
+    "batch_size": [1, 2],
+    "time_features": ["", "day,week"],
+    "evaluation_windows": ["auto", 2],
+    # A forecasting job refuses their other values.
+    "guard": ["on"],
+    "correction": ["on"],
+    "wire_bits": ["auto"],
+    "output_scores": ["off"],
+    "output_embeddings": ["off"],
+}
 _TASK_VALUES: dict[str, dict[str, Any]] = {
     "classes": _CLASS_VALUES | {"metric": ["auto", "f1"]},
     "scaled classes": _CLASS_VALUES,
     "links": _CLASS_VALUES | {"metric": ["auto", "mrr"], "negative_edges": ["auto", 3, 4]},
     "values": _REGRESSION_VALUES,
     "flows": _REGRESSION_VALUES,
+    "series": _REGRESSION_VALUES | _FORECAST_VALUES,
 }
 
 
@@ -144,6 +165,8 @@ def prepare_job_input(kind: str, directory: Path) -> JobInput:
 
     @functools.cache
     def prepare_task(name: str) -> Path:
+        if name == "series":
+            return make_sensor_graph().prepare_dataset(directory / name)
         flags = {"links": ["--task=link-prediction"], "values": ["--task=regression"]}
         flags["flows"] = flags["values"]
         return prepare_graph(make_task_graph(name), directory / name, *flags.get(name, []))

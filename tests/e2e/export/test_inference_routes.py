@@ -17,7 +17,8 @@ def read_metrics(run):
     return {key: value for key, value in summary.items() if key.startswith(prefixes) and value is not None}
 
 
-@pytest.mark.parametrize("kind", JOB_KINDS)
+# A forecasting job has no scores or embeddings. tests/e2e/forecasting compares its routes.
+@pytest.mark.parametrize("kind", [kind for kind, (task, *_) in JOB_KINDS.items() if task != "series"])
 def test_export_and_predict_give_equal_files_and_metrics(kind, shared_cluster, tmp_path):
     job = prepare_job_input(kind, tmp_path)
     job_id = shared_cluster.submit_job(job.dataset, 2, *job.start_flags, *job.job_flags, "--steps=20")
