@@ -351,7 +351,12 @@ JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, D
   }
   // A new output layer may add or remove the linear head, so the weights are matched with their own.
   const bool may_change_head = has_new_output_layer_ && settings.erase("linear_head") > 0;
+  const bool may_change_horizon =
+      has_new_output_layer_ && submission.config.horizon != 0 && settings.erase("horizon") > 0;
   auto [config, conflict] = match_architecture(architecture, settings, dataset);
+  if (may_change_horizon) {
+    config.horizon = submission.config.horizon;
+  }
   if (may_change_head) {
     config.linear_head = submission.config.linear_head;
   }

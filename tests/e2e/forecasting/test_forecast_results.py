@@ -89,6 +89,20 @@ def test_predict_refuses_other_series_and_times(graph, times, message, run, tmp_
     assert message in run_halograph("predict", run.path, *arguments, exit_status=1).stderr
 
 
+def test_initial_weights_keep_their_windows_unless_the_output_layer_is_new(run, tmp_path):
+    dataset, flags = (
+        run.path.parent / "dataset",
+        ("--initial-weights", run.path / "model.safetensors", "--steps", 0),
+    )
+
+    same = train_graph(dataset, tmp_path / "same", 2, *flags)
+    longer = train_graph(dataset, tmp_path / "longer", 1, *flags, "--new-output-layer", "--horizon", 5)
+
+    np.testing.assert_allclose(same.read_array(), run.read_array(), rtol=1e-5)
+    assert longer.read_array().shape == (25, 1, 5, 2)
+    assert longer.read_summary()["config"]["window"] == 4
+
+
 def test_the_loaded_model_computes_the_forecast_in_the_users_units(run):
     series, mask, time_features = Windows(GRAPH, 4, 3, ("day",)).get_inputs(120)
     columns = [
