@@ -53,8 +53,9 @@ std::vector<float> compute_scores(const ModelSpec& spec, std::span<const float> 
 // A new job setting fails this test if it changes the forward pass and describe_architecture lacks it.
 TEST(ArchitectureSettingsTest, AreExactlyTheJobSettingsThatChangeTheScores) {
   // The first applies to the features before a Model receives them. No value below is a valid program.
-  // The test graph has no pairs to decode.
-  std::set<std::string_view> effective_names = {"standardize", "program", "decoder"};
+  // The test graph has no pairs to decode and no series.
+  std::set<std::string_view> effective_names = {"standardize", "program", "decoder",
+                                                "window",      "horizon", "time_features"};
   for (const Architecture* architecture : list_architectures()) {
     const ModelSpec spec = make_spec(make_settings(*architecture)).value_or(ModelSpec());
     const std::vector<float> weights = make_initial_weights(spec);
@@ -86,6 +87,19 @@ TEST(ArchitectureSettingsTest, PairModelsWithDifferentDecodersConflict) {
   EXPECT_THAT(list_architecture_conflicts(spec, other), testing::IsEmpty());
   other.config.decoder = "dot";
   EXPECT_THAT(list_architecture_conflicts(spec, other), testing::SizeIs(1));
+}
+
+TEST(ArchitectureSettingsTest, ForecastingModelsWithDifferentWindowSettingsConflict) {
+  ModelSpec spec = make_spec({{"hidden", 8}}).value_or(ModelSpec());
+  spec.series.emplace();
+  EXPECT_THAT(list_architecture_conflicts(spec, spec), testing::IsEmpty());
+  std::vector<ModelSpec> others(3, spec);
+  ++others[0].config.window;
+  ++others[1].config.horizon;
+  others[2].config.time_features = "day";
+  for (const ModelSpec& other : others) {
+    EXPECT_THAT(list_architecture_conflicts(spec, other), testing::SizeIs(1));
+  }
 }
 
 TEST(ArchitectureSettingsTest, TensorsImplyOnlyTheRecordedValues) {
