@@ -22,7 +22,7 @@ TEST_F(EdgeListImportTest, GivesOneGraphForEveryCommonFileFormat) {
            "\"src\",\"dst\",\"w\",\n\"900\",\"7\",\"0.5\",\n\"7\",\"42\",\"2\",\n\"42\",\"900\",\"1\",\n",
            "weight,note,to,from\n0.5,\"a, \"\"b\"\"\",7,900\n2,,42,7\n1,c,900,42\n",
            ",source,target,weight\n0,900,7,0.5\n1,7,42,2\n2,42,900,1\n",
-           "user,item,weight\n900,7,0.5\n7,42,2\n42,900,1\n",
+           "caller,callee,weight\n900,7,0.5\n7,42,2\n42,900,1\n",
            "Road network,,\n,,\nExported,2024,\nsource,target,weight\n900,7,0.5\n7,42,2\n42,900,1\n",
            "Road network\n\n900,7,0.5\n7,42,2\n42,900,1\n",
            "% ---\n900 7 0.5\n#7 7 9\n7 42 2\n# end\n42 900 1\n",

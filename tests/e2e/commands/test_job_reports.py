@@ -124,12 +124,16 @@ def test_a_new_leader_has_the_evaluations_since_the_last_checkpoint(start_cluste
 
 
 def test_train_names_a_better_step_and_exports_it_without_training_again(tmp_path):
-    # The labels are random, so the last step is no better than the others.
+    # Most labels are random, so the last step overfits. The others let an earlier step beat a constant.
     generator = np.random.default_rng(0)
     (tmp_path / "graph").mkdir()
     np.save(tmp_path / "graph/edge_index.npy", generator.integers(1000, size=(2, 3000)))
-    np.save(tmp_path / "graph/features.npy", generator.normal(size=(1000, 8)).astype(np.float32))
-    np.save(tmp_path / "graph/labels.npy", generator.integers(4, size=1000))
+    features = generator.normal(size=(1000, 8)).astype(np.float32)
+    np.save(tmp_path / "graph/features.npy", features)
+    labels = np.where(
+        generator.random(1000) < 0.4, features[:, :4].argmax(1), generator.integers(4, size=1000)
+    )
+    np.save(tmp_path / "graph/labels.npy", labels)
     run, best = RunDirectory(tmp_path / "run"), RunDirectory(tmp_path / "run/best")
     command = ("train", tmp_path / "graph", "--output", run.path, "--workers", 2, "--threads", 1)
     command += ("--steps", 100, "--evaluation-interval", 2)
