@@ -72,7 +72,7 @@ TEST(GuardSnapshotTest, RestoringAroundTheSwitchToFreshChangesNothing) {
   const MemoryGraph graph = make_memory_graph(300);
   const JobConfig config = {.hidden = 16,
                             .steps = 160,
-                            .learning_rate = 0.5,
+                            .learning_rate = 0.7,
                             .wire_bits = 4,
                             .synchronous_steps = 0,
                             .precision = "int16"};

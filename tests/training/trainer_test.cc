@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "kernels/strips.h"
 #include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
 #include "training/model_state.h"
@@ -175,7 +176,7 @@ TEST(TrainerTest, HugeFeaturesNeedNoRepeatedPassInInt16) {
   const JobOutcome outcome = run_job(graph, config, 3, roll_back_one_step);
 
   EXPECT_THAT(outcome.state.history(8).guard_decision(), testing::Not(testing::HasSubstr("repeated")));
-  EXPECT_FALSE(outcome.state.history(9).is_fresh());
+  EXPECT_EQ(outcome.get_losses()[8] != expected_losses[8], has_integer_strips());
   EXPECT_NEAR(outcome.get_losses().back() / expected_losses.back(), 1, 0.01);
 }
 
