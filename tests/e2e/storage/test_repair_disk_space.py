@@ -45,8 +45,10 @@ def test_job_saves_on_small_disks_after_a_worker_restarts(start_cluster, dataset
     directories = [get_directory(cluster, name) for name in workers]
     # The saved checkpoint is deleted only after the next one is saved.
     peak_bytes = 2 * max(map(count_piece_bytes, directories))
+    # The rest holds the copy of the metadata and the model's longer history, but no surplus cache replica.
+    cache_bytes = min(path.stat().st_size for path in directories[0].rglob("cache-*.piece"))
     for directory in directories:
-        resize_tmpfs(directory, int(1.1 * peak_bytes))
+        resize_tmpfs(directory, peak_bytes + int(0.9 * cache_bytes))
 
     cluster.kill_process("worker-1")
     time.sleep(3)
