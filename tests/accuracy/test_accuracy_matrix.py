@@ -308,7 +308,8 @@ def test_job_with_another_staleness_bound_starts_with_the_bits_of_its_reference(
     assert runner.run_job(job)["metrics"] == runner.run_job(make_reference(job))["metrics"]
 
 
-def test_reduced_precision_on_heavy_tailed_counts_is_within_the_limit(runner):
+def test_reduced_precision_on_heavy_tailed_counts_has_the_losses_of_fp32(runner):
+    """The range of the counts makes every subgraph compute in fp32."""
     settings = {"hidden": 32, "steps": 60, "synchronous_steps": 16, "precision": "int16"}
     result = run_cell(runner, Cell("last-steps", "heavy-tailed-counts", settings, 2, seed_count=1))
     reduced, exact = (
@@ -318,14 +319,14 @@ def test_reduced_precision_on_heavy_tailed_counts_is_within_the_limit(runner):
 
     assert result.get_worst_gap() > -1
     assert result.get_fresh_share() < 0.9
-    assert reduced["losses"] != exact["losses"]
+    assert reduced["losses"] == exact["losses"]
 
 
 def test_job_whose_reference_is_skipped_has_its_bits(runner):
     assert runner.prepare_graph("supply-tiers")
     job = Job("supply-tiers", 12, SHORT_JOB)
     outcome = runner.run_job(job)
-    stale_job = Job("upstream-sums-2", 4, SHORT_JOB)
+    stale_job = Job("upstream-sums-2", 4, {"hidden": 32, "learning_rate": 0.008, "steps": 180})
 
     assert equals_reference(job, outcome)
     assert outcome["evaluations"] == runner.run_job(make_reference(job))["evaluations"]
