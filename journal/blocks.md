@@ -35,7 +35,7 @@ All blocks make the same calls, which reduces scheduling to lockstep. A block yi
 
 ## Cost
 
-[The benchmarks](../docs/benchmarks.md#blocks) have the method. The three runs of each, in ms per step:
+[The benchmarks](../docs/benchmarks.md#blocks) have the method. The three runs of each, in ms per step, with the earlier kernels that passed over whole blocks:
 
 | Graph | Exchange | 16 blocks | 128 blocks |
 |---|---|---|---|
@@ -44,8 +44,19 @@ All blocks make the same calls, which reduces scheduling to lockstep. A block yi
 | power-law | exact | 169.5, 170.3, 172.9 | 207.0, 199.9, 199.9 |
 | | stale | 159.6, 150.3, 156.5 | 177.3, 178.2, 173.8 |
 
-On the power-law graph, a remote row travels once for each block that reads it, which adds 20% to the bytes and the memory.
+Exact steps missed their targets of 5% and 15%, with 10% and 17%. The cause on road-sensor was not profiled. With the kernels on subgraphs, on another machine of the same kind:
 
-With 16 blocks, the stale job on road-sensor had one digest on 1, 3, 8 and 16 workers.
+| Graph | Exchange | 16 blocks | 128 blocks |
+|---|---|---|---|
+| road-sensor | exact | 154.1, 162.0, 163.7 | 159.6, 156.5, 160.4 |
+| | corrected | 161.2, 161.2, 160.4 | 165.3, 162.0, 162.0 |
+| | stale | 109.2, 121.2, 124.9 | 121.8, 123.1, 124.9 |
+| power-law | exact | 193.0, 194.0, 192.0 | 204.9, 201.9, 206.0 |
+| | corrected | 195.9, 191.1, 195.9 | 200.9, 206.0, 202.9 |
+| | stale | 148.8, 149.6, 153.4 | 154.9, 162.8, 162.8 |
 
-One block per worker stays the default, because exact steps miss their targets, and because a move still starts a generation in which every worker loads all its blocks.
+The medians now meet the targets, but in exact steps mostly because one block per worker took longer. On the power-law graph, a remote row travels once for each block that reads it, which adds 20% to the bytes.
+
+With 16 blocks and automatic threads, the corrected job on road-sensor had one digest on 1, 3, 8 and 16 workers.
+
+One block per worker stays the default. The cost is unmeasured on separate machines, and a move still starts a generation in which every worker loads all its blocks.
