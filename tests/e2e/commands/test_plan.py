@@ -121,7 +121,13 @@ def test_plan_from_sizes_gives_the_largest_hub_to_one_worker():
     sizes = ["--nodes", 20_000_000, "--edges", 352_000_000, "--workers", 1000]
     plan, plan_without_hub = run_plan(*sizes), run_plan(*sizes, "--max-degree", 0)
     assert (plan["partitions"][-1]["node_count"], plan["partitions"][-1]["halo_row_count"]) == (1, 55_499)
-    assert plan["memory_bytes"] > 1.2 * plan_without_hub["memory_bytes"]
+    # Each further halo row needs at least its 32 features and their aggregate in fp32.
+    larger_plan = run_plan(*sizes, "--max-degree", 63_000)
+    hub, larger_hub = plan["partitions"][-1], larger_plan["partitions"][-1]
+    added_row_count = larger_hub["halo_row_count"] - hub["halo_row_count"]
+    assert (larger_hub["node_count"], added_row_count) == (1, 7_438)
+    assert larger_hub["memory_bytes"] - hub["memory_bytes"] > added_row_count * 2 * 32 * 4
+    assert larger_plan["memory_bytes"] == larger_hub["memory_bytes"] > plan_without_hub["memory_bytes"]
     assert plan["load_imbalance"] > 1.3 > plan_without_hub["load_imbalance"] == pytest.approx(1)
     assert run_plan(*sizes[:-1], 64)["load_imbalance"] == pytest.approx(1, abs=0.001)
 
