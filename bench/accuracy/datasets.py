@@ -99,7 +99,8 @@ class DatasetStore:
                 for split, file_name in SPLIT_FILES.items()
                 if (path / file_name).exists()
             }
-        flags: list[object] = ["--task", task]
+        # Some features of a plateau graph are bits of its label.
+        flags: list[object] = ["--task", task, "--allow-label-copies"]
         partition_count = DEFAULT_PARTITION_COUNT
         if (assignment := path / "partition.npy").exists():
             flags += ["--assignment", assignment]

@@ -147,7 +147,9 @@ def prepare_parity_graph(directory, seed, easy_bit_count):
         train_index=train_index,
         valid_index=valid_index,
     )
-    run_halograph("prepare", directory / "graph.npz", "--output", directory / "dataset")
+    run_halograph(
+        "prepare", directory / "graph.npz", "--allow-label-copies", "--output", directory / "dataset"
+    )
     return directory / "dataset"
 
 

@@ -16,7 +16,7 @@ def dataset(tmp_path_factory):
     directory = tmp_path_factory.mktemp("plateau")
     write_graph("plateau-after-start", directory / "graph", PLATEAU_GENERATORS)
     flags = ("--assignment", directory / "graph/partition.npy", "--output", directory / "dataset")
-    run_halograph("prepare", directory / "graph", *flags)
+    run_halograph("prepare", directory / "graph", "--allow-label-copies", *flags)
     return directory / "dataset"
 
 

@@ -210,7 +210,15 @@ def test_predict_scores_a_graph_that_lacks_a_class_of_the_model(tmp_path):
         return tmp_path / name
 
     run_halograph(
-        "train", write_graph("all", "abc"), "--workers", 1, "--steps", 50, "--output", tmp_path / "run"
+        "train",
+        write_graph("all", "abc"),
+        "--allow-label-copies",
+        "--workers",
+        1,
+        "--steps",
+        50,
+        "--output",
+        tmp_path / "run",
     )
     run_halograph("predict", tmp_path / "run", write_graph("some", "bc"), "--output", tmp_path / "output")
     assert json.loads((tmp_path / "output/summary.json").read_text())["validation_accuracy"] == 1
