@@ -47,7 +47,9 @@ def test_similar_categories_need_no_flag_in_the_same_input(tmp_path):
 
 
 def test_binary_edge_column_needs_no_flag_in_the_same_input(tmp_path):
-    write_rows(tmp_path / "edges.csv", "source,target,observed", [row[:3] for row in ASCENDING_PAIRS])
+    # The triangle keeps the graph from being bipartite, so the first run has the negatives of release 0.4.0.
+    rows = [*(row[:3] for row in ASCENDING_PAIRS), (0, 10, 1)]
+    write_rows(tmp_path / "edges.csv", "source,target,observed", rows)
     command = ["train", tmp_path / "edges.csv", "--task=link-prediction", *JOB_FLAGS, "--output"]
     run_halograph(*command, tmp_path / "run", "--edge-label-columns=none")
     assert "already finished" in run_halograph(*command, tmp_path / "run").stderr
