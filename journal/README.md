@@ -50,9 +50,10 @@ The entries, and the independent tests, reviews and outside checks that they cit
 
 | Entry | Decision | Status |
 |---|---|---|
-| [kernels](kernels.md) | A pass takes tiles of rows through all of its SIMD kernels while they are in the cache. | Current, except for bf16 arithmetic, which [int16](int16.md) replaced |
-| [fp32-tuning](fp32-tuning.md) | The fp32 step was tuned against its roofline, one change at a time. | Current |
-| [int16](int16.md) | int16 with a scale per row is the only reduced format. | Current |
+| [subgraphs](subgraphs.md) | GraphSAGE, GCN and GIN run on cache-resident subgraphs, with 16 bits forward and 8 backward on request. | Current |
+| [kernels](kernels.md) | A pass takes tiles of rows through all of its SIMD kernels while they are in the cache. | Current for GAT and GINE, in fp32; see [subgraphs](subgraphs.md) |
+| [fp32-tuning](fp32-tuning.md) | The fp32 step was tuned against its roofline, one change at a time. | Current for GAT and GINE; see [subgraphs](subgraphs.md) |
+| [int16](int16.md) | int16 with a scale per row was the only reduced format. | **Superseded** by [subgraphs](subgraphs.md) |
 | [weight-rounding](weight-rounding.md) | Partitions rounded their bf16 weights with complementary offsets. | **Superseded** by [int16](int16.md) |
 | [int8](int8.md) | 8-bit kernels kept one running scale per matrix. | **Superseded** by [int16](int16.md) |
 | [int8-tuning](int8-tuning.md) | Tuning made the 8-bit step 14% shorter. | **Superseded** by [int16](int16.md) |

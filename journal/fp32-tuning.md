@@ -1,5 +1,7 @@
 # Tuning the fp32 step
 
+**Partly superseded:** GraphSAGE, GCN and GIN run on [subgraphs](subgraphs.md).
+
 ## Problem
 
 Once most boundary rows no longer traveled, the main job was bound by its kernels: about 55% dense products and 20% aggregation. Every job runs its first 128 steps in fp32, and many run all of them so. Computing the first layer's halo rows had also made that step 3 to 16% slower than release 0.3.0's.

@@ -1,5 +1,7 @@
 # int16 as the only reduced format
 
+**Superseded** by [subgraphs](subgraphs.md).
+
 ## Problem
 
 Once the exchange is cheap, dense products are about 55% of the main job and aggregation 20%. Release 0.3.0 had two reduced formats, and neither could be a default. int8 left its own format in most jobs, because its gradient's error passed 25%. bf16 had 5 to 10% error that nothing checked, and gained nothing without AVX-512 BF16. Together they needed stochastic and complementary roundings, a scale predictor, a periodic check and two fallbacks.

@@ -1,6 +1,6 @@
 # Kernels
 
-**Partly superseded:** bf16 arithmetic, which [int16](int16.md) replaced.
+**Partly superseded:** bf16 arithmetic, which [int16](int16.md) replaced, and the passes of GraphSAGE, GCN and GIN, which run on [subgraphs](subgraphs.md).
 
 ## Problem
 
