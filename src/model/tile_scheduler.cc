@@ -29,13 +29,20 @@ uint32_t get_max_width(const ModelSpec& spec) {
 // The other models sum their gradient themselves.
 bool has_gradient_sums(const ModelSpec& spec) { return !spec.program && !uses_subgraphs(spec); }
 
+// With config.blocks, the digest is the same on any workers, whose default thread counts differ.
+bool has_fixed_chunk_count(const ModelSpec& spec) {
+  return !has_gradient_sums(spec) || spec.config.blocks > 0;
+}
+
 size_t get_chunk_sum_bytes(const ModelSpec& spec) {
-  return has_gradient_sums(spec) ? sizeof(float) * get_weight_count(spec)
-                                 : sizeof(double) * MetricLayout(spec).get_sum_count();
+  const size_t gradient_bytes = has_gradient_sums(spec) ? sizeof(float) * get_weight_count(spec) : 0;
+  // The memory estimate counts the metric sums of kChunksPerThread chunks per thread separately.
+  return gradient_bytes +
+         (has_fixed_chunk_count(spec) ? sizeof(double) * MetricLayout(spec).get_sum_count() : 0);
 }
 
 uint32_t choose_chunk_count(const ModelSpec& spec, size_t row_count, size_t thread_count) {
-  if (!has_gradient_sums(spec)) {
+  if (has_fixed_chunk_count(spec)) {
     return choose_fixed_chunk_count(row_count, get_chunk_sum_bytes(spec));
   }
   if (thread_count == 1) {
