@@ -165,7 +165,11 @@ void print_report(nlohmann::json report, const SelectionMetric& metric, int seed
   };
   fmt::print("\n");
   print_gap("gap", "synchronous training");
-  print_gap("guarded_gap", "synchronous training with the same damping and averaging");
+  if (std::ranges::any_of(report.at("runs"), [](const nlohmann::json& run) {
+        return run.at("variant").get<std::string>() == kGuardedSynchronous;
+      })) {
+    print_gap("guarded_gap", "synchronous training with the same damping and averaging");
+  }
   fmt::print("Synchronous training takes {:.2f}x the time and sends {:.1f}x the bytes.\n",
              report.at("speedup").get<double>(), report.at("total_bytes_reduction").get<double>());
   if (seed_count == 1) {
