@@ -101,6 +101,28 @@ void adopt_edge_features(const DatasetInfo& graph, DatasetInfo& training) {
   training.preparation.edge_feature_replacements = graph.preparation.edge_feature_replacements;
 }
 
+// `requested_count` is 0 without --workers.
+int select_replay_worker_count(const Replay& replay, int requested_count) {
+  if (requested_count == 0 || requested_count == replay.worker_count) {
+    return replay.worker_count;
+  }
+  const int block_count = static_cast<int>(parse_job_config(replay.settings).blocks);
+  const bool has_fixed_blocks =
+      block_count > 0 && std::ranges::all_of(replay.partition_maps, [&](const nlohmann::json& map) {
+        return map.at("partition_count") == block_count;
+      });
+  if (!has_fixed_blocks) {
+    throw CommandExit(kExitUsage, fmt::format("--workers is {}, but the replayed job had {}", requested_count,
+                                              replay.worker_count));
+  }
+  if (requested_count > block_count) {
+    throw CommandExit(kExitUsage,
+                      fmt::format("--workers is {}, expected at most the replayed job's blocks={}",
+                                  requested_count, block_count));
+  }
+  return requested_count;
+}
+
 }  // namespace
 
 void SubmissionFlags::add_to_command(CLI::App& command) {
@@ -125,9 +147,8 @@ void SubmissionFlags::add_to_command(CLI::App& command) {
       ->type_name("DIR")
       ->excludes(initial_weights);
   command
-      .add_option(
-          "--replay", replay_directory_,
-          "Repeat the job of a run directory bit for bit, with its settings, workers and recorded timing")
+      .add_option("--replay", replay_directory_,
+                  "Repeat the job of a run directory bit for bit, with its settings and block maps")
       ->type_name("RUN_DIR")
       ->excludes("--resume-from");
   job_flags_.add_to_command(command);
@@ -157,11 +178,7 @@ Submission SubmissionFlags::read_submission(const std::string& model_checksum) c
     restore_interrupted_results(replay_directory_);
     submission.replay = read_replay(replay_directory_);
     settings = submission.replay->settings;
-    submission.worker_count = submission.replay->worker_count;
-    if (worker_count_ != 0 && worker_count_ != submission.worker_count) {
-      throw CommandExit(kExitUsage, fmt::format("--workers is {}, but the replayed job had {}", worker_count_,
-                                                submission.worker_count));
-    }
+    submission.worker_count = select_replay_worker_count(*submission.replay, worker_count_);
   }
   if (submission.worker_count == 0) {
     throw CommandExit(kExitUsage, "--workers is required");

@@ -5,7 +5,14 @@ import json
 import halograph
 import numpy as np
 import pytest
-from e2e_support import EndlessJob, RunDirectory, run_halograph, train_graph
+from e2e_support import (
+    EndlessJob,
+    RunDirectory,
+    make_community_graph,
+    prepare_graph,
+    run_halograph,
+    train_graph,
+)
 
 BLOCK_FLAGS = ["--blocks", 16, "--threads", 1]
 JOB_FLAGS = {
@@ -65,6 +72,20 @@ def test_worker_count_changes_no_bit_of_batch_normalization(
     )
 
 
+@pytest.mark.parametrize("model", ["gat", "gine"])
+def test_thread_count_changes_no_bit(shared_cluster, tmp_path, model):
+    # Each block has several chunks of rows.
+    graph = make_community_graph(node_count=4000, degree=4)
+    graph.edge_features = np.random.default_rng(0).normal(size=(graph.edge_index.shape[1], 3))
+    dataset = prepare_graph(graph, tmp_path)
+    flags = ["--model", model, "--hidden", 16, "--blocks", 2, "--steps", 5]
+    digests = []
+    for worker_count, thread_count in [(2, 1), (1, 2)]:
+        job_id = shared_cluster.submit_job(dataset, worker_count, *flags, "--threads", thread_count)
+        digests.append(shared_cluster.finish_job(job_id, tmp_path / job_id).read_digest())
+    assert digests[0] == digests[1]
+
+
 def test_refuses_fewer_blocks_than_workers(shared_cluster, small_dataset):
     result = shared_cluster.run_command("submit", small_dataset, "--workers", 3, "--blocks", 2, exit_status=1)
     assert "blocks is 2, expected auto or at least workers=3" in result.stderr
@@ -87,6 +108,17 @@ def test_checkpoint_continues_and_replays_on_other_workers(small_dataset, tmp_pa
     run_halograph("train", small_dataset, "--replay", resumed.path, "--output", tmp_path / "replay")
     assert RunDirectory(tmp_path / "replay").read_summary()["workers"] == 2
     assert RunDirectory(tmp_path / "replay").read_digest() == expected.read_digest()
+
+
+def test_replay_accepts_any_worker_count_up_to_the_block_count(small_dataset, tmp_path):
+    run = train_graph(
+        small_dataset, tmp_path / "run", 2, "--blocks", 4, "--steps", 10, *JOB_FLAGS["corrected"]
+    )
+    for worker_count in (1, 3):
+        replay = train_graph(small_dataset, tmp_path / str(worker_count), worker_count, "--replay", run.path)
+        assert (replay.read_summary()["workers"], replay.read_digest()) == (worker_count, run.read_digest())
+    flags = ["--replay", run.path, "--workers", 5, "--output", tmp_path / "refused"]
+    assert "blocks=4" in run_halograph("train", small_dataset, *flags, exit_status=2).stderr
 
 
 @pytest.mark.parametrize("name", ["exact", "stale", "corrected"])
