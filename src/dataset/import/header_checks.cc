@@ -11,7 +11,7 @@ namespace {
 // Besides the default names: the roles of two nodes of one kind, and the kinds of nodes.
 constexpr std::string_view kRoleNames =
     "(source|src|from|origin|dest(ination)?|dst|target|tgt|to|cit(ed|ing)|follow(er|ee|ed|ing)|sender|"
-    "receiver|recipient|caller|callee|parent|child|head|tail|subject|object|left|right)"
+    "receiver|recipient|caller|callee|parent|child|head|tail|subject|object|left|right|(up|down)stream)"
     "(node|user|name|paper)?(id)?[12ab]?";
 constexpr std::string_view kKindNames = "(user|item|node|vertex)(node|user|name|paper)?(id)?[12ab]?";
 

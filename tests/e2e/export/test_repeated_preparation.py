@@ -190,14 +190,14 @@ def test_missing_label_of_training_is_implied(is_derived, tmp_path):
 def test_endpoints_have_the_names_of_the_training_input(tmp_path):
     graph = write_tables(tmp_path / "graph")
     write_rows(graph / "edges.csv", "upstream,downstream", EDGES)
-    run = train_graph(graph, tmp_path / "run", 1, *JOB, "--shared-ids")
+    run = train_graph(graph, tmp_path / "run", 1, *JOB)
     write_rows(graph / "edges.csv", "downstream,upstream", EDGES[:, ::-1])
 
     predicted = RunDirectory(tmp_path / "predicted")
     run_halograph("predict", run.path, graph, "--scores", "--output", predicted.path)
 
     np.testing.assert_allclose(predicted.read_array("scores"), run.read_array("scores"), atol=1e-4)
-    run_halograph("prepare", graph, "--shared-ids", "--output", tmp_path / "reversed")
+    run_halograph("prepare", graph, "--output", tmp_path / "reversed")
     write_rows(graph / "edges.csv", "downstream,origin_gauge", EDGES[:, ::-1])
     for source in ([tmp_path / "reversed"], [graph, "--shared-ids"]):
         command = ("predict", run.path, *source, "--output", tmp_path / "refused")

@@ -124,7 +124,9 @@ def test_columns_that_may_number_two_kinds_of_nodes_need_a_decision(header, flag
     assert import_graph(path, *flags).manifest["node_count"] == USER_COUNT + ITEM_COUNT
 
 
-@pytest.mark.parametrize("header", ["src_ip,dst_ip", "protein1,protein2", "node_a,node_b", "citing,cited"])
+@pytest.mark.parametrize(
+    "header", ["src_ip,dst_ip", "protein1,protein2", "node_a,node_b", "citing,cited", "upstream,downstream"]
+)
 def test_names_of_one_kind_of_node_need_no_flag(header, tmp_path):
     path = write_rows(tmp_path / "edges.csv", header, draw_interactions())
     assert import_graph(path).manifest["node_count"] == USER_COUNT
