@@ -55,14 +55,14 @@ def assert_has_bits_of_reference(runner, job):
     assert runner.run_job(job)["evaluations"] == runner.run_job(make_reference(job))["evaluations"]
 
 
-def assert_stale_steps_are_within_limit(runner, job, fresh_step_count=129):
+def assert_stale_steps_are_within_limit(runner, job):
     """Judges the history besides the result, because a default job this short returns synchronous weights."""
     assert runner.prepare_graph(job.graph)
     outcome = runner.run_job(job)
     runs = (outcome, *run_references(runner, job))
     get_score = runner.graphs[job.graph].get_score
 
-    assert outcome["fresh_step_count"] == fresh_step_count
+    assert outcome["fresh_step_count"] == 129
     for split in ("validation", "test"):
         scores, *expected = (
             np.array([get_score(row["metrics"], split) for row in (*run["evaluations"], run)]) for run in runs
@@ -119,20 +119,22 @@ def test_job_reads_stale_rows_after_its_start_on_a_graph_that_plain_staleness_fa
     assert assert_within_limit_with_either_start(runner, cell) < 0.9
 
 
-@pytest.mark.parametrize(
-    ("variant", "fresh_step_count"),
-    [
-        # At learning_rate=0.01 the fp32 loss oscillates from step 100, and rounding decides whether it rises.
-        ({"learning_rate": 0.008, "steps": 212}, 161),
-        ({"dropout": 0.01}, 129),
-        ({"precision": "int16", "wire_bits": 4}, 129),
-    ],
-)
-def test_default_job_with_evidence_reads_stale_rows_and_is_within_the_limit(
-    split_runner, variant, fresh_step_count
-):
+@pytest.mark.parametrize("variant", [{"dropout": 0.01}, {"precision": "int16", "wire_bits": 4}])
+def test_default_job_with_evidence_reads_stale_rows_and_is_within_the_limit(split_runner, variant):
     settings = {"hidden": 32, "steps": 180, "evaluation_interval": 10, "seed": 0, **variant}
-    assert_stale_steps_are_within_limit(split_runner, Job("upstream-sums-2", 4, settings), fresh_step_count)
+    assert_stale_steps_are_within_limit(split_runner, Job("upstream-sums-2", 4, settings))
+
+
+def test_job_with_the_default_rate_and_no_dropout_reads_stale_rows_and_is_within_the_limit(split_runner):
+    """Its loss oscillates from step 100, so rounding denies the evidence to about one job in six."""
+    settings = {"hidden": 32, "steps": 180, "evaluation_interval": 10, "seed": 0}
+    assert split_runner.prepare_graph("upstream-sums-2")
+    for worker_count in (4, 3, 2):
+        job = Job("upstream-sums-2", worker_count, settings)
+        if split_runner.run_job(job)["fresh_step_count"] < 180:
+            break
+        assert_has_bits_of_reference(split_runner, job)
+    assert_stale_steps_are_within_limit(split_runner, job)
 
 
 def test_each_reduced_format_changes_the_stale_steps_of_a_default_job(runner):

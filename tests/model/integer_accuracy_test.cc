@@ -4,6 +4,8 @@
 
 #include <cmath>
 #include <numbers>
+#include <set>
+#include <string_view>
 
 #include "common/median.h"
 #include "common/random.h"
@@ -40,8 +42,9 @@ struct Feature {
 struct DataKind {
   const char* name;
   float (*change_feature)(Feature) = [](Feature feature) { return feature.value; };
-  float log_weight_deviation = 0;  // of the edges; 0 for no weights
-  float log_target_deviation = 0;  // 0 for classification
+  float log_weight_deviation = 0;   // of the edges; 0 for no weights
+  float log_target_deviation = 0;   // 0 for classification
+  double max_tf32_error_ratio = 1;  // for the median element of an int16 gradient
 };
 
 // Labels depend on the features of a node and its in-neighbors.
@@ -111,6 +114,15 @@ struct GradientErrors {
   std::vector<double> median_element_errors;
 };
 
+// Every other kind must compute in integers, or its errors would be those of fp32.
+bool may_fall_back_to_fp32(const DataKind& kind) {
+  const std::set<std::string_view> names = {
+      "CountBesideSmallColumns", "RareLargeValues",    "SentinelInOneColumn", "SentinelBesideSmallColumns",
+      "SentinelsInManyColumns",  "HeavyTailedColumns", "HeavyTailedRows",     "FrequentSentinel",
+      "ConstantColumns"};
+  return names.contains(kind.name);
+}
+
 class IntegerAccuracyTest : public testing::TestWithParam<DataKind> {};
 
 TEST_P(IntegerAccuracyTest, GradientOfTrainedWeightsHasTheStatedError) {
@@ -139,7 +151,10 @@ TEST_P(IntegerAccuracyTest, GradientOfTrainedWeightsHasTheStatedError) {
     const std::vector<float> fp32_gradient = fp32_model.compute_gradient(weights, step).gradient;
     if (std::ranges::binary_search(kMeasuredSteps, step)) {
       const std::vector<double> expected = compute_sage_reference(spec, graph, weights, step).gradient;
-      int16_errors.add_step(spec, int16_model.compute_gradient(weights, step).gradient, expected);
+      const std::vector<float> gradient = int16_model.compute_gradient(weights, step).gradient;
+      ASSERT_TRUE(gradient != fp32_gradient || may_fall_back_to_fp32(GetParam()))
+          << "the pass of step " << step << " was not in int16";
+      int16_errors.add_step(spec, gradient, expected);
       mixed_errors.add_step(spec, mixed_model.compute_gradient(weights, step).gradient, expected);
       tf32_errors.add_step(
           spec, compute_sage_reference(spec, graph, weights, step, ProductFormat::kTf32).gradient, expected);
@@ -152,7 +167,7 @@ TEST_P(IntegerAccuracyTest, GradientOfTrainedWeightsHasTheStatedError) {
   // On so few nodes, one ReLU that changes its sign can decide the norm of either error.
   EXPECT_LT(compute_median(int16_errors.norm_errors), 0.03);
   EXPECT_LT(compute_median(int16_errors.median_element_errors),
-            1.5 * compute_median(tf32_errors.median_element_errors));
+            GetParam().max_tf32_error_ratio * compute_median(tf32_errors.median_element_errors));
   // This is noise, which falls with the number of training nodes.
   EXPECT_LT(compute_median(mixed_errors.norm_errors), 0.1);
 }
@@ -160,7 +175,7 @@ TEST_P(IntegerAccuracyTest, GradientOfTrainedWeightsHasTheStatedError) {
 const DataKind kDataKinds[] = {
     {"Normal"},
     {.name = "EdgeWeights", .log_weight_deviation = 0.5F},
-    {.name = "UnevenEdgeWeights", .log_weight_deviation = 3},
+    {.name = "UnevenEdgeWeights", .log_weight_deviation = 3, .max_tf32_error_ratio = 1.2},
     {"CountBesideSmallColumns",
      [](Feature x) { return x.column == 20 ? std::round(100 * std::exp(x.value)) : x.value / 20; }},
     {"ThreeHugeValues",

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <utility>
 
 #include "kernels/strips.h"
 #include "tests/model/partitioned_model.h"
@@ -95,6 +96,33 @@ TEST_P(PrecisionTest, UnitsOfVeryDifferentMagnitudesAddNoError) {
                                      std::vector<double>(expected.begin(), expected.end())),
               1e-6)
         << precision;
+  }
+}
+
+// The guard repeats a pass, and a job fails, only if its loss or gradient shows such a value.
+TEST_P(PrecisionTest, ANonFiniteFeatureOrWeightGivesANonFiniteLossOrGradient) {
+  const auto is_pass_finite = [&](const char* precision) {
+    const GradientResult result = make_partitioned_model(precision, true)->compute_gradient(weights_, 0);
+    return std::isfinite(result.loss) &&
+           std::ranges::all_of(result.gradient, [](float value) { return std::isfinite(value); });
+  };
+  graph_.targets.splits[900] = Split::kTrain;
+  std::vector<std::pair<std::string, float*>> values = {
+      {"features", &graph_.features[size_t{900} * graph_.feature_count + 3]}};
+  for (const TensorLayout& layout : get_tensor_layouts(spec_)) {
+    if (!layout.is_constant_zero) {
+      values.emplace_back(layout.key, &weights_[layout.offset + layout.element_count / 2]);
+    }
+  }
+  for (const char* precision : {"fp32", "int16", "mixed"}) {
+    ASSERT_TRUE(is_pass_finite(precision));
+    for (const auto& [name, value] : values) {
+      for (const float invalid_value : {NAN, INFINITY}) {
+        const float valid_value = std::exchange(*value, invalid_value);
+        EXPECT_FALSE(is_pass_finite(precision)) << precision << " " << name << "=" << invalid_value;
+        *value = valid_value;
+      }
+    }
   }
 }
 

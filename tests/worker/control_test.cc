@@ -352,13 +352,15 @@ TEST_F(IdleShutdownTest, WorkerThatNeverHadALeaderDoesNotWaitForOne) {
 TEST(StepStatisticsTest, SeparatesEvaluationsFromTheQuantilesOfPlainSteps) {
   StepStatistics statistics;
   for (int index = 1; index <= 200; ++index) {
-    statistics.add_step({.step_time = index * 1ms, .wait_time = 1ms, .boundary_byte_count = 3});
+    statistics.add_step(
+        {.step_time = index * 1ms, .wait_time = 1ms, .busy_time = 1ms, .boundary_byte_count = 3});
   }
-  statistics.add_step({.kind = StepMeasurement::Kind::kEvaluation, .step_time = 5100ms});
+  statistics.add_step({.kind = StepMeasurement::Kind::kEvaluation, .step_time = 5100ms, .busy_time = 5s});
   proto::RunReport report;
   statistics.fill_report(report);
   EXPECT_NEAR(report.statistics().step_seconds_median(), 0.100, 0.0003);
   EXPECT_NEAR(report.statistics().step_seconds_p99(), 0.198, 0.0005);
+  EXPECT_NEAR(report.busy_seconds(), 0.001, 1e-9);
   EXPECT_EQ(report.statistics().stale_step_boundary_bytes(), 600);
 }
 
