@@ -25,7 +25,7 @@ CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache"))
 def read_dependencies() -> dict[Path, list[str]]:
     """Maps each source to the files that were compiled with it, as paths relative to BUILD_DIRECTORY."""
     output = subprocess.check_output(["ninja", "-C", BUILD_DIRECTORY, "-t", "deps"], text=True)
-    dependencies = defaultdict(list)
+    dependencies: defaultdict[Path, list[str]] = defaultdict(list)
     for record in sorted(output.strip().split("\n\n")):
         paths = [line.strip() for line in record.splitlines()[1:]]
         for source in (path for path in paths if path.endswith(".cc")):
