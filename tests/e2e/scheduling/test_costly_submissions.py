@@ -66,4 +66,8 @@ def test_jobs_of_a_sweep_share_the_class_names_of_their_dataset(start_cluster, t
     assert names[-1] in json.dumps(cluster.get_json(f"/v1/jobs/{job_ids[-1]}")["dataset_info"])
     all_keys = dict.fromkeys(("key", "range_end"), base64.b64encode(b"\0").decode())
     entries = call_etcd(cluster, cluster.config["coordinators"][0], "kv/range", all_keys)["kvs"]
-    assert sum(len(entry.get("value", "")) for entry in entries) < 5 * len(json.dumps(names))
+    values = [base64.b64decode(entry.get("value", "")) for entry in entries]
+    assert sum(value.count(names[-1].encode()) for value in values) == 1
+    # Each job has its own settings, which grow with every new setting.
+    other_byte_count = sum(len(value) for value in values if b'"learning_rate"' not in value)
+    assert other_byte_count < 3.45 * len(json.dumps(names))
