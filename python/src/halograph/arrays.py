@@ -129,6 +129,11 @@ def append_series(
         if hasattr(series, "__dlpack__") or series_node_ids is not None:
             raise InputError("an array of readings, and series_node_ids, need timestamps")
         return prepare_files(dataset, output_directory, quiet=quiet, append_series=series, **options)
+    if hasattr(series, "columns") and series_node_ids is None:
+        raise InputError(
+            "with timestamps, the columns of series would be matched by position and not by name; put the "
+            "times in the table and omit timestamps, or pass series_node_ids"
+        )
     arrays = {"labels": None, "series": series, "timestamps": timestamps}
     with write_layout(output_directory, arrays, {"series_node_ids": series_node_ids}, options) as directory:
         return prepare_files(dataset, output_directory, quiet=quiet, append_series=directory, **options)

@@ -1,12 +1,14 @@
 """Converts a table of readings in Parquet or in a DataFrame to a file that `prepare --series` reads."""
 
 import contextlib
+import itertools
 import os
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
 from .dataset import make_conversion_directory, translate_input_errors
+from .errors import InputError
 from .options import StrPath
 
 SERIES_OPTIONS = ("series", "append_series")
@@ -24,6 +26,19 @@ def name_time_index(table: Any) -> Any:
     index = getattr(table, "index", None)
     is_unnamed_time_index = type(index).__name__ == "DatetimeIndex" and getattr(index, "name", "") is None
     return table.rename_axis("time") if is_unnamed_time_index else table
+
+
+def check_time_type(field: Any, part_name: str) -> None:
+    """Refuses periods and durations, whose integer storage would be read as Unix seconds or as readings."""
+    # Arrow leaves the name of an extension type in the metadata until pandas has registered it.
+    type_name = (field.metadata or {}).get(b"ARROW:extension:name", b"").decode() or str(field.type)
+    if "pandas.period" in type_name:
+        remedy = "periods; convert them with to_timestamp()"
+    elif type_name.startswith("duration"):
+        remedy = "durations; convert them with total_seconds()"
+    else:
+        return
+    raise InputError(f"column {field.name!r} of {part_name} has {remedy}, or drop the column")
 
 
 @contextlib.contextmanager
@@ -54,6 +69,8 @@ def convert_series_tables(options: Mapping[str, Any], output_directory: StrPath)
                 if not is_unnamed_index(column) or pa.types.is_temporal(column_type)
             ]
             table = tables[path] = ParquetTable(parts, columns)
+            for part, column in itertools.product(table.parts, table.column_names):
+                check_time_type(part.schema.field(column), part.name)
             table.write_table(path, table.column_names)
         with translate_input_errors(lambda message: translate_locations(message, tables)):
             yield {**options, **paths}

@@ -41,6 +41,14 @@ void check_series_matches_training(const JobConfig& config, const DatasetInfo& t
         "--allow-mismatch",
         format_interval(expected.interval_microseconds), format_interval(actual.interval_microseconds));
   }
+  // Input files inherit the model's value, so only a prepared dataset can lack it.
+  if (expected.missing_reading && !actual.missing_reading) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "the model's series had --missing-reading {0}, but in this dataset {0} is a reading; prepare it "
+        "with that flag, or pass --allow-mismatch",
+        *expected.missing_reading);
+  }
   if (!config.time_features.empty() &&
       (actual.time_notation == TimeNotation::kLocal) != (expected.time_notation == TimeNotation::kLocal)) {
     throw_error(

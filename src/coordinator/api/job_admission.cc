@@ -105,6 +105,12 @@ void validate_job_for_dataset(const JobConfig& config, const DatasetInfo& datase
     throw_error(ErrorCode::kInvalidArgument,
                 "the dataset has no training nodes; prepare it with labels, or use `halograph predict`");
   }
+  // Each channel with a reading in the training period has a scaling.
+  if (config.steps > 0 && dataset.series && dataset.standardization.targets.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "all readings of the training period are missing; prepare the dataset with another "
+                "--time-split or --missing-reading");
+  }
   if (config.early_stopping_evaluations > 0 && dataset.validation_count == 0) {
     throw_error(ErrorCode::kInvalidArgument,
                 "early_stopping_evaluations is {}, but the dataset has no validation nodes",

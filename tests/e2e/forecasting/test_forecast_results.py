@@ -89,6 +89,23 @@ def test_predict_refuses_other_series_and_times(graph, times, message, run, tmp_
     assert message in run_halograph("predict", run.path, *arguments, exit_status=1).stderr
 
 
+def test_predict_treats_the_missing_reading_of_training_as_missing(tmp_path):
+    graph = replace(GRAPH, series=np.nan_to_num(GRAPH.series))
+    run = train_graph(graph.prepare_dataset(tmp_path, "--missing-reading", 0), tmp_path / "run", 1, *FLAGS)
+    arguments = (
+        run.path,
+        graph.prepare_dataset(tmp_path / "unmarked"),
+        "--output",
+        tmp_path / "unmarked/out",
+    )
+
+    assert "had --missing-reading 0" in run_halograph("predict", *arguments, exit_status=1).stderr
+
+    run_halograph("predict", *arguments, "--allow-mismatch")
+    run_halograph("predict", run.path, tmp_path / "input", "--output", tmp_path / "forecast")
+    np.testing.assert_allclose(np.load(tmp_path / "forecast/predictions.npy"), run.read_array(), rtol=1e-5)
+
+
 def test_initial_weights_keep_their_windows_unless_the_output_layer_is_new(run, tmp_path):
     dataset, flags = (
         run.path.parent / "dataset",
@@ -173,3 +190,40 @@ def test_a_data_frame_may_have_a_column_for_each_sensor():
         halograph.prepare_parquet(
             "repeated", edges=edges, series=pd.concat([readings, readings[:1] + 9])[[9]]
         )
+
+
+@pytest.mark.usefixtures("python_package_environment")
+@pytest.mark.parametrize("is_parquet", [False, True])
+@pytest.mark.parametrize(
+    ("times", "message"),
+    [
+        (pd.period_range("2024-03-01", periods=6, freq="5min"), "periods; convert them with to_timestamp"),
+        (pd.timedelta_range(0, periods=6, freq="100ms"), "durations; convert them with total_seconds"),
+    ],
+    ids=["periods", "durations"],
+)
+def test_periods_and_durations_are_not_read_as_unix_seconds(times, message, is_parquet):
+    edges = pd.DataFrame({"source": [7, 8], "destination": [8, 9]})
+    readings = pd.DataFrame({"time": times, "7": np.arange(6.0)})
+    readings.to_parquet("readings.parquet")
+
+    with pytest.raises(halograph.InputError, match=f"column 'time' of .* has {message}"):
+        halograph.prepare_parquet(
+            "dataset", edges=edges, series="readings.parquet" if is_parquet else readings
+        )
+
+
+@pytest.mark.usefixtures("python_package_environment")
+def test_the_columns_of_an_appended_data_frame_are_not_matched_by_position():
+    readings = pd.DataFrame(np.arange(24.0).reshape(12, 2), pd.date_range("2024-03-01", periods=12))
+    earlier, later = readings[:6], readings[6:][[1, 0]]
+    dataset = halograph.prepare_arrays(
+        "dataset", edge_index=np.array([[0], [1]]), series=earlier.to_numpy(), timestamps=earlier.index
+    )
+
+    with pytest.raises(halograph.InputError, match="matched by position"):
+        halograph.append_series(dataset, "refused", later, timestamps=later.index)
+
+    for name, options in (("table", {}), ("ids", {"timestamps": later.index, "series_node_ids": ["1", "0"]})):
+        appended = halograph.append_series(dataset, name, later, **options)
+        np.testing.assert_array_equal(read_series(appended.directory)[0][:, :, 0], readings)

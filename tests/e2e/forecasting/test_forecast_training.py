@@ -239,6 +239,18 @@ def test_settings_that_a_series_cannot_have_are_refused(flags, message, shared_c
     )
 
 
+def test_a_training_period_without_readings_is_refused(shared_cluster, run_forecast, tmp_path):
+    graph = make_sensor_graph()
+    graph.series[:84] = np.nan
+    dataset = graph.prepare_dataset(tmp_path)
+
+    result = shared_cluster.run_command("submit", dataset, "--workers", 1, *SHORT_JOB, exit_status=1)
+
+    assert "all readings of the training period are missing" in result.stderr
+    run_halograph("prepare", dataset, "--time-split", "0.9,0.05,0.05", "--output", tmp_path / "longer")
+    assert max(run_forecast(tmp_path / "longer", *SHORT_JOB, "--standardize", "off").read_losses()) > 0
+
+
 @pytest.mark.parametrize("flag", ["--window", "--horizon", "--batch-size", "--evaluation-windows"])
 def test_a_dataset_without_a_series_refuses_the_settings_of_forecasting(flag, small_dataset):
     result = run_halograph("plan", small_dataset, "--workers", 1, flag, 4, exit_status=1)
