@@ -79,8 +79,7 @@ def run_job(options: argparse.Namespace, name: str, seed: int, directory: Path) 
         settings["model"] = halograph.export_model(module, example, directory / "model")
     else:
         settings |= BUILT_IN_MODEL
-    # A rule that never stops the job still makes it return its best model.
-    settings |= {"steps": 2000, "evaluation_interval": 100, "early_stopping_evaluations": 100}
+    settings |= {"steps": 2000, "evaluation_interval": 100}
     run = halograph.train_model(
         dataset,
         directory / "run",
@@ -91,7 +90,11 @@ def run_job(options: argparse.Namespace, name: str, seed: int, directory: Path) 
         quiet=True,
         **settings,
     )
-    return run.read_summary()
+    # The job's own summary has the metrics of its last step.
+    forecast = halograph.predict_series(
+        run, dataset, directory / "forecast", times="test", model="best", quiet=True
+    )
+    return forecast.read_summary()
 
 
 def main() -> None:
