@@ -1,7 +1,9 @@
 #include "coordinator/api/job_submission.h"
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
+#include <tuple>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/piece_file.h"
@@ -188,7 +190,21 @@ void apply_uploaded_architecture(const DatasetInfo& dataset, Submission& submiss
       resolve_job_config(config, static_cast<int>(submission.predicted_config.threads));
 }
 
-void plan_submission(const Dataset& dataset, Submission& submission) {
+// By worker count, block count and is_linear_in_neighbors. Most jobs of a sweep share one.
+using DefaultMaps = std::map<std::tuple<uint32_t, uint32_t, bool>, PartitionMap>;
+
+const PartitionMap& get_default_map(const Dataset& dataset, const Submission& submission, DefaultMaps& maps) {
+  const JobConfig& config = submission.predicted_config;
+  const uint32_t worker_count = submission.worker_count;
+  const std::tuple key(worker_count, choose_block_count(config, worker_count),
+                       is_linear_in_neighbors(config));
+  if (!maps.contains(key)) {
+    maps.emplace(key, compute_job_map(dataset, config, worker_count));
+  }
+  return maps.at(key);
+}
+
+void plan_submission(const Dataset& dataset, Submission& submission, DefaultMaps& default_maps) {
   const DatasetInfo& info = dataset.get_info();
   if (submission.upload_id.empty()) {
     if (!submission.config.program.empty()) {
@@ -221,8 +237,7 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
   if (!is_checkpoint_upload(submission) && submission.partition_maps.empty() && submission.config.steps > 0) {
     require_block_per_worker(submission.config, submission.worker_count);
   }
-  const PartitionMap default_map =
-      compute_job_map(dataset, submission.predicted_config, submission.worker_count);
+  const PartitionMap& default_map = get_default_map(dataset, submission, default_maps);
   const proto::Piece* model_piece = find_piece(manifest, kModelPieceName);
   if (const auto segments = plan_replay_segments(
           submission.partition_maps, dataset, submission.predicted_config, submission.worker_count,
@@ -289,12 +304,13 @@ std::vector<Submission> examine_locations(ApiCall& call, const std::vector<Submi
                      [&](const Dataset& dataset) {
                        const auto info_json = serialize_dataset_info(dataset.get_info());
                        const double modification_time = dataset.read_modification_time();
+                       DefaultMaps default_maps;
                        for (Submission& submission : submissions) {
                          submission.dataset_info_json = info_json;
                          submission.dataset_modification_time = modification_time;
                          ++controls.read_block_count;  // Restarts the inactivity timeout.
                          prefix_errors(submission.error_prefix,
-                                       [&] { plan_submission(dataset, submission); });
+                                       [&] { plan_submission(dataset, submission, default_maps); });
                        }
                      });
         std::map<std::string, std::pair<std::string, std::string>> archives;  // by the unresolved directory
