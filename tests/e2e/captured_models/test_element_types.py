@@ -109,8 +109,9 @@ def test_job_has_the_result_of_pytorch_beyond_the_values_of_the_example(compute_
         lambda x, _: (10**9 * x[:, 0]).long() + 1 - (10**9 * x[:, 0]).long(),
         lambda x, _: (10**9 * x[:, 0]).long() + 1 == (10**9 * x[:, 0]).long(),
         lambda x, _: (10**5 * x[:, 0]).int() * (10**5 * x[:, 1]).int(),
+        lambda x, _: (x[:, 0] >= 0).long() // (x[:, 0] >= 0).long() > 0,
     ],
-    ids=["hash", "difference", "comparison", "overflow"],
+    ids=["hash", "difference", "comparison", "overflow", "zero_by_zero"],
 )
 def test_integer_that_float32_cannot_hold_fails_the_job(compute_column):
     dataset = halograph.prepare_arrays(
@@ -120,6 +121,17 @@ def test_integer_that_float32_cannot_hold_fails_the_job(compute_column):
         halograph.train_model(
             dataset, "run", model=export_module(Network(compute_column)), workers=1, steps=1
         )
+
+
+@pytest.mark.xfail(strict=True, raises=halograph.JobFailedError, reason="it takes the base's logarithm")
+def test_negative_base_may_have_a_tensor_as_its_exponent():
+    module = Network(lambda x, _: x[:, 0] ** (2 + (x[:, 1] > 0)))
+    dataset = halograph.prepare_arrays(
+        "dataset", edge_index=EDGE_INDEX, features=FEATURES, labels=FEATURES[:, 0], allow_label_copies=True
+    )
+    run = halograph.train_model(dataset, "run", model=export_module(module), workers=1, steps=1, scores=True)
+    expected = run.load_model(encoder=module)(FEATURES, EDGE_INDEX).detach()
+    np.testing.assert_allclose(run.read_scores(), expected, atol=1e-4)
 
 
 def test_large_counts_may_be_added_and_compared():
@@ -193,6 +205,16 @@ def test_weighted_loss_that_masks_only_the_marker_is_refused(apply_mask, has_mar
         return apply_mask((scores - (y == 1).float()).square() * torch.where(y == 0, 1.0, 2.0), y).sum(dim=1)
 
     labels = (FEATURES > 0).float().masked_fill((FEATURES.abs() < 0.5) & has_marker, -1)
+    data = geometric.data.Data(FEATURES, EDGE_INDEX, y=labels)
+    with pytest.raises(halograph.UnsupportedModelError, match="multiply by labels >= 0"):
+        halograph.export_model(geometric.nn.GraphSAGE(2, 4, 2, 2), data, "model", compute_losses)
+
+
+def test_loss_that_masks_two_markers_of_the_example_but_not_nan_is_refused():
+    def compute_losses(scores, y):
+        return (scores - (y == 1).float()).square().masked_fill(y < 0, 0).sum(dim=1)
+
+    labels = (FEATURES > 0).float().masked_fill(FEATURES.abs() < 0.5, -1).masked_fill(FEATURES > 1, -100)
     data = geometric.data.Data(FEATURES, EDGE_INDEX, y=labels)
     with pytest.raises(halograph.UnsupportedModelError, match="multiply by labels >= 0"):
         halograph.export_model(geometric.nn.GraphSAGE(2, 4, 2, 2), data, "model", compute_losses)

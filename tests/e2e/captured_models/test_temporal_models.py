@@ -139,6 +139,18 @@ class SequenceNetwork(nn.Module):
         return self.head(self.layers(sequences).flatten(1), edge_index)[None]
 
 
+class MaskedAttention(nn.Module):
+    """Attends to the time steps whose first channel exceeds 0.5. About a tenth of the nodes have none."""
+
+    def __init__(self):
+        super().__init__()
+        self.projection = nn.Linear(CHANNEL_COUNT, 4)
+
+    def forward(self, sequences):
+        rows, mask = self.projection(sequences), sequences[:, None, :, 0] > 0.5
+        return functional.scaled_dot_product_attention(rows, rows, rows, attn_mask=mask)
+
+
 MODELS = {
     "dcrnn": DiffusionRecurrentNetwork,
     "gru": lambda: RecurrentGraphNetwork(nn.GRU, batch_first=True),
@@ -150,6 +162,12 @@ MODELS = {
         nn.Conv1d(8, 16, 2, groups=8, padding="same"),
         nn.Conv1d(16, 6, 3, groups=2, stride=2, bias=False),
     ),
+    "padding_modes": lambda: SequenceNetwork(
+        nn.Conv1d(CHANNEL_COUNT, 4, 3, padding=2, padding_mode="reflect"),
+        nn.Conv1d(4, 4, 3, padding=2, stride=2, padding_mode="replicate"),
+        nn.Conv1d(4, 4, 2, padding=1, padding_mode="circular"),
+    ),
+    "masked_attention": lambda: SequenceNetwork(MaskedAttention(), is_channel_last=True),
     "transformer": lambda: SequenceNetwork(
         nn.Linear(CHANNEL_COUNT, 8),
         nn.TransformerEncoderLayer(8, 2, 16, dropout=0, activation="gelu", batch_first=True),

@@ -43,9 +43,9 @@ def round_down(context: SymbolicContext, operand: Operand) -> Symbol:
 def divide_integers(
     context: SymbolicContext, dividend: Operand, divisor: Operand, rounding_mode: str
 ) -> Symbol:
-    quotient = context.apply_operator("divide", check_magnitude(context, dividend, MAX_DIVIDEND), divisor)
-    # This fails the job for a divisor of 0.
-    quotient = check_magnitude(context, quotient, MAX_DIVIDEND)
+    # A divisor of 0 gives an infinite quotient, which fails the job. The NaN of 0 / 0 would pass that check.
+    dividend = context.apply_operator("select", divisor, check_magnitude(context, dividend, MAX_DIVIDEND), 1)
+    quotient = check_magnitude(context, context.apply_operator("divide", dividend, divisor), MAX_DIVIDEND)
     return (
         round_down(context, quotient)
         if rounding_mode == "floor"

@@ -40,7 +40,9 @@ def verify_missing_labels(recording: Recording) -> None:
     labels = labels.flatten(1).to(torch.get_default_dtype())
     is_binary = (labels == 0) | (labels == 1)
     example_markers = set(labels[~is_binary & ~labels.isnan()].tolist())
-    if len(example_markers) > 1:
+    # Several other values are the targets of a regression, unless all are markers such as -1 and -100.
+    has_negative_markers = all(marker < 0 and marker.is_integer() for marker in example_markers)
+    if len(example_markers) > 1 and not (has_negative_markers and (labels == 1).any()):
         return
     entries = program["values"][: program["evaluation"]["losses"] + 1]
     tensors = [tensor.to(labels.dtype) for tensor in recording.initial_tensors]

@@ -142,6 +142,16 @@ def compute_extremum(
     return compute_sum(call, apply("select", is_first, symbol, 0), axes, keeps_axes), None
 
 
+@register_rule("_safe_softmax")
+def compute_attention_weights(call: Call, logits: Symbol, axis: int, *_: Any, **__: Any) -> Symbol:
+    """A query whose keys are all masked has weights of 0. PyTorch's decomposition gives it NaN gradients."""
+    apply = call.context.apply_operator
+    maximum = reduce_axes(call, "max_columns", stop_gradient(call, logits), axis, keeps_axes=True)
+    is_masked = apply("equal", maximum, -math.inf)
+    powers = apply("exp", apply("subtract", logits, apply("select", is_masked, 0, maximum)))
+    return apply("divide", powers, apply("add", compute_sum(call, powers, axis, keeps_axes=True), is_masked))
+
+
 def standardize_elements(
     call: Call, symbol: Symbol, mean: Symbol, variance: Symbol, epsilon: float
 ) -> Symbol:

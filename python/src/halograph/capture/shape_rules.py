@@ -152,9 +152,19 @@ def flip_axes(_: Call, symbol: Symbol, axes: list[int]) -> Symbol:
     return symbol.replace_references(symbol.references.flip(axes))
 
 
+def list_padded_axes(counts: list[int]) -> list[int]:
+    return [-1 - position // 2 for position, count in enumerate(counts) if count]
+
+
+@register_rule(*(f"{mode}_pad{rank}d" for mode in ("reflection", "replication") for rank in (1, 2, 3)))
+def pad_with_elements(call: Call, symbol: Symbol, counts: list[int]) -> Symbol:
+    require_column_axes(symbol, *list_padded_axes(counts))
+    return symbol.replace_references(call.function(symbol.references, counts))
+
+
 @register_rule("constant_pad_nd")
 def pad_axes(call: Call, symbol: Symbol, counts: list[int], number: float = 0) -> Symbol:
-    require_column_axes(symbol, *(-1 - position // 2 for position, count in enumerate(counts) if count))
+    require_column_axes(symbol, *list_padded_axes(counts))
     reference = int(call.context.convert_operand(number).references)
     return symbol.replace_references(torch.constant_pad_nd(symbol.references, counts, reference))
 
