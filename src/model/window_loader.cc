@@ -41,6 +41,7 @@ WindowLoader::WindowLoader(const ModelSpec& spec, std::shared_ptr<SeriesReader> 
       input_count_(count_window_values(spec)),
       offsets_(std::max<size_t>(input_count_, spec.output_count), 0),
       scales_(offsets_.size(), 1),
+      limits_(offsets_.size(), HUGE_VALF),
       series_(runner.find_input(Opcode::kSeries)),
       mask_(runner.find_input(Opcode::kSeriesMask)),
       time_features_(runner.find_input(Opcode::kTimeFeatures)),
@@ -52,6 +53,7 @@ WindowLoader::WindowLoader(const ModelSpec& spec, std::shared_ptr<SeriesReader> 
       if (column % channel_count >= scaling.begin && column % channel_count < scaling.end) {
         offsets_[column] = static_cast<float>(scaling.offset);
         scales_[column] = static_cast<float>(scaling.scale);
+        limits_[column] = static_cast<float>(scaling.limit.value_or(HUGE_VAL));
       }
     }
   }

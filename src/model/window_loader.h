@@ -1,6 +1,7 @@
 // Turns the readings of one window at a time into a program's inputs and targets.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <memory>
 #include <optional>
@@ -48,9 +49,9 @@ class WindowLoader {
 
   uint32_t count_observed_targets(uint32_t sensor) const;
 
-  // `column` is an index into the inputs or the targets.
+  // `column` is an index into the inputs or the targets. Clips the outliers of a channel with a limit.
   float standardize_reading(float reading, size_t column) const {
-    return (reading - offsets_[column]) / scales_[column];
+    return std::clamp((reading - offsets_[column]) / scales_[column], -limits_[column], limits_[column]);
   }
   float restore_reading(float score, size_t column) const {
     return score * scales_[column] + offsets_[column];
@@ -68,6 +69,7 @@ class WindowLoader {
   // Those of the channels, repeated for each time step.
   std::vector<float> offsets_;
   std::vector<float> scales_;
+  std::vector<float> limits_;
   std::optional<MatrixView> series_;
   std::optional<MatrixView> mask_;
   std::optional<MatrixView> time_features_;

@@ -118,7 +118,7 @@ class SeriesPreparation {
     const SensorLayout layout(columns.sensor_nodes, graph_.global_ids, graph_.shard_offsets);
     write_sensor_files(layout, columns.sensor_nodes, graph_.directory, manifest_);
     write_steps(*source, layout, columns.sensor_nodes, /*chunk_keys=*/{});
-    describe_periods();
+    describe_periods(options_.scaling);
   }
 
   // The test period gets the new steps, so that the other two and the standardization stay as they are.
@@ -146,7 +146,11 @@ class SeriesPreparation {
 
   void replace_periods() {
     apply_time_split(series_options_.time_split, *info_.series);
-    describe_periods();
+    ScalingOptions scaling = options_.scaling;
+    if (!scaling.outlier_policy && has_limits(info_.standardization.targets)) {
+      scaling.outlier_policy = OutlierPolicy::kClip;
+    }
+    describe_periods(scaling);
   }
 
  private:
@@ -265,7 +269,7 @@ class SeriesPreparation {
     writer.finish_files();
   }
 
-  void describe_periods() {
+  void describe_periods(const ScalingOptions& scaling) {
     const SeriesInfo& series = *info_.series;
     const auto count_sensors = [&](Split split) {
       return series.get_period(split).get_step_count() > 0 ? series.sensor_count : 0;
@@ -277,7 +281,7 @@ class SeriesPreparation {
     write_file_atomically(graph_.directory / kManifestFileName, format_dataset_manifest(manifest_));
     info_.standardization.targets =
         compute_channel_scalings(*open_dataset(graph_.directory), manifest_.series_storage.chunk_step_count,
-                                 notes_, workspace_.get_progress());
+                                 scaling, notes_, workspace_.get_progress());
   }
 
   const PrepareOptions& options_;
