@@ -40,6 +40,14 @@ model. Nothing in the values decides that, so targets are refused without `--out
 the validation and test metrics true to the input. A heavy-tailed feature is clipped by default: if a target follows it, that target
 is refused, and the flag decides both.
 
+A series is both input and target, so its outliers are refused too. With `--outliers clip`, its inputs and its loss are clipped in every period.
+
+## Frequent outliers
+
+A feature with the equally frequent values 1, 2, 3, 4, 100 and 400 looks like one with two markers. With the class "is 400", the model above had
+100% with the mean and deviation, and 82% with clipping. So a column is refused without `--outliers` if one end of its limit would make
+different values in over a twentieth of the rows equal.
+
 ## Wide tables
 
 Beyond 512 badly scaled columns, neighbors shared statistics, on the guess that such matrices have one unit. Alternating units of 10,000

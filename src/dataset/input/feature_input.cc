@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -10,6 +11,61 @@
 #include "dataset/input/node_sets.h"
 
 namespace halograph {
+namespace {
+
+// The values of a column that lie beyond one end of its limit.
+struct ClippedValues {
+  uint64_t count = 0;
+  float minimum = HUGE_VALF;
+  float maximum = -HUGE_VALF;
+};
+
+// Throws kInvalidArgument if clipping would make frequent, different values of a column equal. They may be
+// several markers, or the upper classes of a quantity such as a capacity.
+void check_clipping_merges_no_frequent_values(const ColumnScalings& result,
+                                              const ColumnStatistics& statistics, const ScanRows& scan_rows,
+                                              std::span<const std::string> names) {
+  constexpr uint64_t kMinValuesPerClippedValue = 20;
+  const auto is_frequent = [&](uint32_t column, uint64_t count) {
+    const uint64_t value_count = statistics.moments[column].get_count() + result.outliers.at(column).count;
+    return count * kMinValuesPerClippedValue > value_count;
+  };
+  // Below and above each scaling's offset.
+  std::vector<std::pair<ColumnScaling, std::array<ClippedValues, 2>>> columns;
+  for (const ColumnScaling& scaling : result.scalings) {
+    if (scaling.limit && is_frequent(scaling.begin, result.outliers.at(scaling.begin).count)) {
+      columns.push_back({scaling, {}});
+    }
+  }
+  if (columns.empty()) {
+    return;
+  }
+  scan_rows([&](std::span<const float> values) {
+    for (size_t offset = 0; offset < values.size(); offset += statistics.moments.size()) {
+      for (auto& [scaling, ends] : columns) {
+        const float value = values[offset + scaling.begin];
+        if (std::abs(value - scaling.offset) > scaling.limit.value_or(HUGE_VAL) * scaling.scale) {
+          ClippedValues& clipped = ends[value > scaling.offset ? 1 : 0];
+          clipped = {clipped.count + 1, std::min(clipped.minimum, value), std::max(clipped.maximum, value)};
+        }
+      }
+    }
+  });
+  for (const auto& [scaling, ends] : columns) {
+    for (const ClippedValues& clipped : ends) {
+      if (clipped.minimum < clipped.maximum && is_frequent(scaling.begin, clipped.count)) {
+        throw_error(
+            ErrorCode::kInvalidArgument,
+            "feature column {} has {} outliers from {} to {}, which clipping would make equal; pass "
+            "--outliers clip if they are errors or markers, or --outliers keep if their values matter",
+            describe_matrix_columns({&scaling.begin, 1}, names), clipped.count, clipped.minimum,
+            clipped.maximum);
+      }
+    }
+  }
+}
+
+}  // namespace
 
 FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
                            const std::string& missing_value_policy, const FeatureKind& kind,
@@ -223,8 +279,13 @@ void FeatureInput::scan_batches(bool is_sample,
 }
 
 ColumnScalings FeatureInput::compute_scalings() const {
-  return compute_column_scalings(get_statistics(), kFeatureLimits, scaling_,
-                                 std::bind_front(&FeatureInput::scan_statistics_rows, this), summation_);
+  const ScanRows scan_rows = std::bind_front(&FeatureInput::scan_statistics_rows, this);
+  ColumnScalings result =
+      compute_column_scalings(get_statistics(), kFeatureLimits, scaling_, scan_rows, summation_);
+  if (!scaling_.outlier_policy) {
+    check_clipping_merges_no_frequent_values(result, get_statistics(), scan_rows, names_);
+  }
+  return result;
 }
 
 void FeatureInput::report_missing_values(std::vector<std::string>& notes) const {

@@ -159,6 +159,19 @@ def test_outliers_of_targets_need_a_decision_and_stay_in_the_test_metrics(flag, 
     assert run.read_summary()["test_mae"] == pytest.approx(np.abs(errors[graph.test_index]).mean(), rel=1e-3)
 
 
+@pytest.mark.parametrize("key", ["features", "edge_features"])
+def test_frequent_outliers_that_clipping_would_make_equal_need_a_decision(key, tmp_path):
+    random = np.random.default_rng(7)
+    layout = write_layout(tmp_path, **{key: random.choice([1, 2, 3, 4, 100, 400], (ROW_COUNT, 1))})
+    assert "outliers from 100 to 400, which clipping would make equal" in read_refusal(layout)
+    assert len(read_scalings(layout, key, "--outliers=keep")[0]) == 4
+    assert len(read_scalings(layout, key, "--outliers=clip")[0]) == 5
+
+    # Markers of different signs stay distinct.
+    write_layout(tmp_path, **{key: random.choice([1, 2, 3, 4, -999, 999], (ROW_COUNT, 1))})
+    assert len(read_scalings(layout, key)[0]) == 5
+
+
 def test_run_of_an_earlier_release_keeps_its_standardization(tmp_path):
     graph = make_community_graph()
     graph.features[0, 0] = 1e7
