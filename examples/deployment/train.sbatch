@@ -24,6 +24,10 @@ unset "${!SQUEUE_@}" SLURM_CLUSTERS HALOGRAPH_TOKEN_FILE
 unset "${!SLURM_MEM_@}" "${!SLURM_CPUS_PER_@}" "${!SLURM_CPU_@}" "${!SLURM_GPU@}" "${!SLURM_GRES@}" "${!SLURM_TRES_@}" \
   "${!SLURM_NTASKS@}" "${!SLURM_THREAD@}" "${!SLURM_DIST@}" SRUN_CPUS_PER_TASK SLURM_STD{IN,OUT,ERR}MODE \
   SLURM_{CONSTRAINT,CORE_SPEC,EXACT,EXCLUSIVE,HINT,IMMEDIATE,NPROCS,OVERCOMMIT,REMOTE_CWD,STEP_GRES,TIMELIMIT,WORKING_DIR}
+# A job that a task of an array has submitted inherits these, and would requeue that task instead of itself.
+if [[ -n "${SLURM_ARRAY_JOB_ID:-}" && $(squeue --noheader --jobs="$SLURM_JOB_ID" --format=%K) == N/A ]]; then
+  unset "${!SLURM_ARRAY_@}"
+fi
 
 # Must be less than the time in --signal.
 save_timeout_seconds=480

@@ -39,6 +39,7 @@ STUBS = {
         esac""",
     "squeue": """
         [[ -z $SQUEUE_PARTITION ]] || exit 0
+        [[ $* != *%K* ]] || { cat array-index-$SLURM_JOB_ID 2>/dev/null || echo N/A; exit; }
         [[ $* =~ --jobs=([0-9_]+).*%T ]] || exec cat live-hosts
         [[ ! -e controller-down ]] || { echo "Unable to contact slurm controller" >&2; exit 1; }
         cat state-${BASH_REMATCH[1]} 2>/dev/null || { echo "Invalid job id specified" >&2; exit 1; }""",
@@ -636,6 +637,7 @@ def test_only_one_of_two_simultaneous_array_tasks_takes_over_a_work_directory(st
         scripts = {}
         for task_id, hosts in [(1, HOSTS[:2]), (2, HOSTS[2:])]:
             (tmp_path / f"state-1_{task_id}").write_text("RUNNING")
+            (tmp_path / f"array-index-{task_id}").write_text(str(task_id))
             variables = {"SLURM_ARRAY_JOB_ID": "1", "SLURM_ARRAY_TASK_ID": str(task_id)}
             scripts[task_id] = stack.enter_context(
                 start_allocation(0, *ENDLESS_JOB, hosts=hosts, job_id=task_id, variables=variables)
@@ -647,6 +649,15 @@ def test_only_one_of_two_simultaneous_array_tasks_takes_over_a_work_directory(st
         scripts[owner_id].send_signal(signal.SIGUSR1)
         assert scripts[owner_id].wait() == 0
     assert (tmp_path / "requeued").read_text() == f"1_{owner_id}\n"
+
+
+def test_a_job_that_an_array_task_submitted_requeues_itself(start_allocation, tmp_path):
+    variables = {"SLURM_ARRAY_JOB_ID": "70", "SLURM_ARRAY_TASK_ID": "3"}
+    with start_allocation(0, *ENDLESS_JOB, hosts=HOSTS[:2], variables=variables) as script:
+        wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
+        script.send_signal(signal.SIGUSR1)
+        assert script.wait() == 0
+    assert (tmp_path / "requeued").read_text() == "1\n"
 
 
 def test_a_script_that_outlives_its_allocation_does_not_disturb_the_next(start_allocation, tmp_path):
