@@ -41,13 +41,39 @@ void scan_edges(const EdgeInput& edges, const VisitEdge& visit_edge) {
   }
 }
 
+// The results of removing one word of direction from `name`, without nouns that suit any node.
+std::vector<std::string> list_kind_candidates(const std::string& name) {
+  static const std::regex kGenericNouns("node|vertex|name|index|idx|id");
+  const std::string text = normalize_name(name).substr(0, 256);
+  std::vector<std::string> kinds;
+  for (const std::string_view word : {"source", "src", "origin", "orig", "from", "starting", "start",
+                                      "destination", "dest", "dst", "target", "tgt", "to", "ending", "end"}) {
+    for (size_t offset = text.find(word); offset != std::string::npos; offset = text.find(word, offset + 1)) {
+      kinds.push_back(std::regex_replace(std::string(text).erase(offset, word.size()), kGenericNouns, ""));
+    }
+  }
+  return kinds;
+}
+
+// Whether two names of directions each have another noun, as source_user and target_item do.
+bool have_different_kinds(const std::string& source, const std::string& destination) {
+  const std::vector<std::string> source_kinds = list_kind_candidates(source);
+  const std::vector<std::string> destination_kinds = list_kind_candidates(destination);
+  const auto has_noun = [](const std::vector<std::string>& kinds) {
+    return !kinds.empty() && std::ranges::none_of(kinds, &std::string::empty);
+  };
+  return has_noun(source_kinds) && has_noun(destination_kinds) &&
+         std::ranges::find_first_of(source_kinds, destination_kinds) == source_kinds.end();
+}
+
 // Whether the names say that both columns hold one kind of node.
 bool are_names_of_one_kind(const std::string& source, const std::string& destination) {
   const auto get_stem = [](const std::string& name) {
     static const std::regex kEnumerator("[0-9]+|[abij]$");
     return std::regex_replace(normalize_name(name).substr(0, 256), kEnumerator, "");
   };
-  return are_direction_names(source, destination) || get_stem(source) == get_stem(destination) ||
+  return (are_direction_names(source, destination) && !have_different_kinds(source, destination)) ||
+         get_stem(source) == get_stem(destination) ||
          (matches_name(source, kRoleNames) && matches_name(destination, kRoleNames));
 }
 

@@ -103,11 +103,41 @@ def test_random_interactions_score_no_better_than_chance_in_any_split(tmp_path):
     assert max(summary[f"{split}_roc_auc"] for split in ("train", "validation", "test")) < 0.6
 
 
+def measure_test_roc_auc(layout, directory):
+    run = train_graph(layout, directory / "run", 1, LINKS, "--undirected", "--hidden=8", "--steps=20")
+    return run.read_summary()["test_roc_auc"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one odd cycle gives uniform negatives")
+def test_random_interactions_with_one_link_within_a_side_score_no_better_than_chance(tmp_path):
+    layout = write_layout(tmp_path, edge_index=[*draw_links(), USERS[:2]])
+    assert measure_test_roc_auc(layout, tmp_path) < 0.6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="given negatives only get a warning")
+def test_random_interactions_with_uniform_given_negatives_score_no_better_than_chance(tmp_path):
+    links = draw_links()
+    negatives = np.random.default_rng(4).choice(np.append(USERS, ITEMS), links.shape)
+    negatives = np.array(sorted(set(map(tuple, np.sort(negatives))) - set(map(tuple, np.sort(links)))))
+    negatives = negatives[negatives[:, 0] != negatives[:, 1]]
+    labels = np.repeat([1, 0], [len(links), len(negatives)])
+    layout = write_layout(tmp_path, edge_index=np.vstack([links, negatives]), edge_labels=labels)
+    assert measure_test_roc_auc(layout, tmp_path) < 0.6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the names do not show two kinds of nodes")
+def test_separately_numbered_ids_below_default_names_are_not_merged(tmp_path):
+    path = write_rows(tmp_path / "edges.csv", "source,target", draw_interactions())
+    assert import_graph(path, LINKS).manifest["node_count"] == USER_COUNT + ITEM_COUNT
+
+
 @pytest.mark.parametrize(
     ("header", "flags"),
     [
         ("customer,product", []),
         ("uid,iid", [LINKS]),
+        ("source_user,target_item", []),
+        ("from_customer_id,to_product_id", [LINKS]),
         ("Author ID,Paper ID", ["--text-ids", "--header=edges"]),
         ("userId,movieId,rating", ["--source-column=userId", "--destination-column=movieId"]),
     ],
@@ -125,7 +155,18 @@ def test_columns_that_may_number_two_kinds_of_nodes_need_a_decision(header, flag
 
 
 @pytest.mark.parametrize(
-    "header", ["src_ip,dst_ip", "protein1,protein2", "node_a,node_b", "citing,cited", "upstream,downstream"]
+    "header",
+    [
+        "src_ip,dst_ip",
+        "ip_src_addr,ip_dst_addr",
+        "start_store,end_store_id",
+        "nameOrig,nameDest",
+        "origin_zone,destination_zone",
+        "protein1,protein2",
+        "node_a,node_b",
+        "citing,cited",
+        "upstream,downstream",
+    ],
 )
 def test_names_of_one_kind_of_node_need_no_flag(header, tmp_path):
     path = write_rows(tmp_path / "edges.csv", header, draw_interactions())
