@@ -127,7 +127,7 @@ def test_later_readings_reach_no_update(run_forecast, tmp_path):
     def train_with_change(first_step):
         series = graph.series.copy()
         series[first_step:] = 1000 - 3 * np.nan_to_num(series[first_step:])
-        dataset = replace(graph, series=series).prepare_dataset(tmp_path / str(first_step))
+        dataset = replace(graph, series=series).prepare_dataset(tmp_path / str(first_step), "--outliers=keep")
         # These batches have all 22 training windows.
         return run_forecast(dataset, *SHORT_JOB[:4], "--batch-size", 32, "--steps", 6)
 
