@@ -15,6 +15,21 @@ sanitizers, one after the other. The times below are CPU seconds of single runs 
 The sanitizer builds also run beside the linters, checkouts share the compiler cache, and idle pytest workers take over waiting
 tests. These were not timed by themselves. Without a cache, the compilers and clang-tidy still need about 11,500 CPU seconds.
 
+## Eight cores
+
+On eight cores, compiling dominated both CI and development. These are CPU seconds of single runs on a loaded host.
+
+| Option | `rebalancer.cc`, `job_report.cc` | Kept |
+|---|---|---|
+| GCC with `-O2` | 8.1, 18.5 | |
+| GCC with `-O0` and a precompiled header of the libraries | 6.0, 11.7 | No: a small gain, for a second kind of binary |
+| Clang with `-O0` and that header's templates instantiated | 3.9, about 9 | No: the tests would not run the released compiler's code |
+| GCC with `-O2`, twelve files of the leader in one unit | 26 for all twelve | Yes, in groups of about ten |
+
+Groups are formed by a hash of the file name, and include relative paths, because CMake's own unity build regroups a module when a file is added, and its absolute paths defeat a shared compiler cache. About 30 private names had to change. Four pairs of functions would have overloaded each other without an error, which is why `scripts/check_private_names.py` exists.
+
+clang-tidy now skips a file whose inputs have passed before. The process-level tests run six at a time instead of three. With them, the C++ tests took 993 s.
+
 ## Intermittent failures
 
 | Test | Cause | Repair |

@@ -28,3 +28,56 @@ That gives three changes, which meet only at `Boundary` and `Model`: cheaper ari
 ## With subgraphs, the corrected exchange and relays
 
 **Question:** on separate machines, what do the new passes, the mixed format and the corrected exchange gain, each by itself and together, what do eight blocks per worker cost, and which row of the table is then the largest? One host has no latency, no cost per packet and no slow machine.
+
+**Answer: nothing was gained on these machines. With `--exchange corrected --precision mixed` the job takes 197 s, and with the defaults 246 s, against 191 s with 0.4.1.** The mean machine computes for 48 s of the 197. The largest row is waiting for the rows of machines that their hosts have stopped.
+
+Commit b6afcca0 and release 0.4.1 ran on generator seed 74219 and 64 one-core virtual machines (Zen 4) at 400 Mbit/s, with warm dataset caches. The hosts took from under 1% to 40% of a machine's time, and which machines suffered changed within minutes. Each whole job ran once, in the order of the rows.
+
+| Job | `job_seconds` | Median step, ms | Moves | Bytes | Checked accuracy |
+|---|---|---|---|---|---|
+| `--exchange corrected --precision mixed` | 197 | 401 | 2 | 25.5 GB | 94.30% |
+| Defaults of 0.4.1 | 191 | 397 | 0 | 47.5 GB | 94.23% |
+| Defaults | 246 | 350 | 2 | 54.8 GB | 94.22% |
+| The first with `--blocks 512` | 306 | 616 | 4 | 31.8 GB | Not checked; it reports 94.30% |
+
+The last job's dataset caches were cold for its blocks, and the first job's steps had also slowed to 570 to 690 ms by then, so its row does not measure the cost of blocks. `halograph profile` gives the first job's table, in seconds. Its limit counts only multiply-adds, at the workers' measured peak rate.
+
+| Phase | Rounds | Limit | Half | 90% | Last | Long tail | Computing | Sending | Disk | Waiting for rows | Waiting for slower machines | Host |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Loading | 3 | 0 | 0.5 | 0.7 | 1.1 | 0.4 | 35% | 0% | 28% | 8% | 25% | 4% |
+| Set-up | 3 | 0 | 13.9 | 13.9 | 13.9 | 0.0 | 21% | 7% | 0% | 64% | 0% | 7% |
+| Restores | 3 | 0 | 0.9 | 0.9 | 0.9 | 0.1 | 2% | 5% | 0% | 80% | 4% | 9% |
+| Corrected passes | 400 | 11.0 | 134.4 | 144.5 | 165.9 | 21.5 | 33% | 4% | 0% | 45% | 7% | 10% |
+| All-reduces, from the last entry | 400 | 0 | | | 5.2 | | | | | | | |
+| Evaluations | 15 | 0.6 | 7.9 | 8.0 | 8.1 | 0.1 | 21% | 6% | 0% | 63% | 2% | 8% |
+| Results | 1 | 0.0 | 0.6 | 0.6 | 0.7 | 0.1 | 27% | 8% | 0% | 57% | 1% | 8% |
+| **Job** | | **11.7** | | | **197** | **22** | | | | | | |
+
+The slowest 1% of the steps took at least 1,067 ms. Here *host* includes the tunnel. **The last ones were machines that their hosts stopped:** the five that were last longest cost 52 s, and the host explains 83 to 91% of each one's delay.
+
+### Each change by itself
+
+Median step in ms, of three alternating jobs of 32 steps with `--rebalance off`:
+
+| Exchange | 0.4.1 | b6afcca0 | Its mean computing |
+|---|---|---|---|
+| Exact, fp32 | 687, 698, 726 | **831, 887, 803** | 203 |
+| Corrected, mixed | | 568, 691, 600 | 121 |
+| Background; int16 before, mixed now | 341, 364, 401 | 399, 423, 348 | 118 |
+
+- **The subgraph passes were slower than the passes that they replaced, in fp32.** For 40 exact steps a worker used 11.0 CPU seconds against 10.1, in both of two pairs. They also lost the overlap of interior rows with the exchange, because every subgraph had boundary rows. [The entry on subgraphs](subgraphs.md) has what followed.
+- **Cheaper arithmetic changed no step of the background exchange.** Its step is three times the mean pass, so it is the slowest machine's.
+- **Two waits per step cost about 200 ms here,** by the last two rows, whose arithmetic is equal. A replay of recorded speeds had predicted 4 to 9%. The likely cause is that hosts stop a machine for parts of a step, and each wait then costs the longest stop among 64.
+- **A move costs about 5 s,** because it repeats the set-up, and two machines that caused moves had recovered after 54 and 75 s.
+
+### What stands in the way
+
+| Obstacle | Seconds of the 197 | Remedy to try |
+|---|---|---|
+| Waiting for rows and slower machines in the passes, and their tail | 97 | Overlap in every pass; moves without a set-up; stealing |
+| Computing in the passes, at a quarter of the peak | 48 | The prototype's 61 ms per pass, instead of 120 |
+| The host and sending in the passes | 20 | Fewer messages |
+| Three set-ups | 16 | A set-up log per block |
+| Evaluations, which send 6.6 MB per worker each | 8 | Send only the rows that a split needs |
+
+So the corrected exchange has not passed the gate of being no slower than 0.4.1, and stays optional.

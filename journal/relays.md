@@ -116,3 +116,5 @@ A prototype above the transport limited the unacknowledged messages, in 8 rounds
 every late worker held up all later messages. `SendWindow` is in the transport, whose thread acknowledges at once. It admits 2 MiB or
 8 messages, more on long paths, and a silent peer loses its share after a second. Rounds below 1 MiB cause no acknowledgment.
 That implementation has not been timed on separate machines.
+
+Commit a787e2c8 has the variants that were dropped.
