@@ -48,17 +48,19 @@ Setting the staleness of a forecasting job to 0 once the dataset is known made a
 
 ## Accuracy
 
-`bench/models/forecast_accuracy.py` on Los-loop (Zhao et al., arXiv 1811.05320), with unweighted edges, batches of 16 and 2,000 steps. Each figure is the mean of three seeds at the best validation step. The PyTorch figures are from an earlier, separate implementation of the captured model, with its own seeds.
+`bench/models/forecast_accuracy.py` on Los-loop (Zhao et al., arXiv 1811.05320), with unweighted edges, batches of 16 and 2,000 steps. Each figure is the mean of three seeds, at the best validation step unless stated. The PyTorch figures are from an earlier, separate implementation of the captured model, with its own seeds.
 
-| MAE / RMSE | PyTorch | Captured | Built in |
-|---|---|---|---|
-| Last value | 4.41 / 8.42 | 4.408 / 8.418 | 4.408 / 8.418 |
-| No edges | 4.02 / 7.97 | 4.075 / 8.109 | 4.058 / 8.086 |
-| Window only | 3.89 / 7.64 | 3.946 / 7.782 | 3.908 / 7.733 |
-| With the time of day | 3.74 / 7.30 | 3.769 / 7.415 | 3.756 / 7.390 |
-| The same, horizon 3 | RMSE 4.99 | 2.735 / 5.068 | 2.750 / 5.072 |
+| MAE / RMSE | PyTorch | Captured | Captured, last step | Built in, last step |
+|---|---|---|---|---|
+| Last value | 4.41 / 8.42 | 4.408 / 8.418 | 4.408 / 8.418 | 4.408 / 8.418 |
+| No edges | 4.02 / 7.97 | 4.039 / 7.971 | 4.075 / 8.109 | 4.058 / 8.086 |
+| Window only | 3.89 / 7.64 | 3.914 / 7.684 | 3.946 / 7.782 | 3.908 / 7.733 |
+| With the time of day | 3.74 / 7.30 | 3.751 / 7.306 | 3.769 / 7.415 | 3.756 / 7.390 |
+| The same, horizon 3 | RMSE 4.99 | 2.730 / 5.059 | 2.735 / 5.068 | 2.750 / 5.072 |
 
-Every average is within 2%, but all are on the worse side, by 0.4 to 1.9%. One single step is further off: 3.267 against 3.20 at step 3, captured and without edges. The cause is not known. The first losses of random jobs equal PyTorch's within 1e-5 on the same windows, so a difference in the protocol is more likely than one in the arithmetic.
+With horizon 12, the captured model is within 0.7% of PyTorch, and with horizon 3 within 1.4%. The built-in model was not measured at its best step.
+
+The last two columns are from the script's first version, which was 0.4 to 1.9% worse than PyTorch throughout. It assumed that early stopping makes a job return its best model, which holds only for the whitened optimizer, and so scored step 2,000. From the same weights and on the same windows, PyTorch has the same loss within 1e-7 at step 10 and within 0.2% at the last one. Its mean for the row "Window only" is then 3.903 / 7.630 at the best step, and 3.937 / 7.752 at the last.
 
 On noise whose test period has a deviation of 9.984, the RMSE is 9.986.
 
