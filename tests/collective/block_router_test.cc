@@ -21,6 +21,7 @@ constexpr TrafficClass kTraffic = TrafficClass::kBoundary;
 std::vector<PartitionId> draw_placement(uint32_t block_count, uint32_t partition_count, uint64_t seed) {
   std::mt19937_64 random(seed);
   std::vector<PartitionId> block_partitions;
+  block_partitions.reserve(block_count);
   for (BlockId block = 0; block < block_count; ++block) {
     block_partitions.push_back(block < partition_count ? block : random() % partition_count);
   }

@@ -59,7 +59,9 @@ struct ReferenceJob {
     for (size_t index = 0; index < begin; ++index) {
       ++batch.mutable_earlier_round_counts()->at(rounds[worker][index].phase());
     }
-    batch.mutable_rounds()->Add(rounds[worker].data() + begin, rounds[worker].data() + end);
+    for (size_t index = begin; index < end; ++index) {
+      *batch.add_rounds() = rounds[worker][index];
+    }
     if (aggregator.add_batch(worker, rounds.size(), batch)) {
       aggregator.add_complete_rounds(generation, context, profile);
     }

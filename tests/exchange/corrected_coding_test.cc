@@ -21,7 +21,8 @@ std::vector<float> make_rows(uint32_t row_count, Step step) {
   std::vector<float> values(size_t{row_count} * kStride);
   for (size_t index = 0; index < values.size(); ++index) {
     if (const size_t column = index % kStride; column < kWidth) {
-      const float speed = 0.05F * static_cast<float>(index / kStride) / static_cast<float>(row_count);
+      const size_t row_index = index / kStride;
+      const float speed = 0.05F * static_cast<float>(row_index) / static_cast<float>(row_count);
       values[index] = 0.3F * static_cast<float>(column) + 4 * convert_to_unit_interval(hash_keys(index)) +
                       speed * static_cast<float>(step) * convert_to_unit_interval(hash_keys(index, 1));
     }

@@ -70,6 +70,7 @@ class BlockTest : public testing::TestWithParam<BlockCase> {
 
   PartitionMap draw_placement(uint32_t worker_count) {
     std::vector<PartitionId> block_partitions;
+    block_partitions.reserve(kBlockCount);
     for (BlockId block = 0; block < kBlockCount; ++block) {
       block_partitions.push_back(block < worker_count ? block : random_() % worker_count);
     }
