@@ -66,6 +66,20 @@ In fp32 the products alone need 298 ns, and private sources repeat the first lay
 | fp32 products read their rows in place, and skip zeros | fp32 about 535 |
 | Subgraphs of 512, 1,024 and 2,048 rows, Zen 3, `mixed` | 350-372, 332-349 and 324-362, so 1,024 |
 | Shared instead of private first-layer rows, fp32 | The same time, and 110 MiB more |
+| Skipping zeros up to a density of 0.75 instead of 0.6, and subgraphs of 2,048 rows on large partitions | With AVX-512, side by side with 0.4.1's 425-455: fp32 from about 11% more to 422-464, `mixed` 247-253. With AVX2, beside 450: fp32 506, `mixed` 307-332 |
+
+The tables above precede the last change.
+
+## Overlap
+
+`model_step` has no exchange, so it hid the largest loss. A third of the main job's nodes are boundary nodes, and they are spread evenly. So every subgraph of consecutive nodes had to finish before a round, and had to wait for the next, while 0.4.1 computed its interior rows in that time.
+
+| 64 machines, exact fp32 steps | Median step | 0.4.1 on the same machines |
+|---|---|---|
+| Subgraphs in the dataset's order, with private sources | 830 ms | 690 ms |
+| Boundary rows in subgraphs of their own, with a shared first layer | 616 ms | 631 ms |
+
+The second layout loses the locality that private sources need. On Zen 4 it takes 507-523 ns in fp32 instead of 444, 389-406 in `mixed` instead of 285, and 529 MiB instead of 408; 0.4.1 took 428 ns and 374 MiB. Partitions with at least 131,072 rows and an eighth as many halo rows use it, unless the precision is `int16` or `mixed`. The choice cannot follow the network or the exchange mode, because a default job must start with the bits of `--staleness 0`. **So the fp32 step still takes more CPU time and memory than 0.4.1's,** which is a loss wherever the network is fast.
 
 ## Outliers
 

@@ -20,7 +20,7 @@ static_assert(kFloatTileRowCount == kMaskDepth);
 constexpr size_t kNarrowGroupWidth = 64;
 constexpr size_t kGroupWidth = std::max<size_t>(8 * kLaneCount, kNarrowGroupWidth);
 // With a larger share of nonzero values, the dense product is faster.
-constexpr double kMaxDensity = 0.6;
+constexpr double kMaxDensity = 0.75;
 
 constexpr size_t kUnrollCount = 4;
 

@@ -206,13 +206,16 @@ HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands
   }
 }
 
-// `kNarrowCount` is the most frequent narrow width of these operands.
-template <uint32_t kNarrowCount, typename Index, typename Operands>
+// `kMinNarrowCount` and 32 are the frequent narrow widths of these operands.
+template <uint32_t kMinNarrowCount, typename Index, typename Operands>
 void select_width(const SlicedEdges::Entries<Index>& entries, const Operands& operands,
                   const RowOutput& output) {
   if constexpr (kLaneCount > 1) {
-    if (output.column_count == kNarrowCount) {
-      return multiply_entries<kNarrowCount>(entries, operands, output);
+    if (output.column_count == kMinNarrowCount) {
+      return multiply_entries<kMinNarrowCount>(entries, operands, output);
+    }
+    if (output.column_count == 2 * kColumnAlignment) {
+      return multiply_entries<2 * kColumnAlignment>(entries, operands, output);
     }
   }
   multiply_entries<0>(entries, operands, output);

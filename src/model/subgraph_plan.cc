@@ -119,7 +119,7 @@ class PlanBuilder {
         layer_count_(count_plan_layers(inputs.spec)),
         reached_(find_reached_rows(inputs, exchange)),
         is_mean_(graph_.halo_count, 0) {
-    const LargeVector<LocalRowId> sorted_rows = sort_owned_rows(graph_);
+    const LargeVector<LocalRowId> sorted_rows = sort_owned_rows(inputs);
     size_ = choose_subgraph_size(inputs, sorted_rows);
     subgraphs_ = make_subgraphs(graph_, sorted_rows, size_.row_count, reached_.depths, pool);
     for (const LocalRowId row : inputs.mean_halo_rows) {

@@ -38,8 +38,14 @@ double get_max_added_sources(const ModelSpec& spec);
 // The padded inputs of the first linear map.
 uint32_t count_feature_columns(const ModelSpec& spec);
 
-// The owned rows in the dataset's order, in which nodes with common neighbors are close.
-LargeVector<LocalRowId> sort_owned_rows(const LocalGraph& graph);
+// Whether the boundary rows have subgraphs of their own, so that the others overlap with the exchange. Such
+// subgraphs have too little locality for private sources. That costs 15% more CPU time in fp32, and 40% in
+// the integer formats, which therefore do without the overlap (journal/subgraphs.md).
+bool separates_boundary_rows(const JobConfig& config, double owned_count, double halo_count);
+
+// The owned rows in the dataset's order, in which nodes with common neighbors are close. With
+// separates_boundary_rows, the boundary rows come first.
+LargeVector<LocalRowId> sort_owned_rows(const PlanInputs& inputs);
 
 SubgraphSize choose_subgraph_size(const PlanInputs& inputs, std::span<const LocalRowId> sorted_rows);
 
