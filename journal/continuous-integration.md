@@ -28,7 +28,7 @@ On eight cores, compiling dominated both CI and development. These are CPU secon
 
 Groups are formed by a hash of the file name, and include relative paths, because CMake's own unity build regroups a module when a file is added, and its absolute paths defeat a shared compiler cache. About 30 private names had to change. Four pairs of functions would have overloaded each other without an error, which is why `scripts/check_private_names.py` exists.
 
-clang-tidy now skips a file whose inputs have passed before. The process-level tests run six at a time instead of three. With them, the C++ tests took 993 s.
+clang-tidy now skips a file whose inputs have passed before. The process-level tests run six at a time instead of three. Beside them, the C++ tests took 993 s. On a host that also did other work, the tests took 2,036 s, and the linters 790 s without a cache.
 
 ## Intermittent failures
 
