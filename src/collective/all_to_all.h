@@ -10,17 +10,11 @@
 #include <vector>
 
 #include "collective/relay.h"
+#include "collective/relay_route.h"
+#include "collective/route_plan.h"
 #include "net/transport.h"
 
 namespace halograph {
-
-// The mean over the partitions of what one sends in a round.
-struct RoundSize {
-  double payload_count = 0;
-  double byte_count = 0;
-  // Whether the route serves so few rounds that opening its connections costs more than its messages.
-  bool is_single_use = false;
-};
 
 // The tag on Lane::kRows of the direct messages of an AllToAll's `tag`. Those of its hops follow.
 uint8_t get_transport_tag(uint8_t tag);
@@ -29,18 +23,8 @@ uint8_t get_transport_tag(uint8_t tag);
 RoundSize agree_on_round_size(Transport& transport, size_t payload_count, uint64_t byte_count,
                               bool is_single_use);
 
-// The mean number of messages that carry a payload of a round whose Pairing has `modulus`; 1 without
-// relaying.
-double estimate_hops_per_payload(uint32_t partition_count, const RoundSize& size, uint32_t modulus);
-
-// About how many partitions exchange messages with one partition in a job that has exchange_with_all, rounds
-// without a Pairing, and rounds with every residue of `modulus`.
-// The mean `size` chooses the route, and a direct one leads to each of the worker's own `neighbor_count`.
-double estimate_peer_count(uint32_t partition_count, const RoundSize& size, uint32_t modulus,
-                           double neighbor_count);
-
 // Payloads go directly to their receivers when they are large or the partitions are few. Otherwise they are
-// combined and relayed, which bounds connections and messages per partition.
+// combined and relayed, which bounds connections and messages per partition. route_plan.h decides.
 //
 // A round is one start_round and one finish_round with the same tag, on every partition. Partitions make
 // these calls in the same order, and rounds with the same tag finish in the order in which they started.
@@ -51,19 +35,22 @@ class AllToAll {
 
   // A collective call. The neighbor relation must be symmetric, and `neighbors` ascending without this
   // partition. `round_byte_count` is about what this partition sends in a typical round; the route depends
-  // on its sum over the partitions. `transport` must outlive every call.
+  // on its sum over the partitions, and on a measurement of the network. `transport` must outlive every call.
   AllToAll(Transport& transport, const std::vector<PartitionId>& neighbors, uint64_t round_byte_count,
            bool is_single_use = false);
 
   // The same without communication. All partitions pass the same `round_size`.
   AllToAll(Transport& transport, std::vector<PartitionId> neighbors, RoundSize round_size);
+  // The same with a given route.
+  AllToAll(Transport& transport, std::vector<PartitionId> neighbors, RoutePlan plan);
 
   std::span<const PartitionId> get_neighbors() const { return neighbors_; }
   Transport& get_transport() const { return transport_; }
 
   // Whether rounds may relay payloads. They then cost several network latencies, so callers with slack should
   // combine their payloads into few rounds.
-  bool is_relayed() const { return is_relayed_; }
+  bool is_relayed() const { return plan_.is_relayed(); }
+  const RoutePlan& get_plan() const { return plan_; }
 
   // Sends payloads[i] to get_neighbors()[i] without waiting. A payload may be empty.
   void start_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic);
@@ -82,23 +69,23 @@ class AllToAll {
  private:
   struct Round {
     Pairing pairing;
-    std::shared_ptr<RelayRound> relay;  // null if every payload is sent directly
+    std::unique_ptr<RelayRound> relay;  // null if every payload is sent directly
   };
 
   const Round& add_round(uint8_t tag, TrafficClass traffic, Pairing pairing);
   void send_payloads(const Round& round, uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic,
                      bool is_sparse);
-  std::vector<Bytes> receive_directly(uint8_t tag, const std::function<bool(size_t)>& has_payload);
+  // Fills the elements `indices` of `payloads`.
+  void receive_directly(uint8_t tag, const std::vector<size_t>& indices, std::vector<Bytes>& payloads);
   // Null for direct messages.
-  std::shared_ptr<const RelayRoute> get_route(Pairing pairing);
+  std::shared_ptr<const Route> get_route(Pairing pairing);
   bool is_relayed_to(const Round& round, size_t neighbor_index) const;
   size_t find_neighbor_index(PartitionId partition) const;
 
   Transport& transport_;
   std::vector<PartitionId> neighbors_;
-  RoundSize round_size_;
-  bool is_relayed_;
-  std::map<Pairing, std::shared_ptr<const RelayRoute>> routes_;
+  RoutePlan plan_;
+  std::map<Pairing, std::shared_ptr<const Route>> routes_;
   std::map<uint8_t, std::deque<Round>> unfinished_rounds_;  // by tag
 };
 

@@ -1,103 +1,161 @@
 #include "collective/relay.h"
 
 #include <algorithm>
+#include <mutex>
+#include <utility>
 
 namespace halograph {
 
-RelayRound::RelayRound(Transport& transport, std::shared_ptr<const RelayRoute> route, uint8_t first_tag,
+// The messages of a round. Thread-safe.
+class RelayRound::Forwarder {
+ public:
+  Forwarder(Transport& transport, std::shared_ptr<const Route> route, uint8_t first_tag, TrafficClass traffic)
+      : route_(std::move(route)),
+        first_tag_(first_tag),
+        traffic_(traffic),
+        partition_(transport.get_partition()),
+        transport_(&transport) {
+    for (const Route::Hop& hop : route_->get_hops()) {
+      hops_.push_back({std::vector<Bytes>(hop.receivers.size()), std::vector<bool>(hop.senders.size())});
+    }
+  }
+
+  void add_payload(PartitionId destination, ByteView payload) {
+    const std::lock_guard lock(mutex_);
+    route_payload(0, partition_, destination, payload);
+  }
+
+  void send_first_hop() {
+    const std::lock_guard lock(mutex_);
+    send_ready_hops();
+  }
+
+  void handle_message(size_t hop_index, size_t sender_index, ByteView message) {
+    const std::lock_guard lock(mutex_);
+    for (ByteReader reader(message, "relayed message"); reader.get_remaining_size() > 0;) {
+      const uint64_t source = reader.read_varint();
+      const uint64_t destination = reader.read_varint();
+      const ByteView payload = reader.read_sized();
+      if (!route_->has_path(source, destination)) {
+        throw_error(ErrorCode::kCorruption,
+                    "relayed payload has source={} and destination={}, which are no pair of this round",
+                    source, destination);
+      }
+      if (destination == partition_) {
+        deliveries_.push_back({static_cast<PartitionId>(source), Bytes(payload)});
+      } else {
+        route_payload(hop_index + 1, source, destination, payload);
+      }
+    }
+    hops_[hop_index].has_arrived[sender_index] = true;
+    send_ready_hops();
+  }
+
+  bool has_arrived(size_t hop_index, size_t sender_index) {
+    const std::lock_guard lock(mutex_);
+    return hops_[hop_index].has_arrived[sender_index];
+  }
+
+  // Every message must have arrived.
+  std::vector<Delivery>& get_deliveries() { return deliveries_; }
+
+  void stop_forwarding() {
+    const std::lock_guard lock(mutex_);
+    transport_ = nullptr;
+  }
+
+ private:
+  struct HopState {
+    std::vector<Bytes> outgoing_messages;  // by receiver
+    std::vector<bool> has_arrived;         // by sender
+  };
+
+  // Appends the payload to its message in the first hop that moves it.
+  void route_payload(size_t first_hop_index, PartitionId source, PartitionId destination, ByteView payload) {
+    for (size_t hop_index = first_hop_index; hop_index < hops_.size(); ++hop_index) {
+      const std::vector<PartitionId>& receivers = route_->get_hops()[hop_index].receivers;
+      const auto receiver =
+          std::ranges::find(receivers, route_->find_next_holder(hop_index, source, destination));
+      if (receiver != receivers.end()) {
+        ByteWriter writer(hops_[hop_index].outgoing_messages[receiver - receivers.begin()]);
+        writer.write_varint(source);
+        writer.write_varint(destination);
+        writer.write_sized(payload);
+        return;
+      }
+    }
+    throw_error(ErrorCode::kCorruption, "payload from partition {} to {} was misrouted to {}", source,
+                destination, partition_);
+  }
+
+  void send_ready_hops() {
+    for (; transport_ != nullptr && sent_hop_count_ < hops_.size(); ++sent_hop_count_) {
+      if (sent_hop_count_ > 0 && std::ranges::count(hops_[sent_hop_count_ - 1].has_arrived, false) > 0) {
+        return;
+      }
+      const Route::Hop& hop = route_->get_hops()[sent_hop_count_];
+      // Starts after this partition, so that the senders of a hop do not all send to the same one first.
+      const size_t first_index = std::ranges::lower_bound(hop.receivers, partition_) - hop.receivers.begin();
+      for (size_t offset = 0; offset < hop.receivers.size(); ++offset) {
+        const size_t index = (first_index + offset) % hop.receivers.size();
+        transport_->send_message(hop.receivers[index], Lane::kRows, first_tag_ + hop.tag_offset,
+                                 std::move(hops_[sent_hop_count_].outgoing_messages[index]), traffic_);
+      }
+    }
+  }
+
+  const std::shared_ptr<const Route> route_;
+  const uint8_t first_tag_;
+  const TrafficClass traffic_;
+  const PartitionId partition_;
+
+  std::mutex mutex_;
+  Transport* transport_;  // null after stop_forwarding
+  std::vector<HopState> hops_;
+  size_t sent_hop_count_ = 0;
+  std::vector<Delivery> deliveries_;
+};
+
+RelayRound::RelayRound(Transport& transport, std::shared_ptr<const Route> route, uint8_t first_tag,
                        TrafficClass traffic)
     : transport_(transport),
       route_(std::move(route)),
       first_tag_(first_tag),
-      traffic_(traffic),
-      partition_(transport.get_partition()) {
-  for (const RelayRoute::Hop& hop : route_->get_hops()) {
-    hops_.push_back({std::vector<Bytes>(hop.receivers.size()), std::vector<bool>(hop.senders.size())});
-  }
-}
+      forwarder_(std::make_shared<Forwarder>(transport, route_, first_tag, traffic)) {}
+
+RelayRound::~RelayRound() { forwarder_->stop_forwarding(); }
 
 void RelayRound::add_payload(PartitionId destination, ByteView payload) {
-  route_payload(0, partition_, destination, payload);
+  forwarder_->add_payload(destination, payload);
 }
 
 void RelayRound::start_relay() {
-  send_ready_hops();
-  for (size_t hop_index = 0; hop_index < hops_.size(); ++hop_index) {
-    for (size_t sender_index = 0; sender_index < hops_[hop_index].has_arrived.size(); ++sender_index) {
-      transport_.post_receive(get_queue(hop_index, sender_index),
-                              [self = shared_from_this(), hop_index, sender_index](const Bytes& message) {
-                                self->handle_message(hop_index, sender_index, message);
-                              });
+  forwarder_->send_first_hop();
+  const std::vector<Route::Hop>& hops = route_->get_hops();
+  for (size_t hop_index = 0; hop_index < hops.size(); ++hop_index) {
+    for (size_t sender_index = 0; sender_index < hops[hop_index].senders.size(); ++sender_index) {
+      transport_.post_eager_receive(get_queue(hop_index, sender_index),
+                                    [forwarder = forwarder_, hop_index, sender_index](const Bytes& message) {
+                                      forwarder->handle_message(hop_index, sender_index, message);
+                                    });
     }
   }
 }
 
 std::vector<RelayRound::Delivery>& RelayRound::wait_for_deliveries() {
-  for (size_t hop_index = 0; hop_index < hops_.size(); ++hop_index) {
-    const std::vector<bool>& has_arrived = hops_[hop_index].has_arrived;
-    for (size_t sender_index = 0; sender_index < has_arrived.size(); ++sender_index) {
+  const std::vector<Route::Hop>& hops = route_->get_hops();
+  for (size_t hop_index = 0; hop_index < hops.size(); ++hop_index) {
+    for (size_t sender_index = 0; sender_index < hops[hop_index].senders.size(); ++sender_index) {
       transport_.wait_for_receives(get_queue(hop_index, sender_index),
-                                   [&] { return has_arrived[sender_index]; });
+                                   [&] { return forwarder_->has_arrived(hop_index, sender_index); });
     }
   }
-  return deliveries_;
+  return forwarder_->get_deliveries();
 }
 
 QueueId RelayRound::get_queue(size_t hop_index, size_t sender_index) const {
-  return {route_->get_hops()[hop_index].senders[sender_index], Lane::kRows,
-          static_cast<uint8_t>(first_tag_ + hop_index)};
-}
-
-// Appends the payload to its message in the first hop that moves it.
-void RelayRound::route_payload(size_t first_hop_index, PartitionId source, PartitionId destination,
-                               ByteView payload) {
-  for (size_t hop_index = first_hop_index; hop_index < hops_.size(); ++hop_index) {
-    const std::vector<PartitionId>& receivers = route_->get_hops()[hop_index].receivers;
-    const auto receiver =
-        std::ranges::find(receivers, route_->find_next_holder(hop_index, source, destination));
-    if (receiver != receivers.end()) {
-      ByteWriter writer(hops_[hop_index].outgoing_messages[receiver - receivers.begin()]);
-      writer.write_varint(source);
-      writer.write_varint(destination);
-      writer.write_sized(payload);
-      return;
-    }
-  }
-  throw_error(ErrorCode::kCorruption, "payload from partition {} to {} was misrouted to {}", source,
-              destination, partition_);
-}
-
-void RelayRound::handle_message(size_t hop_index, size_t sender_index, ByteView message) {
-  for (ByteReader reader(message, "relayed message"); reader.get_remaining_size() > 0;) {
-    const uint64_t source = reader.read_varint();
-    const uint64_t destination = reader.read_varint();
-    const ByteView payload = reader.read_sized();
-    if (!route_->has_path(source, destination)) {
-      throw_error(ErrorCode::kCorruption,
-                  "relayed payload has source={} and destination={}, which are no pair of this round", source,
-                  destination);
-    }
-    if (destination == partition_) {
-      deliveries_.push_back({static_cast<PartitionId>(source), Bytes(payload)});
-    } else {
-      route_payload(hop_index + 1, source, destination, payload);
-    }
-  }
-  hops_[hop_index].has_arrived[sender_index] = true;
-  send_ready_hops();
-}
-
-void RelayRound::send_ready_hops() {
-  for (; sent_hop_count_ < hops_.size(); ++sent_hop_count_) {
-    if (sent_hop_count_ > 0 && std::ranges::count(hops_[sent_hop_count_ - 1].has_arrived, false) > 0) {
-      return;
-    }
-    const std::vector<PartitionId>& receivers = route_->get_hops()[sent_hop_count_].receivers;
-    for (size_t index = 0; index < receivers.size(); ++index) {
-      transport_.send_message(receivers[index], Lane::kRows, first_tag_ + sent_hop_count_,
-                              std::move(hops_[sent_hop_count_].outgoing_messages[index]), traffic_);
-    }
-  }
+  const Route::Hop& hop = route_->get_hops()[hop_index];
+  return {hop.senders[sender_index], Lane::kRows, static_cast<uint8_t>(first_tag_ + hop.tag_offset)};
 }
 
 }  // namespace halograph

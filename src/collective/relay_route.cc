@@ -71,7 +71,9 @@ RelayRoute::Hop RelayRoute::make_hop(size_t hop_index) const {
   }
   receivers.erase(partition_);
   senders.erase(partition_);
-  return {{receivers.begin(), receivers.end()}, {senders.begin(), senders.end()}};
+  return {{receivers.begin(), receivers.end()},
+          {senders.begin(), senders.end()},
+          static_cast<uint8_t>(hop_index)};
 }
 
 }  // namespace halograph

@@ -9,7 +9,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "common/ids.h"
+#include "collective/route.h"
 
 namespace halograph {
 
@@ -28,25 +28,14 @@ struct Pairing {
 
 // One partition's part of the paths between the pairs of a Pairing. The first hop leads into the
 // destination's class, and the others stay in it.
-class RelayRoute {
+class RelayRoute final : public Route {
  public:
-  // Both lists are ascending, and never have this partition.
-  struct Hop {
-    std::vector<PartitionId> receivers;
-    std::vector<PartitionId> senders;
-  };
-
   // pairing.modulus is at most `partition_count`.
   RelayRoute(PartitionId partition, uint32_t partition_count, Pairing pairing, size_t hop_count);
 
-  const std::vector<Hop>& get_hops() const { return hops_; }
-
-  // Whether `source` and `destination` are partitions, and a pair of the route.
-  bool has_path(uint64_t source, uint64_t destination) const;
-
-  // Where hop `hop_index` takes a payload that this partition holds: to a receiver of that hop, or nowhere,
-  // which gives this partition.
-  PartitionId find_next_holder(size_t hop_index, PartitionId source, PartitionId destination) const;
+  const std::vector<Hop>& get_hops() const override { return hops_; }
+  bool has_path(uint64_t source, uint64_t destination) const override;
+  PartitionId find_next_holder(size_t hop_index, PartitionId source, PartitionId destination) const override;
 
  private:
   struct DigitPosition {

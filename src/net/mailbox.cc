@@ -1,7 +1,9 @@
 #include "net/mailbox.h"
 
 #include <algorithm>
+#include <exception>
 #include <optional>
+#include <utility>
 
 namespace halograph {
 namespace {
@@ -23,38 +25,68 @@ bool differs_only_in_peer(QueueId left, QueueId right) {
 
 void Mailbox::push_message(QueueId queue, Bytes message) {
   std::unique_lock lock(mutex_);
-  std::optional<ReceiveHandler> handler = take_oldest_entry(unmatched_handlers_, queue);
-  if (!handler) {
+  if (std::optional<Receive> receive = take_oldest_entry(unmatched_receives_, queue)) {
+    deliver_message(queue, std::move(*receive), std::move(message), lock);
+  } else {
     unmatched_messages_.emplace(queue, std::move(message));
-    return;
-  }
-  matches_.emplace_back(std::move(*handler), std::move(message));
-  if (awaited_queue_ && !differs_only_in_peer(queue, *awaited_queue_)) {
-    awaited_queue_.reset();
-    lock.unlock();
-    condition_->notify_all();
   }
 }
 
-void Mailbox::post_receive(QueueId queue, ReceiveHandler handler) {
-  const std::lock_guard lock(mutex_);
+void Mailbox::post_receive(QueueId queue, ReceiveHandler handler, bool is_eager) {
+  std::unique_lock lock(mutex_);
   if (std::optional<Bytes> message = take_oldest_entry(unmatched_messages_, queue)) {
-    matches_.emplace_back(std::move(handler), std::move(*message));
+    deliver_message(queue, {std::move(handler), is_eager}, std::move(*message), lock);
   } else {
-    unmatched_handlers_.emplace(queue, std::move(handler));
+    unmatched_receives_.emplace(queue, Receive{std::move(handler), is_eager});
   }
+}
+
+void Mailbox::deliver_message(QueueId queue, Receive receive, Bytes message,
+                              std::unique_lock<std::mutex>& lock) {
+  if (!receive.is_eager || is_aborted_) {
+    matches_.emplace_back(std::move(receive.handler), std::move(message));
+    if (awaited_queue_ && !differs_only_in_peer(queue, *awaited_queue_)) {
+      wake_consumer(lock);
+    }
+    return;
+  }
+  lock.unlock();
+  try {
+    receive.handler(std::move(message));
+  } catch (...) {
+    lock.lock();
+    matches_.emplace_back([exception = std::current_exception()](
+                              const Bytes& /*message*/) { std::rethrow_exception(exception); },
+                          Bytes());
+    wake_consumer(lock);
+    return;
+  }
+  lock.lock();
+  has_run_eager_handler_ = true;
+  if (awaited_queue_ == queue) {
+    wake_consumer(lock);
+  }
+}
+
+void Mailbox::wake_consumer(std::unique_lock<std::mutex>& lock) {
+  awaited_queue_.reset();
+  lock.unlock();
+  condition_->notify_all();
 }
 
 bool Mailbox::run_handlers(QueueId awaited_queue, const std::function<bool()>& is_done, bool may_block) {
   while (!is_done()) {
     std::unique_lock lock(mutex_);
-    if (may_block && !is_aborted_ && matches_.empty()) {
+    if (may_block && !is_aborted_ && matches_.empty() && !has_run_eager_handler_) {
       awaited_queue_ = awaited_queue;
       condition_->wait_until(lock, kNoDeadline, [&] { return !awaited_queue_; });
     }
     if (is_aborted_) {
       throw_error(ErrorCode::kAborted, "the transport was aborted while receiving from partition {}",
                   awaited_queue.peer);
+    }
+    if (std::exchange(has_run_eager_handler_, false)) {
+      continue;
     }
     if (matches_.empty()) {
       return false;

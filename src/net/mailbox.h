@@ -19,7 +19,9 @@ class Mailbox {
   explicit Mailbox(Runtime& runtime) : condition_(runtime.make_condition_variable()) {}
 
   void push_message(QueueId queue, Bytes message);
-  void post_receive(QueueId queue, ReceiveHandler handler);
+  // An eager `handler` runs within this call or push_message, and wakes the consumer only if its queue is the
+  // awaited one.
+  void post_receive(QueueId queue, ReceiveHandler handler, bool is_eager = false);
 
   // Runs handlers until `is_done()`, and returns true. Unless `may_block`, it returns false instead of
   // waiting for a message. Throws kAborted, naming awaited_queue.peer, after abort_waits or a handler's
@@ -32,13 +34,23 @@ class Mailbox {
   bool is_consumer_waiting() const;
 
  private:
+  struct Receive {
+    ReceiveHandler handler;
+    bool is_eager = false;
+  };
+
+  // These may unlock `lock`.
+  void deliver_message(QueueId queue, Receive receive, Bytes message, std::unique_lock<std::mutex>& lock);
+  void wake_consumer(std::unique_lock<std::mutex>& lock);
+
   mutable std::mutex mutex_;
   std::unique_ptr<ConditionVariable> condition_;
   // A queue has entries in one of these two at most. Equal keys keep their insertion order.
   std::multimap<QueueId, Bytes> unmatched_messages_;
-  std::multimap<QueueId, ReceiveHandler> unmatched_handlers_;
+  std::multimap<QueueId, Receive> unmatched_receives_;
   std::deque<std::pair<ReceiveHandler, Bytes>> matches_;
   bool is_aborted_ = false;
+  bool has_run_eager_handler_ = false;    // since the consumer last asked whether it is done
   std::optional<QueueId> awaited_queue_;  // present until the waiting consumer has a reason to wake up
 };
 

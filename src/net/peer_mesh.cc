@@ -22,6 +22,17 @@ using LinkId = std::pair<PartitionId, Lane>;
 
 bool is_loopback_address(const std::string& address) { return is_loopback_host(parse_address(address).host); }
 
+std::vector<PartitionId> find_first_on_each_host(const std::vector<std::string>& addresses) {
+  std::unordered_map<std::string, PartitionId> first_partitions;
+  std::vector<PartitionId> result(addresses.size());
+  for (PartitionId partition = 0; partition < addresses.size(); ++partition) {
+    // Without parsing, because the address of a peer that is never used need not be valid.
+    const std::string host = addresses[partition].substr(0, addresses[partition].rfind(':'));
+    result[partition] = first_partitions.try_emplace(host, partition).first->second;
+  }
+  return result;
+}
+
 // What a TCP connection adds to `frame_byte_count` bytes: the length prefix and TLS 1.3 records.
 size_t get_framing_byte_count(size_t frame_byte_count, bool uses_tls) {
   constexpr size_t kLengthPrefixBytes = 4;
@@ -309,7 +320,10 @@ class LinkTable final : public ConnectionPool::User {
 class NetworkMesh final : public PeerMesh {
  public:
   NetworkMesh(ConnectionPool& pool, Runtime& runtime, MeshMembership membership)
-      : pool_(pool), links_(pool, runtime, std::move(membership)) {
+      : pool_(pool),
+        runtime_(runtime),
+        first_on_host_(find_first_on_each_host(membership.addresses)),
+        links_(pool, runtime, std::move(membership)) {
     maintenance_thread_ = runtime.start_thread("mesh", [this] { links_.maintain_links(); });
     pool.attach_user(links_);
   }
@@ -332,10 +346,11 @@ class NetworkMesh final : public PeerMesh {
   }
 
   void post_receive(QueueId queue, ReceiveHandler handler) override {
-    if (queue.peer != get_partition()) {
-      links_.request_connection({queue.peer, queue.lane});
-    }
-    links_.get_mailbox().post_receive(queue, std::move(handler));
+    add_receive(queue, std::move(handler), /*is_eager=*/false);
+  }
+
+  void post_eager_receive(QueueId queue, ReceiveHandler handler) override {
+    add_receive(queue, std::move(handler), /*is_eager=*/true);
   }
 
   void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
@@ -351,6 +366,10 @@ class NetworkMesh final : public PeerMesh {
 
   TrafficCounts get_sent_byte_counts() const override { return links_.get_sent_byte_counts(); }
 
+  Instant get_time() const override { return runtime_.get_time(); }
+
+  PartitionId get_first_on_host(PartitionId partition) const override { return first_on_host_[partition]; }
+
   std::vector<PartitionId> get_unreachable_peers(Duration timeout) const override {
     return links_.get_unreachable_peers(timeout);
   }
@@ -360,7 +379,16 @@ class NetworkMesh final : public PeerMesh {
   MeshStatistics get_statistics() const override { return links_.get_statistics(); }
 
  private:
+  void add_receive(QueueId queue, ReceiveHandler handler, bool is_eager) {
+    if (queue.peer != get_partition()) {
+      links_.request_connection({queue.peer, queue.lane});
+    }
+    links_.get_mailbox().post_receive(queue, std::move(handler), is_eager);
+  }
+
   ConnectionPool& pool_;
+  Runtime& runtime_;
+  std::vector<PartitionId> first_on_host_;  // by partition
   LinkTable links_;
   std::unique_ptr<Thread> maintenance_thread_;
 };

@@ -123,7 +123,7 @@ TEST_P(CollectiveTest, OverlappingRoundsDeliverEachPayloadToItsNeighbor) {
       }
     }
     AllToAll all_to_all(transport, neighbors, 1000);
-    EXPECT_EQ(all_to_all.is_relayed(), GetParam() > 128);
+    EXPECT_EQ(all_to_all.is_relayed(), GetParam() > 32);
     constexpr std::array<uint8_t, 3> kTags = {1, 2, 1};
     for (const int round : {0, 1, 2}) {
       std::vector<Bytes> payloads(neighbors.size());
