@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <CLI/CLI.hpp>
+#include <atomic>
 #include <list>
 #include <numeric>
 
@@ -19,6 +20,7 @@
 #include "net/tcp_network.h"
 
 namespace halograph {
+extern std::atomic<bool> g_inline;
 namespace {
 
 // In each turn of a variant. One more step precedes them, and is not counted.
@@ -36,6 +38,7 @@ struct Options {
   std::vector<size_t> frame_bytes = {4'000};
   std::vector<std::string> variant_names;
   StepShape shape;
+  size_t bulk_bytes = 0;
 };
 
 // Relays only within waits.
@@ -93,6 +96,42 @@ void set_thread_slices(std::string_view thread_name, Duration slice) {
   }
 }
 
+// One large direct round, in ring order, with at most `window` unacknowledged messages; 0 has no limit.
+void run_bulk_round(Transport& transport, size_t message_bytes, size_t window) {
+  constexpr uint8_t kDataTag = 40;
+  constexpr uint8_t kAcknowledgmentTag = 41;
+  const uint32_t count = transport.get_partition_count();
+  const auto get_peer = [&](size_t offset) { return static_cast<PartitionId>((transport.get_partition() + offset) % count); };
+  std::atomic<size_t> next_offset = 1;
+  const auto send_next = [&] {
+    if (const size_t offset = next_offset++; offset < count) {
+      transport.send_message(get_peer(offset), Lane::kRows, kDataTag, Bytes(message_bytes, 'b'), TrafficClass::kSetup);
+    }
+  };
+  std::vector<std::atomic<int>> arrival_counts(count);
+  for (size_t offset = 1; offset < count; ++offset) {
+    transport.post_eager_receive({get_peer(offset), Lane::kRows, kDataTag}, [&, offset](const Bytes&) {
+      if (window > 0) {
+        transport.send_message(get_peer(offset), Lane::kRows, kAcknowledgmentTag, {}, TrafficClass::kSetup);
+      }
+      arrival_counts[offset] |= 1;
+    });
+    if (window > 0) {
+      transport.post_eager_receive({get_peer(offset), Lane::kRows, kAcknowledgmentTag}, [&, offset](const Bytes&) {
+        send_next();
+        arrival_counts[offset] |= 2;
+      });
+    }
+  }
+  for (size_t index = 0; index < (window > 0 ? window : count); ++index) {
+    send_next();
+  }
+  for (size_t offset = 1; offset < count; ++offset) {
+    transport.wait_for_receives({get_peer(offset), Lane::kRows, kDataTag}, [&] { return (arrival_counts[offset] & 1) != 0; });
+    transport.wait_for_receives({get_peer(offset), Lane::kRows, kAcknowledgmentTag}, [&] { return window == 0 || (arrival_counts[offset] & 2) != 0; });
+  }
+}
+
 struct Variant {
   std::string name;
   size_t frame_bytes = 0;
@@ -102,6 +141,7 @@ struct Variant {
   std::vector<double> step_seconds;
   Counters totals{};
   double tile_seconds = 0;
+  std::optional<size_t> bulk_window;
 };
 
 class Benchmark {
@@ -128,6 +168,12 @@ class Benchmark {
       add_route_variants(frame_bytes);
     }
     add_reduction_variants();
+    if (options_.bulk_bytes > 0) {
+      variants_.clear();
+      for (const size_t window : {0, 2, 4, 8, 16}) {
+        variants_.push_back({.name = fmt::format("bulk-{}", window), .frame_bytes = options_.bulk_bytes, .routes = {nullptr, &mesh_}, .bulk_window = window});
+      }
+    }
     for (Variant& variant : variants_) {
       run_steps(variant, 1);  // opens its connections
     }
@@ -201,6 +247,8 @@ class Benchmark {
                            !chosen.gateways.empty()));
     const RoutePlan two_hops = {2, UINT64_MAX};
     add_variant("chosen", frame_bytes, mesh_, chosen);
+    add_variant("inline-2-hops", frame_bytes, mesh_, two_hops);
+    add_variant("inline-direct", frame_bytes, mesh_, RoutePlan{});
     add_variant("direct", frame_bytes, mesh_, RoutePlan{});
     add_variant("2-hops", frame_bytes, mesh_, two_hops);
     add_variant("3-hops", frame_bytes, mesh_, RoutePlan{3, UINT64_MAX});
@@ -259,11 +307,20 @@ class Benchmark {
     shape.tile_count = tile_count_;
     set_thread_slices("network", variant.network_slice);
     set_thread_slices("training", variant.training_slice);
-    step_.run_step(shape, variant.routes);
+    g_inline = variant.name.starts_with("inline");
+    const auto run_step = [&] {
+      if (variant.bulk_window) {
+        run_bulk_round(mesh_, variant.frame_bytes, *variant.bulk_window);
+      }
+      return step_.run_step(shape, variant.routes);
+    };
+    if (!variant.bulk_window || step_count == 1) {
+      run_step();
+    }
     const Counters start_counters = read_counters();
     for (size_t step = 1; step < step_count; ++step) {
       const Instant start_time = mesh_.get_time();
-      variant.tile_seconds += step_.run_step(shape, variant.routes);
+      variant.tile_seconds += run_step();
       variant.step_seconds.push_back(convert_to_seconds(mesh_.get_time() - start_time));
     }
     const Counters end_counters = read_counters();
@@ -378,6 +435,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--rounds", options.shape.round_count, "All-to-all rounds per step");
   app.add_option("--frame-bytes", options.frame_bytes, "Mean bytes per neighbor and round")->delimiter(',');
   app.add_option("--weights", options.shape.weight_count, "Length of the all-reduced vector");
+  app.add_option("--bulk-bytes", options.bulk_bytes, "Times large direct rounds instead");
   app.add_option("--variants", options.variant_names, "The default is all")->delimiter(',');
   CLI11_PARSE(app, argument_count, arguments);
   if (options.hosts.empty()) {

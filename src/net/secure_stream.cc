@@ -121,8 +121,20 @@ asio::awaitable<void> SecureStream::write_bytes(ByteView bytes) {
   if (tls_stream_) {
     co_await tls_stream_->write_bytes(bytes);
   } else {
-    plain_sent_byte_count_ += co_await asio::async_write(socket_, asio::buffer(bytes), asio::use_awaitable);
+    const Bytes unsent_bytes = std::exchange(plain_unsent_bytes_, {});
+    const std::array buffers = {asio::buffer(ByteView(unsent_bytes)), asio::buffer(bytes)};
+    plain_sent_byte_count_ += co_await asio::async_write(socket_, buffers, asio::use_awaitable);
   }
+}
+
+bool SecureStream::start_write(ByteView bytes, int descriptor) {
+  if (tls_stream_) {
+    return tls_stream_->start_write(bytes, descriptor);
+  }
+  const size_t sent_count = std::max<ssize_t>(::send(descriptor, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL), 0);
+  plain_sent_byte_count_ += sent_count;
+  plain_unsent_bytes_ = bytes.substr(sent_count);
+  return plain_unsent_bytes_.empty();
 }
 
 void SecureStream::delay_acknowledgments() { set_tcp_option(socket_, TCP_QUICKACK, 0); }

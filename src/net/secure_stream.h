@@ -49,6 +49,8 @@ class SecureStream {
   // Reads at least `min_byte_count` bytes, and returns how many.
   asio::awaitable<size_t> read_bytes(std::span<char> buffer, size_t min_byte_count);
   asio::awaitable<void> write_bytes(ByteView bytes);
+  // As in TlsStream. `descriptor` is the socket's.
+  bool start_write(ByteView bytes, int descriptor);
   // Lets the acknowledgment of the peer's reply wait for the next write, which saves its packet. The kernel
   // ends this mode whenever such a wait times out.
   void delay_acknowledgments();
@@ -69,6 +71,7 @@ class SecureStream {
   // Without TLS the proofs cover the server's port, so that a process on another port cannot relay them.
   uint16_t bound_server_port_ = 0;
   std::atomic<bool> has_tls_stream_ = false;  // for other threads
+  Bytes plain_unsent_bytes_;
   uint64_t plain_sent_byte_count_ = 0;
   std::atomic<uint64_t> plain_received_byte_count_ = 0;
 };

@@ -9,6 +9,7 @@
 #include <boost/asio/post.hpp>
 
 namespace halograph {
+std::atomic<bool> g_inline = false;
 namespace {
 
 using LengthPrefix = uint32_t;
@@ -27,7 +28,27 @@ bool read_tcp_info(int descriptor, tcp_info& info) {
 void TcpConnection::send_message(SharedMessage message) {
   check_invariant(message.get_size() <= kMaxMessageBytes, "message size <= kMaxMessageBytes");
   const std::lock_guard lock(mutex_);
-  if (!is_closed_) {
+  if (!is_closed_ && g_inline && phase_ == ConnectionPhase::kOpen && !is_writing_ && message.get_size() + 4 <= kMaxStartedWriteBytes) {
+    Bytes batch;
+    batch.reserve(message.get_size() + 4);
+    ByteWriter writer(batch);
+    writer.write_value(static_cast<LengthPrefix>(message.get_size()));
+    writer.write_bytes(message.body);
+    writer.write_bytes(message.suffix);
+    if (stream_.start_write(batch, descriptor_)) {
+      sent_byte_count_ = stream_.get_sent_byte_count();
+      stream_.delay_acknowledgments();
+      return;
+    }
+    is_writing_ = true;
+    asio::post(*context_, [self = shared_from_this()] {
+      asio::co_spawn(*self->context_, self->write_messages(), [self](const std::exception_ptr& exception) {
+        if (exception) {
+          self->close_connection();
+        }
+      });
+    });
+  } else if (!is_closed_) {
     write_queue_.push_back(std::move(message));
     start_writer_if_needed();
   }
@@ -147,6 +168,7 @@ bool TcpConnection::take_write_batch(Bytes& batch) {
 }
 
 asio::awaitable<void> TcpConnection::write_messages() {
+  co_await stream_.write_bytes({});
   Bytes batch;
   while (take_write_batch(batch)) {
     co_await stream_.write_bytes(batch);

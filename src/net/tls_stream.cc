@@ -67,10 +67,12 @@ asio::awaitable<size_t> TlsStream::read_bytes(std::span<char> buffer, size_t min
   size_t read_byte_count = 0;
   while (read_byte_count < min_byte_count) {
     const std::span<char> remainder = buffer.subspan(read_byte_count);
+    std::unique_lock lock(mutex_);
     ERR_clear_error();
     if (size_t count = 0; SSL_read_ex(session_.get(), remainder.data(), remainder.size(), &count) == 1) {
       read_byte_count += count;
     } else if (SSL_get_error(session_.get(), 0) == SSL_ERROR_WANT_READ) {
+      lock.unlock();
       co_await receive_records();
     } else {
       throw boost::system::system_error(take_tls_error());
@@ -81,6 +83,9 @@ asio::awaitable<size_t> TlsStream::read_bytes(std::span<char> buffer, size_t min
 
 // OpenSSL continues an incomplete write when it is called again with the same arguments.
 asio::awaitable<void> TlsStream::write_bytes(ByteView bytes) {
+  if (bytes.empty()) {
+    co_await send_records();
+  }
   for (bool is_complete = bytes.empty(); !is_complete;) {
     size_t count = 0;
     ERR_clear_error();
@@ -92,12 +97,29 @@ asio::awaitable<void> TlsStream::write_bytes(ByteView bytes) {
   }
 }
 
+bool TlsStream::start_write(ByteView bytes, int descriptor) {
+  std::unique_lock lock(mutex_);
+  ERR_clear_error();
+  if (size_t count = 0; SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &count) != 1) {
+    throw boost::system::system_error(take_tls_error());
+  }
+  char* records = nullptr;
+  const int count = BIO_nread0(socket_end_.get(), &records);
+  if (const ssize_t sent_count = ::send(descriptor, records, count, MSG_DONTWAIT | MSG_NOSIGNAL); sent_count > 0) {
+    BIO_nread(socket_end_.get(), &records, static_cast<int>(sent_count));
+  }
+  return BIO_ctrl_pending(socket_end_.get()) == 0;
+}
+
 // The session has consumed the whole buffer, so all of it is free.
 asio::awaitable<void> TlsStream::receive_records() {
   char* space = nullptr;
+  std::unique_lock lock(mutex_);
   const int capacity = BIO_nwrite0(socket_end_.get(), &space);
+  lock.unlock();
   check_invariant(capacity > 0, "the buffer of received records has space");
   const size_t count = co_await socket_.async_read_some(asio::buffer(space, capacity), asio::use_awaitable);
+  lock.lock();
   BIO_nwrite(socket_end_.get(), &space, static_cast<int>(count));
   received_byte_count_ += count;
 }
