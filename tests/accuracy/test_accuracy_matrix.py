@@ -21,7 +21,7 @@ from bench.accuracy.datasets import PreparedGraph
 from bench.accuracy.graphs import write_graph
 from bench.accuracy.report import format_report
 from bench.accuracy.results import CellResult, Comparison
-from bench.accuracy.runner import Job, Runner
+from bench.accuracy.runner import Job, Runner, map_on_cores
 
 SHORT_JOB = {"hidden": 32, "steps": 150}
 
@@ -268,13 +268,22 @@ def test_job_that_ends_while_its_accuracy_rises_steeply_is_within_the_limit(runn
 
 
 def test_job_whose_plateau_begins_after_its_speculative_period_has_the_bits_of_its_reference(split_runner):
-    """Without the limit on the validation error, this job keeps its stale steps, and misses at step 564."""
-    assert split_runner.prepare_graph("plateau-after-speculation")
-    job = Job("plateau-after-speculation", 4, {"hidden": 16, "steps": 390, "seed": 95003})
-    outcome = split_runner.run_job(job)
+    """The limit on the validation error rolls back at least one of these jobs.
 
-    assert outcome["fresh_step_count"] < 390
-    assert outcome["metrics"] == split_runner.run_job(make_reference(job))["metrics"]
+    Without it, seed 95003 kept its stale steps with the rounding of 0.4.1, and missed at step 564. Rounding
+    decides whether that seed has the evidence for stale rows, so seeds 95004 and 95005 run too.
+    """
+    assert split_runner.prepare_graph("plateau-after-speculation")
+    settings = ({"hidden": 16, "steps": 390, "seed": seed} for seed in (95003, 95004, 95005))
+    jobs = [Job("plateau-after-speculation", 4, values) for values in settings]
+    outcomes = list(map_on_cores(split_runner.run_job, jobs))
+    references = map_on_cores(split_runner.run_job, map(make_reference, jobs))
+
+    assert any(
+        outcome["fresh_step_count"] < 390 and "validation error" in outcome["guard_decisions"][-1][1]
+        for outcome in outcomes
+    )
+    assert [outcome["metrics"] for outcome in outcomes] == [outcome["metrics"] for outcome in references]
 
 
 @pytest.mark.xfail(
