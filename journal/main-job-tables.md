@@ -81,3 +81,19 @@ Median step in ms, of three alternating jobs of 32 steps with `--rebalance off`:
 | Evaluations, which send 6.6 MB per worker each | 8 | Send only the rows that a split needs |
 
 So the corrected exchange has not passed the gate of being no slower than 0.4.1, and stays optional.
+
+## With the overlap restored
+
+The passes of 1e4f6a1b overlap the exchange again in `fp32` and `auto`, but not in `mixed`. A second set of 64 such machines ran these jobs once each, in this order, on the same graph. **Their hosts grew busier throughout, so the times rank nothing:** the same job of 0.4.1 took 208 s and, 20 minutes later, 316 s. Three alternating runs were planned, and abandoned for that reason.
+
+| Job | `job_seconds` | Median step, ms | Moves | Bytes | Checked accuracy |
+|---|---|---|---|---|---|
+| Defaults of 0.4.1 | 208 | 361 | 1 | 49.5 GB | 94.22% |
+| `--staleness 0` with 0.4.1 | 346 | 763 | 1 | 83.1 GB | 94.29% |
+| Defaults | 283 | 514 | 1 | 50.0 GB | 94.24% |
+| Defaults of 0.4.1 | 316 | 541 | 3 | 53.3 GB | 94.23% |
+| `--exchange corrected --precision mixed` | 408 | 839 | 1 | 40.7 GB | Not checked; it reports 94.28% |
+
+In the last job, the mean machine computed for 49 s, as before, and three machines that their hosts stopped cost 201 s. Its passes sent twice the bytes of the first set's, probably because their frames were relayed.
+
+[One idle host](../docs/benchmarks.md#the-current-code) has no such machines. There, the corrected exchange with the mixed format gains 1.37x, and the defaults lose 4 to 18%.
