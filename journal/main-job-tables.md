@@ -97,3 +97,7 @@ The passes of 1e4f6a1b overlap the exchange again in `fp32` and `auto`, but not 
 In the last job, the mean machine computed for 49 s, as before, and three machines that their hosts stopped cost 201 s. Its passes sent twice the bytes of the first set's, probably because their frames were relayed.
 
 [One idle host](../docs/benchmarks.md#the-current-code) has no such machines. There, the corrected exchange with the mixed format gains 1.37x, and the defaults lose 4 to 18%.
+
+## How hosts stop a machine
+
+**Question:** how long are the stops, how long does a machine keep suffering them, and do they shrink when it has less work? That decides whether moving blocks away can remove its delay. And which rounds make the set-up take 4.6 s on 64 machines, against 0.65 s on one host?
