@@ -67,6 +67,7 @@ struct Worker {
 
   // From the latest heartbeat. A run is a job ID and a generation.
   Instant heartbeat_time;
+  Instant loss_deadline = kNoDeadline;  // at which it is lost if it stays silent, as of the latest check
   uint64_t highest_leader_term = 0;
   bool is_shutting_down = false;
   std::pair<std::string, Generation> current_run;

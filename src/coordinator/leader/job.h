@@ -75,7 +75,8 @@ struct Outage {
   std::string shrink_error;
   // The member whose crash began the outage, while that counts as its fault.
   std::string suspected_worker;
-  std::string memory_delay;  // as from find_memory_delay, if only that delays the recovery
+  std::set<PartitionId> crashed_partitions;  // that FailureSeries has counted
+  std::string memory_delay;                  // as from find_memory_delay, if only that delays the recovery
 };
 
 // See worker_request.h.
@@ -117,6 +118,9 @@ struct NetworkCut {
 struct FailureSeries {
   uint32_t failure_count = 0;
   Step highest_step = 0;
+  // Those of the failures that are not charged to the job.
+  uint32_t machine_fault_count = 0;
+  std::vector<uint32_t> partition_crash_counts;
   uint32_t link_restart_count = 0;  // generations that ended with a broken link
   // The workers that reported a failed run, and their machines.
   std::set<std::string> failed_workers;
@@ -150,6 +154,12 @@ struct DatasetComparison {
 struct SlowLink {
   std::vector<std::string> first_ends;  // the members when it became slow, by partition
   Instant last_slow_time = kNoDeadline;
+};
+
+// When a job stops waiting, and what happens then.
+struct WaitDeadline {
+  Instant time = kNoDeadline;
+  std::string_view action;  // a literal, such as "the job continues on fewer workers"
 };
 
 // The events of the present stall.
@@ -242,6 +252,7 @@ struct Job : DurableRecord<proto::JobRecord> {
   std::string queue_reason;
   size_t queue_position = 0;  // from 1
   std::string stall_reason;
+  WaitDeadline stall_deadline;
   StallLog stall_log;
   // The end of the latest outage plus its wait time. The remainder counts towards the next outage, so that a
   // series of short ones, as in a rolling restart, reaches the wait limit too.
