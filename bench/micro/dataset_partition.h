@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <numeric>
 #include <vector>
 
 #include "bench/micro/synthetic_partition.h"
@@ -41,6 +42,8 @@ inline void assign_local_rows(const DatasetInfo& info, const PartitionMap& map, 
     }
   }
   graph.neighbors.resize(map.partition_count - 1);
+  graph.neighbor_ids.resize(graph.neighbors.size());
+  std::iota(graph.neighbor_ids.begin(), graph.neighbor_ids.end(), 1);
   for (size_t phase = 0; phase < kSyntheticPhaseCount; ++phase) {
     for (PartitionId owner = 1; owner < map.partition_count; ++owner) {
       NeighborRows& neighbor = graph.neighbors[owner - 1];

@@ -325,6 +325,7 @@ class PartitionBuilder {
   }
 
   void list_neighbor_rows(const SlotGroups& row_groups) {
+    graph_.neighbor_ids = layout_.neighbors;
     graph_.neighbors.resize(layout_.neighbors.size());
     for (uint32_t neighbor = 0; neighbor < graph_.neighbors.size(); ++neighbor) {
       NeighborRows& rows = graph_.neighbors[neighbor];

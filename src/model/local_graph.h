@@ -80,6 +80,7 @@ struct LocalGraph {
   std::shared_ptr<SeriesReader> series;  // of the owned rows, if the job forecasts
 
   std::vector<NeighborRows> neighbors;
+  std::vector<PartitionId> neighbor_ids;  // of `neighbors`, ascending
 
   // The partial means that this partition sends, and the ascending halo rows that are partial means.
   uint32_t mean_count = 0;

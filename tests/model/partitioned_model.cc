@@ -106,6 +106,7 @@ class PartitionedModel::Partition final : public StaleBoundary, public FreshBoun
     hidden_width_ = spec.config.hidden;
     // Every partition is a neighbor, also this one.
     for (const auto& neighbor : shared_.partitions) {
+      graph_.neighbor_ids.push_back(graph_.neighbors.size());
       NeighborRows& rows = graph_.neighbors.emplace_back();
       for (const auto& [halo_row, owner_row] : match_halo_rows(*neighbor)) {
         rows.halo_rows.push_back(halo_row);
