@@ -8,7 +8,6 @@
 #include "model/architecture.h"
 
 namespace halograph {
-namespace {
 
 std::vector<double> estimate_block_loads(const Dataset& dataset, const JobConfig& config,
                                          const PartitionMap& block_map) {
@@ -17,8 +16,6 @@ std::vector<double> estimate_block_loads(const Dataset& dataset, const JobConfig
                          std::back_inserter(loads), &PartitionSize::load);
   return loads;
 }
-
-}  // namespace
 
 PartitionMap decode_partition_map(const proto::PartitionMap& message) {
   return {message.partition_count(),

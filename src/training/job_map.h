@@ -23,6 +23,10 @@ bool keeps_block_map(const JobConfig& config, const proto::PartitionMap& map, si
 // Throws kInvalidArgument if config.blocks is set and below `worker_count`.
 void require_block_per_worker(const JobConfig& config, size_t worker_count);
 
+// The PartitionSize::load of each partition of `block_map`.
+std::vector<double> estimate_block_loads(const Dataset& dataset, const JobConfig& config,
+                                         const PartitionMap& block_map);
+
 // Places the partitions of `block_map`, as blocks, on `worker_count` equally fast workers.
 PartitionMap place_block_map(const Dataset& dataset, const JobConfig& config, const PartitionMap& block_map,
                              uint32_t worker_count);
