@@ -101,3 +101,26 @@ In the last job, the mean machine computed for 49 s, as before, and three machin
 ## How hosts stop a machine
 
 **Question:** how long are the stops, how long does a machine keep suffering them, and do they shrink when it has less work? That decides whether moving blocks away can remove its delay. And which rounds make the set-up take 4.6 s on 64 machines, against 0.65 s on one host?
+
+**Answer: the stops are short, and less work does not shorten them. They act as a speed that varies from one fraction of a second to the next, so moves can remove only a fifth of a step.**
+
+A loop of multiply-adds ran on 64 new one-core machines, without any traffic, for a share of every 200 ms. It recorded each gap of over 2 ms. Each share ran three times for 20 s.
+
+| Busy share | Median gap; p99; longest, ms | Time lost by the worst three machines | Slowest rate of a period, over the mean |
+|---|---|---|---|
+| 100% | 3.2; 25; 119 | 16%, 12%, 10% | 0.49 |
+| 50% | 3.1; 20; 135 | 27%, 24%, 20% | 0.39 |
+| 12% | 3.1; 21; 76 | 45%, 36%, 36% | 0.26 |
+
+The guess had been that a host favors a machine that is mostly idle. It does not. A replay of the first row's speeds gives these steps, in ms. Every wait for all machines costs 18 ms, which a real round took from its last entry to its median exit. Moves are free and follow every 8th step. A thief holds 8 blocks of others, and asks their owners.
+
+| Work between waits, ms | Fixed | Moves, 4 blocks each | Also stealing in the first phase, 8 blocks | In every long phase |
+|---|---|---|---|---|
+| 50, 11, 55: as b6afcca0 | 325 | 285 | 247 | 242 |
+| 33, 8, 37: the prototype's arithmetic | 250 | 225 | 198 | 190 |
+| 36, 42: one round | 220 | 191 | 166 | 162 |
+| 78: no round | 184 | 157 | 125 | 125 |
+
+The real job of the first row took 430 ms on these machines, since its traffic adds work and stops. So each ms of arithmetic costs about 2 ms, and each wait 30. Stealing only in the forward phase, where no activations bind a block, gives nearly all that stealing can. **Even then such machines allow about 165 ms, and a fourfold gain needs 110.**
+
+The set-up took 4.4 s, of which 1.4 s were CPU time, and 0.55 s of those page faults. The slowest machine doubles each of its phases. The halo's features and their aggregates, 12 MB each, take 1.0 s, and 16 other waits for all machines about 0.8 s.
