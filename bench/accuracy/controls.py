@@ -1,13 +1,13 @@
 """Judges approximate jobs against their references and controls. docs/guide/accuracy.md states the rule."""
 
+import math
 import statistics
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import scipy.stats
 
-from bench.accuracy.results import MAX_GAP_POINTS
-
+MAX_GAP_POINTS = 1.0
 CLASSIFICATION_SEED_COUNT = 10
 MIN_CHAOTIC_SEED_COUNT = 2
 CHAOTIC_SEED_COUNT = 20
@@ -35,6 +35,8 @@ class CellGaps:
 
 def find_chaotic_steps(controls_by_seed: Sequence[Sequence[Gaps]]) -> list[int]:
     """The last steps at which a control is over a point from its reference in enough seeds."""
+    if len(controls_by_seed) > CLASSIFICATION_SEED_COUNT:
+        raise ValueError(f"got {len(controls_by_seed)} seeds, expected at most {CLASSIFICATION_SEED_COUNT}")
     deviating_steps = [
         {step for gaps in controls for (step, _), gap in gaps.items() if abs(gap) > MAX_GAP_POINTS}
         for controls in controls_by_seed
@@ -64,35 +66,54 @@ def is_significantly_negative(gaps: Sequence[float]) -> bool:
     return bool(statistics.mean(gaps) < -critical_value * statistics.stdev(gaps) / len(gaps) ** 0.5)
 
 
-def list_cell_failures(cell: CellGaps) -> list[str]:
-    failures = [
-        f"{cell.name}: seed {run.seed} has the gap {gap:.2f} at {f'step {step}' if step else 'its result'}"
-        for run in cell.seeds
-        for step, gap in list_misses(run.job).items()
-        if step not in cell.chaotic_steps
-    ]
-    if RESULT_STEP not in cell.chaotic_steps:
-        return failures
-    if len(cell.seeds) < CHAOTIC_SEED_COUNT:
-        return [*failures, f"{cell.name}: has {len(cell.seeds)} seeds, expected {CHAOTIC_SEED_COUNT}"]
-    for step, split in cell.seeds[0].job:
-        if step == RESULT_STEP:
-            gaps = [run.job[step, split] for run in cell.seeds]
-            if is_significantly_negative(gaps):
-                failures.append(f"{cell.name}: the mean {split} gap is {statistics.mean(gaps):.2f}")
+def select_chaotic_steps(cell: CellGaps, judges_results: bool) -> set[int]:
+    return {step for step in cell.chaotic_steps if (step == RESULT_STEP) == judges_results}
+
+
+def list_mean_failures(cell: CellGaps) -> list[str]:
+    """Tests the chaotic result, and each seed's mean over the chaotic earlier steps."""
+    failures = []
+    for judges_results, name in ((True, "its result"), (False, "its chaotic earlier steps")):
+        steps = select_chaotic_steps(cell, judges_results)
+        for split in sorted({split for _, split in cell.seeds[0].job}):
+            runs = (
+                [run.job[step, split] for step in steps if (step, split) in run.job] for run in cell.seeds
+            )
+            gaps = [statistics.mean(run) for run in runs if run]
+            if len(gaps) > 1 and is_significantly_negative(gaps):
+                failures.append(f"{cell.name}: the mean {split} gap is {statistics.mean(gaps):.2f} at {name}")
     return failures
 
 
+def list_cell_failures(cell: CellGaps) -> list[str]:
+    if not cell.seeds:
+        return [f"{cell.name}: has no seeds"]
+    if not all(math.isfinite(gap) for run in cell.seeds for gap in run.job.values()):
+        return [f"{cell.name}: a score is not finite"]
+    failures = [
+        f"{cell.name}: seed {run.seed} has the gap {gap:.2f} at {f'step {step}' if step else 'its result'}"
+        for run in cell.seeds
+        for step, gap in sorted(list_misses(run.job).items())
+        if step not in cell.chaotic_steps
+    ]
+    if RESULT_STEP in cell.chaotic_steps and len(cell.seeds) < CHAOTIC_SEED_COUNT:
+        failures.append(f"{cell.name}: has {len(cell.seeds)} seeds, expected {CHAOTIC_SEED_COUNT}")
+    return failures + list_mean_failures(cell)
+
+
 def measure_miss_shares(cells: Iterable[CellGaps], judges_results: bool) -> tuple[float, float]:
-    """Of the jobs and of the controls, at the chaotic results or at the chaotic earlier steps."""
-    job_misses: list[bool] = []
-    control_misses: list[bool] = []
+    """Of the jobs and of the controls, at the chaotic results or at the chaotic earlier steps.
+
+    A seed's controls together have the weight of its job, so both shares have the same mixture of cells.
+    """
+    job_misses: list[float] = []
+    control_misses: list[float] = []
     for cell in cells:
-        steps = {step for step in cell.chaotic_steps if (step == RESULT_STEP) == judges_results}
         for run in cell.seeds:
-            for misses, runs in ((job_misses, [run.job]), (control_misses, run.controls)):
-                for worst_gaps in map(list_worst_gaps, runs):
-                    misses += [worst_gaps[step] < -MAX_GAP_POINTS for step in steps & worst_gaps.keys()]
+            for step in select_chaotic_steps(cell, judges_results) & list_worst_gaps(run.job).keys():
+                job_misses.append(step in list_misses(run.job))
+                misses = [step in list_misses(gaps) for gaps in run.controls]
+                control_misses.append(statistics.fmean(misses or [0]))
     return statistics.fmean(job_misses or [0]), statistics.fmean(control_misses or [0])
 
 

@@ -10,12 +10,18 @@ from pathlib import Path
 import numpy as np
 
 from bench.accuracy.cells import ROAD_SENSOR_FLAGS
-from bench.accuracy.derived_graphs import DERIVED_GRAPHS
+from bench.accuracy.derived_graphs import DERIVED_GRAPHS, TARGET_CHANGES
 from bench.accuracy.feature_graphs import FEATURE_GENERATORS
 from bench.accuracy.graphs import GENERATORS, write_graph
 from bench.accuracy.held_out_graphs import HELD_OUT_GENERATORS
 from bench.accuracy.large_graphs import LARGE_GENERATORS
 from bench.accuracy.raw_data_graphs import RAW_DATA_GENERATORS
+from bench.accuracy.scalable_graphs import (
+    ROAD_SENSOR_KINDS,
+    SCALABLE_GENERATORS,
+    write_generated_graph,
+    write_real_graph,
+)
 from bench.accuracy.sensor_graphs import SENSOR_GENERATORS
 from bench.accuracy.slow_graphs import PLATEAU_GENERATORS, UPSTREAM_SUM_GENERATORS
 from bench.accuracy.task_graphs import TASK_GENERATORS
@@ -31,7 +37,7 @@ DEFAULT_PARTITION_COUNT = 16
 class PreparedGraph:
     dataset: Path
     partition_count: int
-    # Of a regression's targets, by split. Empty for a classification.
+    # Of a regression's targets by split, or of all readings of a series. Empty for a classification.
     target_variances: dict[str, float]
 
     def get_score(self, metrics: dict[str, float], split: str = "validation") -> float:
@@ -68,7 +74,24 @@ class DatasetStore:
                 description_path.write_text(json.dumps(self._prepare_input(name, path)))
         return PreparedGraph(self.directory / name, *json.loads(description_path.read_text()))
 
+    def _write_scalable_input(self, kind: str, node_count: int, seed: int, path: Path) -> bool:
+        if kind in TARGET_CHANGES:
+            base_kind, change_targets = TARGET_CHANGES[kind]
+            self._write_scalable_input(base_kind, node_count, seed, path)
+            change_targets(path)
+        elif kind in ROAD_SENSOR_KINDS:
+            flags = ("--nodes", node_count, "--seed", seed, *ROAD_SENSOR_KINDS[kind])
+            run_command(self.program, "generate", "road-sensor", *flags, "--output", path)
+        elif kind in SCALABLE_GENERATORS:
+            write_generated_graph(kind, node_count, seed, path)
+        elif self.external_directory is not None and (self.external_directory / f"{kind}.npz").exists():
+            write_real_graph(self.external_directory / f"{kind}.npz", node_count, seed, path)
+        return path.exists()
+
     def _write_input(self, name: str, path: Path) -> bool:
+        if ":" in name:
+            kind, node_count, seed = name.split(":")
+            return self._write_scalable_input(kind, int(node_count), int(seed), path)
         if name in DERIVED_GRAPHS:
             base_name, change_targets = DERIVED_GRAPHS[name]
             self._write_input(base_name, path)
@@ -101,6 +124,9 @@ class DatasetStore:
             }
         # Some features of a plateau graph are bits of its label.
         flags: list[object] = ["--task", task, "--allow-label-copies"]
+        if (series := path / "series.npy").exists():
+            flags = []
+            variances = dict.fromkeys(SPLIT_FILES, float(np.nanvar(np.load(series), dtype=np.float64)))
         partition_count = DEFAULT_PARTITION_COUNT
         if (assignment := path / "partition.npy").exists():
             flags += ["--assignment", assignment]

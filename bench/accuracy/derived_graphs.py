@@ -30,9 +30,25 @@ def remove_labels(directory: Path) -> None:
         (directory / f"{name}.npy").unlink()
 
 
+def draw_nearby_pairs(directory: Path) -> None:
+    """Leaves a link prediction of at most 200,000 pairs of nearby nodes, few of which are edges."""
+    node_count = len(np.load(directory / "labels.npy"))
+    random = np.random.default_rng(0)
+    sources = random.permutation(node_count)[:200_000]
+    destinations = (sources + random.integers(1, 120, sources.size)) % node_count
+    np.save(directory / "edge_label_index.npy", np.stack([sources, destinations]))
+    remove_labels(directory)
+
+
 # The base graph, and its change.
 DERIVED_GRAPHS: dict[str, tuple[str, Callable[[Path], None]]] = {
     "road-sensor-weighted": ("road-sensor-500k", add_sample_weights),
     "road-sensor-edges": ("road-sensor-500k", move_labels_to_edges),
     "road-sensor-links": ("road-sensor-50k", remove_labels),
+}
+# The base kind of a graph of any size, and its change.
+TARGET_CHANGES: dict[str, tuple[str, Callable[[Path], None]]] = {
+    "road-edges": ("road", move_labels_to_edges),
+    "road-links": ("road", remove_labels),
+    "proximity-links": ("proximity", draw_nearby_pairs),
 }

@@ -1,157 +1,212 @@
-"""Judges the corrected exchange. Exits with status 1 if it does not pass.
+"""Judges the approximate jobs of large graphs. Exits with status 1 if they do not pass.
 
-It first runs the controls of every selected cell, on seeds of their own, and stores which last steps are
-chaotic in OUTPUT/chaotic_steps.json. A later call keeps those entries.
+It first runs the controls, on seeds of their own, and stores which last steps are chaotic. A later call
+continues from the records in --results.
 """
 
+import argparse
 import json
-import statistics
+import re
+import subprocess
 import sys
-from dataclasses import replace
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
 from pathlib import Path
 
-from bench.accuracy.__main__ import make_parser, select_cells
-from bench.accuracy.captured import CapturingRunner
-from bench.accuracy.cells import (
-    EXTERNAL_GRAPHS,
-    MAIN_JOB,
-    STALE_GRAPH,
-    STAND_IN,
-    WIDE_STAND_IN,
-    Cell,
-    Settings,
-)
-from bench.accuracy.comparison import list_metrics, make_job, make_reference
+from bench.accuracy.captured_runner import CapturingRunner
+from bench.accuracy.cells import Settings
 from bench.accuracy.controls import (
     CHAOTIC_SEED_COUNT,
     CLASSIFICATION_SEED_COUNT,
     RESULT_STEP,
-    CellGaps,
-    Gaps,
-    SeedGaps,
     find_chaotic_steps,
     list_failures,
-    list_misses,
-    list_worst_gaps,
 )
-from bench.accuracy.derived_graphs import DERIVED_GRAPHS
-from bench.accuracy.large_graphs import LARGE_GENERATORS
-from bench.accuracy.runner import Job, Runner, map_on_cores
+from bench.accuracy.gate_cells import GATE_CELLS, GateCell
+from bench.accuracy.gate_records import CONTROL_ROLES, RecordStore, RunRecord, format_summary
+from bench.accuracy.runner import Job, Runner
 
-FIRST_CLASSIFICATION_SEED = 900_000
-MODEL_VARIANTS: list[Settings] = [
-    {"hidden": 32},
-    MAIN_JOB,
-    {"hidden": 32, "dropout": 0.5},
-    {"hidden": 32, "model": "gin"},
-    {"hidden": 32, "model": "gat", "heads": 2},
-    {"hidden": 64, "layers": 5, "residual": True, "layer_norm": True, "dropout": 0.1},
-    {"hidden": 32, "layers": 16, "model": "gcn", "pre_norm": True},
-    {"hidden": 32, "optimizer": "whitened"},
-    {"hidden": 32, "early_stopping_evaluations": 4},
-    {"layer": "gatv2"},
-    {"layer": "sage_max"},
-]
+APPROXIMATE_SETTINGS: Settings = {"exchange": "corrected", "precision": "mixed"}
+REFERENCE_SETTINGS: Settings = {"staleness": 0, "precision": "fp32"}
+# The seeds that classify a cell start this far above those of its jobs.
+CLASSIFICATION_SEED_OFFSET = 500
+FIRST_COMPARED_STEP = 100
 
 
-def list_gate_cells() -> list[Cell]:
-    graphs = ("road-sensor-200k", *LARGE_GENERATORS, *EXTERNAL_GRAPHS)
-    variants = [(graph, variant) for variant in MODEL_VARIANTS for graph in graphs]
-    variants += [(graph, {"hidden": 32}) for graph in DERIVED_GRAPHS]
-    variants += [
-        (STALE_GRAPH, MAIN_JOB),
-        (STAND_IN, MAIN_JOB),
-        (WIDE_STAND_IN, {"hidden": 256, "dropout": 0.1}),
-    ]
-    return [Cell("corrected", graph, {**variant, "exchange": "corrected"}) for graph, variant in variants]
+@dataclass(frozen=True)
+class Run:
+    cell: GateCell
+    seed: int
+    role: str
 
 
-def list_controls(job: Job) -> list[Job]:
-    """Without dropout or drawn negative pairs, other masks give the reference again."""
-    reference = make_reference(job)
-    has_masks = bool(job.settings.get("dropout")) or "layer" in job.settings or job.graph.endswith("links")
-    return [replace(reference, control=control) for control in ("weights", "masks")[: 1 + has_masks]]
+def list_control_roles(cell: GateCell) -> tuple[str, ...]:
+    return CONTROL_ROLES if cell.settings.get("dropout") else ("weights",)
 
 
-def measure_gaps(runner: Runner, cell: Cell, job: Job) -> Gaps:
-    metrics, expected = (list_metrics(cell, runner.run_job(run)) for run in (job, make_reference(job)))
-    get_scores = runner.graphs[job.graph].get_scores
-    return {
-        (step, split): score - get_scores(expected[step])[split]
-        for step in metrics.keys() & expected.keys()
-        for split, score in get_scores(metrics[step]).items()
-    }
+class MemoryBudget:
+    """Admits reservations in their order. One that exceeds the whole budget waits until it is alone."""
+
+    def __init__(self, byte_count: float) -> None:
+        self._total_bytes = self._free_bytes = byte_count
+        self._admission_lock = threading.Lock()
+        self._condition = threading.Condition()
+
+    @contextmanager
+    def reserve_bytes(self, byte_count: float) -> Iterator[None]:
+        with self._admission_lock, self._condition:
+            self._condition.wait_for(lambda: self._free_bytes >= min(byte_count, self._total_bytes))
+            self._free_bytes -= byte_count
+        try:
+            yield
+        finally:
+            with self._condition:
+                self._free_bytes += byte_count
+                self._condition.notify()
 
 
-def measure_control_gaps(runner: Runner, cell: Cell, seed: int) -> list[Gaps]:
-    return [measure_gaps(runner, cell, control) for control in list_controls(make_job(runner, cell, seed))]
+@dataclass(frozen=True)
+class Gate:
+    runner: Runner
+    store: RecordStore
+    # It also selects the graphs.
+    first_seed: int
+    approximate_settings: Settings
+    concurrent_job_count: int
+    memory: MemoryBudget
 
+    def get_graph_name(self, cell: GateCell) -> str:
+        return f"{cell.kind}:{cell.node_count}:{self.first_seed}"
 
-def classify_cells(runner: Runner, cells: list[Cell], path: Path) -> dict[str, list[int]]:
-    """Returns the chaotic last steps by cell. No approximate job runs."""
-    chaotic_steps: dict[str, list[int]] = json.loads(path.read_text()) if path.exists() else {}
-    cells = [cell for cell in cells if cell.describe_cell() not in chaotic_steps]
-    seeds = range(FIRST_CLASSIFICATION_SEED, FIRST_CLASSIFICATION_SEED + CLASSIFICATION_SEED_COUNT)
-    tasks = [(cell, seed) for cell in cells for seed in seeds]
-    controls = map_on_cores(lambda task: measure_control_gaps(runner, *task), tasks)
-    for cell in cells:
-        chaotic_steps[cell.describe_cell()] = find_chaotic_steps([next(controls) for _ in seeds])
-        path.write_text(json.dumps(chaotic_steps, indent=1))
-    return chaotic_steps
+    def make_job(self, run: Run) -> Job:
+        settings = dict(self.approximate_settings if run.role == "job" else REFERENCE_SETTINGS)
+        if not run.cell.supports_mixed_precision():
+            settings["precision"] = "fp32"
+        settings |= {**run.cell.settings, "seed": run.seed}
+        control = run.role if run.role in CONTROL_ROLES else ""
+        return Job(self.get_graph_name(run.cell), run.cell.block_count, settings, control=control)
 
-
-def measure_cells(
-    runner: Runner, cells: list[Cell], chaotic_steps: dict[str, list[int]], first_seed: int
-) -> list[CellGaps]:
-    results = [
-        CellGaps(cell.describe_cell(), frozenset(chaotic_steps[cell.describe_cell()]), []) for cell in cells
-    ]
-    tasks = [
-        (cell, result, first_seed + index)
-        for cell, result in zip(cells, results, strict=True)
-        for index in range(CHAOTIC_SEED_COUNT if RESULT_STEP in result.chaotic_steps else cell.seed_count)
-    ]
-
-    def measure_seed(task: tuple[Cell, CellGaps, int]) -> SeedGaps:
-        cell, _, seed = task
-        job = make_job(runner, cell, seed)
-        if runner.run_job(job)["fresh_step_count"] > 0:
-            print(f"{cell.describe_cell()}: seed {seed} has exact steps", file=sys.stderr)
-        return SeedGaps(seed, measure_gaps(runner, cell, job), measure_control_gaps(runner, cell, seed))
-
-    for (_, result, _), gaps in zip(tasks, map_on_cores(measure_seed, tasks), strict=True):
-        result.seeds.append(gaps)
-    return results
-
-
-def format_cell(cell: CellGaps) -> str:
-    def format_runs(runs: list[Gaps]) -> str:
-        final_gaps = [list_worst_gaps(gaps)[RESULT_STEP] for gaps in runs]
-        misses = [list_misses(gaps) for gaps in runs]
-        return (
-            f"{statistics.mean(final_gaps):+.2f} | {min(final_gaps):+.2f} | "
-            f"{sum(RESULT_STEP in steps for steps in misses)}, {sum(map(bool, misses))} of {len(runs)}"
+    def measure_run(self, run: Run) -> None:
+        """A job that fails has scores that are not finite."""
+        name = run.cell.describe_cell()
+        if (name, run.seed, run.role) in self.store.records:
+            return
+        job = self.make_job(run)
+        try:
+            with self.memory.reserve_bytes(run.cell.estimate_memory_bytes()):
+                outcome = self.runner.run_job(job)
+        except subprocess.CalledProcessError as error:
+            print(f"{name}: {run.role} {run.seed} exited with status {error.returncode}", file=sys.stderr)
+            self.store.add_record(
+                RunRecord(name, run.seed, run.role, [(RESULT_STEP, "validation", float("nan"))], 0, 0)
+            )
+            return
+        if job.settings.get("exchange") == "corrected" and "corrections" not in outcome:
+            raise ValueError(f"{name}: the job with seed {run.seed} has no corrected step")
+        metrics = {RESULT_STEP: outcome["metrics"]} | {
+            row["step"]: row["metrics"]
+            for row in outcome["evaluations"]
+            if FIRST_COMPARED_STEP <= row["step"] < len(outcome["losses"])
+        }
+        get_scores = self.runner.graphs[job.graph].get_scores
+        scores = [(step, *entry) for step, values in metrics.items() for entry in get_scores(values).items()]
+        self.store.add_record(
+            RunRecord(
+                name, run.seed, run.role, scores, outcome["boundary_bytes"], outcome["step_cpu_seconds"]
+            )
         )
 
-    kind = "chaotic" if RESULT_STEP in cell.chaotic_steps else f"{len(cell.chaotic_steps)} chaotic steps"
-    controls = [gaps for run in cell.seeds for gaps in run.controls]
-    return (
-        f"| {cell.name} | {kind} | {format_runs([run.job for run in cell.seeds])} | {format_runs(controls)} |"
-    )
+    def list_classification_seeds(self) -> range:
+        first_seed = self.first_seed + CLASSIFICATION_SEED_OFFSET
+        return range(first_seed, first_seed + CLASSIFICATION_SEED_COUNT)
+
+    def list_judged_runs(self, cells: list[GateCell]) -> list[Run]:
+        """Every cell's first seed precedes the second ones. Only a cell with chaotic steps needs controls."""
+        runs = []
+        for cell in cells:
+            chaotic_steps = self.store.chaotic_steps.get(cell.describe_cell(), [])
+            roles = ("reference", "job", *(list_control_roles(cell) if chaotic_steps else ()))
+            seed_count = CHAOTIC_SEED_COUNT if RESULT_STEP in chaotic_steps else cell.seed_count
+            runs += [
+                Run(cell, self.first_seed + index, role) for index in range(seed_count) for role in roles
+            ]
+        return sorted(runs, key=lambda run: run.seed)
+
+    def measure_cells(self, cells: list[GateCell]) -> None:
+        """No approximate job starts before every cell is classified."""
+        unclassified_cells = [
+            cell
+            for cell in cells
+            if cell.has_controls and cell.describe_cell() not in self.store.chaotic_steps
+        ]
+        seeds = self.list_classification_seeds()
+        controls = [
+            Run(cell, seed, role)
+            for cell in unclassified_cells
+            for seed in seeds
+            for role in ("reference", *list_control_roles(cell))
+        ]
+        with ThreadPoolExecutor(self.concurrent_job_count) as pool:
+            names = list(dict.fromkeys(map(self.get_graph_name, cells)))
+            for name, is_present in zip(names, pool.map(self.runner.prepare_graph, names), strict=True):
+                if not is_present:
+                    raise FileNotFoundError(f"graph {name} is not in --graphs")
+            list(pool.map(self.measure_run, controls))
+            for name in map(GateCell.describe_cell, unclassified_cells):
+                gaps = [self.store.compute_gaps(name, seed, CONTROL_ROLES) for seed in seeds]
+                self.store.set_chaotic_steps(name, find_chaotic_steps(gaps))
+            list(pool.map(self.measure_run, self.list_judged_runs(cells)))
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m bench.accuracy.gate", description=__doc__)
+    parser.add_argument("--output", type=Path, default=Path("build/accuracy"), help="keeps the datasets")
+    parser.add_argument("--results", type=Path, default=Path("build/accuracy/gate"), help="keeps the scores")
+    parser.add_argument("--graphs", type=Path, help="real graphs: NAME.npz with the NumPy layout's arrays")
+    parser.add_argument("--build", type=Path, default=Path("build/release"), help="directory of the programs")
+    parser.add_argument("--cells", default="", help="regular expression for 'GRAPH SIZE MODEL'")
+    parser.add_argument("--first-seed", type=int, default=0, help="of the jobs; also selects the graphs")
+    parser.add_argument("--seeds", type=int, help="replaces each cell's seed count")
+    parser.add_argument("--controls", choices=("all", "none"), help="replaces each cell's choice")
+    parser.add_argument("--scale", type=float, default=1, help="multiplies the node counts")
+    parser.add_argument("--settings", type=json.loads, default={}, help="JSON that changes the judged jobs")
+    parser.add_argument("--concurrent-jobs", type=int, default=2, help="each has one thread per block")
+    parser.add_argument("--memory-gib", type=int, default=16, help="for all concurrent jobs")
+    parser.add_argument("--summary", action="store_true", help="only judge the stored scores")
+    return parser.parse_args()
 
 
 def main() -> int:
-    parser = make_parser("python -m bench.accuracy.gate", __doc__)
-    parser.add_argument("--first-seed", type=int, default=0, help="a cell's jobs have consecutive seeds")
-    arguments = parser.parse_args()
-    runner = CapturingRunner(arguments.build, arguments.output, arguments.graphs)
-    cells = select_cells(runner, list_gate_cells(), arguments.cells)
-    chaotic_steps = classify_cells(runner, cells, arguments.output / "chaotic_steps.json")
-    results = measure_cells(runner, cells, chaotic_steps, arguments.first_seed)
-    columns = "mean gap | worst | misses at the result, at any step"
-    print(f"| Cell | Kind | Jobs: {columns} | Controls: {columns} |\n|{'---|' * 8}")
+    arguments = parse_arguments()
+    cells = [
+        replace(
+            cell,
+            node_count=int(cell.node_count * arguments.scale),
+            seed_count=arguments.seeds or cell.seed_count,
+            has_controls=arguments.controls == "all" if arguments.controls else cell.has_controls,
+        )
+        for cell in GATE_CELLS
+        if re.search(arguments.cells, cell.describe_cell())
+    ]
+    store = RecordStore(arguments.results)
+    if not arguments.summary:
+        runner = CapturingRunner(arguments.build, arguments.output, arguments.graphs)
+        settings = APPROXIMATE_SETTINGS | arguments.settings
+        memory = MemoryBudget(arguments.memory_gib * 2**30)
+        Gate(runner, store, arguments.first_seed, settings, arguments.concurrent_jobs, memory).measure_cells(
+            cells
+        )
+    results = [store.collect_cell(cell.describe_cell()) for cell in cells]
     failures = list_failures(results)
-    print(*map(format_cell, results), *failures, f"{len(failures)} failures in {len(cells)} cells.", sep="\n")
+    print(
+        format_summary(store, results),
+        *failures,
+        f"{len(failures)} failures in {len(cells)} cells.",
+        sep="\n",
+    )
     return 0 if cells and not failures else 1
 
 

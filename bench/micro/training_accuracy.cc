@@ -128,6 +128,9 @@ JobOutcome run_generation(const Dataset& dataset, const GenerationPlan& plan, bo
     ThreadPool pool(static_cast<int>(options.config.threads));
     std::vector<ShardData> shards =
         read_partition_blocks(dataset, options.partition_map, transport.get_partition(), pool);
+    for (ShardData& block : shards) {
+      block.series = dataset.open_series(block.shards);
+    }
     auto [state, times] = (ignores_cut_edges ? run_without_exchange : run_trainer)(
         plan, dataset.get_info(), std::move(shards), transport, pool);
 

@@ -1,14 +1,12 @@
 """The judgment of approximate jobs against their controls."""
 
-import json
-
 import numpy as np
-import pytest
 from e2e_support import BINARY
 
-from bench.accuracy.cells import Cell
-from bench.accuracy.comparison import make_job, make_reference
-from bench.accuracy.controls import CellGaps, SeedGaps, find_chaotic_steps, list_failures
+from bench.accuracy.controls import CellGaps, SeedGaps, find_chaotic_steps, list_failures, measure_miss_shares
+from bench.accuracy.gate import APPROXIMATE_SETTINGS, CLASSIFICATION_SEED_OFFSET, Gate, MemoryBudget
+from bench.accuracy.gate_cells import GateCell
+from bench.accuracy.gate_records import RecordStore
 from bench.accuracy.runner import Runner
 
 
@@ -49,22 +47,41 @@ def test_chaotic_cells_are_judged_by_their_mean_and_their_controls_misses():
     assert "chaotic earlier steps" in failure
 
 
-def test_controls_differ_from_their_reference_and_a_small_cell_passes(tmp_path):
-    pytest.importorskip("torch_geometric")
-    from bench.accuracy.gate import classify_cells, list_controls, measure_cells
+def test_a_cell_without_seeds_or_with_a_diverged_job_fails():
+    assert "no seeds" in list_failures([make_cell([], [])])[0]
+    assert "not finite" in list_failures([make_cell([(0, float("nan"))], [(0,)], [100])])[0]
 
-    runner = Runner(BINARY.parent, tmp_path, None)
-    assert runner.prepare_graph("river-network")
-    settings = {"hidden": 16, "dropout": 0.1, "steps": 3, "learning_rate": 1e-5, "exchange": "corrected"}
-    cell = Cell("corrected", "river-network", settings, worker_count=2, seed_count=1)
-    path = tmp_path / "chaotic_steps.json"
-    results = measure_cells(runner, [cell], classify_cells(runner, [cell], path), first_seed=0)
-    assert json.loads(path.read_text()) == {cell.describe_cell(): []}
-    assert list_failures(results) == []
 
-    job = make_job(runner, cell, 0)
-    outcomes = [runner.run_job(run) for run in (make_reference(job), job, *list_controls(job))]
-    assert [outcome["fresh_step_count"] for outcome in outcomes] == [3, 0, 3, 3]
-    assert len({outcome["losses"][0] for outcome in outcomes}) == 4
-    losses = [outcome["metrics"]["validation_loss"] for outcome in outcomes]
-    assert losses == pytest.approx([losses[0]] * 4, rel=3e-3)
+def test_a_consistent_lag_at_chaotic_earlier_steps_fails():
+    (failure,) = list_failures([make_cell([(0, -9), (0, -10), (0, -11)], [(0, -2)] * 3, [100])])
+    assert "-10.00 at its chaotic earlier steps" in failure
+
+
+def test_a_cell_with_two_controls_per_seed_has_no_greater_weight():
+    missing, calm = make_gaps(0, -2), make_gaps(0)
+    cells = [
+        CellGaps("dropout", frozenset([100]), [SeedGaps(0, missing, [missing, missing])]),
+        CellGaps("no dropout", frozenset([100]), [SeedGaps(0, calm, [calm])]),
+    ]
+    assert measure_miss_shares(cells, judges_results=False) == (0.5, 0.5)
+
+
+def test_controls_run_first_and_differ_from_their_reference(tmp_path):
+    settings = {"hidden": 16, "dropout": 0.1, "steps": 3, "learning_rate": 1e-5}
+    cell = GateCell("skewed-targets", 2_000, "sage", settings, 1, has_controls=True, block_count=2)
+    runner, store = Runner(BINARY.parent, tmp_path, None), RecordStore(tmp_path)
+    Gate(runner, store, 0, APPROXIMATE_SETTINGS, 1, MemoryBudget(1)).measure_cells([cell])
+
+    stored = RecordStore(tmp_path)
+    name = cell.describe_cell()
+    assert stored.chaotic_steps == {name: []}
+    assert [role for _, _, role in stored.records] == [
+        *["reference", "weights", "masks"] * 10,
+        "reference",
+        "job",
+    ]
+    assert list_failures([stored.collect_cell(name)]) == []
+    assert stored.records[name, 0, "job"].boundary_bytes < stored.records[name, 0, "reference"].boundary_bytes
+    (perturbed_gaps,) = stored.compute_gaps(name, CLASSIFICATION_SEED_OFFSET, ("weights",))
+    (mask_gaps,) = stored.compute_gaps(name, CLASSIFICATION_SEED_OFFSET, ("masks",))
+    assert all(0 < abs(gap) < 1 for gap in (*perturbed_gaps.values(), *mask_gaps.values()))
