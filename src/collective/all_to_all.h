@@ -42,6 +42,7 @@ class AllToAll {
 
   std::span<const PartitionId> get_neighbors() const { return neighbors_; }
   Transport& get_transport() const { return transport_; }
+  const RoutePlan& get_route_plan() const { return plan_; }
 
   // Whether rounds may relay payloads. They then cost several network latencies, so callers with slack should
   // combine their payloads into few rounds.

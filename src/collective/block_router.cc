@@ -100,10 +100,12 @@ class BlockRouter::Member final : public BlockCollective {
   std::span<double> values_;
 };
 
-BlockRouter::BlockRouter(Transport& transport, std::vector<PartitionId> block_partitions)
+BlockRouter::BlockRouter(Transport& transport, std::vector<PartitionId> block_partitions,
+                         std::optional<RoutePlan> route_plan)
     : transport_(transport),
       block_partitions_(std::move(block_partitions)),
       blocks_(list_blocks(block_partitions_, transport.get_partition())),
+      route_plan_(std::move(route_plan)),
       scheduler_(blocks_.size()),
       neighbors_(blocks_.size()),
       payloads_(blocks_.size()) {
@@ -121,6 +123,10 @@ BlockCollective& BlockRouter::get_collective(size_t index) { return *members_.at
 
 void BlockRouter::connect_neighbors(const RoundLoad& load) {
   links_.emplace(block_partitions_, blocks_, neighbors_);
+  if (route_plan_) {
+    all_to_all_.emplace(transport_, links_->get_peers(), *route_plan_);
+    return;
+  }
   uint64_t byte_count = 0;
   for (const auto& member : members_) {
     byte_count += member->get_byte_count();

@@ -16,8 +16,10 @@ namespace halograph {
 // Not thread-safe. After an exception of a collective call, only the destructor is valid.
 class BlockRouter {
  public:
-  // `block_partitions` is the partition of each block of the job. `transport` must outlive every call.
-  BlockRouter(Transport& transport, std::vector<PartitionId> block_partitions);
+  // `block_partitions` is the partition of each block of the job. `transport` must outlive every call. With
+  // a `route_plan`, connect_neighbors uses it, does not communicate, and returns 1.
+  BlockRouter(Transport& transport, std::vector<PartitionId> block_partitions,
+              std::optional<RoutePlan> route_plan = std::nullopt);
   // Each partition is the block of its own number.
   explicit BlockRouter(Transport& transport);
   ~BlockRouter();
@@ -27,6 +29,9 @@ class BlockRouter {
 
   // With several blocks, its collective calls are valid only within that block's `body`.
   BlockCollective& get_collective(size_t index = 0);
+
+  // That of the last connect_neighbors.
+  const RoutePlan& get_route_plan() const { return all_to_all_.value().get_route_plan(); }
 
   // See BlockScheduler.
   void run_blocks(const std::function<void(size_t index)>& body) { scheduler_.run_blocks(body); }
@@ -44,6 +49,7 @@ class BlockRouter {
   Transport& transport_;
   const std::vector<PartitionId> block_partitions_;
   const std::vector<BlockId> blocks_;
+  const std::optional<RoutePlan> route_plan_;
   BlockScheduler scheduler_;
   std::vector<std::unique_ptr<Member>> members_;
 

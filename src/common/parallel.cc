@@ -2,19 +2,34 @@
 
 #include <oneapi/tbb/parallel_for.h>
 #include <oneapi/tbb/task_arena.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <cmath>
 #include <future>
+#include <tuple>
 #include <vector>
 
+#include "common/background_thread.h"
 #include "common/cgroup.h"
 #include "common/compute_progress.h"
 #include "common/cpu_affinity.h"
 #include "common/error.h"
 
 namespace halograph {
+namespace {
+
+thread_local bool is_background_thread = false;
+
+}  // namespace
+
+void make_background_thread() {
+  constexpr int kNiceIncrement = 10;
+  is_background_thread = true;
+  // On Linux it affects one thread. Without it, the work only competes on equal terms.
+  std::ignore = ::nice(kNiceIncrement);
+}
 
 struct ThreadPool::Arena : tbb::task_arena {
   using tbb::task_arena::task_arena;
@@ -41,7 +56,7 @@ void ThreadPool::run_erased_tasks(size_t task_count, const void* context,
     }
   };
   const int active_thread_count = static_cast<int>(std::min<size_t>(thread_count_, task_count));
-  if (active_thread_count <= 1) {
+  if (active_thread_count <= 1 || is_background_thread) {
     run_remaining_tasks(0);
     return;
   }

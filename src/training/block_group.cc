@@ -1,46 +1,52 @@
 #include "training/block_group.h"
 
-#include "dataset/partition/block_map.h"
-#include "model/negative_pairs.h"
-#include "training/accuracy_policy.h"
-#include "training/cut_edge_share.h"
-
 namespace halograph {
 
-BlockGroup::BlockGroup(const ModelSpec& spec, const DatasetInfo& dataset, const PartitionMap& map,
-                       std::vector<ShardData> block_shards, Transport& transport, ThreadPool& pool)
-    : block_partitions_(get_block_partitions(map)), blocks_(block_shards.size()) {
-  BlockRouter router(transport, block_partitions_);
-  check_invariant(map.partition_count == transport.get_partition_count() &&
-                      block_shards.size() == router.get_blocks().size(),
-                  "the partition map matches the transport and block_shards");
-  const PartitionMap block_map = get_block_map(map);
-  const std::vector<GlobalNodeId> negative_candidates = sample_negative_candidates(spec);
-  router.run_blocks([&](size_t index) {
-    BlockCollective& collective = router.get_collective(index);
-    Partition partition = build_partition(spec.config, dataset, block_map, std::move(block_shards[index]),
-                                          collective, pool, negative_candidates);
-    if (needs_cut_edge_share(spec.config)) {
-      cut_edge_share_ = measure_cut_edge_share(partition.graph, collective);
+BlockGroup::BlockGroup(BlockStore& store, std::vector<PartitionId> block_partitions, PartitionId partition)
+    : store_(store), partition_(partition), block_partitions_(std::move(block_partitions)) {
+  select_blocks();
+}
+
+void BlockGroup::select_blocks() {
+  block_ids_.clear();
+  blocks_.clear();
+  for (BlockId block = 0; block < block_partitions_.size(); ++block) {
+    if (block_partitions_[block] == partition_) {
+      block_ids_.push_back(block);
+      blocks_.push_back(store_.get_blocks().at(block).block.get());
     }
-    blocks_[index] = std::make_unique<GraphBlock>(spec, std::move(partition), collective, pool);
-  });
+  }
 }
 
 void BlockGroup::start_generation(Transport& transport, Generation generation,
-                                  const RowTrace::LineWriter& write_trace_line) {
+                                  RowTrace::LineWriter write_trace_line) {
   end_generation();
-  router_.emplace(transport, block_partitions_);
-  run_blocks([&](GraphBlock& block, size_t index) {
-    block.start_generation(router_->get_collective(index), generation, write_trace_line);
-  });
+  transport_ = &transport;
+  generation_ = generation;
+  write_trace_line_ = std::move(write_trace_line);
+  connect_blocks(std::nullopt);
 }
 
 void BlockGroup::end_generation() {
-  for (const auto& block : blocks_) {
+  for (GraphBlock* block : blocks_) {
     block->end_generation();
   }
   router_.reset();
+}
+
+void BlockGroup::move_blocks(std::vector<PartitionId> block_partitions) {
+  RoutePlan route_plan = router_->get_route_plan();
+  end_generation();
+  block_partitions_ = std::move(block_partitions);
+  select_blocks();
+  connect_blocks(std::move(route_plan));
+}
+
+void BlockGroup::connect_blocks(std::optional<RoutePlan> route_plan) {
+  router_.emplace(*transport_, block_partitions_, std::move(route_plan));
+  run_blocks([&](GraphBlock& block, size_t index) {
+    block.start_generation(router_->get_collective(index), generation_, write_trace_line_);
+  });
 }
 
 void BlockGroup::run_blocks(const std::function<void(GraphBlock&, size_t)>& body) {

@@ -7,39 +7,53 @@
 #include <vector>
 
 #include "collective/block_router.h"
-#include "training/graph_block.h"
+#include "training/block_store.h"
 
 namespace halograph {
 
-// The constructor and every method that is not const are collective calls of the job's partitions.
+// Every method that is not const is a collective call of the job's partitions.
 class BlockGroup {
  public:
-  // `block_shards` is the result of read_partition_blocks. `spec` and `pool` must outlive the group.
-  BlockGroup(const ModelSpec& spec, const DatasetInfo& dataset, const PartitionMap& map,
-             std::vector<ShardData> block_shards, Transport& transport, ThreadPool& pool);
+  // `store` has the blocks of `partition`, and must outlive the group.
+  BlockGroup(BlockStore& store, std::vector<PartitionId> block_partitions, PartitionId partition);
+  BlockGroup(const BlockGroup&) = delete;
+  BlockGroup& operator=(const BlockGroup&) = delete;
+  ~BlockGroup() { end_generation(); }
 
   size_t get_size() const { return blocks_.size(); }
-
-  // The whole graph's measure_cut_edge_share, or 0 unless the job needs it.
-  double get_cut_edge_share() const { return cut_edge_share_; }
+  // Ascending. The `index` of run_blocks counts them.
+  const std::vector<BlockId>& get_block_ids() const { return block_ids_; }
+  const std::vector<PartitionId>& get_block_partitions() const { return block_partitions_; }
 
   // For what all blocks have in common, such as has_caches().
   const GraphBlock& get_first_block() const { return *blocks_.front(); }
 
   // As in GraphBlock.
-  void start_generation(Transport& transport, Generation generation,
-                        const RowTrace::LineWriter& write_trace_line);
+  void start_generation(Transport& transport, Generation generation, RowTrace::LineWriter write_trace_line);
   void end_generation();
+
+  // Continues the generation on another placement, without communication. The store has this partition's new
+  // blocks, and Trainer::can_move_blocks holds.
+  void move_blocks(std::vector<PartitionId> block_partitions);
 
   // Calls body(block, index) for each block. Another block runs whenever one communicates, so `body` must not
   // use the Transport itself.
   void run_blocks(const std::function<void(GraphBlock& block, size_t index)>& body);
 
  private:
+  void select_blocks();
+  void connect_blocks(std::optional<RoutePlan> route_plan);
+
+  BlockStore& store_;
+  const PartitionId partition_;
   std::vector<PartitionId> block_partitions_;
-  double cut_edge_share_ = 0;
+  std::vector<BlockId> block_ids_;
+  std::vector<GraphBlock*> blocks_;
+
+  Transport* transport_ = nullptr;
+  Generation generation_ = 0;
+  RowTrace::LineWriter write_trace_line_;
   std::optional<BlockRouter> router_;
-  std::vector<std::unique_ptr<GraphBlock>> blocks_;
 };
 
 }  // namespace halograph

@@ -1,53 +1,72 @@
-// Lets a replacement worker build its trainer while the other partitions keep theirs.
+// Lets a worker build one block again, while the other blocks are not being built.
 //
-// The messages of make_trainer are a function of the dataset, the settings and the partition map. So a
-// partition that has a trainer does not take part again: it resends what it sent the first time. See
-// journal/worker-recovery-and-memory.md.
+// What a block sends during its set-up is a function of the dataset, the settings and the block map. So a
+// block that is loaded does not take part again: its log supplies what it sent the first time. See
+// journal/block-moves.md.
 #pragma once
 
+#include <atomic>
+#include <functional>
+#include <optional>
 #include <vector>
 
-#include "net/transport.h"
+#include "collective/block_collective.h"
 
 namespace halograph {
 
-// A larger log is discarded, because a partition of that size loads for much longer than the others set up.
+// A worker's larger logs are discarded, because its blocks then load for much longer than the others set up.
 constexpr size_t kMaxSetupLogBytes = size_t{128} << 20;
 
-// The log has each sent row's features, and often their aggregate too. If those are much wider than the
-// hidden rows, it would be a large part of a worker's memory, so only a small one is kept.
+// A log has each sent row's features, and often their aggregate too. If those are much wider than the hidden
+// rows, the logs would be a large part of a worker's memory, so only small ones are kept.
 constexpr size_t get_max_setup_log_bytes(int64_t feature_count, int64_t hidden_width) {
   return feature_count > 2 * hidden_width ? size_t{4} << 20 : kMaxSetupLogBytes;
 }
 
-// The messages that one partition sent to the others during its set-up. Not thread-safe.
+// Builds a block with the collective calls of its argument, which is valid during the call.
+using BlockSetup = std::function<void(BlockCollective&)>;
+
+// The calls that one block made during its set-up.
 class SetupLog {
  public:
-  SetupLog() = default;
-  explicit SetupLog(size_t max_byte_count) : max_byte_count_(max_byte_count) {}
+  // A collective call, which the blocks that are set in `is_missing` make while the others call replay_setup.
+  // Subtracts the log's size from `remaining_bytes`, and returns nothing once that is negative.
+  static std::optional<SetupLog> record_setup(BlockCollective& collective,
+                                              const std::vector<bool>& is_missing, int64_t& remaining_bytes,
+                                              const BlockSetup& set_up);
+  void replay_setup(BlockCollective& collective, const std::vector<bool>& is_missing) const;
 
-  // Calls `set_up` with a view of `transport` that logs every message, and delivers only those for the
-  // partitions that are set in `is_building`. The view is valid during the call.
-  void record_setup(Transport& transport, const std::vector<bool>& is_building,
-                    const std::function<void(Transport&)>& set_up);
+  // Appends what this block sent to `receiver`.
+  void append_payloads(BlockId receiver, Bytes& output) const;
 
-  // Requires is_complete() if any partition is building.
-  void resend_messages(Transport& transport, const std::vector<bool>& is_building) const;
+  // Runs the set-up of `block` without communication. `payloads` has the output of append_payloads(block) of
+  // every other block's log, by block. Throws kAborted at the first call after `is_cancelled` is set.
+  SetupLog record_setup_alone(BlockId block, std::span<const ByteView> payloads,
+                              const std::atomic<bool>& is_cancelled, const BlockSetup& set_up) const;
 
-  bool is_complete() const { return byte_count_ <= max_byte_count_; }
+  // The logs of a job fit together if this is equal. It is below 2^32, and not 0.
+  uint32_t compute_signature() const;
+
+  // Only what the logs of all blocks have in common, which record_setup_alone needs.
+  SetupLog copy_without_payloads() const;
 
  private:
-  class LoggingTransport;
+  class DenseCollective;
+  class Recorder;
+  class IsolatedCollective;
 
-  void add_message(QueueId queue, const Bytes& message);
+  struct Call {
+    enum class Kind : uint8_t { kConnect, kStartRound, kFinishRound, kExchangeWithAll, kSum };
 
-  size_t max_byte_count_ = kMaxSetupLogBytes;
-  size_t byte_count_ = 0;
-  std::vector<std::pair<QueueId, Bytes>> messages_;
+    Kind kind = Kind::kConnect;
+    uint8_t tag = 0;
+    RoundLoad load;
+    std::vector<BlockId> neighbors;
+    std::vector<double> results;  // the sums, or the round count
+    std::vector<Bytes> payloads;
+  };
+
+  std::vector<Call> calls_;
 };
-
-// A collective call. Returns, by partition, whether it must build its trainer. `log` is that of this
-// partition's trainer, or null if it has none that fits. If some must build and a log is incomplete, all do.
-std::vector<bool> agree_on_building_partitions(Transport& transport, const SetupLog* log);
 
 }  // namespace halograph

@@ -40,19 +40,24 @@ CorrectionSums decode_corrections(std::span<const float> fields) { return {field
 
 }  // namespace
 
-StepReduction::StepReduction(size_t weight_count, const JobConfig& config, size_t local_block_count,
-                             uint32_t block_count)
+StepReduction::StepReduction(size_t weight_count, const JobConfig& config, uint32_t block_count)
     : weight_count_(weight_count),
       point_count_(config.layers - 1),
       statistics_offset_(weight_count + kFirstCurvature + point_count_ + config.staleness + 1),
       block_count_(block_count),
-      shares_(local_block_count),
       sum_(block_count) {}
 
-void StepReduction::set_statistic_count(size_t count) {
-  sum_.reset_sums(statistics_offset_ + count);
+void StepReduction::start_step(size_t local_block_count, size_t statistic_count, const StepRequests& requests,
+                               const Transport& transport) {
+  statistic_count_ = statistic_count;
+  requests_ = requests;
+  partition_ = transport.get_partition();
+  const size_t value_count = statistics_offset_ + statistic_count +
+                             requests.partition_values.size() * transport.get_partition_count();
+  sum_.reset_sums(value_count);
+  shares_.resize(local_block_count);
   for (std::vector<float>& share : shares_) {
-    share.resize(statistics_offset_ + count);
+    share.resize(value_count);
   }
 }
 
@@ -69,15 +74,21 @@ void StepReduction::add_share(size_t block_index, const StepTotals& share, ByteV
   std::ranges::fill(staleness_counts, 0);
   staleness_counts[share.max_staleness] = 1;
   fields[kLoss] = static_cast<float>(share.loss);
-  fields[kCheckpointRequests] = share.requests.checkpoint ? 1 : 0;
+  fields[kCheckpointRequests] = requests_.checkpoint ? 1 : 0;
   fields[kRowNorms] = static_cast<float>(share.effects.cache_errors.rows);
   fields[kErrorsBeforeCorrection] = static_cast<float>(share.effects.cache_errors.errors_before_correction);
   fields[kErrorsAfterCorrection] = static_cast<float>(share.effects.cache_errors.errors_after_correction);
   encode_corrections(share.effects.embedding_corrections, fields.subspan(kEmbeddingCorrections));
   encode_corrections(share.effects.gradient_corrections, fields.subspan(kGradientCorrections));
-  fields[kPendingCheckpoints] = share.requests.checkpoint_pending ? 1 : 0;
+  fields[kPendingCheckpoints] = requests_.checkpoint_pending ? 1 : 0;
   for (size_t index = 0; index < kComparedDigestBytes; ++index) {
     fields[kFirstDigestByte + index] = get_digest_byte(weights_digest, index);
+  }
+  // A sole nonzero term is copied exactly.
+  const std::span<float> partition_values = get_partition_values(block_index);
+  std::ranges::fill(partition_values, 0);
+  if (const std::vector<float>& own_values = requests_.partition_values; block_index == 0) {
+    std::ranges::copy(own_values, partition_values.begin() + partition_ * own_values.size());
   }
   sum_.add_terms(shares_[block_index]);
 }
@@ -97,6 +108,8 @@ StepTotals StepReduction::decode_totals(ByteView weights_digest) {
       .max_staleness = std::ssize(staleness_counts) - 1,
       .requests = {fields[kCheckpointRequests] > 0, fields[kPendingCheckpoints] > 0},
       .effects = {{fields[kRowNorms], fields[kErrorsBeforeCorrection], fields[kErrorsAfterCorrection]}}};
+  const std::span<const float> partition_values = get_partition_values(0);
+  totals.requests.partition_values.assign(partition_values.begin(), partition_values.end());
   totals.effects.embedding_corrections = decode_corrections(fields.subspan(kEmbeddingCorrections));
   totals.effects.gradient_corrections = decode_corrections(fields.subspan(kGradientCorrections));
   while (totals.max_staleness > 0 && staleness_counts[totals.max_staleness] == 0) {

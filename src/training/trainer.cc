@@ -48,15 +48,16 @@ proto::CorrectionStatistics summarize_corrections(const StalenessEffects& effect
 // The part of a job that is the same on every partition: the model state, the optimizer and the history.
 class PartitionTrainer final : public Trainer {
  public:
-  PartitionTrainer(const TrainerOptions& options, ModelSpec spec, const DatasetInfo& dataset,
-                   std::vector<ShardData> block_shards, Transport& transport, ThreadPool& pool)
+  // `store` has the blocks of `partition`. It is options.block_store or `own_store`.
+  PartitionTrainer(const TrainerOptions& options, ModelSpec spec, BlockStore& store,
+                   std::unique_ptr<BlockStore> own_store, PartitionId partition, ThreadPool& pool)
       : spec_(std::move(spec)),
         optimizer_(make_optimizer(spec_, pool)),
         block_map_(get_block_map(options.partition_map)),
-        block_partitions_(get_block_partitions(options.partition_map)),
-        blocks_(spec_, dataset, options.partition_map, std::move(block_shards), transport, pool),
+        own_store_(std::move(own_store)),
+        blocks_(store, get_block_partitions(options.partition_map), partition),
         policy_(spec_, optimizer_->get_traits(), uses_stale_rows(spec_.config, block_map_.partition_count),
-                blocks_.get_cut_edge_share()),
+                store.get_cut_edge_share()),
         write_trace_line_(options.config.trace_rows ? options.write_trace_line : nullptr),
         end_phase_(options.end_phase),
         pool_(pool) {}
@@ -76,7 +77,7 @@ class PartitionTrainer final : public Trainer {
       const ErrorCode code = error.get_code();
       throw Error(code == ErrorCode::kCorruption ? ErrorCode::kInvalidArgument : code, error.what());
     }
-    arithmetic_hash_ = compute_arithmetic_hash(transport, block_partitions_);
+    arithmetic_hash_ = compute_arithmetic_hash(transport, blocks_.get_block_partitions());
     blocks_.start_generation(transport, generation, write_trace_line_);
     apply_exchange_mode();
     const bool has_restored_caches = restore_caches(cache_states);
@@ -196,6 +197,10 @@ class PartitionTrainer final : public Trainer {
 
   int64_t get_max_staleness() const override { return max_staleness_; }
 
+  bool can_move_blocks() const override { return !has_caches() && !has_corrected_caches(); }
+
+  BlockGroup& get_blocks() override { return blocks_; }
+
  private:
   void load_model_state(ByteView model_state) {
     state_ = parse_model_state(spec_, history_.extract_records(model_state));
@@ -215,7 +220,7 @@ class PartitionTrainer final : public Trainer {
       policy_.store_state(state_);
     }
     weights_digest_ = compute_weights_digest(updater_->get_model_weights());
-    reduction_.emplace(weights.size(), spec_.config, blocks_.get_size(), block_map_.partition_count);
+    reduction_.emplace(weights.size(), spec_.config, block_map_.partition_count);
   }
 
   // Throws kCorruption now, instead of at a rollback.
@@ -277,22 +282,22 @@ class PartitionTrainer final : public Trainer {
     }
   }
 
-  StepTotals compute_gradient(StepRequests requests) {
+  StepTotals compute_gradient(const StepRequests& requests) {
     return compute_gradient(*updater_, state_.step(), requests, /*is_traced=*/true);
   }
 
   // Leaves the whole graph's gradient in reduction_.
-  StepTotals compute_gradient(const WeightUpdater& updater, Step step, StepRequests requests, bool is_traced,
-                              bool allows_corrections = true) {
+  StepTotals compute_gradient(const WeightUpdater& updater, Step step, const StepRequests& requests,
+                              bool is_traced, bool allows_corrections = true) {
     const PassInputs inputs = {updater.get_parameters().weights, step, policy_.should_denoise_rows(),
                                is_traced, allows_corrections};
-    reduction_->set_statistic_count(optimizer_->get_statistic_count(step));
+    reduction_->start_step(blocks_.get_size(), optimizer_->get_statistic_count(step), requests, *transport_);
     max_staleness_ = 0;
     blocks_.run_blocks([&](GraphBlock& block, size_t index) {
       const PassOutputs outputs =
           block.compute_gradient(inputs, reduction_->get_gradient(index), reduction_->get_statistics(index));
       max_staleness_ = std::max(max_staleness_, outputs.max_staleness);
-      reduction_->add_share(index, {outputs.loss, outputs.max_staleness, requests, outputs.effects},
+      reduction_->add_share(index, {outputs.loss, outputs.max_staleness, {}, outputs.effects},
                             weights_digest_);
     });
     end_phase_(is_fresh_pass() ? TrainerPhase::kExactPass : TrainerPhase::kCachedPass);
@@ -402,7 +407,7 @@ class PartitionTrainer final : public Trainer {
   const ModelSpec spec_;
   const std::unique_ptr<Optimizer> optimizer_;
   const PartitionMap block_map_;
-  const std::vector<PartitionId> block_partitions_;
+  const std::unique_ptr<BlockStore> own_store_;
   BlockGroup blocks_;
   AccuracyPolicy policy_;
   const RowTrace::LineWriter write_trace_line_;
@@ -438,8 +443,12 @@ std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const Datas
   }
   validate_model_spec(spec);
   check_invariant(options.config.wire_bits != 0, "options.config is resolved");
-  return std::make_unique<PartitionTrainer>(options, std::move(spec), dataset, std::move(block_shards),
-                                            transport, pool);
+  auto own_store =
+      options.block_store != nullptr ? nullptr : std::make_unique<BlockStore>(/*max_log_bytes=*/0);
+  BlockStore& store = own_store ? *own_store : *options.block_store;
+  store.build_missing_blocks(spec, dataset, options.partition_map, std::move(block_shards), transport, pool);
+  return std::make_unique<PartitionTrainer>(options, std::move(spec), store, std::move(own_store),
+                                            transport.get_partition(), pool);
 }
 
 }  // namespace halograph

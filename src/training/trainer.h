@@ -20,6 +20,9 @@
 
 namespace halograph {
 
+class BlockGroup;
+class BlockStore;
+
 // The result's config has passed through resolve_optimizer_defaults.
 ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& dataset);
 
@@ -35,6 +38,8 @@ struct StepRequests {
   bool checkpoint = false;
   // Set while this partition's previous checkpoint is not yet committed.
   bool checkpoint_pending = false;
+  // Equally many on each partition. The result has those of all partitions, in order and bit for bit.
+  std::vector<float> partition_values;
 };
 
 enum class TrainerPhase : uint8_t { kExactPass, kCachedPass, kAllReduce, kEvaluation };
@@ -47,6 +52,8 @@ struct TrainerOptions {
   bool recomputes_activations = false;  // the value of config.recompute_activations if that is "auto"
   // Called at the end of each phase of run_step, in the same order on every partition.
   std::function<void(TrainerPhase)> end_phase = [](TrainerPhase /*phase*/) {};
+  // If not null, it keeps the blocks, and must outlive the trainer.
+  BlockStore* block_store = nullptr;
 };
 
 // Every method that is not const is a collective call: all partitions make the same calls in the same order.
@@ -61,7 +68,7 @@ class Trainer {
   // partition passes its cache_states of that step and this block map; otherwise all partitions rebuild
   // them with one fresh exchange, and the result is false unless the job has no caches at that step, as at
   // step 0 or with unquantized synchronous exchange. Throws kCorruption for a malformed state. `transport` is
-  // the one passed to make_trainer or one of a later generation with the same partition map, and must outlive
+  // the one passed to make_trainer or one of a later generation with the current placement, and must outlive
   // its use.
   virtual bool start_generation(Transport& transport, Generation generation, ByteView model_state,
                                 std::span<const Bytes> cache_states) = 0;
@@ -106,10 +113,15 @@ class Trainer {
 
   // The largest age among the rows that this partition used in the last step, from their version stamps.
   virtual int64_t get_max_staleness() const = 0;
+
+  // Whether the next step reads no state of a block, so that get_blocks().move_blocks may precede it.
+  virtual bool can_move_blocks() const = 0;
+  virtual BlockGroup& get_blocks() = 0;
 };
 
 // A collective call that discovers the halo and precomputes the first layer's input. `block_shards` is the
-// result of read_partition_blocks. `pool` must outlive the trainer.
+// result of read_partition_blocks, without the blocks that options.block_store has. `pool` must outlive the
+// trainer.
 std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const DatasetInfo& dataset,
                                       std::vector<ShardData> block_shards, Transport& transport,
                                       ThreadPool& pool);

@@ -11,6 +11,7 @@
 #include "checkpoint/manifest.h"
 #include "common/scope_exit.h"
 #include "dataset/partition/block_map.h"
+#include "training/block_group.h"
 #include "training/model_state.h"
 #include "worker/snapshot_fetcher.h"
 #include "worker/step_loop.h"
@@ -36,21 +37,6 @@ bool has_rebuilt_caches_after(const SurvivorState& survivor, Step saved_step) {
          std::ranges::any_of(state.history(), [&](const proto::StepRecord& record) {
            return record.step() == saved_step + 1 && record.partition_count() > 0;
          });
-}
-
-float compute_training_density(const LoadedShards& shards) {
-  const DatasetInfo& info = shards.dataset;
-  const bool has_pairs = info.pair_count > 0;
-  double row_count = 0;
-  double training_count = 0;
-  for (const ShardData& data : shards.block_shards) {
-    const std::vector<Split>& splits = (has_pairs ? data.pairs.targets : data.targets).splits;
-    row_count += static_cast<double>(splits.size());
-    training_count += static_cast<double>(std::ranges::count(splits, Split::kTrain));
-  }
-  const double even_count = row_count * static_cast<double>(info.train_count) /
-                            static_cast<double>(has_pairs ? info.pair_count : info.node_count);
-  return even_count > 0 ? static_cast<float>(training_count / even_count) : 1;
 }
 
 proto::Round::Phase get_round_phase(TrainerPhase phase) {
@@ -248,13 +234,14 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
                 snapshot.step);
   }
   run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
-    report.set_training_density(graph_->training_density);
+    report.set_training_density(
+        graph_->store->compute_training_density(trainer.get_blocks().get_block_ids()));
     report.set_rebuilt_caches(step > 0 && !has_restored_caches);
   });
 }
 
 void JobRunner::keep_last_update() {
-  if (!graph_) {
+  if (!graph_ || !graph_->trainer) {
     return;
   }
   if (std::optional<SurvivorState> state = graph_->trainer->get_survivor_state()) {
@@ -284,58 +271,72 @@ const SurvivorState* JobRunner::select_survivor_offer(const proto::Assignment& a
              : nullptr;
 }
 
+void JobRunner::discard_other_graph(const proto::Assignment& assignment, const JobConfig& config) {
+  const PartitionMap map = get_partition_map(assignment);
+  if (graph_ && assignment.generation() > 1 && graph_->config == config &&
+      graph_->recomputes_activations == assignment.recomputes_activations() &&
+      graph_->dataset_checksum == assignment.dataset_checksum() &&
+      get_block_map(graph_->partition_map) == get_block_map(map)) {
+    graph_->trainer.reset();
+    graph_->partition_map = map;
+    return;
+  }
+  graph_.reset();
+  graph_ = {assignment.dataset_checksum(),
+            config,
+            map,
+            assignment.recomputes_activations(),
+            std::make_unique<ThreadPool>(static_cast<int>(std::max<int64_t>(config.threads, 1))),
+            std::make_unique<BlockStore>()};
+}
+
 void JobRunner::prepare_graph(RunState& run, PeerMesh& mesh, const JobConfig& config) {
   const proto::Assignment& assignment = run.get_assignment();
-  const bool can_keep = graph_ && graph_->partition == assignment.partition() && graph_->config == config &&
-                        graph_->recomputes_activations == assignment.recomputes_activations() &&
-                        graph_->dataset_checksum == assignment.dataset_checksum() &&
-                        graph_->partition_map == get_partition_map(assignment);
-  const std::vector<bool> is_building =
-      assignment.generation() == 1
-          ? std::vector(mesh.get_partition_count(), true)
-          : agree_on_building_partitions(mesh, can_keep ? &graph_->setup_log : nullptr);
-  if (is_building[assignment.partition()]) {
-    load_graph(run, mesh, config, is_building);
-  } else {
-    graph_->setup_log.resend_messages(mesh, is_building);
-    rounds_->skip_round(proto::Round::LOADING);
+  discard_other_graph(assignment, config);
+  LoadedGraph& graph = *graph_;
+  const std::vector<BlockId> blocks = get_partition_blocks(graph.partition_map, assignment.partition());
+  graph.store->remove_surplus_blocks(blocks, blocks.size());
+  if (assignment.generation() > 1) {
+    graph.store->agree_on_missing_blocks(mesh, get_block_partitions(graph.partition_map));
+  }
+  const std::vector<BlockId> missing_blocks = graph.store->list_missing_blocks(blocks);
+  std::vector<ShardData> shards = load_shards(run, missing_blocks);
+
+  TrainerOptions options{.config = config,
+                         .partition_map = graph.partition_map,
+                         .recomputes_activations = graph.recomputes_activations,
+                         .block_store = graph.store.get()};
+  if (config.trace_rows) {
+    options.write_trace_line = [this](std::string_view line) { trace_writer_.write_line(line); };
+  }
+  options.end_phase = [this](TrainerPhase phase) { rounds_->end_round(get_round_phase(phase)); };
+  graph.trainer = environment_.make_trainer(options, graph.dataset, std::move(shards), mesh, *graph.pool);
+  if (missing_blocks.empty()) {
     rounds_->skip_round(proto::Round::SETUP);
+  } else {
+    rounds_->end_round(proto::Round::SETUP);
   }
 }
 
-void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& config,
-                           const std::vector<bool>& is_building) {
-  const proto::Assignment& assignment = run.get_assignment();
-  graph_.reset();
-  LoadedGraph graph{assignment.dataset_checksum(), config, get_partition_map(assignment),
-                    assignment.partition(),
-                    std::make_unique<ThreadPool>(static_cast<int>(std::max<int64_t>(config.threads, 1)))};
+std::vector<ShardData> JobRunner::load_shards(RunState& run, const std::vector<BlockId>& blocks) {
+  if (blocks.empty()) {
+    rounds_->skip_round(proto::Round::LOADING);
+    return {};
+  }
+  shard_loader_.discard_prefetch();
   LoadedShards shards = run.wait_for_input([&] {
     return rounds_->measure_storage_wait([&] {
-      return shard_loader_.load_shards(assignment, graph.pool->get_thread_count(),
+      return shard_loader_.load_shards(run.get_assignment(), blocks, graph_->pool->get_thread_count(),
                                        [&] { run.throw_if_aborted(); });
     });
   });
   rounds_->end_round(proto::Round::LOADING);
   run.throw_if_aborted();
-
-  graph.input_description = format_input_description(shards.dataset);
-  graph.training_density = compute_training_density(shards);
-  graph.recomputes_activations = assignment.recomputes_activations();
-  TrainerOptions trainer_options{.config = config,
-                                 .partition_map = graph.partition_map,
-                                 .recomputes_activations = graph.recomputes_activations};
-  if (config.trace_rows) {
-    trainer_options.write_trace_line = [this](std::string_view line) { trace_writer_.write_line(line); };
-  }
-  trainer_options.end_phase = [this](TrainerPhase phase) { rounds_->end_round(get_round_phase(phase)); };
-  graph.setup_log = SetupLog(get_max_setup_log_bytes(shards.dataset.feature_count, config.hidden));
-  graph.setup_log.record_setup(mesh, is_building, [&](Transport& transport) {
-    graph.trainer = environment_.make_trainer(trainer_options, shards.dataset, std::move(shards.block_shards),
-                                              transport, *graph.pool);
+  run.update_report([&](proto::RunReport& /*report*/, StepStatistics& statistics) {
+    statistics.add_blocks(/*moved_count=*/0, /*loaded_count=*/blocks.size());
   });
-  graph_ = std::move(graph);
-  rounds_->end_round(proto::Round::SETUP);
+  graph_->dataset = std::move(shards.dataset);
+  return std::move(shards.block_shards);
 }
 
 CheckpointDestination JobRunner::make_destination(const proto::Assignment& assignment,
@@ -350,7 +351,7 @@ CheckpointDestination JobRunner::make_destination(const proto::Assignment& assig
     manifest.set_generation(assignment.generation());
     *manifest.mutable_partition_map() = assignment.partition_map();
     manifest.set_replay_maps_json(assignment.replay_maps_json());
-    manifest.set_input_description(graph_->input_description);
+    manifest.set_input_description(format_input_description(graph_->dataset));
     manifest.set_config_json(assignment.config_json());
     manifest.set_dataset_checksum(assignment.dataset_checksum());
     destination.archive_file_system = archive_file_systems_.get_file_system(

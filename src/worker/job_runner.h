@@ -5,7 +5,6 @@
 
 #include "checkpoint/archive_file_systems.h"
 #include "checkpoint/checkpoint_writer.h"
-#include "training/setup_log.h"
 #include "worker/checkpoint_period.h"
 #include "worker/hang_detector.h"
 #include "worker/round_recorder.h"
@@ -34,18 +33,16 @@ class JobRunner {
   void fill_heartbeat(proto::Heartbeat& heartbeat);
 
  private:
-  // A trainer, and what it was built from.
+  // The job's loaded blocks, and what they were built from.
   struct LoadedGraph {
     std::string dataset_checksum;
     JobConfig config;
     PartitionMap partition_map;
-    PartitionId partition;
-    std::unique_ptr<ThreadPool> pool;
-    std::unique_ptr<Trainer> trainer;
-    SetupLog setup_log;
-    std::string input_description;
     bool recomputes_activations = false;
-    float training_density = 1;  // as in RunReport
+    std::unique_ptr<ThreadPool> pool;
+    std::unique_ptr<BlockStore> store;
+    DatasetInfo dataset;
+    std::unique_ptr<Trainer> trainer;  // of the latest generation, once it is set up
   };
 
   // This worker's last update of the job, and what it was computed with.
@@ -64,10 +61,10 @@ class JobRunner {
   // The state that this worker offers instead of `restored_state`, or null.
   const SurvivorState* select_survivor_offer(const proto::Assignment& assignment, const JobConfig& config,
                                              ByteView restored_state) const;
-  // A collective call. Keeps the trainer if it fits the assignment, and otherwise builds one.
+  // A collective call. Makes the trainer, and loads only the blocks that are new to this worker.
   void prepare_graph(RunState& run, PeerMesh& mesh, const JobConfig& config);
-  void load_graph(RunState& run, PeerMesh& mesh, const JobConfig& config,
-                  const std::vector<bool>& is_building);
+  void discard_other_graph(const proto::Assignment& assignment, const JobConfig& config);
+  std::vector<ShardData> load_shards(RunState& run, const std::vector<BlockId>& blocks);
   CheckpointDestination make_destination(const proto::Assignment& assignment, const JobConfig& config) const;
   void report_failure(RunState& run, const std::exception& error);
   void start_rounds(RunState& run, const PeerMesh& mesh, const JobConfig& config);

@@ -48,14 +48,13 @@ ShardLoader::~ShardLoader() {
   }
 }
 
-LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, int thread_count,
-                                      const std::function<void()>& throw_if_aborted) {
-  discard_prefetch();
+LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, std::vector<BlockId> blocks,
+                                      int thread_count, const std::function<void()>& throw_if_aborted) {
   // A second read would share the link or the disk with the first, or block a further thread.
   for (const std::shared_ptr<Read>& earlier : list_unfinished_reads(assignment.dataset_location())) {
     wait_for_read(*earlier, throw_if_aborted);
   }
-  const std::shared_ptr<Read> read = start_read(assignment, thread_count, /*keeps_shards=*/true);
+  const std::shared_ptr<Read> read = start_read(assignment, thread_count, std::move(blocks));
   const ScopeExit end_read([&] { cancel_read(read); });
   wait_for_read(*read, throw_if_aborted);
   const std::lock_guard lock(mutex_);
@@ -66,8 +65,9 @@ LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, int t
 }
 
 std::shared_ptr<ShardLoader::Read> ShardLoader::start_read(const proto::Assignment& assignment,
-                                                           int thread_count, bool keeps_shards) {
-  auto read = std::make_shared<Read>(assignment, keeps_shards);
+                                                           int thread_count,
+                                                           std::vector<BlockId> kept_blocks) {
+  auto read = std::make_shared<Read>(assignment, std::move(kept_blocks));
   std::unique_ptr<Thread> thread = environment_.runtime.start_thread(
       "dataset", [this, read, thread_count] { run_read(*read, thread_count); });
   std::vector<ReadThread> finished_threads;  // joined after the lock is released
@@ -116,8 +116,12 @@ LoadedShards ShardLoader::read_shards(Read& read, int thread_count) {
       throw_error(ErrorCode::kConflict, "dataset {} has {} shards, but the job's partition map has {}",
                   assignment.dataset_location(), info.shard_offsets.size() - 1, map.shard_partitions.size());
     }
-    if (read.keeps_shards) {
-      std::vector<ShardData> blocks = read_partition_blocks(*dataset, map, assignment.partition(), pool);
+    if (!read.kept_blocks.empty()) {
+      const PartitionMap block_map = get_block_map(map);
+      std::vector<ShardData> blocks;
+      for (const BlockId block : read.kept_blocks) {
+        blocks.push_back(dataset->read_shards(get_partition_shards(block_map, block), pool));
+      }
       if (info.series) {
         series_loader_.open_readers(assignment.dataset_location(), options, blocks);
       }
@@ -197,7 +201,7 @@ void ShardLoader::prefetch_shards(const proto::Assignment& upcoming) {
   discard_prefetch();
   // A prefetch only saves time, so it does not add to the threads that a blocked dataset holds.
   if (list_unfinished_reads(upcoming.dataset_location()).size() <= 1) {
-    std::shared_ptr<Read> read = start_read(upcoming, /*thread_count=*/1, /*keeps_shards=*/false);
+    std::shared_ptr<Read> read = start_read(upcoming, /*thread_count=*/1, /*kept_blocks=*/{});
     const std::lock_guard lock(mutex_);
     prefetch_ = std::move(read);
   }

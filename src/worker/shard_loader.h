@@ -37,10 +37,10 @@ class ShardLoader {
   // Cancels the reads and waits for them.
   ~ShardLoader();
 
-  // Cancels the prefetch, if there is one. Throws DamagedDatasetError, whatever
+  // Reads `blocks` of the assignment's block map. Throws DamagedDatasetError, whatever
   // `throw_if_aborted` throws, and kUnavailable for any other error of the dataset, as when no block could be
   // read from a directory for `read_timeout`, or from a URL for download_timeout_.
-  LoadedShards load_shards(const proto::Assignment& assignment, int thread_count,
+  LoadedShards load_shards(const proto::Assignment& assignment, std::vector<BlockId> blocks, int thread_count,
                            const std::function<void()>& throw_if_aborted);
 
   // Starts to read the shards of `upcoming`, unless that has been done. Never blocks. No memory is reserved
@@ -59,7 +59,7 @@ class ShardLoader {
   // Each read has a thread of its own, so a blocked one delays only later reads of its dataset.
   struct Read {
     const proto::Assignment assignment;
-    const bool keeps_shards;
+    const std::vector<BlockId> kept_blocks;  // none in a prefetch
     std::atomic<uint64_t> block_count = 0;
     std::atomic<bool> is_cancelled = false;
     // The loader's mutex guards these.
@@ -74,7 +74,8 @@ class ShardLoader {
     std::unique_ptr<Thread> thread;
   };
 
-  std::shared_ptr<Read> start_read(const proto::Assignment& assignment, int thread_count, bool keeps_shards);
+  std::shared_ptr<Read> start_read(const proto::Assignment& assignment, int thread_count,
+                                   std::vector<BlockId> kept_blocks);
   void run_read(Read& read, int thread_count);
   LoadedShards read_shards(Read& read, int thread_count);
   void wait_for_read(Read& read, const std::function<void()>& throw_if_aborted);

@@ -104,6 +104,11 @@ void StepStatistics::add_round(const proto::Round& round) {
   phase_seconds[kPhaseKeys[round.phase()]] += seconds;
 }
 
+void StepStatistics::add_blocks(uint64_t moved_count, uint64_t loaded_count) {
+  totals_.set_moved_block_count(totals_.moved_block_count() + moved_count);
+  totals_.set_loaded_block_count(totals_.loaded_block_count() + loaded_count);
+}
+
 void StepStatistics::fill_report(proto::RunReport& report) const {
   if (recent_step_weight_ > 0) {
     report.set_busy_seconds(recent_busy_seconds_ / recent_step_weight_);

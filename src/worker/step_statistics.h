@@ -32,6 +32,8 @@ class StepStatistics {
  public:
   void add_step(const StepMeasurement& measurement);
   void add_round(const proto::Round& round);
+  // As in RunStatistics.
+  void add_blocks(uint64_t moved_count, uint64_t loaded_count);
 
   // Sets the timings of the recent steps, and the members of `statistics` that describe steps and phases.
   void fill_report(proto::RunReport& report) const;

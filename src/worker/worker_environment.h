@@ -38,6 +38,8 @@ struct WorkerOptions {
   int64_t history_piece_record_count = 8192;
   // A cache of at least twice this size is saved in segments. See journal/striped-checkpoints.md.
   uint64_t min_cache_segment_bytes = uint64_t{32} << 20;
+  // For tests. If it is not 0 on some member of a job, random placements replace the policy of moves.
+  uint32_t random_move_seed = 0;
 };
 
 // The referenced objects must outlive the worker.

@@ -1,7 +1,9 @@
 #include "tests/simulation/observed_trainer.h"
 
+#include "dataset/partition/block_map.h"
 #include "net/forwarding_transport.h"
 #include "tests/simulation/outcome.h"
+#include "training/block_group.h"
 
 namespace halograph::simulation {
 namespace {
@@ -29,12 +31,16 @@ class EvaluationDelayingTransport final : public ForwardingTransport {
   Process& process_;
 };
 
-size_t count_nodes(std::span<const ShardData> block_shards) {
-  size_t node_count = 0;
-  for (const ShardData& shards : block_shards) {
-    node_count += shards.input_node_ids.size();
+// The share of the graph's nodes in each block.
+std::vector<double> compute_node_shares(const DatasetInfo& dataset, const PartitionMap& map) {
+  const PartitionMap block_map = get_block_map(map);
+  std::vector<double> shares(block_map.partition_count);
+  for (ShardId shard = 0; shard < block_map.shard_partitions.size(); ++shard) {
+    shares[block_map.shard_partitions[shard]] +=
+        (dataset.shard_offsets[shard + 1] - dataset.shard_offsets[shard]) /
+        static_cast<double>(dataset.node_count);
   }
-  return node_count;
+  return shares;
 }
 
 class ObservedTrainer final : public Trainer {
@@ -46,7 +52,7 @@ class ObservedTrainer final : public Trainer {
         node_(node),
         job_id_(std::move(job_id)),
         start_{options.config, options.partition_map},
-        node_share_(static_cast<double>(count_nodes(shards)) / static_cast<double>(dataset.node_count)) {
+        node_shares_(compute_node_shares(dataset, options.partition_map)) {
     options.config.trace_rows = true;
     options.write_trace_line = [this](std::string_view line) {
       observers_.staleness_checker.check_trace_line(job_id_, start_.config.staleness, first_step_, line);
@@ -63,8 +69,14 @@ class ObservedTrainer final : public Trainer {
       // A corrected row's age is below the bound, and seldom close to it.
       options.config.staleness += options.config.exchange == "corrected" ? 16 : 1;
     }
-    record_event("graph load");
-    spend_step_times(1);
+    const std::vector<BlockId> blocks =
+        get_partition_blocks(options.partition_map, transport.get_partition());
+    if (shards.empty()) {
+      record_event("graph kept in memory");
+    } else {
+      record_event(shards.size() == blocks.size() ? "graph load" : "blocks kept beside new ones");
+      spend_step_times(1, options.block_store->list_missing_blocks(blocks));
+    }
     trainer_ = make_trainer(options, dataset, std::move(shards), transport, pool);
   }
 
@@ -111,9 +123,6 @@ class ObservedTrainer final : public Trainer {
       start_.cache_outage = observers_.cache_checker.measure_longest_outage(
           job_id_, first_step_, state.history().empty() ? 0 : state.history().rbegin()->generation());
     }
-    if (std::exchange(has_started_, true)) {
-      record_event("graph kept in memory");
-    }
     return start_.has_restored_caches;
   }
 
@@ -124,8 +133,8 @@ class ObservedTrainer final : public Trainer {
       observers_.durability_checker.check_first_step(job_id_, first_step_);
     }
     passed_blocks_.clear();
-    spend_step_times(1);
-    const StepRequests result = trainer_->run_step(requests);
+    spend_step_times(1, get_blocks().get_block_ids());
+    StepRequests result = trainer_->run_step(requests);
     if (const proto::ModelState& state = get_model_state(); state.step() == first_step_ + 1) {
       observers_.update_checker.record_generation(job_id_, *state.history().rbegin(), start_);
     }
@@ -147,7 +156,7 @@ class ObservedTrainer final : public Trainer {
 
   std::vector<Bytes> compute_results() override {
     record_event("results");
-    spend_step_times(0.3);
+    spend_step_times(0.3, get_blocks().get_block_ids());
     return trainer_->compute_results();
   }
 
@@ -165,6 +174,8 @@ class ObservedTrainer final : public Trainer {
     trainer_->visit_history(visit_record);
   }
   int64_t get_max_staleness() const override { return trainer_->get_max_staleness(); }
+  bool can_move_blocks() const override { return trainer_->can_move_blocks(); }
+  BlockGroup& get_blocks() override { return trainer_->get_blocks(); }
 
  private:
   bool has_defect(Defect defect) const { return observers_.scenario.defect == defect; }
@@ -192,12 +203,16 @@ class ObservedTrainer final : public Trainer {
     }
   }
 
-  void spend_step_times(double step_count) {
+  void spend_step_times(double step_count, std::span<const BlockId> blocks) {
+    double node_share = 0;
+    for (const BlockId block : blocks) {
+      node_share += node_shares_[block];
+    }
     while (node_.hang_count > 0) {
       node_.process->sleep_for(100ms);
     }
     const Duration time = convert_to_duration(convert_to_seconds(observers_.scenario.step_time) * step_count *
-                                              node_share_ * node_.slowdown) +
+                                              node_share * node_.slowdown) +
                           1ms;
     const Duration drawn_time =
         node_.process->get_scheduler().get_random().draw_duration(time, time * 11 / 10);
@@ -223,12 +238,11 @@ class ObservedTrainer final : public Trainer {
   Node& node_;
   const std::string job_id_;
   GenerationStart start_;
-  const double node_share_;
+  const std::vector<double> node_shares_;
   Step first_step_ = 0;
   Generation generation_ = 0;
   PartitionId partition_ = 0;
   std::set<BlockId> passed_blocks_;  // in the current step
-  bool has_started_ = false;
   std::optional<Instant> last_step_time_;
   std::unique_ptr<Transport> delaying_transport_;
   std::unique_ptr<Trainer> trainer_;

@@ -7,8 +7,8 @@
 #include "dataset/partition/load_model.h"
 #include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
+#include "training/block_store.h"
 #include "training/model_state.h"
-#include "training/setup_log.h"
 
 namespace halograph {
 namespace {
@@ -153,7 +153,7 @@ class JobGenerator {
   std::mt19937_64 random_;
 };
 
-// The workers of one job. They keep their trainers from one generation to the next.
+// The workers of one job. They keep their blocks from one generation to the next.
 class WorkerGroup {
  public:
   WorkerGroup(const RandomJob& job, const PartitionMap& map)
@@ -161,7 +161,7 @@ class WorkerGroup {
 
   void replace_worker(PartitionId partition) {
     workers_[partition].trainer.reset();
-    workers_[partition].log.reset();
+    workers_[partition].store.reset();
   }
 
   // Runs from the last snapshot to the results, and takes a snapshot before `snapshot_step`.
@@ -169,7 +169,7 @@ class WorkerGroup {
     JobOutcome outcome = {.results = std::vector<proto::NodeResults>(workers_.size())};
     run_partitions_in_memory(workers_.size(), [&](Transport& transport) {
       const PartitionId partition = transport.get_partition();
-      auto& [log, trainer, snapshot] = workers_[partition];
+      auto& [store, trainer, snapshot] = workers_[partition];
       set_up_trainer(transport);
       EXPECT_TRUE(trainer->start_generation(transport, 1, snapshot.model_state, snapshot.cache_states));
       while (!trainer->is_finished()) {
@@ -188,7 +188,7 @@ class WorkerGroup {
 
  private:
   struct Worker {
-    std::unique_ptr<SetupLog> log;
+    std::unique_ptr<BlockStore> store;
     std::unique_ptr<Trainer> trainer;
     Snapshot snapshot;
   };
@@ -196,17 +196,19 @@ class WorkerGroup {
   void set_up_trainer(Transport& transport) {
     const PartitionId partition = transport.get_partition();
     Worker& worker = workers_[partition];
-    const std::vector<bool> is_building = agree_on_building_partitions(transport, worker.log.get());
-    if (!is_building[partition]) {
-      return worker.log->resend_messages(transport, is_building);
+    worker.trainer.reset();
+    if (!worker.store) {
+      worker.store = std::make_unique<BlockStore>();
+      pools_[partition] = std::make_unique<ThreadPool>(static_cast<int>(options_.config.threads));
     }
-    worker.log = std::make_unique<SetupLog>();
-    pools_[partition] = std::make_unique<ThreadPool>(static_cast<int>(options_.config.threads));
-    worker.log->record_setup(transport, is_building, [&](Transport& logging_transport) {
-      worker.trainer =
-          make_trainer(options_, job_.get_info(), job_.read_blocks(options_.partition_map, partition),
-                       logging_transport, *pools_[partition]);
-    });
+    worker.store->agree_on_missing_blocks(transport, get_block_partitions(options_.partition_map));
+    TrainerOptions options = options_;
+    options.block_store = worker.store.get();
+    worker.trainer =
+        make_trainer(options, job_.get_info(),
+                     worker.store->get_blocks().empty() ? job_.read_blocks(options_.partition_map, partition)
+                                                        : std::vector<ShardData>(),
+                     transport, *pools_[partition]);
   }
 
   const RandomJob& job_;

@@ -44,11 +44,13 @@ TEST_F(DatasetFaultTest, AbortedLoadAndPrefetchOfABlockedDatasetDelayNoOtherData
   const ScopeExit release_reads([&] { release_.set_value(); });
   EXPECT_THAT(
       [&] {
-        loader.load_shards(assign_dataset("blocked"), 1, [] { throw_error(ErrorCode::kAborted, "ended"); });
+        loader.load_shards(assign_dataset("blocked"), {0}, 1,
+                           [] { throw_error(ErrorCode::kAborted, "ended"); });
       },
       ThrowsMessage<Error>("ended"));
   loader.prefetch_shards(assign_dataset("blocked"));
-  EXPECT_FALSE(loader.load_shards(assign_dataset("healthy"), 1, [] {}).block_shards.at(0).shards.empty());
+  EXPECT_FALSE(
+      loader.load_shards(assign_dataset("healthy"), {0}, 1, [] {}).block_shards.at(0).shards.empty());
 }
 
 TEST_F(DatasetFaultTest, RepeatedLoadsOfABlockedDatasetTimeOutAndHoldOneThread) {
@@ -56,7 +58,7 @@ TEST_F(DatasetFaultTest, RepeatedLoadsOfABlockedDatasetTimeOutAndHoldOneThread) 
     ShardLoader loader(environment_, "", std::chrono::milliseconds(1), [] {});
     const ScopeExit release_reads([&] { release_.set_value(); });
     for (int attempt = 0; attempt < 3; ++attempt) {
-      EXPECT_THAT([&] { loader.load_shards(assign_dataset("blocked"), 1, [] {}); },
+      EXPECT_THAT([&] { loader.load_shards(assign_dataset("blocked"), {0}, 1, [] {}); },
                   ThrowsMessage<Error>(HasSubstr("blocked for more than")));
     }
   }
@@ -73,7 +75,7 @@ TEST_F(DatasetFaultTest, DownloadWithoutACompletedBlockFailsWithADoublingTimeout
     }
   };
   for (const char* expected_text : {"completed in 0.1 s", "completed in 0.2 s", "completed in 0.4 s"}) {
-    EXPECT_THAT([&] { loader.load_shards(assign_dataset("http://blocked"), 1, limit_poll_count); },
+    EXPECT_THAT([&] { loader.load_shards(assign_dataset("http://blocked"), {0}, 1, limit_poll_count); },
                 ThrowsMessage<Error>(HasSubstr(expected_text)));
   }
 }
