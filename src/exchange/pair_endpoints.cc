@@ -28,6 +28,7 @@ PairEndpoints::PairEndpoints(const DatasetInfo& dataset, const PartitionMap& map
       read_nodes_(map.partition_count) {
   if (const std::vector<bool> sides = std::move(pairs_.node_sides); !sides.empty()) {
     const auto get_side = [&](GlobalNodeId node) { return sides.at(node); };
+    std::ranges::transform(pairs_.sources, std::back_inserter(pairs_.source_sides), get_side);
     std::ranges::transform(pairs_.destinations, std::back_inserter(pairs_.destination_sides), get_side);
     std::ranges::transform(candidates, std::back_inserter(pairs_.candidate_sides), get_side);
   }

@@ -31,7 +31,8 @@ struct NeighborRows {
 // the endpoints in other partitions, so that the hidden layers neither compute nor cache those nodes.
 struct LocalPairs : PairData {
   std::vector<LocalRowId> candidate_rows;  // see negative_pairs.h
-  // The node_sides of `destinations` and of `candidate_rows`, if the dataset has any.
+  // The node_sides of `sources`, `destinations` and `candidate_rows`, if the dataset has any.
+  std::vector<bool> source_sides;
   std::vector<bool> destination_sides;
   std::vector<bool> candidate_sides;
   LocalRowId halo_count = 0;

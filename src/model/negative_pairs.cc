@@ -37,6 +37,7 @@ PairSequence::PairSequence(const ModelSpec& spec, LocalPairs& pairs)
       negatives_per_pair_(count_drawn_negatives(spec)),
       sources_(std::move(pairs.sources)),
       destinations_(std::move(pairs.destinations)),
+      source_sides_(std::move(pairs.source_sides)),
       destination_sides_(std::move(pairs.destination_sides)) {
   for (size_t index = 0; index < pairs.candidate_rows.size(); ++index) {
     const bool side = !pairs.candidate_sides.empty() && pairs.candidate_sides[index];
@@ -74,7 +75,8 @@ PairSequence::Endpoints PairSequence::draw_endpoints(uint32_t negative_index, St
   const uint64_t bits =
       hash_keys(seed_, step, positive_pair_ids_[positive_index], negative_index % negatives_per_pair_);
   const auto get_candidates = [&](bool is_source) -> const std::vector<LocalRowId>& {
-    return candidate_rows_[!destination_sides_.empty() && destination_sides_[pair] != is_source ? 1 : 0];
+    const std::vector<bool>& sides = is_source ? source_sides_ : destination_sides_;
+    return candidate_rows_[!sides.empty() && sides[pair] ? 1 : 0];
   };
   // The sample may miss a side that has very few of the nodes.
   const bool replaces_source = get_candidates(bits % 2 == 0).empty() ? bits % 2 != 0 : bits % 2 == 0;

@@ -51,6 +51,7 @@ class PairSequence {
   // By side. Without sides, every node is on the first.
   std::array<std::vector<LocalRowId>, 2> candidate_rows_;
   // By stored pair, or empty.
+  std::vector<bool> source_sides_;
   std::vector<bool> destination_sides_;
   // The positive training pairs and their InputPairIds, if any pair is drawn.
   std::vector<uint32_t> positive_pairs_;

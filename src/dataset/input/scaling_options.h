@@ -21,10 +21,13 @@ enum class OutlierPolicy : uint8_t {
 };
 
 struct ScalingOptions {
-  // If absent, the outliers of features are clipped, and those of targets are refused.
+  // If absent, the outliers of features are clipped, and those of targets are refused unless they are a heavy
+  // tail.
   std::optional<OutlierPolicy> outlier_policy;
   // Lets neighboring columns of a wide matrix share their statistics although their scales differ.
   bool pools_columns = false;
+  // Extreme values that continue a column's distribution without a gap are no outliers. No flag sets it.
+  bool keeps_heavy_tails = false;
 };
 
 // Whether `scalings` clip any outliers.

@@ -62,10 +62,11 @@ struct PrepareOptions {
   // As in a model's Preparation.
   ValueRules rules;
   ScalingOptions scaling;
+  // Of the model that the series is for. They replace the series' own in the search for isolated readings.
+  std::optional<std::vector<ColumnScaling>> model_channel_scalings;
   // Accepts a feature or an edge weight that is a copy of the labels.
   bool allows_label_copies = false;
-  // Draws the negatives of a bipartite graph among all nodes, as releases up to 0.4.1 did, so that their runs
-  // can continue.
+  // Draws the negatives of bipartite links among all nodes, and accepts given ones that lie within a side.
   bool ignores_node_sides = false;
   // Repeats what releases up to 0.4.0 computed from the order of the edges, so that their runs can continue:
   // the directions of undirected links, unless those reveal the labels, the negatives that occur in two
