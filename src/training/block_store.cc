@@ -6,6 +6,7 @@
 #include "collective/all_reduce.h"
 #include "collective/block_router.h"
 #include "dataset/partition/block_map.h"
+#include "dataset/partition/partition_map.h"
 #include "model/negative_pairs.h"
 #include "training/accuracy_policy.h"
 #include "training/cut_edge_share.h"
@@ -102,8 +103,12 @@ double BlockStore::build_block(ShardData shards, BlockCollective& collective, Lo
   loaded.training_count = std::ranges::count(splits, Split::kTrain);
   Partition partition = build_partition(spec.config, dataset, block_map, std::move(shards), collective, pool,
                                         negative_candidates);
+  const LocalGraph& graph = partition.graph;
+  loaded.load = static_cast<uint64_t>(compute_partition_load({.node_count = graph.owned_count,
+                                                              .edge_count = graph.edge_sources.size(),
+                                                              .halo_row_count = graph.halo_count}));
   const double cut_edge_share =
-      needs_cut_edge_share(spec.config) ? measure_cut_edge_share(partition.graph, collective) : 0;
+      needs_cut_edge_share(spec.config) ? measure_cut_edge_share(graph, collective) : 0;
   loaded.block = std::make_unique<GraphBlock>(spec, std::move(partition), collective, pool);
   return cut_edge_share;
 }

@@ -16,6 +16,7 @@ namespace halograph {
 struct LoadedBlock {
   std::unique_ptr<GraphBlock> block;
   std::optional<SetupLog> log;
+  uint64_t load = 0;  // as PartitionSize::load
   // Of its nodes, or of its pairs if the dataset has any.
   uint64_t row_count = 0;
   uint64_t training_count = 0;

@@ -25,6 +25,8 @@ class MovePolicy {
   // It is 0 for a partition without a measurement, and negated for one that was also loading blocks.
   void add_step(std::span<const PartitionId> block_partitions, std::span<const float> busy_seconds);
 
+  void set_max_block_count(PartitionId partition, uint32_t count) { max_block_counts_.at(partition) = count; }
+
   // The partition of each block. It equals `block_partitions` unless moves would repay their cost. Each
   // partition keeps a block, and its present and new blocks together are within max_block_counts. Without
   // `allows_loading`, blocks move only to partitions that hold them. It is cheap enough for every step.

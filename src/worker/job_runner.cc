@@ -12,6 +12,7 @@
 #include "common/scope_exit.h"
 #include "dataset/partition/block_map.h"
 #include "training/block_group.h"
+#include "training/block_mover.h"
 #include "training/model_state.h"
 #include "worker/snapshot_fetcher.h"
 #include "worker/step_loop.h"
@@ -43,6 +44,11 @@ proto::Round::Phase get_round_phase(TrainerPhase phase) {
   constexpr std::array kPhases = {proto::Round::EXACT_PASSES, proto::Round::CACHED_PASSES,
                                   proto::Round::ALL_REDUCES, proto::Round::EVALUATIONS};
   return kPhases.at(static_cast<size_t>(phase));
+}
+
+int get_thread_count(const proto::Assignment& assignment, const JobConfig& config) {
+  return static_cast<int>(assignment.thread_count() > 0 ? assignment.thread_count()
+                                                        : std::max<int64_t>(config.threads, 1));
 }
 
 MeshMembership get_membership(const proto::Assignment& assignment, Duration failure_timeout) {
@@ -188,12 +194,14 @@ void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
   const ScopeExit end_reads([&] { shard_loader_.get_series_loader().set_run(nullptr); });
   restore_trainer(run, mesh, config);
   environment_.release_freed_pages();  // Steps would not reuse most of what the set-up has freed.
+  const std::unique_ptr<BlockMover> mover = make_mover(run, mesh);
   checkpoint_writer_.start_generation(make_destination(assignment, config));
   rounds_->end_round(proto::Round::RESTORE);
   StepLoop({environment_.runtime, run, *graph_->trainer, mesh, checkpoint_writer_,
             graph_->pool->get_thread_count(), config.checkpoint_interval, options_.checkpoint_period,
             options_.history_piece_record_count, options_.min_cache_segment_bytes, checkpoint_timer_,
-            notify_change_, environment_.get_thread_times, environment_.measure_reference_time, *rounds_})
+            notify_change_, environment_.get_thread_times, environment_.measure_reference_time, *rounds_,
+            mover.get()})
       .run_to_completion();
 }
 
@@ -240,6 +248,26 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
   });
 }
 
+std::unique_ptr<BlockMover> JobRunner::make_mover(RunState& run, PeerMesh& mesh) {
+  const proto::Assignment& assignment = run.get_assignment();
+  const auto read_blocks = [this, &assignment](const std::vector<BlockId>& blocks,
+                                               const std::atomic<bool>& is_cancelled) {
+    const auto throw_if_cancelled = [&] {
+      if (is_cancelled) {
+        throw_error(ErrorCode::kAborted, "generation {} has ended", assignment.generation());
+      }
+    };
+    return shard_loader_.load_shards(assignment, blocks, /*thread_count=*/1, throw_if_cancelled).block_shards;
+  };
+  return BlockMover::make_mover({graph_->config,
+                                 mesh,
+                                 *graph_->trainer,
+                                 *graph_->store,
+                                 {assignment.max_block_counts().begin(), assignment.max_block_counts().end()},
+                                 options_.random_move_seed,
+                                 {environment_.runtime, read_blocks}});
+}
+
 void JobRunner::keep_last_update() {
   if (!graph_ || !graph_->trainer) {
     return;
@@ -274,6 +302,7 @@ const SurvivorState* JobRunner::select_survivor_offer(const proto::Assignment& a
 void JobRunner::discard_other_graph(const proto::Assignment& assignment, const JobConfig& config) {
   const PartitionMap map = get_partition_map(assignment);
   if (graph_ && assignment.generation() > 1 && graph_->config == config &&
+      graph_->pool->get_thread_count() == get_thread_count(assignment, config) &&
       graph_->recomputes_activations == assignment.recomputes_activations() &&
       graph_->dataset_checksum == assignment.dataset_checksum() &&
       get_block_map(graph_->partition_map) == get_block_map(map)) {
@@ -286,7 +315,7 @@ void JobRunner::discard_other_graph(const proto::Assignment& assignment, const J
             config,
             map,
             assignment.recomputes_activations(),
-            std::make_unique<ThreadPool>(static_cast<int>(std::max<int64_t>(config.threads, 1))),
+            std::make_unique<ThreadPool>(get_thread_count(assignment, config)),
             std::make_unique<BlockStore>()};
 }
 
@@ -295,7 +324,10 @@ void JobRunner::prepare_graph(RunState& run, PeerMesh& mesh, const JobConfig& co
   discard_other_graph(assignment, config);
   LoadedGraph& graph = *graph_;
   const std::vector<BlockId> blocks = get_partition_blocks(graph.partition_map, assignment.partition());
-  graph.store->remove_surplus_blocks(blocks, blocks.size());
+  graph.store->remove_surplus_blocks(
+      blocks, std::cmp_less(assignment.partition(), assignment.max_block_counts_size())
+                  ? assignment.max_block_counts(static_cast<int>(assignment.partition()))
+                  : 0);
   if (assignment.generation() > 1) {
     graph.store->agree_on_missing_blocks(mesh, get_block_partitions(graph.partition_map));
   }
@@ -401,7 +433,8 @@ void JobRunner::start_rounds(RunState& run, const PeerMesh& mesh, const JobConfi
     }
     run.add_round(std::move(round));
   };
-  rounds_.emplace(environment_.runtime, static_cast<int>(config.threads), read_counters, store_round);
+  rounds_.emplace(environment_.runtime, get_thread_count(run.get_assignment(), config), read_counters,
+                  store_round);
 }
 
 }  // namespace halograph

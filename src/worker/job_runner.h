@@ -15,6 +15,8 @@
 
 namespace halograph {
 
+class BlockMover;
+
 // Thread-safe; no public method blocks. A failure ends the run, whose report then names it, and never the
 // thread. The references must outlive the runner.
 class JobRunner {
@@ -57,6 +59,7 @@ class JobRunner {
   void accept_assignment(const proto::Assignment& assignment);
   void train_partition(RunState& run, PeerMesh& mesh);
   void restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& config);
+  std::unique_ptr<BlockMover> make_mover(RunState& run, PeerMesh& mesh);
   void keep_last_update();
   // The state that this worker offers instead of `restored_state`, or null.
   const SurvivorState* select_survivor_offer(const proto::Assignment& assignment, const JobConfig& config,

@@ -7,7 +7,8 @@
 
 #include "common/json_parser.h"
 #include "model/forecast_metrics.h"
-#include "training/job_map.h"
+#include "training/block_group.h"
+#include "training/block_mover.h"
 #include "training/model_state.h"
 #include "training/step_summary.h"
 
@@ -107,16 +108,17 @@ bool is_move_checkpoint(const RunControls& controls, Step step) {
 
 }  // namespace
 
-StepLoop::StepLoop(StepLoopContext context) : context_(std::move(context)), first_step_(get_step()) {
-  const PartitionMap map = decode_partition_map(context_.run.get_assignment().partition_map());
-  blocks_ = get_partition_blocks(map, context_.mesh.get_partition());
-  block_count_ = get_block_count(map);
+StepLoop::StepLoop(StepLoopContext context) : context_(std::move(context)), first_step_(get_step()) {}
+
+const std::vector<BlockId>& StepLoop::get_blocks() const {
+  return context_.trainer.get_blocks().get_block_ids();
 }
 
 void StepLoop::run_to_completion() {
   const proto::StepSummary summary = summarize_restored_state(context_.trainer);
-  context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
+  context_.run.update_report([&](proto::RunReport& report, StepStatistics& statistics) {
     report.set_step(first_step_);
+    report_blocks(report, statistics);
     if (report.partition() == 0) {
       *report.mutable_summary() = summary;
     }
@@ -191,9 +193,15 @@ void StepLoop::run_step() {
     // delay.
     wait_for_commit(/*is_required=*/start_controls.is_shutting_down);
   }
+  BlockMover* const mover = context_.mover;
+  if (mover != nullptr) {
+    mover->move_blocks();
+  }
   const RunControls controls = context_.run.get_controls();
-  const StepRequests local_requests{.checkpoint = is_checkpoint_due(controls),
-                                    .checkpoint_pending = is_checkpoint_pending(controls)};
+  const StepRequests local_requests{
+      .checkpoint = is_checkpoint_due(controls),
+      .checkpoint_pending = is_checkpoint_pending(controls),
+      .partition_values = mover != nullptr ? mover->get_step_values() : std::vector<float>()};
   const MeshStatistics mesh_before = context_.mesh.get_statistics();
   const ThreadTimes thread_times = context_.get_thread_times();
   const Duration idle_time = context_.rounds.get_idle_time();
@@ -213,6 +221,10 @@ void StepLoop::run_step() {
       std::max(measurement.step_time - (context_.rounds.get_idle_time() - idle_time), Duration{});
   if (!get_last_record(state).metrics().empty()) {
     measurement.kind = StepMeasurement::Kind::kEvaluation;
+  }
+
+  if (mover != nullptr) {
+    mover->end_step(requests.partition_values, convert_to_seconds(measurement.busy_time));
   }
 
   // The report shows the step before a receipt can, so a saved step is never ahead of it.
@@ -287,17 +299,18 @@ PiecePayload StepLoop::make_model_payload(Bytes model_state) const {
 }
 
 Snapshot StepLoop::take_snapshot() {
-  std::vector<Bytes> spare_buffers(blocks_.size());
+  std::vector<Bytes> spare_buffers(get_blocks().size());
   std::ranges::generate(spare_buffers, [&] { return context_.checkpoint_writer.take_spare_buffer(); });
   return context_.trainer.take_snapshot(std::move(spare_buffers));
 }
 
 std::vector<PiecePayload> StepLoop::make_cache_payloads(std::vector<Bytes> cache_states) const {
+  const size_t block_count = context_.trainer.get_blocks().get_block_partitions().size();
   std::vector<PiecePayload> payloads;
-  for (size_t index = 0; index < blocks_.size(); ++index) {
+  for (size_t index = 0; index < get_blocks().size(); ++index) {
     const size_t segment_count =
-        choose_segment_count(cache_states.at(index).size(), block_count_, context_.min_cache_segment_bytes);
-    payloads.push_back({.name = get_cache_piece_name(blocks_[index]),
+        choose_segment_count(cache_states.at(index).size(), block_count, context_.min_cache_segment_bytes);
+    payloads.push_back({.name = get_cache_piece_name(get_blocks()[index]),
                         .payload = std::move(cache_states[index]),
                         .segment_count = segment_count});
   }
@@ -381,7 +394,7 @@ void StepLoop::save_final_checkpoint() {
 
   std::vector<PiecePayload> payloads;
   for (Bytes& results : context_.trainer.compute_results()) {
-    payloads.push_back({get_results_piece_name(blocks_.at(payloads.size())), std::move(results)});
+    payloads.push_back({get_results_piece_name(get_blocks().at(payloads.size())), std::move(results)});
   }
   payloads.push_back(make_model_payload(context_.trainer.serialize_model_state()));
   context_.rounds.end_round(proto::Round::RESULTS);
@@ -408,10 +421,21 @@ void StepLoop::report_reference_time() {
   }
 }
 
+void StepLoop::report_blocks(proto::RunReport& report, StepStatistics& statistics) const {
+  if (context_.mover != nullptr) {
+    report.set_moves_blocks(true);
+    report.set_block_count(get_blocks().size());
+    report.set_work_share(static_cast<float>(context_.mover->get_work_share()));
+    const BlockMover::Counts counts = context_.mover->take_counts();
+    statistics.add_blocks(counts.moved_block_count, counts.loaded_block_count);
+  }
+}
+
 // One update, because a heartbeat attributes the summary to the report's step.
 void StepLoop::report_step() {
-  context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
+  context_.run.update_report([&](proto::RunReport& report, StepStatistics& statistics) {
     report.set_step(get_step());
+    report_blocks(report, statistics);
     report.set_max_staleness(context_.trainer.get_max_staleness());
     if (report.partition() == 0) {
       update_summary(*report.mutable_summary(), context_.trainer.get_model_state());

@@ -16,6 +16,8 @@
 
 namespace halograph {
 
+class BlockMover;
+
 // The references must outlive the loop.
 struct StepLoopContext {
   Runtime& runtime;
@@ -35,6 +37,7 @@ struct StepLoopContext {
   std::function<ThreadTimes()> get_thread_times;
   std::function<Duration()> measure_reference_time;
   RoundRecorder& rounds;
+  BlockMover* mover;  // null if the blocks cannot move
 };
 
 class StepLoop {
@@ -61,17 +64,18 @@ class StepLoop {
   void save_checkpoint(const RunControls& controls, Duration time_since_snapshot);
   void save_final_checkpoint();
   void report_step();
+  void report_blocks(proto::RunReport& report, StepStatistics& statistics) const;
   void report_reference_time();
   PiecePayload make_model_payload(Bytes model_state) const;
   Snapshot take_snapshot();
   std::vector<PiecePayload> make_cache_payloads(std::vector<Bytes> cache_states) const;
   void report_checkpoint_cost(double cost_seconds);
+  // Those that this worker runs at present.
+  const std::vector<BlockId>& get_blocks() const;
   Step get_step() const { return context_.trainer.get_model_state().step(); }
 
   StepLoopContext context_;
   Step first_step_;
-  std::vector<BlockId> blocks_;        // of this partition
-  uint32_t block_count_ = 0;           // of the job
   std::optional<Step> snapshot_step_;  // the latest of this run
   bool has_waited_for_commit_ = false;
   Instant next_reference_time_ = Instant::min();

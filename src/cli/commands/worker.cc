@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
 
 #include "checkpoint/transfer_server.h"
 #include "cli/commands.h"
@@ -155,6 +156,9 @@ WorkerOptions make_worker_options(const WorkerArguments& arguments, const Cluste
   options.cluster = cluster;
   options.failure_timeout = convert_to_duration(cluster.failure_timeout_seconds);
   options.shutdown_timeout = convert_to_duration(arguments.shutdown_timeout_seconds);
+  if (const char* seed = std::getenv("HALOGRAPH_RANDOM_MOVE_SEED")) {
+    options.random_move_seed = std::strtoul(seed, nullptr, 10);
+  }
   return options;
 }
 

@@ -19,7 +19,7 @@ std::pair<uint64_t, uint64_t> count_steps_and_bytes(const proto::RunStatistics& 
   return {count_steps(statistics), std::reduce(byte_counts.begin(), byte_counts.end())};
 }
 
-void add_bytes_and_memory(const proto::RunStatistics& part, proto::RunStatistics& total) {
+void add_counts_and_memory(const proto::RunStatistics& part, proto::RunStatistics& total) {
   auto& byte_counts = *total.mutable_sent_byte_counts();
   byte_counts.Resize(kTrafficClassCount, 0);
   for (int index = 0; index < std::min(byte_counts.size(), part.sent_byte_counts_size()); ++index) {
@@ -27,6 +27,8 @@ void add_bytes_and_memory(const proto::RunStatistics& part, proto::RunStatistics
   }
   total.set_stale_step_boundary_bytes(total.stale_step_boundary_bytes() + part.stale_step_boundary_bytes());
   total.set_fresh_step_boundary_bytes(total.fresh_step_boundary_bytes() + part.fresh_step_boundary_bytes());
+  total.set_moved_block_count(total.moved_block_count() + part.moved_block_count());
+  total.set_loaded_block_count(total.loaded_block_count() + part.loaded_block_count());
   total.set_peak_memory_bytes(std::max(total.peak_memory_bytes(), part.peak_memory_bytes()));
 }
 
@@ -40,7 +42,7 @@ proto::RunStatistics combine_partitions(const std::vector<PartitionStatus>& part
       continue;
     }
     const proto::RunStatistics& part = partition.report->statistics();
-    add_bytes_and_memory(part, total);
+    add_counts_and_memory(part, total);
     total.set_stale_step_count(std::max(total.stale_step_count(), part.stale_step_count()));
     total.set_fresh_step_count(std::max(total.fresh_step_count(), part.fresh_step_count()));
     for (const auto& [phase, seconds] : part.phase_seconds()) {
@@ -65,7 +67,7 @@ proto::RunStatistics compute_job_statistics(const Job& job) {
   const proto::RunStatistics part = job.record.is_generation_running()
                                         ? combine_partitions(job.generation.partitions)
                                         : proto::RunStatistics();
-  add_bytes_and_memory(part, total);
+  add_counts_and_memory(part, total);
   // Quantiles do not combine exactly. The median is that of the side with more steps, and the 99th
   // percentile the higher one.
   if (count_steps(part) > count_steps(total)) {
