@@ -49,7 +49,7 @@ class LeaderTest : public testing::Test {
       reconcile_cluster(state_);
       commit_transactions(take_pending_writes(state_));
       has_new_report = false;
-      const Holders holders = list_metadata_holders(state_);
+      const Holders holders = list_metadata_recipients(state_);
       for (auto& [name, worker] : state_.workers) {
         has_new_report |= !state_.rollback_guard.is_active && worker.metadata &&
                           !blocked_holders_.contains(name) && store_metadata(worker, holders.contains(name));

@@ -446,18 +446,18 @@ TEST_F(LargeClusterTest, HoldersOfALostRackAreReplaced) {
   }
 }
 
-TEST_F(LargeClusterTest, RandomQuarterBlocksChangesOnlyIfItHasFourHolders) {
+TEST_F(LargeClusterTest, RandomQuarterBlocksNoChange) {
   std::mt19937 random(1);
+  size_t max_lost_holder_count = 0;
   for (int round = 0; round < 30; ++round) {
     std::ranges::shuffle(names_, random);
-    const size_t lost_holder_count = lose_quarter();
+    max_lost_holder_count = std::max(max_lost_holder_count, lose_quarter());
     advance_seconds(1);
-    EXPECT_EQ(add_user("ada"), lost_holder_count < 4);
-    if (lost_holder_count < 4) {
-      expect_eight_current_holders();
-    }
+    EXPECT_TRUE(add_user("ada"));
+    expect_eight_current_holders();
     restart_quarter();
   }
+  EXPECT_GE(max_lost_holder_count, 4);
 }
 
 }  // namespace

@@ -115,6 +115,7 @@ class FaultInjector {
   bool drain_stopped_machine(Node& worker);
   void destroy_last_metadata_copy(const Nodes& holders);
   bool roll_back_shared_disk(Node& worker);
+  bool interrupt_metadata_holders(Node& worker);
   bool lose_every_metadata_copy(Node& worker);
   bool damage_every_cache(Node& worker);
   Nodes draw_cache_holders(Node& worker);

@@ -38,6 +38,12 @@ bool has_metadata_copy(Node* worker) {
   return worker->disk.get_files().get_file_size(path).has_value();
 }
 
+proto::MetadataHeader read_list_header(MemoryFileSystem& files) {
+  return read_holder_list(files, std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName)
+      .value_or(proto::HolderList())
+      .header();
+}
+
 // After a restart, the documented read quorum of up to four machines is all of them.
 bool may_need_all_holders(MemoryFileSystem& files) {
   const auto is_small_set = [](const auto& holders) {
@@ -46,10 +52,7 @@ bool may_need_all_holders(MemoryFileSystem& files) {
     return machines.size() <= 4;
   };
   try {
-    const proto::MetadataHeader header =
-        read_holder_list(files, std::filesystem::path(kWorkerDirectory) / kMetadataDirectoryName)
-            .value_or(proto::HolderList())
-            .header();
+    const proto::MetadataHeader header = read_list_header(files);
     return is_small_set(header.holders()) ||
            (!header.next_holders().empty() && is_small_set(header.next_holders()));
   } catch (const Error&) {
@@ -107,6 +110,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
        30,
        {},
        kFirstSharedDiskSeed},
+      {"outage of four holders", &FaultInjector::interrupt_metadata_holders, 30, {}, kFirstStandbySeed},
       // Only for a scenario that names it.
       {"loss of every copy of the metadata", &FaultInjector::lose_every_metadata_copy, 1, {}, UINT64_MAX},
       {"loss of every cache", &FaultInjector::damage_every_cache, 1, {}, UINT64_MAX},
@@ -484,6 +488,33 @@ bool FaultInjector::interrupt_cache_holders(Node& worker) {
     (this->*inject)(*holder);
   }
   return !holders.empty();
+}
+
+// They are those in the list of `worker`, and run no member of the first job.
+bool FaultInjector::interrupt_metadata_holders(Node& worker) {
+  constexpr size_t kMachineCount = 4;
+  std::set<std::string> machines;
+  try {
+    const proto::MetadataHeader header = read_list_header(worker.disk.get_files());
+    std::ranges::transform(header.holders(), std::inserter(machines, machines.end()),
+                           &proto::Member::machine);
+  } catch (const Error&) {
+    return false;
+  }
+  for (const Node* node : cluster_.get_workers()) {
+    if (workload_.may_be_member(node->name)) {
+      machines.erase(node->machine);
+    }
+  }
+  if (machines.size() < kMachineCount) {
+    return false;
+  }
+  machines.erase(std::next(machines.begin(), kMachineCount), machines.end());
+  const Nodes workers = cluster_.select_nodes(
+      [&](const Node& node) { return !node.is_coordinator && machines.contains(node.machine); });
+  random_.draw_chance(0.5) ? stop_temporarily(workers, /*loses_power=*/true)
+                           : cut_temporarily(workers, get_other_nodes(workers), /*is_two_way=*/true);
+  return true;
 }
 
 bool FaultInjector::terminate_blocked_cache_holders(Node& worker) {

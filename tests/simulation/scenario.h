@@ -70,6 +70,8 @@ constexpr uint64_t kFirstSharedDiskSeed = 27'000'000;
 constexpr uint64_t kFirstReplicatedRollbackSeed = 28'000'000;
 // From this seed on, the cluster has more machines than holders of its metadata.
 constexpr uint64_t kFirstLargeClusterSeed = 29'000'000;
+// From this seed on, so many holders also fail together that only the standbys can confirm a change.
+constexpr uint64_t kFirstStandbySeed = 30'000'000;
 
 struct JobScenario {
   JobConfig config;

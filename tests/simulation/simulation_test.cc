@@ -248,6 +248,26 @@ TEST(SimulationTest, EightHoldersNeedNoAdministrator) {
   EXPECT_FALSE(seed_counts.contains("destroyed machine removed"));
 }
 
+TEST(SimulationTest, JobSucceedsWhileFourOfEightHoldersStayDown) {
+  std::vector<Scenario> scenarios = draw_scenarios(kFirstStandbySeed, kFirstStandbySeed + 7);
+  for (Scenario& scenario : scenarios) {
+    scenario.jobs.resize(1);
+    scenario.jobs[0].worker_count = 2;
+    scenario.fault_mix = FaultMix::kLasting;
+    scenario.fault_kind = "outage of four holders";
+    scenario.fault_count = 1;
+    scenario.delays_faults_until_saved = true;
+  }
+  const EventCounts seed_counts = expect_events(scenarios, {"success despite a lasting fault"});
+  EXPECT_FALSE(seed_counts.contains("stall during a lasting fault"));
+}
+
+TEST(SimulationTest, SavedStepsSurviveRollbacksAndOutagesOfFourHolders) {
+  expect_events(draw_scenarios(kFirstStandbySeed, kFirstStandbySeed + 15),
+                {"fault: outage of four holders", "fault: store rollback with a lost disk",
+                 "saved step survived a rollback"});
+}
+
 // One job on three of four machines.
 std::vector<Scenario> draw_scenarios_with_spare(uint64_t seed_count) {
   std::vector<Scenario> scenarios = draw_scenarios(1, seed_count);

@@ -113,10 +113,9 @@ int get_spread_rank(const std::vector<MachineCandidate>& machines, const Machine
       (machine.rank == kUnavailable ? std::ranges::count_if(machines, has_stopped_later) : 0));
 }
 
-// Returns the present holders if the preferable ones would have no write quorum.
-Holders propose_holders(const ClusterState& state) {
-  const Holders holders = list_metadata_holders(state);
-  const std::vector<MachineCandidate> machines = list_machine_candidates(state, holders);
+// Up to `machine_count` of `machines`, in ascending order of their ranks.
+std::vector<const MachineCandidate*> select_voting_machines(const std::vector<MachineCandidate>& machines,
+                                                            const Holders& holders, size_t machine_count) {
   std::vector<SpreadCandidate> candidates;
   for (const MachineCandidate& machine : machines) {
     const proto::WorkerInfo& info = machine.workers.front()->info;
@@ -124,26 +123,55 @@ Holders propose_holders(const ClusterState& state) {
         {info.machine(), info.rack(), get_spread_rank(machines, machine), holders.contains(info.name())});
   }
   std::vector<const MachineCandidate*> selected_machines;
+  for (const size_t index : select_spread_machines(candidates, machine_count, /*seed=*/0)) {
+    selected_machines.push_back(&machines[index]);
+  }
+  return selected_machines;
+}
+
+// A machine has stored a change once any of its holders has, so it outlives the crash of one.
+Holders list_voting_workers(const std::vector<const MachineCandidate*>& machines,
+                            size_t holder_machine_count) {
+  const size_t worker_count = std::max<size_t>(2, kMaxHolderMachineCount / holder_machine_count);
+  Holders workers;
+  for (const MachineCandidate* machine : machines) {
+    for (const Worker* worker : machine->workers | std::views::take(worker_count)) {
+      workers.emplace(worker->info.name(), worker->info.machine());
+    }
+  }
+  return workers;
+}
+
+// A standby that is not available would only enlarge the quorums.
+Holders propose_standbys(const ClusterState& state, const Holders& holders) {
+  const Holders standbys = list_metadata_standbys(state);
+  const std::set<std::string> holder_machines = list_holder_machines(holders);
+  std::vector<MachineCandidate> machines = list_machine_candidates(state, standbys);
+  std::erase_if(machines, [&](const MachineCandidate& machine) {
+    return machine.rank != kAvailable || holder_machines.contains(machine.workers.front()->info.machine());
+  });
+  return list_voting_workers(select_voting_machines(machines, standbys, kMaxStandbyMachineCount),
+                             holder_machines.size());
+}
+
+// Returns the present set if the preferable holders would have no write quorum.
+HolderSet propose_holders(const ClusterState& state) {
+  const Holders holders = list_metadata_holders(state);
+  const std::vector<MachineCandidate> machines = list_machine_candidates(state, holders);
+  std::vector<const MachineCandidate*> selected_machines;
   size_t available_count = 0;
-  for (const size_t index : select_spread_machines(candidates, kMaxHolderMachineCount, /*seed=*/0)) {
-    if (const HolderRank rank = machines[index].rank;
-        selected_machines.size() < get_max_machine_count(rank)) {
-      selected_machines.push_back(&machines[index]);
-      available_count += rank == kAvailable || rank == kDraining ? 1 : 0;
+  for (const MachineCandidate* machine : select_voting_machines(machines, holders, kMaxHolderMachineCount)) {
+    if (selected_machines.size() < get_max_machine_count(machine->rank)) {
+      selected_machines.push_back(machine);
+      available_count += machine->rank == kAvailable || machine->rank == kDraining ? 1 : 0;
     }
   }
   if (selected_machines.empty() || available_count < get_write_quorum_size(selected_machines.size())) {
-    return decode_holders(state.replication.header.holders());
+    return decode_holder_sets(state.replication.header).front();
   }
-  // A machine has stored a change once any of its holders has, so it outlives the crash of one.
-  const size_t worker_count = std::max<size_t>(2, kMaxHolderMachineCount / selected_machines.size());
-  Holders proposed_holders;
-  for (const MachineCandidate* machine : selected_machines) {
-    for (const Worker* worker : machine->workers | std::views::take(worker_count)) {
-      proposed_holders.emplace(worker->info.name(), worker->info.machine());
-    }
-  }
-  return proposed_holders;
+  HolderSet set{.holders = list_voting_workers(selected_machines, selected_machines.size())};
+  set.standbys = propose_standbys(state, set.holders);
+  return set;
 }
 
 bool changes_only_spread(const ClusterState& state, const Holders& holders, const Holders& proposed_holders) {
@@ -156,44 +184,60 @@ bool changes_only_spread(const ClusterState& state, const Holders& holders, cons
          });
 }
 
-void set_next_holders(ClusterState& state, const Holders& holders) {
-  change_header(state).clear_next_holders();
+bool changes_only_spread(const ClusterState& state, const HolderSet& set, const HolderSet& proposed_set) {
+  return changes_only_spread(state, set.holders, proposed_set.holders) &&
+         changes_only_spread(state, set.standbys, proposed_set.standbys);
+}
+
+void encode_holders(const Holders& holders, google::protobuf::RepeatedPtrField<proto::Member>& members) {
+  members.Clear();
   for (const auto& [name, machine] : holders) {
-    proto::Member& member = *change_header(state).add_next_holders();
+    proto::Member& member = *members.Add();
     member.set_worker(name);
     member.set_machine(machine);
   }
+}
+
+void set_next_holders(ClusterState& state, const HolderSet& set) {
+  encode_holders(set.holders, *change_header(state).mutable_next_holders());
+  encode_holders(set.standbys, *change_header(state).mutable_next_standbys());
   state.replication.next_holders_index = get_pending_index(state);
-  change_record(state).set_may_abandon_next_holders(!holders.empty());
+  change_record(state).set_may_abandon_next_holders(!set.holders.empty());
 }
 
 void promote_next_holders(ClusterState& state) {
   proto::MetadataHeader& header = change_header(state);
   header.mutable_holders()->Swap(header.mutable_next_holders());
+  header.mutable_standbys()->Swap(header.mutable_next_standbys());
   header.clear_next_holders();
+  header.clear_next_standbys();
   header.clear_holders_version();
   change_record(state).clear_may_abandon_next_holders();
   state.replication.holders_index = get_pending_index(state);
   state.replication.holders_time = state.now;
-  spdlog::info("the holders of the metadata are on machines [{}]",
-               fmt::join(list_holder_machines(decode_holders(header.holders())), ", "));
+  spdlog::info("the holders of the metadata are on machines [{}], with {} standbys",
+               fmt::join(list_holder_machines(decode_holders(header.holders())), ", "),
+               header.standbys_size());
 }
 
 void request_promises(ClusterState& state) {
-  for (const auto& [name, machine] : list_metadata_holders(state)) {
-    state.pending.outdated_workers.insert(name);
+  for (const Holders& workers : {list_metadata_holders(state), list_metadata_standbys(state)}) {
+    for (const auto& [name, machine] : workers) {
+      state.pending.outdated_workers.insert(name);
+    }
   }
 }
 
 // Until a first version exists, no quorum has anything to approve.
-void set_first_holders(ClusterState& state, const Holders& holders) {
-  set_next_holders(state, holders);
+void set_first_holders(ClusterState& state, const HolderSet& set) {
+  set_next_holders(state, set);
   promote_next_holders(state);
   change_header(state).set_began_empty(state.rollback_guard.is_store_new ||
                                        state.replication.header.began_empty());
   // An incarnation is random.
-  change_header(state).set_history_id(state.record.leader_term() << 16 |
-                                      (state.workers.at(holders.begin()->first).info.incarnation() & 0xffff));
+  change_header(state).set_history_id(
+      state.record.leader_term() << 16 |
+      (state.workers.at(set.holders.begin()->first).info.incarnation() & 0xffff));
   request_promises(state);
 }
 
@@ -204,8 +248,8 @@ void advance_holder_change(ClusterState& state) {
   if (replication.header.holders().empty()) {
     if (!is_bootstrap_required(state) && !is_new_store_awaiting_workers(state) &&
         has_two_live_machines(state)) {
-      if (const Holders holders = propose_holders(state); !holders.empty()) {
-        set_first_holders(state, holders);
+      if (const HolderSet set = propose_holders(state); !set.holders.empty()) {
+        set_first_holders(state, set);
       }
     }
   } else if (!replication.header.next_holders().empty() &&
@@ -221,24 +265,23 @@ void plan_holder_change(ClusterState& state) {
     return;
   }
   const Replication& replication = state.replication;
-  const Holders holders = decode_holders(replication.header.holders());
-  const Holders next_holders = decode_holders(replication.header.next_holders());
-  const Holders proposed_holders = propose_holders(state);
-  if (holders.empty() || proposed_holders == (next_holders.empty() ? holders : next_holders)) {
+  const auto [set, next_set] = decode_holder_sets(replication.header);
+  const HolderSet proposed_set = propose_holders(state);
+  if (set.holders.empty() || proposed_set == (next_set.holders.empty() ? set : next_set)) {
     return;
   }
   if (replication.promised_term == 0 && replication.header.version().term() == 0) {
-    set_first_holders(state, proposed_holders);
+    set_first_holders(state, proposed_set);
     return;
   }
   const bool can_wait =
-      next_holders.empty() && changes_only_spread(state, holders, proposed_holders) &&
+      next_set.holders.empty() && changes_only_spread(state, set, proposed_set) &&
       state.now < replication.holders_time + Timeouts::kHolderChangeInterval * std::ssize(state.workers);
   // After a restart of the store, a lost commit may have completed an inherited change. Both of its quorums
   // must then store this term first.
   if (!can_wait &&
       (state.record.may_abandon_next_holders() || replication.quorum_index >= replication.holders_index)) {
-    set_next_holders(state, proposed_holders == holders ? Holders() : proposed_holders);
+    set_next_holders(state, proposed_set == set ? HolderSet() : proposed_set);
     request_promises(state);
   }
 }
@@ -248,7 +291,8 @@ bool is_holder_change_pending(const ClusterState& state) {
   return describe_missing_quorum(state).empty() &&
          (!replication.header.next_holders().empty() ||
           replication.quorum_index < replication.holders_index ||
-          !changes_only_spread(state, decode_holders(replication.header.holders()), propose_holders(state)));
+          !changes_only_spread(state, decode_holder_sets(replication.header).front(),
+                               propose_holders(state)));
 }
 
 bool is_holder_handover_pending(const ClusterState& state) {

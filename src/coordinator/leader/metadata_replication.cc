@@ -27,6 +27,10 @@ std::map<std::string, uint64_t> collect_machine_values(const ClusterState& state
   return values;
 }
 
+size_t count_machines(const std::map<std::string, uint64_t>& machine_values, uint64_t min_value) {
+  return std::ranges::count_if(machine_values, [&](const auto& item) { return item.second >= min_value; });
+}
+
 // The highest value that `machine_count` machines reach.
 uint64_t find_common_value(const std::map<std::string, uint64_t>& machine_values, size_t machine_count) {
   std::vector<uint64_t> values = {UINT64_MAX};
@@ -35,24 +39,36 @@ uint64_t find_common_value(const std::map<std::string, uint64_t>& machine_values
   return machine_count < values.size() ? values[machine_count] : 0;
 }
 
-// If too many machines were given up, all remaining ones form the quorum.
-size_t count_required_machines(const Holders& holders, size_t remaining_machine_count) {
-  return std::min(get_write_quorum_size(list_holder_machines(holders).size()), remaining_machine_count);
+// If too many holders were given up, all remaining ones form a quorum.
+QuorumSizes compute_quorum_sizes(const HolderSet& set, size_t remaining_holder_count) {
+  QuorumSizes sizes =
+      get_quorum_sizes(list_holder_machines(set.holders).size(), list_holder_machines(set.standbys).size());
+  sizes.holder_count = std::min(sizes.holder_count, remaining_holder_count);
+  return sizes;
 }
 
-std::array<Holders, 2> list_holder_sets(const ClusterState& state) {
-  return {decode_holders(state.replication.header.holders()),
-          decode_holders(state.replication.header.next_holders())};
-}
-
-// The highest value that a write quorum of the holders reaches, and one of the next holders.
-uint64_t find_quorum_value(const ClusterState& state, const WorkerValue& get_value) {
-  uint64_t value = UINT64_MAX;
-  for (const Holders& holders : list_holder_sets(state)) {
-    const auto values = collect_machine_values(state, holders, get_value);
-    value = std::min(value, find_common_value(values, count_required_machines(holders, values.size())));
+// The highest value that a write quorum of `set` reaches.
+uint64_t find_quorum_value(const ClusterState& state, const HolderSet& set, const WorkerValue& get_value) {
+  const auto holder_values = collect_machine_values(state, set.holders, get_value);
+  const auto standby_values = collect_machine_values(state, set.standbys, get_value);
+  const QuorumSizes sizes = compute_quorum_sizes(set, holder_values.size());
+  std::set<uint64_t> values = {UINT64_MAX};
+  for (const auto* machine_values : {&holder_values, &standby_values}) {
+    std::ranges::copy(*machine_values | std::views::values, std::inserter(values, values.end()));
   }
-  return value;
+  for (const uint64_t value : values | std::views::reverse) {
+    if (has_write_quorum(count_machines(holder_values, value), count_machines(standby_values, value),
+                         sizes)) {
+      return value;
+    }
+  }
+  return 0;
+}
+
+// The same for the present set and the next one together.
+uint64_t find_quorum_value(const ClusterState& state, const WorkerValue& get_value) {
+  const auto [set, next_set] = decode_holder_sets(state.replication.header);
+  return std::min(find_quorum_value(state, set, get_value), find_quorum_value(state, next_set, get_value));
 }
 
 bool is_writable(const ClusterState& state, const Worker& worker) {
@@ -93,10 +109,35 @@ Holders decode_holders(const google::protobuf::RepeatedPtrField<proto::Member>& 
   return holders;
 }
 
+std::array<HolderSet, 2> decode_holder_sets(const proto::MetadataHeader& header) {
+  return {HolderSet{decode_holders(header.holders()), decode_holders(header.standbys())},
+          HolderSet{decode_holders(header.next_holders()), decode_holders(header.next_standbys())}};
+}
+
 Holders list_metadata_holders(const ClusterState& state) {
-  auto [holders, next_holders] = list_holder_sets(state);
-  next_holders.merge(holders);
-  return next_holders;
+  Holders holders = decode_holders(state.replication.header.next_holders());
+  holders.merge(decode_holders(state.replication.header.holders()));
+  return holders;
+}
+
+Holders list_metadata_standbys(const ClusterState& state) {
+  Holders standbys = decode_holders(state.replication.header.next_standbys());
+  standbys.merge(decode_holders(state.replication.header.standbys()));
+  return standbys;
+}
+
+// Silent holders stay in the set for a whole failure timeout, but a job replaces its silent members earlier.
+Holders list_metadata_recipients(const ClusterState& state) {
+  const auto is_responsive = [&, timeout = get_timeouts(state).min_wait](const Worker& worker) {
+    return is_writable(state, worker) && !has_lasted(state, worker.metadata_wait_time, timeout);
+  };
+  Holders recipients = list_metadata_holders(state);
+  for (HolderSet& set : decode_holder_sets(state.replication.header)) {
+    if (!set.standbys.empty() && find_quorum_value(state, {.holders = set.holders}, is_responsive) == 0) {
+      recipients.merge(set.standbys);
+    }
+  }
+  return recipients;
 }
 
 uint64_t get_pending_index(const ClusterState& state) { return state.replication.log.get_last_index() + 1; }
@@ -174,9 +215,9 @@ bool is_holder_stalled(const ClusterState& state, const Worker& worker) {
 void update_holder_timeouts(ClusterState& state) {
   const proto::MetadataVersion& version = state.replication.header.version();
   const uint64_t term = state.record.leader_term();
-  const Holders holders = list_metadata_holders(state);
+  const Holders recipients = list_metadata_recipients(state);
   for (auto& [name, worker] : state.workers) {
-    if (!worker.metadata || (!holders.contains(name) && worker.metadata_wait_time == kNoDeadline)) {
+    if (!worker.metadata || (!recipients.contains(name) && worker.metadata_wait_time == kNoDeadline)) {
       continue;
     }
     const bool is_outdated =
@@ -217,7 +258,8 @@ std::optional<proto::HolderList> make_missing_holder_list(const ClusterState& st
     return std::ranges::count(members, worker.info.name(), &proto::Member::worker) > 0;
   };
   const bool lacks_promise = stored_list.promised_term() < state.record.leader_term() &&
-                             (contains_worker(header.holders()) || contains_worker(header.next_holders()));
+                             (contains_worker(header.holders()) || contains_worker(header.next_holders()) ||
+                              contains_worker(header.standbys()) || contains_worker(header.next_standbys()));
   if (!lacks_promise && stored_list.header().history_id() == header.history_id() &&
       get_version_key(stored_list.header().version()) == get_version_key(header.holders_version()) &&
       (stored_list.header().has_confirmed_version() || !are_holders_confirmed(header))) {
@@ -272,11 +314,12 @@ std::optional<proto::MetadataUpdate> make_metadata_update(const ClusterState& st
 }
 
 std::string describe_missing_holders(const ClusterState& state) {
-  for (const Holders& holders : list_holder_sets(state)) {
-    auto machines = collect_machine_values(state, holders, std::bind_front(is_writable, std::cref(state)));
-    const size_t required_count = count_required_machines(holders, machines.size());
-    const size_t writable_count = std::erase_if(machines, [](const auto& item) { return item.second > 0; });
-    if (writable_count < required_count) {
+  const WorkerValue get_value = std::bind_front(is_writable, std::cref(state));
+  for (const HolderSet& set : decode_holder_sets(state.replication.header)) {
+    if (find_quorum_value(state, set, get_value) == 0) {
+      auto machines = collect_machine_values(state, set.holders, get_value);
+      const size_t required_count = compute_quorum_sizes(set, machines.size()).holder_count;
+      const size_t writable_count = std::erase_if(machines, [](const auto& item) { return item.second > 0; });
       return fmt::format(
           "the leader waits for machines [{}], {} of which must store its metadata; start or repair them, or "
           "give up those that are gone for good with `halograph remove-machine`",

@@ -2,6 +2,7 @@
 // rule.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 
@@ -9,10 +10,27 @@
 
 namespace halograph {
 
+// The workers whose quorums confirm a change. No machine has both kinds.
+struct HolderSet {
+  Holders holders;
+  Holders standbys;
+
+  bool operator==(const HolderSet&) const = default;
+};
+
 Holders decode_holders(const google::protobuf::RepeatedPtrField<proto::Member>& members);
+
+// The present set, and the next one, which is empty unless a change is under way.
+std::array<HolderSet, 2> decode_holder_sets(const proto::MetadataHeader& header);
 
 // The holders and, during a change of the set, the next ones.
 Holders list_metadata_holders(const ClusterState& state);
+
+// The same for the standbys.
+Holders list_metadata_standbys(const ClusterState& state);
+
+// The holders, and the standbys of a set whose holders alone do not confirm changes in time.
+Holders list_metadata_recipients(const ClusterState& state);
 
 // Once this index is confirmed, so is every change that is marked now.
 uint64_t get_pending_index(const ClusterState& state);

@@ -254,23 +254,31 @@ HolderReply get_holder_reply(const ClusterState& state, const proto::MetadataHea
              : HolderReply::kEmpty;
 }
 
-// The absent ones of `holders`, unless the others are a read quorum.
-Holders list_required_holders(const ClusterState& state, const proto::MetadataHeader& header,
-                              const Holders& holders) {
-  Holders absent_holders;
+// One reply per machine of `workers`.
+std::vector<HolderReply> list_machine_replies(const ClusterState& state, const proto::MetadataHeader& header,
+                                              const Holders& workers) {
   std::map<std::string, HolderReply> machine_replies;
-  for (const auto& [name, machine] : holders) {
+  for (const auto& [name, machine] : workers) {
     const HolderReply reply = get_holder_reply(state, header, name, machine);
     HolderReply& machine_reply = machine_replies.try_emplace(machine, reply).first->second;
     machine_reply = std::min(machine_reply, reply);
-    if (reply == HolderReply::kAbsent) {
-      absent_holders.emplace(name, machine);
-    }
   }
   const auto replies = machine_replies | std::views::values;
-  return has_read_quorum(std::vector(replies.begin(), replies.end()), get_write_quorum_size(replies.size()))
-             ? Holders()
-             : absent_holders;
+  return {replies.begin(), replies.end()};
+}
+
+// The absent holders of `set`, unless the replies are a read quorum. Those of all holders always are.
+Holders list_required_holders(const ClusterState& state, const proto::MetadataHeader& header, HolderSet set) {
+  std::vector<HolderReply> replies = list_machine_replies(state, header, set.holders);
+  const size_t holder_count = replies.size();
+  std::ranges::copy(list_machine_replies(state, header, set.standbys), std::back_inserter(replies));
+  if (has_read_quorum(replies, holder_count, get_quorum_sizes(holder_count, replies.size() - holder_count))) {
+    return {};
+  }
+  std::erase_if(set.holders, [&](const auto& holder) {
+    return get_holder_reply(state, header, holder.first, holder.second) != HolderReply::kAbsent;
+  });
+  return std::move(set.holders);
 }
 
 // The absent workers that may hold a confirmed change which no reply shows.
@@ -283,10 +291,12 @@ Holders list_required_holders(const ClusterState& state) {
     // Any worker would list the holders that a later version of this store has named.
     const Holders workers = select_workers(
         state, [&](const Worker& worker) { return !is_machine_draining(state, worker.info.machine()); });
-    return list_required_holders(state, header, workers);
+    return list_required_holders(state, header, {.holders = workers});
   }
-  Holders holders = list_required_holders(state, header, decode_holders(header.holders()));
-  holders.merge(list_required_holders(state, header, decode_holders(header.next_holders())));
+  Holders holders;
+  for (HolderSet& set : decode_holder_sets(header)) {
+    holders.merge(list_required_holders(state, header, std::move(set)));
+  }
   return holders;
 }
 

@@ -629,6 +629,7 @@ proto::HolderList make_holder_list(const std::string& cluster_id, const proto::M
   list.mutable_header()->set_began_empty(header.began_empty());
   *list.mutable_header()->mutable_version() = header.holders_version();
   *list.mutable_header()->mutable_holders() = header.holders();
+  *list.mutable_header()->mutable_standbys() = header.standbys();
   if (are_holders_confirmed(header)) {
     *list.mutable_header()->mutable_confirmed_version() = header.holders_version();
   }

@@ -309,10 +309,10 @@ void WorkerSessions::send_changed_directives() {
 
 void WorkerSessions::send_metadata_directives() {
   if (!state_.rollback_guard.is_active) {
-    const Holders holders = list_metadata_holders(state_);
+    const Holders recipients = list_metadata_recipients(state_);
     for (const auto& [name, worker] : state_.workers) {
       // A worker that was replaced for a stall is a candidate again once it stores an update.
-      if (worker.metadata && (worker.metadata_wait_time != kNoDeadline || holders.contains(name))) {
+      if (worker.metadata && (worker.metadata_wait_time != kNoDeadline || recipients.contains(name))) {
         send_metadata_directive(worker);
       }
     }
