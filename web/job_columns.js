@@ -52,7 +52,11 @@ export const JOB_COLUMNS = {
     // Each metric's best value comes first.
     getValue: (job) =>
       Number.isFinite(job.best_metric)
-        ? [job.selection_metric, job.is_higher_metric_better ? -job.best_metric : job.best_metric]
+        ? [
+            job.selection_metric,
+            job.selection_loss ?? -1,
+            job.is_higher_metric_better ? -job.best_metric : job.best_metric,
+          ]
         : null,
     createCell: createBestCell,
   },

@@ -135,8 +135,8 @@ bool is_better_model(const ModelSpec& spec, const Metrics& metrics, const Metric
   if (!metric || !best_metric) {
     return metric.has_value();
   }
-  if (is_selection_metric_uninformative(spec, metrics) &&
-      is_selection_metric_uninformative(spec, best_metrics)) {
+  if (is_selection_metric_uninformative(selection.key, metrics) &&
+      is_selection_metric_uninformative(selection.key, best_metrics)) {
     return find_metric(metrics, "validation_loss") < find_metric(best_metrics, "validation_loss");
   }
   return selection.is_higher_better ? metric > best_metric : metric < best_metric;

@@ -119,7 +119,8 @@ void sort_jobs(json& jobs, const std::string& key) {
     if (key != "best_metric" || value.is_null()) {
       return json::array({value.is_null(), value});
     }
-    return json::array({false, job.at("selection_metric"),
+    // With a rare class, every job may have the accuracy of a constant, and only the loss tells them apart.
+    return json::array({false, job.at("selection_metric"), job.value("selection_loss", json()),
                         value.get<double>() * (job.at("is_higher_metric_better") ? -1 : 1)});
   });
 }

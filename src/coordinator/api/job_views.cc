@@ -12,6 +12,7 @@
 #include "coordinator/leader/scheduling_state.h"
 #include "coordinator/leader/worker_pool.h"
 #include "dataset/format.h"
+#include "model/constant_baseline.h"
 #include "net/transport.h"
 #include "training/exchange_reason.h"
 #include "training/job_map.h"
@@ -96,9 +97,14 @@ json format_model_selection(const Job& job) {
   const proto::StepSummary& summary = job.record.summary();
   const std::string_view stop_reason = get_stop_reason_name(find_job_stop_reason(job));
   const bool has_best = summary.best_metrics().contains(key);
+  const Metrics best_metrics(summary.best_metrics().begin(), summary.best_metrics().end());
+  const auto best_loss = best_metrics.find("validation_loss");
+  const bool is_selected_by_loss =
+      best_loss != best_metrics.end() && is_selection_metric_uninformative(key, best_metrics);
   return {{"selection_metric", key},
           {"is_higher_metric_better", is_higher_better},
           {"best_metric", has_best ? json(summary.best_metrics().at(key)) : json()},
+          {"selection_loss", is_selected_by_loss ? json(best_loss->second) : json()},
           {"best_step", make_nullable(has_best, summary.best_step())},
           {"evaluations_since_best", summary.evaluations_since_best()},
           {"early_stopping_evaluations", job.config.early_stopping_evaluations},

@@ -1,5 +1,7 @@
 """The best model is a trained one, although a rare class makes the selection metric that of a constant."""
 
+import json
+
 import numpy as np
 import pytest
 from e2e_support import Graph, prepare_graph
@@ -36,3 +38,18 @@ def test_best_model_has_a_low_validation_loss(form, flags, run_job, tmp_path):
     losses = [record["validation_loss"] for record in run.read_history() if "validation_loss" in record]
     assert run.read_summary()["best_metrics"]["validation_loss"] < 1.05 * min(losses)
     assert run.read_summary()["steps"] > 40
+
+
+def test_sweep_ranks_its_jobs_by_their_validation_loss(shared_cluster, tmp_path):
+    dataset = prepare_graph(make_graph("binary"), tmp_path)
+    (tmp_path / "sweep.toml").write_text("steps = [1, 60, 3]\n")
+    flags = ("--workers=1", "--hidden=8", "--learning-rate=0.05", "--sweep", tmp_path / "sweep.toml")
+    sweep_id = shared_cluster.run_command("submit", dataset, *flags).stdout.strip()
+    shared_cluster.run_command("wait", sweep_id)
+
+    jobs = json.loads(shared_cluster.run_command("list", sweep_id, "--sort=best_metric", "--json").stdout)[
+        "jobs"
+    ]
+
+    assert [job["total_steps"] for job in jobs] == [60, 3, 1]
+    assert jobs[0]["best_metric"] <= jobs[1]["best_metric"]
