@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "collective/payload_reuse.h"
 #include "common/pages.h"
 
 namespace halograph {
@@ -51,6 +52,7 @@ Bytes BlockLinks::join_message(std::span<const Link> links, BlockPayloads& paylo
     return std::exchange(links.front().select_payload(payloads), {});
   }
   Bytes message;
+  message.reserve(2 * links.size());
   size_t payload_byte_count = links.back().select_payload(payloads).size();
   for (const Link link : links.first(links.size() - 1)) {
     ByteWriter(message).write_varint(link.select_payload(payloads).size());
@@ -61,7 +63,8 @@ Bytes BlockLinks::join_message(std::span<const Link> links, BlockPayloads& paylo
   }
   reserve_large_bytes(message, message.size() + payload_byte_count);
   for (const Link link : links) {
-    message.append(std::exchange(link.select_payload(payloads), {}));
+    message.append(link.select_payload(payloads));
+    recycle_payload(link.select_payload(payloads));
   }
   return message;
 }
@@ -72,12 +75,14 @@ void BlockLinks::split_message(std::span<const Link> links, Bytes message, Block
     return;
   }
   ByteReader reader(message, "message of several blocks");
-  std::vector<uint64_t> sizes(links.size() - 1);
-  std::ranges::generate(sizes, [&] { return reader.read_varint(); });
-  for (size_t index = 0; index < links.size(); ++index) {
-    links[index].select_payload(payloads) =
-        reader.read_bytes(index < sizes.size() ? sizes[index] : reader.get_remaining_size());
+  ByteReader sizes = reader;
+  for (size_t index = 1; index < links.size(); ++index) {
+    reader.read_varint();
   }
+  for (const Link link : links.first(links.size() - 1)) {
+    link.select_payload(payloads).append(reader.read_bytes(sizes.read_varint()));
+  }
+  links.back().select_payload(payloads).append(reader.read_bytes(reader.get_remaining_size()));
 }
 
 std::vector<Bytes> BlockLinks::join_payloads(BlockPayloads& payloads) const {

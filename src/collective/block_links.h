@@ -30,7 +30,7 @@ class BlockLinks {
   // The share of the links that lead to peers.
   double get_remote_share() const { return remote_share_; }
 
-  // Afterwards, `payloads` holds only what the blocks receive from each other.
+  // Afterwards, `payloads` holds only what the blocks receive from each other, and empty buffers.
   std::vector<Bytes> join_payloads(BlockPayloads& payloads) const;
 
   // Adds the contents of `messages` to what join_payloads has left. Throws kCorruption for a truncated one.

@@ -1,7 +1,8 @@
 // The frames and caches of the corrected exchange (docs/design/exchange.md#corrected-rows).
 //
 // A *channel* is the n-th corrected round of every pass. All state belongs to one channel and one pair of a
-// sender and a reader.
+// sender and a reader. A pair may have only a few rows, so its state is a range of its channel's arrays, and
+// its frame needs no allocation.
 #pragma once
 
 #include <optional>
@@ -41,7 +42,7 @@ class CorrectedCoding {
   CorrectedCoding(uint32_t own_index, std::span<const uint32_t> neighbors, ThreadPool& pool)
       : own_index_(own_index), neighbors_(neighbors.begin(), neighbors.end()), pool_(pool) {}
 
-  // A pair whose caches are not those of step - 1 has a keyframe too. `trace` may be null.
+  // A channel whose caches are not those of step - 1 has a keyframe too. `trace` may be null.
   void start_pass(Step step, const CorrectionSettings& settings, const RowTrace* trace);
 
   // Returns one row per sent slot, for the caller to fill.
@@ -64,39 +65,43 @@ class CorrectedCoding {
 
   // Appends the caches of the rows that `neighbor` sends. They are restored at both ends.
   void save_received_caches(size_t neighbor, Bytes& output) const;
-  // Both throw kCorruption for a malformed state.
+  // Each takes the neighbors in ascending order, and throws kCorruption for a malformed state.
   void restore_received_caches(size_t neighbor, ByteView state);
   void restore_sent_caches(size_t neighbor, ByteView neighbor_state);
 
  private:
-  // One end of one pair's channel.
+  // One end of one channel, by slot.
   struct RowCache {
-    Step step = -1;  // of its last frame
+    Step step = -1;  // of its last round
     uint32_t width = 0;
-    LargeVector<uint16_t> rows;  // bf16, with padding
-    std::vector<uint8_t> ages;   // by row; only the reader counts them
+    std::vector<uint32_t> offsets = {0};  // of each neighbor's slots
+    LargeVector<uint16_t> rows;           // bf16, with padding
+    std::vector<uint8_t> ages;            // only the reader counts them
   };
   using ChannelCaches = std::vector<RowCache>;  // by channel
 
   struct Frame;
+  struct Segment;
+  struct FrameList;
 
-  // `caches` is indexed by neighbor.
-  std::vector<Frame> list_frames(std::span<const uint32_t> offsets, std::vector<ChannelCaches>& caches);
+  FrameList list_frames(std::span<const uint32_t> offsets, ChannelCaches& caches) const;
   template <typename Body>
-  void run_segments(std::span<Frame> frames, const Body& body);
+  void run_frames(FrameList& list, const Body& body);
+  template <typename Body>
+  void run_segments(FrameList& list, const Body& body);
   uint64_t get_frame_key(uint32_t sender, uint32_t reader) const;
   MatrixView get_round_rows(std::span<const uint32_t> offsets) const;
-  Bytes write_frame(const Frame& frame) const;
-  void parse_frame(Bytes& bytes, Frame& frame) const;
-  void trace_frame(std::string_view event, const Frame& frame, ByteView bytes) const;
-  static ChannelCaches parse_caches(ByteView state);
+  static void write_frame(const FrameList& list, const Frame& frame, ByteView header, Bytes& output);
+  void parse_frame(Bytes& bytes, FrameList& list, Frame& frame) const;
+  void trace_frame(std::string_view event, const FrameList& list, const Frame& frame, ByteView bytes) const;
+  static void append_caches(size_t neighbor, ByteView state, ChannelCaches& caches);
 
   uint32_t own_index_;
   std::vector<uint32_t> neighbors_;
   ThreadPool& pool_;
-  // By neighbor.
-  std::vector<ChannelCaches> sent_caches_{neighbors_.size()};
-  std::vector<ChannelCaches> received_caches_{neighbors_.size()};
+  ChannelCaches sent_caches_;
+  ChannelCaches received_caches_;
+  std::vector<Bytes> spare_frames_;  // the empty buffers of the last round
 
   Step step_ = 0;
   CorrectionSettings settings_;

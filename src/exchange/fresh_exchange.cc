@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "collective/payload_reuse.h"
 #include "common/large_vector.h"
 #include "common/pages.h"
 #include "exchange/round_tags.h"
@@ -60,8 +61,9 @@ void FreshExchange::start_round(const FreshRound& round) {
     corrected_rows_ = coding_.start_round(round);
     return;
   }
-  frames_.assign(collective_.get_neighbors().size(), {});
+  frames_.resize(collective_.get_neighbors().size());
   pool_.run_tasks(frames_.size(), [&](size_t neighbor, int /*thread_index*/) {
+    frames_[neighbor].clear();
     if (const size_t byte_count = get_frame_size(round.sent_offsets, neighbor); byte_count > 0) {
       reserve_large_bytes(frames_[neighbor], byte_count);
       frames_[neighbor].append(header_).resize(byte_count);
@@ -80,6 +82,8 @@ void FreshExchange::read_rows(std::span<const uint32_t> slots, const MatrixView&
     std::memcpy(rows.get_row(index), bytes, round_.width * sizeof(float));
   });
 }
+
+void FreshExchange::finish_round() { std::ranges::for_each(frames_, recycle_payload); }
 
 void FreshExchange::sum_over_partitions(std::span<double> values) {
   collective_.sum_over_blocks(values, traffic_);

@@ -42,7 +42,7 @@ class FreshExchange final : public FreshBoundary {
   // Throws kCorruption for a malformed frame, or one of another step.
   void wait_for_rows() override;
   void read_rows(std::span<const uint32_t> slots, const MatrixView& rows) override;
-  void finish_round() override { frames_.clear(); }
+  void finish_round() override;
   void sum_over_partitions(std::span<double> values) override;
 
  private:

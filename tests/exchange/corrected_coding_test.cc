@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cmath>
+#include <deque>
 #include <nlohmann/json.hpp>
 
 #include "common/random.h"
@@ -144,6 +145,55 @@ TEST(CorrectedCodingTest, AKeyframeNeedsNoStateAndOtherStepsOnlyTheReadersCaches
     }
     EXPECT_EQ(restored_link.transfer_rows(step), link.transfer_rows(step));
     EXPECT_EQ(restored_link.reader.get_max_age(), link.reader.get_max_age());
+  }
+}
+
+// A coding with many neighbors shares its arrays, tasks and buffers between them. The reference has one pair.
+TEST(CorrectedCodingTest, EachOfManyPairsDecodesAsItWouldAlone) {
+  constexpr uint32_t kReaderIndex = 1000;
+  ThreadPool pool(3);
+  std::vector<uint32_t> senders;
+  std::vector<uint32_t> offsets = {0};
+  for (uint32_t sender = 0; sender < 150; ++sender) {
+    senders.push_back(sender);
+    offsets.push_back(offsets.back() + (sender % 50 == 7 ? 2500 : hash_keys(sender) % 12));
+  }
+  const std::vector<uint32_t> no_offsets(offsets.size());
+  std::deque<CorrectedCoding> sending_codings;
+  std::deque<CorrectedCoding> reference_codings;
+  for (const uint32_t sender : senders) {
+    sending_codings.emplace_back(sender, std::array{kReaderIndex}, pool);
+    reference_codings.emplace_back(kReaderIndex, std::array{sender}, pool);
+  }
+  auto reader = std::make_unique<CorrectedCoding>(kReaderIndex, senders, pool);
+  for (Step step = 0; step < 11; ++step) {
+    std::vector<Bytes> frames;
+    std::vector<float> expected;
+    for (const uint32_t sender : senders) {
+      const std::array<uint32_t, 2> slots = {0, offsets[sender + 1] - offsets[sender]};
+      const std::array<uint32_t, 2> no_slots = {0, 0};
+      sending_codings[sender].start_pass(step, kSettings, nullptr);
+      std::ranges::copy(make_rows(slots[1], step + sender),
+                        sending_codings[sender].start_round({0, false, kWidth, slots, no_slots}).get_row(0));
+      frames.push_back(sending_codings[sender].encode_frames()[0]);
+      reference_codings[sender].start_pass(step, kSettings, nullptr);
+      reference_codings[sender].start_round({0, false, kWidth, no_slots, slots});
+      const MatrixView rows = reference_codings[sender].decode_frames({frames.back()});
+      expected.insert(expected.end(), rows.get_row(0), rows.get_row(rows.row_count));
+    }
+    reader->start_pass(step, kSettings, nullptr);
+    reader->start_round({0, false, kWidth, no_offsets, offsets});
+    const MatrixView rows = reader->decode_frames(frames);
+    ASSERT_TRUE(std::ranges::equal(std::span(rows.get_row(0), expected.size()), expected)) << step;
+    if (step % 3 == 1) {
+      auto restored_reader = std::make_unique<CorrectedCoding>(kReaderIndex, senders, pool);
+      for (const uint32_t sender : senders) {
+        Bytes state;
+        reader->save_received_caches(sender, state);
+        restored_reader->restore_received_caches(sender, state);
+      }
+      reader = std::move(restored_reader);
+    }
   }
 }
 
