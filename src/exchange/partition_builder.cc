@@ -60,20 +60,29 @@ RangeMap map_groups(const SlotGroups& source_groups, const SlotGroups& destinati
 }
 
 // Returns the node of every slot. `lists` is indexed by partition, and is empty for one without rows.
-std::vector<GlobalNodeId> arrange_slots(const std::vector<PhaseLists>& lists,
-                                        std::span<const PartitionId> neighbors, uint32_t phase_count,
-                                        SlotGroups& groups) {
+std::vector<GlobalNodeId> list_slot_nodes(const std::vector<PhaseLists>& lists, uint32_t phase_count) {
   std::vector<GlobalNodeId> slot_nodes;
-  groups = {.phase_count = phase_count, .neighbor_count = static_cast<uint32_t>(neighbors.size())};
   for (uint32_t phase = 0; phase < phase_count; ++phase) {
-    for (const PartitionId neighbor : neighbors) {
-      if (!lists[neighbor].empty()) {
-        slot_nodes.insert(slot_nodes.end(), lists[neighbor][phase].begin(), lists[neighbor][phase].end());
+    for (const PhaseLists& partition_lists : lists) {
+      if (!partition_lists.empty()) {
+        slot_nodes.insert(slot_nodes.end(), partition_lists[phase].begin(), partition_lists[phase].end());
       }
-      groups.offsets.push_back(slot_nodes.size());
     }
   }
   return slot_nodes;
+}
+
+// The groups of those slots. `neighbors` includes every partition that has rows.
+SlotGroups group_slots(const std::vector<PhaseLists>& lists, std::span<const PartitionId> neighbors,
+                       uint32_t phase_count) {
+  SlotGroups groups = {.phase_count = phase_count, .neighbor_count = static_cast<uint32_t>(neighbors.size())};
+  for (uint32_t phase = 0; phase < phase_count; ++phase) {
+    for (const PartitionId neighbor : neighbors) {
+      groups.offsets.push_back(groups.offsets.back() +
+                               (lists[neighbor].empty() ? 0 : lists[neighbor][phase].size()));
+    }
+  }
+  return groups;
 }
 
 class PartitionBuilder {
@@ -85,7 +94,6 @@ class PartitionBuilder {
         collective_(collective),
         pool_(pool),
         shards_(std::move(shards.shards)),
-        foreign_sources_(dataset.node_count),
         hub_splitter_(dataset, map, collective.get_block()) {
     check_invariant(std::ranges::count(map.shard_partitions, collective.get_block()) == std::ssize(shards_),
                     "shards holds every shard of this partition");
@@ -114,9 +122,14 @@ class PartitionBuilder {
     if (is_linear_in_neighbors(config)) {
       detach_hub_edges(config);
     }
-    const std::vector<GlobalNodeId> sources = collect_foreign_sources();
+    // It has a bit for each node of the graph, so it is freed before the worker's next block runs.
+    std::optional<NodeSet> foreign_sources(dataset_.node_count);
+    const std::vector<GlobalNodeId> sources = collect_foreign_sources(*foreign_sources);
     const std::vector<std::vector<GlobalNodeId>> owner_nodes = list_halo_nodes(sources);
     const std::vector<PhaseLists> row_lists = assign_phases(owner_nodes, get_row_phase_count());
+    const std::vector<GlobalNodeId> halo_nodes = list_slot_nodes(row_lists, get_row_phase_count());
+    relabel_sources(*foreign_sources, sources, halo_nodes);
+    foreign_sources.reset();
     std::vector<PhaseLists> halo_lists = assign_phases(owner_nodes, phase_count);
     for (PartitionId owner = 0; owner < map_.partition_count; ++owner) {
       copy_node_order(row_lists[owner], halo_lists[owner]);
@@ -128,20 +141,18 @@ class PartitionBuilder {
         layout_.neighbors.push_back(partition);
       }
     }
-    SlotGroups row_groups;
-    const auto halo_nodes = arrange_slots(row_lists, layout_.neighbors, get_row_phase_count(), row_groups);
-    arrange_slots(halo_lists, layout_.neighbors, phase_count, layout_.halo_groups);
+    const SlotGroups row_groups = group_slots(row_lists, layout_.neighbors, get_row_phase_count());
+    layout_.halo_groups = group_slots(halo_lists, layout_.neighbors, phase_count);
     layout_.halo_rows_to_slots = map_groups(row_groups, layout_.halo_groups);
     layout_.halo_slots_to_rows = map_groups(layout_.halo_groups, row_groups);
-    const auto boundary_nodes =
-        arrange_slots(boundary_lists, layout_.neighbors, phase_count, layout_.boundary_groups);
+    layout_.boundary_groups = group_slots(boundary_lists, layout_.neighbors, phase_count);
+    const std::vector<GlobalNodeId> boundary_nodes = list_slot_nodes(boundary_lists, phase_count);
     for (const ByteView bytes :
          {view_bytes(halo_nodes), view_bytes(boundary_nodes), view_bytes(layout_.neighbors),
           view_bytes(layout_.halo_groups.offsets), view_bytes(layout_.boundary_groups.offsets)}) {
       layout_.fingerprint = compute_hash(bytes, layout_.fingerprint);
     }
     graph_.halo_count = halo_nodes.size();
-    relabel_sources(sources, halo_nodes);
     hub_splitter_.attach_edges(halo_nodes, graph_);
     layout_.mean_halo_rows = graph_.mean_halo_rows;
     find_boundary_rows(boundary_nodes);
@@ -186,14 +197,14 @@ class PartitionBuilder {
   }
 
   // The sources outside their destination's shard, ascending.
-  std::vector<GlobalNodeId> collect_foreign_sources() {
+  std::vector<GlobalNodeId> collect_foreign_sources(NodeSet& foreign_sources) {
     visit_edges([&](GlobalNodeId source, GlobalNodeId first_node, LocalRowId, LocalRowId row_count) {
       if (source - first_node >= row_count) {
         check_invariant(source < dataset_.node_count, "edge source < node_count");
-        foreign_sources_.insert_node(source);
+        foreign_sources.insert_node(source);
       }
     });
-    return foreign_sources_.rank_members();
+    return foreign_sources.rank_members();
   }
 
   NodeLists list_halo_nodes(std::span<const GlobalNodeId> sources) const {
@@ -273,23 +284,24 @@ class PartitionBuilder {
     return rows;
   }
 
-  void relabel_sources(std::span<const GlobalNodeId> sources, std::span<const GlobalNodeId> halo_nodes) {
+  void relabel_sources(const NodeSet& foreign_sources, std::span<const GlobalNodeId> sources,
+                       std::span<const GlobalNodeId> halo_nodes) {
     std::vector<LocalRowId> source_rows(sources.size());
     for (size_t index = 0; index < shards_.size(); ++index) {
       const GlobalNodeId first_node = dataset_.shard_offsets[shards_[index]];
-      const uint32_t end_rank = foreign_sources_.get_rank(dataset_.shard_offsets[shards_[index] + 1]);
-      for (uint32_t rank = foreign_sources_.get_rank(first_node); rank < end_rank; ++rank) {
+      const uint32_t end_rank = foreign_sources.get_rank(dataset_.shard_offsets[shards_[index] + 1]);
+      for (uint32_t rank = foreign_sources.get_rank(first_node); rank < end_rank; ++rank) {
         source_rows[rank] = shard_rows_[index] + (sources[rank] - first_node);
       }
     }
     for (SlotId slot = 0; slot < halo_nodes.size(); ++slot) {
       if (!hub_splitter_.is_partial_mean(halo_nodes[slot])) {
-        source_rows[foreign_sources_.get_rank(halo_nodes[slot])] = graph_.owned_count + slot;
+        source_rows[foreign_sources.get_rank(halo_nodes[slot])] = graph_.owned_count + slot;
       }
     }
     visit_edges([&](uint32_t& source, GlobalNodeId first_node, LocalRowId first_row, LocalRowId row_count) {
       const uint32_t offset = source - first_node;
-      source = offset < row_count ? first_row + offset : source_rows[foreign_sources_.get_rank(source)];
+      source = offset < row_count ? first_row + offset : source_rows[foreign_sources.get_rank(source)];
     });
   }
 
@@ -357,7 +369,6 @@ class PartitionBuilder {
   ThreadPool& pool_;
   std::vector<ShardId> shards_;
   std::vector<LocalRowId> shard_rows_ = {0};  // the first row of each of shards_, then owned_count
-  NodeSet foreign_sources_;
   HubSplitter hub_splitter_;
   LocalGraph graph_;
   HaloLayout layout_;
