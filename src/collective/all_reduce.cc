@@ -41,7 +41,7 @@ class Reduction {
         shape_(shape),
         self_(transport.get_partition()) {}
 
-  // `members` is ascending and includes this partition.
+  // `members` includes this partition.
   void reduce_values(Members members, std::span<char> partials, std::span<char> results) {
     if (members.size() <= shape_.max_group_size &&
         (members.size() - 1) * partials.size() <= kMaxSingleRoundBytes) {
@@ -51,13 +51,14 @@ class Reduction {
       return;
     }
     const size_t group_count = divide_rounding_up(members.size(), shape_.max_group_size);
-    size_t group_index = 0;
-    while (get_part(members, group_index, group_count).back() < self_) {
-      ++group_index;
-    }
+    std::vector<PartitionId> ordered_members(members.begin(), members.end());
+    const size_t max_owner_count = move_slow_members_last(ordered_members, group_count);
+    members = ordered_members;
+    // The inverse of get_part.
+    const size_t group_index = ((find_own_index(members) + 1) * group_count - 1) / members.size();
     const Members group = get_part(members, group_index, group_count);
     const Members owners = group.first(std::clamp<size_t>(
-        (partials.size() + results.size()) / 2 / shape_.min_slice_bytes, 1, members.size() / group_count));
+        (partials.size() + results.size()) / 2 / shape_.min_slice_bytes, 1, max_owner_count));
     const auto get_partial_slice = [&](size_t index) {
       return get_part(partials, index, owners.size(), operator_.partial_bytes);
     };
@@ -86,6 +87,21 @@ class Reduction {
   }
 
  private:
+  // Reorders each group, so that the groups keep their connections. Returns the most slices that they may
+  // have.
+  size_t move_slow_members_last(std::span<PartitionId> members, size_t group_count) const {
+    const size_t min_group_size = members.size() / group_count;
+    size_t max_owner_count = min_group_size;
+    for (size_t index = 0; index < group_count && !shape_.slow_partitions.empty(); ++index) {
+      const std::span<PartitionId> group = get_part(members, index, group_count);
+      const auto slow_members = std::ranges::stable_partition(group, [&](PartitionId member) {
+        return !std::ranges::binary_search(shape_.slow_partitions, member);
+      });
+      max_owner_count = std::min(max_owner_count, group.size() - slow_members.size());
+    }
+    return std::max(max_owner_count, divide_rounding_up(min_group_size, 2));
+  }
+
   size_t find_own_index(Members members) const { return std::ranges::find(members, self_) - members.begin(); }
 
   // Starts after this partition, so that the members do not all send to the same one first.

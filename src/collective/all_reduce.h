@@ -29,11 +29,13 @@ struct ReductionOperator {
   std::function<void(ByteView partials, std::span<char> results)> finish_partials;
 };
 
-// The messages of a reduction. Only max_group_size affects the order of merges.
+// The messages of a reduction. Only max_group_size and slow_partitions affect the order of merges.
 struct ReductionShape {
   size_t max_group_size = kMaxReductionGroupSize;
   // The size at which a message's bytes take about as long as its fixed cost.
   size_t min_slice_bytes = size_t{8} << 10;
+  // Ascending. They own no slice, unless they are more than half of a group.
+  std::span<const PartitionId> slow_partitions;
 };
 
 // Gives every partition the same `results`, and overwrites `partials`. The two may be the same memory if

@@ -124,7 +124,8 @@ BlockCollective& BlockRouter::get_collective(size_t index) { return *members_.at
 void BlockRouter::connect_neighbors(const RoundLoad& load) {
   links_.emplace(block_partitions_, blocks_, neighbors_);
   if (route_plan_) {
-    all_to_all_.emplace(transport_, links_->get_peers(), *route_plan_);
+    connected_plan_ = route_plan_;
+    apply_route_plan();
     return;
   }
   uint64_t byte_count = 0;
@@ -138,7 +139,27 @@ void BlockRouter::connect_neighbors(const RoundLoad& load) {
   round_count_ = static_cast<uint64_t>(
       std::max(std::ceil(size.byte_count / static_cast<double>(load.max_worker_byte_count)), 1.0));
   size.byte_count /= static_cast<double>(round_count_);
-  all_to_all_.emplace(transport_, links_->get_peers(), size);
+  connected_plan_ = AllToAll(transport_, links_->get_peers(), size).get_route_plan();
+  apply_route_plan();
+}
+
+void BlockRouter::set_slow_partitions(std::span<const PartitionId> partitions) {
+  if (std::ranges::equal(partitions, slow_partitions_)) {
+    return;
+  }
+  check_invariant(
+      std::ranges::all_of(local_payloads_, [](const auto& rounds) { return rounds.second.empty(); }),
+      "no round is unfinished");
+  slow_partitions_.assign(partitions.begin(), partitions.end());
+  if (connected_plan_) {
+    apply_route_plan();
+  }
+}
+
+void BlockRouter::apply_route_plan() {
+  all_to_all_.emplace(
+      transport_, links_->get_peers(),
+      avoid_slow_relays(*connected_plan_, transport_.get_partition_count(), slow_partitions_));
 }
 
 void BlockRouter::start_round(uint8_t tag, TrafficClass traffic, std::optional<Pairing> sparse_pairing) {
@@ -183,7 +204,7 @@ void BlockRouter::sum_over_blocks(TrafficClass traffic) {
   for (const auto& member : members_) {
     sum.add_terms(member->get_values());
   }
-  sum.reduce_sums(transport_, sums, traffic);
+  sum.reduce_sums(transport_, sums, traffic, slow_partitions_);
   for (const auto& member : std::span(members_).subspan(1)) {
     std::ranges::copy(sums, member->get_values().begin());
   }

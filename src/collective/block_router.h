@@ -30,14 +30,21 @@ class BlockRouter {
   // With several blocks, its collective calls are valid only within that block's `body`.
   BlockCollective& get_collective(size_t index = 0);
 
-  // That of the last connect_neighbors.
-  const RoutePlan& get_route_plan() const { return all_to_all_.value().get_route_plan(); }
+  // That of the last connect_neighbors, whatever the slow partitions are.
+  const RoutePlan& get_route_plan() const { return connected_plan_.value(); }
+
+  // From now on, the ascending `partitions` neither relay nor own a slice of a sum. All partitions make the
+  // same call while no round is unfinished. It does not communicate.
+  void set_slow_partitions(std::span<const PartitionId> partitions);
+  const std::vector<PartitionId>& get_slow_partitions() const { return slow_partitions_; }
 
   // See BlockScheduler.
   void run_blocks(const std::function<void(size_t index)>& body) { scheduler_.run_blocks(body); }
 
  private:
   class Member;
+
+  void apply_route_plan();
 
   // The operations of BlockCollective, for all members at once.
   void connect_neighbors(const RoundLoad& load);
@@ -56,6 +63,8 @@ class BlockRouter {
   std::vector<std::vector<BlockId>> neighbors_;  // by member
   uint64_t round_count_ = 1;                     // the result of connect_neighbors
   std::optional<BlockLinks> links_;
+  std::optional<RoutePlan> connected_plan_;
+  std::vector<PartitionId> slow_partitions_;
   std::optional<AllToAll> all_to_all_;
   BlockPayloads payloads_;  // the arguments of the current call, and then its results
   std::map<uint8_t, std::deque<BlockPayloads>> local_payloads_;  // of the unfinished rounds, by tag

@@ -23,8 +23,10 @@ class ReproducibleSum {
   // Adds one term to each element.
   void add_terms(std::span<const Value> terms) { arithmetic_.add_terms(terms, sums_); }
 
-  // A collective call, which gives every partition the same `totals`.
-  void reduce_sums(Transport& transport, std::span<Value> totals, TrafficClass traffic) {
+  // A collective call, which gives every partition the same `totals`. `slow_partitions` is as in
+  // ReductionShape, and changes no bit.
+  void reduce_sums(Transport& transport, std::span<Value> totals, TrafficClass traffic,
+                   std::span<const PartitionId> slow_partitions = {}) {
     const ReductionOperator reduction = {
         sizeof(Sum), sizeof(Value),
         [&](ByteView terms, std::span<char> partials) {
@@ -33,7 +35,8 @@ class ReproducibleSum {
         [&](ByteView partials, std::span<char> results) {
           arithmetic_.round_sums(view_as<const Sum>(partials), view_as<Value>(results));
         }};
-    all_reduce(transport, reduction, view_as<char>(std::span(sums_)), view_as<char>(totals), traffic);
+    all_reduce(transport, reduction, view_as<char>(std::span(sums_)), view_as<char>(totals), traffic,
+               {.slow_partitions = slow_partitions});
   }
 
  private:

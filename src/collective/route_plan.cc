@@ -136,6 +136,37 @@ RoutePlan measure_and_plan_route(Transport& transport, const RoundSize& size, ui
   return best.plan;
 }
 
+RoutePlan avoid_slow_relays(RoutePlan plan, uint32_t partition_count,
+                            std::span<const PartitionId> slow_partitions) {
+  if (!plan.is_relayed() || slow_partitions.empty() || 2 * slow_partitions.size() > partition_count) {
+    return plan;
+  }
+  const auto is_slow = [&](PartitionId partition) {
+    return std::ranges::binary_search(slow_partitions, partition);
+  };
+  std::vector<PartitionId>& gateways = plan.gateways;
+  if (!gateways.empty()) {
+    for (PartitionId partition = 0; partition < partition_count; ++partition) {
+      if (const PartitionId gateway = gateways[partition]; is_slow(gateway) && !is_slow(partition)) {
+        std::ranges::replace(gateways, gateway, partition);
+      }
+    }
+    return plan;
+  }
+  gateways.resize(partition_count);
+  std::iota(gateways.begin(), gateways.end(), 0);
+  // A gateway forwards all that its member sends, so it has only one.
+  std::vector<bool> has_member(partition_count);
+  for (const PartitionId partition : slow_partitions) {
+    PartitionId& gateway = gateways[partition];
+    while (is_slow(gateway) || has_member[gateway]) {
+      gateway = (gateway + 1) % partition_count;
+    }
+    has_member[gateway] = true;
+  }
+  return plan;
+}
+
 size_t get_paired_hop_count(uint32_t partition_count, const RoutePlan& plan, uint32_t modulus) {
   size_t hop_count = 1;
   while (compute_radix(divide_rounding_up(partition_count, modulus), hop_count) >

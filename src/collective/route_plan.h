@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "collective/network_costs.h"
@@ -34,6 +35,12 @@ RoutePlan plan_route(uint32_t partition_count, const RoundSize& size, const Netw
 // A collective call. It measures the network, with messages of `tag`, unless every network gives the same
 // route. A single-use route depends on `size` alone, because a set-up must be able to repeat its messages.
 RoutePlan measure_and_plan_route(Transport& transport, const RoundSize& size, uint8_t tag);
+
+// The same route, in which no partition of the ascending `slow_partitions` relays for another. Each sends
+// through a gateway instead: one of its host if `plan` has gateways, and otherwise one of the next
+// partitions.
+RoutePlan avoid_slow_relays(RoutePlan plan, uint32_t partition_count,
+                            std::span<const PartitionId> slow_partitions);
 
 // The hop count of `plan` for a round whose Pairing has `modulus`: the lowest that adds no message to a hop.
 size_t get_paired_hop_count(uint32_t partition_count, const RoutePlan& plan, uint32_t modulus);

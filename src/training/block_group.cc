@@ -36,10 +36,12 @@ void BlockGroup::end_generation() {
 
 void BlockGroup::move_blocks(std::vector<PartitionId> block_partitions) {
   RoutePlan route_plan = router_->get_route_plan();
+  const std::vector<PartitionId> slow_partitions = get_slow_partitions();
   end_generation();
   block_partitions_ = std::move(block_partitions);
   select_blocks();
   connect_blocks(std::move(route_plan));
+  set_slow_partitions(slow_partitions);
 }
 
 void BlockGroup::connect_blocks(std::optional<RoutePlan> route_plan) {

@@ -36,6 +36,12 @@ class BlockGroup {
   // blocks, and Trainer::can_move_blocks holds.
   void move_blocks(std::vector<PartitionId> block_partitions);
 
+  // As in BlockRouter, until the generation ends.
+  void set_slow_partitions(std::span<const PartitionId> partitions) {
+    router_->set_slow_partitions(partitions);
+  }
+  const std::vector<PartitionId>& get_slow_partitions() const { return router_->get_slow_partitions(); }
+
   // Calls body(block, index) for each block. Another block runs whenever one communicates, so `body` must not
   // use the Transport itself.
   void run_blocks(const std::function<void(GraphBlock& block, size_t index)>& body);

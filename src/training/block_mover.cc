@@ -173,6 +173,7 @@ void BlockMover::apply_step_values() {
     }
   }
   policy_.add_step(timed_placement_, busy_seconds);
+  context_.trainer.get_blocks().set_slow_partitions(policy_.get_slow_partitions());
   timed_placement_ = get_placement();
 }
 

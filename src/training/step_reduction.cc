@@ -61,8 +61,9 @@ void StepReduction::start_step(size_t local_block_count, size_t statistic_count,
   }
 }
 
-StepTotals StepReduction::reduce_shares(ByteView weights_digest, Transport& transport) {
-  sum_.reduce_sums(transport, shares_.front(), TrafficClass::kAllReduce);
+StepTotals StepReduction::reduce_shares(ByteView weights_digest, Transport& transport,
+                                        std::span<const PartitionId> slow_partitions) {
+  sum_.reduce_sums(transport, shares_.front(), TrafficClass::kAllReduce, slow_partitions);
   return decode_totals(weights_digest);
 }
 

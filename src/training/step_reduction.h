@@ -42,7 +42,8 @@ class StepReduction {
   void add_share(size_t block_index, const StepTotals& share, ByteView weights_digest);
 
   // A collective call. Throws kInternal unless every block had this `weights_digest`.
-  StepTotals reduce_shares(ByteView weights_digest, Transport& transport);
+  StepTotals reduce_shares(ByteView weights_digest, Transport& transport,
+                           std::span<const PartitionId> slow_partitions);
 
  private:
   std::span<float> get_fields(size_t block_index) {

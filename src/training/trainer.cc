@@ -301,7 +301,8 @@ class PartitionTrainer final : public Trainer {
                             weights_digest_);
     });
     end_phase_(is_fresh_pass() ? TrainerPhase::kExactPass : TrainerPhase::kCachedPass);
-    StepTotals totals = reduction_->reduce_shares(weights_digest_, *transport_);
+    StepTotals totals =
+        reduction_->reduce_shares(weights_digest_, *transport_, blocks_.get_slow_partitions());
     end_phase_(TrainerPhase::kAllReduce);
     return totals;
   }

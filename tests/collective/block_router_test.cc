@@ -95,6 +95,23 @@ TEST(BlockRouterTest, RelayedRoundsArrive) {
   });
 }
 
+TEST(BlockRouterTest, RoundsArriveWhileTheSlowPartitionsChange) {
+  constexpr uint32_t kPartitionCount = 20;
+  const std::vector<PartitionId> block_partitions = draw_placement(50, kPartitionCount, 1);
+  run_partitions_in_memory(kPartitionCount, [&](Transport& transport) {
+    BlockRouter router(transport, block_partitions, RoutePlan{.hop_count = 2, .max_relayed_bytes = 500});
+    for (uint64_t seed = 0; seed < 8; ++seed) {
+      std::vector<PartitionId> slow_partitions(kPartitionCount);
+      std::iota(slow_partitions.begin(), slow_partitions.end(), 0);
+      std::erase_if(slow_partitions,
+                    [&](PartitionId partition) { return hash_keys(seed, partition) % 4 > 0; });
+      router.set_slow_partitions(slow_partitions);
+      router.run_blocks([&](size_t index) { exchange_rounds(router.get_collective(index), seed); });
+      EXPECT_TRUE(router.get_route_plan().gateways.empty());
+    }
+  });
+}
+
 TEST(BlockRouterTest, PayloadsWithinAWorkerAreNotSent) {
   run_partitions_in_memory(2, [](Transport& transport) {
     BlockRouter router(transport, {0, 0, 1, 1});

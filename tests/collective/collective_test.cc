@@ -71,8 +71,15 @@ TEST_P(CollectiveTest, AllReduceMergesEveryTermOnceAndFinishesCompleteSumsInEver
       }
       expected[index] = sum >> 32;
     }
+    std::vector<PartitionId> slow_partitions;
+    for (PartitionId partition = 0; partition < GetParam(); ++partition) {
+      if (hash_keys(value_count, partition) % 3 == 0) {
+        slow_partitions.push_back(partition);
+      }
+    }
     run_partitions_in_memory(GetParam(), [&](Transport& transport) {
-      for (const ReductionShape shape : {ReductionShape{}, {2, 1}, {7, 100'000}}) {
+      for (const ReductionShape shape :
+           {ReductionShape{}, {2, 1}, {7, 100'000}, {3, 1, slow_partitions}, {16, 1, slow_partitions}}) {
         Bytes partials;
         for (size_t index = 0; index < value_count; ++index) {
           ByteWriter(partials).write_value<uint64_t>(hash_keys(2, transport.get_partition(), index));
@@ -106,6 +113,22 @@ TEST(AllReduceTest, SpreadsALargeVectorOverAllLinksAndSendsASmallOneAlongATree) 
   const std::vector<double> tree = measure_sent_vectors(64, 3'000);
   EXPECT_EQ(std::ranges::count(tree, 1.0), 60);
   EXPECT_EQ(tree.back(), 18);
+}
+
+TEST(AllReduceTest, ASlowPartitionSendsOnlyItsOwnTerms) {
+  const std::vector<PartitionId> slow_partitions = {0, 1, 5, 16, 40, 63};
+  for (const size_t value_count : {3'000, 100'000}) {
+    run_partitions_in_memory(64, [&](Transport& transport) {
+      Bytes partials(value_count * sizeof(uint64_t), 0);
+      Bytes results(value_count * sizeof(uint32_t), 0);
+      all_reduce(transport, make_narrowing_sum(), partials, results, TrafficClass::kAllReduce,
+                 {.slow_partitions = slow_partitions});
+      if (std::ranges::binary_search(slow_partitions, transport.get_partition())) {
+        EXPECT_EQ(transport.get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kAllReduce)],
+                  partials.size());
+      }
+    });
+  }
 }
 
 Bytes make_payload(PartitionId source, PartitionId destination, int round) {

@@ -214,6 +214,30 @@ TEST(RoutePlanTest, RelaysOnlyWhereMessagesCostMoreThanBytesAndHops) {
   EXPECT_FALSE(plan_modeled_route(64, 4'000, {40e-3, 300e-6, 20e-9}).is_relayed());
 }
 
+TEST(RoutePlanTest, ASlowPartitionRelaysOnlyForSlowOnes) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    const uint32_t partition_count = 4 + hash_keys(seed) % 60;
+    std::vector<PartitionId> slow_partitions;
+    for (PartitionId partition = 0; partition < partition_count; ++partition) {
+      if (hash_keys(seed, 6, partition) % 3 == 0 && 2 * slow_partitions.size() + 2 <= partition_count) {
+        slow_partitions.push_back(partition);
+      }
+    }
+    const RoutePlan original = draw_plan(seed, partition_count);
+    const RoutePlan plan = avoid_slow_relays(original, partition_count, slow_partitions);
+    ASSERT_EQ(plan.is_relayed(), original.is_relayed());
+    for (PartitionId partition = 0; partition < plan.gateways.size(); ++partition) {
+      const PartitionId gateway = plan.gateways[partition];
+      EXPECT_EQ(plan.gateways[gateway], gateway);
+      // Only a host whose partitions are all slow keeps a slow gateway.
+      EXPECT_TRUE(!std::ranges::binary_search(slow_partitions, gateway) ||
+                  (!original.gateways.empty() && std::ranges::binary_search(slow_partitions, partition)));
+    }
+    EXPECT_EQ(plan.gateways.empty(),
+              original.gateways.empty() && (slow_partitions.empty() || !original.is_relayed()));
+  }
+}
+
 TEST(RoutePlanTest, ASlowLinkDoesNotLeadToMoreConnectionsThanAdmissionCounts) {
   const RoundSize size = {.payload_count = 999, .byte_count = 999 * 2'000};
   const RoutePlan plan = plan_route(1000, size, {.message_seconds = 10e-6, .byte_seconds = 100e-9});
