@@ -148,6 +148,13 @@ TEST(CorrectedCodingTest, AKeyframeNeedsNoStateAndOtherStepsOnlyTheReadersCaches
   }
 }
 
+// Without their padding.
+void append_rows(const MatrixView& rows, std::vector<float>& values) {
+  for (uint32_t row = 0; row < rows.row_count; ++row) {
+    values.insert(values.end(), rows.get_row(row), rows.get_row(row) + kWidth);
+  }
+}
+
 // A coding with many neighbors shares its arrays, tasks and buffers between them. The reference has one pair.
 TEST(CorrectedCodingTest, EachOfManyPairsDecodesAsItWouldAlone) {
   constexpr uint32_t kReaderIndex = 1000;
@@ -178,13 +185,13 @@ TEST(CorrectedCodingTest, EachOfManyPairsDecodesAsItWouldAlone) {
       frames.push_back(sending_codings[sender].encode_frames()[0]);
       reference_codings[sender].start_pass(step, kSettings, nullptr);
       reference_codings[sender].start_round({0, false, kWidth, no_slots, slots});
-      const MatrixView rows = reference_codings[sender].decode_frames({frames.back()});
-      expected.insert(expected.end(), rows.get_row(0), rows.get_row(rows.row_count));
+      append_rows(reference_codings[sender].decode_frames({frames.back()}), expected);
     }
     reader->start_pass(step, kSettings, nullptr);
     reader->start_round({0, false, kWidth, no_offsets, offsets});
-    const MatrixView rows = reader->decode_frames(frames);
-    ASSERT_TRUE(std::ranges::equal(std::span(rows.get_row(0), expected.size()), expected)) << step;
+    std::vector<float> values;
+    append_rows(reader->decode_frames(frames), values);
+    ASSERT_TRUE(values == expected) << step;
     if (step % 3 == 1) {
       auto restored_reader = std::make_unique<CorrectedCoding>(kReaderIndex, senders, pool);
       for (const uint32_t sender : senders) {
