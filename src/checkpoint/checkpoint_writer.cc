@@ -60,6 +60,7 @@ struct CheckpointWriter::PendingCheckpoint {
   PieceList pieces;
   bool is_complete = false;
   bool is_urgent = false;
+  bool is_striped = false;
   double max_bytes_per_second = std::numeric_limits<double>::infinity();
   bool was_transfer_interrupted = false;
   int cleared_error_count = 0;
@@ -158,6 +159,7 @@ void CheckpointWriter::begin_checkpoint(Step step, CheckpointKind kind) {
 void CheckpointWriter::add_pieces(std::vector<PiecePayload> payloads, bool is_last) {
   const std::lock_guard lock(mutex_);
   for (PiecePayload& input : payloads) {
+    checkpoint_->is_striped = checkpoint_->is_striped || input.is_striped;
     const auto buffer = std::make_shared<Bytes>(std::move(input.payload));
     for (size_t index = 0; index < input.segment_count; ++index) {
       const auto pending = std::make_shared<PendingPiece>();
@@ -415,8 +417,10 @@ void CheckpointWriter::replicate_pieces(PendingCheckpoint& checkpoint, const Pie
   if (request.pieces.empty()) {
     return;
   }
-  const bool is_striped = std::ranges::any_of(
-      pieces, [](const auto& pending) { return is_cache_segment(pending->encoded.piece); });
+  const bool is_striped = [&] {
+    const std::lock_guard lock(mutex_);
+    return checkpoint.is_striped;
+  }();
   request.targets.assign(targets.begin(), is_striped ? targets.end() : targets.begin() + 1);
   const std::string& local_machine = checkpoint.session->destination.local_member.machine();
   for (const proto::Member& target : request.targets) {
@@ -448,8 +452,8 @@ void CheckpointWriter::record_progress(PendingCheckpoint& checkpoint, const Outg
     return;
   }
   CheckpointStatus& status = checkpoint.session->status;
-  // The sender itself avoids a slow target of segments.
-  if (const proto::Piece& file = piece.encoded.piece; is_cache_piece(file) && !is_cache_segment(file)) {
+  // The sender itself avoids a slow stripe target.
+  if (const proto::Piece& file = piece.encoded.piece; is_cache_piece(file) && !checkpoint.is_striped) {
     proto::ReplicaTransfer& transfer = status.cache_transfer;
     transfer.set_target(target.worker());
     transfer.set_sent_byte_count(progress.offset - progress.start_offset);

@@ -28,6 +28,8 @@ struct PiecePayload {
   // False for the model on all partitions but one, since every partition stores it locally.
   bool is_sent_to_others = true;
   size_t segment_count = 1;  // see cache_segments.h
+  // Whether the checkpoint's pieces are spread over the stripe targets.
+  bool is_striped = segment_count > 1;
 };
 
 struct CheckpointStatus {
@@ -75,8 +77,8 @@ class CheckpointWriter {
   bool is_archiving() const { return archiver_.is_archiving(); }
   void prune_archive(const proto::Retention& retention) { archiver_.prune_archive(retention); }
 
-  // An empty worker name means that no other machine is available. The pieces of a checkpoint with cache
-  // segments are spread over `target` and `stripe_targets`.
+  // An empty worker name means that no other machine is available. The pieces of a striped checkpoint
+  // are spread over `target` and `stripe_targets`.
   void set_replica_target(const proto::Member& target, std::vector<proto::Member> stripe_targets = {});
   // Frees a checkpoint that is no longer pending.
   void set_saved_step(const std::string& job_id, Step saved_step);

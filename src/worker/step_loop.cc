@@ -82,6 +82,14 @@ const proto::StepRecord& get_last_record(const proto::ModelState& state) {
   return *state.history().rbegin();
 }
 
+size_t count_bytes(std::span<const Bytes> buffers) {
+  size_t byte_count = 0;
+  for (const Bytes& buffer : buffers) {
+    byte_count += buffer.size();
+  }
+  return byte_count;
+}
+
 std::vector<PiecePayload> make_payload_list(PiecePayload payload) {
   std::vector<PiecePayload> payloads;
   payloads.push_back(std::move(payload));
@@ -306,13 +314,17 @@ Snapshot StepLoop::take_snapshot() {
 
 std::vector<PiecePayload> StepLoop::make_cache_payloads(std::vector<Bytes> cache_states) const {
   const size_t block_count = context_.trainer.get_blocks().get_block_partitions().size();
+  // Several blocks' pieces travel like the segments of one cache.
+  const bool is_striped = choose_segment_count(count_bytes(cache_states), context_.mesh.get_partition_count(),
+                                               context_.min_cache_segment_bytes) > 1;
   std::vector<PiecePayload> payloads;
   for (size_t index = 0; index < get_blocks().size(); ++index) {
     const size_t segment_count =
         choose_segment_count(cache_states.at(index).size(), block_count, context_.min_cache_segment_bytes);
     payloads.push_back({.name = get_cache_piece_name(get_blocks()[index]),
                         .payload = std::move(cache_states[index]),
-                        .segment_count = segment_count});
+                        .segment_count = segment_count,
+                        .is_striped = is_striped});
   }
   return payloads;
 }
@@ -351,10 +363,7 @@ void StepLoop::save_checkpoint(const RunControls& controls, Duration time_since_
   const Instant start_time = context_.runtime.get_time();
   std::vector<PiecePayload> payloads = begin_checkpoint(CheckpointKind::kWithCaches);
   Snapshot snapshot = take_snapshot();
-  size_t cache_byte_count = 0;
-  for (const Bytes& cache_state : snapshot.cache_states) {
-    cache_byte_count += cache_state.size();
-  }
+  const size_t cache_byte_count = count_bytes(snapshot.cache_states);
   report_checkpoint_cost(estimate_checkpoint_cost_seconds(context_.runtime.get_time() - start_time,
                                                           snapshot.model_state.size() + cache_byte_count,
                                                           context_.thread_count));
