@@ -65,6 +65,25 @@ TEST_F(StragglerDetectorTest, NamesAfterFourStepsAndEstimatesAfterTheWindow) {
   EXPECT_THAT(get_speeds(), ElementsAre(1, 1, DoubleNear(0.24, 1e-9), 1));
 }
 
+TEST_F(StragglerDetectorTest, WorkerThatMovesBlocksIsSlowOnlyIfItKeepsThemAndDelaysSteps) {
+  for (PartitionTiming& timing : timings_) {
+    timing.movable_block_count = 4;
+  }
+  const auto run_with_blocks = [&](uint32_t block_count, double slowdown, int step_count) {
+    timings_[2].movable_block_count = block_count;
+    timings_[2].expected_seconds = block_count / 4.0;
+    timings_[2].busy_seconds = kBusySeconds * slowdown * block_count / 4;
+    run_steps(step_count);
+    return get_estimate().causes[2];
+  };
+  EXPECT_EQ(run_with_blocks(4, 10, 95), StragglerCause::kNone);
+  EXPECT_EQ(run_with_blocks(4, 10, 1), StragglerCause::kCompute);
+  EXPECT_EQ(run_with_blocks(1, 10, 23), StragglerCause::kNone);
+  EXPECT_EQ(run_with_blocks(1, 10, 1), StragglerCause::kCompute);
+  EXPECT_EQ(run_with_blocks(1, 4, 200), StragglerCause::kNone);
+  EXPECT_THAT(get_speeds(), Each(1));
+}
+
 TEST_F(StragglerDetectorTest, ShortStepsMustStaySlowForSeconds) {
   run_steps(20, 0.1);
   EXPECT_THAT(get_speeds(), IsEmpty());

@@ -174,6 +174,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
     if (config.steps > job.config.steps) {
       clear_completed_replay(state, job);
     }
+    if (config.threads != job.config.threads) {
+      change_record(state, job).clear_has_automatic_threads();
+    }
     set_job_config(state, job, config);
     if (resumption.sets_archive) {
       replace_archive(state, job, resumption);

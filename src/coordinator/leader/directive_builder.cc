@@ -153,7 +153,11 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
   assignment = make_assignment(state, job, job.record.generation(), partition, job.record.layout());
   for (const proto::JobMember& member : job.record.members()) {
     *assignment.add_members() = member.member();
+    if (member.max_block_count() > 0) {
+      assignment.add_max_block_counts(member.max_block_count());
+    }
   }
+  assignment.set_thread_count(job.record.members(static_cast<int>(partition)).thread_count());
   assignment.set_replay_maps_json(job.generation.replay_maps_json);
   if (job.manifest) {
     add_restore_manifest(state, job, assignment);

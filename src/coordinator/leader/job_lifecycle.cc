@@ -9,6 +9,7 @@
 #include "common/error.h"
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/job_statistics.h"
+#include "coordinator/leader/member_capacity.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/replica_status.h"
@@ -189,6 +190,9 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   drop_excluded_members(state, job);
   change_record(state, job).set_survivor_step(estimate_survivor_step(state, job, workers, layout));
   end_generation(state, job);
+  if (job.config.threads == 0) {
+    change_record(state, job).set_has_automatic_threads(true);
+  }
   set_job_config(state, job, resolve_config_for_workers(state, job, workers));
   record_numerical_changes(state, job, workers, layout);
   assign_members(state, job, workers);
@@ -207,6 +211,7 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   if (job.record.layout().version() != get_version()) {
     state.pending.layout_request_job_ids.push_back(job.record.job_id());
   }
+  assign_member_capacities(state, job);
   record_cached_partitions(state, job);
   record.set_state(proto::JobRecord::ACTIVE);
   record.set_is_generation_running(true);

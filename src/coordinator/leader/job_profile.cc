@@ -1,8 +1,11 @@
 #include "coordinator/leader/job_profile.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/profile_parameters.h"
+
+#include "coordinator/leader/member_capacity.h"
 
 namespace halograph {
 namespace {
@@ -23,7 +26,7 @@ double compute_peak_rate(const ClusterState& state, const Job& job) {
     }
     int64_t& used_core_count = used_core_counts[get_core_set(worker->second)];
     const int64_t core_count = std::clamp<int64_t>(worker->second.info.core_count() - used_core_count, 0,
-                                                   std::max<int64_t>(job.config.threads, 1));
+                                                   get_member_thread_count(job, partition));
     used_core_count += core_count;
     rate += static_cast<double>(core_count) * kReferenceMultiplyAddCount / report->reference_seconds();
   }
@@ -41,11 +44,16 @@ double get_relative_rate(const JobConfig& config, Round::Phase phase) {
 
 RoundContext make_round_context(const ClusterState& state, const Job& job) {
   const proto::Layout& layout = job.record.layout();
+  const float mean_work = std::reduce(layout.expected_seconds().begin(), layout.expected_seconds().end()) /
+                          static_cast<float>(job.record.members_size());
   RoundContext context;
   for (int index = 0; index < job.record.members_size(); ++index) {
     const proto::Member& member = job.record.members(index).member();
-    context.workers.push_back({member.worker(), member.machine(),
-                               index < layout.expected_seconds_size() ? layout.expected_seconds(index) : 1});
+    const std::optional<proto::RunReport>& report = job.generation.partitions.at(index).report;
+    const float planned_work = index < layout.expected_seconds_size() ? layout.expected_seconds(index) : 1;
+    context.workers.push_back(
+        {member.worker(), member.machine(),
+         report && report->moves_blocks() ? mean_work * report->work_share() : planned_work});
   }
   const double peak_rate = compute_peak_rate(state, job);
   const auto set_work = [&](Round::Phase phase, double multiply_add_count, double rate) {

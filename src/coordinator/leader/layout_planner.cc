@@ -86,6 +86,10 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
     layout.set_multiply_adds_per_evaluation(layout.multiply_adds_per_evaluation() +
                                             estimate.multiply_adds_per_evaluation);
     layout.add_relative_speeds(targets.empty() ? 1 : static_cast<float>(targets[partition].relative_speed));
+    if (const size_t block_count = std::ranges::count(map.block_partitions, partition); block_count > 0) {
+      layout.set_block_memory_bytes(
+          std::max(layout.block_memory_bytes(), estimate.reserved_memory_bytes / block_count));
+    }
     full_bytes.push_back(estimate.reserved_memory_bytes + replay_bytes);
     recomputing_bytes.push_back(recomputing_estimates[partition].reserved_memory_bytes + replay_bytes);
   }

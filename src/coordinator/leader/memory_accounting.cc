@@ -29,9 +29,12 @@ class PoolReservations {
     const proto::Layout& layout = job.record.layout();
     const proto::Layout* move_layout = find_move_layout(job, worker);
     auto& [rank, move_rank] = ranks_[&job];
+    const uint64_t extra_bytes =
+        worker.partition ? job.record.members(static_cast<int>(*worker.partition)).extra_memory_bytes() : 0;
     // The next generation recomputes activations if it must.
-    return std::max(get_memory_demand(layout, layout.recomputes_activations()).get_bytes(rank++),
-                    move_layout != nullptr ? get_min_memory_demand(*move_layout).get_bytes(move_rank++) : 0);
+    return std::max(
+        get_memory_demand(layout, layout.recomputes_activations()).get_bytes(rank++) + extra_bytes,
+        move_layout != nullptr ? get_min_memory_demand(*move_layout).get_bytes(move_rank++) : 0);
   }
 
  private:

@@ -198,10 +198,13 @@ std::vector<std::string> replace_stragglers(const ClusterState& state, const Job
 
 // A worker with a slow link gives up all its shards: its halo and the all-reduce do not shrink with its
 // share. One that computes slowly does so only if a reduced share did not suffice, because the leader can
-// observe the recovery of a member alone.
-bool should_leave_job(StragglerCause cause, double planned_speed, double speed) {
+// observe the recovery of a member alone. Workers that move blocks have already tried that.
+bool should_leave_job(const PartitionStatus& status, StragglerCause cause, double planned_speed,
+                      double speed) {
+  const bool moves_blocks = status.report && status.report->moves_blocks();
   return cause == StragglerCause::kNetwork ||
-         (cause == StragglerCause::kCompute && planned_speed < 1 && speed < kMinimumUsefulSpeed);
+         (cause == StragglerCause::kCompute &&
+          (moves_blocks || (planned_speed < 1 && speed < kMinimumUsefulSpeed)));
 }
 
 Move make_straggler_move(const Job& job, const SpeedEstimate& estimate,
@@ -215,7 +218,8 @@ Move make_straggler_move(const Job& job, const SpeedEstimate& estimate,
       descriptions.push_back(describe_speed_change(job, estimate, partition));
     }
     const bool is_spare = workers[partition] != get_member_name(job, partition);
-    if (is_spare || !should_leave_job(estimate.causes[partition], planned_speed, speed)) {
+    if (is_spare || !should_leave_job(job.generation.partitions[partition], estimate.causes[partition],
+                                      planned_speed, speed)) {
       move.workers.push_back(workers[partition]);
       move.targets.push_back({partition, is_spare ? 1 : std::max(speed, kMinimumUsefulSpeed)});
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/leader/member_capacity.h"
 #include "coordinator/leader/single_link.h"
 
 namespace halograph {
@@ -22,7 +23,7 @@ std::map<CoreSet, CoreSetUsage> compute_core_usage(const ClusterState& state) {
       CoreSetUsage& usage =
           usages.try_emplace(get_core_set(worker), CoreSetUsage{usages.size()}).first->second;
       ++usage.worker_count;
-      usage.thread_count += state.jobs.at(worker.job_id).config.threads;
+      usage.thread_count += get_member_thread_count(state.jobs.at(worker.job_id), *worker.partition);
     }
   }
   return usages;
@@ -54,13 +55,19 @@ std::vector<PartitionTiming> describe_partitions(const ClusterState& state, cons
         compute_expected_seconds(layout, index, get_training_density(partitions[index]));
     const double min_seconds = compute_expected_seconds(layout, index, min_density);
     const auto source = job.slowdown_sources.find(worker.info.name());
+    const std::optional<proto::RunReport>& report = partitions[index].report;
+    const uint32_t block_count = report && report->moves_blocks() ? report->block_count() : 0;
+    const auto planned_block_count =
+        static_cast<double>(std::ranges::count(layout.partition_map().block_partitions(), index));
     timings.push_back(
-        {.expected_seconds = expected_seconds,
+        {.expected_seconds =
+             expected_seconds * (block_count > 0 ? block_count / std::max(planned_block_count, 1.0) : 1),
          .max_overestimate = min_seconds > 0 ? std::max(expected_seconds / min_seconds, 1.0) : 1,
          .planned_speed = layout.relative_speeds(index),
          .slowdown_source = source == job.slowdown_sources.end() ? SlowdownSource::kUnknown : source->second,
          .core_set_index = usage.worker_count > 1 ? std::optional(usage.index) : std::nullopt,
-         .is_oversubscribed = usage.thread_count > worker.info.core_count()});
+         .is_oversubscribed = usage.thread_count > worker.info.core_count(),
+         .movable_block_count = block_count});
   }
   return timings;
 }

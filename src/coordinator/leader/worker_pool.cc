@@ -306,11 +306,11 @@ std::map<std::string, uint32_t> compute_core_shares(const ClusterState& state) {
 JobConfig resolve_config_for_workers(const ClusterState& state, const Job& job,
                                      const std::vector<std::string>& workers) {
   const std::map<std::string, uint32_t> core_shares = compute_core_shares(state);
-  uint32_t core_count = UINT32_MAX;
-  for (const std::string& name : workers) {
-    core_count = std::min(core_count, core_shares.at(name));
-  }
-  return resolve_job_config(job.config, static_cast<int>(core_count));
+  const auto get_share = [&](const std::string& name) { return core_shares.at(name); };
+  const auto [smallest, largest] = std::ranges::minmax_element(workers, {}, get_share);
+  // With blocks, the thread count is a limit, below which each member uses its own cores.
+  return resolve_job_config(job.config,
+                            static_cast<int>(get_share(job.config.blocks > 0 ? *largest : *smallest)));
 }
 
 uint64_t get_memory_limit(const proto::WorkerInfo& info) {

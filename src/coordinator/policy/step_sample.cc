@@ -112,7 +112,8 @@ std::optional<StepSample> make_step_sample(Step step, Instant time, std::span<co
         .critical_seconds = busy_seconds[index],
         .slowdown = std::clamp(starvations[index] * processor_slowdown, slowdowns[index],
                                slowdowns[index] * timings[index].max_overestimate),
-        .starvation = starvations[index]};
+        .starvation = starvations[index],
+        .movable_block_count = timings[index].movable_block_count};
     const double threshold = observation.starvation > kStarvedRatio ? kStarvedSlowdown : kStragglerSlowdown;
     if (observation.slowdown > threshold &&
         own_seconds[index] > std::max(threshold * median_seconds, min_busy_seconds)) {

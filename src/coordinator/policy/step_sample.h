@@ -37,6 +37,8 @@ struct PartitionTiming {
   std::optional<size_t> core_set_index;
   // The cluster's jobs run more threads on those cores than there are cores.
   bool is_oversubscribed = false;
+  // The blocks that it runs if the job's workers move them by themselves, and otherwise 0.
+  uint32_t movable_block_count = 0;
 };
 
 enum class StragglerCause : uint8_t { kNone, kCompute, kNetwork };
@@ -52,6 +54,7 @@ struct PartitionObservation {
   // it. A slower processor and most of a virtual machine's noise do not.
   double starvation = 1;
   StragglerCause cause = StragglerCause::kNone;
+  uint32_t movable_block_count = 0;  // as in PartitionTiming
 };
 
 struct StepSample {

@@ -106,6 +106,15 @@ bool is_throttled(const Window& window, PartitionId partition, double planned_sp
   return 2 * std::ranges::count_if(window, is_starved) > std::ssize(window);
 }
 
+// Workers move blocks by themselves, so one is slow only if it keeps delaying the steps without losing any.
+bool is_slow_despite_moves(const Window& window, PartitionId partition) {
+  return is_computing_slowly(window, partition, kLongestWindowSlowdown) &&
+         std::ranges::all_of(window, [&](const StepSample& sample) {
+           return sample.partitions[partition].movable_block_count ==
+                  window.back().partitions[partition].movable_block_count;
+         });
+}
+
 // Fixed costs inflate the CPU time of a reduced share, so only a whole one shows the processor's speed.
 SlowdownSource find_slowdown_source(const Window& window, PartitionId partition,
                                     const PartitionTiming& timing) {
@@ -247,10 +256,13 @@ SpeedEstimate StragglerDetector::estimate_speeds() const {
     const double long_window_slowdown =
         std::min(kLongWindowSlowdown,
                  kSlowdownOverBaseline * baseline_slowdowns_[partition].get_value_or(kLongWindowSlowdown));
-    const bool is_slow = is_computing_slowly(window, partition, kShortWindowSlowdown) ||
-                         is_computing_slowly(long_window, partition, long_window_slowdown) ||
-                         is_computing_slowly(longest_window, partition, kLongestWindowSlowdown) ||
-                         is_throttled(long_window, partition, timing.planned_speed);
+    const bool is_slow =
+        timing.movable_block_count > 0
+            ? is_slow_despite_moves(timing.movable_block_count == 1 ? long_window : longest_window, partition)
+            : is_computing_slowly(window, partition, kShortWindowSlowdown) ||
+                  is_computing_slowly(long_window, partition, long_window_slowdown) ||
+                  is_computing_slowly(longest_window, partition, kLongestWindowSlowdown) ||
+                  is_throttled(long_window, partition, timing.planned_speed);
     const StragglerCause cause = is_slow ? StragglerCause::kCompute
                                  : are_steps_slow && is_sustained(window, partition, has_slow_link)
                                      ? StragglerCause::kNetwork
