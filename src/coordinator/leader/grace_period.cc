@@ -19,9 +19,11 @@ void GracePeriod::record_arrivals(const ClusterState& state) {
   }
 }
 
-bool GracePeriod::has_expired(const ClusterState& state) const {
-  return has_lasted(state, restart_time_, get_timeouts(state).grace_period);
+Instant GracePeriod::get_expiry_time(const ClusterState& state) const {
+  return restart_time_ + get_timeouts(state).grace_period;
 }
+
+bool GracePeriod::has_expired(const ClusterState& state) const { return state.now >= get_expiry_time(state); }
 
 Duration GracePeriod::get_wait_time(const ClusterState& state) const {
   return earlier_wait_time_ + (state.now - restart_time_);

@@ -19,6 +19,7 @@ class GracePeriod {
   // Its later ones do not, or a worker that keeps restarting would extend it forever.
   void record_arrivals(const ClusterState& state);
 
+  Instant get_expiry_time(const ClusterState& state) const;
   bool has_expired(const ClusterState& state) const;
   Duration get_wait_time(const ClusterState& state) const;
 

@@ -75,8 +75,7 @@ struct Outage {
   std::string shrink_error;
   // The member whose crash began the outage, while that counts as its fault.
   std::string suspected_worker;
-  std::set<PartitionId> crashed_partitions;  // that FailureSeries has counted
-  std::string memory_delay;                  // as from find_memory_delay, if only that delays the recovery
+  std::string memory_delay;  // as from find_memory_delay, if only that delays the recovery
 };
 
 // See worker_request.h.
@@ -120,7 +119,9 @@ struct FailureSeries {
   Step highest_step = 0;
   // Those of the failures that are not charged to the job.
   uint32_t machine_fault_count = 0;
+  bool is_last_failure_machine_fault = false;
   std::vector<uint32_t> partition_crash_counts;
+  std::map<std::string, uint32_t> machine_crash_counts;
   uint32_t link_restart_count = 0;  // generations that ended with a broken link
   // The workers that reported a failed run, and their machines.
   std::set<std::string> failed_workers;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "checkpoint/cache_segments.h"
 #include "common/backoff.h"
@@ -14,7 +15,7 @@
 namespace halograph {
 namespace {
 
-// From this many failures on, the job waits in the queue.
+// From this many charged failures on, the job waits in the queue.
 constexpr uint32_t kBackoffFailureCount = 4;
 constexpr uint32_t kMaxFailedRunCount = 120;
 constexpr size_t kCommonCauseMachineCount = 3;
@@ -78,19 +79,57 @@ bool has_observed_generation(const ClusterState& state, const Job& job) {
   return compute_job_step(job).has_value();
 }
 
-// A job that kills its workers looks the same as a series of machine faults, so it does not fail. Its backoff
-// keeps doubling, which bounds the workers that it can kill.
+uint32_t get_highest_crash_count(const FailureSeries& failures) {
+  uint32_t highest_count = 0;
+  for (const uint32_t count : failures.partition_crash_counts) {
+    highest_count = std::max(highest_count, count);
+  }
+  for (const uint32_t count : failures.machine_crash_counts | std::views::values) {
+    highest_count = std::max(highest_count, count);
+  }
+  return highest_count;
+}
+
+// Returns whether the crash is charged to the job. A job that kills its workers keeps hitting the partition
+// with the fatal data, or the machine with too little memory, whereas machine faults are spread over both.
+// See journal/machine-faults.md.
+bool count_member_crash(const ClusterState& state, Job& job, PartitionId partition) {
+  FailureSeries& failures = job.failures;
+  const uint32_t previous_count = get_highest_crash_count(failures);
+  auto& partition_counts = failures.partition_crash_counts;
+  partition_counts.resize(std::max<size_t>(partition_counts.size(), partition + 1));
+  ++partition_counts[partition];
+  // The loss of one machine may be noticed worker by worker.
+  const std::string& machine = job.record.members(static_cast<int>(partition)).member().machine();
+  const auto has_returned = [&](const std::string& name) {
+    const Worker* worker = find_worker(state, name);
+    return worker != nullptr && worker->status == WorkerStatus::kLive;
+  };
+  if (const auto entry = failures.crashed_workers.find(machine);
+      entry == failures.crashed_workers.end() || std::ranges::any_of(entry->second, has_returned)) {
+    ++failures.machine_crash_counts[machine];
+  }
+  return get_highest_crash_count(failures) > previous_count;
+}
+
+uint32_t count_charged_failures(const FailureSeries& failures) {
+  return failures.failure_count - failures.machine_fault_count;
+}
+
+// Machine faults can look like a job that kills its workers, so the job does not fail. Its backoff keeps
+// doubling, which bounds the workers that it can kill.
 void begin_backoff(ClusterState& state, Job& job, const Fault& fault) {
   FailureSeries& failures = job.failures;
   const bool is_crash = fault.kind == Fault::Kind::kCrash;
   const Timeouts timeouts = get_timeouts(state);
+  const uint32_t doubling_count = count_charged_failures(failures) - kBackoffFailureCount;
   const Duration backoff =
       compute_backoff(timeouts.min_job_backoff, is_crash ? timeouts.max_crash_backoff : timeouts.grace_period,
-                      failures.failure_count - kBackoffFailureCount);
+                      doubling_count);
   failures.backoff_deadline = state.now + backoff;
   // An attempt on idle workers costs nothing, but each preemption costs another job a checkpoint and a start.
-  failures.preemption_deadline = state.now + compute_backoff(timeouts.min_job_backoff, timeouts.max_backoff,
-                                                             failures.failure_count - kBackoffFailureCount);
+  failures.preemption_deadline =
+      state.now + compute_backoff(timeouts.min_job_backoff, timeouts.max_backoff, doubling_count);
   std::set<std::string> crashed_machines;
   for (const auto& [machine, names] : failures.crashed_workers) {
     crashed_machines.insert(machine);
@@ -128,6 +167,7 @@ void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {
   const bool is_crash = fault.kind == Fault::Kind::kCrash;
   const proto::RunReport report =
       is_crash ? proto::RunReport() : *job.generation.partitions[fault.partition].report;
+  failures.is_last_failure_machine_fault = is_crash && !count_member_crash(state, job, fault.partition);
   // A worker waits for its cache only after it has reached all its peers, so the holders are the suspects.
   if (Worker* worker = find_worker(state, get_member_name(job, fault.partition));
       worker != nullptr && has_observed_generation(state, job) && !report.is_cache_undelivered()) {
@@ -150,10 +190,11 @@ void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {
     return;
   }
   ++failures.failure_count;
+  failures.machine_fault_count += failures.is_last_failure_machine_fault ? 1 : 0;
   if (!is_crash && !report.is_input_unavailable() && ++failures.run_error_count >= kMaxFailedRunCount &&
       is_common_cause(state, failures.failed_machines)) {
     finish_job(state, job, proto::JobRecord::FAILED, fault.cause);
-  } else if (failures.failure_count >= kBackoffFailureCount) {
+  } else if (count_charged_failures(failures) >= kBackoffFailureCount) {
     begin_backoff(state, job, fault);
   }
 }
@@ -172,6 +213,11 @@ void attribute_common_crash(ClusterState& state, Job& job) {
       return;
     }
     machines.insert(member.member().machine());
+  }
+  // A job that kills all its workers is first missed in any partition.
+  if (std::exchange(job.failures.is_last_failure_machine_fault, false)) {
+    --job.failures.machine_fault_count;
+    mark_job_changed(state, job);
   }
   if (Worker* worker = find_worker(state, suspected_worker); worker != nullptr && machines.size() >= 2) {
     withdraw_worker_fault(state, *worker);

@@ -85,6 +85,9 @@ proto::FailureRecord make_failure_record(const ClusterState& state, const Failur
   proto::FailureRecord record;
   record.set_failure_count(failures.failure_count);
   record.set_highest_step(failures.highest_step);
+  record.set_machine_fault_count(failures.machine_fault_count);
+  record.mutable_partition_crash_counts()->Assign(failures.partition_crash_counts.begin(),
+                                                  failures.partition_crash_counts.end());
   if (state.now < failures.backoff_deadline) {
     record.set_reason(failures.reason);
     record.set_remaining_backoff_seconds(convert_to_seconds(failures.backoff_deadline - state.now));
@@ -98,6 +101,9 @@ FailureSeries load_failure_series(const ClusterState& state, const proto::Failur
       std::clamp(record.backoff_end_time() - state.wall_time, 0.0, record.remaining_backoff_seconds());
   return {.failure_count = record.failure_count(),
           .highest_step = record.highest_step(),
+          .machine_fault_count = record.machine_fault_count(),
+          .partition_crash_counts = {record.partition_crash_counts().begin(),
+                                     record.partition_crash_counts().end()},
           .backoff_deadline = state.now + convert_to_duration(backoff_seconds),
           .reason = record.reason()};
 }

@@ -265,8 +265,16 @@ void WorkerSessions::check_failures(Duration input_delay) {
   std::erase_if(inventory_request_times_,
                 [&](const auto& item) { return state_.now - item.second > get_timeouts(state_).failure; });
   std::erase_if(sessions_, [&](const auto& item) { return !state_.workers.contains(item.first); });
+  const bool is_lossy = is_own_link_lossy();
   for (auto& [name, session] : sessions_) {
-    const Worker& worker = state_.workers.at(name);
+    Worker& worker = state_.workers.at(name);
+    worker.loss_deadline = failure_detector_.get_deadline(name);
+    if (is_lossy && worker.partition &&
+        has_lasted(state_, worker.heartbeat_time, get_timeouts(state_).report) &&
+        can_loss_explain_silence(name)) {
+      worker.loss_deadline =
+          std::max(worker.loss_deadline, worker.heartbeat_time + get_timeouts(state_).link_opening);
+    }
     if (session.connection) {
       probe_after_cut(worker, session);
       continue;

@@ -64,6 +64,14 @@ FailureDetector::Verdict FailureDetector::check_timeouts(Instant now, Duration i
   return verdict;
 }
 
+Instant FailureDetector::get_deadline(const std::string& worker) const {
+  const auto entry = workers_.find(worker);
+  return entry == workers_.end()
+             ? kNoDeadline
+             : std::max(get_silence_start(entry->second.heartbeat_time) + failure_timeout_,
+                        entry->second.join_deadline);
+}
+
 bool FailureDetector::is_every_worker_silent(Instant now) const {
   return workers_.size() >= 2 && last_heartbeat_time_ <= now - failure_timeout_ / 2;
 }

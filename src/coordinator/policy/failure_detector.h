@@ -46,6 +46,9 @@ class FailureDetector {
   // Heartbeats of the last `input_delay` may still wait in the leader's sockets.
   Verdict check_timeouts(Instant now, Duration input_delay = {});
 
+  // When a worker that stays silent is among the silent_workers, or kNoDeadline for an unknown one.
+  Instant get_deadline(const std::string& worker) const;
+
  private:
   struct WorkerTimes {
     Instant heartbeat_time;
