@@ -56,6 +56,15 @@ TEST_F(WaitLimitTest, CheapRecoveryStillLeavesTimeForARestart) {
   EXPECT_EQ(count_seconds_until_shrinking(), 2 * 3);
 }
 
+TEST_F(WaitLimitTest, JobThatKeepsItsBlocksShrinksAtOnce) {
+  get_job().config.blocks = 2;
+  set_synchronous(true);
+  set_startup_seconds(100);
+  lose_worker("b");
+  EXPECT_FALSE(get_job().generation.move);
+  EXPECT_EQ(count_seconds_until_shrinking(), 1);
+}
+
 TEST_F(WaitLimitTest, ExpensiveRecoveryWaitsOnlyForTheGracePeriod) {
   set_startup_seconds(100);
   lose_worker("b");
@@ -220,6 +229,24 @@ TEST_F(SilentMemberTest, UnsavedStepsExtendTheWaitByATenthOfTheirTime) {
     report_step(name, 50);
   }
   EXPECT_EQ(measure_detection(), 1000 + 5000);
+}
+
+TEST_F(SilentMemberTest, StepsBeforeTheLastKeyframeExtendNoWait) {
+  get_job().config.exchange = "corrected";
+  get_job().config.staleness = 8;
+  for (const char* name : {"a", "b"}) {
+    edit_run(name).mutable_statistics()->set_step_seconds_median(10);
+    edit_run(name).mutable_statistics()->set_stale_step_count(51);
+    report_step(name, 51);
+  }
+  EXPECT_EQ(measure_detection(), 1000 + 3000);
+}
+
+TEST_F(SilentMemberTest, JobThatKeepsItsBlocksWaitsNoLongerWithoutASpare) {
+  submit_job(1, {}, "other");
+  get_job().config.blocks = 2;
+  EXPECT_EQ(measure_detection(), 3000);
+  EXPECT_TRUE(get_job().generation.move);
 }
 
 TEST_F(SilentMemberTest, ItGetsTheFailureTimeoutWhileThePeersHearIt) {

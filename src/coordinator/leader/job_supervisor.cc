@@ -205,7 +205,7 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
   if (needs_all_workers) {
     readmit_workers(state, job, vacancy_count);
   }
-  const bool has_waited = has_reached_wait_limit(state, job, workers.size() - vacancy_count);
+  const bool has_waited = may_continue_without_lost_members(state, job, workers.size() - vacancy_count);
   if (has_waited && restore_error.empty() &&
       request_workers(state, job, workers, !needs_all_workers, previous_request)) {
     return;

@@ -4,7 +4,9 @@
 #include <cmath>
 
 #include "checkpoint/piece_file.h"
+#include "common/exchange_scheme.h"
 #include "coordinator/leader/job_statistics.h"
+#include "exchange/corrected_coding.h"
 #include "training/job_map.h"
 
 namespace halograph {
@@ -20,10 +22,24 @@ bool would_survivors_save(const Job& job, bool changes_block_map) {
   return changes_block_map || job.record.summary().is_fresh() || lacks_saved_caches;
 }
 
+Step predict_survivor_step(const Job& job, bool changes_block_map) {
+  Step step = compute_leading_step(job);
+  if (would_survivors_save(job, changes_block_map)) {
+    return step;
+  }
+  if (select_exchange_scheme(job.config) != ExchangeScheme::kCorrected) {
+    return 0;
+  }
+  while (reads_corrected_caches(job.config, step)) {
+    --step;
+  }
+  return step;
+}
+
 Duration estimate_recovery_cost(const Job& job, bool changes_block_map) {
-  const bool do_survivors_save = would_survivors_save(job, changes_block_map);
   const Step repeated_step_count =
-      do_survivors_save ? 0 : compute_leading_step(job) - get_committed_step(job);
+      compute_leading_step(job) -
+      std::max(predict_survivor_step(job, changes_block_map), get_committed_step(job));
   return convert_to_duration(job.record.totals().startup_seconds() +
                              static_cast<double>(repeated_step_count) *
                                  compute_job_statistics(job).step_seconds_median());

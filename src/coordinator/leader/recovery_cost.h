@@ -9,6 +9,9 @@ namespace halograph {
 // caches.
 bool would_survivors_save(const Job& job, bool changes_block_map);
 
+// The step that such a recovery would save first: the survivors' last step, their last keyframe, or 0.
+Step predict_survivor_step(const Job& job, bool changes_block_map);
+
 // The time that a recovery would lose if it started now: the latest generation's measured start-up, and the
 // steps that it would repeat.
 Duration estimate_recovery_cost(const Job& job, bool changes_block_map);

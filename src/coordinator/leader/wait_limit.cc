@@ -23,11 +23,14 @@ bool keeps_blocks(const Job& job, size_t worker_count) {
   return keeps_block_map(job.config, job.record.layout().partition_map(), worker_count);
 }
 
+bool may_shrink_with_same_blocks(const Job& job, size_t worker_count) {
+  return job.record.is_generation_running() && job.config.rebalance && keeps_blocks(job, worker_count);
+}
+
 // A job that keeps its blocks shrinks without a numerical change. It has caches to lose only once it
 // tolerates one.
 bool may_shrink_early(const Job& job, size_t worker_count) {
-  return tolerates_numerical_change(job) ||
-         (job.record.is_generation_running() && job.config.rebalance && keeps_blocks(job, worker_count));
+  return tolerates_numerical_change(job) || may_shrink_with_same_blocks(job, worker_count);
 }
 
 // Repeated steps count with a tenth of their time, because the wait saves them only if the silence ends
@@ -73,7 +76,8 @@ std::vector<std::string> list_replaceable_job_members(const ClusterState& state,
   const size_t worker_count =
       remaining_members.size() +
       select_idle_workers(state, job, partition_count - remaining_members.size(), remaining_members).size();
-  const Duration wait_limit = worker_count == partition_count || is_yielding_workers(state, job)
+  const Duration wait_limit = worker_count == partition_count || is_yielding_workers(state, job) ||
+                                      may_shrink_with_same_blocks(job, worker_count)
                                   ? compute_replacement_limit(job)
                                   : compute_wait_limit(state, job, worker_count);
   return wait_time >= wait_limit ? silent_members : std::vector<std::string>();
@@ -99,6 +103,14 @@ bool has_reached_wait_limit(const ClusterState& state, const Job& job, size_t re
                     (may_shrink_early(job, remaining_worker_count) &&
                      outage->grace_period.get_wait_time(state) >=
                          compute_wait_limit(state, job, remaining_worker_count)));
+}
+
+bool may_continue_without_lost_members(const ClusterState& state, const Job& job,
+                                       size_t remaining_worker_count) {
+  const std::optional<Outage>& outage = job.generation.outage;
+  return has_reached_wait_limit(state, job, remaining_worker_count) ||
+         (outage && may_shrink_with_same_blocks(job, remaining_worker_count) &&
+          outage->grace_period.get_wait_time(state) >= get_timeouts(state).common_event);
 }
 
 std::vector<std::string> list_replaceable_members(const ClusterState& state,
