@@ -3,8 +3,6 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "common/background_thread.h"
-
 namespace halograph {
 
 Bytes encode_setup_payloads(const BlockStore& store, std::span<const BlockId> senders,
@@ -49,9 +47,7 @@ BlockBuilder::BlockBuilder(const BlockSource& source, const BlockStore& store, s
 
 void BlockBuilder::build_blocks(const BlockSource& source, const BlockStore& store) {
   const std::vector<Bytes> messages = std::move(messages_);
-  // The threads that read a series later must not inherit the low priority.
   std::vector<ShardData> shards = source.read_blocks(blocks_, is_cancelled_);
-  make_background_thread();
   std::vector<ByteReader> readers;
   readers.reserve(messages.size());
   for (const Bytes& message : messages) {

@@ -60,10 +60,8 @@ void BlockStore::build_missing_blocks(const ModelSpec& spec, const DatasetInfo& 
   if (!inputs_) {
     inputs_.emplace(spec, dataset, get_block_map(map), sample_negative_candidates(spec), pool);
   }
-  // A log that fitted once is kept again, so that a block that has a log can always move.
-  int64_t remaining_bytes = builds_all ? static_cast<int64_t>(max_log_bytes_.value_or(
-                                             get_max_setup_log_bytes(spec.feature_count, spec.config.hidden)))
-                                       : INT64_MAX;
+  const auto max_log_bytes = static_cast<int64_t>(
+      max_log_bytes_.value_or(get_max_setup_log_bytes(spec.feature_count, spec.config.hidden)));
   std::map<BlockId, LoadedBlock> built_blocks;
   router.run_blocks([&](size_t index) {
     BlockCollective& collective = router.get_collective(index);
@@ -73,15 +71,13 @@ void BlockStore::build_missing_blocks(const ModelSpec& spec, const DatasetInfo& 
     }
     ShardData& shards = missing_shards[std::ranges::find(missing_blocks, block) - missing_blocks.begin()];
     LoadedBlock& loaded = built_blocks[block];
-    loaded.log = SetupLog::record_setup(collective, is_missing, remaining_bytes, [&](BlockCollective& view) {
+    loaded.log = SetupLog::record_setup(collective, is_missing, max_log_bytes, [&](BlockCollective& view) {
       cut_edge_share_ = build_block(std::move(shards), view, loaded);
     });
   });
   for (auto& [block, loaded] : built_blocks) {
-    if (remaining_bytes < 0) {
-      loaded.log.reset();
-    } else if (blocks_.empty()) {
-      common_log_ = loaded.log.value().copy_without_payloads();
+    if (loaded.log && blocks_.empty()) {
+      common_log_ = loaded.log->copy_without_payloads();
     }
     add_block(block, std::move(loaded));
   }

@@ -25,8 +25,7 @@ struct LoadedBlock {
 // Not thread-safe, except for build_block_alone.
 class BlockStore {
  public:
-  // With a limit, the logs of one set-up are kept if they have at most so many bytes together. By default
-  // the limit is get_max_setup_log_bytes.
+  // The limit is that of one block's log, by default get_max_setup_log_bytes.
   explicit BlockStore(std::optional<size_t> max_log_bytes = {}) : max_log_bytes_(max_log_bytes) {}
 
   // A collective call, which precedes build_missing_blocks unless every partition's store is empty. A block

@@ -57,11 +57,11 @@ class SetupLog::DenseCollective : public BlockCollective {
 // Logs every call, and sends only to the missing blocks.
 class SetupLog::Recorder final : public DenseCollective {
  public:
-  Recorder(BlockCollective& base, const std::vector<bool>& is_missing, int64_t& remaining_bytes)
+  Recorder(BlockCollective& base, const std::vector<bool>& is_missing, int64_t max_byte_count)
       : base_(base),
         is_missing_(is_missing),
         has_loaded_block_(find_first_loaded_block(is_missing) < is_missing.size()),
-        remaining_bytes_(remaining_bytes) {}
+        remaining_bytes_(max_byte_count) {}
 
   std::optional<SetupLog> take_log() {
     return remaining_bytes_ < 0 ? std::nullopt : std::optional(std::move(log_));
@@ -130,7 +130,7 @@ class SetupLog::Recorder final : public DenseCollective {
   BlockCollective& base_;
   const std::vector<bool>& is_missing_;
   const bool has_loaded_block_;
-  int64_t& remaining_bytes_;
+  int64_t remaining_bytes_;
   SetupLog log_;
 };
 
@@ -218,9 +218,9 @@ class SetupLog::IsolatedCollective final : public DenseCollective {
 };
 
 std::optional<SetupLog> SetupLog::record_setup(BlockCollective& collective,
-                                               const std::vector<bool>& is_missing, int64_t& remaining_bytes,
+                                               const std::vector<bool>& is_missing, int64_t max_byte_count,
                                                const BlockSetup& set_up) {
-  Recorder recorder(collective, is_missing, remaining_bytes);
+  Recorder recorder(collective, is_missing, max_byte_count);
   set_up(recorder);
   return recorder.take_log();
 }
@@ -271,8 +271,7 @@ void SetupLog::append_payloads(BlockId receiver, Bytes& output) const {
 SetupLog SetupLog::record_setup_alone(BlockId block, std::span<const ByteView> payloads,
                                       const std::atomic<bool>& is_cancelled, const BlockSetup& set_up) const {
   IsolatedCollective collective(block, calls_, payloads, is_cancelled);
-  int64_t remaining_bytes = INT64_MAX;
-  return record_setup(collective, std::vector(payloads.size(), true), remaining_bytes, set_up).value();
+  return record_setup(collective, std::vector(payloads.size(), true), INT64_MAX, set_up).value();
 }
 
 uint32_t SetupLog::compute_signature() const {

@@ -14,7 +14,8 @@
 
 namespace halograph {
 
-// A worker's larger logs are discarded, because its blocks then load for much longer than the others set up.
+// A block's larger log is discarded. The job's blocks then move only between generations, and are all
+// rebuilt.
 constexpr size_t kMaxSetupLogBytes = size_t{128} << 20;
 
 // A log has each sent row's features, and often their aggregate too. If those are much wider than the hidden
@@ -30,9 +31,9 @@ using BlockSetup = std::function<void(BlockCollective&)>;
 class SetupLog {
  public:
   // A collective call, which the blocks that are set in `is_missing` make while the others call replay_setup.
-  // Subtracts the log's size from `remaining_bytes`, and returns nothing once that is negative.
+  // Returns nothing if the log has more than `max_byte_count` bytes.
   static std::optional<SetupLog> record_setup(BlockCollective& collective,
-                                              const std::vector<bool>& is_missing, int64_t& remaining_bytes,
+                                              const std::vector<bool>& is_missing, int64_t max_byte_count,
                                               const BlockSetup& set_up);
   void replay_setup(BlockCollective& collective, const std::vector<bool>& is_missing) const;
 

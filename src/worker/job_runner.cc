@@ -9,8 +9,10 @@
 
 #include "checkpoint/cache_segments.h"
 #include "checkpoint/manifest.h"
+#include "common/exchange_scheme.h"
 #include "common/scope_exit.h"
 #include "dataset/partition/block_map.h"
+#include "exchange/corrected_coding.h"
 #include "training/block_group.h"
 #include "training/block_mover.h"
 #include "training/model_state.h"
@@ -201,14 +203,14 @@ void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
             graph_->pool->get_thread_count(), config.checkpoint_interval, options_.checkpoint_period,
             options_.history_piece_record_count, options_.min_cache_segment_bytes, checkpoint_timer_,
             notify_change_, environment_.get_thread_times, environment_.measure_reference_time, *rounds_,
-            mover.get()})
+            [this] { keep_keyframe(); }, mover.get()})
       .run_to_completion();
 }
 
 void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& config) {
   const proto::Assignment& assignment = run.get_assignment();
   SnapshotFetcher fetcher(environment_, store_, run, options_.failure_timeout);
-  keep_last_update();
+  keep_last_update(assignment);
   prepare_graph(run, mesh, config);
   Snapshot snapshot = rounds_->measure_storage_wait([&] { return fetcher.wait_for_snapshot(); });
   if (assignment.has_restored_settings()) {
@@ -257,7 +259,11 @@ std::unique_ptr<BlockMover> JobRunner::make_mover(RunState& run, PeerMesh& mesh)
         throw_error(ErrorCode::kAborted, "generation {} has ended", assignment.generation());
       }
     };
-    return shard_loader_.load_shards(assignment, blocks, /*thread_count=*/1, throw_if_cancelled).block_shards;
+    LoadedShards shards =
+        shard_loader_.load_shards(assignment, blocks, /*thread_count=*/1, throw_if_cancelled);
+    // Only now, because the threads that read a series must not inherit the low priority.
+    environment_.make_background_thread();
+    return std::move(shards.block_shards);
   };
   return BlockMover::make_mover({graph_->config,
                                  mesh,
@@ -268,11 +274,28 @@ std::unique_ptr<BlockMover> JobRunner::make_mover(RunState& run, PeerMesh& mesh)
                                  {environment_.runtime, read_blocks}});
 }
 
-void JobRunner::keep_last_update() {
+// The steps up to the next keyframe read caches, which a lost worker takes with it.
+void JobRunner::keep_keyframe() {
+  Trainer& trainer = *graph_->trainer;
+  if (trainer.can_move_blocks() &&
+      reads_corrected_caches(graph_->config, trainer.get_model_state().step() + 1)) {
+    if (std::optional<SurvivorState> state = trainer.get_survivor_state()) {
+      last_update_ = {graph_->config, graph_->partition_map, std::move(*state)};
+    }
+  }
+}
+
+void JobRunner::keep_last_update(const proto::Assignment& assignment) {
   if (!graph_ || !graph_->trainer) {
     return;
   }
-  if (std::optional<SurvivorState> state = graph_->trainer->get_survivor_state()) {
+  // Another block map needs new caches anyway, so it may continue from any step.
+  const bool has_usable_keyframe =
+      select_exchange_scheme(graph_->config) == ExchangeScheme::kCorrected && last_update_ &&
+      !last_update_->state.has_caches &&
+      get_block_map(graph_->partition_map) == get_block_map(get_partition_map(assignment));
+  if (std::optional<SurvivorState> state = graph_->trainer->get_survivor_state();
+      state && !(state->has_caches && has_usable_keyframe)) {
     last_update_ = {graph_->config, graph_->partition_map, std::move(*state)};
   }
 }

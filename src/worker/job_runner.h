@@ -47,7 +47,7 @@ class JobRunner {
     std::unique_ptr<Trainer> trainer;  // of the latest generation, once it is set up
   };
 
-  // This worker's last update of the job, and what it was computed with.
+  // This worker's last update of the job, or the last before a keyframe, and what it was computed with.
   struct LastUpdate {
     JobConfig config;
     PartitionMap partition_map;
@@ -60,7 +60,8 @@ class JobRunner {
   void train_partition(RunState& run, PeerMesh& mesh);
   void restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& config);
   std::unique_ptr<BlockMover> make_mover(RunState& run, PeerMesh& mesh);
-  void keep_last_update();
+  void keep_keyframe();
+  void keep_last_update(const proto::Assignment& assignment);
   // The state that this worker offers instead of `restored_state`, or null.
   const SurvivorState* select_survivor_offer(const proto::Assignment& assignment, const JobConfig& config,
                                              ByteView restored_state) const;

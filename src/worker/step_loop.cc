@@ -201,6 +201,7 @@ void StepLoop::run_step() {
     // delay.
     wait_for_commit(/*is_required=*/start_controls.is_shutting_down);
   }
+  context_.begin_step();
   BlockMover* const mover = context_.mover;
   if (mover != nullptr) {
     mover->move_blocks();

@@ -37,6 +37,7 @@ struct StepLoopContext {
   std::function<ThreadTimes()> get_thread_times;
   std::function<Duration()> measure_reference_time;
   RoundRecorder& rounds;
+  std::function<void()> begin_step;
   BlockMover* mover;  // null if the blocks cannot move
 };
 

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "common/background_thread.h"
 #include "tests/support/error_matchers.h"
 #include "tests/support/wait_until.h"
 #include "tests/training/training_job.h"
@@ -194,6 +195,7 @@ class BlockMoveTest : public BlockTest {
           ++failed_read_count_;
           throw_error(ErrorCode::kUnavailable, "the dataset is unreachable");
         }
+        make_background_thread();
         return read_blocks(blocks);
       };
       const std::unique_ptr<BlockMover> mover =

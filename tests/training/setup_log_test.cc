@@ -50,13 +50,12 @@ class SetupLogTest : public testing::TestWithParam<uint32_t> {
     }
     run_partitions_in_memory(partition_count, [&](Transport& transport) {
       BlockRouter router(transport, block_partitions);
-      int64_t remaining_bytes = max_log_bytes;
       router.run_blocks([&](size_t index) {
         BlockCollective& collective = router.get_collective(index);
         const BlockId block = collective.get_block();
         if (is_missing[block]) {
           logs_[block] =
-              SetupLog::record_setup(collective, is_missing, remaining_bytes,
+              SetupLog::record_setup(collective, is_missing, max_log_bytes,
                                      [&](BlockCollective& view) { results_[block] = run_setup(view); });
         } else {
           logs_[block].value().replay_setup(collective, is_missing);
@@ -118,7 +117,7 @@ TEST_P(SetupLogTest, LogsWithAnotherRoundCountHaveAnotherSignature) {
 }
 
 TEST_P(SetupLogTest, LogsAboveTheLimitAreDiscarded) {
-  start_generation(2, /*max_log_bytes=*/64);
+  start_generation(2, /*max_log_bytes=*/16);
   EXPECT_TRUE(std::ranges::none_of(logs_, &std::optional<SetupLog>::has_value));
 }
 

@@ -11,6 +11,7 @@
 #include "checkpoint/transfer_server.h"
 #include "cli/commands.h"
 #include "cli/interruption.h"
+#include "common/background_thread.h"
 #include "common/coordinator_registry.h"
 #include "common/directory_lock.h"
 #include "common/files.h"
@@ -189,6 +190,7 @@ void run_worker(const WorkerArguments& arguments) {
   environment.release_memory = release_process_memory;
   environment.release_freed_pages = release_freed_pages;
   environment.describe_cores = describe_cores;
+  environment.make_background_thread = make_background_thread;
   environment.get_thread_times = read_thread_times;
   environment.measure_reference_time = measure_reference_time;
   WorkerOptions options = make_worker_options(arguments, cluster);

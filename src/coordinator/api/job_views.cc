@@ -295,7 +295,8 @@ json report_job_progress(ClusterState& state, Job& job) {
                    {"workers", record.layout().partition_map().partition_count()},
                    {"requested_workers", record.requested_worker_count()},
                    {"recovery_count", record.totals().recovery_count()},
-                   {"rebalance_count", record.totals().rebalance_count()}};
+                   {"rebalance_count", record.totals().rebalance_count()},
+                   {"moved_block_count", compute_job_statistics(job).moved_block_count()}};
   if (summary.has_correction()) {
     progress.update(json(format_correction_statistics(summary.correction())));
   }
@@ -324,6 +325,8 @@ json format_partitions(const ClusterState& state, const Job& job) {
     return partitions;
   }
   const Step job_step = compute_job_step(job).value_or(0);
+  const std::vector<PartitionId> block_partitions =
+      get_block_partitions(decode_partition_map(job.record.layout().partition_map()));
   for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
     const PartitionStatus& status = job.generation.partitions[partition];
     const proto::RunReport& report = status.report ? *status.report : proto::RunReport::default_instance();
@@ -343,7 +346,11 @@ json format_partitions(const ClusterState& state, const Job& job) {
          {"straggler", cause != StragglerCause::kNone},
          {"straggler_cause", make_nullable(cause != StragglerCause::kNone,
                                            cause == StragglerCause::kCompute ? "compute" : "network")},
-         {"work_share", job.record.layout().relative_speeds(static_cast<int>(partition))},
+         {"work_share", report.moves_blocks()
+                            ? report.work_share()
+                            : job.record.layout().relative_speeds(static_cast<int>(partition))},
+         {"block_count",
+          report.moves_blocks() ? report.block_count() : std::ranges::count(block_partitions, partition)},
          {"is_unresponsive", is_partition_unresponsive(state, job, status)},
          {"report_age_seconds", convert_to_seconds(get_report_age(state, job, status))}});
   }
@@ -361,6 +368,8 @@ json format_job_summary(const ClusterState& state, const Job& job) {
           {"block_count", count_job_blocks(job)},
           {"recovery_count", totals.recovery_count()},
           {"rebalance_count", totals.rebalance_count()},
+          {"moved_block_count", statistics.moved_block_count()},
+          {"loaded_block_count", statistics.loaded_block_count()},
           {"preemption_count", job.record.scheduling().preemption_count()},
           {"cache_rebuild_count", totals.cache_rebuild_count()},
           {"digest_comparable", !totals.has_numerical_change() && is_digest_comparable(summary) &&

@@ -124,7 +124,7 @@ Step estimate_survivor_step(const ClusterState& state, const Job& job,
        job.record.is_generation_running() && partition < job.generation.partitions.size(); ++partition) {
     const Worker* worker = find_member_process(state, job, partition);
     if (worker != nullptr && std::ranges::count(workers, worker->info.name()) > 0) {
-      return std::max(pending_step, would_survivors_save(job, changes_map) ? compute_leading_step(job) : 0);
+      return std::max(pending_step, predict_survivor_step(job, changes_map));
     }
   }
   return 0;
