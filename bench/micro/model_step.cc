@@ -63,6 +63,7 @@ class TimingBoundary final : public IdleBoundary {
 
 // The one neighbor reads as many rows as it sends, so it answers each request with the same request.
 void add_mirror_neighbor(LocalGraph& graph) {
+  graph.neighbor_ids = {1};
   NeighborRows& neighbor = graph.neighbors.emplace_back();
   for (uint64_t index = 0; index < graph.halo_count; ++index) {
     neighbor.halo_rows.push_back(graph.owned_count + index);

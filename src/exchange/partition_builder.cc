@@ -137,6 +137,7 @@ class PartitionBuilder {
     const std::vector<PhaseLists> boundary_lists = exchange_requests(halo_lists, phase_count);
     for (PartitionId partition = 0; partition < map_.partition_count; ++partition) {
       if (!halo_lists[partition].empty() || !boundary_lists[partition].empty() ||
+          (are_all_neighbors() && partition != collective_.get_block()) ||
           (endpoints && endpoints->is_neighbor(partition))) {
         layout_.neighbors.push_back(partition);
       }
@@ -248,14 +249,25 @@ class PartitionBuilder {
     return lists;
   }
 
+  bool are_all_neighbors() const { return 2 * dense_partition_count_ > map_.partition_count; }
+
+  // A dense partition says so to all others.
   std::vector<PhaseLists> exchange_requests(const std::vector<PhaseLists>& halo_lists, uint32_t phase_count) {
+    const size_t owner_count =
+        std::ranges::count_if(halo_lists, [](const PhaseLists& lists) { return !lists.empty(); });
+    const bool is_dense =
+        static_cast<double>(owner_count) >= kDenseNeighborShare * (map_.partition_count - 1);
     std::vector<Bytes> requests(halo_lists.size());
     for (PartitionId owner = 0; owner < requests.size(); ++owner) {
-      requests[owner] = encode_request(halo_lists[owner]) + hub_splitter_.get_request(owner).terms;
+      if (is_dense || !halo_lists[owner].empty()) {
+        ByteWriter(requests[owner]).write_value<uint8_t>(is_dense ? 1 : 0);
+        requests[owner] += encode_request(halo_lists[owner]) + hub_splitter_.get_request(owner).terms;
+      }
     }
     std::vector<PhaseLists> boundary_lists;
     for (const Bytes& request : collective_.exchange_with_all(std::move(requests), TrafficClass::kSetup)) {
       ByteReader reader(request, "halo request");
+      dense_partition_count_ += request.empty() ? 0 : reader.read_value<uint8_t>();
       boundary_lists.push_back(decode_request(reader, phase_count));
       hub_splitter_.accept_request(boundary_lists.size() - 1, reader, graph_);
     }
@@ -369,6 +381,7 @@ class PartitionBuilder {
   ThreadPool& pool_;
   std::vector<ShardId> shards_;
   std::vector<LocalRowId> shard_rows_ = {0};  // the first row of each of shards_, then owned_count
+  uint32_t dense_partition_count_ = 0;
   HubSplitter hub_splitter_;
   LocalGraph graph_;
   HaloLayout layout_;

@@ -10,6 +10,10 @@
 
 namespace halograph {
 
+// A partition that reads rows from this share of the others is *dense*. If most are, all partitions are
+// neighbors: the remaining pairs cost little, and SharedOutputs need them.
+constexpr double kDenseNeighborShare = 0.75;
+
 struct Partition {
   LocalGraph graph;
   HaloLayout layout;

@@ -21,7 +21,7 @@ namespace {
 class ValueLoss final : public Loss {
  public:
   ValueLoss(const ModelSpec& spec, NodeTargets targets, std::span<const LocalRowId> training_rows,
-            StaticExchange& exchange)
+            StaticExchange& exchange, size_t copy_count)
       : is_regression_(spec.task == Task::kRegression),
         has_probability_scores_(has_probability_scores(spec)),
         output_count_(spec.output_count),
@@ -35,7 +35,7 @@ class ValueLoss final : public Loss {
     std::vector<double> counts(2 * output_count_);
     const std::span positive_counts = std::span(counts).first(output_count_);
     const std::span labeled_counts = std::span(counts).last(output_count_);
-    for (const LocalRowId row : training_rows) {
+    for (const LocalRowId row : training_rows.first(training_rows.size() - copy_count)) {
       const float weight = get_sample_weight(targets_.sample_weights, row);
       visit_labels(row, [&](size_t output, float target) {
         positive_counts[output] += target > 0 ? weight : 0;
@@ -192,11 +192,12 @@ class ValueLoss final : public Loss {
 }  // namespace
 
 std::unique_ptr<Loss> make_loss(const ModelSpec& spec, NodeTargets targets,
-                                std::span<const LocalRowId> training_rows, StaticExchange& exchange) {
+                                std::span<const LocalRowId> training_rows, StaticExchange& exchange,
+                                size_t copy_count) {
   if (spec.task == Task::kMulticlass) {
-    return make_multiclass_loss(spec, std::move(targets), training_rows, exchange);
+    return make_multiclass_loss(spec, std::move(targets), training_rows, exchange, copy_count);
   }
-  return std::make_unique<ValueLoss>(spec, std::move(targets), training_rows, exchange);
+  return std::make_unique<ValueLoss>(spec, std::move(targets), training_rows, exchange, copy_count);
 }
 
 }  // namespace halograph

@@ -30,13 +30,15 @@ class Loss {
                                RankedScores* ranked_scores) const = 0;
 };
 
-// A collective call. Throws kInvalidArgument if a node in a split has no valid target.
+// A collective call. Throws kInvalidArgument if a node in a split has no valid target. The last
+// `copy_count` training rows are copies of other partitions' nodes, which the mean does not count again.
 std::unique_ptr<Loss> make_loss(const ModelSpec& spec, NodeTargets targets,
-                                std::span<const LocalRowId> training_rows, StaticExchange& exchange);
+                                std::span<const LocalRowId> training_rows, StaticExchange& exchange,
+                                size_t copy_count = 0);
 
 // make_loss for Task::kMulticlass.
 std::unique_ptr<Loss> make_multiclass_loss(const ModelSpec& spec, NodeTargets targets,
                                            std::span<const LocalRowId> training_rows,
-                                           StaticExchange& exchange);
+                                           StaticExchange& exchange, size_t copy_count);
 
 }  // namespace halograph

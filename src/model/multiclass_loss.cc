@@ -19,7 +19,7 @@ namespace {
 class MulticlassLoss final : public Loss {
  public:
   MulticlassLoss(const ModelSpec& spec, NodeTargets targets, std::span<const LocalRowId> training_rows,
-                 StaticExchange& exchange)
+                 StaticExchange& exchange, size_t copy_count)
       : class_count_(spec.output_count),
         function_(spec.config),
         layout_(spec),
@@ -28,9 +28,11 @@ class MulticlassLoss final : public Loss {
         sample_weights_(std::move(targets.sample_weights)) {
     validate_classes();
     std::vector<double> class_sizes(class_count_);
+    for (const LocalRowId row : training_rows.first(training_rows.size() - copy_count)) {
+      class_sizes[classes_[row]] += get_sample_weight(sample_weights_, row);
+    }
     for (const LocalRowId row : training_rows) {
       training_classes_.push_back(classes_[row]);
-      class_sizes[classes_[row]] += get_sample_weight(sample_weights_, row);
       if (!sample_weights_.empty()) {
         training_weights_.push_back(sample_weights_[row]);
       }
@@ -168,8 +170,8 @@ class MulticlassLoss final : public Loss {
 
 std::unique_ptr<Loss> make_multiclass_loss(const ModelSpec& spec, NodeTargets targets,
                                            std::span<const LocalRowId> training_rows,
-                                           StaticExchange& exchange) {
-  return std::make_unique<MulticlassLoss>(spec, std::move(targets), training_rows, exchange);
+                                           StaticExchange& exchange, size_t copy_count) {
+  return std::make_unique<MulticlassLoss>(spec, std::move(targets), training_rows, exchange, copy_count);
 }
 
 }  // namespace halograph

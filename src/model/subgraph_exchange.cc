@@ -51,6 +51,48 @@ MatrixView compute_slots(const PointRows& point, bool has_gradients, RowRange sl
   return sums;
 }
 
+std::span<const uint32_t> select_slots(const SlotSelection& selection, RowRange slots) {
+  return std::span(selection.round_slots).subspan(slots.begin, slots.get_row_count());
+}
+
+// The second half of a round. `selection` is null for all slots.
+void receive_rows(const MatrixView& rows, uint32_t width, const SlotSelection* selection,
+                  FreshBoundary& boundary, const ExchangeResources& resources) {
+  boundary.wait_for_rows();
+  visit_slot_tiles(rows.row_count, resources, [&](RowRange slots, size_t /*tile*/, Arena& scratch) {
+    if (width < rows.column_count || selection != nullptr) {
+      fill_with_zeros(rows.get_rows(slots));
+    }
+    boundary.read_rows(selection != nullptr ? select_slots(*selection, slots) : list_slots(slots, scratch),
+                       rows.get_rows(slots));
+  });
+  boundary.finish_round();
+}
+
+// Adds the product of `sources` and the rows of `terms` from `first_row` on. Most rows have at most two
+// terms.
+void add_weighted_rows(const CsrMatrix& terms, uint32_t first_row, const MatrixView& sources,
+                       const MatrixView& sums) {
+  constexpr EdgeIndex kPrefetchDistance = 12;
+  const EdgeIndex end_entry = terms.offsets[first_row + sums.row_count];
+  const EdgeIndex* row_ends = &terms.offsets[first_row + 1];
+  uint32_t row = 0;
+  for (EdgeIndex entry = terms.offsets[first_row]; entry < end_entry; ++entry) {
+    __builtin_prefetch(
+        sources.get_row(terms.columns[std::min(entry + kPrefetchDistance, terms.columns.size() - 1)]));
+    while (row_ends[row] <= entry) {
+      ++row;
+    }
+    const float* source = sources.get_row(terms.columns[entry]);
+    const float weight = terms.weights[entry];
+    float* sum = sums.get_row(row);
+#pragma omp simd
+    for (size_t column = 0; column < sums.column_count; ++column) {
+      sum[column] += weight * source[column];
+    }
+  }
+}
+
 RowTile make_row_tile(LocalRowId first_row, const MatrixView& values) {
   return {{first_row, first_row + values.row_count}, values.get_row(0), values.stride};
 }
@@ -89,12 +131,20 @@ std::span<uint8_t> select_masks(std::span<uint8_t> masks, RowRange rows, size_t 
 
 void send_slots(const PointRows& point, bool has_gradients, FreshBoundary& boundary,
                 const ExchangeResources& resources) {
-  const std::vector<uint32_t>& offsets =
-      has_gradients ? point.plan.received_offsets : point.plan.sent_offsets;
-  boundary.start_round({point.index, has_gradients, point.width, offsets,
-                        has_gradients ? point.plan.sent_offsets : point.plan.received_offsets});
-  visit_slot_tiles(offsets.back(), resources, [&](RowRange slots, size_t tile, Arena& scratch) {
-    boundary.write_rows(list_slots(slots, scratch),
+  const PointPlan& plan = point.plan;
+  FreshRound round = {point.index, has_gradients, point.width, plan.sent_offsets, plan.received_offsets};
+  if (has_gradients) {
+    std::swap(round.sent_offsets, round.received_offsets);
+  }
+  const uint32_t slot_count = round.sent_offsets.back();
+  if (point.has_only_evaluated_slots) {
+    round.sent_offsets = plan.evaluated_sent_slots.offsets;
+    round.received_offsets = plan.evaluated_received_slots.offsets;
+  }
+  boundary.start_round(round);
+  visit_slot_tiles(slot_count, resources, [&](RowRange slots, size_t tile, Arena& scratch) {
+    boundary.write_rows(point.has_only_evaluated_slots ? select_slots(plan.evaluated_sent_slots, slots)
+                                                       : list_slots(slots, scratch),
                         compute_slots(point, has_gradients, slots, tile, scratch));
   });
   boundary.send_rows();
@@ -102,15 +152,56 @@ void send_slots(const PointRows& point, bool has_gradients, FreshBoundary& bound
 
 void receive_slots(const PointRows& point, bool has_gradients, FreshBoundary& boundary,
                    const ExchangeResources& resources) {
-  boundary.wait_for_rows();
-  const MatrixView rows = point.get_slots(has_gradients);
-  visit_slot_tiles(rows.row_count, resources, [&](RowRange slots, size_t /*tile*/, Arena& scratch) {
-    if (point.width < rows.column_count) {
-      fill_with_zeros(rows.get_rows(slots));
-    }
-    boundary.read_rows(list_slots(slots, scratch), rows.get_rows(slots));
+  receive_rows(point.get_slots(has_gradients), point.width,
+               point.has_only_evaluated_slots ? &point.plan.evaluated_received_slots : nullptr, boundary,
+               resources);
+}
+
+uint32_t OutputRound::count_part_rows(const PointPlan& plan) {
+  return plan.get_sent_count() + plan.shared_outputs->received_offsets.back() +
+         plan.shared_outputs->get_copy_count();
+}
+
+void OutputRound::exchange_parts(const MatrixView& outputs, FreshBoundary& boundary) const {
+  const SharedOutputs& shared = *point.plan.shared_outputs;
+  const uint32_t mean_count = point.plan.get_sent_count();
+  visit_slot_tiles(mean_count, resources, [&](RowRange means, size_t tile, Arena& scratch) {
+    copy_rows(compute_slots(point, /*has_gradients=*/false, means, tile, scratch), parts.get_rows(means));
   });
-  boundary.finish_round();
+  boundary.start_round(
+      {point.index, /*has_gradients=*/false, point.width, shared.sent_offsets, shared.received_offsets});
+  visit_slot_tiles(shared.sent_offsets.back(), resources,
+                   [&](RowRange slots, size_t /*tile*/, Arena& scratch) {
+                     const MatrixView rows = allocate_rows(slots.get_row_count(), point.width, scratch);
+                     for (uint32_t slot = slots.begin; slot < slots.end; ++slot) {
+                       const uint32_t row = shared.sent_rows[slot];
+                       std::copy_n(row < mean_count ? parts.get_row(row) : outputs.get_row(row - mean_count),
+                                   rows.column_count, rows.get_row(slot - slots.begin));
+                     }
+                     boundary.write_rows(list_slots(slots, scratch), rows);
+                   });
+  boundary.send_rows();
+  receive_rows(parts.get_rows({mean_count, mean_count + shared.received_offsets.back()}), point.width,
+               /*selection=*/nullptr, boundary, resources);
+}
+
+void OutputRound::add_remote_parts(uint32_t first_row, const MatrixView& outputs) const {
+  add_weighted_rows(point.plan.shared_outputs->output_terms, first_row, parts, outputs);
+}
+
+void OutputRound::compute_mean_gradients(const CopyLoss& apply_loss) const {
+  const SharedOutputs& shared = *point.plan.shared_outputs;
+  const MatrixView copies = parts.get_rows({parts.row_count - shared.get_copy_count(), parts.row_count});
+  visit_slot_tiles(copies.row_count, resources, [&](RowRange rows, size_t /*tile*/, Arena& scratch) {
+    fill_with_zeros(copies.get_rows(rows));
+    add_weighted_rows(shared.copy_terms, rows.begin, parts, copies.get_rows(rows));
+    apply_loss(rows, copies.get_rows(rows), scratch);
+  });
+  const MatrixView gradients = point.get_slots(/*has_gradients=*/true);
+  visit_slot_tiles(gradients.row_count, resources, [&](RowRange means, size_t /*tile*/, Arena& /*scratch*/) {
+    fill_with_zeros(gradients.get_rows(means));
+    add_weighted_rows(shared.gradient_terms, means.begin, copies, gradients.get_rows(means));
+  });
 }
 
 void StaleRounds::write_subgraph(size_t subgraph, const float* values, Arena& scratch) const {

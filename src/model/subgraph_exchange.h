@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 
 #include "common/large_vector.h"
@@ -30,6 +31,7 @@ struct PointRows {
   // The matrices that plan.edges and plan.transposed_edges read.
   float* values = nullptr;
   float* gradients = nullptr;
+  bool has_only_evaluated_slots = false;  // The other received slots are then zeros.
 };
 
 struct ExchangeResources {
@@ -43,6 +45,26 @@ void send_slots(const PointRows& point, bool has_gradients, FreshBoundary& bound
                 const ExchangeResources& resources);
 void receive_slots(const PointRows& point, bool has_gradients, FreshBoundary& boundary,
                    const ExchangeResources& resources);
+
+// The round of a point with SharedOutputs. Its methods are called in their order.
+struct OutputRound {
+  // Replaces the outputs of at most kSlotTileRowCount copies with their gradient.
+  using CopyLoss = std::function<void(RowRange copies, const MatrixView& outputs, Arena& scratch)>;
+
+  // The rows of `parts`.
+  static uint32_t count_part_rows(const PointPlan& plan);
+
+  // `outputs` lack the other participants' parts.
+  void exchange_parts(const MatrixView& outputs, FreshBoundary& boundary) const;
+  // `outputs` are those from `first_row` on. Calls are concurrent.
+  void add_remote_parts(uint32_t first_row, const MatrixView& outputs) const;
+  // Writes the gradients of the point's sent slots.
+  void compute_mean_gradients(const CopyLoss& apply_loss) const;
+
+  PointRows point;
+  MatrixView parts;  // and then the outputs of the copies
+  ExchangeResources resources;
+};
 
 // The rows of a LocalGraph, which a StaleBoundary uses.
 struct StaleRows {

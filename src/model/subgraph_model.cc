@@ -36,13 +36,9 @@ class SubgraphModel final : public Model {
         loss_masks_(agree_on_read_rows(graph, find_training_rows(graph.targets), exchange)),
         target_statistics_(compute_target_statistics(spec, graph.targets)) {
     make_network(graph, exchange, pool);
-    const SubgraphPlans& plans = network_->plans;
     decoder_ = make_pair_decoder(spec_, graph, exchange, pool);
     if (decoder_ == nullptr) {
-      const std::vector<LocalRowId> training_rows = plans.fresh_training
-                                                        ? list_rows(*plans.fresh_training->outputs)
-                                                        : find_training_rows(graph.targets);
-      loss_ = make_loss(spec_, std::move(graph.targets), training_rows, exchange);
+      loss_ = make_node_loss(std::move(graph.targets), exchange);
     }
   }
 
@@ -68,7 +64,7 @@ class SubgraphModel final : public Model {
 
   std::vector<double> evaluate_nodes(std::span<const float> weights, FreshBoundary& boundary,
                                      NodeOutputs* outputs, RankedScores* ranked_scores) override {
-    PassOptions options;
+    PassOptions options = {.needs_only_split_outputs = outputs == nullptr && !decoder_};
     if (outputs != nullptr && !decoder_) {
       check_invariant(!outputs->include_embeddings || is_hidden_layer(spec_, 0),
                       "only a model with a hidden layer has embeddings");
@@ -112,10 +108,26 @@ class SubgraphModel final : public Model {
     const auto [owned_count, halo_count] = totals;
     // A job without steps, such as that of `predict`, has only its final evaluation.
     const bool has_training = config.steps != 0;
-    network_.emplace(PlanInputs{spec_, graph, matrix, means.get_terms(), means.get_halo_rows(),
-                                should_compute_halo_rows(spec_, owned_count, halo_count), halo_count > 0,
-                                has_training, has_training && may_use_stale_boundary(config)},
-                     std::move(features), exchange, pool);
+    network_.emplace(
+        PlanInputs{spec_, graph, matrix, means.get_terms(), means.get_halo_rows(),
+                   should_compute_halo_rows(spec_, owned_count, halo_count), halo_count > 0, has_training,
+                   has_training && may_use_stale_boundary(config), may_share_outputs(spec_)},
+        std::move(features), exchange, pool);
+  }
+
+  // Its training rows are those of a pass's outputs, and then any copies of other partitions' nodes.
+  std::unique_ptr<Loss> make_node_loss(NodeTargets targets, StaticExchange& exchange) const {
+    const std::optional<NetworkPlan>& plan = network_->plans.fresh_training;
+    std::vector<LocalRowId> training_rows = plan ? list_rows(*plan->outputs) : find_training_rows(targets);
+    uint32_t copy_count = 0;
+    if (plan && !plan->points.empty() && plan->points.back()->shared_outputs) {
+      const SharedOutputs& shared = *plan->points.back()->shared_outputs;
+      copy_count = shared.get_copy_count();
+      training_rows.resize(training_rows.size() + copy_count);
+      std::iota(training_rows.end() - copy_count, training_rows.end(), targets.splits.size());
+      append_targets(shared.copy_targets, 0, copy_count, targets);
+    }
+    return make_loss(spec_, std::move(targets), training_rows, exchange, copy_count);
   }
 
   static bool may_use_stale_boundary(const JobConfig& config) {
@@ -123,26 +135,36 @@ class SubgraphModel final : public Model {
     return scheme == ExchangeScheme::kBackground || scheme == ExchangeScheme::kGuarded;
   }
 
-  // Both run the forward pass, replace its outputs with their gradient, and return this partition's share of
-  // the loss.
-  double apply_node_loss(SubgraphPass& pass) const {
+  // Replaces `scores`, which are those of the training rows from `first_row` on, with their gradient.
+  double apply_loss(uint32_t first_row, const MatrixView& scores, Arena& scratch) const {
     // Loss::compute_gradient allocates at most a tile of targets, and a few values per row.
     constexpr uint32_t kTileRowCount = 128;
     constexpr uint32_t kScratchValuesPerRow = 4;
+    const std::span memory =
+        scratch.allocate_bytes(sizeof(float) * kTileRowCount * (scores.column_count + kScratchValuesPerRow));
+    double loss = 0;
+    for (size_t tile = 0; tile * kTileRowCount < scores.row_count; ++tile) {
+      const RowRange rows = get_tile_rows({0, scores.row_count}, kTileRowCount, tile);
+      loss += loss_->compute_gradient(Tile({first_row + rows.begin, first_row + rows.end}, {}, 0, memory),
+                                      scores.get_rows(rows));
+    }
+    return loss;
+  }
+
+  // Both run the forward pass, replace its outputs with their gradient, and return this partition's share of
+  // the loss.
+  double apply_node_loss(SubgraphPass& pass) const {
     const std::vector<uint32_t>& counts = pass.get_output_rows().counts;
-    std::vector<uint32_t> first_rows(counts.size());
-    std::exclusive_scan(counts.begin(), counts.end(), first_rows.begin(), 0U);
+    std::vector<uint32_t> first_rows(counts.size() + 1);
+    std::partial_sum(counts.begin(), counts.end(), first_rows.begin() + 1);
     std::vector<double> losses(counts.size());
-    pass.run_forward_pass([&](size_t subgraph, const MatrixView& scores, Arena& scratch) {
-      const std::span memory = scratch.allocate_bytes(sizeof(float) * kTileRowCount *
-                                                      (scores.column_count + kScratchValuesPerRow));
-      for (size_t tile = 0; tile * kTileRowCount < scores.row_count; ++tile) {
-        const RowRange rows = get_tile_rows({0, scores.row_count}, kTileRowCount, tile);
-        const uint32_t first_row = first_rows[subgraph];
-        losses[subgraph] += loss_->compute_gradient(
-            Tile({first_row + rows.begin, first_row + rows.end}, {}, 0, memory), scores.get_rows(rows));
-      }
-    });
+    pass.run_forward_pass(
+        [&](size_t subgraph, const MatrixView& scores, Arena& scratch) {
+          losses[subgraph] = apply_loss(first_rows[subgraph], scores, scratch);
+        },
+        [&](RowRange copies, const MatrixView& scores, Arena& scratch) {
+          apply_loss(first_rows.back() + copies.begin, scores, scratch);
+        });
     return std::accumulate(losses.begin(), losses.end(), 0.0);
   }
 

@@ -20,6 +20,11 @@ bool should_compute_halo_rows(const ModelSpec& spec, double owned_count, double 
 // Whether fresh passes compute the output layer as a MessageLayer.
 bool uses_messages(const ModelSpec& spec, bool is_training);
 
+// Whether fresh training passes can have SharedOutputs.
+inline bool may_share_outputs(const ModelSpec& spec) {
+  return !spec.pairs && uses_messages(spec, /*is_training=*/true);
+}
+
 // Assigns buffers to the points of a training pass with spec.recomputes_activations.
 ActivationSchedule make_recomputation_schedule(const ModelSpec& spec);
 
@@ -60,6 +65,7 @@ struct SubgraphNetwork {
   // The rest is the memory of the passes.
   std::vector<RowBuffer> point_buffers;
   RowBuffer outputs;        // and then their gradient
+  RowBuffer output_parts;   // see OutputRound
   RowBuffer own_gradients;  // with the rows of all subgraphs
   // By point: its received slots if it is restored, and StaleRounds::active_masks.
   std::vector<RowBuffer> saved_slots;

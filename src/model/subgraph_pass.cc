@@ -78,7 +78,11 @@ void SubgraphPass::assign_buffers() {
     const int index =
         network_.layers[point].get_index() - (is_cached(point) ? network_.first_cached_point : 0);
     const uint32_t width = has_message_input(point + 1) ? get_node_output_width(spec) : spec.config.hidden;
-    const PointRows& rows = points_.emplace_back(PointRows{plan, index, width});
+    const PointRows& rows = points_.emplace_back(PointRows{
+        .plan = plan,
+        .index = index,
+        .width = width,
+        .has_only_evaluated_slots = options_.needs_only_split_outputs && point + 1 == plan_.points.size()});
     const size_t row_count =
         std::max(rows.count_listed_rows(/*has_gradients=*/false) + plan.get_received_count(),
                  options_.step ? rows.count_listed_rows(/*has_gradients=*/true) + plan.get_sent_count() : 0);
@@ -154,7 +158,9 @@ void SubgraphPass::run_stage(Stage stage,
   visit_lists(after_sending);
 }
 
-void SubgraphPass::run_forward_pass(const OutputHandler& handle_outputs) {
+void SubgraphPass::run_forward_pass(const OutputHandler& handle_outputs,
+                                    const OutputRound::CopyLoss& apply_copy_loss) {
+  const bool shares_outputs = !plan_.points.empty() && plan_.points.back()->shared_outputs;
   if (!options_.statistics.empty()) {
     check_invariant(network_.sampler.has_value(), "only the whitened optimizer has statistics");
     network_.sampler->start_pass(options_.statistics.size());
@@ -163,16 +169,36 @@ void SubgraphPass::run_forward_pass(const OutputHandler& handle_outputs) {
     if (layer < get_last_layer()) {
       assign_values(layer, recomputes_ ? network_.recomputation->forward_tasks[layer].activation_buffer : 0);
     }
-    run_forward_stage(layer, handle_outputs);
+    run_forward_stage(layer, shares_outputs ? OutputHandler() : handle_outputs);
     if (layer > 0 && recomputes_ && network_.recomputation->is_restored(static_cast<int>(layer) - 1)) {
       const MatrixView slots = points_[layer - 1].get_slots(/*has_gradients=*/false);
       std::copy(slots.get_row(0), slots.get_row(slots.row_count),
                 network_.saved_slots[layer - 1].reserve_rows(slots.row_count, slots.column_count));
     }
   }
+  if (shares_outputs) {
+    run_output_round(handle_outputs, apply_copy_loss);
+  }
   if (!options_.statistics.empty()) {
     network_.sampler->finish_pass(options_.statistics, network_.pool);
   }
+}
+
+void SubgraphPass::run_output_round(const OutputHandler& handle_outputs,
+                                    const OutputRound::CopyLoss& apply_copy_loss) {
+  const uint32_t part_count = OutputRound::count_part_rows(*plan_.points.back());
+  const OutputRound round = {points_.back(),
+                             view_matrix(network_.output_parts.reserve_rows(part_count, output_column_count_),
+                                         part_count, output_column_count_),
+                             {network_.pool, *network_.workspaces}};
+  round.exchange_parts(get_all_outputs(), boundary_.fresh);
+  run_tasks_by_numa_node(
+      network_.pool, plan_.outputs->get_list_count(), [&](size_t list, int /*thread_index*/) {
+        round.add_remote_parts(plan_.outputs->offsets[list], get_outputs(list));
+        network_.workspaces->use_workspace(
+            [&](ThreadMemory& workspace) { handle_outputs(list, get_outputs(list), workspace.scratch); });
+      });
+  round.compute_mean_gradients(apply_copy_loss);
 }
 
 void SubgraphPass::run_forward_stage(size_t layer, const OutputHandler& handle_outputs) {

@@ -18,6 +18,7 @@ struct PassOptions {
   Precision precision = Precision::kFloat32;
   std::span<float> statistics;               // see Model::compute_gradient
   LargeVector<float>* embeddings = nullptr;  // see NodeOutputs
+  bool needs_only_split_outputs = false;     // The other nodes' outputs are then undefined.
 };
 
 class SubgraphPass {
@@ -36,8 +37,10 @@ class SubgraphPass {
     return view_matrix(outputs_, plan_.outputs->get_row_count(), output_column_count_);
   }
 
-  // `handle_outputs` may be empty, and runs concurrently.
-  void run_forward_pass(const OutputHandler& handle_outputs);
+  // The handlers run concurrently. `handle_outputs` may be empty, and only SharedOutputs need
+  // `apply_copy_loss`.
+  void run_forward_pass(const OutputHandler& handle_outputs,
+                        const OutputRound::CopyLoss& apply_copy_loss = {});
   // The caller has replaced the outputs with their gradient.
   void run_backward_pass(std::span<float> gradient);
 
@@ -71,6 +74,7 @@ class SubgraphPass {
   void run_forward_stage(size_t layer, const OutputHandler& handle_outputs);
   void run_forward_visits(size_t layer, std::span<const uint32_t> lists, Purpose purpose,
                           const OutputHandler& handle_outputs = {});
+  void run_output_round(const OutputHandler& handle_outputs, const OutputRound::CopyLoss& apply_copy_loss);
   void receive_values(size_t point);
   void apply_deferred_dropout(size_t point);
   void restore_point(size_t point, size_t buffer);

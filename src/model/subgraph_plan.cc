@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "kernels/strips.h"
-#include "model/row_slots.h"
 #include "model/subgraph_rows.h"
 
 namespace halograph {
@@ -160,7 +159,10 @@ class PlanBuilder {
       const SharedRows& sources = rows[is_computed ? layer : layer - 1];
       std::shared_ptr<const PointPlan>& point = points_[{kind, sources.get(), rows[layer].get()}];
       if (point == nullptr) {
-        point = std::make_shared<PointPlan>(make_point(kind, sources, rows[layer], is_training));
+        const bool may_share_outputs = inputs_.may_share_outputs && is_training &&
+                                       kind == PointKind::kFresh && layer + 1 == layer_count_;
+        point = std::make_shared<PointPlan>(
+            make_point(kind, sources, rows[layer], is_training, may_share_outputs));
       }
       plan.points.push_back(point);
     }
@@ -168,7 +170,7 @@ class PlanBuilder {
   }
 
   PointPlan make_point(PointKind kind, const SharedRows& sources, const SharedRows& destinations,
-                       bool is_training) {
+                       bool is_training, bool may_share_outputs) {
     PointPlan point{
         .sources = sources, .destinations = destinations, .computes_halo_rows = kind == PointKind::kComputed};
     if (const LargeVector<float>& scales = inputs_.matrix.row_scales; !scales.empty()) {
@@ -181,7 +183,7 @@ class PlanBuilder {
       point.sources = std::make_shared<RowLists>();
       point.private_sources = make_private_sources(*destinations, edges, is_training);
     }
-    append_rows(make_slots(kind, edges, point), edges);
+    append_rows(make_slots(kind, may_share_outputs, edges, point), edges);
     number_sources(edges, point);
     const uint32_t column_count = point.sources->get_row_count() + point.get_received_count();
     std::vector<EdgeBlock> blocks = list_blocks(edges, *destinations, column_count);
@@ -258,7 +260,7 @@ class PlanBuilder {
   }
 
   // Changes `edges` as assign_slots does, and returns the terms of the sent slots.
-  CsrMatrix make_slots(PointKind kind, CsrMatrix& edges, PointPlan& point) const {
+  CsrMatrix make_slots(PointKind kind, bool may_share_outputs, CsrMatrix& edges, PointPlan& point) const {
     if (kind == PointKind::kCached) {
       point.has_rounds = true;
       point.sent_offsets.push_back(inputs_.mean_terms.get_row_count());
@@ -276,9 +278,24 @@ class PlanBuilder {
     if (!point.has_rounds) {
       return {};
     }
-    RowSlots slots = assign_slots(graph_, inputs_.mean_terms,
-                                  kind == PointKind::kComputed ? is_mean_ : Bytes(graph_.halo_count, 1),
-                                  edges, exchange_, pool_);
+    std::vector<NeighborCut> cuts = list_neighbor_cuts(
+        graph_, kind == PointKind::kComputed ? is_mean_ : Bytes(graph_.halo_count, 1), edges, pool_);
+    const std::span<const LocalRowId> rows = point.destinations->rows;
+    if (may_share_outputs && should_share_outputs(cuts, rows.size(), inputs_.spec.output_count, exchange_)) {
+      CsrMatrix means;
+      point.shared_outputs =
+          share_outputs(graph_, inputs_.mean_terms, cuts, {rows, point.row_scales}, means, exchange_, pool_);
+      point.has_rounds = false;
+      point.sent_offsets.push_back(means.get_row_count());
+      extract_entries(edges, graph_.owned_count);
+      return means;
+    }
+    Bytes is_in_split(rows.size(), 0);
+    std::ranges::transform(rows, is_in_split.begin(),
+                           [&](LocalRowId row) { return graph_.targets.splits[row] != Split::kNone; });
+    RowSlots slots = assign_slots(graph_, inputs_.mean_terms, std::move(cuts), is_in_split, edges, exchange_);
+    point.evaluated_sent_slots = std::move(slots.sent_selection);
+    point.evaluated_received_slots = std::move(slots.received_selection);
     point.sent_offsets = std::move(slots.sent_offsets);
     point.received_offsets = std::move(slots.received_offsets);
     return std::move(slots.sent_terms);

@@ -15,6 +15,8 @@
 #include "model/edges.h"
 #include "model/local_graph.h"
 #include "model/model_spec.h"
+#include "model/row_slots.h"
+#include "model/shared_outputs.h"
 
 namespace halograph {
 
@@ -65,6 +67,11 @@ struct PointPlan {
   bool computes_halo_rows = false;
   std::vector<uint32_t> sent_offsets = {0};  // as in FreshRound
   std::vector<uint32_t> received_offsets = {0};
+  // The slots that the destinations in a split read.
+  SlotSelection evaluated_sent_slots;
+  SlotSelection evaluated_received_slots;
+  // If present, the point has no rounds and receives no slots. Its sent slots are the means of these outputs.
+  std::optional<SharedOutputs> shared_outputs;
 };
 
 // Layer 0 reads the features. It is the input projection, if the model has one.
@@ -102,6 +109,7 @@ struct PlanInputs {
   bool has_any_halo = false;  // on any partition
   bool has_fresh_training = false;
   bool has_stale_training = false;
+  bool may_share_outputs = false;
 };
 
 // A collective call. The result depends on the inputs alone, and not on the threads or the processor.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "exchange/drift_predictor.h"
+#include "exchange/partition_builder.h"
 #include "exchange/schedule.h"
 #include "model/architecture.h"
 #include "model/optimizer.h"
@@ -11,6 +12,17 @@
 #include "training/forecast_estimate.h"
 
 namespace halograph {
+namespace {
+
+bool predict_one_output_round(const ModelSpec& spec, const JobLayout& layout) {
+  const RowCounts& rows = layout.mean_rows;
+  return may_share_outputs(spec) &&
+         layout.mean_neighbor_count >= kDenseNeighborShare * (layout.partition_count - 1) &&
+         prefers_one_round(rows.shared_sums + rows.shared_outputs, 2 * rows.condensed_loss,
+                           layout.mean_neighbor_count, spec.output_count);
+}
+
+}  // namespace
 
 JobShape::JobShape(const ModelCosts& model_costs, const PartitionSize& partition, const JobLayout& layout,
                    const ExchangeCounts& counts)
@@ -34,6 +46,7 @@ JobShape::JobShape(const ModelCosts& model_costs, const PartitionSize& partition
                            ? get_node_output_width(spec)
                            : hidden_width),
       loss_width(is_whitened(spec.config) ? hidden_width : evaluation_width),
+      has_one_output_round(is_convolution && predict_one_output_round(spec, layout)),
       computes_first_layer_halo(is_convolution &&
                                 should_compute_halo_rows(spec, layout.mean_node_count, layout.mean_rows.all)),
       computes_halo_outputs(computes_first_layer_halo && !spec.config.input_projection),

@@ -1,6 +1,8 @@
 // The sizes and choices of one partition's trainer, from which its memory, traffic and time are estimated.
 #pragma once
 
+#include <algorithm>
+
 #include "exchange/row_codec.h"
 #include "model/precision.h"
 #include "training/resource_estimate.h"
@@ -13,11 +15,19 @@ struct JobShape {
            const ExchangeCounts& counts);
 
   // Those of `counts` that a fresh pass exchanges at one point, and at the last point of a step.
+  // With one round there, each direction counts half of its rows.
   double get_fresh_rows(const RowCounts& counts) const {
     return is_convolution ? counts.condensed : counts.all;
   }
   double get_fresh_loss_rows(const RowCounts& counts) const {
-    return is_convolution ? counts.condensed_loss : counts.loss;
+    return has_one_output_round ? (counts.shared_sums + counts.shared_outputs) / 2
+           : is_convolution     ? counts.condensed_loss
+                                : counts.loss;
+  }
+  // Those at the last point of a scheduled evaluation.
+  double get_evaluated_rows(const RowCounts& counts) const {
+    return is_convolution && !spec.pairs ? std::min(counts.condensed_split, counts.condensed)
+                                         : get_fresh_rows(counts);
   }
 
   // The sum over the exchanged points, of which the last has `last_value` and each other `value`.
@@ -50,6 +60,7 @@ struct JobShape {
   // Of the last point's rows in an evaluation, and in a fresh step.
   double evaluation_width;
   double loss_width;
+  bool has_one_output_round;       // see SharedOutputs
   bool computes_first_layer_halo;  // which may be the input projection
   bool computes_halo_outputs;      // of the first graph layer
   double points;

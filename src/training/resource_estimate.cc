@@ -83,7 +83,7 @@ PassTraffic estimate_evaluation_traffic(const JobShape& job, const JobLayout& la
     return estimate_program_traffic(job, layout, job.model.evaluation_cost);
   }
   const auto count_bytes = [&](const RowCounts& counts) {
-    return count_fresh_bytes(job, counts, job.get_fresh_rows(counts) * job.evaluation_width);
+    return count_fresh_bytes(job, counts, job.get_evaluated_rows(counts) * job.evaluation_width);
   };
   return {count_bytes(job.sent), count_bytes(layout.mean_rows), job.exchanged_points};
 }
@@ -95,7 +95,8 @@ PassTraffic estimate_fresh_step_traffic(const JobShape& job, const JobLayout& la
   const auto count_bytes = [&](const RowCounts& counts) {
     return count_fresh_bytes(job, counts, job.get_fresh_loss_rows(counts) * job.loss_width);
   };
-  return make_step_traffic(job, layout, count_bytes, 2 * job.exchanged_points, /*phases=*/1);
+  return make_step_traffic(job, layout, count_bytes,
+                           2 * job.exchanged_points - (job.has_one_output_round ? 1 : 0), /*phases=*/1);
 }
 
 PassTraffic estimate_stale_step_traffic(const JobShape& job, const JobLayout& layout) {
@@ -308,7 +309,8 @@ ExchangeCounts bound_exchange_counts(const PartitionSize& partition, double trai
   const double edges_per_row =
       std::max(static_cast<double>(partition.cut_edge_count) / std::max(halo_rows, 1.0), 1.0);
   const double loss_share = 1 - std::pow(1 - training_share, edges_per_row);
-  const RowCounts shares = {.all = 1, .loss = loss_share, .condensed = 1, .condensed_loss = loss_share};
+  const RowCounts shares = {
+      .all = 1, .loss = loss_share, .condensed = 1, .condensed_loss = loss_share, .condensed_split = 1};
   ExchangeCounts counts = {.training_share = training_share};
   counts.received.add_counts(shares, halo_rows);
   counts.sent.add_counts(

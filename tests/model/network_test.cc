@@ -132,7 +132,9 @@ TEST_P(NetworkTest, AnAbortedPassDoesNotChangeTheNextOne) {
     for (const bool is_fresh : {false, true}) {
       PartitionedModel model(spec_, graph_, {.first_nodes = {0, 130}, .is_fresh = is_fresh});
       const std::vector<float> expected = model.compute_gradient(weights_, kStep).gradient;
-      for (int64_t wait_index = 0; wait_index < 2 * model.count_exchanged_points(); ++wait_index) {
+      const int64_t wait_count = model.count_waits();
+      ASSERT_GE(wait_count, 2 * model.count_exchanged_points() - 1);
+      for (int64_t wait_index = 0; wait_index < wait_count; ++wait_index) {
         model.run_aborted_pass(other_weights, wait_index);
         EXPECT_TRUE(model.compute_gradient(weights_, kStep).gradient == expected)
             << precision << ", wait_index=" << wait_index;

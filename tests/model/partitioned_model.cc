@@ -72,6 +72,7 @@ LocalGraph make_local_graph(const TestGraph& graph, RowRange owned) {
     append_row(graph, graph.targets.splits, node, local.targets.splits);
     append_row(graph, graph.targets.classes, node, local.targets.classes);
     append_row(graph, graph.targets.values, node, local.targets.values);
+    append_row(graph, graph.targets.sample_weights, node, local.targets.sample_weights);
   }
   return local;
 }
@@ -86,6 +87,8 @@ struct PartitionedModel::SharedState {
   uint32_t node_count;
   std::barrier<> barrier;
   uint32_t gradient_phase = 0;
+  std::atomic<int64_t> wait_count = 0;
+  std::atomic<int64_t> sent_row_count = 0;
   std::vector<const std::byte*> static_rows = std::vector<const std::byte*>(node_count);
   std::vector<std::unique_ptr<Partition>> partitions;
 };
@@ -123,6 +126,7 @@ class PartitionedModel::Partition final : public StaleBoundary, public FreshBoun
 
   void start_round(const FreshRound& round) override {
     round_ = round;
+    shared_.sent_row_count += round.sent_offsets.back();
     slot_values_.assign(size_t{round.sent_offsets.back()} * round.width, NAN);
   }
 
@@ -285,6 +289,7 @@ class PartitionedModel::Partition final : public StaleBoundary, public FreshBoun
   }
 
   void count_wait() {
+    ++shared_.wait_count;
     if (waits_until_abort_-- == 0) {
       throw std::runtime_error("the generation has ended");
     }
@@ -383,6 +388,12 @@ GradientResult PartitionedModel::compute_gradient(std::span<const float> weights
 int64_t PartitionedModel::count_exchanged_points() const {
   return spec_.config.layers - 1 - shared_->partitions[0]->get_model().get_first_cached_point();
 }
+
+int64_t PartitionedModel::count_waits() const {
+  return shared_->wait_count / std::ssize(shared_->partitions);
+}
+
+int64_t PartitionedModel::count_sent_rows() const { return shared_->sent_row_count; }
 
 void PartitionedModel::run_aborted_pass(std::span<const float> weights, int64_t wait_index) {
   run_partitions([&](Partition& partition, size_t /*index*/) {

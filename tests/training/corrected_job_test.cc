@@ -18,6 +18,7 @@ struct JobKind {
   std::string name;
   JobConfig config;
   GraphKind graph_kind = GraphKind::kNodes;
+  bool sends_gradients = true;
 };
 
 MemoryGraph make_graph(GraphKind kind) {
@@ -68,7 +69,11 @@ TEST_P(CorrectedJobTest, EveryChannelIsCorrectedWithinItsBounds) {
     EXPECT_FALSE(record.is_fresh());
     EXPECT_LE(record.max_staleness(), (record.step() - 1) % config.staleness);
     EXPECT_THAT(statistics.embedding_error(), testing::AllOf(testing::Gt(0.005), testing::Lt(0.03)));
-    EXPECT_THAT(statistics.gradient_error(), testing::AllOf(testing::Gt(0.02), testing::Lt(0.3)));
+    if (GetParam().sends_gradients) {
+      EXPECT_THAT(statistics.gradient_error(), testing::AllOf(testing::Gt(0.02), testing::Lt(0.3)));
+    } else {
+      EXPECT_EQ(statistics.gradient_bits_per_value(), 0);
+    }
     EXPECT_THAT(statistics.embedding_bits_per_value(), testing::AllOf(testing::Gt(1), testing::Lt(13)));
     EXPECT_NEAR(record.loss() / expected_losses[record.step() - 1], 1, 0.03);
     EXPECT_TRUE(record.guard_decision().empty() && record.rate_reduction() == 0);
@@ -91,17 +96,19 @@ TEST_P(CorrectedJobTest, EvaluationsAndRecomputationChangeNoWeight) {
 
 INSTANTIATE_TEST_SUITE_P(
     Kinds, CorrectedJobTest,
-    testing::Values(JobKind{"Sage", {.hidden = 32, .dropout = 0.1}},
-                    JobKind{"DeepResidual",
-                            {.layers = 6, .hidden = 20, .layer_norm = true, .residual = true}},
-                    JobKind{"Gat", {.model = "gat", .hidden = 16, .heads = 2}},
-                    JobKind{"Program", {.model = "gatv2", .layers = 10, .hidden = 8}},
-                    JobKind{"Whitened", {.hidden = 16, .optimizer = "whitened"}},
-                    JobKind{"Hubs", {.model = "gcn", .hidden = 16}, GraphKind::kHubs},
-                    JobKind{"Pairs", {.layers = 2, .hidden = 16}, GraphKind::kPairs}),
+    testing::Values(
+        JobKind{"Sage", {.layers = 4, .hidden = 32, .dropout = 0.1}},
+        JobKind{"OneRound", {.hidden = 32, .dropout = 0.1}, GraphKind::kNodes, /*sends_gradients=*/false},
+        JobKind{"DeepResidual", {.layers = 6, .hidden = 20, .layer_norm = true, .residual = true}},
+        JobKind{"Gat", {.model = "gat", .hidden = 16, .heads = 2}},
+        JobKind{"Program", {.model = "gatv2", .layers = 10, .hidden = 8}},
+        JobKind{"Whitened", {.hidden = 16, .optimizer = "whitened"}},
+        JobKind{"Hubs", {.model = "gcn", .hidden = 16}, GraphKind::kHubs},
+        JobKind{"Pairs", {.layers = 2, .hidden = 16}, GraphKind::kPairs}),
     [](const auto& parameter) { return parameter.param.name; });
 
-const JobConfig kSage = make_corrected({.hidden = 16});
+// The fourth layer gives it a channel of gradients, many of whose rows stay cached.
+const JobConfig kSage = make_corrected({.layers = 4, .hidden = 16});
 
 TEST(CorrectedExchangeTest, OnlyAStepBetweenKeyframesNeedsCaches) {
   const MemoryGraph graph = make_memory_graph(300);

@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <cstring>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -11,6 +12,9 @@
 
 namespace halograph {
 namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
 
 struct RandomJob {
   MemoryGraph graph;
@@ -98,30 +102,74 @@ TEST_P(FreshStepTest, HasTheLossGradientAndMetricsOfOnePartition) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FreshStepTest, testing::Range(0, 8));
 
-// The bytes of one training step's frames, divided by those of one row of scores in both directions.
-double count_exchanged_rows(const MemoryGraph& graph) {
-  const JobOutcome outcome =
-      run_job(graph, {.hidden = 32, .steps = 1, .staleness = 0, .trace_rows = true}, 2);
-  double byte_count = 0;
-  for (const std::string& line : outcome.trace_lines) {
+// By channel, the rows of one training step's frames.
+std::map<std::string, double> count_exchanged_rows(const MemoryGraph& graph, JobConfig config,
+                                                   uint32_t partition_count, double width) {
+  config.hidden = 32;
+  config.steps = 1;
+  config.staleness = 0;
+  config.trace_rows = true;
+  std::map<std::string, double> row_counts;
+  for (const std::string& line : run_job(graph, config, partition_count).trace_lines) {
     if (const auto event = nlohmann::json::parse(line); event.at("event") == "send") {
-      byte_count += event.at("byte_count").get<double>() - 1;  // without the version
+      // The version has one byte.
+      row_counts[event.at("channels").at(0)] +=
+          (event.at("byte_count").get<double>() - 1) / (width * sizeof(float));
     }
   }
-  return byte_count / (2 * MemoryGraph::kClassCount * sizeof(float));
+  return row_counts;
+}
+
+MemoryGraph make_edgeless_graph(uint32_t node_count) {
+  MemoryGraph graph = make_memory_graph(node_count, /*max_degree=*/0);
+  std::ranges::fill(graph.splits, Split::kTrain);
+  return graph;
 }
 
 TEST(FreshTrafficTest, EachDirectionSendsTheSmallerSideOfTheEdgesIntoTrainingNodes) {
-  MemoryGraph graph = make_memory_graph(20, /*max_degree=*/0);
-  std::ranges::fill(graph.splits, Split::kTrain);
-  // Partition 0 has the nodes below 10, and needs one mean of four sources.
+  MemoryGraph graph = make_edgeless_graph(20);
+  const auto expect_row_count = [&](double row_count) {
+    EXPECT_THAT(count_exchanged_rows(graph, {.model = "gin"}, 2, /*width=*/32),
+                ElementsAre(Pair("embeddings-1", row_count), Pair("gradients-1", row_count)));
+  };
+  // Partition 0 has the nodes below 10, and needs two means of six sources.
   graph.sources[0] = {10, 11, 12, 13};
-  // Partition 1 needs two sources for three destinations.
-  graph.sources[10] = graph.sources[11] = graph.sources[12] = {1, 2};
   graph.sources[5] = {15, 16};
-  EXPECT_EQ(count_exchanged_rows(graph), 4);
+  // Partition 1 needs two sources for three means.
+  graph.sources[10] = {1};
+  graph.sources[11] = {2};
+  graph.sources[12] = {1, 2};
+  expect_row_count(4);
   graph.splits[5] = Split::kValidation;
-  EXPECT_EQ(count_exchanged_rows(graph), 3);
+  expect_row_count(3);
+  // Equal means share a slot.
+  graph.sources[1] = graph.sources[0];
+  graph.sources[10] = graph.sources[11] = graph.sources[12];
+  expect_row_count(2);
+}
+
+TEST(FreshTrafficTest, TheOutputLayerHasOneRoundIfAllParticipantsOfEachNodeAreNeighbors) {
+  constexpr uint32_t kPartitionCount = 6;
+  constexpr uint32_t kShardNodes = MemoryGraph::kShardNodes;
+  MemoryGraph graph = make_edgeless_graph(kPartitionCount * kShardNodes);
+  const auto count_rows = [&] {
+    return count_exchanged_rows(graph, {}, kPartitionCount, MemoryGraph::kClassCount);
+  };
+  graph.sources[0] = {kShardNodes};
+  graph.sources[1] = {2 * kShardNodes};
+  EXPECT_THAT(count_rows(), ElementsAre(Pair("embeddings-1", 4)));
+  // Partitions 1 and 2 contribute to node 0, but are no neighbors.
+  graph.sources[0].push_back(2 * kShardNodes + 1);
+  EXPECT_THAT(count_rows(), ElementsAre(Pair("embeddings-1", 3), Pair("gradients-1", 3)));
+  // They become neighbors without rows when all other pairs have rows.
+  for (uint32_t reader = 0; reader < kPartitionCount; ++reader) {
+    for (uint32_t owner = 0; owner < kPartitionCount; ++owner) {
+      if (reader != owner && std::minmax(reader, owner) != std::minmax(1U, 2U)) {
+        graph.sources[reader * kShardNodes + 2 + owner] = {owner * kShardNodes + 5};
+      }
+    }
+  }
+  EXPECT_THAT(count_rows(), ElementsAre(Pair("embeddings-1", 2 * 28 + 2 + 3 * 2)));
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ TEST(HaloOutputsTest, JobHasTheWholeGraphsGradientWithoutExchangingPointZero) {
   const MemoryGraph graph = make_memory_graph(20'000);
   const JobConfig config = {.hidden = 32, .dropout = 0.2, .steps = 2, .staleness = 0, .trace_rows = true};
   const JobOutcome outcome = run_job(graph, config, 4);
-  EXPECT_THAT(outcome.trace_lines, testing::Contains(testing::HasSubstr("gradients-1")));
+  EXPECT_THAT(outcome.trace_lines, testing::Contains(testing::HasSubstr("embeddings-1")));
   EXPECT_THAT(outcome.trace_lines, testing::Each(testing::Not(testing::HasSubstr("s-0"))));
 
   const auto gradients = compute_gradients(graph, config, 4);

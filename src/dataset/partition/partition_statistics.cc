@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <mutex>
 #include <numeric>
 #include <utility>
@@ -40,66 +41,91 @@ LargeVector<PartitionId> get_node_partitions(const DatasetInfo& info, const Part
   return partitions;
 }
 
-// One flag for each of the `node_count` nodes of `shards`.
-std::vector<bool> find_training_nodes(const Dataset& dataset, std::span<const ShardId> shards,
-                                      size_t node_count, ThreadPool& pool) {
+// One for each of the `node_count` nodes of `shards`.
+std::vector<Split> find_splits(const Dataset& dataset, std::span<const ShardId> shards, size_t node_count,
+                               ThreadPool& pool) {
   const DatasetInfo& info = dataset.get_info();
-  const bool reads_split =
-      info.pair_count == 0 && sizeof(float) * info.node_count * info.feature_count <= kMaxReadFeatureBytes;
-  const NodeTargets targets = reads_split ? dataset.read_shard_targets(shards, pool).targets : NodeTargets{};
-  std::vector<bool> is_training(node_count);
-  for (size_t row = 0; row < node_count; ++row) {
-    is_training[row] = reads_split
-                           ? targets.splits[row] == Split::kTrain
-                           : convert_to_unit_interval(hash_keys(shards[0], row)) < get_training_share(info);
+  if (info.pair_count == 0 && sizeof(float) * info.node_count * info.feature_count <= kMaxReadFeatureBytes) {
+    return dataset.read_shard_targets(shards, pool).targets.splits;
   }
-  return is_training;
+  const double split_share =
+      info.pair_count > 0 ? 1
+                          : static_cast<double>(info.train_count + info.validation_count + info.test_count) /
+                                static_cast<double>(info.node_count);
+  std::vector<Split> splits(node_count);
+  for (size_t row = 0; row < node_count; ++row) {
+    const double draw = convert_to_unit_interval(hash_keys(shards[0], row));
+    splits[row] = draw < get_training_share(info) ? Split::kTrain
+                  : draw < split_share            ? Split::kTest
+                                                  : Split::kNone;
+  }
+  return splits;
 }
 
-// Counts by owner the distinct sources and destinations of a set of one partition's cut edges.
+// Counts by owner the distinct sources, and the distinct sets of sources, of some of one partition's nodes.
 class CutCounter {
  public:
+  struct Owner {
+    double get_row_count() const { return source_count + mean_count; }
+    double get_condensed_count() const { return std::min<double>(get_row_count(), sum_count); }
+
+    uint32_t source_count = 0;
+    uint32_t mean_count = 0;
+    uint32_t sum_count = 0;
+    uint32_t destination_count = 0;
+    uint64_t other_owner_count = 0;  // summed over the destinations
+    uint64_t source_hash = 0;        // of the present destination's sources, or 0 without any
+  };
+
   CutCounter(std::span<const PartitionId> node_partitions, uint32_t partition_count)
       : node_partitions_(node_partitions), is_counted_(node_partitions.size()), owners_(partition_count) {}
 
   // A hub reads one partial mean per owner instead of `remote_sources`.
   void add_destination(std::span<const GlobalNodeId> remote_sources, bool is_hub) {
-    ++destination_number_;
+    ++destination_count_;
     for (const GlobalNodeId source : remote_sources) {
       Owner& owner = owners_[node_partitions_[source]];
-      if (std::exchange(owner.last_destination_number, destination_number_) != destination_number_) {
-        ++owner.destination_count;
-        owner.mean_count += is_hub ? 1 : 0;
+      if (owner.source_hash == 0) {
+        present_owners_.push_back(&owner);
       }
+      owner.source_hash += mix_bits(source) | 1;
       if (!is_hub && !is_counted_[source]) {
         is_counted_[source] = true;
         ++owner.source_count;
       }
     }
+    for (Owner* owner : present_owners_) {
+      ++owner->destination_count;
+      owner->mean_count += is_hub ? 1 : 0;
+      owner->sum_count += source_hashes_.insert(std::exchange(owner->source_hash, 0)).second ? 1 : 0;
+      owner->other_owner_count += present_owners_.size() - 1;
+    }
+    present_owners_.clear();
   }
 
-  double get_destination_count() const { return destination_number_; }
-  double get_mean_count(PartitionId owner) const { return owners_[owner].mean_count; }
-  double get_row_count(PartitionId owner) const {
-    return owners_[owner].source_count + get_mean_count(owner);
-  }
-  double get_condensed_count(PartitionId owner) const {
-    return std::min<double>(get_row_count(owner), owners_[owner].destination_count);
-  }
+  double get_destination_count() const { return destination_count_; }
+  const Owner& get_owner(PartitionId owner) const { return owners_[owner]; }
 
  private:
-  struct Owner {
-    uint32_t source_count = 0;
-    uint32_t mean_count = 0;
-    uint32_t destination_count = 0;
-    uint32_t last_destination_number = 0;
-  };
-
   std::span<const PartitionId> node_partitions_;
   std::vector<bool> is_counted_;
   std::vector<Owner> owners_;
-  uint32_t destination_number_ = 0;
+  std::vector<Owner*> present_owners_;
+  boost::unordered_flat_set<uint64_t> source_hashes_;
+  uint32_t destination_count_ = 0;
 };
+
+RowCounts count_rows(const CutCounter::Owner& all, const CutCounter::Owner& split,
+                     const CutCounter::Owner& loss) {
+  return {.all = all.get_row_count(),
+          .loss = loss.get_row_count(),
+          .condensed = all.get_condensed_count(),
+          .condensed_loss = loss.get_condensed_count(),
+          .condensed_split = all.sum_count < all.get_row_count() ? split.sum_count : split.get_row_count(),
+          .shared_sums = static_cast<double>(loss.sum_count + loss.other_owner_count),
+          .shared_outputs = static_cast<double>(loss.destination_count),
+          .partial_means = static_cast<double>(all.mean_count)};
+}
 
 }  // namespace
 
@@ -108,6 +134,9 @@ void RowCounts::add_counts(const RowCounts& other, double factor) {
   loss += factor * other.loss;
   condensed += factor * other.condensed;
   condensed_loss += factor * other.condensed_loss;
+  condensed_split += factor * other.condensed_split;
+  shared_sums += factor * other.shared_sums;
+  shared_outputs += factor * other.shared_outputs;
   partial_means += factor * other.partial_means;
 }
 
@@ -131,9 +160,10 @@ PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMa
   pool.run_tasks(map.partition_count, [&](PartitionId partition, int) {
     PartitionSize size;
     CutCounter all_edges(node_partitions, map.partition_count);
+    CutCounter split_edges(node_partitions, map.partition_count);
     CutCounter loss_edges(node_partitions, map.partition_count);
     std::vector<GlobalNodeId> remote_sources;
-    const auto add_node = [&](std::span<const GlobalNodeId> sources, bool is_training) {
+    const auto add_node = [&](std::span<const GlobalNodeId> sources, Split split) {
       remote_sources.clear();
       for (const GlobalNodeId source : sources) {
         if (node_partitions[source] != partition) {
@@ -144,21 +174,24 @@ PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMa
       size.cut_edge_count += remote_sources.size();
       const bool is_hub = sources.size() >= min_hub_degree;
       all_edges.add_destination(remote_sources, is_hub);
-      if (is_training) {
+      if (split != Split::kNone) {
+        split_edges.add_destination(remote_sources, is_hub);
+      }
+      if (split == Split::kTrain) {
         loss_edges.add_destination(remote_sources, is_hub);
       }
     };
     ThreadPool own_thread(1);
     split_into_batches(info, get_partition_shards(map, partition), [&](std::span<const ShardId> shards) {
       const ShardData data = dataset.read_shard_edges(shards, own_thread);
-      const std::vector<bool> is_training =
-          find_training_nodes(dataset, shards, data.edge_offsets.size() - 1, own_thread);
-      size.node_count += is_training.size();
+      const std::vector<Split> splits =
+          find_splits(dataset, shards, data.edge_offsets.size() - 1, own_thread);
+      size.node_count += splits.size();
       size.edge_count += data.edge_sources.size();
-      for (size_t row = 0; row < is_training.size(); ++row) {
+      for (size_t row = 0; row < splits.size(); ++row) {
         add_node({data.edge_sources.data() + data.edge_offsets[row],
                   data.edge_sources.data() + data.edge_offsets[row + 1]},
-                 is_training[row]);
+                 splits[row]);
       }
     });
     statistics.partitions[partition] = size;
@@ -166,9 +199,8 @@ PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMa
     statistics.exchange_counts[partition].training_share =
         loss_edges.get_destination_count() / std::max(static_cast<double>(size.node_count), 1.0);
     for (PartitionId owner = 0; owner < map.partition_count; ++owner) {
-      const RowCounts counts = {all_edges.get_row_count(owner), loss_edges.get_row_count(owner),
-                                all_edges.get_condensed_count(owner), loss_edges.get_condensed_count(owner),
-                                all_edges.get_mean_count(owner)};
+      const RowCounts counts =
+          count_rows(all_edges.get_owner(owner), split_edges.get_owner(owner), loss_edges.get_owner(owner));
       if (counts.all > 0) {
         statistics.exchange_counts[partition].received.add_counts(counts);
         statistics.exchange_counts[owner].sent.add_counts(counts);

@@ -13,9 +13,13 @@ namespace halograph {
 struct RowCounts {
   double all = 0;
   double loss = 0;  // those that training nodes read
-  // The same two if each pair of partitions exchanges the fewer of its sources and its destinations.
+  // The same two if each pair of partitions exchanges the fewer of its sources and their distinct sums.
   double condensed = 0;
   double condensed_loss = 0;
+  double condensed_split = 0;  // those of `condensed` that the nodes in a split read
+  // If the output layer has one round: the sums, and the outputs that travel in the other direction.
+  double shared_sums = 0;
+  double shared_outputs = 0;
   double partial_means = 0;  // of hubs; included in `all`
 
   void add_counts(const RowCounts& other, double factor = 1);
@@ -37,8 +41,9 @@ struct PartitionStatistics {
 // The share of the nodes that are training nodes, or an upper bound of the endpoints of training pairs.
 double get_training_share(const DatasetInfo& info);
 
-// Streams the edges. Needs 5 bytes per node, and two bits per node and thread. The split is stored with the
-// features, so above 4 GiB of them it draws training nodes at random instead of reading it.
+// Streams the edges. Needs 5 bytes per node, and for each thread three bits per node and a hash per partial
+// sum. The split is stored with the features, so above 4 GiB of them it draws the splits at random instead of
+// reading it.
 PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMap& map, ThreadPool& pool,
                                        bool splits_hubs = false);
 

@@ -4,7 +4,7 @@ import json
 
 from e2e_support import run_halograph, train_graph
 
-FLAGS = ("--hidden", 32, "--dropout", 0.1, "--rebalance", "off", "--threads", 1)
+FLAGS = ("--layers", 4, "--hidden", 32, "--dropout", 0.1, "--rebalance", "off", "--threads", 1)
 CORRECTED_FLAGS = (*FLAGS, "--exchange", "corrected")
 
 

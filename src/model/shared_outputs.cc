@@ -1,0 +1,217 @@
+#include "model/shared_outputs.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+namespace halograph {
+namespace {
+
+// One round may have this many times the rows of two, and this many more bytes of fp32 per pair of neighbors.
+// The messages of a round cost about as much (journal/output-rounds.md).
+constexpr double kMaxRowRatio = 2;
+constexpr double kMaxAddedBytesPerPair = 32 << 10;
+
+// A participant other than the owner, as the owner describes it to another one.
+struct Contributor {
+  PartitionId partition = 0;
+  float share = 0;  // the factor of its mean in the node's outputs
+};
+
+// The request has these sized arrays, each in the order of the nodes.
+struct CopyRequest {
+  struct Node {
+    uint32_t mean = 0;
+    float share = 0;
+    uint32_t contributor_count = 0;  // without the reader
+  };
+
+  Bytes serialize(ByteView mean_request) const {
+    Bytes bytes;
+    ByteWriter writer(bytes);
+    writer.write_sized(mean_request);
+    writer.write_sized(nodes);
+    writer.write_sized(contributors);
+    writer.write_sized(targets.classes);
+    writer.write_sized(targets.values);
+    writer.write_sized(targets.sample_weights);
+    return bytes;
+  }
+
+  // `reader` is after the mean request.
+  static CopyRequest parse(ByteReader& reader) {
+    CopyRequest request = {reader.read_sized_vector<Node>(),
+                           reader.read_sized_vector<Contributor>(),
+                           {.classes = reader.read_sized_vector<int32_t>(),
+                            .values = reader.read_sized_vector<float>(),
+                            .sample_weights = reader.read_sized_vector<float>()}};
+    request.targets.splits.assign(request.nodes.size(), Split::kTrain);
+    reader.expect_end();
+    return request;
+  }
+
+  std::vector<Node> nodes;
+  std::vector<Contributor> contributors;
+  NodeTargets targets;
+};
+
+void append_entry(CsrMatrix& matrix, uint32_t column, float weight) {
+  matrix.columns.push_back(column);
+  matrix.weights.push_back(weight);
+}
+
+// By row of the outputs, the neighbors that contribute to it and their shares.
+CsrMatrix list_contributors(std::span<const NeighborCut> cuts, const TrainingOutputs& outputs,
+                            ThreadPool& pool) {
+  CsrMatrix rows;
+  for (const NeighborCut& cut : cuts) {
+    for (const CutDestination& destination : cut.destinations) {
+      const float scale = outputs.row_scales.empty() ? 1 : outputs.row_scales[destination.row];
+      append_entry(rows, destination.row, static_cast<float>(destination.magnitude * scale));
+    }
+    rows.offsets.push_back(rows.columns.size());
+  }
+  return transpose_matrix(rows, outputs.rows.size(), pool);
+}
+
+Bytes make_request(const LocalGraph& graph, size_t neighbor, const NeighborCut& cut,
+                   const TrainingOutputs& outputs, const CsrMatrix& contributors) {
+  CopyRequest request;
+  for (const CutDestination& destination : cut.destinations) {
+    CopyRequest::Node& node = request.nodes.emplace_back(destination.mean);
+    for (EdgeIndex entry = contributors.offsets[destination.row];
+         entry < contributors.offsets[destination.row + 1]; ++entry) {
+      if (contributors.columns[entry] == neighbor) {
+        node.share = contributors.weights[entry];
+      } else {
+        request.contributors.push_back(
+            {graph.neighbor_ids[contributors.columns[entry]], contributors.weights[entry]});
+        ++node.contributor_count;
+      }
+    }
+    append_targets(graph.targets, outputs.rows[destination.row], 1, request.targets);
+  }
+  return request.serialize(cut.mean_request);
+}
+
+uint32_t find_neighbor(const LocalGraph& graph, PartitionId partition) {
+  const auto neighbor = std::ranges::lower_bound(graph.neighbor_ids, partition);
+  check_invariant(neighbor != graph.neighbor_ids.end() && *neighbor == partition,
+                  "the participants of a node are neighbors");
+  return neighbor - graph.neighbor_ids.begin();
+}
+
+}  // namespace
+
+void append_targets(const NodeTargets& source, size_t first_row, size_t row_count, NodeTargets& targets) {
+  const auto append_values = [&](const auto& values, auto& output) {
+    const size_t width = values.empty() ? 0 : values.size() / source.splits.size();
+    output.insert(output.end(), values.data() + first_row * width,
+                  values.data() + (first_row + row_count) * width);
+  };
+  append_values(source.splits, targets.splits);
+  append_values(source.classes, targets.classes);
+  append_values(source.values, targets.values);
+  append_values(source.sample_weights, targets.sample_weights);
+}
+
+bool prefers_one_round(double one_round_row_count, double two_round_row_count, double neighbor_count,
+                       uint32_t output_count) {
+  const double added_bytes = (one_round_row_count - two_round_row_count) * output_count * sizeof(float);
+  return one_round_row_count > 0 && one_round_row_count <= kMaxRowRatio * two_round_row_count &&
+         added_bytes <= kMaxAddedBytesPerPair * neighbor_count;
+}
+
+bool should_share_outputs(std::span<const NeighborCut> cuts, uint32_t row_count, uint32_t output_count,
+                          StaticExchange& exchange) {
+  std::array<double, 5> counts = {1, static_cast<double>(cuts.size())};
+  auto& [partition_count, pair_count, two_round_count, one_round_count, indirect_count] = counts;
+  std::vector<uint32_t> contributor_counts(row_count);
+  for (const NeighborCut& cut : cuts) {
+    two_round_count += 2.0 * cut.get_slot_count();
+    one_round_count += cut.mean_count + static_cast<double>(cut.destinations.size());
+    for (const CutDestination& destination : cut.destinations) {
+      indirect_count += 2.0 * contributor_counts[destination.row]++;
+    }
+  }
+  one_round_count += indirect_count;
+  exchange.sum_over_partitions(counts);
+  return (indirect_count == 0 || pair_count >= partition_count * (partition_count - 1)) &&
+         prefers_one_round(one_round_count, two_round_count, pair_count, output_count);
+}
+
+// The slots that a partition sends to a neighbor are the means that the neighbor requested, the outputs of
+// the neighbor's copies, and the means of the copies that both have. The last are in the order of the owners.
+SharedOutputs share_outputs(const LocalGraph& graph, const CsrMatrix& hub_terms,
+                            std::span<const NeighborCut> cuts, const TrainingOutputs& outputs,
+                            CsrMatrix& mean_terms, StaticExchange& exchange, ThreadPool& pool) {
+  SharedOutputs shared = {.output_terms = list_contributors(cuts, outputs, pool)};
+  std::vector<Bytes> payloads(cuts.size());
+  pool.run_tasks(cuts.size(), [&](size_t neighbor, int /*thread_index*/) {
+    payloads[neighbor] = make_request(graph, neighbor, cuts[neighbor], outputs, shared.output_terms);
+  });
+  payloads = exchange.exchange_payloads(std::move(payloads));
+
+  std::vector<CopyRequest> requests;
+  std::vector<uint32_t> mean_offsets = {0};
+  std::vector<std::vector<uint32_t>> indirect_means(cuts.size());  // by reader
+  for (size_t owner = 0; owner < cuts.size(); ++owner) {
+    const Bytes payload = std::move(payloads[owner]);
+    ByteReader reader(payload, "request of shared outputs");
+    append_requested_rows(reader.read_sized(), graph.neighbors[owner], graph.owned_count, hub_terms,
+                          mean_terms);
+    const CopyRequest& request = requests.emplace_back(CopyRequest::parse(reader));
+    size_t contributor = 0;
+    for (const CopyRequest::Node& node : request.nodes) {
+      for (const size_t end = contributor + node.contributor_count; contributor < end; ++contributor) {
+        indirect_means[find_neighbor(graph, request.contributors.at(contributor).partition)].push_back(
+            mean_offsets.back() + node.mean);
+      }
+    }
+    mean_offsets.push_back(mean_terms.get_row_count());
+    append_targets(request.targets, 0, request.nodes.size(), shared.copy_targets);
+  }
+
+  const uint32_t mean_count = mean_offsets.back();
+  std::vector<EdgeIndex> next_entries(shared.output_terms.offsets.begin(), shared.output_terms.offsets.end());
+  // By neighbor, the parts that are its first outputs and its first indirect mean.
+  std::vector<uint32_t> output_parts;
+  std::vector<uint32_t> indirect_parts;
+  for (size_t neighbor = 0; neighbor < cuts.size(); ++neighbor) {
+    const uint32_t first_part = mean_count + shared.received_offsets.back();
+    for (uint32_t mean = mean_offsets[neighbor]; mean < mean_offsets[neighbor + 1]; ++mean) {
+      shared.sent_rows.push_back(mean);
+    }
+    for (const CutDestination& destination : cuts[neighbor].destinations) {
+      shared.sent_rows.push_back(mean_count + destination.row);
+      shared.output_terms.columns[next_entries[destination.row]++] = first_part + destination.mean;
+    }
+    std::ranges::copy(indirect_means[neighbor], std::back_inserter(shared.sent_rows));
+    shared.sent_offsets.push_back(shared.sent_rows.size());
+    output_parts.push_back(first_part + cuts[neighbor].mean_count);
+    indirect_parts.push_back(output_parts.back() + requests[neighbor].nodes.size());
+    shared.received_offsets.push_back(indirect_parts.back() + indirect_means[neighbor].size() - mean_count);
+  }
+
+  CsrMatrix copy_means;
+  for (size_t owner = 0; owner < cuts.size(); ++owner) {
+    auto contributor = requests[owner].contributors.begin();
+    for (const CopyRequest::Node& node : requests[owner].nodes) {
+      append_entry(shared.copy_terms, output_parts[owner]++, 1);
+      for (CsrMatrix* matrix : {&shared.copy_terms, &copy_means}) {
+        append_entry(*matrix, mean_offsets[owner] + node.mean, node.share);
+      }
+      for (const auto end = contributor + node.contributor_count; contributor != end; ++contributor) {
+        append_entry(shared.copy_terms, indirect_parts[find_neighbor(graph, contributor->partition)]++,
+                     contributor->share);
+      }
+      for (CsrMatrix* matrix : {&shared.copy_terms, &copy_means}) {
+        matrix->offsets.push_back(matrix->columns.size());
+      }
+    }
+  }
+  shared.gradient_terms = transpose_matrix(copy_means, mean_count, pool);
+  return shared;
+}
+
+}  // namespace halograph

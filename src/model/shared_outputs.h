@@ -1,0 +1,54 @@
+// Lets the output layer of a training pass do with one round instead of two (docs/design/exchange.md).
+//
+// A training node's *participants* are its owner and the partitions that have any of its sources. Each sends
+// its part of the node's outputs to all others, and computes the loss's gradient itself, so no gradient
+// travels. The owner's part is the node's outputs from local rows. Another participant's part is the mean of
+// its messages, and it has a *copy* of the node.
+#pragma once
+
+#include <vector>
+
+#include "model/cut_edges.h"
+
+namespace halograph {
+
+// The columns of the matrices are *parts*: the means that this partition computes, then the received slots.
+struct SharedOutputs {
+  uint32_t get_copy_count() const { return copy_terms.get_row_count(); }
+
+  std::vector<uint32_t> sent_offsets = {0};  // as in FreshRound
+  std::vector<uint32_t> received_offsets = {0};
+  // By sent slot: a mean, or the mean count plus a row of the outputs.
+  std::vector<uint32_t> sent_rows;
+  CsrMatrix output_terms;    // by row of the outputs, what the other participants add
+  CsrMatrix copy_terms;      // by copy, its outputs
+  CsrMatrix gradient_terms;  // by mean, its gradient; these columns are copies
+  NodeTargets copy_targets;
+};
+
+// Whether the messages that one round saves cost more than its further rows. The counts are sums or means
+// over the partitions, and a row has `output_count` values.
+bool prefers_one_round(double one_round_row_count, double two_round_row_count, double neighbor_count,
+                       uint32_t output_count);
+
+// A collective call, which has the same result on all partitions. One round also needs all participants of a
+// node to be neighbors. `cuts` are those of `row_count` outputs.
+bool should_share_outputs(std::span<const NeighborCut> cuts, uint32_t row_count, uint32_t output_count,
+                          StaticExchange& exchange);
+
+// The output layer's rows in a training pass.
+struct TrainingOutputs {
+  std::span<const LocalRowId> rows;
+  std::span<const float> row_scales;  // or empty for 1
+};
+
+// Appends the targets of `row_count` nodes of `source`, from `first_row` on.
+void append_targets(const NodeTargets& source, size_t first_row, size_t row_count, NodeTargets& targets);
+
+// A collective call. `cuts` are those of the edges of `outputs`. `mean_terms` receives one row per mean,
+// whose columns are owned rows. `hub_terms` are those of PartialMeans.
+SharedOutputs share_outputs(const LocalGraph& graph, const CsrMatrix& hub_terms,
+                            std::span<const NeighborCut> cuts, const TrainingOutputs& outputs,
+                            CsrMatrix& mean_terms, StaticExchange& exchange, ThreadPool& pool);
+
+}  // namespace halograph
