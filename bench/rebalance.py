@@ -49,6 +49,7 @@ SCENARIOS = {
     "slow": Scenario(slow_worker_count=1),
     "slow-off": Scenario(slow_worker_count=1, rebalance=False),
     "rotating": Scenario(slow_worker_count=2, rotation_seconds=2),
+    "changing": Scenario(slow_worker_count=1, rotation_seconds=5),
     "three-slow": Scenario(slow_worker_count=3),
     "slow-ends": Scenario(slow_worker_count=1, end_share=0.4),
     "link": Scenario(has_slow_link=True),
@@ -69,6 +70,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--slow-link-mbit", type=float, default=40, help="cap of the slow link")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each scenario")
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="to run")
+    parser.add_argument("--job-flags", default="", help="further flags of each job, such as '--blocks 128'")
     parser.add_argument("--verbose", action="store_true", help="print each job's events")
     return parser.parse_args()
 
@@ -132,7 +134,7 @@ class Benchmark:
     def run_scenario(self, scenario: Scenario, output_directory: Path) -> dict[str, Any]:
         flags = ["--workers", self.arguments.workers, "--threads", 1, "--steps", self.arguments.steps]
         flags += ["--hidden", 32, "--dropout", 0.1, "--checkpoint-interval", 100]
-        flags += ["--rebalance", "on" if scenario.rebalance else "off"]
+        flags += ["--rebalance", "on" if scenario.rebalance else "off", *self.arguments.job_flags.split()]
         job_id = self.cluster.run_client("submit", self.arguments.dataset.resolve(), *flags).strip()
         observations = self.follow_job(job_id, scenario)
         if self.arguments.verbose:
@@ -148,6 +150,7 @@ def format_row(name: str, runs: list[dict[str, Any]]) -> str:
         f"{name:18}{statistics.median(seconds):8.1f}{f'{min(seconds):.1f}-{max(seconds):.1f}':>15}"
         f"{1e3 * statistics.median(run['late_step_seconds'] for run in runs):14.1f}"
         f"{max(run['naming_steps'] for run in runs):13.0f}{max(run['rebalance_count'] for run in runs):7}"
+        f"{max(run.get('moved_block_count', 0) for run in runs):8}"
         f"{min(run['work_shares'] for run in runs):8.2f}"
         f"{min(run['validation_accuracy'] for run in runs):10.4f}  "
     ) + " ".join(sorted({run["weights_digest"][:6] for run in runs}))
@@ -172,7 +175,7 @@ def main() -> None:
                 runs.append(benchmark.run_scenario(SCENARIOS[name], Path(scratch) / f"{name}-{repeat}"))
                 print(format_row(name, runs[-1:]), f"(load {os.getloadavg()[0]:.0f})", file=sys.stderr)
     print(
-        "scenario             job s          range  late step ms  named after  moves  shares"
+        "scenario             job s          range  late step ms  named after  moves  blocks  shares"
         "  accuracy  digests"
     )
     for name, runs in results.items():
