@@ -17,6 +17,9 @@ struct RoundLoad {
   bool is_single_use = false;  // as in RoundSize
   // If the workers' mean is higher, the caller divides its bytes among several rounds.
   uint64_t max_worker_byte_count = UINT64_MAX;
+  // Unless it is 0, it replaces byte_count and saves an all-reduce: every block has the neighbors of the last
+  // call without it, and this multiple of that call's byte_count.
+  double byte_count_factor = 0;
 };
 
 // Every method that is not const is a collective call: all blocks of the job make the same calls with the

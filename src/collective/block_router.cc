@@ -122,20 +122,27 @@ BlockRouter::~BlockRouter() = default;
 BlockCollective& BlockRouter::get_collective(size_t index) { return *members_.at(index); }
 
 void BlockRouter::connect_neighbors(const RoundLoad& load) {
-  links_.emplace(block_partitions_, blocks_, neighbors_);
+  const bool is_repeated = load.byte_count_factor > 0;
+  if (!is_repeated) {
+    links_.emplace(block_partitions_, blocks_, neighbors_);
+  }
   if (route_plan_) {
     connected_plan_ = route_plan_;
     apply_route_plan();
     return;
   }
-  uint64_t byte_count = 0;
-  for (const auto& member : members_) {
-    byte_count += member->get_byte_count();
+  if (!is_repeated) {
+    double byte_count = 0;
+    for (const auto& member : members_) {
+      byte_count += static_cast<double>(member->get_byte_count());
+    }
+    agreed_size_ = agree_on_round_size(transport_, links_->get_peers().size(),
+                                       static_cast<uint64_t>(byte_count * links_->get_remote_share()),
+                                       load.is_single_use);
   }
-  RoundSize size =
-      agree_on_round_size(transport_, links_->get_peers().size(),
-                          static_cast<uint64_t>(static_cast<double>(byte_count) * links_->get_remote_share()),
-                          load.is_single_use);
+  check_invariant(links_.has_value(), "the first call has no byte_count_factor");
+  RoundSize size = {agreed_size_.payload_count,
+                    agreed_size_.byte_count * (is_repeated ? load.byte_count_factor : 1), load.is_single_use};
   round_count_ = static_cast<uint64_t>(
       std::max(std::ceil(size.byte_count / static_cast<double>(load.max_worker_byte_count)), 1.0));
   size.byte_count /= static_cast<double>(round_count_);

@@ -63,6 +63,7 @@ class BlockRouter {
   std::vector<std::vector<BlockId>> neighbors_;  // by member
   uint64_t round_count_ = 1;                     // the result of connect_neighbors
   std::optional<BlockLinks> links_;
+  RoundSize agreed_size_;
   std::optional<RoutePlan> connected_plan_;
   std::vector<PartitionId> slow_partitions_;
   std::optional<AllToAll> all_to_all_;

@@ -73,6 +73,18 @@ void read_rows(const HaloLayout& layout, uint32_t neighbor, Round round, ByteVie
 
 }  // namespace
 
+uint64_t BlockStaticExchange::connect_neighbors(size_t row_bytes, uint64_t max_worker_byte_count) {
+  RoundLoad load = {.is_single_use = true, .max_worker_byte_count = max_worker_byte_count};
+  row_bytes = std::max<size_t>(row_bytes, 1);
+  if (first_row_bytes_ == 0) {
+    first_row_bytes_ = row_bytes;
+    load.byte_count = layout_.halo_groups.get_slot_count() * row_bytes;
+  } else {
+    load.byte_count_factor = static_cast<double>(row_bytes) / static_cast<double>(first_row_bytes_);
+  }
+  return collective_.connect_neighbors(layout_.neighbors, load);
+}
+
 void BlockStaticExchange::transfer_rows(const StaticRows& rows) {
   const size_t source_bytes = rows.owned_rows.size() + rows.mean_rows.size();
   const size_t halo_count = layout_.halo_groups.get_slot_count();
@@ -81,10 +93,7 @@ void BlockStaticExchange::transfer_rows(const StaticRows& rows) {
                       rows.halo_rows.size() == halo_count * rows.stride_bytes &&
                       rows.row_bytes <= rows.stride_bytes,
                   "the source rows and halo_rows have stride_bytes >= row_bytes bytes per row");
-  const uint64_t round_count = collective_.connect_neighbors(
-      layout_.neighbors, {.byte_count = halo_count * rows.row_bytes,
-                          .is_single_use = true,
-                          .max_worker_byte_count = max_round_bytes_ / kConcurrentRoundCount});
+  const uint64_t round_count = connect_neighbors(rows.row_bytes, max_round_bytes_ / kConcurrentRoundCount);
   uint64_t started_count = 0;
   for (uint64_t index = 0; index < round_count; ++index) {
     for (; started_count < std::min(index + kConcurrentRoundCount, round_count); ++started_count) {
@@ -100,11 +109,8 @@ void BlockStaticExchange::transfer_rows(const StaticRows& rows) {
 }
 
 std::vector<Bytes> BlockStaticExchange::exchange_payloads(std::vector<Bytes> payloads) {
-  uint64_t byte_count = 0;
-  for (const Bytes& payload : payloads) {
-    byte_count += payload.size();
-  }
-  collective_.connect_neighbors(layout_.neighbors, {.byte_count = byte_count, .is_single_use = true});
+  // The payloads describe halo rows. Only the route depends on their size.
+  connect_neighbors(sizeof(LocalRowId), /*max_worker_byte_count=*/UINT64_MAX);
   collective_.start_round(kStaticRowsTag, std::move(payloads), TrafficClass::kSetup);
   return collective_.finish_round(kStaticRowsTag);
 }

@@ -14,7 +14,7 @@ class BlockStaticExchange final : public StaticExchange {
  public:
   // `layout`, `collective` and `pool` must outlive the object. In concurrent rounds, the workers send at
   // most about `max_round_bytes` on average, so that the buffers of a large halo are reused instead of
-  // touched anew.
+  // touched anew. No other object connects the neighbors of `collective` between the calls of this one.
   BlockStaticExchange(const HaloLayout& layout, BlockCollective& collective, ThreadPool& pool,
                       size_t max_round_bytes = kMaxStaticRoundBytes)
       : layout_(layout), collective_(collective), pool_(pool), max_round_bytes_(max_round_bytes) {}
@@ -26,10 +26,14 @@ class BlockStaticExchange final : public StaticExchange {
   void sum_over_partitions(std::span<double> values) override;
 
  private:
+  // For `row_bytes` per halo row. Only the first call communicates. Returns the number of rounds.
+  uint64_t connect_neighbors(size_t row_bytes, uint64_t max_worker_byte_count);
+
   const HaloLayout& layout_;
   BlockCollective& collective_;
   ThreadPool& pool_;
   size_t max_round_bytes_;
+  size_t first_row_bytes_ = 0;
 };
 
 }  // namespace halograph

@@ -112,6 +112,24 @@ TEST(BlockRouterTest, RoundsArriveWhileTheSlowPartitionsChange) {
   });
 }
 
+TEST(BlockRouterTest, AMultipleOfAnAgreedLoadNeedsNoMessage) {
+  run_partitions_in_memory(2, [&](Transport& transport) {
+    BlockRouter router(transport);
+    const std::array<BlockId, 1> neighbors = {1 - transport.get_partition()};
+    BlockCollective& collective = router.get_collective();
+    const uint64_t byte_count = transport.get_partition() == 0 ? 100 : 300;
+    EXPECT_EQ(
+        collective.connect_neighbors(neighbors, {.byte_count = byte_count, .max_worker_byte_count = 100}), 2);
+    const TrafficCounts sent_counts = transport.get_sent_byte_counts();
+    for (const double factor : {4.0, 0.5}) {
+      EXPECT_EQ(collective.connect_neighbors(neighbors,
+                                             {.max_worker_byte_count = 100, .byte_count_factor = factor}),
+                2 * factor);
+    }
+    EXPECT_EQ(transport.get_sent_byte_counts(), sent_counts);
+  });
+}
+
 TEST(BlockRouterTest, PayloadsWithinAWorkerAreNotSent) {
   run_partitions_in_memory(2, [](Transport& transport) {
     BlockRouter router(transport, {0, 0, 1, 1});
