@@ -93,26 +93,28 @@ void multiply_column_groups(IndexedRows left, IndexedRows right, ColumnGroups gr
       std::fill_n(output.get_row(row) + output.column_count - kColumnAlignment, kColumnAlignment, 0);
     }
     for (size_t group = 0; group < groups.count; ++group) {
-      FloatVector sums[kLaneCount];
-      HALOGRAPH_UNROLL
-      for (FloatVector& sum : sums) {
-        sum = hn::Zero(kFloats);
-      }
-      const size_t end = (group + 1) * groups.width;
-      for (size_t column = group * groups.width; column < end; column += kLaneCount) {
-        const FloatMask is_used = hn::FirstN(kFloats, HWY_MIN(end - column, kLaneCount));
+      const auto add_vectors = [](FloatVector first, FloatVector second)
+                                   HALOGRAPH_INLINE { return hn::Add(first, second); };
+      const auto sum_columns = [&](size_t offset) HALOGRAPH_INLINE {
+        FloatVector sums[kLaneCount];
         HALOGRAPH_UNROLL
-        for (size_t lane = 0; lane < kLaneCount; ++lane) {
-          const FloatVector products = hn::Mul(hn::MaskedLoad(is_used, kFloats, left_rows[lane] + column),
-                                               hn::MaskedLoad(is_used, kFloats, right_rows[lane] + column));
-          sums[lane] = hn::Add(sums[lane], products);
+        for (FloatVector& sum : sums) {
+          sum = hn::Zero(kFloats);
         }
-      }
+        const size_t end = (group + 1) * groups.width;
+        for (size_t column = group * groups.width + offset; column < end; column += kColumnAlignment) {
+          const FloatMask is_used = hn::FirstN(kFloats, HWY_MIN(end - column, kLaneCount));
+          HALOGRAPH_UNROLL
+          for (size_t lane = 0; lane < kLaneCount; ++lane) {
+            const FloatVector products = hn::Mul(hn::MaskedLoad(is_used, kFloats, left_rows[lane] + column),
+                                                 hn::MaskedLoad(is_used, kFloats, right_rows[lane] + column));
+            sums[lane] = hn::Add(sums[lane], products);
+          }
+        }
+        return reduce_rows([&](uint32_t lane) HALOGRAPH_INLINE { return sums[lane]; }, add_vectors);
+      };
       float totals[kLaneCount];
-      hn::StoreU(reduce_rows([&](uint32_t lane) HALOGRAPH_INLINE { return sums[lane]; },
-                             [](FloatVector first, FloatVector second)
-                                 HALOGRAPH_INLINE { return hn::Add(first, second); }),
-                 kFloats, totals);
+      hn::StoreU(reduce_lines(groups.width, sum_columns, add_vectors), kFloats, totals);
       for (size_t lane = 0; lane < row_count; ++lane) {
         output.get_row(first_row + lane)[group] = totals[lane];
       }
