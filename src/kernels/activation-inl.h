@@ -44,14 +44,17 @@ HWY_INLINE const uint32_t* hash_nodes(const ActivationOutput output) {
   return hashes;
 }
 
+HWY_INLINE WordVector mix_lanes(WordVector bits) {
+  bits = hn::Mul(hn::Xor(bits, hn::ShiftRight<16>(bits)), hn::Set(kWords, kFirstMultiplier));
+  bits = hn::Mul(hn::Xor(bits, hn::ShiftRight<15>(bits)), hn::Set(kWords, kSecondMultiplier));
+  return hn::Xor(bits, hn::ShiftRight<15>(bits));
+}
+
 // The hashes of kLaneCount columns from `first_column` on, in the first half of a block.
 HWY_INLINE WordVector hash_columns(uint32_t node_hash, size_t first_column) {
   const WordVector keys = hn::Add(hn::Mul(get_lane_indices(), hn::Set(kWords, kColumnMultiplier)),
                                   hn::Set(kWords, first_column * kColumnMultiplier));
-  WordVector bits = hn::Add(keys, hn::Set(kWords, node_hash));
-  bits = hn::Mul(hn::Xor(bits, hn::ShiftRight<16>(bits)), hn::Set(kWords, kFirstMultiplier));
-  bits = hn::Mul(hn::Xor(bits, hn::ShiftRight<15>(bits)), hn::Set(kWords, kSecondMultiplier));
-  return hn::Xor(bits, hn::ShiftRight<15>(bits));
+  return mix_lanes(hn::Add(keys, hn::Set(kWords, node_hash)));
 }
 
 // Writes an ActivationOutput, except for its `values`. A thread may use only its latest object.

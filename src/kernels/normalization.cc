@@ -10,8 +10,6 @@ HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
 namespace {
 
-constexpr float kVarianceEpsilon = 1e-5F;
-
 // Lane i is the mean of row i. add_columns(column, sums) adds one vector of each row to its element of
 // `sums`.
 template <typename AddColumns>

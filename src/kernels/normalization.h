@@ -7,6 +7,8 @@
 
 namespace halograph {
 
+constexpr float kVarianceEpsilon = 1e-5F;
+
 // The affine map that follows the normalization, as padded rows. All are null for the identity.
 struct NormalizationWeights {
   const float* weight = nullptr;

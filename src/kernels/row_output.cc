@@ -4,8 +4,7 @@
 #define HWY_TARGET_INCLUDE "kernels/row_output.cc"
 #include <hwy/foreach_target.h>
 
-#include "kernels/activation-inl.h"
-#include "kernels/row_output-inl.h"
+#include "kernels/strips-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
@@ -37,36 +36,61 @@ void measure_columns(const float* rows, size_t row_count, size_t column_count, f
   }
 }
 
+// The masks of kHashBlockWidth columns from `column` on. Each lane has the hash of one node.
+HWY_INLINE WordVector hash_block(WordVector node_hashes, uint32_t column, uint32_t threshold) {
+  const WordVector increment = hn::Set(kWords, kColumnMultiplier);
+  WordVector keys = hn::Add(node_hashes, hn::Set(kWords, (column + kColumnAlignment) * kColumnMultiplier));
+  WordVector masks = hn::Zero(kWords);
+#pragma GCC unroll 4
+  for (size_t index = 0; index < kColumnAlignment; ++index) {
+    keys = hn::Sub(keys, increment);
+    const WordVector bits = mix_lanes(keys);
+#ifdef HALOGRAPH_X86
+    // The comparison of halves is signed.
+    const HalfVector halves = get_halves(hn::Xor(bits, hn::Set(kWords, 0x80008000)));
+    const auto is_dropped =
+        hn::Lt(halves, hn::Set(kHalves, static_cast<int16_t>((threshold >> 16) - 0x8000)));
+    masks =
+        hn::BitCast(kWords, hn::Sub(get_halves(hn::Add(masks, masks)), hn::VecFromMask(kHalves, is_dropped)));
+#else
+    const auto find_dropped = [&](WordVector half, uint32_t bit) HALOGRAPH_INLINE {
+      return hn::IfThenElseZero(hn::Lt(half, hn::Set(kWords, threshold)), hn::Set(kWords, bit));
+    };
+    masks = hn::Or(hn::Add(masks, masks),
+                   hn::Or(find_dropped(hn::ShiftLeft<16>(bits), 1), find_dropped(bits, 1 << 16)));
+#endif
+  }
+  return hn::Not(masks);
+}
+
 void hash_masks(Dropout dropout, const InputNodeId* nodes, size_t row_count, size_t column_count,
                 uint8_t* masks) {
   constexpr size_t kBatchSize = 64;
-  const WordVector threshold = hn::Set(kWords, get_threshold(dropout));
+  const uint32_t threshold = get_threshold(dropout);
   const size_t mask_stride = column_count / kMaskColumnsPerByte;
+  uint32_t node_hashes[kBatchSize] = {};
   for (size_t first_row = 0; first_row < row_count; first_row += kBatchSize) {
     const size_t batch_size = std::min(kBatchSize, row_count - first_row);
-    prefetch_values(std::span(nodes, row_count), first_row + 2 * kBatchSize, kBatchSize);
-    prefetch_values(std::span(masks, row_count * mask_stride), (first_row + kBatchSize) * mask_stride,
+    prefetch_values(std::span(nodes, row_count), first_row + 4 * kBatchSize, kBatchSize);
+    prefetch_values(std::span(masks, row_count * mask_stride), (first_row + 2 * kBatchSize) * mask_stride,
                     kBatchSize * mask_stride);
-    uint32_t node_hashes[kBatchSize];
 #pragma omp simd
     for (size_t index = 0; index < batch_size; ++index) {
       node_hashes[index] = hash_node(dropout, nodes[first_row + index]);
     }
-    for (size_t block = 0; block < column_count; block += kHashBlockWidth) {
-      const bool has_second_half = block + kColumnAlignment < column_count;
-      uint8_t* row_masks = masks + first_row * mask_stride + block / kMaskColumnsPerByte;
+    for (uint32_t column = 0; column < column_count; column += kHashBlockWidth) {
+      uint32_t words[kBatchSize];
+      for (size_t index = 0; index < batch_size; index += kLaneCount) {
+        hn::StoreU(hash_block(load_words(node_hashes + index), column, threshold), kWords, words + index);
+      }
+      uint8_t* row_masks = masks + first_row * mask_stride + column / kMaskColumnsPerByte;
+      if (column_count == kHashBlockWidth) {
+        std::memcpy(row_masks, words, batch_size * mask_stride);
+        break;
+      }
       for (size_t index = 0; index < batch_size; ++index, row_masks += mask_stride) {
-        const auto store_kept = [&](WordVector bits, size_t column) HALOGRAPH_INLINE {
-          store_mask(hn::RebindMask(kFloats, hn::Not(hn::Lt(bits, threshold))), row_masks, column);
-        };
-        HALOGRAPH_UNROLL
-        for (size_t column = 0; column < kColumnAlignment; column += kLaneCount) {
-          const WordVector bits = hash_columns(node_hashes[index] + block * kColumnMultiplier, column);
-          store_kept(hn::ShiftLeft<16>(bits), column);
-          if (has_second_half) {
-            store_kept(bits, kColumnAlignment + column);
-          }
-        }
+        column + kColumnAlignment < column_count ? std::memcpy(row_masks, words + index, sizeof(uint32_t))
+                                                 : std::memcpy(row_masks, words + index, sizeof(uint16_t));
       }
     }
   }

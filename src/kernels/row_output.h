@@ -8,6 +8,8 @@
 
 namespace halograph {
 
+struct CodeRows;
+
 // The steps apply in the order of the members, and each null pointer omits one. All matrices are contiguous.
 struct RowOutput {
   // The same output from row `first_row` on.
@@ -38,6 +40,8 @@ struct RowOutput {
   float mask_scale = 1;
   // By column, raised to the largest magnitude of the result, which is NaN if any element is.
   float* maxima = nullptr;
+  // No kernel reads this. If it is set, the kernel's caller may write these rows instead of `values`.
+  CodeRows* code_rows = nullptr;
 };
 
 // Applies `output` to `rows`, which may be output.values.

@@ -33,8 +33,6 @@ class SlicedEdges {
 
   // The codes of this many entries add up in 16 bits. Wider sums have kMaxSharedLength terms, and so 20 bits.
   static constexpr uint32_t kShortSumLength = INT16_MAX / kMaxInt16Code;
-  // A block of this many columns has a word of codes for each column j and j + 16.
-  static constexpr uint32_t kCodeBlockWidth = 2 * kColumnAlignment;
 
   // Has `length` entries for each slot, interleaved. Shorter slots are padded with the row of zeros.
   struct Slice {
@@ -78,12 +76,17 @@ class SlicedEdges {
                : std::span<const uint32_t>();
   }
 
-  bool accepts_codes(uint32_t column_count) const {
-    return has_cached_sources_ && weights_.empty() && column_count % kCodeBlockWidth == 0;
+  bool accepts_codes(size_t block_index, uint32_t column_count) const {
+    return has_cached_sources_ && offsets_[block_index].weight == offsets_[block_index + 1].weight &&
+           column_count % kCodeBlockWidth == 0;
   }
-  // multiply_block for the sources codes * diag(steps), from encode_sources. It needs accepts_codes.
-  void multiply_codes(size_t block_index, const uint32_t* codes, const float* steps,
+  // multiply_block for the sources codes * diag(steps). It needs accepts_codes, and codes of at most
+  // kMaxInt16Code.
+  void multiply_codes(size_t block_index, const int16_t* codes, const float* steps,
                       const RowOutput& output) const;
+  // The same, where the sums times `factor` are the output's codes. No source exceeds `max_code`.
+  void multiply_codes(size_t block_index, const int16_t* codes, uint32_t max_code, float factor,
+                      const CodeOutput& output) const;
 
  private:
   struct BlockOffsets {
@@ -115,10 +118,5 @@ class SlicedEdges {
   LargeVector<float> weights_;
   LargeVector<uint32_t> new_columns_;
 };
-
-// Writes values * diag(factors) as 16-bit codes of at most kMaxInt16Code, and then a row of zeros. `codes`
-// may be `values`. It needs has_integer_strips.
-void encode_sources(const float* values, const float* factors, uint32_t row_count, uint32_t column_count,
-                    uint32_t* codes);
 
 }  // namespace halograph

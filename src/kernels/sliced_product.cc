@@ -1,11 +1,13 @@
 // The aggregation kernels of SlicedEdges.
 #include "kernels/sliced_edges.h"
 
+#include <vector>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/sliced_product.cc"
 #include <hwy/foreach_target.h>
 
-#include "kernels/strips-inl.h"
+#include "kernels/code_rows-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
@@ -46,6 +48,12 @@ struct FloatOperands {
     }
   }
 
+  template <size_t kCount, size_t kPartCount, typename GetRow>
+  HWY_INLINE void finish_sums(FloatVector (&sums)[kCount][kPartCount], const GetRow& get_row, size_t column,
+                              const RowOutput& output) const {
+    finish_block(sums, get_row, column, output);
+  }
+
   const float* sources;
   const Index* columns = nullptr;
   const float* weights = nullptr;  // null if all are 1
@@ -53,15 +61,16 @@ struct FloatOperands {
 
 #ifdef HALOGRAPH_X86
 
-// The same for codes. It sums both halves of a word together, and the high halves alone.
+// The same for codes. It sums both halves of a word together, and the high halves alone. Each vector of codes
+// so gives a vector of its even columns and then one of its odd columns.
 struct CodeOperands {
   static constexpr size_t kMinLineCount = 2;
   static constexpr size_t kMaxLineCount = 2;
+  static constexpr size_t kPartCount = 2 * kCodeBlockVectorCount;
 
-  template <size_t kCount, size_t kPartCount>
+  template <size_t kCount>
   HWY_INLINE void sum_entries(size_t first_slot, RowRange range, size_t column, size_t stride,
                               FloatVector (&sums)[kCount][kPartCount]) const {
-    static_assert(kPartCount == 2 * kLineVectorCount);
     IntegerVector totals[kCount][kPartCount];
     visit_block<kCount, kPartCount>([&](size_t slot, size_t part)
                                         HALOGRAPH_INLINE { totals[slot][part] = hn::Zero(kIntegers); });
@@ -69,16 +78,16 @@ struct CodeOperands {
     for (const uint16_t* entries = columns + range.begin * kSlotCount + first_slot; entries < end;
          entries += SlicedEdges::kShortSumLength * kSlotCount) {
       visit_block<kCount, 1>([&](size_t slot, size_t /*part*/) HALOGRAPH_INLINE {
-        HalfVector halves[kLineVectorCount];
-        visit_block<SlicedEdges::kShortSumLength, kLineVectorCount>([&](size_t term,
-                                                                        size_t part) HALOGRAPH_INLINE {
-          const uint32_t* source = sources + column / 2 + entries[term * kSlotCount + slot] * (stride / 2);
-          const HalfVector codes = get_halves(load_words(source + part * kLaneCount));
-          halves[part] = term == 0 ? codes : hn::Add(halves[part], codes);
-        });
-        visit_block<1, kLineVectorCount>([&](size_t /*row*/, size_t part) HALOGRAPH_INLINE {
-          IntegerVector& both = totals[slot][part];
-          IntegerVector& high = totals[slot][kLineVectorCount + part];
+        HalfVector halves[kCodeBlockVectorCount];
+        visit_block<SlicedEdges::kShortSumLength, kCodeBlockVectorCount>(
+            [&](size_t term, size_t part) HALOGRAPH_INLINE {
+              const int16_t* source = sources + column + entries[term * kSlotCount + slot] * stride;
+              const HalfVector codes = load_codes(source + part * kHalfCount);
+              halves[part] = term == 0 ? codes : hn::Add(halves[part], codes);
+            });
+        visit_block<1, kCodeBlockVectorCount>([&](size_t /*row*/, size_t part) HALOGRAPH_INLINE {
+          IntegerVector& both = totals[slot][2 * part];
+          IntegerVector& high = totals[slot][2 * part + 1];
           both = hn::Add(both,
                          IntegerVector{HALOGRAPH_X86(madd_epi16)(halves[part].raw, hn::Set(kHalves, 1).raw)});
           high = hn::Add(high, hn::ShiftRight<16>(hn::BitCast(kIntegers, halves[part])));
@@ -87,27 +96,103 @@ struct CodeOperands {
     }
     visit_block<kCount, kPartCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
       const IntegerVector total =
-          part < kLineVectorCount
-              ? hn::Sub(totals[slot][part], totals[slot][(kLineVectorCount + part) % kPartCount])
-              : totals[slot][part];
+          part % 2 == 0 ? hn::Sub(totals[slot][part], totals[slot][part | 1]) : totals[slot][part];
       sums[slot][part] =
           hn::Mul(hn::ConvertTo(kFloats, total), hn::LoadU(kFloats, steps + column + part * kLaneCount));
     });
   }
 
-  const uint32_t* sources;
-  const float* steps;
+  template <size_t kCount, typename GetRow>
+  HWY_INLINE void finish_sums(FloatVector (&sums)[kCount][kPartCount], const GetRow& get_row, size_t column,
+                              const RowOutput& output) const {
+    visit_block<kCount, kCodeBlockVectorCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
+      const auto get_part = [&](size_t index) HALOGRAPH_INLINE {
+        return hn::BitCast(kFloats, interleave_vectors(hn::BitCast(kHalves, sums[slot][2 * part + index])));
+      };
+      const FloatVector even = get_part(0);
+      const FloatVector odd = get_part(1);
+      sums[slot][2 * part] = hn::InterleaveLower(kFloats, even, odd);
+      sums[slot][2 * part + 1] = hn::InterleaveUpper(kFloats, even, odd);
+    });
+    finish_block(sums, get_row, column, output);
+  }
+
+  template <size_t kCount, typename GetRow>
+  HWY_INLINE void finish_sums(FloatVector (&sums)[kCount][kPartCount], const GetRow& get_row, size_t column,
+                              const CodeOutput& output) const {
+    HWY_ALIGN static constexpr uint8_t kOrder[] = {0, 1, 8, 9, 2, 3, 10, 11, 4, 5, 12, 13, 6, 7, 14, 15};
+    if (const float* row_scales = output.row_scales) {
+      visit_block<kCount, kPartCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
+        sums[slot][part] = hn::Mul(sums[slot][part], hn::Set(kFloats, row_scales[get_row(slot)]));
+      });
+    }
+    HalfVector codes[kCodeBlockVectorCount][kCount];
+    visit_block<kCodeBlockVectorCount, kCount>([&](size_t part, size_t slot) HALOGRAPH_INLINE {
+      const HalfVector packed = pack_codes(sums[slot][2 * part], sums[slot][2 * part + 1]);
+      codes[part][slot] = get_halves(shuffle_bytes(hn::BitCast(kWords, packed), kOrder));
+    });
+    add_and_finish(codes, get_row, column, output);
+  }
+
+  // For a slice of at most short_length entries.
+  HWY_INLINE void sum_short_slice(const Slice& slice, size_t column, const CodeOutput& output) const {
+    HalfVector sums[kCodeBlockVectorCount][kSlotCount];
+    const auto visit_entries = [&](const uint16_t* entries, const auto& add_source) HALOGRAPH_INLINE {
+      visit_block<kSlotCount, kCodeBlockVectorCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
+        const int16_t* source = sources + column + size_t{entries[slot]} * output.column_count;
+        add_source(load_codes(source + part * kHalfCount), sums[part][slot]);
+      });
+    };
+    visit_block<kCodeBlockVectorCount, kSlotCount>(
+        [&](size_t part, size_t slot) HALOGRAPH_INLINE { sums[part][slot] = hn::Zero(kHalves); });
+    const uint16_t* end = columns + size_t{slice.length} * kSlotCount;
+    for (const uint16_t* entries = columns; entries < end; entries += 2 * kSlotCount) {
+      const auto add_codes = [](HalfVector codes, HalfVector& sum)
+                                 HALOGRAPH_INLINE { sum = hn::Add(sum, codes); };
+      visit_entries(entries, add_codes);
+      visit_entries(entries + kSlotCount, add_codes);
+    }
+    size_t rows[kSlotCount];
+    visit_block<kSlotCount, 1>([&](size_t slot, size_t /*part*/)
+                                   HALOGRAPH_INLINE { rows[slot] = slice.rows[slot]; });
+    add_and_finish(sums, [&](size_t slot) HALOGRAPH_INLINE { return rows[slot]; }, column, output);
+  }
+
+  template <size_t kCount, typename GetRow>
+  static HWY_INLINE void add_and_finish(HalfVector (&codes)[kCodeBlockVectorCount][kCount],
+                                        const GetRow& get_row, size_t column, const CodeOutput& output) {
+    if (output.addend != nullptr) {
+      visit_block<kCount, kCodeBlockVectorCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
+        const size_t row = std::min<size_t>(get_row(slot), output.addend_row_count);
+        const size_t index = column + part * kHalfCount;
+        codes[part][slot] = hn::SaturatedAdd(
+            codes[part][slot],
+            hn::MulFixedPoint15(load_codes(output.addend + row * output.column_count + index),
+                                load_codes(output.addend_factors + index)));
+      });
+    }
+    finish_codes(codes, get_row, column, output);
+  }
+
+  const int16_t* sources;
+  const float* steps;         // in the order of the sums
+  uint32_t short_length = 0;  // Up to this length, sums have 16 bits and are the output's codes.
   const uint16_t* columns = nullptr;
   const float* weights = nullptr;  // unused
 };
 
 #endif
 
-template <size_t kLineCount, typename Operands>
+template <size_t kLineCount, typename Operands, typename Output>
 HWY_INLINE void sum_four_rows(const Slice& slice, const Operands& operands, size_t column,
-                              const RowOutput& output) {
+                              const Output& output) {
   constexpr size_t kPartCount = kLineCount * kLineVectorCount;
   constexpr size_t kCount = std::clamp<size_t>(kMaxSumCount / kPartCount, 1, kSlotCount);
+  if constexpr (std::is_same_v<Output, CodeOutput>) {
+    if (slice.length <= operands.short_length) {
+      return operands.sum_short_slice(slice, column, output);
+    }
+  }
 #pragma GCC unroll 1
   for (size_t first_slot = 0; first_slot < kSlotCount; first_slot += kCount) {
     FloatVector sums[kCount][kPartCount];
@@ -115,12 +200,12 @@ HWY_INLINE void sum_four_rows(const Slice& slice, const Operands& operands, size
     size_t rows[kCount];
     visit_block<kCount, 1>([&](size_t slot, size_t /*part*/)
                                HALOGRAPH_INLINE { rows[slot] = slice.rows[first_slot + slot]; });
-    finish_block(sums, [&](size_t slot) HALOGRAPH_INLINE { return rows[slot]; }, column, output);
+    operands.finish_sums(sums, [&](size_t slot) HALOGRAPH_INLINE { return rows[slot]; }, column, output);
   }
 }
 
-template <size_t kLineCount, typename Operands>
-HWY_NOINLINE void sum_single_row(const Slice& slice, Operands operands, size_t column, RowOutput output) {
+template <size_t kLineCount, typename Operands, typename Output>
+HWY_NOINLINE void sum_single_row(const Slice& slice, Operands operands, size_t column, Output output) {
   constexpr size_t kPartCount = kLineCount * kLineVectorCount;
   FloatVector totals[1][kPartCount];
   visit_block<1, kPartCount>([&](size_t /*row*/, size_t part)
@@ -136,15 +221,15 @@ HWY_NOINLINE void sum_single_row(const Slice& slice, Operands operands, size_t c
       });
     }
   }
-  finish_block(
+  operands.finish_sums(
       totals, [&](size_t /*index*/) HALOGRAPH_INLINE { return size_t{slice.rows[0]}; }, column, output);
 }
 
 // Covers the columns from `column` on. Wide groups read more of each row at once, which avoids conflicts in
 // the cache's sets.
-template <size_t kLineCount, typename Operands>
+template <size_t kLineCount, typename Operands, typename Output>
 HWY_INLINE void sum_column_groups(const Slice& slice, const Operands& operands, size_t column,
-                                  const RowOutput& output) {
+                                  const Output& output) {
   for (; column + kLineCount * kColumnAlignment <= output.column_count;
        column += kLineCount * kColumnAlignment) {
     slice.is_single_row ? sum_single_row<kLineCount>(slice, operands, column, output)
@@ -166,8 +251,8 @@ HWY_INLINE void prefetch_stream(const Value* values, size_t count) {
 
 // Unless it is 0, kColumnCount is output.column_count. For narrow rows, that constant saves a third of the
 // instructions.
-template <uint32_t kColumnCount, typename Index, typename Operands>
-HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands operands, RowOutput output) {
+template <uint32_t kColumnCount, typename Index, typename Operands, typename Output>
+HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands operands, Output output) {
   constexpr size_t kPrefetchDistanceBytes = 16384;
   const size_t stride = output.column_count = kColumnCount != 0 ? kColumnCount : output.column_count;
   operands.columns = entries.columns;
@@ -180,7 +265,9 @@ HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands
   for (const Slice& slice : entries.slices) {
     const size_t entry_count = slice.count_entries(std::is_same_v<Index, uint16_t>);
     prefetch_stream(&slice, 1);
-    prefetch_stream(operands.columns, entry_count);
+    // A constant count avoids an unpredictable branch. Longer slices have the time to wait.
+    prefetch_stream(operands.columns,
+                    std::is_same_v<Index, uint16_t> ? 3 * kCacheLineBytes / sizeof(Index) : entry_count);
     if constexpr (std::is_same_v<Index, uint32_t>) {
       due_addend_count = std::min(due_addend_count + kSlotCount * stride, addend_count);
       for (; addend_index < due_addend_count; addend_index += kColumnAlignment) {
@@ -207,9 +294,9 @@ HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands
 }
 
 // `kMinNarrowCount` and 32 are the frequent narrow widths of these operands.
-template <uint32_t kMinNarrowCount, typename Index, typename Operands>
+template <uint32_t kMinNarrowCount, typename Index, typename Operands, typename Output>
 void select_width(const SlicedEdges::Entries<Index>& entries, const Operands& operands,
-                  const RowOutput& output) {
+                  const Output& output) {
   if constexpr (kLaneCount > 1) {
     if (output.column_count == kMinNarrowCount) {
       return multiply_entries<kMinNarrowCount>(entries, operands, output);
@@ -235,28 +322,23 @@ void multiply_long_entries(const SlicedEdges::Entries<uint32_t>& entries, const 
 
 #ifdef HALOGRAPH_X86
 
-void multiply_coded_entries(const SlicedEdges::Entries<uint16_t>& entries, const uint32_t* codes,
-                            const float* steps, const RowOutput& output) {
-  select_width<2 * kColumnAlignment>(entries, CodeOperands{codes, steps}, output);
+void aggregate_to_values(const SlicedEdges::Entries<uint16_t>& entries, const int16_t* codes,
+                         const float* steps, const RowOutput& output) {
+  std::vector<float> sorted_steps(output.column_count);
+  for (size_t column = 0; column < output.column_count; ++column) {
+    const size_t index = column % kHalfCount;
+    sorted_steps[column - index + index % 2 * kLaneCount + index / 2] = steps[column];
+  }
+  select_width<kCodeBlockWidth>(entries, CodeOperands{codes, sorted_steps.data()}, output);
 }
 
-void encode_source_rows(const float* values, const float* factors, size_t row_count, size_t column_count,
-                        uint32_t* codes) {
-  for (size_t row = 0; row < row_count; ++row) {
-    for (size_t column = 0; column < column_count; column += SlicedEdges::kCodeBlockWidth) {
-      HALOGRAPH_UNROLL
-      for (size_t low = 0; low < kColumnAlignment; low += kLaneCount) {
-        const size_t high = low + kColumnAlignment;
-        hn::StoreU(
-            round_to_halves(hn::LoadU(kFloats, values + low), hn::LoadU(kFloats, factors + column + low),
-                            hn::LoadU(kFloats, values + high), hn::LoadU(kFloats, factors + column + high)),
-            kWords, codes + low);
-      }
-      values += SlicedEdges::kCodeBlockWidth;
-      codes += kLineWordCount;
-    }
-  }
-  std::fill_n(codes, column_count / 2, 0);
+void aggregate_to_codes(const SlicedEdges::Entries<uint16_t>& entries, const int16_t* codes,
+                        uint32_t max_code, float factor, const CodeOutput& output) {
+  const std::vector<float> factors(output.column_count, factor);
+  const bool is_scaled = factor != 1 || output.row_scales != nullptr;
+  select_width<kCodeBlockWidth>(
+      entries, CodeOperands{codes, factors.data(), is_scaled ? 0 : INT16_MAX / std::max(max_code, 1U)},
+      output);
 }
 
 #endif
@@ -278,16 +360,18 @@ void SlicedEdges::multiply_block(size_t block_index, const float* sources, const
   }
 }
 
-void SlicedEdges::multiply_codes(size_t block_index, const uint32_t* codes, const float* steps,
+void SlicedEdges::multiply_codes(size_t block_index, const int16_t* codes, const float* steps,
                                  const RowOutput& output) const {
-  check_invariant(accepts_codes(output.column_count), "the edges accept codes of this width");
-  HALOGRAPH_DISPATCH_STRIPS(multiply_coded_entries)(get_entries(block_index, short_columns_), codes, steps,
-                                                    output);
+  check_invariant(accepts_codes(block_index, output.column_count), "the edges accept codes of this width");
+  HALOGRAPH_DISPATCH_STRIPS(aggregate_to_values)(get_entries(block_index, short_columns_), codes, steps,
+                                                 output);
 }
 
-void encode_sources(const float* values, const float* factors, uint32_t row_count, uint32_t column_count,
-                    uint32_t* codes) {
-  HALOGRAPH_DISPATCH_STRIPS(encode_source_rows)(values, factors, row_count, column_count, codes);
+void SlicedEdges::multiply_codes(size_t block_index, const int16_t* codes, uint32_t max_code, float factor,
+                                 const CodeOutput& output) const {
+  check_invariant(accepts_codes(block_index, output.column_count), "the edges accept codes of this width");
+  HALOGRAPH_DISPATCH_STRIPS(aggregate_to_codes)(get_entries(block_index, short_columns_), codes, max_code,
+                                                factor, output);
 }
 
 }  // namespace halograph

@@ -6,8 +6,8 @@
 #define HALOGRAPH_KERNELS_STRIP_PRODUCT_INL_H
 #endif
 
+#include "kernels/code_rows-inl.h"
 #include "kernels/strip_product.h"
-#include "kernels/strips-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
@@ -139,24 +139,40 @@ HWY_INLINE void repeat_body(size_t count, const Body& body) {
 class Prefetcher {
  public:
   HWY_INLINE Prefetcher(const PrefetchedRows& rows, size_t block_count)
-      : rows_(rows), rows_per_block_(divide_rounding_up(rows.row_count, std::max<size_t>(block_count, 1))) {}
+      : rows_(rows.rows != nullptr || rows.matrices[1] != nullptr ? &rows : nullptr),
+        position_(rows_ != nullptr ? 0 : reinterpret_cast<uintptr_t>(rows.matrices[0])),
+        end_(position_ + rows.row_count * (rows_ != nullptr ? 1 : rows.row_bytes)),
+        share_(divide_rounding_up(end_ - position_, std::max<size_t>(block_count, 1))) {}
 
   HWY_INLINE void prefetch_share() {
-    for (const size_t end = std::min(index_ + rows_per_block_, rows_.row_count); index_ < end; ++index_) {
-      const size_t begin = (rows_.rows != nullptr ? rows_.rows[index_] : index_) * rows_.row_bytes;
-      for (size_t offset = begin; offset < begin + rows_.row_bytes; offset += kCacheLineBytes) {
-        prefetch_line(static_cast<const std::byte*>(rows_.matrices[0]) + offset);
-        if (rows_.matrices[1] != nullptr) {
-          prefetch_line(static_cast<const std::byte*>(rows_.matrices[1]) + offset);
-        }
+    const uintptr_t end = std::min(position_ + share_, end_);
+    if (rows_ == nullptr) {
+      for (; position_ < end; position_ += 2 * kCacheLineBytes) {
+        // NOLINTNEXTLINE(performance-no-int-to-ptr): the address is only prefetched.
+        const auto* line = reinterpret_cast<const std::byte*>(position_);
+        prefetch_line(line);
+        prefetch_line(line + kCacheLineBytes);
+      }
+      return;
+    }
+    const auto* first = static_cast<const std::byte*>(rows_->matrices[0]);
+    const auto* second =
+        rows_->matrices[1] != nullptr ? static_cast<const std::byte*>(rows_->matrices[1]) : first;
+    for (; position_ < end; ++position_) {
+      const size_t begin = (rows_->rows != nullptr ? rows_->rows[position_] : position_) * rows_->row_bytes;
+      for (size_t offset = begin; offset < begin + rows_->row_bytes; offset += kCacheLineBytes) {
+        prefetch_line(first + offset);
+        prefetch_line(second + offset);
       }
     }
   }
 
  private:
-  const PrefetchedRows& rows_;
-  size_t rows_per_block_;
-  size_t index_ = 0;
+  const PrefetchedRows* rows_;  // null if they are one range of memory
+  // Addresses and bytes of such a range, and otherwise rows.
+  uintptr_t position_;
+  uintptr_t end_;
+  size_t share_;
 };
 
 }  // namespace halograph::HWY_NAMESPACE

@@ -1,6 +1,8 @@
 // The plain product of strips, and its weights.
 #include "kernels/strip_product.h"
 
+#include <cmath>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/strip_product.cc"
 #include <hwy/foreach_target.h>
@@ -65,11 +67,62 @@ HWY_INLINE void compute_sums(const uint32_t* left, const StripWeights& weights,
   }
 }
 
-template <typename Products, size_t kLineCount>
-HWY_NOINLINE void multiply_columns(const uint32_t* strips, size_t row_count, StripWeights weights,
-                                   const float* bias, size_t column, RowOutput output,
-                                   Prefetcher& prefetcher) {
+// `scales` and `bias` begin with the block's columns.
+template <size_t kPartCount>
+HWY_INLINE void finish_sums(FloatVector (&sums)[kBlockRowCount][kPartCount], const float* scales,
+                            const float* bias, size_t first_row, size_t column, const RowOutput& output) {
+  HALOGRAPH_UNROLL
+  for (size_t part = 0; part < kPartCount; ++part) {
+    const FloatVector offset =
+        bias != nullptr ? hn::LoadU(kFloats, bias + part * kLaneCount) : hn::Zero(kFloats);
+    HALOGRAPH_UNROLL
+    for (size_t row = 0; row < kBlockRowCount; ++row) {
+      sums[row][part] = hn::MulAdd(sums[row][part], hn::LoadU(kFloats, scales + part * kLaneCount), offset);
+    }
+  }
+  finish_block(sums, [&](size_t row) HALOGRAPH_INLINE { return first_row + row; }, column, output);
+}
+
+HWY_INLINE void finish_sums(FloatVector (&sums)[kBlockRowCount][2], const float* scales, const float* bias,
+                            size_t first_row, size_t column, const CodeOutput& output) {
+  if (const float* row_scales = output.row_scales) {
+    visit_block<kBlockRowCount, 2>([&](size_t row, size_t part) HALOGRAPH_INLINE {
+      sums[row][part] = hn::Mul(sums[row][part], hn::Set(kFloats, row_scales[first_row + row]));
+    });
+  }
+  HalfVector codes[1][kBlockRowCount];
+  const auto round_sums = [&](const auto& get_offset) HALOGRAPH_INLINE {
+    visit_block<kBlockRowCount, 1>([&](size_t row, size_t /*part*/) HALOGRAPH_INLINE {
+      const auto scale_part = [&](size_t part) HALOGRAPH_INLINE {
+        return hn::MulAdd(sums[row][part], hn::LoadU(kFloats, scales + part * kLaneCount),
+                          get_offset(row, part));
+      };
+      codes[0][row] = separate_vectors(pack_codes(scale_part(0), scale_part(1)));
+    });
+  };
+  if (const float* row_offsets = output.row_offsets) {
+    round_sums([&](size_t row, size_t /*part*/)
+                   HALOGRAPH_INLINE { return hn::Set(kFloats, row_offsets[first_row + row]); });
+  } else {
+    round_sums([&](size_t /*row*/, size_t part)
+                   HALOGRAPH_INLINE { return hn::LoadU(kFloats, bias + part * kLaneCount); });
+  }
+  finish_codes(codes, [&](size_t row) HALOGRAPH_INLINE { return first_row + row; }, column, output);
+}
+
+// `weights` and `bias` begin with the block's columns. Unless they are 0, kDepth and kColumnCount are the
+// depth and the output's width.
+template <typename Products, size_t kLineCount, uint32_t kDepth, uint32_t kColumnCount, typename Output>
+HWY_NOINLINE void multiply_columns(const uint32_t* strips, size_t row_count,
+                                   const StripWeights& given_weights, const float* bias, size_t column,
+                                   const Output& given_output, Prefetcher& given_prefetcher) {
   constexpr size_t kPartCount = kLineCount * kLineVectorCount;
+  // Stores cannot change these copies, so they stay in registers.
+  StripWeights weights = given_weights;
+  Output output = given_output;
+  Prefetcher prefetcher = given_prefetcher;
+  weights.depth = kDepth != 0 ? kDepth : weights.depth;
+  output.column_count = kColumnCount != 0 ? kColumnCount : output.column_count;
   for (size_t first_row = 0; first_row < row_count; first_row += kBlockRowCount) {
     prefetcher.prefetch_share();
     const size_t strip_row = first_row % kStripRowCount;
@@ -79,18 +132,44 @@ HWY_NOINLINE void multiply_columns(const uint32_t* strips, size_t row_count, Str
                                count_strip_words(Products::kFormat, strip_row, kColumnAlignment),
                            weights, sums);
     FloatVector values[kBlockRowCount][kPartCount];
-    HALOGRAPH_UNROLL
-    for (size_t part = 0; part < kPartCount; ++part) {
-      const FloatVector offset =
-          bias != nullptr ? hn::LoadU(kFloats, bias + column + part * kLaneCount) : hn::Zero(kFloats);
-      HALOGRAPH_UNROLL
-      for (size_t row = 0; row < kBlockRowCount; ++row) {
-        values[row][part] = hn::MulAdd(hn::ConvertTo(kFloats, hn::BitCast(kIntegers, sums[row][part])),
-                                       hn::LoadU(kFloats, weights.scales + part * kLaneCount), offset);
-      }
-    }
-    finish_block(values, [&](size_t row) HALOGRAPH_INLINE { return first_row + row; }, column, output);
+    visit_block<kBlockRowCount, kPartCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
+      values[row][part] = hn::ConvertTo(kFloats, hn::BitCast(kIntegers, sums[row][part]));
+    });
+    finish_sums(values, weights.scales, bias, first_row, column, output);
   }
+  given_prefetcher = prefetcher;
+}
+
+// The narrowest rows of codes have so few products per block that constants save a tenth of the time.
+template <typename Products, size_t kLineCount, typename Output>
+HWY_INLINE auto select_kernel(const StripWeights& weights) {
+  if constexpr (std::is_same_v<Output, CodeOutput>) {
+    constexpr uint32_t kDepth =
+        Products::kFormat == StripFormat::kInt8 ? kCodeBlockWidth : 2 * kCodeBlockWidth;
+    if (weights.column_count == kCodeBlockWidth && weights.depth == kDepth) {
+      return multiply_columns<Products, kLineCount, kDepth, kCodeBlockWidth, Output>;
+    }
+    if (weights.column_count == kCodeBlockWidth && weights.depth == kDepth / 2) {
+      return multiply_columns<Products, kLineCount, kDepth / 2, kCodeBlockWidth, Output>;
+    }
+  }
+  return multiply_columns<Products, kLineCount, 0, 0, Output>;
+}
+
+template <typename Output>
+HWY_INLINE void multiply_tile(const uint32_t* strips, size_t row_count, const StripWeights& weights,
+                              const float* bias, const Output& output, const PrefetchedRows& prefetched) {
+  Prefetcher prefetcher(prefetched, count_blocks(row_count, weights.column_count));
+  visit_products(weights.format, [&]<typename Products>(Products /*products*/) HALOGRAPH_INLINE {
+    visit_block_columns(weights.column_count, [&]<size_t kLineCount>(size_t column) HALOGRAPH_INLINE {
+      // Codes have whole blocks.
+      if constexpr (std::is_same_v<Output, RowOutput> || kLineCount == kMaxBlockLineCount) {
+        select_kernel<Products, kLineCount, Output>(weights)(
+            strips, row_count, weights.select_outputs(column, kLineCount * kColumnAlignment),
+            bias != nullptr ? bias + column : nullptr, column, output, prefetcher);
+      }
+    });
+  });
 }
 
 // One vector of the outputs of fp32 weights, with scaled inputs.
@@ -100,8 +179,12 @@ struct WeightColumns {
                    hn::Set(kFloats, input_scales[input]));
   }
 
-  HWY_INLINE WordVector round_pair(size_t input, FloatVector factor) const {
-    return round_to_halves(load_weights(input), factor, load_weights(input + 1), factor);
+  // Adds the squares of the codes before their rounding to `squares`.
+  HWY_INLINE WordVector round_pair(size_t input, FloatVector factor, FloatVector& squares) const {
+    const FloatVector first = hn::Mul(load_weights(input), factor);
+    const FloatVector second = hn::Mul(load_weights(input + 1), factor);
+    squares = hn::Add(squares, hn::MulAdd(first, first, hn::Mul(second, second)));
+    return round_to_halves(first, hn::Set(kFloats, 1), second, hn::Set(kFloats, 1));
   }
 
   // The value of one kInt16 code, such that none exceeds `max_code` and no sum of the magnitudes `max_norm`.
@@ -139,49 +222,55 @@ struct WeightColumns {
 
 // Rounding raises each magnitude by less than 1, which the norms leave room for. That of kInt16 codes is at
 // most 1/2, and the rest of their margin covers the rounding of the fp32 norm.
-HWY_INLINE void pack_int16_columns(const WeightColumns& columns, uint32_t* words, float* scales) {
+HWY_INLINE void pack_int16_columns(const WeightColumns& columns, const StripWeights& line, size_t offset) {
   const auto max_norm = static_cast<float>(INT32_MAX / kMaxInt16Code - columns.depth);
   const FloatVector step = columns.compute_step(INT16_MAX - 1, max_norm, /*has_half_sums=*/false);
   const FloatVector factor = hn::Div(hn::Set(kFloats, 1), step);
-  hn::StoreU(step, kFloats, scales);
-  for (size_t input = 0; input < columns.depth; input += 2, words += kLineWordCount) {
-    hn::StoreU(columns.round_pair(input, factor), kWords, words);
+  FloatVector squares = hn::Zero(kFloats);
+  for (size_t input = 0; input < columns.depth; input += 2) {
+    hn::StoreU(columns.round_pair(input, factor, squares), kWords,
+               line.words + input / 2 * kLineWordCount + offset);
   }
+  hn::StoreU(step, kFloats, line.scales + offset);
+  hn::StoreU(hn::Mul(hn::Sqrt(squares), step), kFloats, line.norms + offset);
 }
 
-HWY_INLINE void pack_int8_columns(const WeightColumns& columns, CodeDither& dither, size_t part,
-                                  uint32_t* words, float* scales, uint32_t* offsets) {
+HWY_INLINE void pack_int8_columns(const WeightColumns& columns, CodeDither& dither, const StripWeights& line,
+                                  size_t offset) {
   HWY_ALIGN static constexpr uint8_t kOrder[] = {0, 1, 8, 9, 2, 3, 10, 11, 4, 5, 12, 13, 6, 7, 14, 15};
   constexpr int32_t kMaxNorm = (kMaxHalfNorm - kSegmentDepth / 2 - 1) << kInt8Shift;
   const FloatVector step = columns.compute_step(kMaxInt16Code, kMaxNorm, /*has_half_sums=*/true);
   const FloatVector factor = hn::Div(hn::Set(kFloats, 1), step);
-  hn::StoreU(hn::Mul(step, hn::Set(kFloats, 1 << kInt8Shift)), kFloats, scales);
+  FloatVector squares = hn::Zero(kFloats);
+  uint32_t* offsets = line.offsets + offset;
   for (size_t begin = 0; begin < columns.depth; begin += kSegmentDepth, offsets += kLineWordCount) {
     HalfVector sums = hn::Zero(kHalves);
     for (size_t input = begin; input < std::min(begin + kSegmentDepth, columns.depth); input += 4) {
+      const WordVector first = columns.round_pair(input, factor, squares);
+      const WordVector second = columns.round_pair(input + 2, factor, squares);
       const WordVector bytes =
-          shuffle_bytes(dither.round_to_bytes(columns.round_pair(input, factor),
-                                              columns.round_pair(input + 2, factor), part),
-                        kOrder);
-      hn::StoreU(bytes, kWords, words + input / 4 * kLineWordCount);
+          shuffle_bytes(dither.round_to_bytes(first, second, offset / kLaneCount), kOrder);
+      hn::StoreU(bytes, kWords, line.words + input / 4 * kLineWordCount + offset);
       sums = hn::Add(sums, add_byte_pairs(bytes));
     }
     hn::StoreU(hn::BitCast(kWords, hn::Mul(sums, hn::Set(kHalves, -kInt8Offset))), kWords, offsets);
   }
+  hn::StoreU(hn::Mul(step, hn::Set(kFloats, 1 << kInt8Shift)), kFloats, line.scales + offset);
+  const FloatVector max_error =
+      hn::Set(kFloats, std::sqrt(static_cast<float>(columns.depth)) * (1 << kInt8Shift));
+  hn::StoreU(hn::Mul(hn::Add(hn::Sqrt(squares), max_error), step), kFloats, line.norms + offset);
 }
 
 }  // namespace
 
-void multiply_tile(const uint32_t* strips, size_t row_count, const StripWeights& weights, const float* bias,
-                   const RowOutput& output, const PrefetchedRows& prefetched) {
-  Prefetcher prefetcher(prefetched, count_blocks(row_count, weights.column_count));
-  visit_products(weights.format, [&]<typename Products>(Products /*products*/) HALOGRAPH_INLINE {
-    visit_block_columns(weights.column_count, [&]<size_t kLineCount>(size_t column) HALOGRAPH_INLINE {
-      multiply_columns<Products, kLineCount>(strips, row_count,
-                                             weights.select_outputs(column, kLineCount * kColumnAlignment),
-                                             bias, column, output, prefetcher);
-    });
-  });
+void multiply_to_values(const uint32_t* strips, size_t row_count, const StripWeights& weights,
+                        const float* bias, const RowOutput& output, const PrefetchedRows& prefetched) {
+  multiply_tile(strips, row_count, weights, bias, output, prefetched);
+}
+
+void multiply_to_codes(const uint32_t* strips, size_t row_count, const StripWeights& weights,
+                       const float* bias, const CodeOutput& output, const PrefetchedRows& prefetched) {
+  multiply_tile(strips, row_count, weights, bias, output, prefetched);
 }
 
 void pack_columns(const float* weights, const float* input_scales, uint64_t key, const StripWeights& packed) {
@@ -193,10 +282,9 @@ void pack_columns(const float* weights, const float* input_scales, uint64_t key,
       const size_t offset = part * kLaneCount;
       const WeightColumns columns{weights + column * packed.depth + offset, input_scales, packed.depth};
       if (packed.format == StripFormat::kInt16) {
-        pack_int16_columns(columns, line.words + offset, line.scales + offset);
+        pack_int16_columns(columns, line, offset);
       } else {
-        pack_int8_columns(columns, dither, part, line.words + offset, line.scales + offset,
-                          line.offsets + offset);
+        pack_int8_columns(columns, dither, line, offset);
       }
     }
   }
@@ -211,7 +299,12 @@ namespace halograph {
 
 void multiply_strips(const uint32_t* strips, uint32_t row_count, const StripWeights& weights,
                      const float* bias, const RowOutput& output, const PrefetchedRows& prefetched) {
-  HALOGRAPH_DISPATCH_STRIPS(multiply_tile)(strips, row_count, weights, bias, output, prefetched);
+  HALOGRAPH_DISPATCH_STRIPS(multiply_to_values)(strips, row_count, weights, bias, output, prefetched);
+}
+
+void multiply_strips(const uint32_t* strips, uint32_t row_count, const StripWeights& weights,
+                     const float* bias, const CodeOutput& output, const PrefetchedRows& prefetched) {
+  HALOGRAPH_DISPATCH_STRIPS(multiply_to_codes)(strips, row_count, weights, bias, output, prefetched);
 }
 
 void pack_weights(const float* weights, const float* input_scales, uint64_t key, const StripWeights& packed) {

@@ -4,7 +4,7 @@
 //
 //   kInt16, plain       |code| <= kMaxInt16Code, and pack_weights limits the L1 norm of each output's weights
 //                       to (2^31 - 1) / kMaxInt16Code.
-//   kInt16, transposed  64 rows * kMaxInt16Code * kMaxInt16GradientCode < 2^31, and longer sums are fp32.
+//   kInt16, transposed  32 rows * kMaxInt16Code * kMaxInt16Code < 2^31, and longer sums are fp32.
 //   kInt8               A pair of products is at most 2 * 127 * 63 < 2^15, so it does not saturate. Without
 //                       VNNI, each half of a word has its own 16-bit sum, which may wrap around as long as
 //                       its final value is in range. That holds if the L1 norm of its signed codes is at most
@@ -41,7 +41,8 @@ struct StripWeights {
             count,
             words + count_strip_words(format, depth, first_column),
             advance(scales, first_column),
-            advance(offsets, size_t{first_column} * divide_rounding_up(depth, kSegmentDepth))};
+            advance(offsets, size_t{first_column} * divide_rounding_up(depth, kSegmentDepth)),
+            advance(norms, first_column)};
   }
 
   StripFormat format = StripFormat::kInt16;
@@ -51,6 +52,8 @@ struct StripWeights {
   float* scales = nullptr;  // [column_count]
   // [column_count * segment count]; only in kInt8. The halves of sums that cancel kInt8Offset.
   uint32_t* offsets = nullptr;
+  // [column_count]. The Euclidean norm of each output's codes times its scale, or in kInt8 a bound of it.
+  float* norms = nullptr;
 };
 
 // fp32 weights have the layout of StripWeights with T = 1.
@@ -76,6 +79,10 @@ struct PrefetchedRows {
 void multiply_strips(const uint32_t* strips, uint32_t row_count, const StripWeights& weights,
                      const float* bias, const RowOutput& output, const PrefetchedRows& prefetched = {});
 
+// The same, where weights.scales and `bias` give units of codes.
+void multiply_strips(const uint32_t* strips, uint32_t row_count, const StripWeights& weights,
+                     const float* bias, const CodeOutput& output, const PrefetchedRows& prefetched = {});
+
 struct TransposedProduct {
   StripFormat format = StripFormat::kInt16;
   uint32_t row_count = 0;
@@ -87,7 +94,7 @@ struct TransposedProduct {
 };
 
 constexpr uint32_t get_max_transposed_row_count(StripFormat format) {
-  return format == StripFormat::kInt8 ? 128 : 64;
+  return format == StripFormat::kInt8 ? 128 : 32;
 }
 
 // Adds transpose([left, 1]) * right to `sums`, which has left_column_count + 1 rows. Its words are int32 in

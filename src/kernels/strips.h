@@ -11,6 +11,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "kernels/code_rows.h"
 #include "kernels/instruction_set.h"
 #include "kernels/matrix.h"
 
@@ -36,35 +37,46 @@ constexpr size_t count_strip_words(StripFormat format, size_t row_count, size_t 
 constexpr int32_t kMaxInt8Code = 63;
 constexpr int kInt8Shift = 7;
 constexpr int32_t kMaxInt16Code = kMaxInt8Code << kInt8Shift;
-// Of the right operand of a transposed kInt16 product.
-constexpr int32_t kMaxInt16GradientCode = 4095;
 // Unsigned kInt8 codes have this added.
 constexpr int32_t kInt8Offset = kMaxInt8Code + 1;
 
-// Contiguous fp32 rows that become some consecutive columns of strips.
+// Contiguous rows that become some consecutive columns of strips: fp32 `values` times `factors`, rounded to
+// nearest, or else `codes` mapped by `scales`. Either gives kInt16 codes.
 struct StripSource {
+  StripSource skip_rows(uint32_t first_row) const {
+    StripSource rest = *this;
+    const size_t offset = size_t{first_row} * column_count;
+    codes != nullptr ? void(rest.codes += offset) : void(rest.values += offset);
+    return rest;
+  }
+
   const float* values = nullptr;
+  const float* factors = nullptr;
   uint32_t column_count = 0;
   uint32_t first_column = 0;  // within the strips
+  const int16_t* codes = nullptr;
+  CodeScales scales;
 };
 
-// Writes kInt16 strips in row order. A code is value * factors[column of the strips], rounded to nearest.
-void encode_strips(const StripSource& source, const float* factors, uint32_t row_count, uint32_t column_count,
-                   uint32_t* strips);
-
-// Where the functions below write their results, unless a pointer is null.
+// Where the functions below write their results, unless a pointer is null. kInt8 codes are the kInt16 ones
+// divided by 2^kInt8Shift, and rounded up or down at random. Over uniform values of `key`, their errors have
+// the mean 0 and are pairwise independent.
 struct StripOutputs {
+  StripFormat format = StripFormat::kInt16;
+  uint64_t key = 0;
+  uint32_t* int16_rows = nullptr;     // the left operand of a plain kInt16 product, whatever `format` is
+  uint32_t* int8_rows = nullptr;      // that of a plain kInt8 product; needs that format
   uint32_t* left_columns = nullptr;   // the left operand of a transposed product
   uint32_t* right_columns = nullptr;  // its right operand
-  uint32_t* rows = nullptr;           // the left operand of a plain product
   bool bypasses_cache = false;        // for left_columns; the thread then has to call flush_stores
 };
 
-// Converts `word_count` words of kInt16 strips in row order. kInt8 codes are the kInt16 ones divided by
-// 2^kInt8Shift, and rounded up or down at random. Over uniform values of `key`, the errors have the mean 0
-// and are pairwise independent.
-void convert_strips(const uint32_t* strips, size_t word_count, StripFormat output_format, uint64_t key,
-                    const StripOutputs& outputs);
+// The strips have `column_count` columns.
+void encode_strips(const StripSource& source, uint32_t row_count, uint32_t column_count,
+                   const StripOutputs& outputs);
+
+// Writes outputs.left_columns from `word_count` words of kInt16 strips in row order.
+void convert_strips(const uint32_t* strips, size_t word_count, const StripOutputs& outputs);
 
 // Makes the thread's non-temporal stores visible to other threads.
 void flush_stores();

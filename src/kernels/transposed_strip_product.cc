@@ -12,8 +12,7 @@ HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
 namespace {
 
-static_assert(int64_t{get_max_transposed_row_count(StripFormat::kInt16)} * kMaxInt16Code *
-                  kMaxInt16GradientCode <=
+static_assert(int64_t{get_max_transposed_row_count(StripFormat::kInt16)} * kMaxInt16Code * kMaxInt16Code <=
               INT32_MAX);
 static_assert(kStripRowCount / 2 * kMaxInt8Code <= kMaxHalfNorm, "every segment has at least one strip");
 

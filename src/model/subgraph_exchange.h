@@ -15,7 +15,7 @@ namespace halograph {
 struct PointRows {
   // The rows of a matrix before its slots.
   uint32_t count_listed_rows(bool has_gradients) const {
-    return (has_gradients ? plan.destinations : plan.sources)->get_row_count();
+    return (has_gradients ? *plan.destinations : plan.get_source_rows()).get_row_count();
   }
   // The slots that this partition receives in that direction.
   MatrixView get_slots(bool has_gradients) const {

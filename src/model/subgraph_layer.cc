@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "kernels/normalization.h"
 #include "kernels/rows.h"
@@ -50,35 +51,6 @@ LinearShape make_message_shape(const ModelSpec& spec, size_t part) {
 }
 
 }  // namespace
-
-float* allocate_maxima(const Visit& visit, uint32_t column_count) {
-  return visit.precision == Precision::kFloat32 ? nullptr : visit.scratch.allocate_zeros(column_count);
-}
-
-RowOutput allocate_output(const Visit& visit, uint32_t column_count) {
-  return {.values = visit.scratch.allocate_values<float>(size_t{visit.row_count} * column_count),
-          .column_count = column_count,
-          .maxima = allocate_maxima(visit, column_count)};
-}
-
-MeasuredRows measure_rows(const Visit& visit, float* values, uint32_t column_count) {
-  float* maxima = allocate_maxima(visit, column_count);
-  if (maxima != nullptr) {
-    raise_column_maxima(values, visit.row_count, column_count, maxima);
-  }
-  return {values, maxima};
-}
-
-RowOutput add_activation(const Visit& visit, const Dropout& dropout, RowOutput output) {
-  output.rectifies = true;
-  if (visit.saved != nullptr || dropout.probability > 0) {
-    output.masks = visit.get_saved_arena().allocate_values<uint8_t>(
-        size_t{visit.row_count} * output.column_count / kMaskColumnsPerByte);
-    output.mask_scale = dropout.get_scale();
-    write_dropout_masks(dropout, visit.nodes, visit.row_count, output.column_count, output.masks);
-  }
-  return output;
-}
 
 SubgraphLayer::SubgraphLayer(const ModelSpec& spec, int index, bool has_sparse_input, size_t& sum_count)
     : spec_(spec), index_(index), first_sum_(sum_count) {
@@ -136,30 +108,70 @@ void SubgraphLayer::load_weights(std::span<const float> weights, bool is_trainin
   }
 }
 
-// Normalizes output.values, and then applies `output` to them.
-void SubgraphLayer::normalize_output(const Visit& visit, const Norm& norm, const RowOutput& output,
-                                     SavedLayer::Unit& saved) const {
+// A normalized product may need a second attempt.
+float* SubgraphLayer::allocate_values(const Visit& visit, const LinearInput& input) const {
+  const bool keeps_input = input.feature_rows != nullptr ||
+                           (units_[0].norm && visit.precision != Precision::kFloat32) ||
+                           units_[0].linear.get_depth() != get_part_count() * get_output_column_count();
+  return keeps_input ? allocate_output(visit, get_output_column_count()).values
+                     : input.parts[kAggregatePart].values;
+}
+
+// Normalizes output.values, and then applies `output` to them. Returns false if that amplifies its rounding
+// error too much, as it does in a row of almost equal values.
+bool SubgraphLayer::normalize_product(const Visit& visit, const Norm& norm, const RowOutput& output,
+                                      const SavedLayer::Unit& saved) const {
   constexpr uint32_t kTileRowCount = 64;
+  // Relative to the deviation of any row, without the epsilon, which later layers would undo. That is ten
+  // times the limit of typical rows.
+  constexpr float kMaxRowError = 0.008F;
+  const float min_deviation = saved.input.output_error / kMaxRowError;
+  const float max_inverse = 1 / std::sqrt(min_deviation * min_deviation + kVarianceEpsilon);
   const size_t column_count = output.column_count;
-  saved.inverse_deviations = visit.get_saved_arena().allocate_values<float>(visit.row_count);
-  saved.normalized_rows =
-      visit.saved != nullptr ? visit.saved->allocate_values<float>(visit.row_count * column_count) : nullptr;
   for (uint32_t row = 0; row < visit.row_count; row += kTileRowCount) {
-    const RowOutput tile = output.skip_rows(row);
-    const uint32_t row_count = std::min(kTileRowCount, visit.row_count - row);
-    normalize_rows(view_matrix(tile.values, row_count, column_count), norm.tensors[0].element_count,
-                   saved.inverse_deviations + row, {norm.values.data(), &norm.values[column_count]},
+    float* tile = output.values + row * column_count;
+    const std::span inverse_deviations(saved.inverse_deviations + row,
+                                       std::min(kTileRowCount, visit.row_count - row));
+    normalize_rows(view_matrix(tile, inverse_deviations.size(), column_count), norm.tensors[0].element_count,
+                   inverse_deviations.data(), {norm.values.data(), &norm.values[column_count]},
                    {visit.saved != nullptr ? saved.normalized_rows + row * column_count : nullptr,
                     /*bypasses_cache=*/true});
-    write_row_output(tile.values, row_count, tile);
+    if (saved.input.format &&
+        std::ranges::any_of(inverse_deviations, [&](float inverse) { return inverse > max_inverse; })) {
+      return false;
+    }
+    write_row_output(tile, inverse_deviations.size(), output.skip_rows(row));
   }
+  return true;
+}
+
+// `product` has the values of `output`, and any addend.
+void SubgraphLayer::compute_normalized_output(const Visit& visit, const Unit& unit, const LinearInput& input,
+                                              const RowOutput& product, const RowOutput& output,
+                                              SavedLayer::Unit& saved) const {
+  saved.inverse_deviations = visit.get_saved_arena().allocate_values<float>(visit.row_count);
+  saved.normalized_rows =
+      visit.saved != nullptr
+          ? visit.saved->allocate_values<float>(size_t{visit.row_count} * output.column_count)
+          : nullptr;
+  if (visit.precision != Precision::kFloat32) {
+    saved.input = unit.linear.compute_output(visit, input, product);
+    if (normalize_product(visit, *unit.norm, output, saved)) {
+      return;
+    }
+    *visit.first_outlier_layer = index_;
+  }
+  Visit float_visit = visit;
+  float_visit.precision = Precision::kFloat32;
+  saved.input = unit.linear.compute_output(float_visit, input, product);
+  normalize_product(visit, *unit.norm, output, saved);
 }
 
 const float* SubgraphLayer::compute_residual(const Visit& visit, const LinearInput& input,
                                              SavedLayer& saved) const {
   LinearInput own_rows{{input.parts[kOwnPart]}};
   if (!residual_linear_) {
-    return own_rows.parts[0].values;
+    return decode_values(own_rows.parts[0]);
   }
   if (input.feature_rows != nullptr) {
     const uint32_t column_count = pad_column_count(spec_.feature_count);
@@ -184,7 +196,7 @@ void SubgraphLayer::compute_output(const Visit& visit, std::optional<Step> step,
     if (index + 1 < units_.size()) {
       unit_output =
           add_activation(visit, units_[index + 1].has_input_dropout ? make_dropout(step) : Dropout(),
-                         allocate_output(visit, unit.linear.get_output_column_count()));
+                         allow_codes(visit, allocate_output(visit, unit.linear.get_output_column_count())));
       saved.units[index + 1].input_masks = unit_output.masks;
     }
     RowOutput product = unit.norm ? RowOutput{unit_output.values, unit_output.column_count} : unit_output;
@@ -193,13 +205,15 @@ void SubgraphLayer::compute_output(const Visit& visit, std::optional<Step> step,
       product.addend_row_count = visit.row_count;
     }
     if (observer) {
+      std::ranges::for_each(unit_input.parts, decode_values);
       observer(index, unit_input);
     }
-    saved.units[index].input = unit.linear.compute_output(visit, unit_input, product);
     if (unit.norm) {
-      normalize_output(visit, *unit.norm, unit_output, saved.units[index]);
+      compute_normalized_output(visit, unit, unit_input, product, unit_output, saved.units[index]);
+    } else {
+      saved.units[index].input = unit.linear.compute_output(visit, unit_input, product);
     }
-    unit_input = {{{{unit_output.values, unit_output.maxima}}}};
+    unit_input = {{get_rows(unit_output)}};
   }
 }
 
@@ -213,6 +227,9 @@ void SubgraphLayer::propagate_gradient(const Visit& visit, std::optional<Step> s
     const Unit& unit = units_[index];
     const SavedLayer::Unit& saved_unit = saved.units[index];
     const uint32_t column_count = unit.linear.get_output_column_count();
+    if (unit.norm || unit.adds_residual) {
+      decode_values(gradient);
+    }
     if (const std::optional<Norm>& norm = unit.norm) {
       float* sums = &visit.gradient_sums[norm->first_sum - visit.first_sum];
       apply_normalization_derivative(
@@ -237,10 +254,11 @@ void SubgraphLayer::propagate_gradient(const Visit& visit, std::optional<Step> s
           std::span(part_outputs).first(outputs.empty() ? 0 : get_part_count()));
     }
     RowOutput output = allocate_output(visit, units_[index - 1].linear.get_output_column_count());
+    output = units_[index - 1].norm ? output : allow_codes(visit, output);
     output.masks = saved_unit.input_masks;
     output.mask_scale = unit.has_input_dropout ? make_dropout(step).get_scale() : 1;
     unit.linear.propagate_gradient(visit, {}, saved_unit.input, gradient, {&output, 1});
-    gradient = {output.values, output.maxima};
+    gradient = get_rows(output);
   }
 }
 

@@ -28,15 +28,6 @@ struct SavedLayer {
   uint8_t* output_masks = nullptr;  // of the ReLU and dropout that follow the layer
 };
 
-// Rows in the visit's scratch memory, with maxima of 0 unless it is fp32.
-RowOutput allocate_output(const Visit& visit, uint32_t column_count);
-float* allocate_maxima(const Visit& visit, uint32_t column_count);
-// Rows that exist already.
-MeasuredRows measure_rows(const Visit& visit, float* values, uint32_t column_count);
-
-// `output` with a ReLU and `dropout`. Its masks are in the visit's saved arena.
-RowOutput add_activation(const Visit& visit, const Dropout& dropout, RowOutput output);
-
 // A sequence of linear maps, with a ReLU between them: the convolution, the second map of GIN and the linear
 // head. A map may be followed by the residual connection and by layer normalization.
 class SubgraphLayer {
@@ -64,7 +55,10 @@ class SubgraphLayer {
 
   void load_weights(std::span<const float> weights, bool is_training);
 
-  // `output` may overwrite kAggregatePart, and has no addend. `observer` may be empty.
+  // Scratch memory for the output, as from allocate_output. It is that of kAggregatePart where possible.
+  float* allocate_values(const Visit& visit, const LinearInput& input) const;
+
+  // `output` has no addend. `observer` may be empty.
   void compute_output(const Visit& visit, std::optional<Step> step, const LinearInput& input,
                       const RowOutput& output, SavedLayer& saved, const InputObserver& observer) const;
 
@@ -89,8 +83,11 @@ class SubgraphLayer {
     bool has_input_dropout = false;
   };
 
-  void normalize_output(const Visit& visit, const Norm& norm, const RowOutput& output,
-                        SavedLayer::Unit& saved) const;
+  void compute_normalized_output(const Visit& visit, const Unit& unit, const LinearInput& input,
+                                 const RowOutput& product, const RowOutput& output,
+                                 SavedLayer::Unit& saved) const;
+  bool normalize_product(const Visit& visit, const Norm& norm, const RowOutput& output,
+                         const SavedLayer::Unit& saved) const;
   const float* compute_residual(const Visit& visit, const LinearInput& input, SavedLayer& saved) const;
 
   const ModelSpec& spec_;

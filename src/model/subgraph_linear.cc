@@ -7,13 +7,12 @@
 #include "common/random.h"
 #include "kernels/rows.h"
 #include "kernels/sparse_features.h"
+#include "model/strip_multiplier.h"
 
 namespace halograph {
 namespace {
 
 constexpr uint32_t kForwardTileRowCount = kFloatTileRowCount;
-// Smaller columns count as zeros, which keeps their factors finite.
-constexpr float kMinColumnMaximum = 1e-30F;
 constexpr float kInt8Step = 1 << kInt8Shift;
 
 // The largest rounding error of a map's outputs, relative to their typical difference between rows. Regular
@@ -21,7 +20,7 @@ constexpr float kInt8Step = 1 << kInt8Shift;
 constexpr double kMaxInt16Error = 0.0008;
 constexpr float kMaxRangeRatio = 64;
 
-enum RoundedOperand : uint8_t { kInput, kGradient, kWeights };
+enum RoundedOperand : uint8_t { kInput, kGradient, kWeights, kOutput };
 
 // From the steps of kInt16 codes, those of their conversion to `format`.
 const float* convert_steps(const float* steps, size_t column_count, StripFormat format, Arena& scratch) {
@@ -40,22 +39,30 @@ StripWeights prepare_weights(const LargeVector<float>& values, StripWeights weig
   weights.words =
       scratch.allocate_values<uint32_t>(count_strip_words(weights.format, weights.depth, column_count));
   weights.scales = scratch.allocate_values<float>(column_count);
+  weights.norms = scratch.allocate_values<float>(column_count);
   weights.offsets =
       scratch.allocate_values<uint32_t>(column_count * divide_rounding_up(weights.depth, kSegmentDepth));
   pack_weights(values.data(), input_steps, key, weights);
   return weights;
 }
 
-// A row for each of kSampledPairCount pairs of rows.
-const float* sample_differences(const FloatRows& rows, size_t row_count, Arena& arena) {
+// A row for each of kSampledPairCount pairs of rows. `rows` are the values of `parts`.
+const float* subtract_sampled_rows(const FloatRows& rows, std::span<const MeasuredRows> parts,
+                                   size_t row_count, Arena& arena) {
   auto* differences = arena.allocate_values<float>(kSampledPairCount * rows.get_column_count());
   float* output = differences;
   for (size_t pair = 0; pair < kSampledPairCount; ++pair) {
     const size_t row = pair * row_count / (2 * kSampledPairCount);
-    for (const float* part : std::span(rows.parts).first(rows.part_count)) {
-      const float* first = part + rows.get_row_offset(row);
-      output = std::transform(first, first + rows.part_column_count,
-                              part + rows.get_row_offset(row + row_count / 2), output, std::minus());
+    const size_t first = rows.get_row_offset(row);
+    const size_t second = rows.get_row_offset(row + row_count / 2);
+    for (const MeasuredRows& part : parts.first(rows.part_count)) {
+      const CodeRows* source = part.has_codes() ? part.code_rows : nullptr;
+      for (size_t column = 0; column < rows.part_column_count; ++column) {
+        *output++ = source != nullptr
+                        ? static_cast<float>(source->codes[first + column] - source->codes[second + column]) *
+                              source->steps[column]
+                        : part.values[first + column] - part.values[second + column];
+      }
     }
   }
   return differences;
@@ -101,15 +108,30 @@ PrefetchedRows select_upcoming_rows(const Visit& visit, RowRange rows, size_t in
 // For a forward product, which otherwise prefetches its next outputs.
 PrefetchedRows select_next_rows(const Visit& visit, const RowOutput& output, RowRange rows,
                                 RowRange next_rows) {
-  return visit.upcoming_rows.row_count > 0
+  return visit.upcoming_rows.row_count > 0 || output.code_rows != nullptr
              ? select_upcoming_rows(visit, rows)
              : select_float_rows({{output.values}, 1, output.column_count}, next_rows);
 }
 
 PrefetchedRows select_strips(const uint32_t* strips, StripFormat format, size_t column_count, RowRange rows) {
   return {{strips + count_strip_words(format, rows.begin, column_count)},
-          count_strip_words(format, kStripRowCount / 2, column_count) * sizeof(uint32_t),
-          rows.get_row_count() / (kStripRowCount / 2)};
+          count_strip_words(format, 1, column_count) * sizeof(uint32_t),
+          rows.get_row_count()};
+}
+
+// A backward product needs less time for its features than the memory does. So it spreads those that are not
+// yet prefetched over all of its tiles.
+PrefetchedRows select_feature_share(const Visit& visit, const FeatureCodes& features, size_t column_count,
+                                    RowRange rows, RowRange next_rows) {
+  const size_t first_row = features.prefetched_row_count;
+  if (features.prefetched_row_count == 0) {
+    return select_strips(features.strips, StripFormat::kInt16, column_count, next_rows);
+  }
+  const auto find_border = [&](uint32_t row) {
+    return static_cast<uint32_t>(first_row + (visit.row_count - first_row) * row / visit.row_count);
+  };
+  return select_strips(features.strips, StripFormat::kInt16, column_count,
+                       {find_border(rows.begin), find_border(rows.end)});
 }
 
 // Calls visit_tile(rows, next_rows).
@@ -123,12 +145,10 @@ void visit_tiles(uint32_t row_count, uint32_t tile_row_count, const Visitor& vis
 
 }  // namespace
 
-void compute_steps(const float* maxima, size_t column_count, float max_code, float* steps, float* factors) {
-  for (size_t column = 0; column < column_count; ++column) {
-    const bool is_zero = maxima[column] < kMinColumnMaximum;
-    steps[column] = is_zero ? 0 : maxima[column] / max_code;
-    factors[column] = is_zero ? 0 : max_code / maxima[column];
-  }
+const float* sample_differences(const Visit& visit, const MeasuredRows& rows, uint32_t column_count) {
+  return visit.precision == Precision::kFloat32
+             ? nullptr
+             : subtract_sampled_rows({{}, 1, column_count}, {&rows, 1}, visit.row_count, visit.scratch);
 }
 
 SubgraphLinear::SubgraphLinear(LinearShape shape, size_t& sum_count)
@@ -208,11 +228,16 @@ bool SubgraphLinear::has_balanced_columns(std::span<const float> steps) const {
   return 2 * small_count <= large_count;
 }
 
+// The sum over the outputs.
+double SubgraphLinear::estimate_error_variance(std::span<const float> steps) const {
+  return sum_weighted_squares(steps.data(), gains_.data(), steps.size()) / 12;
+}
+
 // Compares the rounding error of the outputs with their differences between rows. A low quantile of a few
 // pairs of rows ignores outliers, and a difference ignores offsets. Any non-finite value gives false.
 bool SubgraphLinear::is_int16_accurate(std::span<const float> steps, const float* differences) const {
   constexpr size_t kMaxSmallCount = 1;
-  const double error_variance = sum_weighted_squares(steps.data(), gains_.data(), steps.size()) / 12;
+  const double error_variance = estimate_error_variance(steps);
   size_t small_count = 0;
   for (size_t pair = 0; pair < kSampledPairCount; ++pair) {
     const double variance =
@@ -228,11 +253,9 @@ bool SubgraphLinear::allows_integers(const Visit& visit) const {
          *visit.first_outlier_layer >= shape_.layer_index;
 }
 
-bool SubgraphLinear::accepts_source_codes(const Visit& visit, const float* sources,
+bool SubgraphLinear::accepts_source_codes(const Visit& visit, const float* differences,
                                           const float* steps) const {
-  return allows_integers(visit) &&
-         is_int16_accurate({steps, part_column_count_}, sample_differences({{sources}, 1, part_column_count_},
-                                                                           visit.row_count, visit.scratch));
+  return allows_integers(visit) && is_int16_accurate({steps, part_column_count_}, differences);
 }
 
 SavedInput SubgraphLinear::compute_output(const Visit& visit, const LinearInput& input,
@@ -245,31 +268,33 @@ SavedInput SubgraphLinear::compute_output(const Visit& visit, const LinearInput&
   if (!allows_integers(visit)) {
     return multiply_floats(visit, input, output);
   }
-  const auto multiply_outliers = [&] {
-    *visit.first_outlier_layer = shape_.layer_index;
-    return multiply_floats(visit, input, output);
-  };
+  const bool has_features = input.feature_rows != nullptr;
   SavedInput saved{.format = visit.precision == Precision::kMixed ? StripFormat::kInt8 : StripFormat::kInt16,
                    .steps = input.codes.steps};
-  if (input.feature_rows != nullptr) {
-    if (!is_int16_accurate({saved.steps, depth_}, input.codes.differences)) {
-      return multiply_outliers();
+  const float* differences = has_features ? input.codes.differences : input.differences;
+  std::array<StripSource, 2> sources;
+  if (!has_features) {
+    auto* steps = visit.get_saved_arena().allocate_values<float>(depth_);
+    saved.steps = steps;
+    for (uint32_t part = 0, column = 0; part < part_count_; ++part, column += part_column_count_) {
+      sources[part] = make_strip_source(input.parts[part], part_column_count_, steps + column, visit.scratch);
+      sources[part].first_column = column;
     }
+    if (differences == nullptr) {
+      differences = subtract_sampled_rows(get_float_rows(input), input.parts, visit.row_count, visit.scratch);
+    }
+  }
+  if (!is_int16_accurate({saved.steps, depth_}, differences)) {
+    *visit.first_outlier_layer = shape_.layer_index;
+    return multiply_floats(visit, input, output);
+  }
+  saved.output_error =
+      static_cast<float>(std::sqrt(estimate_error_variance({saved.steps, depth_}) / shape_.output_count));
+  if (has_features) {
     multiply_features(visit, input.codes, output);
-    return saved;
+  } else {
+    saved.strips = multiply_codes(visit, saved, std::span(sources).first(part_count_), output);
   }
-  auto* steps = visit.get_saved_arena().allocate_values<float>(depth_);
-  auto* factors = visit.scratch.allocate_values<float>(depth_);
-  for (size_t part = 0, column = 0; part < part_count_; ++part, column += part_column_count_) {
-    compute_steps(input.parts[part].maxima, part_column_count_, kMaxInt16Code, steps + column,
-                  factors + column);
-  }
-  if (!is_int16_accurate({steps, depth_},
-                         sample_differences(get_float_rows(input), visit.row_count, visit.scratch))) {
-    return multiply_outliers();
-  }
-  saved.steps = steps;
-  saved.strips = multiply_codes(visit, input, saved, factors, output);
   return saved;
 }
 
@@ -289,6 +314,7 @@ void SubgraphLinear::multiply_sparse_rows(const Visit& visit, const LinearInput&
 
 SavedInput SubgraphLinear::multiply_floats(const Visit& visit, const LinearInput& input,
                                            const RowOutput& output) const {
+  std::ranges::for_each(std::span(input.parts).first(part_count_), decode_values);
   const FloatRows inputs = get_float_rows(input);
   const bool has_features = input.feature_rows != nullptr;
   std::array<float*, 2> copies = {};
@@ -322,42 +348,45 @@ void SubgraphLinear::multiply_features(const Visit& visit, const FeatureCodes& c
       select_strips(codes.strips, kFormat, depth_, {0, std::min(kForwardTileRowCount, visit.row_count)}));
   const StripWeights weights =
       prepare_weights(weights_, {kFormat, depth_, column_count_}, codes.steps, 0, visit.scratch);
-  visit_tiles(visit.row_count, kForwardTileRowCount, [&](RowRange rows, RowRange next_rows) {
-    multiply_strips(codes.strips + count_strip_words(kFormat, rows.begin, depth_), rows.get_row_count(),
-                    weights, bias, output.skip_rows(rows.begin),
-                    select_strips(codes.strips, kFormat, depth_, next_rows));
-  });
+  StripMultiplier multiplier(visit, weights, bias, output);
+  do {
+    visit_tiles(visit.row_count, kForwardTileRowCount, [&](RowRange rows, RowRange next_rows) {
+      multiplier.multiply_tile(codes.strips + count_strip_words(kFormat, rows.begin, depth_), rows,
+                               select_strips(codes.strips, kFormat, depth_, next_rows));
+    });
+  } while (!multiplier.finish_rows());
 }
 
 // Returns the saved strips.
-const uint32_t* SubgraphLinear::multiply_codes(const Visit& visit, const LinearInput& input,
-                                               const SavedInput& saved, const float* factors,
+const uint32_t* SubgraphLinear::multiply_codes(const Visit& visit, const SavedInput& saved,
+                                               std::span<const StripSource> sources,
                                                const RowOutput& output) const {
   constexpr StripFormat kFormat = StripFormat::kInt16;
   const StripFormat saved_format = saved.format.value_or(kFormat);
-  const StripWeights weights =
-      prepare_weights(weights_, {kFormat, depth_, column_count_}, saved.steps, 0, visit.scratch);
   uint32_t* saved_strips =
       visit.saved != nullptr
           ? visit.saved->allocate_values<uint32_t>(count_strip_words(saved_format, visit.row_count, depth_))
           : nullptr;
-  auto* tile =
-      visit.scratch.allocate_values<uint32_t>(count_strip_words(kFormat, kForwardTileRowCount, depth_));
-  visit_tiles(visit.row_count, kForwardTileRowCount, [&](RowRange rows, RowRange next_rows) {
-    for (uint32_t part = 0; part < part_count_; ++part) {
-      encode_strips({input.parts[part].values + size_t{rows.begin} * part_column_count_, part_column_count_,
-                     part * part_column_count_},
-                    factors, rows.get_row_count(), depth_, tile);
-    }
-    if (saved_strips != nullptr) {
-      convert_strips(tile, count_strip_words(kFormat, rows.get_row_count(), depth_), saved_format,
-                     hash_keys(visit.key, first_sum_, kInput, rows.begin),
-                     {.left_columns = saved_strips + count_strip_words(saved_format, rows.begin, depth_),
-                      .bypasses_cache = true});
-    }
-    multiply_strips(tile, rows.get_row_count(), weights, bias_.data(), output.skip_rows(rows.begin),
-                    select_next_rows(visit, output, rows, next_rows));
-  });
+  StripOutputs tile = {.format = saved_strips != nullptr ? saved_format : kFormat,
+                       .int16_rows = visit.scratch.allocate_values<uint32_t>(
+                           count_strip_words(kFormat, kForwardTileRowCount, depth_)),
+                       .bypasses_cache = true};
+  StripMultiplier multiplier(
+      visit, prepare_weights(weights_, {kFormat, depth_, column_count_}, saved.steps, 0, visit.scratch),
+      bias_.data(), output);
+  const uint64_t key = hash_keys(visit.key, first_sum_, kInput);
+  do {
+    visit_tiles(visit.row_count, kForwardTileRowCount, [&](RowRange rows, RowRange next_rows) {
+      if (saved_strips != nullptr) {
+        tile.left_columns = saved_strips + count_strip_words(saved_format, rows.begin, depth_);
+      }
+      for (const StripSource& source : sources) {
+        tile.key = mix_bits(key + size_t{rows.begin} * depth_ + source.first_column);
+        encode_strips(source.skip_rows(rows.begin), rows.get_row_count(), depth_, tile);
+      }
+      multiplier.multiply_tile(tile.int16_rows, rows, select_next_rows(visit, output, rows, next_rows));
+    });
+  } while (!multiplier.finish_rows());
   return saved_strips;
 }
 
@@ -367,7 +396,7 @@ void SubgraphLinear::propagate_gradient(const Visit& visit, const LinearInput& f
   const ArenaScope scope(visit.scratch);
   float* sums = &visit.gradient_sums[first_sum_ - visit.first_sum];
   if (shape_.has_sparse_input) {
-    const MatrixView rows = view_matrix(gradient.values, visit.row_count, column_count_);
+    const MatrixView rows = view_matrix(decode_values(gradient), visit.row_count, column_count_);
     add_column_sums(rows, sums + size_t{depth_} * column_count_);
     add_transposed_sparse_product(*features.sparse_features, features.first_sparse_row, rows,
                                   view_matrix(sums, depth_, column_count_));
@@ -375,7 +404,7 @@ void SubgraphLinear::propagate_gradient(const Visit& visit, const LinearInput& f
     propagate_codes(visit, features.codes, saved, gradient, sums, outputs);
   } else {
     propagate_floats(visit, features.feature_rows != nullptr ? get_float_rows(features) : saved.rows,
-                     gradient.values, sums, outputs);
+                     decode_values(gradient), sums, outputs);
   }
 }
 
@@ -412,9 +441,7 @@ void SubgraphLinear::propagate_codes(const Visit& visit, const FeatureCodes& fea
   Arena& scratch = visit.scratch;
   const StripFormat format = saved.format.value_or(kInt16);
   auto* steps = scratch.allocate_values<float>(column_count_);
-  auto* factors = scratch.allocate_values<float>(column_count_);
-  compute_steps(gradient.maxima, column_count_, format == kInt16 ? kMaxInt16GradientCode : kMaxInt16Code,
-                steps, factors);
+  const StripSource source = make_strip_source(gradient, column_count_, steps, scratch);
   const TransposedScales scales = {convert_steps(saved.steps, depth_, format, scratch), features.centers,
                                    convert_steps(steps, column_count_, format, scratch)};
   const StripWeights weights =
@@ -423,38 +450,43 @@ void SubgraphLinear::propagate_codes(const Visit& visit, const FeatureCodes& fea
           : prepare_weights(transposed_weights_, {format, column_count_, depth_}, scales.right_scales,
                             hash_keys(visit.key, first_sum_, kWeights), scratch);
   const uint32_t tile_row_count = get_max_transposed_row_count(format);
-  const auto allocate_tile = [&](StripFormat tile_format, size_t column_count) {
-    return scratch.allocate_values<uint32_t>(count_strip_words(tile_format, tile_row_count, column_count));
+  const auto allocate_tile = [&](size_t column_count) {
+    return scratch.allocate_values<uint32_t>(count_strip_words(format, tile_row_count, column_count));
   };
-  uint32_t* wide_gradient = allocate_tile(kInt16, column_count_);
-  const StripOutputs gradient_tiles = {
-      .right_columns = allocate_tile(format, column_count_),
-      .rows = format != kInt16 && !outputs.empty() ? allocate_tile(format, column_count_) : nullptr};
-  uint32_t* feature_tile = features.strips != nullptr ? allocate_tile(format, depth_) : nullptr;
-  TransposedProduct product{format, 0, feature_tile, depth_, gradient_tiles.right_columns, column_count_};
+  std::array<std::optional<StripMultiplier>, 2> multipliers;
+  for (size_t part = outputs.size(); part-- > 0;) {
+    multipliers[part].emplace(visit, weights.select_outputs(part * part_column_count_, part_column_count_),
+                              outputs[part], hash_keys(visit.key, first_sum_, kOutput, part));
+  }
+  StripOutputs tiles = {.format = format, .right_columns = allocate_tile(column_count_)};
+  uint32_t* gradient_rows = outputs.empty() ? nullptr : allocate_tile(column_count_);
+  (format == kInt16 ? tiles.int16_rows : tiles.int8_rows) = gradient_rows;
+  uint32_t* feature_tile = features.strips != nullptr ? allocate_tile(depth_) : nullptr;
+  TransposedProduct product{format, 0, feature_tile, depth_, tiles.right_columns, column_count_};
+  const uint64_t key = hash_keys(visit.key, first_sum_, kGradient);
   visit_tiles(visit.row_count, tile_row_count, [&](RowRange rows, RowRange next_rows) {
     const uint32_t row_count = product.row_count = rows.get_row_count();
+    tiles.key = mix_bits(key + rows.begin);
+    encode_strips(source.skip_rows(rows.begin), row_count, column_count_, tiles);
     if (feature_tile != nullptr) {
       convert_strips(features.strips + count_strip_words(kInt16, rows.begin, depth_),
-                     count_strip_words(kInt16, row_count, depth_), format,
-                     hash_keys(visit.key, first_sum_, kInput, rows.begin), {.left_columns = feature_tile});
+                     count_strip_words(kInt16, row_count, depth_),
+                     {.format = format, .key = mix_bits(tiles.key), .left_columns = feature_tile});
     } else {
       product.left = saved.strips + count_strip_words(format, rows.begin, depth_);
     }
-    encode_strips({gradient.values + size_t{rows.begin} * column_count_, column_count_}, factors, row_count,
-                  column_count_, wide_gradient);
-    convert_strips(wide_gradient, count_strip_words(kInt16, row_count, column_count_), format,
-                   hash_keys(visit.key, first_sum_, kGradient, rows.begin), gradient_tiles);
     add_transposed_strips(product, reinterpret_cast<uint32_t*>(sums),
-                          feature_tile != nullptr ? select_strips(features.strips, kInt16, depth_, next_rows)
-                                                  : select_strips(saved.strips, format, depth_, next_rows));
+                          feature_tile != nullptr
+                              ? select_feature_share(visit, features, depth_, rows, next_rows)
+                              : select_strips(saved.strips, format, depth_, next_rows));
     for (size_t part = outputs.size(); part-- > 0;) {
-      multiply_strips(format == kInt16 ? wide_gradient : gradient_tiles.rows, row_count,
-                      weights.select_outputs(part * part_column_count_, part_column_count_), nullptr,
-                      outputs[part].skip_rows(rows.begin),
-                      select_upcoming_rows(visit, rows, part, outputs.size()));
+      multipliers[part]->multiply_tile(gradient_rows, rows,
+                                       select_upcoming_rows(visit, rows, part, outputs.size()));
     }
   });
+  for (std::optional<StripMultiplier>& multiplier : multipliers) {
+    check_invariant(!multiplier || multiplier->finish_rows(), "no code of a gradient saturates");
+  }
   decode_transposed_sums(product, reinterpret_cast<uint32_t*>(sums), scales, sums);
 }
 
@@ -474,7 +506,6 @@ FeatureCodes encode_features(const LinearInput& features, uint32_t part_count, u
   float* centers = memory.allocate_zeros(depth);
   auto* steps = memory.allocate_values<float>(depth);
   auto* strips = memory.allocate_values<uint32_t>(count_strip_words(StripFormat::kInt16, row_count, depth));
-  auto* factors = scratch.allocate_values<float>(depth);
   float* maxima = scratch.allocate_zeros(depth);
   const MatrixView rows = view_matrix(scratch.allocate_values<float>(size_t{row_count} * part_column_count),
                                       row_count, part_column_count);
@@ -490,14 +521,17 @@ FeatureCodes encode_features(const LinearInput& features, uint32_t part_count, u
                      std::minus());
     }
     raise_column_maxima(rows.get_row(0), row_count, part_column_count, maxima + first);
-    compute_steps(maxima + first, part_column_count, kMaxInt16Code, steps + first, factors + first);
-    encode_strips({rows.get_row(0), part_column_count, first}, factors, row_count, depth, strips);
+    StripSource source =
+        make_strip_source({rows.get_row(0), maxima + first}, part_column_count, steps + first, scratch);
+    source.first_column = first;
+    encode_strips(source, row_count, depth, {.int16_rows = strips});
   }
   const FloatRows parts = {{features.parts[0].values, features.parts[1].values},
                            part_count,
                            part_column_count,
                            features.feature_rows};
-  return {strips, centers, steps, row_count > 0 ? sample_differences(parts, row_count, memory) : nullptr};
+  return {strips, centers, steps,
+          row_count > 0 ? subtract_sampled_rows(parts, features.parts, row_count, memory) : nullptr};
 }
 
 }  // namespace halograph

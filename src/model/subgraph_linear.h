@@ -9,37 +9,9 @@
 #include "kernels/float_product.h"
 #include "kernels/sparse_matrix.h"
 #include "model/model_spec.h"
-#include "model/precision.h"
-#include "model/workspace.h"
+#include "model/visit_rows.h"
 
 namespace halograph {
-
-// One thread's computation of one list of rows.
-struct Visit {
-  // What outlasts the visit if it has a backward pass.
-  Arena& get_saved_arena() const { return saved != nullptr ? *saved : scratch; }
-
-  Arena& scratch;
-  Arena* saved = nullptr;  // null unless a backward pass follows
-  Precision precision = Precision::kFloat32;
-  // The first layer in which these rows had too large a rounding error. Its outliers spread to the later
-  // layers, which stay in fp32 too.
-  int* first_outlier_layer = nullptr;
-  uint64_t key = 0;  // of the random roundings; it differs by step and list
-  uint32_t row_count = 0;
-  const InputNodeId* nodes = nullptr;
-  // In a backward pass, zeros for the model's gradient sums from `first_sum` on.
-  std::span<float> gradient_sums;
-  size_t first_sum = 0;
-  // What the thread will read after the visit's products, which prefetch it.
-  PrefetchedRows upcoming_rows;
-};
-
-// Contiguous fp32 rows.
-struct MeasuredRows {
-  float* values = nullptr;
-  float* maxima = nullptr;  // as in RowOutput; may be null in an fp32 visit
-};
 
 constexpr size_t kSampledPairCount = 8;
 
@@ -48,7 +20,8 @@ struct FeatureCodes {
   const uint32_t* strips = nullptr;
   const float* centers = nullptr;
   const float* steps = nullptr;
-  const float* differences = nullptr;  // of the pairs of rows from which the error of the codes is judged
+  const float* differences = nullptr;  // see sample_differences
+  uint32_t prefetched_row_count = 0;   // the first rows, which a backward pass finds in the cache
 };
 
 // The input has the columns of one or two parts of equal width.
@@ -60,7 +33,13 @@ struct LinearInput {
   // Unless it is null, it replaces the parts, and has the visit's rows from `first_sparse_row` on.
   const CsrMatrix* sparse_features = nullptr;
   uint32_t first_sparse_row = 0;
+  // If set, from sample_differences of rows that are more typical than those of the one part.
+  const float* differences = nullptr;
 };
+
+// The differences of kSampledPairCount pairs of the visit's rows, against which rounding errors are judged.
+// It is null in an fp32 visit.
+const float* sample_differences(const Visit& visit, const MeasuredRows& rows, uint32_t column_count);
 
 // What a forward pass leaves for the backward pass.
 struct SavedInput {
@@ -69,6 +48,7 @@ struct SavedInput {
   const uint32_t* strips = nullptr;  // in column order
   const float* steps = nullptr;      // of their kInt16 codes
   FloatRows rows;                    // in fp32
+  float output_error = 0;            // an estimate of the root mean square that rounding caused
 };
 
 struct LinearShape {
@@ -97,11 +77,11 @@ class SubgraphLinear {
 
   void load_weights(std::span<const float> weights, bool is_training);
 
-  // Whether kInt16 codes with `steps` are accurate enough for rows of which part 0 is an
-  // aggregate.
-  bool accepts_source_codes(const Visit& visit, const float* sources, const float* steps) const;
+  // Whether kInt16 codes with `steps` are accurate enough for the sources of part 0, which have
+  // `differences`.
+  bool accepts_source_codes(const Visit& visit, const float* differences, const float* steps) const;
 
-  // `output` may overwrite a part of the same width.
+  // output.values may be those of a part of the same width.
   SavedInput compute_output(const Visit& visit, const LinearInput& input, const RowOutput& output) const;
 
   // Writes the gradient sums, and passes the gradient of each part to its output, the last part first. The
@@ -118,12 +98,13 @@ class SubgraphLinear {
   FloatRows get_float_rows(const LinearInput& input) const;
   bool allows_integers(const Visit& visit) const;
   bool has_balanced_columns(std::span<const float> steps) const;
+  double estimate_error_variance(std::span<const float> steps) const;
   bool is_int16_accurate(std::span<const float> steps, const float* differences) const;
   void multiply_sparse_rows(const Visit& visit, const LinearInput& input, const RowOutput& output) const;
   SavedInput multiply_floats(const Visit& visit, const LinearInput& input, const RowOutput& output) const;
   void multiply_features(const Visit& visit, const FeatureCodes& codes, const RowOutput& output) const;
-  const uint32_t* multiply_codes(const Visit& visit, const LinearInput& input, const SavedInput& saved,
-                                 const float* factors, const RowOutput& output) const;
+  const uint32_t* multiply_codes(const Visit& visit, const SavedInput& saved,
+                                 std::span<const StripSource> sources, const RowOutput& output) const;
   void propagate_floats(const Visit& visit, const FloatRows& inputs, const float* gradient, float* sums,
                         std::span<const RowOutput> outputs) const;
   void propagate_codes(const Visit& visit, const FeatureCodes& features, const SavedInput& saved,
@@ -141,9 +122,6 @@ class SubgraphLinear {
   LargeVector<float> bias_;
   std::vector<float> gains_;  // by input, the norm of its weights
 };
-
-// From the maxima of columns, the value of one code of each, and its inverse.
-void compute_steps(const float* maxima, size_t column_count, float max_code, float* steps, float* factors);
 
 // The memory of encode_features for `list_count` lists with `row_count` rows in all.
 constexpr size_t count_code_bytes(size_t row_count, size_t column_count, size_t list_count) {

@@ -108,11 +108,11 @@ class SubgraphModel final : public Model {
     const auto [owned_count, halo_count] = totals;
     // A job without steps, such as that of `predict`, has only its final evaluation.
     const bool has_training = config.steps != 0;
-    network_.emplace(
-        PlanInputs{spec_, graph, matrix, means.get_terms(), means.get_halo_rows(),
-                   should_compute_halo_rows(spec_, owned_count, halo_count), halo_count > 0, has_training,
-                   has_training && may_use_stale_boundary(config), may_share_outputs(spec_)},
-        std::move(features), exchange, pool);
+    network_.emplace(PlanInputs{spec_, graph, matrix, means.get_terms(), means.get_halo_rows(),
+                                should_compute_halo_rows(spec_, owned_count, halo_count), halo_count > 0,
+                                has_training, has_training && may_use_stale_boundary(config),
+                                may_share_outputs(spec_), uses_messages(spec_, /*is_training=*/true)},
+                     std::move(features), exchange, pool);
   }
 
   // Its training rows are those of a pass's outputs, and then any copies of other partitions' nodes.

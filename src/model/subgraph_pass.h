@@ -93,11 +93,14 @@ class SubgraphPass {
   void visit_forward(Visit visit, size_t layer, size_t list, Purpose purpose);
   void compute_stale_rows(const Visit& visit, size_t layer, size_t list, const LinearInput& input,
                           const RowOutput& output, Purpose purpose);
-  void compute_messages(const Visit& visit, size_t list, const MeasuredRows& rows, Purpose purpose);
   void visit_backward(Visit visit, size_t layer, size_t list);
   MeasuredRows collect_gradient(const Visit& visit, size_t layer, size_t list) const;
   void propagate_to_private_sources(Visit visit, size_t list, const MeasuredRows& gradient) const;
   RowOutput make_aggregate_output(size_t layer, size_t list, float* values, uint32_t column_count) const;
+
+  // These are defined in subgraph_messages.cc.
+  void compute_messages(const Visit& visit, size_t list, const MeasuredRows& rows, Purpose purpose);
+  MeasuredRows propagate_messages(const Visit& visit, size_t list, RowOutput output) const;
 
   size_t get_last_layer() const { return plan_.points.size(); }
   bool is_cached(size_t point) const {

@@ -135,7 +135,7 @@ class PlanBuilder {
         rows[layer] =
             std::make_shared<RowLists>(select_layer_rows(graph_, *subgraphs_.rows, reached_.depths, layer));
       }
-      plans.fresh_training = make_plan(rows, PointKind::kFresh, /*is_training=*/true);
+      plans.fresh_training = make_plan(rows, PointKind::kFresh, /*is_training=*/true, inputs_.has_messages);
       std::fill(rows.begin(), rows.end() - 1, subgraphs_.rows);
     }
     if (inputs_.has_stale_training) {
@@ -151,18 +151,21 @@ class PlanBuilder {
 
  private:
   // `rows` are by layer.
-  NetworkPlan make_plan(std::span<const SharedRows> rows, PointKind exchanged_kind, bool is_training) {
+  NetworkPlan make_plan(std::span<const SharedRows> rows, PointKind exchanged_kind, bool is_training,
+                        bool ends_with_messages = false) {
     NetworkPlan plan{.outputs = rows.back()};
     for (size_t layer = 1; layer < layer_count_; ++layer) {
       const bool is_computed = layer == 1 && inputs_.computes_halo_rows;
       const PointKind kind = is_computed ? PointKind::kComputed : exchanged_kind;
       const SharedRows& sources = rows[is_computed ? layer : layer - 1];
-      std::shared_ptr<const PointPlan>& point = points_[{kind, sources.get(), rows[layer].get()}];
+      const bool has_messages = ends_with_messages && layer + 1 == layer_count_;
+      std::shared_ptr<const PointPlan>& point =
+          points_[{kind, sources.get(), rows[layer].get(), has_messages}];
       if (point == nullptr) {
         const bool may_share_outputs = inputs_.may_share_outputs && is_training &&
                                        kind == PointKind::kFresh && layer + 1 == layer_count_;
         point = std::make_shared<PointPlan>(
-            make_point(kind, sources, rows[layer], is_training, may_share_outputs));
+            make_point(kind, sources, rows[layer], is_training, may_share_outputs, has_messages));
       }
       plan.points.push_back(point);
     }
@@ -170,7 +173,7 @@ class PlanBuilder {
   }
 
   PointPlan make_point(PointKind kind, const SharedRows& sources, const SharedRows& destinations,
-                       bool is_training, bool may_share_outputs) {
+                       bool is_training, bool may_share_outputs, bool has_messages) {
     PointPlan point{
         .sources = sources, .destinations = destinations, .computes_halo_rows = kind == PointKind::kComputed};
     if (const LargeVector<float>& scales = inputs_.matrix.row_scales; !scales.empty()) {
@@ -185,9 +188,13 @@ class PlanBuilder {
     }
     append_rows(make_slots(kind, may_share_outputs, edges, point), edges);
     number_sources(edges, point);
-    const uint32_t column_count = point.sources->get_row_count() + point.get_received_count();
-    std::vector<EdgeBlock> blocks = list_blocks(edges, *destinations, column_count);
     describe_dependencies(edges, point);
+    if (has_messages) {
+      point.subgraph_sums =
+          extract_subgraph_sums(edges, point.sources->offsets, destinations->get_row_count(), pool_);
+    }
+    const uint32_t column_count = point.get_source_rows().get_row_count() + point.get_received_count();
+    std::vector<EdgeBlock> blocks = list_blocks(edges, *destinations, column_count);
     for (size_t list = 0; list < destinations->get_list_count(); ++list) {
       blocks[list].rows = point.has_edges[list] ? blocks[list].rows : RowRange();
     }
@@ -195,7 +202,7 @@ class PlanBuilder {
     if (is_training) {
       const uint32_t row_count = edges.get_row_count();
       edges = transpose_matrix(edges, column_count, pool_);
-      point.transposed_edges = SlicedEdges(edges, list_blocks(edges, *point.sources, row_count),
+      point.transposed_edges = SlicedEdges(edges, list_blocks(edges, point.get_source_rows(), row_count),
                                            /*has_cached_sources=*/false, pool_);
     }
     return point;
@@ -354,8 +361,10 @@ class PlanBuilder {
   Bytes is_mean_;  // by halo row
   SubgraphSize size_;
   Subgraphs subgraphs_;
-  // By kind, sources and destinations. The lists outlive their keys, because the points have them.
-  std::map<std::tuple<PointKind, const RowLists*, const RowLists*>, std::shared_ptr<const PointPlan>> points_;
+  // By kind, sources, destinations and use of messages. The lists outlive their keys, because the points have
+  // them.
+  std::map<std::tuple<PointKind, const RowLists*, const RowLists*, bool>, std::shared_ptr<const PointPlan>>
+      points_;
 };
 
 }  // namespace

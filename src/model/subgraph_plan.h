@@ -17,24 +17,12 @@
 #include "model/model_spec.h"
 #include "model/row_slots.h"
 #include "model/shared_outputs.h"
+#include "model/subgraph_sums.h"
 
 namespace halograph {
 
 // Slots are computed and transferred in tiles of this many.
 constexpr uint32_t kSlotTileRowCount = 128;
-
-// Lists of rows of the LocalGraph, each padded to whole strips. Nothing reads the results of the padding,
-// which has no edges. The rows of a matrix that belongs to these lists are in the same order.
-struct RowLists {
-  size_t get_list_count() const { return counts.size(); }
-  RowRange get_range(size_t list) const { return {offsets[list], offsets[list + 1]}; }
-  uint32_t get_row_count() const { return offsets.back(); }
-
-  std::vector<uint32_t> offsets = {0};  // [list count + 1]
-  std::vector<uint32_t> counts;         // without the padding
-  LargeVector<LocalRowId> rows;
-  LargeVector<InputNodeId> nodes;  // of `rows`
-};
 
 // The edges into a layer. They read a matrix of the previous layer's rows, then the received slots, then a
 // row of zeros. Their transpose reads one of this layer's rows, then the sent slots, then a row of zeros.
@@ -46,6 +34,8 @@ struct PointPlan {
     SlicedEdges transposed_edges;
   };
 
+  // The rows that `edges` read before the slots.
+  const RowLists& get_source_rows() const { return subgraph_sums ? subgraph_sums->rows : *sources; }
   uint32_t get_sent_count() const { return sent_offsets.back(); }
   uint32_t get_received_count() const { return received_offsets.back(); }
 
@@ -55,6 +45,8 @@ struct PointPlan {
   LargeVector<float> row_scales;                 // by destination, or empty for 1
   // If present, `edges` has only the few others.
   std::optional<PrivateSources> private_sources;
+  // Only into a MessageLayer. If present, `edges` read the messages of these sums instead of the sources'.
+  std::optional<SubgraphSums> subgraph_sums;
   SlicedEdges edges;              // by list of destinations, then by tile of sent slots
   SlicedEdges transposed_edges;   // by list of sources, then by tile of received slots; only for training
   std::vector<bool> has_edges;    // by list of destinations
@@ -110,6 +102,7 @@ struct PlanInputs {
   bool has_fresh_training = false;
   bool has_stale_training = false;
   bool may_share_outputs = false;
+  bool has_messages = false;  // whether the output layer of fresh training is a MessageLayer
 };
 
 // A collective call. The result depends on the inputs alone, and not on the threads or the processor.

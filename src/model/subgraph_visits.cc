@@ -14,15 +14,6 @@ float* select_rows(float* matrix, const RowLists& lists, size_t list, size_t col
   return matrix + lists.offsets[list] * column_count;
 }
 
-// With the row of zeros that SlicedEdges reads.
-RowOutput allocate_sources(const Visit& visit, uint32_t column_count) {
-  Visit extended = visit;
-  ++extended.row_count;
-  const RowOutput output = allocate_output(extended, column_count);
-  std::fill_n(output.values + size_t{visit.row_count} * column_count, column_count, 0);
-  return output;
-}
-
 RowOutput add_activation_derivative(const Visit& visit, uint8_t* masks, const Dropout& dropout,
                                     RowOutput output) {
   const size_t byte_count = size_t{visit.row_count} * output.column_count / kMaskColumnsPerByte;
@@ -30,24 +21,6 @@ RowOutput add_activation_derivative(const Visit& visit, uint8_t* masks, const Dr
   output.masks = masks;
   output.mask_scale = dropout.get_scale();
   return output;
-}
-
-// Aggregates visit.row_count `sources`, as 16-bit codes if `can_round(steps)`. Those are in `codes`.
-template <typename CanRound>
-void aggregate_private_rows(const Visit& visit, const SlicedEdges& edges, size_t list,
-                            const MeasuredRows& sources, uint32_t* codes, const RowOutput& output,
-                            const CanRound& can_round) {
-  const uint32_t column_count = output.column_count;
-  if (sources.maxima != nullptr && edges.accepts_codes(column_count)) {
-    auto* steps = visit.scratch.allocate_values<float>(column_count);
-    auto* factors = visit.scratch.allocate_values<float>(column_count);
-    compute_steps(sources.maxima, column_count, kMaxInt16Code, steps, factors);
-    if (can_round(steps)) {
-      encode_sources(sources.values, factors, visit.row_count, column_count, codes);
-      return edges.multiply_codes(list, codes, steps, output);
-    }
-  }
-  edges.multiply_block(list, sources.values, output);
 }
 
 }  // namespace
@@ -123,31 +96,31 @@ RowOutput SubgraphPass::make_aggregate_output(size_t layer, size_t list, float* 
 
 LinearInput SubgraphPass::aggregate_sources(const Visit& visit, size_t layer, size_t list, Purpose purpose) {
   const PointRows& point = points_[layer - 1];
-  const RowOutput aggregates = allocate_output(visit, hidden_column_count_);
+  RowOutput aggregates = allocate_output(visit, hidden_column_count_);
+  aggregates = point.plan.has_edges[list] ? aggregates : allow_codes(visit, aggregates);
   RowOutput output = make_aggregate_output(layer, list, aggregates.values, hidden_column_count_);
-  LinearInput input{{{{aggregates.values, aggregates.maxima}}}};
+  output.code_rows = aggregates.code_rows;
+  LinearInput input{{get_rows(aggregates)}};
   if (const std::optional<PointPlan::PrivateSources>& sources = point.plan.private_sources) {
     const SubgraphLayer& first_layer = network_.layers[0];
     SavedLayer& saved = saved_visits_[layer][list].private_sources;
     const Visit source_visit = select_list(visit, sources->rows, list, /*list_key=*/1);
     const bool has_dropout = purpose != Purpose::kDenoising;
-    const RowOutput rows =
+    RowOutput rows =
         add_activation(source_visit, has_dropout ? first_layer.make_dropout(options_.step) : Dropout(),
-                       allocate_sources(source_visit, hidden_column_count_));
+                       allocate_output(source_visit, hidden_column_count_));
+    rows = sources->edges.accepts_codes(list, hidden_column_count_) ? allow_codes(source_visit, rows) : rows;
     saved.output_masks = rows.masks;
     first_layer.compute_output(source_visit, options_.step,
                                network_.features.select_input(sources->rows, list), rows, saved,
                                make_observer(0, list, purpose));
-    input.parts[kOwnPart] = {rows.values, rows.maxima};
+    input.parts[kOwnPart] = get_rows(rows);
     output.maxima = point.plan.has_edges[list] ? nullptr : aggregates.maxima;
-    const ArenaScope scope(visit.scratch);
-    aggregate_private_rows(source_visit, sources->edges, list, input.parts[kOwnPart],
-                           visit.scratch.allocate_values<uint32_t>((size_t{source_visit.row_count} + 1) *
-                                                                   hidden_column_count_ / 2),
-                           output, [&](const float* steps) {
-                             return network_.layers[layer].get_first_map().accepts_source_codes(
-                                 source_visit, rows.values, steps);
-                           });
+    const auto accepts_steps = [&](const float* steps) {
+      return network_.layers[layer].get_first_map().accepts_source_codes(
+          source_visit, sample_differences(source_visit, get_rows(rows), hidden_column_count_), steps);
+    };
+    aggregate_cached_rows(source_visit, {sources->edges, list, get_rows(rows), accepts_steps}, output);
     output.addend = aggregates.values;
     output.addend_row_count = visit.row_count;
   }
@@ -185,9 +158,11 @@ void SubgraphPass::visit_forward(Visit visit, size_t layer, size_t list, Purpose
              !has_message_input(layer + 1)) {
     output.values = select_rows(points_[layer].values, lists, list, output.column_count);
   } else {
-    output.values = layer > 0 && !is_last ? input.parts[kAggregatePart].values
-                                          : allocate_output(visit, output.column_count).values;
-    output.maxima = has_message_input(layer + 1) ? allocate_maxima(visit, output.column_count) : nullptr;
+    output.values = row_layer.allocate_values(visit, input);
+    if (has_message_input(layer + 1)) {
+      output.maxima = allocate_maxima(visit, output.column_count);
+      output = allow_codes(visit, output);
+    }
   }
   SavedLayer& saved = saved_visits_[layer][list].layer;
   if (!is_last && purpose != Purpose::kDenoising) {
@@ -204,15 +179,14 @@ void SubgraphPass::visit_forward(Visit visit, size_t layer, size_t list, Purpose
   }
   if (has_message_input(layer + 1)) {
     visit.upcoming_rows = {};
-    compute_messages(visit, list, {output.values, output.maxima}, purpose);
+    compute_messages(visit, list, get_rows(output), purpose);
   }
 }
 
 // A StaleBoundary needs the rows before their ReLU, so `output` applies separately.
 void SubgraphPass::compute_stale_rows(const Visit& visit, size_t layer, size_t list, const LinearInput& input,
                                       const RowOutput& output, Purpose purpose) {
-  float* values =
-      layer > 0 ? input.parts[kAggregatePart].values : allocate_output(visit, output.column_count).values;
+  float* values = network_.layers[layer].allocate_values(visit, input);
   network_.layers[layer].compute_output(visit, options_.step, input, {values, output.column_count},
                                         saved_visits_[layer][list].layer,
                                         make_observer(layer, list, purpose));
@@ -236,55 +210,19 @@ void SubgraphPass::compute_stale_rows(const Visit& visit, size_t layer, size_t l
   write_row_output(values, visit.row_count, activations);
 }
 
-// `rows` are the output of the last hidden layer. The own rows' part of the output layer goes to the outputs.
-void SubgraphPass::compute_messages(const Visit& visit, size_t list, const MeasuredRows& rows,
-                                    Purpose purpose) {
-  const MessageLayer& messages = *network_.messages;
-  SavedVisit& saved = saved_visits_[get_last_layer() - 1][list];
-  const auto select_output = [&](float* values) {
-    return RowOutput{
-        purpose == Purpose::kForward ? values : allocate_output(visit, output_column_count_).values,
-        output_column_count_};
-  };
-  saved.neighbor_messages = messages.neighbor_linear.compute_output(
-      visit, {{rows}},
-      select_output(
-          select_rows(points_.back().values, *plan_.points.back()->sources, list, output_column_count_)));
-  if (const Visit own_visit = select_list(visit, *plan_.outputs, list, /*list_key=*/0);
-      own_visit.row_count > 0) {
-    saved.own_messages =
-        messages.own_linear.compute_output(own_visit, {{rows}}, select_output(get_outputs(list).get_row(0)));
-  }
-}
-
 // The gradient of a hidden layer's rows before their ReLU.
 MeasuredRows SubgraphPass::collect_gradient(const Visit& visit, size_t layer, size_t list) const {
   const PointRows& point = points_[layer];
   const SavedVisit& saved = saved_visits_[layer][list];
   RowOutput output = add_activation_derivative(visit, saved.layer.output_masks,
                                                network_.layers[layer].make_dropout(options_.step),
-                                               allocate_sources(visit, hidden_column_count_));
+                                               allocate_output(visit, hidden_column_count_));
   const RowLists& destinations = *point.plan.destinations;
   if (!point.plan.private_sources && list < destinations.get_list_count()) {
     output.addend_row_count = destinations.get_range(list).get_row_count();
   }
   if (has_message_input(layer + 1)) {
-    const MessageLayer& messages = *network_.messages;
-    const ArenaScope scope(visit.scratch);
-    if (output.addend_row_count > 0) {
-      const Visit own_visit = select_list(visit, destinations, list, /*list_key=*/0);
-      const RowOutput own_output{output.values, output.column_count};
-      messages.own_linear.propagate_gradient(
-          own_visit, {}, saved.own_messages,
-          measure_rows(own_visit, get_outputs(list).get_row(0), output_column_count_),
-          {&own_output, messages.own_linear.get_part_count()});
-      output.addend = messages.own_linear.get_part_count() > 0 ? output.values : nullptr;
-    }
-    const RowOutput sums = allocate_output(visit, output_column_count_);
-    point.plan.transposed_edges.multiply_block(list, point.gradients, sums);
-    messages.neighbor_linear.propagate_gradient(visit, {}, saved.neighbor_messages,
-                                                {sums.values, sums.maxima}, {&output, 1});
-    return {output.values, output.maxima};
+    return propagate_messages(visit, list, output);
   }
   if (output.addend_row_count > 0 && network_.layers[layer + 1].reads_own_rows()) {
     output.addend = get_own_gradients(list);
@@ -338,38 +276,45 @@ void SubgraphPass::propagate_to_private_sources(Visit visit, size_t list,
   const PointPlan::PrivateSources& sources = *point.plan.private_sources;
   const SavedVisit& saved = saved_visits_[1][list];
   const Visit source_visit = select_list(visit, sources.rows, list, /*list_key=*/1);
+  const RowOutput own_rows = allocate_output(visit, hidden_column_count_);
   // A hidden layer's gradient is in scratch memory, with room for the row of zeros.
   float* aggregates =
-      get_last_layer() > 1 ? gradient.values : allocate_sources(visit, hidden_column_count_).values;
-  RowOutput output = allocate_output(source_visit, hidden_column_count_);
+      get_last_layer() > 1 ? gradient.values : allocate_output(visit, hidden_column_count_).values;
   std::array<RowOutput, 2> outputs = {make_aggregate_output(1, list, aggregates, hidden_column_count_),
-                                      {output.values, hidden_column_count_}};
-  const bool has_codes =
-      saved.layer.units[0].input.format && sources.transposed_edges.accepts_codes(hidden_column_count_);
-  outputs[0].maxima = has_codes ? allocate_maxima(visit, hidden_column_count_) : nullptr;
-  const LinearInput features = network_.features.select_input(sources.rows, list);
+                                      {own_rows.values, hidden_column_count_}};
+  RowOutput output = allocate_output(source_visit, hidden_column_count_);
+  if (saved.layer.units[0].input.format &&
+      sources.transposed_edges.accepts_codes(list, hidden_column_count_)) {
+    outputs[0].maxima = allocate_maxima(visit, hidden_column_count_);
+    outputs = {allow_codes(visit, outputs[0], gradient.code_rows), allow_codes(visit, outputs[1])};
+    outputs[0].code_rows->addend = outputs[kOwnPart].code_rows;
+    output = allow_codes(source_visit, output);
+  } else {
+    outputs[kOwnPart].values = output.values;
+  }
+  LinearInput features = network_.features.select_input(sources.rows, list);
   if (saved.private_sources.units[0].input.format) {
     visit.upcoming_rows = {{features.codes.strips},
                            network_.layers[0].get_first_map().get_depth() * sizeof(int16_t),
-                           source_visit.row_count};
+                           features.codes.prefetched_row_count = pad_row_count(source_visit.row_count / 2)};
   }
   network_.layers[1].propagate_gradient(visit, options_.step, {}, saved.layer, gradient, outputs);
   if (point.plan.has_edges[list]) {
-    std::copy_n(aggregates, size_t{visit.row_count} * hidden_column_count_,
+    std::copy_n(decode_values(get_rows(outputs[0])), size_t{visit.row_count} * hidden_column_count_,
                 select_rows(point.gradients, *point.plan.destinations, list, hidden_column_count_));
   }
-  if (network_.layers[1].reads_own_rows()) {
-    output.addend = output.values;
-    output.addend_row_count = visit.row_count;
-  }
+  const bool has_addend = network_.layers[1].reads_own_rows();
+  output.addend_row_count = has_addend ? visit.row_count : 0;
   const SubgraphLayer& first_layer = network_.layers[0];
-  aggregate_private_rows(visit, sources.transposed_edges, list, {aggregates, outputs[0].maxima},
-                         reinterpret_cast<uint32_t*>(aggregates),
-                         add_activation_derivative(source_visit, saved.private_sources.output_masks,
-                                                   first_layer.make_dropout(options_.step), output),
-                         [](const float* /*steps*/) { return true; });
+  aggregate_cached_rows(visit,
+                        {.edges = sources.transposed_edges,
+                         .block_index = list,
+                         .sources = get_rows(outputs[0]),
+                         .addend = has_addend ? get_rows(outputs[kOwnPart]) : MeasuredRows()},
+                        add_activation_derivative(source_visit, saved.private_sources.output_masks,
+                                                  first_layer.make_dropout(options_.step), output));
   first_layer.propagate_gradient(source_visit, options_.step, features, saved.private_sources,
-                                 {output.values, output.maxima}, {});
+                                 get_rows(output), {});
 }
 
 }  // namespace halograph

@@ -46,14 +46,13 @@ struct Operand {
   }
 
   void convert_codes(StripFormat format, float factor, uint64_t key) {
-    LargeVector<uint32_t> strips(count_strip_words(kInt16, row_count, column_count));
-    encode_strips({codes.data(), column_count}, std::vector(column_count, factor).data(), row_count,
-                  column_count, strips.data());
     for (LargeVector<uint32_t>* words : {&left_columns, &right_columns, &rows_in_order}) {
       words->resize(count_strip_words(format, row_count, column_count));
     }
-    convert_strips(strips.data(), strips.size(), format, key,
-                   {left_columns.data(), right_columns.data(), rows_in_order.data()});
+    StripOutputs outputs = {format, key, nullptr, nullptr, left_columns.data(), right_columns.data()};
+    (format == kInt16 ? outputs.int16_rows : outputs.int8_rows) = rows_in_order.data();
+    encode_strips({codes.data(), std::vector(column_count, factor).data(), column_count}, row_count,
+                  column_count, outputs);
   }
 
   double get_code(size_t row, size_t column) const { return codes[row * column_count + column]; }
@@ -76,10 +75,13 @@ std::vector<float> multiply_operand(const Operand& left, const GetValue& get_wei
   std::vector<uint32_t> words(weights.size());
   std::vector<uint32_t> offsets(weights.size());
   std::vector<float> scales(column_count);
-  const StripWeights packed = {format, depth, column_count, words.data(), scales.data(), offsets.data()};
+  std::vector<float> norms(column_count);
+  const StripWeights packed = {format,        depth,          column_count, words.data(),
+                               scales.data(), offsets.data(), norms.data()};
   pack_weights(weights.data(), std::vector(depth, 1.0F).data(), key, packed);
   std::vector<float> output(size_t{left.row_count} * column_count);
-  multiply_strips(left.rows_in_order.data(), left.row_count, packed, nullptr, {output.data(), column_count});
+  multiply_strips(left.rows_in_order.data(), left.row_count, packed, nullptr,
+                  RowOutput{output.data(), column_count});
   return output;
 }
 
@@ -159,7 +161,7 @@ TEST_F(StripProductTest, ATransposedProductIsExactAtTheExtremes) {
         for (const GetValue& get_right : list_extreme_values(4)) {
           const Operand left(get_left, row_count, 32, format, format == kInt8 ? kMaxInt8Code : kMaxInt16Code);
           const Operand right(get_right, row_count, 48, format,
-                              format == kInt8 ? kMaxInt8Code : kMaxInt16GradientCode);
+                              format == kInt8 ? kMaxInt8Code : kMaxInt16Code);
           std::vector<float> expected;
           for (size_t input = 0; input <= left.column_count; ++input) {
             for (size_t column = 0; column < right.column_count; ++column) {

@@ -12,6 +12,7 @@
 #include "kernels/strips.h"
 #include "model/adam.h"
 #include "tests/model/partitioned_model.h"
+#include "tests/model/relative_error.h"
 #include "tests/model/sage_reference.h"
 
 namespace halograph {
@@ -206,6 +207,30 @@ const DataKind kDataKinds[] = {
 
 INSTANTIATE_TEST_SUITE_P(Data, IntegerAccuracyTest, testing::ValuesIn(kDataKinds),
                          [](const auto& info) { return info.param.name; });
+
+// Its first bias is 0, so the normalization multiplies the error of such a row by 316.
+TEST(IntegerNormalizationTest, RowsOfZerosMatchFp32) {
+  TestGraph graph = make_test_graph({.node_count = 1500, .feature_count = 32});
+  std::erase_if(graph.edges,
+                [](const TestEdge& edge) { return edge.source % 50 == 7 || edge.destination % 50 == 7; });
+  for (size_t index = 0; index < graph.features.size(); ++index) {
+    graph.features[index] = index / graph.feature_count % 50 == 7 ? 0 : graph.features[index] + 1;
+  }
+  ModelSpec spec = {{.model = "gcn", .hidden = 32, .layer_norm = true}, graph.feature_count, 5};
+  const std::vector<float> weights = make_initial_weights(spec);
+  const auto compute_gradient = [&](const char* precision) {
+    spec.config.precision = precision;
+    return PartitionedModel(spec, graph, {.is_fresh = true}).compute_gradient(weights, 0);
+  };
+  const GradientResult expected = compute_gradient("fp32");
+  for (const char* precision : {"int16", "mixed"}) {
+    const GradientResult result = compute_gradient(precision);
+    EXPECT_NEAR(result.loss, expected.loss, 1e-4 * expected.loss);
+    EXPECT_LT(compute_relative_error(result.gradient,
+                                     std::vector<double>(expected.gradient.begin(), expected.gradient.end())),
+              0.01);
+  }
+}
 
 }  // namespace
 }  // namespace halograph

@@ -7,9 +7,6 @@ import pytest
 from e2e_support import make_community_graph, prepare_graph, train_graph
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="layer normalization amplifies the rounding error of zero rows"
-)
 def test_int16_loss_matches_fp32_with_zero_feature_rows_and_layer_norm(tmp_path):
     graph = make_community_graph(300)
     graph.features[::3] = 0
@@ -24,14 +21,14 @@ def test_int16_loss_matches_fp32_with_zero_feature_rows_and_layer_norm(tmp_path)
 
 
 @pytest.mark.skipif("avx512" not in Path("/proc/cpuinfo").read_text(), reason="needs AVX-512")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pair targets depend on the instruction set")
-def test_link_prediction_digest_is_independent_of_the_instruction_set(tmp_path, monkeypatch):
+@pytest.mark.parametrize("decoder", ["dot", "mlp"])
+def test_link_prediction_digest_is_independent_of_the_instruction_set(tmp_path, monkeypatch, decoder):
     graph = make_community_graph(300)
     input_directory = tmp_path / "input"
     input_directory.mkdir()
     np.save(input_directory / "edge_index.npy", graph.edge_index)
     np.save(input_directory / "features.npy", graph.features)
-    flags = ("--task", "link-prediction", "--decoder", "dot", "--steps", 3)
+    flags = ("--task", "link-prediction", "--decoder", decoder, "--steps", 3)
     digests = []
     for instruction_set in ("avx2", "avx512"):
         monkeypatch.setenv("HALOGRAPH_INSTRUCTION_SET", instruction_set)
