@@ -4,9 +4,12 @@
 #include <gtest/gtest-spi.h>
 
 #include <future>
+#include <numeric>
+#include <random>
 
 #include "common/api_condition.h"
 #include "tests/support/error_matchers.h"
+#include "tests/support/wait_until.h"
 
 namespace halograph {
 namespace {
@@ -48,6 +51,70 @@ TEST_F(DatasetTasksTest, BlockedLocationIsNamedAndHoldsOneThread) {
     release_.set_value();
   }
   EXPECT_EQ(completed_count_, 1);
+}
+
+// Each task computes until the test ends it.
+class TurnTest : public testing::Test {
+ protected:
+  void start_task(DatasetTasks& tasks, size_t index) {
+    const auto compute_result = [this, index](DatasetTasks::Controls& controls) {
+      ++started_count_;
+      controls.wait_for_turn();
+      {
+        const std::lock_guard lock(mutex_);
+        max_computing_count_ = std::max(max_computing_count_.load(), ++computing_count_);
+      }
+      is_computing_[index] = true;
+      EXPECT_TRUE(wait_until([&] { return !is_computing_[index] || controls.is_cancelled; }));
+      --computing_count_;
+      return std::any();
+    };
+    EXPECT_THROW(tasks.run_task({std::to_string(index), std::to_string(index), Instant(), compute_result}),
+                 ApiConditionError);
+  }
+
+  std::mutex mutex_;
+  std::array<std::atomic<bool>, 40> is_computing_{};
+  std::atomic<size_t> started_count_ = 0;
+  std::atomic<size_t> computing_count_ = 0;
+  std::atomic<size_t> max_computing_count_ = 0;
+};
+
+TEST_F(TurnTest, FortyTasksComputeTwoAtATimeAndAllFinish) {
+  DatasetTasks tasks(get_system_runtime(), std::chrono::hours(1));
+  for (size_t index = 0; index < is_computing_.size(); ++index) {
+    start_task(tasks, index);
+  }
+  ASSERT_TRUE(wait_until([&] { return started_count_ == is_computing_.size() && computing_count_ >= 2; }));
+  std::mt19937 random(1);
+  for (size_t ended_count = 0; ended_count < is_computing_.size(); ++ended_count) {
+    ASSERT_TRUE(wait_until([&] {
+      std::vector<size_t> indices(is_computing_.size());
+      std::iota(indices.begin(), indices.end(), 0);
+      std::ranges::shuffle(indices, random);
+      return std::ranges::any_of(indices, [&](size_t index) { return is_computing_[index].exchange(false); });
+    }));
+  }
+  EXPECT_EQ(max_computing_count_, DatasetTasks::kMaxComputingTaskCount);
+}
+
+TEST_F(TurnTest, BlockedTasksLoseTheirTurns) {
+  DatasetTasks tasks(get_system_runtime(), std::chrono::seconds(2));
+  for (size_t index = 0; index < 4; ++index) {
+    start_task(tasks, index);
+  }
+  EXPECT_TRUE(wait_until([&] { return computing_count_ == 4; }));
+}
+
+TEST_F(TurnTest, DestructorCancelsWaitingTasks) {
+  {
+    DatasetTasks tasks(get_system_runtime(), std::chrono::hours(1));
+    for (size_t index = 0; index < 4; ++index) {
+      start_task(tasks, index);
+    }
+    ASSERT_TRUE(wait_until([&] { return started_count_ == 4 && computing_count_ == 2; }));
+  }
+  EXPECT_EQ(max_computing_count_, 2);
 }
 
 class RuntimeWithoutThreads final : public Runtime {

@@ -5,16 +5,27 @@
 #include "common/api_condition.h"
 
 namespace halograph {
+namespace {
+
+// A sweep plans several jobs per turn, and a single job waits for at most this long per waiting request.
+constexpr Duration kMinTurnDuration = std::chrono::milliseconds(50);
+
+}  // namespace
 
 DatasetTasks::DatasetTasks(Runtime& runtime, Duration inactivity_timeout)
     : runtime_(runtime),
       inactivity_timeout_(inactivity_timeout),
-      finish_condition_(runtime.make_condition_variable()) {}
+      finish_condition_(runtime.make_condition_variable()),
+      turn_condition_(runtime.make_condition_variable()) {}
 
 DatasetTasks::~DatasetTasks() {
-  for (const std::shared_ptr<Task>& task : tasks_) {
+  std::vector<std::shared_ptr<Task>> tasks;  // joined after the mutex is released
+  const std::lock_guard lock(mutex_);
+  tasks.swap(tasks_);
+  for (const std::shared_ptr<Task>& task : tasks) {
     task->controls.is_cancelled = true;
   }
+  turn_condition_->notify_all();
 }
 
 std::any DatasetTasks::run_task(Request request) {
@@ -57,6 +68,7 @@ std::shared_ptr<DatasetTasks::Task> DatasetTasks::find_or_start_task(Request req
   task->key = request.key;
   task->subject = request.subject;
   task->progress_time = now;
+  task->controls.wait_for_turn = [this, &started = *task] { wait_for_turn(started); };
   lock.unlock();
   try {
     task->thread = runtime_.start_thread(
@@ -80,7 +92,42 @@ void DatasetTasks::execute_task(Task& task, const std::function<std::any(Control
   const std::lock_guard lock(mutex_);
   task.is_finished = true;
   task.progress_time = runtime_.get_time();
+  task.turn_start_time = kNoDeadline;
   finish_condition_->notify_all();
+  turn_condition_->notify_all();
+}
+
+void DatasetTasks::wait_for_turn(Task& task) {
+  std::unique_lock lock(mutex_);
+  if (task.turn_start_time != kNoDeadline && runtime_.get_time() < task.turn_start_time + kMinTurnDuration) {
+    return;
+  }
+  task.turn_start_time = kNoDeadline;
+  waiting_tasks_.push_back(&task);
+  turn_condition_->notify_all();
+  const auto is_due = [&] {
+    return task.controls.is_cancelled || (waiting_tasks_.front() == &task && has_free_turn());
+  };
+  while (!turn_condition_->wait_until(lock, runtime_.get_time() + inactivity_timeout_ / 60, is_due)) {
+    task.progress_time = runtime_.get_time();
+  }
+  std::erase(waiting_tasks_, &task);
+  task.turn_start_time = task.progress_time = runtime_.get_time();
+  turn_condition_->notify_all();
+  if (task.controls.is_cancelled) {
+    throw_error(ErrorCode::kAborted, "the coordinator is stopping");
+  }
+}
+
+// A task whose turn lasts much longer than a plan probably waits for its file system or server.
+bool DatasetTasks::has_free_turn() const {
+  const Instant earliest_time = runtime_.get_time() - inactivity_timeout_ / 12;
+  return std::cmp_less(std::ranges::count_if(tasks_,
+                                             [&](const std::shared_ptr<Task>& task) {
+                                               return task->turn_start_time != kNoDeadline &&
+                                                      task->turn_start_time > earliest_time;
+                                             }),
+                       kMaxComputingTaskCount);
 }
 
 void DatasetTasks::throw_if_blocked(Task& task) const {

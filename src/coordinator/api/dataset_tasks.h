@@ -3,6 +3,7 @@
 
 #include <any>
 #include <atomic>
+#include <deque>
 #include <exception>
 #include <functional>
 #include <memory>
@@ -23,8 +24,13 @@ class UnreadableDatasetError : public Error {
 
 // Thread-safe. Each task has a thread, so it outlasts an attempt of its request. The destructor cancels the
 // tasks and waits for them.
+//
+// Only a few tasks compute at a time, so that the threads that renew the lease and answer the workers keep
+// their share of the processor.
 class DatasetTasks {
  public:
+  static constexpr size_t kMaxComputingTaskCount = 2;
+
   // As in DatasetOptions.
   struct Controls {
     std::atomic<uint64_t> read_block_count = 0;
@@ -33,6 +39,8 @@ class DatasetTasks {
     std::atomic<bool> has_read_timeout = false;
     // While it is set, the task's inactivity is an UnreadableDatasetError.
     std::atomic<bool> is_opening_dataset = false;
+    // A task calls it before each computation. Tasks get their turns in the order of these calls.
+    std::function<void()> wait_for_turn;
   };
 
   struct Request {
@@ -60,6 +68,7 @@ class DatasetTasks {
     Controls controls;
     uint64_t seen_block_count = 0;
     Instant progress_time;
+    Instant turn_start_time = kNoDeadline;
     bool is_finished = false;
     std::any result;
     std::exception_ptr exception;
@@ -68,13 +77,17 @@ class DatasetTasks {
 
   std::shared_ptr<Task> find_or_start_task(Request request);
   void execute_task(Task& task, const std::function<std::any(Controls&)>& compute_result);
+  void wait_for_turn(Task& task);
   // The caller holds the mutex.
+  bool has_free_turn() const;
   void throw_if_blocked(Task& task) const;
 
   Runtime& runtime_;
   const Duration inactivity_timeout_;
   std::mutex mutex_;
   std::unique_ptr<ConditionVariable> finish_condition_;
+  std::unique_ptr<ConditionVariable> turn_condition_;
+  std::deque<const Task*> waiting_tasks_;
   std::vector<std::shared_ptr<Task>> tasks_;
 };
 

@@ -14,11 +14,11 @@
 #include "coordinator/api/continuation_facts.h"
 #include "coordinator/api/job_admission.h"
 #include "coordinator/api/job_views.h"
+#include "coordinator/api/layout_cache.h"
 #include "coordinator/api/planning_task.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_replay.h"
-#include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/replay_segments.h"
 #include "coordinator/leader/rollback_guard.h"
@@ -190,21 +190,7 @@ void apply_uploaded_architecture(const DatasetInfo& dataset, Submission& submiss
       resolve_job_config(config, static_cast<int>(submission.predicted_config.threads));
 }
 
-// By worker count, block count and is_linear_in_neighbors. Most jobs of a sweep share one.
-using DefaultMaps = std::map<std::tuple<uint32_t, uint32_t, bool>, PartitionMap>;
-
-const PartitionMap& get_default_map(const Dataset& dataset, const Submission& submission, DefaultMaps& maps) {
-  const JobConfig& config = submission.predicted_config;
-  const uint32_t worker_count = submission.worker_count;
-  const std::tuple key(worker_count, choose_block_count(config, worker_count),
-                       is_linear_in_neighbors(config));
-  if (!maps.contains(key)) {
-    maps.emplace(key, compute_job_map(dataset, config, worker_count));
-  }
-  return maps.at(key);
-}
-
-void plan_submission(const Dataset& dataset, Submission& submission, DefaultMaps& default_maps) {
+void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache& layouts) {
   const DatasetInfo& info = dataset.get_info();
   if (submission.upload_id.empty()) {
     if (!submission.config.program.empty()) {
@@ -237,7 +223,8 @@ void plan_submission(const Dataset& dataset, Submission& submission, DefaultMaps
   if (!is_checkpoint_upload(submission) && submission.partition_maps.empty() && submission.config.steps > 0) {
     require_block_per_worker(submission.config, submission.worker_count);
   }
-  const PartitionMap& default_map = get_default_map(dataset, submission, default_maps);
+  const PartitionMap& default_map =
+      layouts.get_default_map(submission.predicted_config, submission.worker_count);
   const proto::Piece* model_piece = find_piece(manifest, kModelPieceName);
   if (const auto segments = plan_replay_segments(
           submission.partition_maps, dataset, submission.predicted_config, submission.worker_count,
@@ -250,8 +237,8 @@ void plan_submission(const Dataset& dataset, Submission& submission, DefaultMaps
     const PartitionMap saved_map = get_block_map(decode_partition_map(manifest.partition_map()));
     const bool keeps_map = saved_map.partition_count == get_block_count(default_map) &&
                            saved_map.shard_partitions.size() + 1 == info.shard_offsets.size();
-    submission.layout = make_layout(
-        dataset, submission.predicted_config,
+    submission.layout = layouts.plan_layout(
+        submission.predicted_config,
         keeps_map ? place_block_map(dataset, submission.predicted_config, saved_map, submission.worker_count)
                   : default_map);
   }
@@ -304,13 +291,14 @@ std::vector<Submission> examine_locations(ApiCall& call, const std::vector<Submi
                      [&](const Dataset& dataset) {
                        const auto info_json = serialize_dataset_info(dataset.get_info());
                        const double modification_time = dataset.read_modification_time();
-                       DefaultMaps default_maps;
+                       LayoutCache layouts(dataset);
                        for (Submission& submission : submissions) {
                          submission.dataset_info_json = info_json;
                          submission.dataset_modification_time = modification_time;
                          ++controls.read_block_count;  // Restarts the inactivity timeout.
+                         controls.wait_for_turn();
                          prefix_errors(submission.error_prefix,
-                                       [&] { plan_submission(dataset, submission, default_maps); });
+                                       [&] { plan_submission(dataset, submission, layouts); });
                        }
                      });
         std::map<std::string, std::pair<std::string, std::string>> archives;  // by the unresolved directory

@@ -18,6 +18,7 @@ void read_dataset(const CoordinatorEnvironment& environment, std::string& locati
     const std::unique_ptr<Dataset> dataset = environment.open_dataset(location, options);
     dataset->verify_file_sizes();
     controls.is_opening_dataset = false;
+    controls.wait_for_turn();
     try {
       use_dataset(*dataset);
     } catch (const Error& error) {

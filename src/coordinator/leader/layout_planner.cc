@@ -52,22 +52,32 @@ std::vector<PartitionSize> estimate_sizes_with_pairs(const Dataset& dataset, con
 
 }  // namespace
 
+MapSizes estimate_map_sizes(const Dataset& dataset, const JobConfig& config, const PartitionMap& map) {
+  MapSizes sizes{.partitions = estimate_sizes_with_pairs(dataset, config, map)};
+  sizes.blocks = get_block_count(map) == map.partition_count
+                     ? sizes.partitions
+                     : estimate_sizes_with_pairs(dataset, config, get_block_map(map));
+  return sizes;
+}
+
 proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const PartitionMap& map,
                           std::span<const PartitionTarget> targets, uint64_t replay_state_bytes) {
+  return make_layout(dataset.get_info(), config, map, estimate_map_sizes(dataset, config, map), targets,
+                     replay_state_bytes);
+}
+
+proto::Layout make_layout(const DatasetInfo& info, const JobConfig& config, const PartitionMap& map,
+                          const MapSizes& sizes, std::span<const PartitionTarget> targets,
+                          uint64_t replay_state_bytes) {
   proto::Layout layout;
   layout.set_replay_state_bytes(replay_state_bytes);
   layout.set_version(std::string(get_version()));
   layout.set_thread_count(config.threads);
-  layout.set_node_count(dataset.get_info().node_count);
+  layout.set_node_count(info.node_count);
   *layout.mutable_partition_map() = encode_partition_map(map);
-  const ModelSpec spec = make_model_spec(config, dataset.get_info());
-  const std::vector<PartitionSize> sizes = estimate_sizes_with_pairs(dataset, config, map);
-  const std::vector<PartitionSize> block_sizes =
-      get_block_count(map) == map.partition_count
-          ? sizes
-          : estimate_sizes_with_pairs(dataset, config, get_block_map(map));
+  const ModelSpec spec = make_model_spec(config, info);
   const auto estimate_partitions = [&](const ModelCosts& model) {
-    return estimate_partition_resources(model, dataset.get_info(), {block_sizes}, {sizes},
+    return estimate_partition_resources(model, info, {sizes.blocks}, {sizes.partitions},
                                         get_block_partitions(map));
   };
   const ModelSpec recomputing_spec = enable_recomputation(spec);

@@ -6,13 +6,26 @@
 #include "common/job_config.h"
 #include "coordinator/interfaces/coordinator_environment.h"
 #include "dataset/partition/partition_map.h"
+#include "dataset/partition/partition_statistics.h"
 #include "metadata.pb.h"
 
 namespace halograph {
 
+// What a layout needs of the dataset's files.
+struct MapSizes {
+  std::vector<PartitionSize> partitions;
+  std::vector<PartitionSize> blocks;
+};
+
+// Of `config`, only is_linear_in_neighbors matters.
+MapSizes estimate_map_sizes(const Dataset& dataset, const JobConfig& config, const PartitionMap& map);
+
 // `config` is resolved. Without `targets`, every worker has the same speed.
 proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const PartitionMap& map,
                           std::span<const PartitionTarget> targets = {}, uint64_t replay_state_bytes = 0);
+proto::Layout make_layout(const DatasetInfo& info, const JobConfig& config, const PartitionMap& map,
+                          const MapSizes& sizes, std::span<const PartitionTarget> targets = {},
+                          uint64_t replay_state_bytes = 0);
 
 // A layout, or why there is none.
 struct LayoutResult {
