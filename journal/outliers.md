@@ -36,11 +36,18 @@ and 64 features took 4.5 CPU seconds before and 4.7 with the first rule, in one 
 ## Targets
 
 An extreme target may be an error, or the part of a heavy tail that the user most wants to predict, and clipping would bias such a
-model. Nothing in the values decides that, so targets are refused without `--outliers`. Only training targets are clipped, which keeps
-the validation and test metrics true to the input. A heavy-tailed feature is clipped by default: if a target follows it, that target
-is refused, and the flag decides both.
+model. So isolated extreme targets are refused without `--outliers`. Only training targets are clipped, which keeps
+the validation and test metrics true to the input.
+
+Refusing all extreme targets also refused lognormal and Zipf ones. A tail is now kept if it has no gap. Under a power law, k times the
+logarithm of the ratio of the k-th largest value to the next is exponential with one mean for all k, so a gap is such a spacing of over 10 times
+the mean of the 64 largest. A fixed ratio was rejected, because the two largest values of a Zipf distribution with exponent 1.5 are over
+a factor of 10 apart in a third of all samples. A single error that such a tail could have produced is kept with it. A target may follow
+a feature's tail, so those are then kept too.
 
 A series is both input and target, so its outliers are refused too. With `--outliers clip`, its inputs and its loss are clipped in every period.
+A marker in a later period decides no scale, but ruins the forecasts of its windows, however rare it is. The writer keeps each channel's
+extremes, and only one beyond 32 deviations makes `prepare` read the new steps again for the same test.
 
 ## Frequent outliers
 

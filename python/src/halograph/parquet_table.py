@@ -149,13 +149,20 @@ class ParquetTable:
         index = int(np.searchsorted(np.cumsum(self.row_counts), row, side="right"))
         return f"{self.parts[index].name}, row {row - sum(self.row_counts[:index])}"
 
-    def write_table(self, path: Path, header: Sequence[str]) -> None:
-        """Writes a column file. `header` names the flat columns."""
+    def write_table(self, path: Path, header: Sequence[str], missing_value: float | None = None) -> None:
+        """Writes a column file. `header` names the flat columns.
+
+        In a float16 column, `missing_value` becomes null, because the file does not record that rounding.
+        """
         self.check_column_types()
 
         def convert_column(index: int, column: Any, first_row: int) -> Any:
             name, role = self._columns[index]
             values = self._flatten_column(name, column)
+            if missing_value is not None and pa.types.is_float16(values.type):
+                numbers = values.to_numpy(zero_copy_only=False)
+                with np.errstate(over="ignore"):
+                    values = pa.array(numbers.astype(np.float32), mask=numbers == np.float16(missing_value))
             if role is Role.FEATURE:
                 return convert_to_float32(values)
             if role in (Role.CATEGORY, Role.UNSELECTED) and is_text_type(values.type):

@@ -71,6 +71,6 @@ def convert_series_tables(options: Mapping[str, Any], output_directory: StrPath)
             table = tables[path] = ParquetTable(parts, columns)
             for part, column in itertools.product(table.parts, table.column_names):
                 check_time_type(part.schema.field(column), part.name)
-            table.write_table(path, table.column_names)
+            table.write_table(path, table.column_names, options.get("missing_reading"))
         with translate_input_errors(lambda message: translate_locations(message, tables)):
             yield {**options, **paths}

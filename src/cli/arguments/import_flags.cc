@@ -100,7 +100,7 @@ void add_syntax_flags(CLI::App& command, TableOptions& options) {
            command.add_flag("--text-ids", options.has_text_ids,
                             "Accept any text as a node ID, and never compare IDs as numbers"),
            command.add_flag("--shared-ids", options.has_shared_ids,
-                            "Equal IDs in endpoint columns such as user and friend are the same node"),
+                            "Equal IDs among the sources and the destinations are the same node"),
            command.add_flag("--text-labels", options.has_text_labels, "Make every distinct label a class"),
            command.add_flag("--allow-similar-categories", options.allows_similar_categories,
                             "Accept categories that differ only in letter case or Unicode form"),

@@ -82,6 +82,12 @@ void add_prepare_flags(CLI::App& command, PrepareOptions& options) {
       .add_flag("--allow-label-copies", options.allows_label_copies,
                 "Accept features or edge weights that are a copy of the labels")
       ->group(group);
+  // Gives the negatives of the usual link benchmarks. It is off because random interactions of users and
+  // items then score a ROC AUC of 0.9. Pass it for a grid or a tree (journal/bipartite-links.md).
+  command
+      .add_flag("--uniform-negatives", options.ignores_node_sides,
+                "Draw and accept negatives among all nodes, even if the links join two sides")
+      ->group(group);
   command
       .add_option("--split-index", options.split_index, "Selects from masks that hold several splits, from 0")
       ->group(group);

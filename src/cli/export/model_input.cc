@@ -81,8 +81,12 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
   options.allows_negative_weights |= training.has_negative_edge_weights;
   options.rules = training.preparation.rules;
   options.allows_label_copies |= training.preparation.has_label_copies;
+  if (training.series && options.scaling.outlier_policy != OutlierPolicy::kKeep) {
+    options.model_channel_scalings = training.standardization.targets;
+  }
   // The job uses the model's standardization, and the same input should give the same dataset.
-  if (const auto& [features, targets, edge_features] = training.standardization; training.feature_count > 0) {
+  if (const auto& [features, targets, edge_features] = training.standardization;
+      training.feature_count > 0 || training.series) {
     const bool clips_outliers = has_limits(features) || has_limits(targets) || has_limits(edge_features);
     options.scaling.outlier_policy =
         options.scaling.outlier_policy.value_or(clips_outliers ? OutlierPolicy::kClip : OutlierPolicy::kKeep);

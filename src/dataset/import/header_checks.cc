@@ -3,6 +3,7 @@
 #include <regex>
 
 #include "dataset/import/columns.h"
+#include "dataset/import/separate_numberings.h"
 #include "dataset/input/edge_input.h"
 
 namespace halograph {
@@ -14,6 +15,17 @@ constexpr std::string_view kRoleNames =
     "receiver|recipient|caller|callee|parent|child|head|tail|subject|object|left|right|(up|down)stream)"
     "(node|user|name|paper)?(id)?[12ab]?";
 constexpr std::string_view kKindNames = "(user|item|node|vertex)(node|user|name|paper)?(id)?[12ab]?";
+// Words that only an endpoint's name has, but that are too common to mark a later header.
+constexpr std::string_view kFurtherRoleNames =
+    "(init(ial)?|term(inal)?|row|col(umn)?|first|second|start|end|begin|in|out|pre|post|predecessor|"
+    "successor|"
+    "ego|alter|winner|loser|exporter|importer|home|away|[uvij])"
+    "(node|vertex)?(id|idx|index)?";
+// The names of nodes that are of the same kind as those at the other end, whatever that is.
+constexpr std::string_view kPeerNames =
+    "(friend|neighbou?r|peer|contact|follow(er|ee|ed|s)|co-?author|collaborator|partner|other|related|"
+    "similar)"
+    "(node|user|name)?(id)?";
 
 bool has_digit(std::string_view text) { return text.find_first_of("0123456789") != std::string_view::npos; }
 
@@ -72,9 +84,21 @@ bool are_names_of_one_kind(const std::string& source, const std::string& destina
     static const std::regex kEnumerator("[0-9]+|[abij]$");
     return std::regex_replace(normalize_name(name).substr(0, 256), kEnumerator, "");
   };
+  const auto is_role = [](const std::string& name) {
+    return matches_name(name, kRoleNames) || matches_name(name, kFurtherRoleNames);
+  };
+  // The two ends of one verb, as payer and payee are, or a noun and its qualified form, as in
+  // manager_user_id.
+  const auto is_derived_name = [&](const std::string& name, const std::string& other) {
+    static const std::regex kAgentSuffix("(er|or)((id)?)$");
+    const std::string stem = get_stem(name);
+    const std::string other_stem = get_stem(other);
+    return std::regex_replace(stem, kAgentSuffix, "ee$2") == other_stem || matches_name(name, kPeerNames) ||
+           (other_stem.size() > 3 && stem.ends_with(other_stem));
+  };
   return (are_direction_names(source, destination) && !have_different_kinds(source, destination)) ||
-         get_stem(source) == get_stem(destination) ||
-         (matches_name(source, kRoleNames) && matches_name(destination, kRoleNames));
+         get_stem(source) == get_stem(destination) || (is_role(source) && is_role(destination)) ||
+         is_derived_name(source, destination) || is_derived_name(destination, source);
 }
 
 }  // namespace
@@ -95,29 +119,46 @@ void check_header_is_no_row(const Table& table, std::span<const size_t> id_colum
 }
 
 void check_endpoint_ids_are_shared(const EdgeTable& edges, const NodeDictionary& dictionary,
-                                   const TableOptions& options, ImportContext& context) {
+                                   bool are_nodes_listed, const TableOptions& options,
+                                   ImportContext& context) {
   const std::vector<std::string> names = list_column_names(edges.table, edges.endpoint_columns);
   const EndpointColumns& model = context.model_endpoint_columns;
-  if (options.has_shared_ids || names.empty() || are_names_of_one_kind(names[0], names[1]) ||
-      (!model.has_disjoint_ids &&
+  context.findings.are_endpoint_ids_checked = true;
+  if (options.has_shared_ids ||
+      (!names.empty() && !model.has_disjoint_ids &&
        std::ranges::is_permutation(names, model.names, {}, normalize_name, normalize_name))) {
+    return;
+  }
+  const EdgeInput edge_index(context.output_directory / "edge_index.npy", dictionary.get_node_count());
+  if (names.empty() || are_names_of_one_kind(names[0], names[1])) {
+    if (const auto description = dictionary.get_integer_count() == dictionary.get_node_count()
+                                     ? describe_separate_numberings(edge_index, are_nodes_listed)
+                                     : std::nullopt) {
+      edges.table.refuse_table(": {}; {}", *description, kSharedIdsAdvice);
+    }
     return;
   }
   // By column and node.
   std::array<std::vector<bool>, 2> has_occurred;
   has_occurred.fill(std::vector<bool>(dictionary.get_node_count()));
-  scan_edges(EdgeInput(context.output_directory / "edge_index.npy", dictionary.get_node_count()),
-             [&](const InputEdge& edge) {
-               has_occurred[0][edge.source] = has_occurred[1][edge.destination] = true;
-             });
+  uint64_t asymmetry = 0;
+  bool has_non_loop = false;
+  scan_edges(edge_index, [&](const InputEdge& edge) {
+    has_occurred[0][edge.source] = has_occurred[1][edge.destination] = true;
+    asymmetry += compute_asymmetry(edge);
+    has_non_loop |= edge.source != edge.destination;
+  });
+  // Separate numberings do not give every row its reverse.
+  if (has_non_loop && asymmetry == 0) {
+    return;
+  }
   for (InputNodeId node = 0; node < dictionary.get_node_count(); ++node) {
     // Separate numberings collide, whereas equal names denote one entity.
     if (has_occurred[0][node] && has_occurred[1][node] && parse_number(dictionary.format_id(node))) {
       edges.table.refuse_table(
-          ": ID {} is in both of the columns {}, which may number two kinds of nodes separately; give each "
-          "kind "
-          "its own IDs, as an offset or a prefix does, or pass --shared-ids if equal IDs are the same node",
-          dictionary.format_id(node), describe_columns(edges.table, edges.endpoint_columns));
+          ": ID {} is in both of the columns {}, which may number two kinds of nodes separately; {}",
+          dictionary.format_id(node), describe_columns(edges.table, edges.endpoint_columns),
+          kSharedIdsAdvice);
     }
   }
   context.findings.endpoint_columns.has_disjoint_ids = true;

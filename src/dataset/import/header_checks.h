@@ -13,10 +13,12 @@ namespace halograph {
 void check_header_is_no_row(const Table& table, std::span<const size_t> id_columns, size_t min_id_count,
                             const NodeDictionary& dictionary);
 
-// Follows the import of `edges`. Throws kInvalidArgument if names such as user_id and item_id may denote two
-// kinds of nodes, and a number is an ID in both columns.
+// Follows the import of `edges`. Throws kInvalidArgument if a number is an ID in both columns, and either
+// names such as user_id and item_id or the ranges of the IDs suggest two kinds of nodes. `are_nodes_listed`
+// is false if the nodes are the IDs of the edges.
 void check_endpoint_ids_are_shared(const EdgeTable& edges, const NodeDictionary& dictionary,
-                                   const TableOptions& options, ImportContext& context);
+                                   bool are_nodes_listed, const TableOptions& options,
+                                   ImportContext& context);
 
 // Finds a later header with other names, below which the endpoints may have another order.
 class LaterHeaderCheck {

@@ -134,6 +134,8 @@ struct ImportFindings {
   bool has_unit_weights = false;
   std::optional<bool> has_unlinked_rows;
   std::optional<std::string> link_label_column;
+  // Whether the edges are known not to number two kinds of nodes separately.
+  bool are_endpoint_ids_checked = false;
   // Whether node_ids.txt is known to have no duplicates.
   bool has_distinct_node_ids = false;
   // As in Preparation.

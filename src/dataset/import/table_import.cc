@@ -330,8 +330,10 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
                   options.edges_file.native());
     }
     writer.finish_files();
-    check_endpoint_ids_are_shared(*edges, nodes.dictionary, options, context);
-    if (!array_rows && node_list == nullptr && tables.find_table(&NodeTable::has_features) == nullptr) {
+    const bool are_nodes_listed =
+        array_rows || node_list != nullptr || tables.find_table(&NodeTable::has_features) != nullptr;
+    check_endpoint_ids_are_shared(*edges, nodes.dictionary, are_nodes_listed, options, context);
+    if (!are_nodes_listed) {
       LaterHeaderCheck(*edges).check_isolated_edges(context.output_directory / "edge_index.npy",
                                                     nodes.dictionary);
     }

@@ -8,14 +8,13 @@
 #include <string>
 
 #include "common/arithmetic.h"
+#include "dataset/input/column_tail.h"
 #include "dataset/input/inlier_range.h"
 
 namespace halograph {
 namespace {
 
 constexpr double kMaxRootMeanSquare = 10;
-// Outliers count if they raise the deviation by more than this factor.
-constexpr double kMaxDeviationRatio = 4;
 // Fewer values do not show which ones are ordinary.
 constexpr uint64_t kMinInlierCount = 16;
 // An outlier is clipped to this multiple of the farthest inlier's distance from the mean.
@@ -58,6 +57,10 @@ struct OutlierCandidate {
   // Returns `value`, or NaN for an outlier.
   float add_value(float value) {
     const bool is_outlier = value < inlier_range.minimum || value > inlier_range.maximum;
+    if (!tails.empty()) {
+      tails[0].add_value(-value, value < inlier_range.minimum);
+      tails[1].add_value(value, value > inlier_range.maximum);
+    }
     ValueRange& extent = is_outlier ? outlier_extent : inlier_extent;
     extent = {std::min<double>(extent.minimum, value), std::max<double>(extent.maximum, value)};
     return is_outlier ? std::numeric_limits<float>::quiet_NaN() : value;
@@ -65,6 +68,7 @@ struct OutlierCandidate {
 
   uint32_t column = 0;
   ValueRange inlier_range;
+  std::vector<ColumnTail> tails;  // the lower and the upper one, if heavy tails are kept
   ValueRange inlier_extent = {HUGE_VAL, -HUGE_VAL};
   ValueRange outlier_extent = {HUGE_VAL, -HUGE_VAL};
 };
@@ -78,7 +82,7 @@ std::optional<ColumnOutliers> describe_outliers(const OutlierCandidate& candidat
                                (count * kMinValuesPerOutlier <= all.get_count() ||
                                 candidate.outlier_extent.minimum == candidate.outlier_extent.maximum);
   if (inliers.get_count() < kMinInlierCount || is_constant(inliers) ||
-      all.get_deviation() <= kMaxDeviationRatio * inliers.get_deviation() ||
+      all.get_deviation() <= limits.max_deviation_ratio * inliers.get_deviation() ||
       !(is_badly_scaled(all, limits) || hides_bad_scale)) {
     return std::nullopt;
   }
@@ -132,7 +136,7 @@ ColumnStatistics compute_column_statistics(uint32_t column_count, const ScalingL
     const ColumnMoments& moments = statistics.moments[column];
     const bool is_sparse = 2 * moments.get_nonzero_count() < moments.get_count();
     if (const std::optional<ValueRange> range = finder->find_inlier_range(column, is_sparse)) {
-      candidates.push_back({column, *range});
+      candidates.push_back({column, *range, std::vector<ColumnTail>(options.keeps_heavy_tails ? 2 : 0)});
     }
   }
   finder.reset();
@@ -155,7 +159,11 @@ ColumnStatistics compute_column_statistics(uint32_t column_count, const ScalingL
       compute_column_moments(candidates.size(), /*pool_width=*/1, scan_inliers, summation);
   for (size_t index = 0; index < candidates.size(); ++index) {
     ColumnMoments& moments = statistics.moments[candidates[index].column];
-    if (const auto outliers = describe_outliers(candidates[index], moments, inlier_moments[index], limits)) {
+    const auto outliers = describe_outliers(candidates[index], moments, inlier_moments[index], limits);
+    if (outliers && options.keeps_heavy_tails &&
+        std::ranges::all_of(candidates[index].tails, &ColumnTail::is_continuous)) {
+      statistics.has_heavy_tails = true;
+    } else if (outliers) {
       statistics.outliers[candidates[index].column] = *outliers;
       moments = inlier_moments[index];
     }
@@ -167,7 +175,7 @@ ColumnScalings compute_column_scalings(const ColumnStatistics& statistics, const
                                        const ScalingOptions& options, const ScanRows& scan_rows,
                                        Summation summation) {
   const uint32_t column_count = statistics.moments.size();
-  ColumnScalings separate{.outliers = statistics.outliers};
+  ColumnScalings separate{.outliers = statistics.outliers, .has_heavy_tails = statistics.has_heavy_tails};
   for (uint32_t column = 0; column < column_count && separate.scalings.size() <= kMaxScalingCount; ++column) {
     const auto outliers = statistics.outliers.find(column);
     if (outliers != statistics.outliers.end() || is_badly_scaled(statistics.moments[column], limits)) {
@@ -189,7 +197,7 @@ ColumnScalings compute_column_scalings(const ColumnStatistics& statistics, const
     return separate.scalings.size() <= kMaxScalingCount ? separate
                                                         : ColumnScalings{.unpoolable_column = column};
   }
-  ColumnScalings pooled;
+  ColumnScalings pooled{.has_heavy_tails = statistics.has_heavy_tails};
   for (uint32_t begin = 0; begin < column_count; begin += pool_width) {
     if (const ColumnMoments& pool = pools[begin / pool_width]; is_badly_scaled(pool, limits)) {
       pooled.scalings.push_back(make_scaling(begin, std::min(begin + pool_width, column_count), pool));

@@ -18,6 +18,8 @@ struct ScalingLimits {
   double min_deviation = 0;
   // Applies to a column without zeros.
   double max_mean_in_deviations = 0;
+  // Outliers count if they raise the deviation by more than this factor.
+  double max_deviation_ratio = 4;
 };
 
 constexpr ScalingLimits kFeatureLimits = {.min_deviation = 0.005, .max_mean_in_deviations = 12};
@@ -36,6 +38,8 @@ struct ColumnStatistics {
   std::vector<ColumnMoments> moments;
   // By column.
   std::map<uint32_t, ColumnOutliers> outliers;
+  // Whether ScalingOptions::keeps_heavy_tails has kept values that would be outliers.
+  bool has_heavy_tails = false;
 };
 
 // Only a column that is badly scaled with or without its outliers has any. `scan_rows` is called once or
@@ -51,6 +55,7 @@ struct ColumnScalings {
   // Present, with no scalings, if more than kMaxScalingCount are needed: a column that its neighbors'
   // statistics do not suit.
   std::optional<uint32_t> unpoolable_column;
+  bool has_heavy_tails = false;  // as in ColumnStatistics
 };
 
 // Returns the rounded mean and standard deviation of each badly scaled column, NaN and outliers aside. A

@@ -278,12 +278,17 @@ void FeatureInput::scan_batches(bool is_sample,
   }
 }
 
-ColumnScalings FeatureInput::compute_scalings() const {
+ColumnScalings FeatureInput::compute_scalings(bool keeps_heavy_tails) const {
   const ScanRows scan_rows = std::bind_front(&FeatureInput::scan_statistics_rows, this);
-  ColumnScalings result =
-      compute_column_scalings(get_statistics(), kFeatureLimits, scaling_, scan_rows, summation_);
+  ScalingOptions options = scaling_;
+  options.keeps_heavy_tails = keeps_heavy_tails;
+  const ColumnStatistics statistics =
+      keeps_heavy_tails && !get_statistics().outliers.empty()
+          ? compute_column_statistics(get_column_count(), kFeatureLimits, options, scan_rows, summation_)
+          : get_statistics();
+  ColumnScalings result = compute_column_scalings(statistics, kFeatureLimits, options, scan_rows, summation_);
   if (!scaling_.outlier_policy) {
-    check_clipping_merges_no_frequent_values(result, get_statistics(), scan_rows, names_);
+    check_clipping_merges_no_frequent_values(result, statistics, scan_rows, names_);
   }
   return result;
 }

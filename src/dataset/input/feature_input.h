@@ -65,7 +65,7 @@ class FeatureInput {
   // large one, in the order of the nodes. A value that is not finite is NaN.
   void scan_sample(const std::function<void(uint64_t, std::span<const float>)>& visit_rows) const;
 
-  ColumnScalings compute_scalings() const;
+  ColumnScalings compute_scalings(bool keeps_heavy_tails = false) const;
 
   // Appends a warning if read_rows has replaced any value.
   void report_missing_values(std::vector<std::string>& notes) const;

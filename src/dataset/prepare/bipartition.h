@@ -24,9 +24,9 @@ using ScanEdgeBatches = std::function<void(const std::function<void(std::span<co
 // The peak memory of find_bipartition.
 constexpr uint64_t kBipartitionBytesPerNode = 10;
 
-// Returns each node's side if every edge other than a self-loop joins the two sides, and there is one. In
-// each connected component, the first side is the one with more pure sources and fewer pure destinations or,
-// in a tie, with the lowest node. The order of the edges has no effect.
+// Returns each node's side if there is an edge other than a self-loop, and all or nearly all of those join
+// the two sides. In each connected component, the first side is the one with more pure sources and fewer pure
+// destinations. The order of the edges has no effect.
 std::optional<LargeVector<Side>> find_bipartition(uint32_t node_count, const ScanEdgeBatches& scan_edges);
 
 }  // namespace halograph

@@ -2,8 +2,27 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
+
+#include "common/random.h"
 
 namespace halograph {
+namespace {
+
+uint64_t count_crossing_pairs(const auto& counts) { return counts[0][1] + counts[1][0]; }
+
+uint64_t count_one_sided_pairs(const auto& counts) { return counts[0][0] + counts[1][1] + counts[2][2]; }
+
+uint64_t count_pairs(const auto& counts) {
+  return count_crossing_pairs(counts) + count_one_sided_pairs(counts) + counts[0][2] + counts[1][2] +
+         counts[2][0] + counts[2][1];
+}
+
+double compute_one_sided_share(const auto& counts) {
+  return static_cast<double>(count_one_sided_pairs(counts)) / static_cast<double>(count_pairs(counts));
+}
+
+}  // namespace
 
 std::optional<LinkSides> LinkSides::find_sides(const LinkPairs& pairs, const ScanEdgeBatches& scan_edges,
                                                std::span<const GlobalNodeId> global_ids,
@@ -57,42 +76,60 @@ LinkSides::LinkSides(LargeVector<Side> sides, const LinkPairs& pairs, Workspace&
       nodes_[static_cast<size_t>(sides_[node])].push_back(node);
     }
   }
-  enum Count : uint8_t { kLinks, kReversedLinks, kNegatives, kOneSidedNegatives, kCountCount };
-  std::array<std::atomic<uint64_t>, kCountCount> totals{};
+  std::mutex mutex;
   pairs.get_input().endpoints.scan_numbered_edges(
       workspace, [&](std::span<InputEdge> batch, int, uint64_t row) {
-        std::array<uint64_t, kCountCount> counts{};
+        PairCounts links{};
+        PairCounts negatives{};
         for (const InputEdge& pair : batch) {
-          if (!pairs.is_link(row++)) {
-            ++counts[kNegatives];
-            counts[kOneSidedNegatives] += sides_[pair.source] == sides_[pair.destination] ? 1 : 0;
-          } else if (pair.source != pair.destination) {
-            ++counts[kLinks];
-            counts[kReversedLinks] += sides_[pair.source] == Side::kSecond ? 1 : 0;
-          }
+          PairCounts& counts = pairs.is_link(row++) ? links : negatives;
+          counts[static_cast<size_t>(sides_[pair.source])][static_cast<size_t>(sides_[pair.destination])] +=
+              pair.source != pair.destination ? 1 : 0;
         }
-        for (size_t index = 0; index < counts.size(); ++index) {
-          totals[index] += counts[index];
+        const std::scoped_lock lock(mutex);
+        for (size_t side = 0; side < links.size(); ++side) {
+          std::ranges::transform(links[side], links_[side], links_[side].begin(), std::plus());
+          std::ranges::transform(negatives[side], negatives_[side], negatives_[side].begin(), std::plus());
         }
       });
-  reversed_share_ = static_cast<double>(totals[kReversedLinks]) / static_cast<double>(totals[kLinks]);
-  negative_count_ = totals[kNegatives];
-  one_sided_negative_count_ = totals[kOneSidedNegatives];
+}
+
+InputEdge LinkSides::select_pair(uint64_t source_bits, uint64_t destination_bits, uint64_t side_bits) const {
+  const double link = convert_to_unit_interval(side_bits) * static_cast<double>(count_pairs(links_));
+  const bool is_one_sided = link < static_cast<double>(count_one_sided_pairs(links_));
+  const size_t source_side = is_one_sided && link >= static_cast<double>(links_[0][0]) ? 1 : 0;
+  const LargeVector<InputNodeId>& sources = nodes_[source_side];
+  const LargeVector<InputNodeId>& destinations = nodes_[is_one_sided ? source_side : 1];
+  return {sources[source_bits % sources.size()], destinations[destination_bits % destinations.size()]};
+}
+
+std::optional<std::string> LinkSides::describe_one_sided_negatives() const {
+  constexpr double kMaxExcessShare = 0.1;
+  // Fewer may lie within a side by chance.
+  constexpr uint64_t kMinOneSidedCount = 16;
+  if (count_one_sided_pairs(negatives_) < kMinOneSidedCount || count_pairs(links_) == 0 ||
+      compute_one_sided_share(negatives_) <= compute_one_sided_share(links_) + kMaxExcessShare) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "{} of the {} links join two sides of {} and {} nodes, but {} of the input's {} negatives lie within "
+      "one "
+      "side, so a model that only tells the sides apart would have high metrics",
+      count_crossing_pairs(links_), count_pairs(links_), nodes_[0].size(), nodes_[1].size(),
+      count_one_sided_pairs(negatives_), count_pairs(negatives_));
 }
 
 void LinkSides::write_sides(const std::filesystem::path& directory, std::vector<std::string>& notes) const {
   NpyWriter<uint8_t> writer(directory / kNodeSidesInputName);
   writer.append_values(std::span(reinterpret_cast<const uint8_t*>(sides_.data()), sides_.size()));
   writer.finish_file({sides_.size()});
-  notes.push_back(fmt::format(
-      "The links are bipartite, with sides of {} and {} nodes, so each drawn negative joins the two.",
-      nodes_[0].size(), nodes_[1].size()));
-  if (one_sided_negative_count_ * 10 > negative_count_) {
-    notes.push_back(fmt::format(
-        "warning: the links are bipartite, but {} of the input's {} negatives lie within one side, "
-        "so the metrics would be too high; omit the negatives to have them drawn between the sides",
-        one_sided_negative_count_, negative_count_));
-  }
+  const uint64_t one_sided_count = count_one_sided_pairs(links_);
+  notes.push_back(
+      fmt::format("The links are bipartite{}, with sides of {} and {} nodes, so the drawn negatives join the "
+                  "sides as often "
+                  "as the links do.",
+                  one_sided_count > 0 ? fmt::format(" except for {}", one_sided_count) : "", nodes_[0].size(),
+                  nodes_[1].size()));
 }
 
 }  // namespace halograph

@@ -1,5 +1,5 @@
-// The negatives of links that all join two kinds of nodes. A negative within one kind would make the metrics
-// measure only whether a model tells the kinds apart.
+// The negatives of links that nearly all join two kinds of nodes. Negatives within one kind would make the
+// metrics measure only whether a model tells the kinds apart.
 #pragma once
 
 #include <array>
@@ -23,27 +23,33 @@ class LinkSides {
 
   uint64_t count_possible_pairs() const { return nodes_[0].size() * nodes_[1].size(); }
 
-  // Maps uniform bits to a node of the first side, for `endpoint` 0, or of the second.
-  InputNodeId select_node(int endpoint, uint64_t bits) const {
-    return nodes_[endpoint][bits % nodes_[endpoint].size()];
+  // Maps three sets of uniform bits to a pair that lies within each side as often as the links do. Any other
+  // pair leads from the first side to the second.
+  InputEdge select_pair(uint64_t source_bits, uint64_t destination_bits, uint64_t side_bits) const;
+
+  // Of the links that join the sides, the share that leads from the second to the first.
+  double get_reversed_share() const {
+    return static_cast<double>(links_[1][0]) / static_cast<double>(links_[0][1] + links_[1][0]);
   }
 
-  // The share of the links that lead from the second side to the first.
-  double get_reversed_share() const { return reversed_share_; }
+  // A clause, if the input's negatives lie within one side so much more often than its links that the side
+  // reveals the label.
+  std::optional<std::string> describe_one_sided_negatives() const;
 
   // Writes kNodeSidesInputName, and appends a note.
   void write_sides(const std::filesystem::path& directory, std::vector<std::string>& notes) const;
 
  private:
+  // By the sides of the source and of the destination.
+  using PairCounts = std::array<std::array<uint64_t, 3>, 3>;
+
   LinkSides(LargeVector<Side> sides, const LinkPairs& pairs, Workspace& workspace);
 
   // By input node.
   LargeVector<Side> sides_;
   std::array<LargeVector<InputNodeId>, 2> nodes_;
-  double reversed_share_ = 0;
-  // Of the input's own negatives, and of those within one side.
-  uint64_t negative_count_ = 0;
-  uint64_t one_sided_negative_count_ = 0;
+  PairCounts links_{};
+  PairCounts negatives_{};
 };
 
 }  // namespace halograph

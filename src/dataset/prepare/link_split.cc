@@ -18,6 +18,7 @@ constexpr uint64_t kCandidatesPerBatch = 1 << 15;
 // Keys of the random numbers.
 constexpr uint8_t kCandidateStream = 0;
 constexpr uint8_t kDirectionStream = 2;
+constexpr uint8_t kSideStream = 3;
 
 // As the argument of EdgeInput::scan_numbered_edges.
 using VisitEdges = std::function<void(std::span<InputEdge>, int, uint64_t)>;
@@ -67,11 +68,15 @@ class LinkSplitter {
         holds_out_edges_(graph.removed_edges != nullptr && !options.model_pair_feature_count),
         sides_(options.ignores_node_sides ? std::nullopt : find_link_sides(graph, pairs, workspace)) {}
 
-  // Returns false, and writes nothing, if the graph of a trained model reveals the labels.
+  // Returns false, and writes nothing, if the input of a trained model reveals the labels.
   bool write_pairs(const fs::path& output_directory, std::vector<std::string>& notes) {
     const uint64_t required_count = select_rows();
     if (revealed_link_count_ > 0) {
       report_revealed_links(notes);
+      return false;
+    }
+    if (const auto description = sides_ ? sides_->describe_one_sided_negatives() : std::nullopt) {
+      report_one_sided_negatives(*description, notes);
       return false;
     }
     const uint64_t negative_count = std::min(required_count, accepted_candidates_.count_rows());
@@ -167,13 +172,25 @@ class LinkSplitter {
         revealed_link_count_.load(), source_name));
   }
 
+  void report_one_sided_negatives(const std::string& description, std::vector<std::string>& notes) const {
+    const std::string message = fmt::format(
+        "{}: {}; omit the negatives to have them drawn like the links, or pass --uniform-negatives if any "
+        "two "
+        "nodes can be linked",
+        pairs_.get_input().source_name, description);
+    if (!options_.model_pair_feature_count) {
+      throw Error(ErrorCode::kInvalidArgument, message);
+    }
+    notes.push_back("warning: no metrics are reported for " + message);
+  }
+
   InputEdge draw_candidate(uint64_t index) const {
-    const auto draw_node = [&](int endpoint) {
-      const uint64_t bits = hash_keys(options_.seed, kCandidateStream, index, endpoint);
-      return sides_ ? sides_->select_node(endpoint, bits)
-                    : static_cast<InputNodeId>(bits % graph_.node_count);
-    };
-    return {draw_node(0), draw_node(1)};
+    const uint64_t source_bits = hash_keys(options_.seed, kCandidateStream, index, 0);
+    const uint64_t destination_bits = hash_keys(options_.seed, kCandidateStream, index, 1);
+    return sides_ ? sides_->select_pair(source_bits, destination_bits,
+                                        hash_keys(options_.seed, kSideStream, index))
+                  : InputEdge{static_cast<InputNodeId>(source_bits % graph_.node_count),
+                              static_cast<InputNodeId>(destination_bits % graph_.node_count)};
   }
 
   void scan_candidates(const VisitEdges& visit_pairs) const {

@@ -43,13 +43,13 @@ NodeInput::NodeInput(const std::filesystem::path& directory, const PrepareOption
 
 DatasetInfo NodeInput::describe_nodes(const ScalingOptions& options, std::vector<std::string>& notes) const {
   DatasetInfo info{.node_count = features.get_row_count()};
-  append_feature_columns(features, info, notes);
-  describe_targets(targets, options, info, notes);
+  // The tail of the targets may follow that of a feature, which clipping would hide from the model.
+  append_feature_columns(features, info, notes, describe_targets(targets, options, info, notes));
   return info;
 }
 
-void append_feature_columns(const FeatureInput& features, DatasetInfo& info,
-                            std::vector<std::string>& notes) {
+void append_feature_columns(const FeatureInput& features, DatasetInfo& info, std::vector<std::string>& notes,
+                            bool keeps_heavy_tails) {
   const uint32_t first_column = info.feature_count;
   info.feature_count += features.get_column_count();
   FeatureNameHashes& hashes = info.feature_name_hashes;
@@ -61,8 +61,8 @@ void append_feature_columns(const FeatureInput& features, DatasetInfo& info,
   } else {
     hashes = {};
   }
-  for (ColumnScaling scaling :
-       accept_scalings("features", features.compute_scalings(), features.get_names(), notes)) {
+  for (ColumnScaling scaling : accept_scalings("features", features.compute_scalings(keeps_heavy_tails),
+                                               features.get_names(), notes)) {
     scaling.begin += first_column;
     scaling.end += first_column;
     info.standardization.features.push_back(scaling);

@@ -23,6 +23,7 @@ struct NodeInput {
 };
 
 // Adds the facts and the standardization of `features` to `info`, and a note for the latter to `notes`.
-void append_feature_columns(const FeatureInput& features, DatasetInfo& info, std::vector<std::string>& notes);
+void append_feature_columns(const FeatureInput& features, DatasetInfo& info, std::vector<std::string>& notes,
+                            bool keeps_heavy_tails = false);
 
 }  // namespace halograph

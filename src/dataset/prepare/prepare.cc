@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "dataset/byte_source.h"
+#include "dataset/import/separate_numberings.h"
 #include "dataset/import/unused_input.h"
 #include "dataset/input/layout_files.h"
 #include "dataset/input/node_sets.h"
@@ -283,6 +284,13 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   select_series_input(input_directory, options);
   const uint32_t node_count = count_nodes(input_directory);
   EdgeInput edges(input_directory, node_count, options.allows_negative_weights);
+  if (!input.findings.are_endpoint_ids_checked && !options.import_options.tables.has_shared_ids) {
+    if (const auto description =
+            describe_separate_numberings(edges, !input.findings.has_generated_features)) {
+      throw_error(ErrorCode::kInvalidArgument, "{}: {}; {}", edges.get_path().native(), *description,
+                  kSharedIdsAdvice);
+    }
+  }
   Workspace workspace(
       staging.get_scratch_path(), get_thread_count(options), options.memory_limit_bytes,
       compute_reserved_bytes(node_count, edges.get_edge_count(),

@@ -119,6 +119,7 @@ class SeriesPreparation {
     write_sensor_files(layout, columns.sensor_nodes, graph_.directory, manifest_);
     write_steps(*source, layout, columns.sensor_nodes, /*chunk_keys=*/{});
     describe_periods(options_.scaling);
+    check_new_readings(/*first_step=*/0);
   }
 
   // The test period gets the new steps, so that the other two and the standardization stay as they are.
@@ -138,10 +139,12 @@ class SeriesPreparation {
     }
     const std::unique_ptr<ReadingSource> source = open_readings(series_options_.appended_path, &columns);
     require_same_columns(source->get_columns(), columns);
+    const int64_t first_step = series.time_count;
     extend_time_grid(*source, series, notes_);
     write_steps(*source, SensorLayout(columns.sensor_nodes, graph_.global_ids, graph_.shard_offsets),
                 columns.sensor_nodes, parent.read_auxiliary_file(kChunkKeysFileName));
     info_.test_count = series.sensor_count;
+    check_new_readings(first_step);
   }
 
   void replace_periods() {
@@ -255,7 +258,9 @@ class SeriesPreparation {
     workspace_.get_concurrency(estimate_writer_bytes(series, manifest_.series_storage.chunk_step_count));
     workspace_.get_progress().begin_phase("writing the series", 0.995, series.time_count);
     SeriesWriter writer(layout, std::move(chunk_keys), graph_.directory, manifest_, pool_);
+    reading_extents_.assign(series.channel_count, {HUGE_VAL, -HUGE_VAL});
     source.visit_steps([&](Timestamp time, std::span<const float> readings) {
+      extend_reading_extents(readings);
       const std::span step = writer.add_step((time - series.start_time) / series.interval_microseconds);
       for (size_t index = 0; index < sensors.size(); ++index) {
         std::ranges::copy(readings.subspan(index * series.channel_count, series.channel_count),
@@ -269,6 +274,31 @@ class SeriesPreparation {
     writer.finish_files();
   }
 
+  void extend_reading_extents(std::span<const float> readings) {
+    for (size_t channel = 0; channel < reading_extents_.size(); ++channel) {
+      auto [minimum, maximum] = reading_extents_[channel];
+      // Both functions return their first argument if the second is NaN.
+      for (size_t index = channel; index < readings.size(); index += reading_extents_.size()) {
+        minimum = std::min<double>(minimum, readings[index]);
+        maximum = std::max<double>(maximum, readings[index]);
+      }
+      reading_extents_[channel] = {minimum, maximum};
+    }
+  }
+
+  std::unique_ptr<Dataset> open_written_dataset() const {
+    write_file_atomically(graph_.directory / kManifestFileName, format_dataset_manifest(manifest_));
+    return open_dataset(graph_.directory);
+  }
+
+  void check_new_readings(int64_t first_step) const {
+    if (options_.model_channel_scalings || options_.scaling.outlier_policy != OutlierPolicy::kKeep) {
+      check_no_reading_is_isolated(*open_written_dataset(), manifest_.series_storage.chunk_step_count,
+                                   first_step, reading_extents_,
+                                   options_.model_channel_scalings.value_or(info_.standardization.targets));
+    }
+  }
+
   void describe_periods(const ScalingOptions& scaling) {
     const SeriesInfo& series = *info_.series;
     const auto count_sensors = [&](Split split) {
@@ -278,10 +308,9 @@ class SeriesPreparation {
     info_.validation_count = count_sensors(Split::kValidation);
     info_.test_count = count_sensors(Split::kTest);
     info_.standardization.targets.clear();
-    write_file_atomically(graph_.directory / kManifestFileName, format_dataset_manifest(manifest_));
     info_.standardization.targets =
-        compute_channel_scalings(*open_dataset(graph_.directory), manifest_.series_storage.chunk_step_count,
-                                 scaling, notes_, workspace_.get_progress());
+        compute_channel_scalings(*open_written_dataset(), manifest_.series_storage.chunk_step_count, scaling,
+                                 notes_, workspace_.get_progress());
   }
 
   const PrepareOptions& options_;
@@ -293,6 +322,7 @@ class SeriesPreparation {
   Workspace& workspace_;
   ThreadPool pool_;
   ImportContext import_context_;
+  std::vector<ValueRange> reading_extents_;  // by channel, of the steps that write_steps has written
 };
 
 void validate_series_derivation(const PrepareOptions& options, const DatasetInfo& parent) {

@@ -94,7 +94,7 @@ TargetInput make_unlabeled_nodes(uint32_t node_count) {
           LargeVector<Split>(node_count, Split::kNone)};
 }
 
-void describe_targets(const TargetInput& targets, const ScalingOptions& options, DatasetInfo& info,
+bool describe_targets(const TargetInput& targets, ScalingOptions options, DatasetInfo& info,
                       std::vector<std::string>& notes) {
   info.task = targets.labels.get_task();
   info.output_count = targets.labels.get_output_count();
@@ -104,8 +104,9 @@ void describe_targets(const TargetInput& targets, const ScalingOptions& options,
   info.test_count = std::ranges::count(targets.splits, Split::kTest);
   info.split_seed = targets.split_seed;
   info.has_sample_weights = targets.sample_weights.has_value();
-  const ColumnScalings result = targets.labels.compute_scalings(targets.splits, options);
   // Clipping would bias a model of a heavy-tailed quantity.
+  options.keeps_heavy_tails = !options.outlier_policy;
+  const ColumnScalings result = targets.labels.compute_scalings(targets.splits, options);
   if (!result.outliers.empty() && !options.outlier_policy) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{}; mark a missing target with NaN or, in a table, with --missing-label, or pass --outliers "
@@ -113,6 +114,12 @@ void describe_targets(const TargetInput& targets, const ScalingOptions& options,
                 describe_outliers("targets", result.outliers, info.label_names));
   }
   info.standardization.targets = accept_scalings("targets", result, info.label_names, notes);
+  if (result.has_heavy_tails) {
+    notes.emplace_back(
+        "The targets have a heavy tail, whose few largest values decide their scale and the squared error; "
+        "--loss mae, or their logarithms as the targets, give the others more weight.");
+  }
+  return result.has_heavy_tails;
 }
 
 std::vector<ColumnScaling> accept_scalings(std::string_view subject, const ColumnScalings& result,

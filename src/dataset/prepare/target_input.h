@@ -46,8 +46,8 @@ TargetInput read_targets(const std::filesystem::path& directory, uint64_t row_co
 TargetInput make_unlabeled_nodes(uint32_t node_count);
 
 // Adds the facts and the standardization of `targets` to `info`, and a note for the latter to `notes`. Throws
-// kInvalidArgument for outliers without a policy.
-void describe_targets(const TargetInput& targets, const ScalingOptions& options, DatasetInfo& info,
+// kInvalidArgument for outliers without a policy. Returns whether the targets keep a heavy tail.
+bool describe_targets(const TargetInput& targets, ScalingOptions options, DatasetInfo& info,
                       std::vector<std::string>& notes);
 
 // Returns result.scalings, and appends notes for them. `subject` is the plural noun for the columns. Throws

@@ -43,6 +43,11 @@ class ArraySource final : public ReadingSource {
       : readings_(directory / kSeriesInputName, NpyContent::kTensor),
         times_(directory / kTimestampsInputName, NpyContent::kTimestamps),
         missing_reading_(context.options.missing_reading) {
+    // As float16, the marker -9999 is stored as -10000.
+    if (const NpyType type = readings_.get_header().type;
+        missing_reading_ && type.kind == NpyKind::kFloat && type.byte_count == 2) {
+      missing_reading_ = static_cast<float>(static_cast<_Float16>(*missing_reading_));
+    }
     const std::vector<uint64_t>& shape = readings_.get_header().shape;
     if (shape.size() < 2 || shape.size() > 3 || readings_.get_column_count() == 0 || shape[0] == 0 ||
         shape[0] > kMaxTimeCount || (shape.size() == 3 && shape[2] > kMaxChannelCount)) {

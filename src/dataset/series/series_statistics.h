@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "dataset/dataset.h"
+#include "dataset/input/inlier_range.h"
 #include "dataset/input/scaling_options.h"
 #include "dataset/progress.h"
 
@@ -17,5 +18,12 @@ namespace halograph {
 std::vector<ColumnScaling> compute_channel_scalings(const Dataset& dataset, uint32_t chunk_step_count,
                                                     const ScalingOptions& options,
                                                     std::vector<std::string>& notes, ProgressMeter& progress);
+
+// Throws kInvalidArgument if a reading from `first_step` on, in any period, is far from the mean in
+// `scalings` and has a gap to the other readings, unless its scaling clips it. `extents` has the least and
+// the greatest of those readings by channel, so that an ordinary series is not read again.
+void check_no_reading_is_isolated(const Dataset& dataset, uint32_t chunk_step_count, int64_t first_step,
+                                  std::span<const ValueRange> extents,
+                                  std::span<const ColumnScaling> scalings);
 
 }  // namespace halograph

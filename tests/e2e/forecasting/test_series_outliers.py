@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from e2e_support import run_halograph, train_graph
 from e2e_support.importing import read_refusal
-from e2e_support.series import make_sensor_graph, read_manifest
+from e2e_support.series import make_sensor_graph, read_manifest, read_series
 
 GRAPH = make_sensor_graph(channel_count=2)
 # Of the default time split.
@@ -66,9 +66,82 @@ def test_clipped_outliers_cost_no_accuracy_and_predict_clips_them_too(tmp_path):
     np.testing.assert_array_equal(*forecasts)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the training period is checked")
-def test_marker_after_the_training_period_does_not_decide_the_forecast(tmp_path):
-    layout = replace_readings(-1, -9999).write_layout(tmp_path / "input")
-    run = train_graph(layout, tmp_path / "run", 1, *JOB_FLAGS, "--steps=20")
+@pytest.mark.parametrize("steps", [-1, 90, np.s_[100:]])
+@pytest.mark.parametrize("marker", [-9999, 99999])
+def test_marker_after_the_training_period_needs_a_decision(steps, marker, tmp_path):
+    graph = replace_readings(steps, marker)
+
+    assert f"pass --missing-reading {marker}" in read_refusal(graph.write_layout(tmp_path / "input"))
+
+    expected = read_scalings(GRAPH.prepare_dataset(tmp_path / "expected"))
+    for name, flag in {"missing": f"--missing-reading={marker}", "kept": "--outliers=keep"}.items():
+        assert read_scalings(graph.prepare_dataset(tmp_path / name, flag)) == expected
+
+
+def test_one_marker_among_many_readings_needs_a_decision(tmp_path):
+    graph = make_sensor_graph(node_count=400, sensor_count=400, time_count=2000)
+    graph.series[7, 7] = 999
+    assert "outliers, such as 999, and 1 in all" in read_refusal(graph.write_layout(tmp_path / "input"))
+
+
+def test_appended_markers_need_a_decision_even_if_all_readings_are(tmp_path):
+    dataset = GRAPH.select_times(np.s_[:-1]).prepare_dataset(tmp_path)
+    last_step = GRAPH.select_times(np.s_[-1:])
+    layout = replace(last_step, series=np.full_like(last_step.series, -9999)).write_layout(tmp_path / "week")
+    arguments = ("prepare", dataset, "--append-series", layout, "--output", tmp_path / "appended")
+
+    assert "pass --missing-reading -9999" in run_halograph(*arguments, exit_status=1).stderr
+
+    run_halograph(*arguments, "--missing-reading=-9999")
+    assert np.isnan(read_series(tmp_path / "appended")[0][-1]).all()
+
+
+def test_marker_in_the_input_of_predict_needs_a_decision(tmp_path):
+    run = train_graph(GRAPH.write_layout(tmp_path / "input"), tmp_path / "run", 1, *JOB_FLAGS, "--steps=20")
+    layout = replace_readings(np.s_[-4:], -9999).select_times(np.s_[-4:]).write_layout(tmp_path / "recent")
+    arguments = ("predict", run.path, layout, "--output", tmp_path / "forecast")
+
+    # The model has no limit at which it could clip.
+    for flags in ([], ["--outliers=clip"]):
+        assert "pass --missing-reading -9999" in run_halograph(*arguments, *flags, exit_status=1).stderr
+
+    run_halograph(*arguments, "--missing-reading=-9999")
     # The other readings of the channel lie between 330 and 670.
-    assert np.abs(run.read_array()[..., 1] - 500).max() < 300
+    assert np.abs(np.load(tmp_path / "forecast/predictions.npy")[..., 1] - 500).max() < 300
+
+
+@pytest.mark.parametrize("form", ["lognormal", "rain", "growth"])
+def test_heavy_tails_and_trends_need_no_flag(form, tmp_path):
+    random, shape = np.random.default_rng(1), GRAPH.series.shape
+    series = {
+        "lognormal": random.lognormal(2, 2.5, shape),
+        "rain": random.lognormal(0, 1.5, shape).round(1) * (random.random(shape) < 0.1),
+        "growth": GRAPH.series * 1.15 ** np.arange(len(GRAPH.series))[:, None, None],
+    }[form]
+    graph = replace(GRAPH, series=series)
+    expected = read_scalings(graph.prepare_dataset(tmp_path / "kept", "--outliers=keep"))
+    assert read_scalings(graph.prepare_dataset(tmp_path)) == expected
+
+
+@pytest.mark.parametrize("marker", [-9999, 0.1, 99999])
+def test_missing_reading_is_rounded_as_a_float16_array_has_rounded_it(marker, tmp_path):
+    with np.errstate(over="ignore"):
+        graph = replace(GRAPH, series=np.nan_to_num(GRAPH.series, nan=marker).astype(np.float16))
+    series, _ = read_series(graph.prepare_dataset(tmp_path, f"--missing-reading={marker}"))
+    np.testing.assert_array_equal(series, GRAPH.series.astype(np.float16))
+
+
+@pytest.mark.parametrize("marker", [-9999, 99999])
+def test_missing_reading_is_found_in_float16_columns(marker, python_package_environment, tmp_path):
+    pandas = pytest.importorskip("pandas")
+    halograph = pytest.importorskip("halograph")
+    expected = GRAPH.series[:, :, 0].astype(np.float16)
+    with np.errstate(over="ignore"):
+        readings = np.where(np.isnan(expected), np.float16(marker), expected)
+    table = pandas.DataFrame(readings, GRAPH.timestamps, list(map(str, GRAPH.sensor_nodes)))
+    edges = pandas.DataFrame(GRAPH.edge_index.T, columns=["source", "destination"])
+
+    halograph.prepare_parquet(tmp_path / "dataset", edges=edges, series=table, missing_reading=marker)
+
+    series, _ = read_series(tmp_path / "dataset")
+    np.testing.assert_array_equal(series[:, :, 0], expected[:, np.argsort(GRAPH.sensor_nodes)])

@@ -82,18 +82,82 @@ def test_separate_components_are_oriented_by_their_directions(tmp_path):
     assert np.isin(pairs.index[1], ITEMS).all()
 
 
-def test_one_odd_cycle_gives_negatives_among_all_nodes(tmp_path):
-    links = draw_links()
-    neighbors = links[links[:, 1] == ITEMS[0], 0]
-    assert "bipartite" not in run_prepare(write_layout(tmp_path, edge_index=[*links, neighbors[:2]]), LINKS)
+def add_one_sided_links(links, user_link_count, item_link_count, seed=5):
+    random = np.random.default_rng(seed)
+    added = [random.choice(USERS, (user_link_count, 2)), random.choice(ITEMS, (item_link_count, 2))]
+    return random.permutation(np.vstack([links, *added]))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_negatives_lie_within_each_side_as_often_as_the_links(seed, tmp_path):
+    counts = [(1, 0), (0, 3), (40, 40), (300, 0), (0, 500), (500, 200)][seed]
+    links = add_one_sided_links(draw_links(seed), *counts, seed)
+    links = [links, np.sort(links), np.vstack([links, links[:, ::-1]])][seed % 3]
+
+    assert "bipartite except for" in run_prepare(write_layout(tmp_path, edge_index=links), LINKS)
+
+    pairs = read_pairs(tmp_path / "dataset")
+    is_negative, user_counts = pairs.labels[:, 0] == 0, np.isin(pairs.index, USERS).sum(0)
+    assert np.isin(pairs.index, np.append(USERS, ITEMS)).all()
+    for user_count in range(3):
+        is_selected = user_counts == user_count
+        assert is_selected[is_negative].mean() == pytest.approx(is_selected[~is_negative].mean(), abs=0.03)
+
+
+def test_each_component_gets_its_sides_whatever_the_order_of_the_links(tmp_path):
+    first, second = (add_one_sided_links(draw_links(seed), 30, 30) for seed in (1, 2))
+    links = np.vstack([first, second + NODE_COUNT])
+    sides = []
+    for rows in (links, links[::-1]):
+        message = run_prepare(write_rows(tmp_path / "edges.csv", "source,target", rows), LINKS)
+        assert f"sides of {2 * USER_COUNT} and {2 * ITEM_COUNT} nodes" in message
+        sides.append((tmp_path / "dataset/node_sides.bin").read_bytes())
+    assert sides[0] == sides[1]
+
+
+@pytest.mark.parametrize("mean_degree", [2, 2.5, 4, 20])
+def test_random_graph_has_no_sides(mean_degree, tmp_path):
+    edges = np.random.default_rng(6).integers(NODE_COUNT, size=(int(mean_degree * NODE_COUNT / 2), 2))
+    assert "bipartite" not in run_prepare(write_layout(tmp_path, edge_index=edges), LINKS)
     assert not (tmp_path / "dataset/node_sides.bin").exists()
 
 
-def test_given_negatives_within_one_side_are_reported(tmp_path):
-    links, negatives = draw_links(), np.random.default_rng(3).choice(USERS, (1000, 2))
+def write_uniform_negatives(directory, links):
+    negatives = np.random.default_rng(4).choice(np.append(USERS, ITEMS), links.shape)
+    negatives = np.array(sorted(set(map(tuple, np.sort(negatives))) - set(map(tuple, np.sort(links)))))
+    labels = np.repeat([1, 0], [len(links), len(negatives)])
+    return write_layout(directory, edge_index=np.vstack([links, negatives]), edge_labels=labels)
+
+
+@pytest.mark.parametrize("one_sided_count", [0, 50])
+def test_given_negatives_within_one_side_need_a_decision(one_sided_count, tmp_path):
+    layout = write_uniform_negatives(tmp_path, add_one_sided_links(draw_links(), one_sided_count, 0))
+    message = read_refusal(layout, LINKS)
+    assert "negatives lie within one side" in message
+    assert "pass --uniform-negatives" in message
+    run_prepare(layout, LINKS, "--uniform-negatives")
+    assert not (tmp_path / "dataset/node_sides.bin").exists()
+
+
+def test_given_negatives_that_resemble_the_links_need_no_flag(tmp_path):
+    links, negatives = (add_one_sided_links(draw_links(seed), 700, 0, seed) for seed in (1, 2))
     labels = np.repeat([1, 0], [len(links), len(negatives)])
     layout = write_layout(tmp_path, edge_index=np.vstack([links, negatives]), edge_labels=labels)
-    assert "1000 of the input's 1000 negatives lie within one side" in run_prepare(layout, LINKS)
+    assert "bipartite except for" in run_prepare(layout, LINKS)
+
+
+def test_predict_reports_no_metrics_for_negatives_within_one_side(tmp_path):
+    links = draw_links()
+    layout = write_layout(tmp_path, edge_index=links[:6000])
+    run = train_graph(layout, tmp_path / "run", 1, LINKS, "--hidden=4", "--steps=1")
+    rows = [*((*link, 1) for link in links[6000:]), *((*pair, 0) for pair in USERS.reshape(-1, 2))]
+    pairs = write_rows(tmp_path / "pairs.csv", "source,target,label", rows)
+    arguments = ("predict", run.path, layout, "--pairs", pairs, "--edge-label-columns=label")
+
+    for name, flags in {"default": [], "uniform": ["--uniform-negatives"]}.items():
+        result = run_halograph(*arguments, *flags, "--output", tmp_path / name)
+        assert ("no metrics are reported" in result.stderr) == (name == "default")
+        assert ('_roc_auc":' in (tmp_path / name / "summary.json").read_text()) == (name == "uniform")
 
 
 def test_random_interactions_score_no_better_than_chance_in_any_split(tmp_path):
@@ -103,32 +167,58 @@ def test_random_interactions_score_no_better_than_chance_in_any_split(tmp_path):
     assert max(summary[f"{split}_roc_auc"] for split in ("train", "validation", "test")) < 0.6
 
 
-def measure_test_roc_auc(layout, directory):
-    run = train_graph(layout, directory / "run", 1, LINKS, "--undirected", "--hidden=8", "--steps=20")
-    return run.read_summary()["test_roc_auc"]
+@pytest.mark.parametrize("one_sided_count", [1, 600])
+def test_random_interactions_with_links_within_a_side_score_no_better_than_chance(one_sided_count, tmp_path):
+    layout = write_layout(tmp_path, edge_index=add_one_sided_links(draw_links(), one_sided_count, 0))
+    run = train_graph(layout, tmp_path / "run", 2, LINKS, "--undirected", "--hidden=8", "--steps=20")
+    assert run.read_summary()["test_roc_auc"] < 0.6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one odd cycle gives uniform negatives")
-def test_random_interactions_with_one_link_within_a_side_score_no_better_than_chance(tmp_path):
-    layout = write_layout(tmp_path, edge_index=[*draw_links(), USERS[:2]])
-    assert measure_test_roc_auc(layout, tmp_path) < 0.6
+@pytest.mark.parametrize("form", ["source,target", "row,col", "no header", "from 1", "array", "archive"])
+def test_separately_numbered_ids_need_a_decision_whatever_their_names(form, tmp_path):
+    def write_input(rows):
+        if form == "archive":
+            np.savez(tmp_path / "graph.npz", edge_index=rows.T, x=np.ones((USER_COUNT + ITEM_COUNT, 1)))
+            return tmp_path / "graph.npz"
+        if form == "array":
+            np.save(tmp_path / "input/edge_index.npy", rows.T)
+            return tmp_path / "input"
+        header = form if "," in form else ""
+        np.savetxt(tmp_path / "edges.csv", rows + (form == "from 1"), "%d", ",", header=header, comments="")
+        return tmp_path / "edges.csv"
+
+    write_layout(tmp_path, features=np.ones((USER_COUNT + ITEM_COUNT, 1)))
+    message = read_refusal(write_input(draw_interactions()), LINKS)
+    assert f"the sources are the first {USER_COUNT} of the" in message
+    assert "pass --shared-ids if equal IDs are the same node" in message
+    run_prepare(write_input(draw_interactions()), LINKS, "--shared-ids")
+    stored = import_graph(write_input(np.add(draw_interactions(), [0, USER_COUNT])), LINKS)
+    assert stored.manifest["node_count"] == USER_COUNT + ITEM_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="given negatives only get a warning")
-def test_random_interactions_with_uniform_given_negatives_score_no_better_than_chance(tmp_path):
-    links = draw_links()
-    negatives = np.random.default_rng(4).choice(np.append(USERS, ITEMS), links.shape)
-    negatives = np.array(sorted(set(map(tuple, np.sort(negatives))) - set(map(tuple, np.sort(links)))))
-    negatives = negatives[negatives[:, 0] != negatives[:, 1]]
-    labels = np.repeat([1, 0], [len(links), len(negatives)])
-    layout = write_layout(tmp_path, edge_index=np.vstack([links, negatives]), edge_labels=labels)
-    assert measure_test_roc_auc(layout, tmp_path) < 0.6
+def draw_ordinary_edges(form="random"):
+    edges = np.random.default_rng(7).integers(USER_COUNT, size=(8 * USER_COUNT, 2))
+    simple_edges = edges[edges[:, 0] != edges[:, 1]]
+    children = np.arange(1, USER_COUNT)
+    return {
+        "random": edges,
+        "symmetric": np.vstack([edges, edges[:, ::-1]]),
+        "first rows of a sorted list": np.unique(simple_edges, axis=0)[:5000],
+        "tree": np.column_stack([children // 3, children]),
+        "hubs first": np.array([edge for edge in draw_interactions() if edge[0] != edge[1]]),
+    }[form]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the names do not show two kinds of nodes")
-def test_separately_numbered_ids_below_default_names_are_not_merged(tmp_path):
-    path = write_rows(tmp_path / "edges.csv", "source,target", draw_interactions())
-    assert import_graph(path, LINKS).manifest["node_count"] == USER_COUNT + ITEM_COUNT
+@pytest.mark.parametrize("form", ["random", "first rows of a sorted list", "tree", "hubs first"])
+def test_one_kind_of_node_needs_no_flag_although_its_ranges_differ(form, tmp_path):
+    run_prepare(write_rows(tmp_path / "edges.csv", "source,target", draw_ordinary_edges(form)))
+
+
+def test_symmetric_list_needs_no_flag_whatever_its_names(tmp_path):
+    run_prepare(write_rows(tmp_path / "edges.csv", "gene,regulator", draw_ordinary_edges("symmetric")))
+    assert "--shared-ids" in read_refusal(
+        write_rows(tmp_path / "edges.csv", "user,item", draw_ordinary_edges())
+    )
 
 
 @pytest.mark.parametrize(
@@ -166,10 +256,17 @@ def test_columns_that_may_number_two_kinds_of_nodes_need_a_decision(header, flag
         "node_a,node_b",
         "citing,cited",
         "upstream,downstream",
+        "user,friend",
+        "user_id,follower_id",
+        "payer,payee",
+        "trustor_id,trustee_id",
+        "row,col",
+        "init_node,term_node",
+        "employee_id,manager_employee_id",
     ],
 )
 def test_names_of_one_kind_of_node_need_no_flag(header, tmp_path):
-    path = write_rows(tmp_path / "edges.csv", header, draw_interactions())
+    path = write_rows(tmp_path / "edges.csv", header, draw_ordinary_edges())
     assert import_graph(path).manifest["node_count"] == USER_COUNT
 
 

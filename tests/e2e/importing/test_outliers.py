@@ -159,6 +159,46 @@ def test_outliers_of_targets_need_a_decision_and_stay_in_the_test_metrics(flag, 
     assert run.read_summary()["test_mae"] == pytest.approx(np.abs(errors[graph.test_index]).mean(), rel=1e-3)
 
 
+def draw_heavy_tails(random, column_count):
+    distributions = [
+        lambda: random.lognormal(random.uniform(-3, 10), random.uniform(1.5, 3), ROW_COUNT),
+        lambda: random.zipf(random.uniform(1.6, 2.5), ROW_COUNT),
+        lambda: -1000 * random.pareto(random.uniform(0.8, 2), ROW_COUNT),
+        lambda: 50 * random.standard_cauchy(ROW_COUNT),
+        lambda: random.lognormal(5, 2, ROW_COUNT) * (random.random(ROW_COUNT) < 0.3),
+    ]
+    return np.column_stack([distributions[index % len(distributions)]() for index in range(column_count)])
+
+
+def test_heavy_tails_of_targets_are_kept_with_those_of_the_features(tmp_path):
+    random = np.random.default_rng(8)
+    features = np.column_stack([draw_heavy_tails(random, 5), random.normal(size=ROW_COUNT)])
+    features[3, -1] = -9999
+    layout = write_layout(tmp_path, features=features, labels=draw_heavy_tails(random, 60))
+
+    assert "The targets have a heavy tail" in run_prepare(layout, "--task=regression")
+
+    default, kept = (
+        import_graph(layout, "--task=regression", *flags).manifest["standardization"]
+        for flags in ([], ["--outliers=keep"])
+    )
+    assert default["targets"] == kept["targets"]
+    assert default["features"][:-1] == kept["features"][:-1]
+    assert len(default["features"][-1]) == 5
+
+
+@pytest.mark.parametrize("form", ["negative marker", "repeated marker", "typing error", "other unit"])
+def test_errors_among_skewed_targets_need_a_decision(form, tmp_path):
+    labels = np.random.default_rng(9).lognormal(1, 1 if form == "other unit" else 1.5, ROW_COUNT)
+    if form == "other unit":
+        labels[::12] *= 1000
+    else:
+        count, value = {"negative marker": (1, -9999), "repeated marker": (3, 99999)}.get(form, (1, 1e9))
+        labels[:count] = value
+    layout = write_layout(tmp_path, labels=labels, train_index=np.arange(ROW_COUNT))
+    assert "pass --outliers clip" in read_refusal(layout, "--task=regression")
+
+
 @pytest.mark.parametrize("key", ["features", "edge_features"])
 def test_frequent_outliers_that_clipping_would_make_equal_need_a_decision(key, tmp_path):
     random = np.random.default_rng(7)
