@@ -9,6 +9,7 @@
 #include "model/forecast_metrics.h"
 #include "model/forecast_spec.h"
 #include "model/loss_function.h"
+#include "model/target_distances.h"
 #include "model/window_loader.h"
 
 namespace halograph {
@@ -49,14 +50,30 @@ JobConfig select_default_loss(JobConfig config) {
   return config;
 }
 
+// Empty if every node has a sensor.
+program::RowsByDepth order_rows_around_sensors(const ModelSpec& spec, LocalGraph& graph,
+                                               StaticExchange& exchange, ThreadPool& pool) {
+  if (spec.series->sensor_count == spec.node_count) {
+    return {};
+  }
+  const auto find_max_depth = [&](const program::Schedule& schedule) {
+    return compute_row_depths(spec.program->graph, schedule).find_max_limited_depth();
+  };
+  return order_rows_by_distance(SensorRows(graph).rows,
+                                std::max(find_max_depth(spec.program->evaluation_schedule),
+                                         find_max_depth(spec.program->training_schedule)),
+                                graph, exchange, pool);
+}
+
 class ForecastModel final : public Model {
  public:
   ForecastModel(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool)
       : spec_(spec),
         program_(*spec.program),
         loss_function_(select_default_loss(spec.config)),
+        rows_by_depth_(order_rows_around_sensors(spec, graph, exchange, pool)),
         sensor_rows_(graph),
-        runner_(spec_, graph, exchange, pool),
+        runner_(spec_, graph, exchange, pool, rows_by_depth_),
         scheduler_(runner_.get_scheduler()),
         loader_(spec_, std::move(graph.series), sensor_rows_, runner_) {}
 
@@ -165,8 +182,8 @@ class ForecastModel final : public Model {
     loader_.load_window(time_index);
     LossSum total;
     runner_.run_pass(program_.training_schedule, dropout_seed, boundary, [&](const MatrixView& scores) {
-      sum_rows({0, static_cast<uint32_t>(sensor_rows_.sensors.size())}, {}, total, &LossSum::add_sum,
-               [&](LocalRowId row, LossSum& sum) { apply_task_loss(row, scores, sum); });
+      sum_rows(get_sensor_range(), {}, total, &LossSum::add_sum,
+               [&](uint32_t sensor, LossSum& sum) { apply_task_loss(sensor, scores, sum); });
     });
     if (program_.training.losses != kNoValue) {
       const MatrixView losses = runner_.get_output(program_.training_schedule, program_.training.losses);
@@ -176,12 +193,10 @@ class ForecastModel final : public Model {
     return total;
   }
 
-  // Replaces the row of `scores` with its gradient.
-  void apply_task_loss(LocalRowId row, const MatrixView& scores, LossSum& sum) const {
-    float* values = scores.get_row(row);
-    const uint32_t sensor = sensor_rows_.sensors[row];
-    const std::span<const float> targets =
-        sensor == kNoSensor ? std::span<const float>() : loader_.get_targets(sensor);
+  // Replaces the sensor's row of `scores` with its gradient.
+  void apply_task_loss(uint32_t sensor, const MatrixView& scores, LossSum& sum) const {
+    float* values = scores.get_row(sensor_rows_.rows[sensor]);
+    const std::span<const float> targets = loader_.get_targets(sensor);
     for (size_t column = 0; column < targets.size(); ++column) {
       const bool is_observed = !std::isnan(targets[column]);
       const LossValue value =
@@ -261,6 +276,7 @@ class ForecastModel final : public Model {
   ModelSpec spec_;
   const program::CompiledProgram& program_;
   LossFunction loss_function_;
+  program::RowsByDepth rows_by_depth_;
   SensorRows sensor_rows_;
   ProgramRunner runner_;
   TileScheduler& scheduler_;

@@ -1,6 +1,8 @@
 #include "model/program_exchange.h"
 
 #include <cstring>
+#include <ranges>
+#include <utility>
 
 #include "model/exchange_point.h"
 #include "program/operator_kernels.h"
@@ -23,10 +25,22 @@ void use_widened_tile(Tile tile, const MatrixView& rows, uint32_t width, const U
   copy_rows(wide_rows.get_columns(0, rows.column_count), narrow_rows);
 }
 
+void erase_other_rows(RowRange kept_rows, std::vector<LocalRowId>& rows) {
+  std::erase_if(rows, [&](LocalRowId row) { return row < kept_rows.begin || row >= kept_rows.end; });
+}
+
 }  // namespace
 
-ProgramExchange::ProgramExchange(LocalGraph& graph, TileScheduler& scheduler)
+ProgramExchange::ProgramExchange(LocalGraph& graph, const program::RowsByDepth& rows_by_depth,
+                                 TileScheduler& scheduler)
     : scheduler_(scheduler), grid_(graph, scheduler), transfer_(graph.neighbors) {
+  for (const auto& [owned_rows, halo_rows] : std::views::reverse(rows_by_depth)) {
+    for (NeighborRows& neighbor : graph.neighbors) {
+      erase_other_rows(owned_rows, neighbor.boundary_rows);
+      erase_other_rows(halo_rows, neighbor.halo_rows);
+    }
+    transfers_by_depth_.emplace(transfers_by_depth_.begin(), graph.neighbors);
+  }
   graph.neighbors.clear();
 }
 
@@ -43,41 +57,47 @@ RowMasks ProgramExchange::make_full_masks() const {
 void ProgramExchange::exchange_static_rows(const program::Value& value, const MatrixView& rows,
                                            StaticExchange& exchange) const {
   const size_t row_bytes = rows.get_stride_bytes();
-  if (value.opcode == program::Opcode::kFetchHalo) {
+  const bool is_fetch = value.opcode == program::Opcode::kFetchHalo;
+  // This transfer needs no copy of the rows, but knows only their original numbers.
+  if (is_fetch && transfers_by_depth_.empty()) {
     return exchange.fetch_halo_rows(rows.get_rows({0, grid_.halo.begin}).get_bytes(),
                                     rows.get_rows(grid_.halo).get_bytes(), row_bytes);
   }
+  const TransferSlots& sent = is_fetch ? transfer_.boundary_slots : transfer_.halo_slots;
+  const TransferSlots& received = is_fetch ? transfer_.halo_slots : transfer_.boundary_slots;
   std::vector<Bytes> payloads(get_neighbor_count());
   for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
-    const RowRange slots = transfer_.halo_slots.get_neighbor_slots(neighbor);
+    const RowRange slots = sent.get_neighbor_slots(neighbor);
     payloads[neighbor].reserve(slots.get_row_count() * row_bytes);
     for (uint32_t slot = slots.begin; slot < slots.end; ++slot) {
-      payloads[neighbor].append(
-          view_bytes(std::span(rows.get_row(transfer_.halo_slots.rows[slot]), rows.stride)));
+      payloads[neighbor].append(view_bytes(std::span(rows.get_row(sent.rows[slot]), rows.stride)));
     }
   }
   payloads = exchange.exchange_payloads(std::move(payloads));
   for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
-    const RowRange slots = transfer_.boundary_slots.get_neighbor_slots(neighbor);
+    const RowRange slots = received.get_neighbor_slots(neighbor);
     check_invariant(payloads[neighbor].size() == slots.get_row_count() * row_bytes,
-                    "a neighbor returns one row per boundary slot");
+                    "a neighbor sends one row per slot");
     scheduler_.run_tiles(slots, [&](Tile tile) {
       const MatrixView values = tile.allocate_rows(ElementType::kFloat32, value.width);
       std::memcpy(values.data, &payloads[neighbor][(tile.get_rows().begin - slots.begin) * row_bytes],
                   values.get_bytes().size());
-      scatter_rows(get_reduction(value), {values}, &transfer_.boundary_slots.rows[tile.get_rows().begin],
-                   nullptr, rows);
+      const LocalRowId* indices = &received.rows[tile.get_rows().begin];
+      is_fetch ? copy_rows(values, rows, {.destination_rows = indices})
+               : scatter_rows(get_reduction(value), {values}, indices, nullptr, rows);
     });
   }
 }
 
 void ProgramExchange::exchange_fresh_rows(const program::Value& value, const MatrixView& rows,
-                                          FreshBoundary& boundary,
+                                          program::Depth depth, FreshBoundary& boundary,
                                           const program::RunLocalWork& run_local_work) const {
   const bool is_fetch = value.opcode == program::Opcode::kFetchHalo;
-  transfer_.transfer_rows(static_cast<int>(value.get_integer(0)), value.width,
-                          is_fetch ? std::nullopt : std::optional(get_reduction(value)), rows, boundary,
-                          scheduler_, [&] { run_local_work(grid_.boundary.end); });
+  const RowTransfer& transfer =
+      std::cmp_less(depth, transfers_by_depth_.size()) ? transfers_by_depth_[depth] : transfer_;
+  transfer.transfer_rows(static_cast<int>(value.get_integer(0)), value.width,
+                         is_fetch ? std::nullopt : std::optional(get_reduction(value)), rows, boundary,
+                         scheduler_, [&] { run_local_work(grid_.boundary.end); });
 }
 
 void ProgramExchange::exchange_cached_rows(const program::Value& value, const MatrixView& rows,

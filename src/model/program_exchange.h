@@ -15,15 +15,16 @@ namespace halograph {
 class ProgramExchange {
  public:
   // Takes graph.neighbors. `scheduler` must outlive the exchange.
-  ProgramExchange(LocalGraph& graph, TileScheduler& scheduler);
+  ProgramExchange(LocalGraph& graph, const program::RowsByDepth& rows_by_depth, TileScheduler& scheduler);
 
   // Masks that select every row.
   RowMasks make_full_masks() const;
 
   void exchange_static_rows(const program::Value& value, const MatrixView& rows,
                             StaticExchange& exchange) const;
-  void exchange_fresh_rows(const program::Value& value, const MatrixView& rows, FreshBoundary& boundary,
-                           const program::RunLocalWork& run_local_work) const;
+  // Only the rows within `depth` travel.
+  void exchange_fresh_rows(const program::Value& value, const MatrixView& rows, program::Depth depth,
+                           FreshBoundary& boundary, const program::RunLocalWork& run_local_work) const;
   // The caches have `cached_width` columns, at least value.width. They cannot return maxima.
   void exchange_cached_rows(const program::Value& value, const MatrixView& rows, StaleBoundary& boundary,
                             uint32_t cached_width) const;
@@ -41,6 +42,7 @@ class ProgramExchange {
   TileScheduler& scheduler_;
   RowGrid grid_;
   RowTransfer transfer_;
+  std::vector<RowTransfer> transfers_by_depth_;
 };
 
 }  // namespace halograph

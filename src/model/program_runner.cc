@@ -15,7 +15,8 @@ using program::kNoValue;
 using program::Opcode;
 using program::ValueId;
 
-program::PartitionGraph take_partition_graph(const ModelSpec& spec, LocalGraph& graph) {
+program::PartitionGraph take_partition_graph(const ModelSpec& spec, LocalGraph& graph,
+                                             const program::RowsByDepth& rows_by_depth) {
   validate_index_inputs(spec, graph);
   if (!uses_edge_weights(spec)) {
     graph.edge_weights = LargeVector<float>();
@@ -26,7 +27,8 @@ program::PartitionGraph take_partition_graph(const ModelSpec& spec, LocalGraph& 
           std::move(graph.input_node_ids),
           {std::move(graph.edge_offsets), std::move(graph.edge_sources), std::move(graph.edge_weights)},
           uses_edge_features(spec) ? spec.edge_feature_count : 0,
-          std::move(graph.edge_features)};
+          std::move(graph.edge_features),
+          rows_by_depth};
 }
 
 template <typename Exchange>
@@ -39,15 +41,15 @@ void sum_global_value(const program::Value& value, const MatrixView& row, Exchan
 }  // namespace
 
 ProgramRunner::ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange,
-                             ThreadPool& pool)
+                             ThreadPool& pool, const program::RowsByDepth& rows_by_depth)
     : spec_(spec),
       program_(*spec.program),
       layouts_(get_encoder_layouts(spec)),
       owns_first_node_(std::ranges::count(std::span(graph.input_node_ids).first(graph.owned_count), 0) > 0),
       scheduler_(spec, graph.owned_count, pool),
-      exchange_(graph, scheduler_),
+      exchange_(graph, rows_by_depth, scheduler_),
       loss_masks_(exchange_.make_full_masks()),
-      executor_(program_, take_partition_graph(spec, graph), spec.config.steps != 0, pool) {
+      executor_(program_, take_partition_graph(spec, graph, rows_by_depth), spec.config.steps != 0, pool) {
   for (const ValueId id : program_.list_used_values(spec.config.steps != 0)) {
     if (const program::Value& value = program_.graph[id]; get_access(value) == program::Access::kInput) {
       inputs_.push_back(id);
@@ -58,7 +60,7 @@ ProgramRunner::ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExc
   }
   graph.release_features();
   executor_.run_schedule(program_.setup_schedule, 0,
-                         [&](const program::Value& value, const MatrixView& rows,
+                         [&](const program::Value& value, const MatrixView& rows, program::Depth /*depth*/,
                              const program::RunLocalWork& /*run_local_work*/) {
                            value.opcode == Opcode::kSumPartitions
                                ? sum_global_value(value, rows, exchange)
@@ -100,7 +102,8 @@ void ProgramRunner::run_pass(const program::Schedule& schedule, uint64_t dropout
   ProgramRounds rounds(program_.graph, schedule, boundary.fresh);
   executor_.run_schedule(
       schedule, dropout_seed,
-      [&](const program::Value& value, const MatrixView& rows, const program::RunLocalWork& run_local_work) {
+      [&](const program::Value& value, const MatrixView& rows, program::Depth depth,
+          const program::RunLocalWork& run_local_work) {
         if (value.opcode == Opcode::kTaskLossGradient) {
           apply_loss(rows);
         } else if (value.opcode == Opcode::kSumPartitions) {
@@ -111,7 +114,7 @@ void ProgramRunner::run_pass(const program::Schedule& schedule, uint64_t dropout
         } else if (boundary.stale != nullptr) {
           exchange_.exchange_cached_rows(value, rows, *boundary.stale, spec_.config.hidden);
         } else {
-          exchange_.exchange_fresh_rows(value, rows, rounds.select_value(value), run_local_work);
+          exchange_.exchange_fresh_rows(value, rows, depth, rounds.select_value(value), run_local_work);
         }
       });
 }

@@ -13,12 +13,14 @@ namespace halograph {
 
 class ProgramRunner {
  public:
-  // Replaces the owned rows of the scores with the gradient of the built-in loss.
+  // Replaces the targets' rows of the scores with the gradient of the built-in loss.
   using ApplyLoss = std::function<void(const MatrixView& scores)>;
 
   // A collective call. Takes the edges, node IDs, neighbors and features of `graph`, and runs the set-up. The
-  // other node inputs are then 0. `spec` and `pool` must outlive the runner.
-  ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool);
+  // other node inputs are then 0. `spec` and `pool` must outlive the runner. With `rows_by_depth`, a pass has
+  // outputs only for the rows of depth 0, and no cached rows.
+  ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool,
+                const program::RowsByDepth& rows_by_depth = {});
 
   TileScheduler& get_scheduler() { return scheduler_; }
   const RowMasks& get_loss_masks() const { return loss_masks_; }

@@ -9,7 +9,7 @@ namespace halograph {
 
 using program::Opcode;
 
-SensorRows::SensorRows(const LocalGraph& graph) : sensors(graph.owned_count, kNoSensor) {
+SensorRows::SensorRows(const LocalGraph& graph) : owned_count(graph.owned_count) {
   check_invariant(graph.series != nullptr, "the graph of a forecasting job has a series");
   std::vector<std::pair<InputNodeId, uint32_t>> sensors_by_node;
   for (const Sensor& sensor : graph.series->get_sensors()) {
@@ -22,7 +22,7 @@ SensorRows::SensorRows(const LocalGraph& graph) : sensors(graph.owned_count, kNo
     const InputNodeId node = graph.input_node_ids[row];
     if (const auto entry = std::ranges::lower_bound(sensors_by_node, std::pair(node, 0U));
         entry != sensors_by_node.end() && entry->first == node) {
-      rows[sensors[row] = entry->second] = row;
+      rows[entry->second] = row;
       ++found_count;
     }
   }
@@ -57,7 +57,7 @@ WindowLoader::WindowLoader(const ModelSpec& spec, std::shared_ptr<SeriesReader> 
       }
     }
   }
-  for (size_t row = 0; labels_ && row < sensor_rows.sensors.size(); ++row) {
+  for (size_t row = 0; labels_ && row < sensor_rows.owned_count; ++row) {
     std::fill_n(labels_->get_row(row), spec.output_count, NAN);
   }
 }

@@ -13,14 +13,12 @@
 
 namespace halograph {
 
-constexpr uint32_t kNoSensor = UINT32_MAX;
-
 // The sensors of a partition, in the order of its SeriesReader.
 struct SensorRows {
   explicit SensorRows(const LocalGraph& graph);
 
-  LargeVector<LocalRowId> rows;   // by sensor
-  LargeVector<uint32_t> sensors;  // by owned row, or kNoSensor
+  LocalRowId owned_count;
+  LargeVector<LocalRowId> rows;  // by sensor
 };
 
 class WindowLoader {

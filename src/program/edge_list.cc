@@ -115,6 +115,14 @@ EdgeList::EdgeList(const PartitionGraph& graph, uint32_t thread_count, bool has_
   }
 }
 
+EdgeList::Section EdgeList::select_destinations(Section section, RowRange rows) const {
+  const LocalRowId* destinations = endpoints_[kDestination].data();
+  const auto find_edge = [&](LocalRowId row) -> EdgeIndex {
+    return std::lower_bound(destinations + section.begin, destinations + section.end, row) - destinations;
+  };
+  return {section.domain, section.chunk, find_edge(rows.begin), find_edge(rows.end)};
+}
+
 RowBlock EdgeList::get_block(const Section& section, EdgeIndex first_edge) const {
   return {.rows = {0, static_cast<uint32_t>(std::min<EdgeIndex>(kBlockEdgeCount, section.end - first_edge))},
           .is_secondary = !section.chunk,

@@ -12,6 +12,7 @@
 
 #include "program/chunk_sums.h"
 #include "program/operator_kernels.h"
+#include "program/row_depths.h"
 
 namespace halograph::program {
 
@@ -22,6 +23,7 @@ struct PartitionGraph {
   CsrMatrix in_edges;                       // Duplicate edges are adjacent.
   uint32_t edge_feature_count = 0;
   LargeVector<float> edge_features;
+  RowsByDepth rows_by_depth;  // empty if every node is a target
 };
 
 class EdgeList {
@@ -44,6 +46,9 @@ class EdgeList {
 
   // In the order in which the task visits them.
   std::span<const Section> get_sections(size_t task_index) const { return task_sections_[task_index]; }
+
+  // The part of `section` whose destinations are in `rows`.
+  Section select_destinations(Section section, RowRange rows) const;
 
   // The block of `section` that begins at `first_edge`.
   RowBlock get_block(const Section& section, EdgeIndex first_edge) const;

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <limits>
 #include <memory>
+#include <ranges>
 #include <set>
+#include <utility>
 
 #include "common/compute_progress.h"
 #include "common/numa.h"
@@ -21,14 +23,16 @@ namespace {
 // Divides the tiles of `rows` into `chunk_count` chunks, and calls run_chunk(chunk_rows, chunk,
 // thread_index).
 template <typename RunChunk>
-void run_chunks(RowRange rows, uint32_t chunk_count, ThreadPool& pool, const RunChunk& run_chunk) {
+void run_chunks(RowRange rows, uint32_t chunk_count, ThreadPool& pool, const RunChunk& run_chunk,
+                uint32_t tasks_per_thread = 4) {
   const size_t tile_count = divide_rounding_up(rows.get_row_count(), Executor::kTileRowCount);
   const auto get_first_row = [&](size_t chunk_index) {
     return static_cast<LocalRowId>(std::min<size_t>(
         rows.begin + chunk_index * tile_count / chunk_count * Executor::kTileRowCount, rows.end));
   };
   const uint32_t thread_count = pool.get_thread_count();
-  const uint32_t task_count = thread_count == 1 ? 1 : std::min(std::bit_ceil(4 * thread_count), chunk_count);
+  const uint32_t task_count =
+      thread_count == 1 ? 1 : std::min(std::bit_ceil(tasks_per_thread * thread_count), chunk_count);
   run_tasks_by_numa_node(pool, task_count, [&](size_t task_index, int thread_index) {
     const ScopeExit queue_guard([] { get_prefetch_queue().finish_tiles(); });
     for (uint32_t index = task_index * chunk_count / task_count;
@@ -44,6 +48,10 @@ template <typename RunRows>
 void run_row_ranges(RowRange rows, ThreadPool& pool, const RunRows& run_rows) {
   run_chunks(rows, choose_chunk_count(rows.get_row_count(), Executor::kTileRowCount), pool,
              [&](RowRange chunk_rows, ChunkId /*chunk*/, int /*thread_index*/) { run_rows(chunk_rows); });
+}
+
+bool have_common_rows(RowRange first, RowRange second) {
+  return std::max(first.begin, second.begin) < std::min(first.end, second.end);
 }
 
 // Where an operand is.
@@ -79,6 +87,11 @@ struct BoundInstruction {
   void (*evaluate_tile)(const Operands& operands) = nullptr;
   std::vector<Location> inputs;
   Location output;
+  Depth depth = kUnlimitedDepth;
+  // Of the owned rows and of the halo, in a loop over nodes: those that it computes, and those that the
+  // stage's instructions read from its scratch memory.
+  std::array<RowRange, 2> computed_rows;
+  std::array<RowRange, 2> read_rows;
   const Matrix* gathered_rows = nullptr;
   const std::array<SparseMatrix, 2>* adjacency = nullptr;
   std::vector<PackedWeights> weights;
@@ -92,12 +105,16 @@ struct BoundInstruction {
 // The constructor packs the weights of linear maps, so no instruction of the stage may compute one.
 class Executor::StageRun {
  public:
-  StageRun(Executor& executor, const Schedule& schedule, const Stage& stage, uint64_t dropout_seed)
+  // `value_depths` is that of RowDepths, or empty for all rows.
+  StageRun(Executor& executor, const Schedule& schedule, const Stage& stage, uint64_t dropout_seed,
+           std::span<const Depth> value_depths = {}, Depth depth = kUnlimitedDepth)
       : executor_(executor),
         graph_(executor.program_.graph),
         schedule_(schedule),
         domain_(stage.domain),
-        dropout_seed_(dropout_seed) {
+        dropout_seed_(dropout_seed),
+        value_depths_(value_depths),
+        depth_(depth) {
     for (const Instruction& instruction : stage.instructions) {
       if (const Value& value = graph_[instruction.value]; !reads_indexed_rows(value)) {
         contiguous_ids_.insert(value.inputs.begin(), value.inputs.end());
@@ -107,6 +124,9 @@ class Executor::StageRun {
     for (const Instruction& instruction : stage.instructions) {
       bind_instruction(instruction);
       has_secondary_rows_ |= instruction.has_secondary_rows;
+    }
+    if (domain_ == Domain::kNode) {
+      select_node_rows();
     }
   }
 
@@ -135,6 +155,11 @@ class Executor::StageRun {
       run_tasks_by_numa_node(
           executor_.pool_, executor_.edges_.get_task_count(),
           [&](size_t task_index, int thread_index) { run_edges(task_index, thread_index); });
+      for (const BoundInstruction& bound : instructions_) {
+        if (get_access(*bound.value) == Access::kScatter) {
+          restrict_output(bound, bound.value->domain == Domain::kLocal, bound.depth);
+        }
+      }
     }
     for (const BoundInstruction* bound : row_sums_) {
       const std::span output(bound->output.rows.get_row(0), bound->value->width);
@@ -170,11 +195,12 @@ class Executor::StageRun {
     BoundInstruction& bound = instructions_.emplace_back(
         BoundInstruction{instruction, &value, get_operator(value.opcode).evaluate_tile});
     bound.output = locate_value(instruction.value);
+    bound.depth = value_depths_.empty() ? kUnlimitedDepth : value_depths_[instruction.value];
     if (get_access(value) == Access::kGather) {
       if (bound.output.kind == Location::kEndpointRows) {
         bound.evaluate_tile = prefetch_gather;
       }
-      bound.gathered_rows = &executor_.buffers_[schedule_.buffers[value.inputs[0]]];
+      bound.gathered_rows = &executor_.buffers_[schedule_.buffers[value.inputs[0]]].get_matrix();
       bound.adjacency =
           value.opcode == Opcode::kAggregate ? &executor_.adjacencies_.at(value.attributes) : nullptr;
       return;
@@ -191,14 +217,44 @@ class Executor::StageRun {
     }
   }
 
+  void restrict_output(const BoundInstruction& bound, bool has_halo, Depth depth) const {
+    RowBuffer& buffer = executor_.buffers_[bound.instruction.buffer];
+    buffer.restrict_rows(/*is_halo=*/false, executor_.select_rows(/*is_halo=*/false, depth), executor_.pool_);
+    if (has_halo) {
+      buffer.restrict_rows(/*is_halo=*/true, executor_.select_rows(/*is_halo=*/true, depth), executor_.pool_);
+    }
+  }
+
+  void select_node_rows() {
+    std::map<ValueId, Depth> read_depths;
+    for (BoundInstruction& bound : std::views::reverse(instructions_)) {
+      for (const bool is_halo : {false, true}) {
+        bound.computed_rows[is_halo ? 1 : 0] = executor_.select_rows(is_halo, bound.depth);
+        bound.read_rows[is_halo ? 1 : 0] =
+            executor_.select_rows(is_halo, read_depths[bound.instruction.value]);
+      }
+      for (const ValueId input : bound.value->inputs) {
+        read_depths[input] = std::max(read_depths[input], bound.depth);
+      }
+      if (bound.output.kind == Location::kTileOfBuffer) {
+        restrict_output(bound, bound.instruction.has_secondary_rows, bound.depth);
+      }
+    }
+  }
+
   void prepare_scatter(BoundInstruction& bound) const {
     const Value& value = *bound.value;
     bound.output.kind = Location::kWholeBuffer;
-    const RowRange rows = {
-        0, (value.domain == Domain::kLocal ? executor_.halo_rows_ : executor_.owned_rows_).end};
-    run_row_ranges(rows, executor_.pool_, [&](RowRange chunk_rows) {
-      fill_with_identity(get_reduction(value), value.width, bound.output.rows.get_rows(chunk_rows));
-    });
+    // The sources of the stage's edges are one edge farther than their destinations.
+    const Depth depth = std::max<Depth>(bound.depth, depth_ + (value.get_integer(0) == kSource ? 1 : 0));
+    restrict_output(bound, value.domain == Domain::kLocal, depth);
+    for (const bool is_halo : {false, true}) {
+      if (!is_halo || value.domain == Domain::kLocal) {
+        run_row_ranges(executor_.select_rows(is_halo, depth), executor_.pool_, [&](RowRange chunk_rows) {
+          fill_with_identity(get_reduction(value), value.width, bound.output.rows.get_rows(chunk_rows));
+        });
+      }
+    }
   }
 
   void prepare_row_sums(BoundInstruction& bound) {
@@ -229,15 +285,18 @@ class Executor::StageRun {
     }
   }
 
-  // The buffers of which a tile reads or writes its own rows.
-  std::map<void*, MatrixView> list_streamed_buffers(bool is_halo) const {
-    std::map<void*, MatrixView> buffers;
-    const auto add_buffer = [&](const Location& location) {
-      if (location.kind == Location::kTileOfBuffer) {
-        buffers.emplace(location.rows.data, location.rows);
-      }
-    };
+  // The buffers of which a tile reads or writes its own rows, each with the rows that any tile does.
+  std::map<void*, std::pair<MatrixView, RowRange>> list_streamed_buffers(bool is_halo) const {
+    std::map<void*, std::pair<MatrixView, RowRange>> buffers;
     for (const BoundInstruction& bound : instructions_) {
+      const RowRange rows = bound.computed_rows[is_halo ? 1 : 0];
+      const auto add_buffer = [&](const Location& location) {
+        if (location.kind == Location::kTileOfBuffer) {
+          RowRange& used_rows =
+              buffers.try_emplace(location.rows.data, location.rows, rows).first->second.second;
+          used_rows = std::ranges::max(used_rows, rows, {}, &RowRange::get_row_count);
+        }
+      };
       if (!is_halo || bound.instruction.has_secondary_rows) {
         std::ranges::for_each(bound.inputs, add_buffer);
         add_buffer(bound.output);
@@ -263,7 +322,9 @@ class Executor::StageRun {
 
   void run_edges(size_t task_index, int thread_index) const {
     const EdgeList& edges = executor_.edges_;
-    for (const EdgeList::Section& section : edges.get_sections(task_index)) {
+    const RowRange destinations = executor_.select_rows(/*is_halo=*/false, depth_);
+    for (const EdgeList::Section& whole_section : edges.get_sections(task_index)) {
+      const EdgeList::Section section = edges.select_destinations(whole_section, destinations);
       const EdgeIndex end =
           domain_ == Domain::kEdge || domain_ == section.domain ? section.end : section.begin;
       const auto run_blocks = [&] {
@@ -280,24 +341,32 @@ class Executor::StageRun {
   }
 
   void run_node_tiles(bool is_halo, bool selects_independent_chunks = false) const {
-    const RowRange all_rows = is_halo ? executor_.halo_rows_ : executor_.owned_rows_;
-    const std::map<void*, MatrixView> buffers = list_streamed_buffers(is_halo);
+    const RowRange grid = is_halo ? executor_.halo_rows_ : executor_.owned_rows_;
+    const RowRange used_rows = executor_.select_rows(is_halo, depth_);
+    const auto tile_count =
+        static_cast<uint32_t>(divide_rounding_up(used_rows.end - grid.begin, kTileRowCount));
+    const RowRange all_rows = {used_rows.begin - (used_rows.begin - grid.begin) % kTileRowCount,
+                               std::min(grid.begin + tile_count * kTileRowCount, grid.end)};
+    const auto buffers = list_streamed_buffers(is_halo);
     const auto run_tile = [&](RowRange rows, int thread_index) {
       get_prefetch_queue().start_tile();
       const RowRange next_rows = {rows.end, std::min(rows.end + kTileRowCount, all_rows.end)};
       for (const BoundInstruction& bound : instructions_) {
-        if (bound.adjacency != nullptr && (!is_halo || bound.instruction.has_secondary_rows)) {
+        if (bound.adjacency != nullptr && (!is_halo || bound.instruction.has_secondary_rows) &&
+            have_common_rows(next_rows, bound.computed_rows[is_halo ? 1 : 0])) {
           (*bound.adjacency)[is_halo ? 1 : 0].prefetch_tile(next_rows, bound.gathered_rows->get_view());
         }
       }
       for (const auto& [address, buffer] : buffers) {
-        get_prefetch_queue().add_rows(buffer.get_rows(next_rows));
+        if (have_common_rows(next_rows, buffer.second)) {
+          get_prefetch_queue().add_rows(buffer.first.get_rows(next_rows));
+        }
       }
       run_block({rows, is_halo, &executor_.input_node_ids_[rows.begin]}, thread_index);
     };
     const uint32_t chunk_count =
         choose_chunk_count(all_rows.get_row_count(), row_sums_.empty() ? kTileRowCount : kMinChunkRowCount);
-    run_chunks(all_rows, chunk_count, executor_.pool_, [&](RowRange rows, ChunkId chunk, int thread_index) {
+    const auto run_node_chunk = [&](RowRange rows, ChunkId chunk, int thread_index) {
       if (!is_halo && (rows.begin >= independent_begin_) != selects_independent_chunks) {
         return;
       }
@@ -306,7 +375,18 @@ class Executor::StageRun {
           run_tile(get_tile_rows(rows, kTileRowCount, index), thread_index);
         }
       });
-    });
+    };
+    // The rows near the targets have more instructions than the others.
+    run_chunks(all_rows, chunk_count, executor_.pool_, run_node_chunk, value_depths_.empty() ? 4 : 16);
+  }
+
+  // Zeroes the rows of a tile of nodes that the instruction does not compute, or that it has computed from
+  // the zeros of its inputs.
+  static void clear_other_rows(const BoundInstruction& bound, const RowBlock& block, float* scratch) {
+    const MatrixView output = bound.output.resolve_rows(block.rows, scratch);
+    for (const RowRange rows : subtract_rows(block.rows, bound.computed_rows[block.is_secondary ? 1 : 0])) {
+      fill_with_zeros(output.get_rows({rows.begin - block.rows.begin, rows.end - block.rows.begin}));
+    }
   }
 
   void run_block(const RowBlock& block, int thread_index) const {
@@ -315,6 +395,15 @@ class Executor::StageRun {
     thread_local std::vector<IndexedRows> inputs;
     for (const BoundInstruction& bound : instructions_) {
       if (block.is_secondary && !bound.instruction.has_secondary_rows) {
+        continue;
+      }
+      const RowRange rows =
+          domain_ == Domain::kNode ? bound.computed_rows[block.is_secondary ? 1 : 0] : block.rows;
+      if (!have_common_rows(block.rows, rows)) {
+        if (bound.output.kind == Location::kScratch &&
+            have_common_rows(block.rows, bound.read_rows[block.is_secondary ? 1 : 0])) {
+          clear_other_rows(bound, block, scratch);
+        }
         continue;
       }
       inputs.clear();
@@ -327,6 +416,10 @@ class Executor::StageRun {
                            dropout_seed_, bound.gathered_rows, bound.weights,
                            bound.adjacency ? &(*bound.adjacency)[block.is_secondary ? 1 : 0] : nullptr,
                            bound.entry_sums, thread_index});
+      if ((block.rows.begin < rows.begin || block.rows.end > rows.end) &&
+          bound.output.kind != Location::kWholeBuffer) {
+        clear_other_rows(bound, block, scratch);
+      }
     }
   }
 
@@ -335,6 +428,8 @@ class Executor::StageRun {
   const Schedule& schedule_;
   Domain domain_;
   uint64_t dropout_seed_;
+  std::span<const Depth> value_depths_;
+  Depth depth_;
   bool has_secondary_rows_ = false;
   LocalRowId independent_begin_ = std::numeric_limits<LocalRowId>::max();
   std::set<ValueId> contiguous_ids_;  // A gather copies its rows only for these.
@@ -348,10 +443,16 @@ Executor::Executor(const CompiledProgram& program, PartitionGraph graph, bool ha
       pool_(pool),
       owned_rows_{0, graph.in_edges.get_row_count()},
       halo_rows_{owned_rows_.end, owned_rows_.end + graph.halo_count},
+      rows_by_depth_(graph.rows_by_depth),
       global_values_(program.graph.get_value_count()),
       scratch_(pool.get_thread_count()) {
   validate_operands(program.graph);
   validate_self_loops(program.graph, graph);
+  for (const Schedule* schedule : {&program.evaluation_schedule, &program.training_schedule}) {
+    if (!rows_by_depth_.empty()) {
+      depths_[schedule] = compute_row_depths(program.graph, *schedule);
+    }
+  }
   bool has_edge_dropout = false;
   for (const ValueId id : program.list_used_values(has_training)) {
     const Value& value = program.graph[id];
@@ -373,7 +474,7 @@ Executor::Executor(const CompiledProgram& program, PartitionGraph graph, bool ha
   input_node_ids_ = std::move(graph.input_node_ids);
   const BufferPlan& plan = has_training ? program.training_plan : program.evaluation_plan;
   for (const uint32_t width : plan.buffer_widths) {
-    buffers_.emplace_back(ElementType::kFloat32, halo_rows_.end, width);
+    buffers_.emplace_back(std::array{owned_rows_, halo_rows_}, width);
   }
   for (LargeVector<float>& scratch : scratch_) {
     scratch.assign(plan.scratch_column_count * kTileRowCount + kColumnAlignment, 0);
@@ -399,17 +500,37 @@ MatrixView Executor::get_rows(const Schedule& schedule, ValueId id) const {
              : buffers_.at(schedule.buffers[id]).get_view();
 }
 
-void Executor::run_collective_stage(const Schedule& schedule, ValueId id, const RunCollective& run_collective,
-                                    const RunLocalWork& run_local_work) const {
+RowRange Executor::select_rows(bool is_halo, Depth depth) const {
+  if (std::cmp_less(depth, rows_by_depth_.size())) {
+    return rows_by_depth_[depth][is_halo ? 1 : 0];
+  }
+  return is_halo ? halo_rows_ : owned_rows_;
+}
+
+void Executor::run_collective_stage(const Schedule& schedule, ValueId id, Depth depth,
+                                    const RunCollective& run_collective, const RunLocalWork& run_local_work) {
   const Value& value = program_.graph[id];
   const MatrixView input = get_rows(schedule, value.inputs[0]);
   const MatrixView output = get_rows(schedule, id);
-  if (input.data != output.data) {
-    const bool has_halo = program_.graph[value.inputs[0]].domain != Domain::kNode;
-    run_row_ranges(has_halo ? RowRange{0, input.row_count} : owned_rows_, pool_,
-                   [&](RowRange rows) { copy_rows(input.get_rows(rows), output.get_rows(rows)); });
+  if (value.domain == Domain::kGlobal) {
+    copy_rows(input, output);
+  } else if (value.opcode == Opcode::kFetchHalo) {
+    // It shares the buffer of its input, whose other readers may need more of the owned rows.
+    buffers_[schedule.buffers[id]].restrict_rows(/*is_halo=*/true, select_rows(/*is_halo=*/true, depth),
+                                                 pool_);
+  } else {
+    for (const bool is_halo : {false, true}) {
+      if (is_halo && program_.graph[value.inputs[0]].domain == Domain::kNode) {
+        continue;
+      }
+      buffers_[schedule.buffers[id]].restrict_rows(is_halo, select_rows(is_halo, depth), pool_);
+      if (input.data != output.data) {
+        run_row_ranges(select_rows(is_halo, depth), pool_,
+                       [&](RowRange rows) { copy_rows(input.get_rows(rows), output.get_rows(rows)); });
+      }
+    }
   }
-  run_collective(value, output, run_local_work);
+  run_collective(value, output, depth, run_local_work);
 }
 
 void Executor::run_schedule(const Schedule& schedule, uint64_t dropout_seed,
@@ -424,6 +545,11 @@ void Executor::run_schedule(const Schedule& schedule, uint64_t dropout_seed,
   const auto is_collective = [&](const Stage& stage) {
     return get_access(program_.graph[stage.instructions[0].value]) == Access::kCollective;
   };
+  const auto depths = depths_.find(&schedule);
+  const std::span value_depths = depths == depths_.end() ? std::span<const Depth>() : depths->second.values;
+  const auto get_stage_depth = [&](size_t index) {
+    return depths == depths_.end() ? kUnlimitedDepth : depths->second.stages[index];
+  };
   std::optional<StageRun> started_run;
   for (size_t index = 0; index < schedule.stages.size(); ++index) {
     const Stage& stage = schedule.stages[index];
@@ -433,20 +559,24 @@ void Executor::run_schedule(const Schedule& schedule, uint64_t dropout_seed,
       started_run.reset();
     } else if (is_collective(stage)) {
       const ValueId id = stage.instructions[0].value;
-      run_collective_stage(current, id, run_collective, [&](LocalRowId interior_begin) {
-        const Stage* next_stage = index + 1 < schedule.stages.size() ? &schedule.stages[index + 1] : nullptr;
-        if (next_stage != nullptr && next_stage->domain == Domain::kNode && !is_collective(*next_stage)) {
-          assign_buffers(*next_stage);
-          started_run.emplace(*this, current, *next_stage, dropout_seed)
-              .run_independent_chunks(program_.graph[id], get_rows(current, id), interior_begin);
-        }
-      });
+      run_collective_stage(
+          current, id, get_stage_depth(index), run_collective, [&](LocalRowId interior_begin) {
+            const Stage* next_stage =
+                index + 1 < schedule.stages.size() ? &schedule.stages[index + 1] : nullptr;
+            if (next_stage != nullptr && next_stage->domain == Domain::kNode && !is_collective(*next_stage)) {
+              assign_buffers(*next_stage);
+              started_run
+                  .emplace(*this, current, *next_stage, dropout_seed, value_depths,
+                           get_stage_depth(index + 1))
+                  .run_independent_chunks(program_.graph[id], get_rows(current, id), interior_begin);
+            }
+          });
     } else if (stage.domain == Domain::kGlobal) {
       for (const Instruction& instruction : stage.instructions) {
         StageRun(*this, current, {Domain::kGlobal, {instruction}}, dropout_seed).run_stage();
       }
     } else {
-      StageRun(*this, current, stage, dropout_seed).run_stage();
+      StageRun(*this, current, stage, dropout_seed, value_depths, get_stage_depth(index)).run_stage();
     }
   }
 }

@@ -7,6 +7,7 @@
 #include "common/parallel.h"
 #include "program/compiler.h"
 #include "program/edge_list.h"
+#include "program/row_buffer.h"
 #include "program/table_lookup.h"
 
 namespace halograph::program {
@@ -21,9 +22,10 @@ class Executor {
   static constexpr uint32_t kTileRowCount = 64;
 
   // Computes a value of Access::kCollective in place. The rows of a node value include the halo. An
-  // exchange may call `run_local_work` once, between sending its rows and changing any.
-  using RunCollective =
-      std::function<void(const Value& value, const MatrixView& rows, const RunLocalWork& run_local_work)>;
+  // exchange may call `run_local_work` once, between sending its rows and changing any. It changes no row
+  // beyond `depth`.
+  using RunCollective = std::function<void(const Value& value, const MatrixView& rows, Depth depth,
+                                           const RunLocalWork& run_local_work)>;
 
   // `program` and `pool` must outlive the executor. Without `has_training`, training_schedule must not run.
   // Throws as validate_self_loops does.
@@ -34,6 +36,7 @@ class Executor {
   // may change its owned rows before any pass. A pass overwrites the outputs of the preceding one.
   MatrixView get_rows(const Schedule& schedule, ValueId id) const;
 
+  // The passes, unlike the set-up, compute only the rows that the targets need; see row_depths.h.
   void run_schedule(const Schedule& schedule, uint64_t dropout_seed, const RunCollective& run_collective);
 
  private:
@@ -43,19 +46,22 @@ class Executor {
   using Adjacency = std::array<SparseMatrix, 2>;
 
   void add_adjacency(const PartitionGraph& graph, const Value& aggregation);
-  void run_collective_stage(const Schedule& schedule, ValueId id, const RunCollective& run_collective,
-                            const RunLocalWork& run_local_work) const;
+  RowRange select_rows(bool is_halo, Depth depth) const;
+  void run_collective_stage(const Schedule& schedule, ValueId id, Depth depth,
+                            const RunCollective& run_collective, const RunLocalWork& run_local_work);
 
   const CompiledProgram& program_;
   ThreadPool& pool_;
   RowRange owned_rows_;
   RowRange halo_rows_;
   LocalRowId halo_reader_end_ = 0;  // No later row has an edge from the halo.
+  RowsByDepth rows_by_depth_;
+  std::map<const Schedule*, RowDepths> depths_;  // of the passes, unless rows_by_depth_ is empty
   LargeVector<InputNodeId> input_node_ids_;
   EdgeList edges_;
   std::map<std::vector<double>, Adjacency> adjacencies_;  // by the attributes of kAggregate
   std::map<ValueId, EntrySums> entry_sums_;
-  std::vector<Matrix> buffers_;
+  std::vector<RowBuffer> buffers_;
   std::vector<LargeVector<float>> global_values_;  // by ID
   std::vector<LargeVector<float>> scratch_;        // by thread
 };

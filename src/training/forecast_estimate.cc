@@ -79,7 +79,7 @@ double estimate_window_memory_bytes(const JobShape& job) {
   const auto sum_bytes =
       static_cast<double>(2 * sizeof(ErrorSums) * job.spec.output_count *
                           (kChunksPerThread * job.spec.config.threads + 4 * kSplitPrefixes.size()));
-  return window_count * window_bytes + kBytesPerSensor * count_sensors(job) + 4 * job.owned_rows + sum_bytes +
+  return window_count * window_bytes + kBytesPerSensor * count_sensors(job) + sum_bytes +
          (job.is_upper_bound ? kBytesPerTimeStep * static_cast<double>(job.spec.series->time_count) : 0);
 }
 

@@ -35,7 +35,7 @@ TEST(ExecutorTest, SumsOverMillionsOfRowsKeepTheirDigits) {
       fill_first_column(executor.get_rows(program.setup_schedule, id), kFeature);
     }
   }
-  const auto run_collective = [](const Value& value, const MatrixView& rows, const RunLocalWork&) {
+  const auto run_collective = [](const Value& value, const MatrixView& rows, Depth, const RunLocalWork&) {
     if (value.opcode == Opcode::kTaskLossGradient) {
       fill_first_column(rows, 1);
     }
