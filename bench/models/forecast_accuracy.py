@@ -4,7 +4,7 @@ Usage: PYTHONPATH=python/src python -m bench.models.forecast_accuracy SPEEDS.npz
 
 The file has `speed` [time, node] at five-minute steps from midnight, and `edge_index`, as for Los-loop.
 The model is a linear layer of width 32, two residual GraphSAGE layers and a linear head. Each job is scored
-at its best validation step.
+at its best validation step. One-hot features give each node an embedding, which suits only a small graph.
 """
 
 import argparse
@@ -19,7 +19,7 @@ from torch import Tensor
 from torch_geometric.data import Data
 from torch_geometric.nn import SAGEConv
 
-WINDOW, WIDTH = 12, 32
+WINDOW, WIDTH, EMBEDDING_WIDTH = 12, 32, 8
 BUILT_IN_MODEL = {
     "input_projection": True,
     "residual": True,
@@ -31,25 +31,43 @@ JOBS: dict[str, dict[str, Any]] = {
     "no-edges": {"has_edges": False},
     "window": {},
     "time-of-day": {"time_features": "day"},
+    "embeddings": {"time_features": "day", "has_embeddings": True},
+    "missing": {"time_features": "day", "has_embeddings": True, "missing_share": 0.25},
     "horizon-3": {"time_features": "day", "horizon": 3},
     "noise": {"is_noise": True, "loss": "mse"},
 }
 
 
 class WindowNetwork(torch.nn.Module):
-    """Adds each layer's input after the ReLU, where the built-in model adds it before. It reads no mask."""
+    """Adds each layer's input after the ReLU, where the built-in model adds it before."""
 
-    def __init__(self, time_feature_count: int, horizon: int) -> None:
+    def __init__(self, example: Data, horizon: int) -> None:
         super().__init__()
-        self.projection = torch.nn.Linear(WINDOW + time_feature_count, WIDTH)
+        input_count = WINDOW * (2 if "series_mask" in example else 1) + 2 * ("time_features" in example)
+        if "x" in example:
+            self.embeddings = torch.nn.Linear(example.num_features, EMBEDDING_WIDTH, bias=False)
+            torch.nn.init.normal_(self.embeddings.weight, std=0.1)
+            input_count += EMBEDDING_WIDTH
+        self.projection = torch.nn.Linear(input_count, WIDTH)
         self.layers = torch.nn.ModuleList(SAGEConv(WIDTH, WIDTH) for _ in range(2))
         self.head = torch.nn.Linear(WIDTH, horizon)
 
-    def forward(self, series: Tensor, edge_index: Tensor, time_features: Tensor | None = None) -> Tensor:
-        inputs = series.flatten(1)
+    def forward(
+        self,
+        series: Tensor,
+        edge_index: Tensor,
+        x: Tensor | None = None,
+        series_mask: Tensor | None = None,
+        time_features: Tensor | None = None,
+    ) -> Tensor:
+        inputs = [series.flatten(1)]
+        if series_mask is not None:
+            inputs.append(series_mask.flatten(1))
         if time_features is not None:
-            inputs = torch.cat([inputs, time_features[-1].expand(len(series), -1)], dim=1)
-        hidden = self.projection(inputs).relu()
+            inputs.append(time_features[-1].expand(len(series), -1))
+        if x is not None:
+            inputs.append(self.embeddings(x))
+        hidden = self.projection(torch.cat(inputs, dim=1)).relu()
         for layer in self.layers:
             hidden = hidden + layer(hidden, edge_index).relu()
         return torch.as_tensor(self.head(hidden))
@@ -61,11 +79,14 @@ def run_job(options: argparse.Namespace, name: str, seed: int, directory: Path) 
     speeds = arrays["speed"]
     if settings.pop("is_noise", False):
         speeds = np.random.default_rng(seed).normal(50, 10, speeds.shape)
+    is_missing = np.random.default_rng(0).random(speeds.shape) < settings.pop("missing_share", 0)
+    features = np.eye(speeds.shape[1], dtype=np.float32) if settings.pop("has_embeddings", False) else None
     edges = arrays["edge_index"][:, : None if settings.pop("has_edges", True) else 0]
     dataset = halograph.prepare_arrays(
         directory / "dataset",
         edge_index=edges,
-        series=speeds,
+        features=features,
+        series=np.where(is_missing, np.nan, speeds),
         timestamps=300 * np.arange(len(speeds)),
         quiet=True,
     )
@@ -75,7 +96,9 @@ def run_job(options: argparse.Namespace, name: str, seed: int, directory: Path) 
             edge_index=torch.as_tensor(arrays["edge_index"]), series=torch.randn(speeds.shape[1], WINDOW, 1)
         )
         example.time_features = torch.randn(WINDOW, 2) if "time_features" in settings else None
-        module = WindowNetwork(2 * ("time_features" in settings), settings["horizon"])
+        example.series_mask = torch.ones_like(example.series) if is_missing.any() else None
+        example.x = None if features is None else torch.as_tensor(features)
+        module = WindowNetwork(example, settings["horizon"])
         settings["model"] = halograph.export_model(module, example, directory / "model")
     else:
         settings |= BUILT_IN_MODEL
@@ -83,7 +106,8 @@ def run_job(options: argparse.Namespace, name: str, seed: int, directory: Path) 
     run = halograph.train_model(
         dataset,
         directory / "run",
-        workers=1,
+        workers=options.workers,
+        exchange=options.exchange,
         threads=1,
         seed=seed,
         learning_rate=0.003,
@@ -101,6 +125,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("path", type=Path)
     parser.add_argument("--seeds", type=int, default=3)
+    parser.add_argument("--workers", type=int, default=1)
+    parser.add_argument("--exchange", default="exact")
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=list(JOBS))
     parser.add_argument(
         "--captured", action="store_true", help="capture the model instead of using the built-in one"
