@@ -69,13 +69,12 @@ class ObservedTrainer final : public Trainer {
       // A corrected row's age is below the bound, and seldom close to it.
       options.config.staleness += options.config.exchange == "corrected" ? 16 : 1;
     }
-    const std::vector<BlockId> blocks =
-        get_partition_blocks(options.partition_map, transport.get_partition());
+    blocks_ = get_partition_blocks(options.partition_map, transport.get_partition());
     if (shards.empty()) {
       record_event("graph kept in memory");
     } else {
-      record_event(shards.size() == blocks.size() ? "graph load" : "blocks kept beside new ones");
-      spend_step_times(1, options.block_store->list_missing_blocks(blocks));
+      record_event(shards.size() == blocks_.size() ? "graph load" : "blocks kept beside new ones");
+      spend_step_times(1, options.block_store->list_missing_blocks(blocks_));
     }
     trainer_ = make_trainer(options, dataset, std::move(shards), transport, pool);
   }
@@ -133,6 +132,9 @@ class ObservedTrainer final : public Trainer {
       observers_.durability_checker.check_first_step(job_id_, first_step_);
     }
     passed_blocks_.clear();
+    if (std::exchange(blocks_, get_blocks().get_block_ids()) != blocks_) {
+      record_event(kBlockMoveEvent);
+    }
     spend_step_times(1, get_blocks().get_block_ids());
     StepRequests result = trainer_->run_step(requests);
     if (const proto::ModelState& state = get_model_state(); state.step() == first_step_ + 1) {
@@ -242,6 +244,7 @@ class ObservedTrainer final : public Trainer {
   Step first_step_ = 0;
   Generation generation_ = 0;
   PartitionId partition_ = 0;
+  std::vector<BlockId> blocks_;      // of the latest step
   std::set<BlockId> passed_blocks_;  // in the current step
   std::optional<Instant> last_step_time_;
   std::unique_ptr<Transport> delaying_transport_;
@@ -270,6 +273,10 @@ void observe_training(const TrainingObservers& observers, Node& node, WorkerEnvi
       throw_error(ErrorCode::kCorruption, "the copy of the dataset on {} fails its checksum", node.machine);
     }
     return open_dataset(location, options);
+  };
+  environment.make_background_thread = [&node, step_time = observers.scenario.step_time] {
+    record_event(kBlockBuildEvent);
+    node.process->sleep_for(node.process->get_scheduler().get_random().draw_duration(1ms, step_time / 2));
   };
   environment.get_compute_progress = [&node] {
     return ComputeProgress{std::min(node.process->get_time(), node.computation_end_time).time_since_epoch()};

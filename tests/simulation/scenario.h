@@ -28,6 +28,9 @@ constexpr const char* kDatasetLocation = "/simulated-datasets/graph";
 constexpr const char* kSurvivorCheckpointEvent = "survivor checkpoint";
 // Occurs only as a Scenario::trigger_event.
 constexpr const char* kEvaluationEvent = "message of an evaluation";
+// A worker has begun to build blocks during training, and it runs other blocks than in its previous step.
+constexpr const char* kBlockBuildEvent = "block built during training";
+constexpr const char* kBlockMoveEvent = "block moved during training";
 // From an event to the fault that waited for it.
 constexpr Duration kMaxTriggerDelay = 20ms;
 
@@ -113,6 +116,7 @@ struct Scenario {
   double preemption_probability = 0;
   int history_piece_record_count = 0;
   uint64_t min_cache_segment_bytes = UINT64_MAX;
+  uint32_t random_move_seed = 0;  // as in WorkerOptions
 
   FaultMix fault_mix = FaultMix::kAny;
   // Unless it is empty, the name of the only kind of fault.

@@ -117,7 +117,8 @@ void SimulatedCluster::run_worker(Node& node, Process& process, Network& network
                         .failure_timeout = scenario_.failure_timeout,
                         .checkpoint_period = 5 * scenario_.step_time,
                         .history_piece_record_count = scenario_.history_piece_record_count,
-                        .min_cache_segment_bytes = scenario_.min_cache_segment_bytes};
+                        .min_cache_segment_bytes = scenario_.min_cache_segment_bytes,
+                        .random_move_seed = scenario_.random_move_seed};
   options.info.set_name(node.name);
   options.info.set_machine(node.machine);
   options.info.set_rack(node.rack);

@@ -196,6 +196,27 @@ TEST(SimulationTest, JobsWithSeveralBlocksPerWorkerKeepTheirDigestUnderFaults) {
                             "caches restored", "row used at the bound"});
 }
 
+// The update checker also requires one pass of each block in each step.
+TEST(SimulationTest, RandomMovesOfBlocksKeepTheDigestUnderFaults) {
+  std::vector<Scenario> scenarios = select_corrected_exchange(draw_selected_scenarios(24));
+  for (Scenario& scenario : scenarios) {
+    scenario.random_move_seed = scenario.seed;
+    scenario.trigger_event = std::array{"", kBlockBuildEvent, kBlockMoveEvent}.at(scenario.seed % 3);
+    for (JobScenario& job : scenario.jobs) {
+      job.config.blocks = scenario.worker_count + 1 + static_cast<int64_t>(hash_keys(scenario.seed, 61) % 8);
+      // The other mixes expect a job that never shrinks.
+      job.config.rebalance |= scenario.fault_mix == FaultMix::kAny;
+      if (scenario.seed % 4 == 0) {
+        job.config.exchange = "exact";
+        job.config.staleness = 0;
+      }
+    }
+  }
+  expect_events(scenarios, {kBlockBuildEvent, kBlockMoveEvent, "blocks kept beside new ones",
+                            "job shrank with the same blocks", "job grew with the same blocks",
+                            "digest comparable after blocks moved", "survivors' step without caches"});
+}
+
 TEST(SimulationTest, LinksThatAreSlowToOpenExcludeNoWorker) {
   expect_events(draw_scenarios(kFirstSlowLinkSeed, kFirstSlowLinkSeed + kLinkSeedCount - 1),
                 {"link took over 10 s to open"});
