@@ -101,6 +101,7 @@ BlockMover::BlockMover(BlockMoverContext context, std::vector<double> block_load
     : context_(std::move(context)),
       partition_(context_.transport.get_partition()),
       block_loads_(std::move(block_loads)),
+      first_placement_(get_placement()),
       policy_(block_loads_, context_.max_block_counts),
       workers_(std::move(workers)),
       timed_placement_(get_placement()),
@@ -231,6 +232,26 @@ void BlockMover::switch_placement(std::vector<PartitionId> placement) {
   context_.trainer.get_blocks().move_blocks(std::move(placement));
 }
 
+bool BlockMover::free_block_capacity(PartitionId partition, std::span<const PartitionId> placement) {
+  if (count_held_blocks(partition) < context_.max_block_counts[partition]) {
+    return true;
+  }
+  std::vector<BlockId>& standby_blocks = workers_[partition].standby_blocks;
+  // After a fault, the partition would have to load one of its first blocks again.
+  const auto evicted_block = std::ranges::min_element(standby_blocks, {}, [&](BlockId block) {
+    return std::pair(placement[block] == partition, first_placement_[block] == partition);
+  });
+  if (evicted_block == standby_blocks.end() || placement[*evicted_block] == partition) {
+    return false;
+  }
+  if (partition == partition_) {
+    context_.store.remove_block(*evicted_block);
+    std::erase(unused_blocks_, *evicted_block);
+  }
+  standby_blocks.erase(evicted_block);
+  return true;
+}
+
 std::vector<PartitionId> BlockMover::plan_loads(const std::vector<PartitionId>& placement) {
   std::vector<PartitionId> targets;
   for (BlockId block = 0; block < placement.size(); ++block) {
@@ -238,20 +259,9 @@ std::vector<PartitionId> BlockMover::plan_loads(const std::vector<PartitionId>& 
     Worker& worker = workers_[target];
     const bool is_planned = std::ranges::count(targets, target) > 0;
     if (target == get_placement()[block] || contains_block(worker.standby_blocks, block) ||
-        worker.retry_step || (!worker.incoming_blocks.empty() && !is_planned)) {
+        worker.retry_step || (!worker.incoming_blocks.empty() && !is_planned) ||
+        !free_block_capacity(target, placement)) {
       continue;
-    }
-    const auto unneeded_block = std::ranges::find_if(
-        worker.standby_blocks, [&](BlockId standby_block) { return placement[standby_block] != target; });
-    if (count_held_blocks(target) >= context_.max_block_counts[target]) {
-      if (unneeded_block == worker.standby_blocks.end()) {
-        continue;
-      }
-      if (target == partition_) {
-        context_.store.remove_block(*unneeded_block);
-        std::erase(unused_blocks_, *unneeded_block);
-      }
-      worker.standby_blocks.erase(unneeded_block);
     }
     worker.incoming_blocks.push_back(block);
     if (!is_planned) {

@@ -74,6 +74,9 @@ class BlockMover {
   void apply_step_values();
   void finish_load(PartitionId partition, bool has_succeeded);
   void switch_placement(std::vector<PartitionId> placement);
+  // Returns whether `partition` may hold a further block, if need be instead of a standby that `placement`
+  // does not give it.
+  bool free_block_capacity(PartitionId partition, std::span<const PartitionId> placement);
   // Returns the partitions that start a load.
   std::vector<PartitionId> plan_loads(const std::vector<PartitionId>& placement);
   void send_logs(std::span<const PartitionId> targets);
@@ -82,6 +85,7 @@ class BlockMover {
   BlockMoverContext context_;
   const PartitionId partition_;
   const std::vector<double> block_loads_;
+  const std::vector<PartitionId> first_placement_;  // from which the next generation's derives
   MovePolicy policy_;
   std::vector<Worker> workers_;
 

@@ -60,8 +60,8 @@ void BlockStore::build_missing_blocks(const ModelSpec& spec, const DatasetInfo& 
   if (!inputs_) {
     inputs_.emplace(spec, dataset, get_block_map(map), sample_negative_candidates(spec), pool);
   }
-  const auto max_log_bytes = static_cast<int64_t>(
-      max_log_bytes_.value_or(get_max_setup_log_bytes(spec.feature_count, spec.config.hidden)));
+  const int64_t max_log_bytes =
+      max_log_bytes_.value_or(get_max_setup_log_bytes(spec.config, spec.feature_count));
   std::map<BlockId, LoadedBlock> built_blocks;
   router.run_blocks([&](size_t index) {
     BlockCollective& collective = router.get_collective(index);

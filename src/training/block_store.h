@@ -26,7 +26,7 @@ struct LoadedBlock {
 class BlockStore {
  public:
   // The limit is that of one block's log, by default get_max_setup_log_bytes.
-  explicit BlockStore(std::optional<size_t> max_log_bytes = {}) : max_log_bytes_(max_log_bytes) {}
+  explicit BlockStore(std::optional<int64_t> max_log_bytes = {}) : max_log_bytes_(max_log_bytes) {}
 
   // A collective call, which precedes build_missing_blocks unless every partition's store is empty. A block
   // is missing if its partition has not loaded it. If one is, and the other blocks' logs cannot supply its
@@ -74,7 +74,7 @@ class BlockStore {
   // Fills all of `loaded` but its log, and returns the cut edge share.
   double build_block(ShardData shards, BlockCollective& collective, LoadedBlock& loaded) const;
 
-  std::optional<size_t> max_log_bytes_;
+  std::optional<int64_t> max_log_bytes_;
   std::optional<const Inputs> inputs_;
   std::vector<bool> is_missing_;  // by block, or empty if all are
   SetupLog common_log_;

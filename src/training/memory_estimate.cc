@@ -239,7 +239,7 @@ double estimate_permanent_bytes(const JobShape& job) {
                               RankedScores::kBytesPerScore * job.owned_rows * metrics.get_ranking_count();
   const double setup_log_bytes = std::min<double>(
       job.sent.all * (4.0 * spec.feature_count + (job.computes_halo_outputs ? 4 * job.features : 0)),
-      static_cast<double>(get_max_setup_log_bytes(spec.feature_count, spec.config.hidden)));
+      static_cast<double>(get_max_setup_log_bytes(spec.config, spec.feature_count)));
   const double weight_bytes = kBytesPerWeight * job.weights + kBytesPerPaddingWeight *
                                                                   count_input_columns(job) *
                                                                   (job.hidden - job.hidden_width);

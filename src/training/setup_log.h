@@ -11,17 +11,21 @@
 #include <vector>
 
 #include "collective/block_collective.h"
+#include "common/job_config.h"
 
 namespace halograph {
 
 // A block's larger log is discarded. The job's blocks then move only between generations, and are all
 // rebuilt.
-constexpr size_t kMaxSetupLogBytes = size_t{128} << 20;
-
+//
 // A log has each sent row's features, and often their aggregate too. If those are much wider than the hidden
-// rows, the logs would be a large part of a worker's memory, so only small ones are kept.
-constexpr size_t get_max_setup_log_bytes(int64_t feature_count, int64_t hidden_width) {
-  return feature_count > 2 * hidden_width ? size_t{4} << 20 : kMaxSetupLogBytes;
+// rows, the logs would be a large part of a worker's memory, so only small ones are kept. Without a fixed
+// block map, a log serves only a spare, which loads a large block for much longer than the others set up.
+inline int64_t get_max_setup_log_bytes(const JobConfig& config, int64_t feature_count) {
+  if (feature_count > 2 * config.hidden) {
+    return int64_t{4} << 20;
+  }
+  return config.blocks > 0 ? INT64_MAX : int64_t{128} << 20;
 }
 
 // Builds a block with the collective calls of its argument, which is valid during the call.

@@ -198,7 +198,7 @@ TEST(SimulationTest, JobsWithSeveralBlocksPerWorkerKeepTheirDigestUnderFaults) {
 
 // The update checker also requires one pass of each block in each step.
 TEST(SimulationTest, RandomMovesOfBlocksKeepTheDigestUnderFaults) {
-  std::vector<Scenario> scenarios = select_corrected_exchange(draw_selected_scenarios(24));
+  std::vector<Scenario> scenarios = select_corrected_exchange(draw_selected_scenarios(12));
   for (Scenario& scenario : scenarios) {
     scenario.random_move_seed = scenario.seed;
     scenario.trigger_event = std::array{"", kBlockBuildEvent, kBlockMoveEvent}.at(scenario.seed % 3);

@@ -142,7 +142,7 @@ TEST_P(BlockTest, EveryPlacementHasTheBitsOfOneBlockPerWorker) {
 class BlockMoveTest : public BlockTest {
  protected:
   struct Worker {
-    explicit Worker(std::optional<size_t> max_log_bytes) : store(max_log_bytes) {}
+    explicit Worker(std::optional<int64_t> max_log_bytes) : store(max_log_bytes) {}
 
     ThreadPool pool{2};
     BlockStore store;
@@ -254,7 +254,7 @@ class BlockMoveTest : public BlockTest {
 
   bool can_move_blocks() const { return !uses_stale_rows(resolve_job_config(config_, 1), kBlockCount); }
 
-  std::optional<size_t> max_log_bytes_;
+  std::optional<int64_t> max_log_bytes_;
   std::optional<PartitionId> failing_partition_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::atomic<size_t> moved_block_count_ = 0;

@@ -67,9 +67,11 @@ def test_moves_and_faults_change_no_bit(start_moving_cluster, dataset_and_flags,
     # A spare takes the first one's blocks, and the survivors those of the second.
     for recovery_count, worker_count in [(1, 3), (2, 2)]:
         job.save_checkpoint()
-        cluster.kill_process(job.get_workers()[0])
+        lost_worker = job.get_workers()[0]
+        cluster.kill_process(lost_worker)
         job.wait_for_fields(state="running", recovery_count=recovery_count, workers=worker_count)
         wait_for_further_moves(job)
+    cluster.restart_process(lost_worker)
 
     assert job.assert_matches_undisturbed_run(tmp_path).read_summary()["cache_rebuild_count"] == 0
 
