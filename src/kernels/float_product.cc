@@ -22,55 +22,158 @@ constexpr size_t kGroupWidth = std::max<size_t>(8 * kLaneCount, kNarrowGroupWidt
 // With a larger share of nonzero values, the dense product is faster.
 constexpr double kMaxDensity = 0.75;
 
-constexpr size_t kUnrollCount = 4;
+constexpr size_t kUnrollCount = kStripRowCount;
 
 struct FloatProducts {
   static HWY_INLINE void add_products(WordVector left, WordVector right, FloatVector& sums) {
+#ifdef HALOGRAPH_X86
+    // With an intrinsic, GCC reorders the block and spills its sums.
+    auto raw = sums.raw;
+    asm volatile("vfmadd231ps %2, %1, %0" : "+v"(raw) : "v"(left.raw), "v"(right.raw));
+    sums.raw = raw;
+#else
     sums = hn::MulAdd(get_floats(left), get_floats(right), sums);
+#endif
   }
+};
+
+// The thread's buffers are valid until its next product.
+template <typename Value>
+std::span<Value> allocate_buffer(size_t count) {
+  static thread_local LargeVector<Value> buffer;
+  buffer.resize(std::max(buffer.size(), count));
+  return std::span(buffer).first(count);
+}
+
+// Prefetches PrefetchedRows from the innermost loop of a product, a pair of cache lines at a time. These
+// products read so many rows from the memory that a burst for each block would stall them.
+class LinePrefetcher {
+ public:
+  // prefetch_next will be called about `call_count` times.
+  LinePrefetcher(const PrefetchedRows& rows, size_t call_count) {
+    const size_t pair_count = divide_rounding_up(rows.row_bytes, 2 * kCacheLineBytes);
+    const std::span addresses = allocate_buffer<const std::byte*>(2 * rows.row_count * pair_count);
+    next_ = addresses.data();
+    const std::byte** end = addresses.data();
+    for (const void* matrix : rows.matrices) {
+      for (size_t offset = 0; matrix != nullptr && offset < rows.row_bytes; offset += 2 * kCacheLineBytes) {
+        for (size_t index = 0; index < rows.row_count; ++index) {
+          *end++ = static_cast<const std::byte*>(matrix) + offset +
+                   (rows.rows != nullptr ? rows.rows[index] : index) * rows.row_bytes;
+        }
+      }
+    }
+    rate_ = (end - next_) * kOne / std::max<size_t>(call_count, 1);
+    end_ = end;
+  }
+
+  HWY_INLINE void prefetch_next() {
+    for (credit_ += rate_; credit_ >= kOne && next_ < end_; credit_ -= kOne, ++next_) {
+      prefetch_line(*next_);
+      prefetch_line(*next_ + kCacheLineBytes);
+    }
+  }
+
+ private:
+  static constexpr size_t kOne = 1 << 16;
+
+  const std::byte* const* next_;
+  const std::byte* const* end_;
+  size_t rate_;  // pairs per call, times kOne
+  size_t credit_ = kOne - 1;
 };
 
 HWY_INLINE const uint32_t* get_words(const float* values) {
   return reinterpret_cast<const uint32_t*>(values);
 }
 
-// Multiplies the first `part_count` parts. `weights` and `bias` begin with the block's columns.
+// With 16 registers, more rows than kBlockRowCount hide the latency of a multiply-add.
+constexpr size_t kTallRowCount = kBlockRowCount == 4 ? 6 : kBlockRowCount;
+
+// Calls body.operator()<kRowCount>(first_row) for blocks that cover whole strips.
+template <typename Body>
+HWY_INLINE void visit_row_blocks(size_t row_count, const Body& body) {
+  size_t row = 0;
+  if constexpr (kTallRowCount != kBlockRowCount) {
+    for (; row + kTallRowCount <= row_count && row + 2 * kBlockRowCount != row_count; row += kTallRowCount) {
+      body.template operator()<kTallRowCount>(row);
+    }
+  }
+  for (; row < row_count; row += kBlockRowCount) {
+    body.template operator()<kBlockRowCount>(row);
+  }
+}
+
+size_t count_tall_blocks(size_t row_count, size_t column_count) {
+  return count_blocks(row_count, column_count) * kBlockRowCount / kTallRowCount;
+}
+
+// Copies the first `part_count` parts. Each block has one line of each of its rows for each 16 columns in
+// turn, so that its product reads one stream at constant offsets.
+HWY_NOINLINE const uint32_t* pack_inputs(FloatRows inputs, size_t part_count, size_t row_count) {
+  uint32_t* const tile = allocate_buffer<uint32_t>(row_count * part_count * inputs.part_column_count).data();
+  uint32_t* words = tile;
+  visit_row_blocks(row_count, [&]<size_t kRowCount>(size_t first_row) HALOGRAPH_INLINE {
+    size_t offsets[kRowCount];
+    visit_block<kRowCount, 1>([&](size_t row, size_t /*part*/) HALOGRAPH_INLINE {
+      offsets[row] = inputs.get_row_offset(first_row + row);
+    });
+    for (const float* values : std::span(inputs.parts).first(part_count)) {
+      for (const float* end = values + inputs.part_column_count; values < end; values += kColumnAlignment) {
+        visit_block<kRowCount, kLineVectorCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
+          hn::StoreU(load_words(values + offsets[row] + part * kLaneCount), kWords,
+                     words + row * kLineWordCount + part * kLaneCount);
+        });
+        words += kRowCount * kLineWordCount;
+      }
+    }
+  });
+  return tile;
+}
+
+struct PackedProduct {
+  const uint32_t* inputs;  // from pack_inputs
+  size_t row_count;
+  size_t depth;
+  size_t line_stride;  // of the weights
+};
+
+// `weights` and `bias` begin with the block's columns.
 template <size_t kLineCount>
-HWY_NOINLINE void multiply_columns(FloatRows inputs, size_t part_count, size_t row_count,
-                                   const float* weights, const float* bias, size_t column, RowOutput output,
-                                   Prefetcher& prefetcher) {
+HWY_NOINLINE void multiply_columns(PackedProduct product, const float* weights, const float* bias,
+                                   size_t column, RowOutput output, LinePrefetcher& given_prefetcher) {
   constexpr size_t kPartCount = kLineCount * kLineVectorCount;
-  const size_t line_stride = inputs.get_column_count() * kLineWordCount;
-  for (size_t first_row = 0; first_row < row_count; first_row += kBlockRowCount) {
-    FloatVector sums[kBlockRowCount][kPartCount];
-    visit_block<kBlockRowCount, kPartCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
+  LinePrefetcher prefetcher = given_prefetcher;
+  const uint32_t* left = product.inputs;
+  visit_row_blocks(product.row_count, [&]<size_t kRowCount>(size_t first_row) HALOGRAPH_INLINE {
+    FloatVector sums[kRowCount][kPartCount];
+    visit_block<kRowCount, kPartCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
       sums[row][part] = bias != nullptr ? hn::LoadU(kFloats, bias + part * kLaneCount) : hn::Zero(kFloats);
     });
     const uint32_t* right = get_words(weights);
-    for (size_t part = 0; part < part_count; ++part) {
-      prefetcher.prefetch_share();
-      const uint32_t* rows[kBlockRowCount];
-      visit_block<kBlockRowCount, 1>([&](size_t row, size_t /*part*/) HALOGRAPH_INLINE {
-        rows[row] = get_words(inputs.parts[part] + inputs.get_row_offset(first_row + row));
-      });
-      repeat_body(inputs.part_column_count / kUnrollCount, [&](size_t index) HALOGRAPH_INLINE {
-        visit_block<kUnrollCount, 1>([&](size_t term, size_t /*part*/) HALOGRAPH_INLINE {
-          add_outer_product<FloatProducts>(
-              [&](size_t row) HALOGRAPH_INLINE { return rows[row] + index * kUnrollCount + term; },
-              right + term * kLineWordCount, line_stride, sums);
-        });
-        right += kUnrollCount * kLineWordCount;
+    for (const uint32_t* end = right + product.depth * kLineWordCount; right < end;
+         right += kColumnAlignment * kLineWordCount, left += kRowCount * kLineWordCount) {
+      prefetcher.prefetch_next();
+      visit_block<kColumnAlignment, 1>([&](size_t term, size_t /*part*/) HALOGRAPH_INLINE {
+        add_outer_product<FloatProducts>([&](size_t row)
+                                             HALOGRAPH_INLINE { return left + row * kLineWordCount + term; },
+                                         right + term * kLineWordCount, product.line_stride, sums);
       });
     }
     finish_block(sums, [&](size_t row) HALOGRAPH_INLINE { return first_row + row; }, column, output);
-  }
+  });
+  given_prefetcher = prefetcher;
 }
 
 void multiply_dense_parts(const FloatRows& inputs, size_t part_count, size_t row_count, const float* weights,
                           const float* bias, const RowOutput& output, const PrefetchedRows& prefetched) {
-  Prefetcher prefetcher(prefetched, count_blocks(row_count, output.column_count) * part_count);
+  const PackedProduct product = {pack_inputs(inputs, part_count, row_count), row_count,
+                                 part_count * inputs.part_column_count,
+                                 inputs.get_column_count() * kLineWordCount};
+  LinePrefetcher prefetcher(
+      prefetched, count_tall_blocks(row_count, output.column_count) * product.depth / kColumnAlignment);
   visit_block_columns(output.column_count, [&]<size_t kLineCount>(size_t column) HALOGRAPH_INLINE {
-    multiply_columns<kLineCount>(inputs, part_count, row_count, weights + column * inputs.get_column_count(),
+    multiply_columns<kLineCount>(product, weights + column * inputs.get_column_count(),
                                  bias != nullptr ? bias + column : nullptr, column, output, prefetcher);
   });
 }
@@ -78,27 +181,32 @@ void multiply_dense_parts(const FloatRows& inputs, size_t part_count, size_t row
 // `inputs` and `sums` begin with the block's columns.
 template <size_t kLineCount>
 HWY_NOINLINE void add_dense_columns(FloatRows gradient, const float* inputs, std::span<const size_t> offsets,
-                                    float* sums, size_t sum_stride, Prefetcher& prefetcher) {
+                                    float* sums, size_t sum_stride, LinePrefetcher& given_prefetcher) {
   constexpr size_t kPartCount = kLineCount * kLineVectorCount;
-  for (size_t output = 0; output < gradient.part_column_count; output += kBlockRowCount) {
-    prefetcher.prefetch_share();
-    FloatVector block[kBlockRowCount][kPartCount];
+  LinePrefetcher prefetcher = given_prefetcher;
+  visit_row_blocks(gradient.part_column_count, [&]<size_t kRowCount>(size_t output) HALOGRAPH_INLINE {
+    FloatVector block[kRowCount][kPartCount];
     const auto get_sums = [&](size_t row, size_t part) HALOGRAPH_INLINE {
       return sums + (output + row) * sum_stride + part * kLaneCount;
     };
-    visit_block<kBlockRowCount, kPartCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
+    visit_block<kRowCount, kPartCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
       block[row][part] = hn::LoadU(kFloats, get_sums(row, part));
     });
     const uint32_t* left = get_words(gradient.parts[0]) + output;
-    repeat_body(offsets.size(), [&](size_t term) HALOGRAPH_INLINE {
-      add_outer_product<FloatProducts>([&](size_t row) HALOGRAPH_INLINE { return left + row; },
-                                       get_words(inputs + offsets[term]), kLineWordCount, block);
-      left += gradient.part_column_count;
+    repeat_body(offsets.size() / kUnrollCount, [&](size_t index) HALOGRAPH_INLINE {
+      prefetcher.prefetch_next();
+      visit_block<kUnrollCount, 1>([&](size_t term, size_t /*part*/) HALOGRAPH_INLINE {
+        add_outer_product<FloatProducts>([&](size_t row) HALOGRAPH_INLINE { return left + row; },
+                                         get_words(inputs + offsets[index * kUnrollCount + term]),
+                                         kLineWordCount, block);
+        left += gradient.part_column_count;
+      });
     });
-    visit_block<kBlockRowCount, kPartCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
+    visit_block<kRowCount, kPartCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
       hn::StoreU(block[row][part], kFloats, get_sums(row, part));
     });
-  }
+  });
+  given_prefetcher = prefetcher;
 }
 
 // Term k of sum i is factors[i * sum_step + k * term_step] * row k of the dense operand.
@@ -112,10 +220,10 @@ struct SparseFactors {
 // get_line(k, line) is the address of 16 columns of row k of the dense operand.
 template <size_t kWidth, typename GetLine>
 HWY_NOINLINE void add_nonzero_terms(SparseFactors sparse, GetLine get_line, float* sums, size_t sum_stride,
-                                    Prefetcher& prefetcher) {
+                                    LinePrefetcher& prefetcher) {
   constexpr size_t kLineCount = kWidth / kColumnAlignment;
   for (uint64_t mask : sparse.masks) {
-    prefetcher.prefetch_share();
+    prefetcher.prefetch_next();
     FloatVector totals[kLineCount][kLineVectorCount];
     const auto visit_totals = [&](const auto& body) HALOGRAPH_INLINE {
       visit_block<kLineCount, kLineVectorCount>([&](size_t line, size_t part) HALOGRAPH_INLINE {
@@ -187,14 +295,6 @@ void find_nonzero_columns(const FloatRows& inputs, size_t row_count, std::span<u
   }
 }
 
-// The thread's buffers are valid until its next product.
-template <typename Value>
-std::span<Value> allocate_buffer(size_t count) {
-  static thread_local LargeVector<Value> buffer;
-  buffer.resize(std::max(buffer.size(), count));
-  return std::span(buffer).first(count);
-}
-
 // Rows that are further apart would conflict in the cache's sets, so a group of their columns is copied.
 template <size_t kWidth>
 void add_sparse_columns(const SparseFactors& sparse, const FloatRows& inputs, std::span<const size_t> offsets,
@@ -202,7 +302,7 @@ void add_sparse_columns(const SparseFactors& sparse, const FloatRows& inputs, st
   constexpr size_t kHalfWidth = kWidth / 2;
   constexpr size_t kHalfLineCount = kHalfWidth / kColumnAlignment;
   const size_t column_count = inputs.get_column_count();
-  Prefetcher prefetcher(prefetched, column_count / kWidth * sparse.masks.size());
+  LinePrefetcher prefetcher(prefetched, column_count / kWidth * sparse.masks.size());
   for (size_t column = 0; column < column_count; column += kWidth) {
     const auto find_half = [&](size_t index) {
       return inputs.parts[index / inputs.part_column_count] + index % inputs.part_column_count;
@@ -228,6 +328,29 @@ void add_sparse_columns(const SparseFactors& sparse, const FloatRows& inputs, st
   }
 }
 
+// sums += transpose(factors) * inputs, unless that returns false because `factors` have too few zeros or the
+// shapes do not suit. Its choice is the same with AVX2 and AVX-512.
+bool add_sparse_product(const float* factors, size_t factor_count, const FloatRows& inputs,
+                        std::span<const size_t> offsets, float* sums, const PrefetchedRows& prefetched) {
+  const auto has_groups = [&](size_t width) {
+    return kLaneCount > 1 && inputs.get_column_count() % width == 0 &&
+           inputs.part_column_count % (width / 2) == 0;
+  };
+  // With fewer factors, the masks cost more than they save.
+  if (factor_count <= kColumnAlignment || !has_groups(kNarrowGroupWidth)) {
+    return false;
+  }
+  const std::span masks = allocate_buffer<uint64_t>(factor_count);
+  find_nonzero_rows(factors, offsets.size(), masks);
+  if (!has_enough_zeros(masks, factor_count * offsets.size())) {
+    return false;
+  }
+  const SparseFactors sparse = {masks, factors, 1, factor_count};
+  has_groups(kGroupWidth) ? add_sparse_columns<kGroupWidth>(sparse, inputs, offsets, sums, prefetched)
+                          : add_sparse_columns<kNarrowGroupWidth>(sparse, inputs, offsets, sums, prefetched);
+  return true;
+}
+
 }  // namespace
 
 void multiply_float_tile(const FloatRows& inputs, size_t row_count, const float* weights, const float* bias,
@@ -240,19 +363,16 @@ void multiply_float_tile(const FloatRows& inputs, size_t row_count, const float*
   if (is_wide) {
     find_nonzero_columns(inputs, row_count, masks);
   }
-  const bool skips_zeros = is_wide && has_enough_zeros(masks, width * row_count);
-  const bool overwrites_input = output.values == inputs.parts[0] || output.values == inputs.parts[1];
-  if (!skips_zeros && !(overwrites_input && column_count > kMaxBlockLineCount * kColumnAlignment)) {
+  if (!is_wide || !has_enough_zeros(masks, width * row_count)) {
     return multiply_dense_parts(inputs, inputs.part_count, row_count, weights, bias, output, prefetched);
   }
   float* sums = allocate_buffer<float>(row_count * column_count).data();
-  const size_t dense_part_count = inputs.part_count - (skips_zeros ? 1 : 0);
+  const size_t dense_part_count = inputs.part_count - 1;
   multiply_dense_parts(inputs, dense_part_count, row_count, weights, bias, {sums, output.column_count},
                        prefetched);
-  const PrefetchedRows no_rows;
-  Prefetcher prefetcher(no_rows, 1);
+  LinePrefetcher prefetcher({}, 1);
   const size_t depth = inputs.get_column_count();
-  for (size_t column = 0; skips_zeros && column < column_count; column += kGroupWidth) {
+  for (size_t column = 0; column < column_count; column += kGroupWidth) {
     for (size_t input = 0; input < width; input += kMaskDepth) {
       const float* lines = weights + get_weight_index(dense_part_count * width + input, column, depth);
       add_nonzero_terms<kGroupWidth>(
@@ -266,34 +386,36 @@ void multiply_float_tile(const FloatRows& inputs, size_t row_count, const float*
   write_row_output(sums, row_count, output);
 }
 
-void add_tile_gradient(const FloatRows& gradient, const FloatRows& inputs, size_t row_count, float* sums,
-                       const PrefetchedRows& prefetched) {
+void add_tile_gradient(const FloatRows& gradient, const FloatRows& inputs, size_t row_count,
+                       const FloatGradientSums& sums, const PrefetchedRows& prefetched) {
   size_t offset_values[kFloatTileRowCount];
-  const std::span offsets(offset_values, row_count);
-  for (size_t row = 0; row < row_count; ++row) {
-    offsets[row] = inputs.get_row_offset(row);
-  }
-  const size_t output_count = gradient.part_column_count;
-  const size_t column_count = inputs.get_column_count();
-  const auto has_groups = [&](size_t width) {
-    return kLaneCount > 1 && column_count % width == 0 && inputs.part_column_count % (width / 2) == 0;
-  };
-  // With fewer outputs, the masks cost more than they save.
-  if (output_count > kColumnAlignment && has_groups(kNarrowGroupWidth)) {
-    const std::span masks = allocate_buffer<uint64_t>(output_count);
-    find_nonzero_rows(gradient.parts[0], row_count, masks);
-    if (has_enough_zeros(masks, output_count * row_count)) {
-      const SparseFactors sparse = {masks, gradient.parts[0], 1, output_count};
-      return has_groups(kGroupWidth)
-                 ? add_sparse_columns<kGroupWidth>(sparse, inputs, offsets, sums, prefetched)
-                 : add_sparse_columns<kNarrowGroupWidth>(sparse, inputs, offsets, sums, prefetched);
+  const auto list_offsets = [&](const FloatRows& rows) {
+    for (size_t row = 0; row < row_count; ++row) {
+      offset_values[row] = rows.get_row_offset(row);
     }
+    return std::span(offset_values, row_count);
+  };
+  const size_t output_count = gradient.part_column_count;
+  const size_t width = inputs.part_column_count;
+  if (add_sparse_product(gradient.parts[0], output_count, inputs, list_offsets(inputs), sums.by_output,
+                         prefetched)) {
+    return;
   }
-  Prefetcher prefetcher(prefetched, count_blocks(output_count, inputs.part_column_count) * inputs.part_count);
-  for (size_t part = 0; part < inputs.part_count; ++part) {
-    visit_block_columns(inputs.part_column_count, [&]<size_t kLineCount>(size_t column) HALOGRAPH_INLINE {
+  // A normalization leaves no zeros in the gradient.
+  size_t part_count = inputs.part_count;
+  if (part_count > 0 && inputs.rows == nullptr &&
+      add_sparse_product(inputs.parts[part_count - 1], width, gradient, list_offsets(gradient),
+                         sums.by_input + (part_count - 1) * width * output_count,
+                         part_count > 1 ? PrefetchedRows() : prefetched)) {
+    --part_count;
+  }
+  const std::span offsets = list_offsets(inputs);
+  LinePrefetcher prefetcher(prefetched,
+                            count_tall_blocks(output_count, width) * part_count * row_count / kUnrollCount);
+  for (size_t part = 0; part < part_count; ++part) {
+    visit_block_columns(width, [&]<size_t kLineCount>(size_t column) HALOGRAPH_INLINE {
       add_dense_columns<kLineCount>(gradient, inputs.parts[part] + column, offsets,
-                                    sums + part * inputs.part_column_count + column, column_count,
+                                    sums.by_output + part * width + column, inputs.get_column_count(),
                                     prefetcher);
     });
   }
@@ -320,8 +442,8 @@ void multiply_float_rows(const FloatRows& inputs, uint32_t row_count, const floa
   HALOGRAPH_DISPATCH(multiply_float_tile)(inputs, row_count, weights, bias, output, prefetched);
 }
 
-void add_float_gradient(const FloatRows& gradient, const FloatRows& inputs, uint32_t row_count, float* sums,
-                        const PrefetchedRows& prefetched) {
+void add_float_gradient(const FloatRows& gradient, const FloatRows& inputs, uint32_t row_count,
+                        const FloatGradientSums& sums, const PrefetchedRows& prefetched) {
   check_invariant(row_count <= kFloatTileRowCount, "a product has at most kFloatTileRowCount rows");
   HALOGRAPH_DISPATCH(add_tile_gradient)(gradient, inputs, row_count, sums, prefetched);
 }

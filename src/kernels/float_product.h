@@ -1,4 +1,4 @@
-// The fp32 counterparts of the products in strip_product.h. They read their operands in place.
+// The fp32 counterparts of the products in strip_product.h.
 //
 // Each sum is one chain of fused multiply-adds in ascending order. Where it is faster, they skip the zeros
 // that ReLU and dropout leave in one operand, which changes no finite result. So results are bit-identical
@@ -41,10 +41,16 @@ constexpr uint32_t kFloatTileRowCount = 64;
 void multiply_float_rows(const FloatRows& inputs, uint32_t row_count, const float* weights, const float* bias,
                          const RowOutput& output, const PrefetchedRows& prefetched = {});
 
-// sums += transpose(gradient) * inputs. `gradient` has one part with consecutive rows, and may have many
-// zeros.
-void add_float_gradient(const FloatRows& gradient, const FloatRows& inputs, uint32_t row_count, float* sums,
-                        const PrefetchedRows& prefetched = {});
+// The gradient of weights is the sum of these matrices, one of which is transposed.
+struct FloatGradientSums {
+  float* by_output = nullptr;
+  float* by_input = nullptr;
+};
+
+// sums += transpose(gradient) * inputs. `gradient` has one part with consecutive rows. It or the last part of
+// `inputs` may have many zeros.
+void add_float_gradient(const FloatRows& gradient, const FloatRows& inputs, uint32_t row_count,
+                        const FloatGradientSums& sums, const PrefetchedRows& prefetched = {});
 
 // Copies whole cache lines with non-temporal stores; see flush_stores.
 void stream_values(const float* values, size_t count, float* output);

@@ -10,14 +10,23 @@ HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
 
 void finish_rows(const float* rows, size_t row_count, RowOutput output) {
-  for (size_t row = 0; row < row_count; ++row) {
+  const auto finish_group = [&]<size_t kRowCount>(size_t first_row) HALOGRAPH_INLINE {
     for (size_t column = 0; column < output.column_count; column += kColumnAlignment) {
-      FloatVector line[1][kLineVectorCount];
-      visit_block<1, kLineVectorCount>([&](size_t /*index*/, size_t part) HALOGRAPH_INLINE {
-        line[0][part] = hn::LoadU(kFloats, rows + row * output.column_count + column + part * kLaneCount);
+      FloatVector block[kRowCount][kLineVectorCount];
+      visit_block<kRowCount, kLineVectorCount>([&](size_t row, size_t part) HALOGRAPH_INLINE {
+        block[row][part] =
+            hn::LoadU(kFloats, rows + (first_row + row) * output.column_count + column + part * kLaneCount);
       });
-      finish_block(line, [&](size_t /*index*/) HALOGRAPH_INLINE { return row; }, column, output);
+      finish_block(block, [&](size_t row) HALOGRAPH_INLINE { return first_row + row; }, column, output);
     }
+  };
+  constexpr size_t kGroupRowCount = kLaneCount > 1 ? 4 : 1;
+  size_t row = 0;
+  for (; row + kGroupRowCount <= row_count; row += kGroupRowCount) {
+    finish_group.template operator()<kGroupRowCount>(row);
+  }
+  for (; row < row_count; ++row) {
+    finish_group.template operator()<1>(row);
   }
 }
 

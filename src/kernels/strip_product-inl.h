@@ -103,16 +103,16 @@ HWY_INLINE WordVector load_part(const uint32_t* words, size_t line_stride, size_
 }
 
 // Adds one word of each row of a block, at get_left(row), times one word of each of its columns.
-template <typename Products, typename Sum, size_t kPartCount, typename GetLeft>
+template <typename Products, typename Sum, size_t kRowCount, size_t kPartCount, typename GetLeft>
 HWY_INLINE void add_outer_product(const GetLeft& get_left, const uint32_t* right, size_t right_line_stride,
-                                  Sum (&sums)[kBlockRowCount][kPartCount]) {
+                                  Sum (&sums)[kRowCount][kPartCount]) {
   WordVector columns[kPartCount];
   HALOGRAPH_UNROLL
   for (size_t part = 0; part < kPartCount; ++part) {
     columns[part] = load_part(right, right_line_stride, part);
   }
   HALOGRAPH_UNROLL
-  for (size_t row = 0; row < kBlockRowCount; ++row) {
+  for (size_t row = 0; row < kRowCount; ++row) {
     const WordVector factor = broadcast_word(get_left(row));
     HALOGRAPH_UNROLL
     for (size_t part = 0; part < kPartCount; ++part) {
