@@ -5,6 +5,7 @@
 
 namespace halograph {
 
-std::unique_ptr<Optimizer> make_adam(const ModelSpec& spec);
+// `pool` must outlive the optimizer. Without one, updates use the calling thread, with the same result.
+std::unique_ptr<Optimizer> make_adam(const ModelSpec& spec, ThreadPool* pool = nullptr);
 
 }  // namespace halograph

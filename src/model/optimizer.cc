@@ -10,9 +10,9 @@ namespace halograph {
 std::unique_ptr<Optimizer> make_optimizer(const ModelSpec& spec, ThreadPool& pool) {
   check_invariant(spec.config.learning_rate != kAutomatic, "the optimizer's defaults are resolved");
   if (spec.program) {
-    return make_program_optimizer(spec, make_adam(spec));
+    return make_program_optimizer(spec, make_adam(spec, &pool));
   }
-  return is_whitened(spec.config) ? make_whitened_optimizer(spec, pool) : make_adam(spec);
+  return is_whitened(spec.config) ? make_whitened_optimizer(spec, pool) : make_adam(spec, &pool);
 }
 
 }  // namespace halograph

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "kernels/normalization.h"
+#include "kernels/prefetch.h"
 #include "kernels/rows.h"
 #include "model/architecture.h"
 #include "model/input_projection.h"
@@ -48,6 +49,12 @@ LinearShape make_message_shape(const ModelSpec& spec, size_t part) {
     shape.bias.reset();
   }
   return shape;
+}
+
+// Two matrices of a tile and the prefetched next one fit the level 1 cache.
+uint32_t count_normalized_tile_rows(uint32_t column_count) {
+  constexpr uint32_t kTileValueCount = 2048;
+  return pad_column_count(std::max(kTileValueCount / column_count, 1U));
 }
 
 }  // namespace
@@ -95,16 +102,16 @@ Dropout SubgraphLayer::make_dropout(std::optional<Step> step) const {
   return step ? make_hidden_dropout(spec_, *step, index_) : Dropout();
 }
 
-void SubgraphLayer::load_weights(std::span<const float> weights, bool is_training) {
+void SubgraphLayer::load_weights(std::span<const float> weights, bool is_training, ThreadPool& pool) {
   for (auto& [linear, adds_residual, norm, has_input_dropout] : units_) {
-    linear.load_weights(weights, is_training);
+    linear.load_weights(weights, is_training, pool);
     for (size_t index = 0; norm && index < norm->tensors.size(); ++index) {
       std::copy_n(&weights[norm->tensors[index].offset], norm->tensors[index].element_count,
                   &norm->values[index * linear.get_output_column_count()]);
     }
   }
   if (residual_linear_) {
-    residual_linear_->load_weights(weights, is_training);
+    residual_linear_->load_weights(weights, is_training, pool);
   }
 }
 
@@ -121,17 +128,17 @@ float* SubgraphLayer::allocate_values(const Visit& visit, const LinearInput& inp
 // error too much, as it does in a row of almost equal values.
 bool SubgraphLayer::normalize_product(const Visit& visit, const Norm& norm, const RowOutput& output,
                                       const SavedLayer::Unit& saved) const {
-  constexpr uint32_t kTileRowCount = 64;
+  const uint32_t tile_row_count = count_normalized_tile_rows(output.column_count);
   // Relative to the deviation of any row, without the epsilon, which later layers would undo. That is ten
   // times the limit of typical rows.
   constexpr float kMaxRowError = 0.008F;
   const float min_deviation = saved.input.output_error / kMaxRowError;
   const float max_inverse = 1 / std::sqrt(min_deviation * min_deviation + kVarianceEpsilon);
   const size_t column_count = output.column_count;
-  for (uint32_t row = 0; row < visit.row_count; row += kTileRowCount) {
+  for (uint32_t row = 0; row < visit.row_count; row += tile_row_count) {
     float* tile = output.values + row * column_count;
     const std::span inverse_deviations(saved.inverse_deviations + row,
-                                       std::min(kTileRowCount, visit.row_count - row));
+                                       std::min(tile_row_count, visit.row_count - row));
     normalize_rows(view_matrix(tile, inverse_deviations.size(), column_count), norm.tensors[0].element_count,
                    inverse_deviations.data(), {norm.values.data(), &norm.values[column_count]},
                    {visit.saved != nullptr ? saved.normalized_rows + row * column_count : nullptr,
@@ -217,6 +224,32 @@ void SubgraphLayer::compute_output(const Visit& visit, std::optional<Step> step,
   }
 }
 
+// Overwrites `gradient`.
+MeasuredRows SubgraphLayer::propagate_normalization(const Visit& visit, const Norm& norm,
+                                                    const SavedLayer::Unit& saved, float* gradient) const {
+  const auto column_count = static_cast<uint32_t>(norm.values.size() / 2);
+  float* sums = &visit.gradient_sums[norm.first_sum - visit.first_sum];
+  float* maxima = allocate_maxima(visit, column_count);
+  const uint32_t tile_row_count = count_normalized_tile_rows(column_count);
+  PrefetchQueue& queue = get_prefetch_queue();
+  for (uint32_t row = 0; row < visit.row_count; row += tile_row_count) {
+    const uint32_t row_count = std::min(tile_row_count, visit.row_count - row);
+    const size_t offset = size_t{row} * column_count;
+    queue.start_tile();
+    queue.add_values(std::span(saved.normalized_rows, size_t{visit.row_count} * column_count),
+                     offset + size_t{row_count} * column_count, size_t{tile_row_count} * column_count);
+    apply_normalization_derivative(
+        view_matrix(saved.normalized_rows + offset, row_count, column_count), norm.tensors[0].element_count,
+        saved.inverse_deviations + row, view_matrix(gradient + offset, row_count, column_count),
+        {norm.values.data(), &norm.values[column_count], sums, sums + column_count});
+    if (maxima != nullptr) {
+      raise_column_maxima(gradient + offset, row_count, column_count, maxima);
+    }
+  }
+  queue.finish_tiles();
+  return {gradient, maxima};
+}
+
 void SubgraphLayer::propagate_gradient(const Visit& visit, std::optional<Step> step,
                                        const LinearInput& features, const SavedLayer& saved,
                                        MeasuredRows gradient, std::span<const RowOutput> outputs) const {
@@ -226,18 +259,11 @@ void SubgraphLayer::propagate_gradient(const Visit& visit, std::optional<Step> s
   for (size_t index = units_.size(); index-- > 0;) {
     const Unit& unit = units_[index];
     const SavedLayer::Unit& saved_unit = saved.units[index];
-    const uint32_t column_count = unit.linear.get_output_column_count();
     if (unit.norm || unit.adds_residual) {
       decode_values(gradient);
     }
     if (const std::optional<Norm>& norm = unit.norm) {
-      float* sums = &visit.gradient_sums[norm->first_sum - visit.first_sum];
-      apply_normalization_derivative(
-          view_matrix(saved_unit.normalized_rows, visit.row_count, column_count),
-          norm->tensors[0].element_count, saved_unit.inverse_deviations,
-          view_matrix(gradient.values, visit.row_count, column_count),
-          {norm->values.data(), &norm->values[column_count], sums, sums + column_count});
-      gradient = measure_rows(visit, gradient.values, column_count);
+      gradient = propagate_normalization(visit, *norm, saved_unit, gradient.values);
     }
     if (unit.adds_residual && residual_linear_) {
       residual_linear_->propagate_gradient(visit, {}, saved.residual, gradient,
@@ -262,16 +288,17 @@ void SubgraphLayer::propagate_gradient(const Visit& visit, std::optional<Step> s
   }
 }
 
-void SubgraphLayer::add_tensor_gradients(std::span<const float> sums, std::span<float> gradient) const {
+void SubgraphLayer::add_tensor_gradients(std::span<const float> sums, std::span<float> gradient,
+                                         ThreadPool& pool) const {
   for (const auto& [linear, adds_residual, norm, has_input_dropout] : units_) {
-    linear.add_tensor_gradients(sums, gradient);
+    linear.add_tensor_gradients(sums, gradient, pool);
     for (size_t index = 0; norm && index < norm->tensors.size(); ++index) {
       std::copy_n(&sums[norm->first_sum + index * linear.get_output_column_count()],
                   norm->tensors[index].element_count, &gradient[norm->tensors[index].offset]);
     }
   }
   if (residual_linear_) {
-    residual_linear_->add_tensor_gradients(sums, gradient);
+    residual_linear_->add_tensor_gradients(sums, gradient, pool);
   }
 }
 

@@ -53,7 +53,7 @@ class SubgraphLayer {
   // That after the layer, or its head. `step` is nullopt in inference.
   Dropout make_dropout(std::optional<Step> step) const;
 
-  void load_weights(std::span<const float> weights, bool is_training);
+  void load_weights(std::span<const float> weights, bool is_training, ThreadPool& pool);
 
   // Scratch memory for the output, as from allocate_output. It is that of kAggregatePart where possible.
   float* allocate_values(const Visit& visit, const LinearInput& input) const;
@@ -67,7 +67,7 @@ class SubgraphLayer {
                           const SavedLayer& saved, MeasuredRows gradient,
                           std::span<const RowOutput> outputs) const;
 
-  void add_tensor_gradients(std::span<const float> sums, std::span<float> gradient) const;
+  void add_tensor_gradients(std::span<const float> sums, std::span<float> gradient, ThreadPool& pool) const;
 
  private:
   struct Norm {
@@ -88,6 +88,8 @@ class SubgraphLayer {
                                  SavedLayer::Unit& saved) const;
   bool normalize_product(const Visit& visit, const Norm& norm, const RowOutput& output,
                          const SavedLayer::Unit& saved) const;
+  MeasuredRows propagate_normalization(const Visit& visit, const Norm& norm, const SavedLayer::Unit& saved,
+                                       float* gradient) const;
   const float* compute_residual(const Visit& visit, const LinearInput& input, SavedLayer& saved) const;
 
   const ModelSpec& spec_;

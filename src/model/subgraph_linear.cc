@@ -143,6 +143,38 @@ void visit_tiles(uint32_t row_count, uint32_t tile_row_count, const Visitor& vis
   }
 }
 
+// Calls write(row, column, read(row, column)) for a matrix that is read by rows and written by columns. Each
+// line of either side is used at once, because those of wide matrices conflict in the cache's sets.
+template <typename Read, typename Write>
+void transpose_values(RowRange rows, uint32_t column_count, const Read& read, const Write& write) {
+  for (uint32_t first_row = rows.begin; first_row < rows.end; first_row += kColumnAlignment) {
+    const uint32_t row_count = std::min(kColumnAlignment, rows.end - first_row);
+    visit_tiles(column_count, kColumnAlignment, [&](RowRange columns, RowRange /*next_columns*/) {
+      std::array<std::array<float, kColumnAlignment>, kColumnAlignment> block;  // NOLINT(*-member-init)
+      for (size_t row = 0; row < row_count; ++row) {
+        for (size_t column = columns.begin; column < columns.end; ++column) {
+          block[column - columns.begin][row] = read(first_row + row, column);
+        }
+      }
+      for (size_t column = columns.begin; column < columns.end; ++column) {
+        for (size_t row = 0; row < row_count; ++row) {
+          write(first_row + row, column, block[column - columns.begin][row]);
+        }
+      }
+    });
+  }
+}
+
+// Calls visit_rows(rows) concurrently for whole lines of the rows of a matrix.
+template <typename Visitor>
+void visit_row_tasks(uint32_t row_count, uint32_t column_count, ThreadPool& pool, const Visitor& visit_rows) {
+  constexpr uint32_t kTaskValueCount = 1 << 16;
+  const uint32_t task_row_count = pad_column_count(kTaskValueCount / std::max(column_count, 1U) + 1);
+  pool.run_tasks(divide_rounding_up(row_count, task_row_count), [&](size_t task, int /*thread_index*/) {
+    visit_rows(get_tile_rows({0, row_count}, task_row_count, task));
+  });
+}
+
 }  // namespace
 
 const float* sample_differences(const Visit& visit, const MeasuredRows& rows, uint32_t column_count) {
@@ -164,27 +196,26 @@ SubgraphLinear::SubgraphLinear(LinearShape shape, size_t& sum_count)
   sum_count += (size_t{depth_} + 1) * column_count_;
 }
 
-// Calls visit_weight(input, output, index in the model's weights).
-template <typename Visitor>
-void SubgraphLinear::visit_weights(const Visitor& visit_weight) const {
-  for (const LinearShape::Term& term : shape_.terms) {
-    // Each line of either side is used up while it is in the cache.
-    visit_tiles(shape_.output_count, kColumnAlignment, [&](RowRange outputs, RowRange /*next_outputs*/) {
-      for (size_t input = 0; input < shape_.part_width; ++input) {
-        for (size_t output = outputs.begin; output < outputs.end; ++output) {
-          visit_weight(size_t{term.part} * part_column_count_ + input, output,
-                       term.weight.offset + output * shape_.part_width + input);
-        }
-      }
-    });
+void SubgraphLinear::load_weights(std::span<const float> weights, bool is_training, ThreadPool& pool) {
+  if (weights_.empty()) {
+    weights_.assign(size_t{depth_} * column_count_, 0);
   }
-}
-
-void SubgraphLinear::load_weights(std::span<const float> weights, bool is_training) {
-  weights_.assign(size_t{depth_} * column_count_, 0);
-  visit_weights([&](size_t input, size_t output, size_t index) {
-    weights_[shape_.has_sparse_input ? input * column_count_ + output
-                                     : get_weight_index(input, output, depth_)] += weights[index];
+  visit_row_tasks(shape_.output_count, depth_, pool, [&](RowRange outputs) {
+    std::array<bool, 2> is_loaded = {};
+    for (const LinearShape::Term& term : shape_.terms) {
+      const bool adds = std::exchange(is_loaded[term.part], true);
+      transpose_values(
+          outputs, shape_.part_width,
+          [&](size_t output, size_t input) {
+            return weights[term.weight.offset + output * shape_.part_width + input];
+          },
+          [&](size_t output, size_t input, float value) {
+            input += size_t{term.part} * part_column_count_;
+            float& weight = weights_[shape_.has_sparse_input ? input * column_count_ + output
+                                                             : get_weight_index(input, output, depth_)];
+            weight = adds ? weight + value : value;
+          });
+    }
   });
   if (shape_.bias) {
     std::copy_n(&weights[shape_.bias->offset], shape_.output_count, bias_.begin());
@@ -194,15 +225,17 @@ void SubgraphLinear::load_weights(std::span<const float> weights, bool is_traini
   }
   gains_.assign(depth_, 0);
   transposed_weights_.resize(shape_.has_input_gradient ? weights_.size() : 0);
-  for (size_t first_output = 0; first_output < column_count_; first_output += kColumnAlignment) {
-    for (size_t input = 0; input < depth_; ++input) {
-      const float* line = &weights_[get_weight_index(input, first_output, depth_)];
-      gains_[input] += std::transform_reduce(line, line + kColumnAlignment, line, 0.0F);
-      for (size_t index = 0; shape_.has_input_gradient && index < kColumnAlignment; ++index) {
-        transposed_weights_[get_weight_index(first_output + index, input, column_count_)] = line[index];
+  visit_row_tasks(depth_, column_count_, pool, [&](RowRange inputs) {
+    for (size_t first_output = 0; first_output < column_count_; first_output += kColumnAlignment) {
+      for (size_t input = inputs.begin; input < inputs.end; ++input) {
+        const float* line = &weights_[get_weight_index(input, first_output, depth_)];
+        gains_[input] += std::transform_reduce(line, line + kColumnAlignment, line, 0.0F);
+        for (size_t index = 0; shape_.has_input_gradient && index < kColumnAlignment; ++index) {
+          transposed_weights_[get_weight_index(first_output + index, input, column_count_)] = line[index];
+        }
       }
     }
-  }
+  });
   std::ranges::transform(gains_, gains_.begin(), [](float square) { return std::sqrt(square); });
 }
 
@@ -285,7 +318,9 @@ SavedInput SubgraphLinear::compute_output(const Visit& visit, const LinearInput&
     }
   }
   if (!is_int16_accurate({saved.steps, depth_}, differences)) {
-    *visit.first_outlier_layer = shape_.layer_index;
+    if (!has_balanced_columns({saved.steps, depth_})) {
+      *visit.first_outlier_layer = shape_.layer_index;
+    }
     return multiply_floats(visit, input, output);
   }
   saved.output_error =
@@ -418,20 +453,17 @@ void SubgraphLinear::propagate_floats(const Visit& visit, const FloatRows& input
                     sums + size_t{depth_} * column_count_);
     const PrefetchedRows next_inputs =
         part_count_ > 0 ? select_float_rows(inputs, next_rows) : PrefetchedRows();
-    add_float_gradient(tile, inputs.skip_rows(rows.begin), row_count, transposed_sums, next_inputs);
+    add_float_gradient(tile, inputs.skip_rows(rows.begin), row_count, {transposed_sums, sums}, next_inputs);
     for (size_t part = outputs.size(); part-- > 0;) {
       multiply_float_rows(tile, row_count, &transposed_weights_[part * part_column_count_ * column_count_],
                           nullptr, outputs[part].skip_rows(rows.begin),
                           select_upcoming_rows(visit, rows, part, outputs.size()));
     }
   });
-  visit_tiles(column_count_, kColumnAlignment, [&](RowRange columns, RowRange /*next_columns*/) {
-    for (size_t input = 0; input < depth_; ++input) {
-      for (size_t column = columns.begin; column < columns.end; ++column) {
-        sums[input * column_count_ + column] = transposed_sums[column * depth_ + input];
-      }
-    }
-  });
+  transpose_values(
+      {0, column_count_}, depth_,
+      [&](size_t output, size_t input) { return transposed_sums[output * depth_ + input]; },
+      [&](size_t output, size_t input, float sum) { sums[input * column_count_ + output] += sum; });
 }
 
 void SubgraphLinear::propagate_codes(const Visit& visit, const FeatureCodes& features,
@@ -490,10 +522,19 @@ void SubgraphLinear::propagate_codes(const Visit& visit, const FeatureCodes& fea
   decode_transposed_sums(product, reinterpret_cast<uint32_t*>(sums), scales, sums);
 }
 
-void SubgraphLinear::add_tensor_gradients(std::span<const float> sums, std::span<float> gradient) const {
+void SubgraphLinear::add_tensor_gradients(std::span<const float> sums, std::span<float> gradient,
+                                          ThreadPool& pool) const {
   sums = sums.subspan(first_sum_);
-  visit_weights([&](size_t input, size_t output, size_t index) {
-    gradient[index] += sums[input * column_count_ + output];
+  visit_row_tasks(shape_.part_width, column_count_, pool, [&](RowRange inputs) {
+    for (const LinearShape::Term& term : shape_.terms) {
+      const float* part_sums = &sums[size_t{term.part} * part_column_count_ * column_count_];
+      transpose_values(
+          inputs, shape_.output_count,
+          [&](size_t input, size_t output) { return part_sums[input * column_count_ + output]; },
+          [&](size_t input, size_t output, float sum) {
+            gradient[term.weight.offset + output * shape_.part_width + input] += sum;
+          });
+    }
   });
   for (size_t output = 0; shape_.bias && output < shape_.output_count; ++output) {
     gradient[shape_.bias->offset + output] += sums[size_t{depth_} * column_count_ + output];

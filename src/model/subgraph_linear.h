@@ -75,7 +75,7 @@ class SubgraphLinear {
   size_t get_depth() const { return depth_; }
   uint32_t get_output_column_count() const { return column_count_; }
 
-  void load_weights(std::span<const float> weights, bool is_training);
+  void load_weights(std::span<const float> weights, bool is_training, ThreadPool& pool);
 
   // Whether kInt16 codes with `steps` are accurate enough for the sources of part 0, which have
   // `differences`.
@@ -90,11 +90,9 @@ class SubgraphLinear {
                           const MeasuredRows& gradient, std::span<const RowOutput> outputs) const;
 
   // Adds its part of `sums` to the gradient of its tensors.
-  void add_tensor_gradients(std::span<const float> sums, std::span<float> gradient) const;
+  void add_tensor_gradients(std::span<const float> sums, std::span<float> gradient, ThreadPool& pool) const;
 
  private:
-  template <typename Visitor>
-  void visit_weights(const Visitor& visit_weight) const;
   FloatRows get_float_rows(const LinearInput& input) const;
   bool allows_integers(const Visit& visit) const;
   bool has_balanced_columns(std::span<const float> steps) const;

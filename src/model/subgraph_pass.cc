@@ -44,14 +44,14 @@ SubgraphPass::SubgraphPass(SubgraphNetwork& network, std::span<const float> weig
       hidden_column_count_(pad_column_count(network.spec.config.hidden)),
       output_column_count_(network.layers.back().get_output_column_count()) {
   const bool is_training = options.step.has_value();
-  network.pool.run_tasks(network.layers.size(), [&](size_t layer, int /*thread_index*/) {
+  for (size_t layer = 0; layer < network.layers.size(); ++layer) {
     if (has_message_input(layer)) {
-      network.messages->neighbor_linear.load_weights(weights, is_training);
-      network.messages->own_linear.load_weights(weights, is_training);
+      network.messages->neighbor_linear.load_weights(weights, is_training, network.pool);
+      network.messages->own_linear.load_weights(weights, is_training, network.pool);
     } else {
-      network.layers[layer].load_weights(weights, is_training);
+      network.layers[layer].load_weights(weights, is_training, network.pool);
     }
-  });
+  }
   const auto prepare_features = [&](const RowLists& lists) {
     network.features.prepare_lists(lists, network.layers[0].get_part_count(), options.precision, network.pool,
                                    *network.workspaces);
@@ -298,14 +298,15 @@ void SubgraphPass::run_backward_pass(std::span<float> gradient) {
     run_backward_stage(layer);
   }
   std::ranges::fill(gradient, 0);
-  network_.pool.run_tasks(network_.layers.size(), [&](size_t layer, int /*thread_index*/) {
+  for (size_t layer = 0; layer < network_.layers.size(); ++layer) {
     if (has_message_input(layer)) {
-      network_.messages->neighbor_linear.add_tensor_gradients(network_.gradient_sums, gradient);
-      network_.messages->own_linear.add_tensor_gradients(network_.gradient_sums, gradient);
+      network_.messages->neighbor_linear.add_tensor_gradients(network_.gradient_sums, gradient,
+                                                              network_.pool);
+      network_.messages->own_linear.add_tensor_gradients(network_.gradient_sums, gradient, network_.pool);
     } else {
-      network_.layers[layer].add_tensor_gradients(network_.gradient_sums, gradient);
+      network_.layers[layer].add_tensor_gradients(network_.gradient_sums, gradient, network_.pool);
     }
-  });
+  }
 }
 
 void SubgraphPass::run_backward_stage(size_t layer) {

@@ -19,8 +19,8 @@ struct Visit {
   Arena& scratch;
   Arena* saved = nullptr;  // null unless a backward pass follows
   Precision precision = Precision::kFloat32;
-  // The first layer in which these rows had too large a rounding error. Its outliers spread to the later
-  // layers, which stay in fp32 too.
+  // The first layer in which these rows had outliers that the tests of later layers could miss, so that
+  // those stay in fp32 too.
   int* first_outlier_layer = nullptr;
   uint64_t key = 0;  // of the random roundings; it differs by step and list
   uint32_t row_count = 0;
