@@ -79,7 +79,16 @@ The tables above precede the last change.
 | Subgraphs in the dataset's order, with private sources | 830 ms | 690 ms |
 | Boundary rows in subgraphs of their own, with a shared first layer | 616 ms | 631 ms |
 
-The second layout loses the locality that private sources need. On Zen 4 it takes 507-523 ns in fp32 instead of 444, 389-406 in `mixed` instead of 285, and 529 MiB instead of 408; 0.4.1 took 428 ns and 374 MiB. Partitions with at least 131,072 rows and an eighth as many halo rows use it, unless the precision is `int16` or `mixed`. The choice cannot follow the network or the exchange mode, because a default job must start with the bits of `--staleness 0`. **So the fp32 step still takes more CPU time and memory than 0.4.1's,** which is a loss wherever the network is fast.
+The second layout loses the locality that private sources need. On Zen 4 it takes 507-523 ns in fp32 instead of 444, 389-406 in `mixed` instead of 285, and 529 MiB instead of 408; 0.4.1 took 428 ns and 374 MiB. Partitions with at least 131,072 rows and an eighth as many halo rows used it, unless the precision was `int16` or `mixed`.
+
+**It was deleted** once the output layer had [one round](output-rounds.md), which it cannot overlap. Commit 1ce9c438 has it. These are median steps in ms of three alternating exact fp32 jobs, with 2.5 million road-sensor nodes on 16 workers of one Zen 3 host and links of 400 Mbit/s:
+
+| Model | With the layout | Without | Peak MB with; without |
+|---|---|---|---|
+| The main job's | 249, 220, 235 | 192, 188, 185 | 320; 260 |
+| 5 layers, normalized, residual | 557, 595, 557 | 631, 660, 574 | 525; 508 |
+
+So deep exact jobs on slow links lose about a tenth. They are not the default of a large job, and its blocks are mostly too small for the layout. It was not timed on separate machines again.
 
 ## Outliers
 

@@ -100,10 +100,10 @@ void run_benchmark(const BenchmarkOptions& options) {
              graph.edge_sources.size());
   TimingBoundary boundary({graph.owned_count, graph.owned_count + graph.halo_count});
 
-  const double setup_start = get_seconds();
+  const double setup_start = get_cpu_seconds();
   const std::unique_ptr<Model> model = make_model(
       options.recomputes_activations ? enable_recomputation(spec) : spec, std::move(graph), boundary, pool);
-  const double setup_seconds = get_seconds() - setup_start;
+  const double setup_seconds = get_cpu_seconds() - setup_start;
 
   std::vector<float> weights = make_initial_weights(spec);
   std::vector<float> gradient(weights.size());
@@ -152,7 +152,8 @@ void run_benchmark(const BenchmarkOptions& options) {
 int main(int argument_count, char** arguments) {
   halograph::BenchmarkOptions options;
   CLI::App app(
-      "Times the model's step on one partition. Times are nanoseconds per owned node; passes and evaluations "
+      "Times the model's step on one partition. Times are nanoseconds per owned node; all but the "
+      "last two figures "
       "show CPU time.");
   app.option_defaults()->always_capture_default();
   app.add_option("--dataset", options.dataset_location, "A prepared dataset instead of a synthetic graph");
@@ -179,5 +180,6 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--recompute-activations", options.recomputes_activations);
   app.add_flag("--fresh", options.is_fresh, "Time fresh passes instead of stale ones");
   CLI11_PARSE(app, argument_count, arguments);
+  options.config.exchange = options.is_fresh ? "exact" : "background";
   halograph::run_benchmark(options);
 }

@@ -1,6 +1,8 @@
 #include "kernels/sliced_edges.h"
 
 #include <algorithm>
+#include <memory>
+#include <numeric>
 
 #include "common/error.h"
 
@@ -19,13 +21,40 @@ struct RowKey {
   uint16_t row;
 };
 
-RowKey make_row_key(const CsrMatrix& matrix, const EdgeBlock& block, uint32_t row) {
-  const EdgeIndex degree = matrix.get_degree(row);
-  check_invariant(degree <= UINT32_MAX, "a row has fewer than 2^32 entries");
-  const bool has_weights = !matrix.weights.empty() &&
-                           std::ranges::any_of(std::span(matrix.weights).subspan(matrix.offsets[row], degree),
-                                               [](float weight) { return weight != 1; });
-  return {has_weights, static_cast<uint32_t>(degree), static_cast<uint16_t>(row - block.rows.begin)};
+bool has_row_weights(const CsrMatrix& matrix, uint32_t row) {
+  bool has_weights = false;
+  for (EdgeIndex entry = matrix.offsets[row], end = matrix.offsets[row + 1]; entry < end; ++entry) {
+    has_weights |= matrix.weights[entry] != 1;
+  }
+  return has_weights;
+}
+
+// A counting sort, whose last bucket of each kind takes all higher degrees.
+std::span<RowKey> sort_window(const CsrMatrix& matrix, RowRange window, uint32_t first_row,
+                              std::array<RowKey, kWindowRowCount>& sorted_keys) {
+  constexpr uint32_t kBucketsPerKind = 48;
+  std::array<RowKey, kWindowRowCount> keys;
+  std::array<uint8_t, 2 * kBucketsPerKind + 1> positions{};
+  const auto get_bucket = [](const RowKey& key) {
+    return std::min(key.degree, kBucketsPerKind - 1) + (key.has_weights ? kBucketsPerKind : 0);
+  };
+  const std::span used_keys = std::span(keys).first(window.get_row_count());
+  for (uint32_t row = window.begin; RowKey & key : used_keys) {
+    const EdgeIndex degree = matrix.get_degree(row);
+    check_invariant(degree <= UINT32_MAX, "a row has fewer than 2^32 entries");
+    key = {!matrix.weights.empty() && has_row_weights(matrix, row), static_cast<uint32_t>(degree),
+           static_cast<uint16_t>(row - first_row)};
+    ++positions[get_bucket(key) + 1];
+    ++row;
+  }
+  std::partial_sum(positions.begin(), positions.end(), positions.begin());
+  for (const RowKey& key : used_keys) {
+    sorted_keys[positions[get_bucket(key)]++] = key;
+  }
+  for (const uint32_t bucket : {kBucketsPerKind - 1, 2 * kBucketsPerKind - 1}) {
+    std::sort(sorted_keys.begin() + positions[bucket - 1], sorted_keys.begin() + positions[bucket]);
+  }
+  return std::span(sorted_keys).first(used_keys.size());
 }
 
 // `keys` are sorted. A row is alone if it would pad the others by more than the cost of another slice.
@@ -55,33 +84,61 @@ void append_slices(std::span<const RowKey> keys, std::vector<Slice>& slices) {
 
 std::vector<Slice> list_slices(const CsrMatrix& matrix, const EdgeBlock& block) {
   std::vector<Slice> slices;
-  std::vector<RowKey> keys;
+  slices.reserve(block.rows.get_row_count() / (kSlotCount - 1));
+  std::array<RowKey, kWindowRowCount> keys;
   for (uint32_t begin = block.rows.begin; begin < block.rows.end; begin += kWindowRowCount) {
-    keys.clear();
-    for (uint32_t row = begin; row < std::min(begin + kWindowRowCount, block.rows.end); ++row) {
-      keys.push_back(make_row_key(matrix, block, row));
-    }
-    std::ranges::sort(keys);
-    append_slices(keys, slices);
+    append_slices(sort_window(matrix, {begin, std::min(begin + kWindowRowCount, block.rows.end)},
+                              block.rows.begin, keys),
+                  slices);
   }
   return slices;
 }
 
 // Simulates a small direct-mapped cache of the source rows.
-std::vector<uint32_t> list_new_columns(const uint32_t* columns, std::span<Slice> slices) {
+std::vector<uint32_t> list_new_columns(std::span<const uint32_t> columns, std::span<Slice> slices) {
   constexpr size_t kCachedRowCount = 1024;
-  std::vector<uint32_t> cached_columns(kCachedRowCount, UINT32_MAX);
-  std::vector<uint32_t> new_columns;
+  std::array<uint32_t, kCachedRowCount> cached_columns;
+  cached_columns.fill(UINT32_MAX);
+  const auto new_columns = std::make_unique_for_overwrite<uint32_t[]>(columns.size());
+  uint32_t* end = new_columns.get();
   for (Slice& slice : slices) {
-    for (const uint32_t* end = columns + slice.count_entries(/*has_short_columns=*/false); columns < end;
-         ++columns) {
-      if (std::exchange(cached_columns[*columns % kCachedRowCount], *columns) != *columns) {
-        new_columns.push_back(*columns);
-        ++slice.new_column_count;
-      }
+    const uint32_t* begin = end;
+    const size_t entry_count = slice.count_entries(/*has_short_columns=*/false);
+    for (const uint32_t column : columns.first(entry_count)) {
+      *end = column;
+      end += std::exchange(cached_columns[column % kCachedRowCount], column) != column ? 1 : 0;
+    }
+    slice.new_column_count = end - begin;
+    columns = columns.subspan(entry_count);
+  }
+  return {new_columns.get(), end};
+}
+
+// Writes the `entry_count` entries of a slice, each of which is a value less `base`, or else `padding`.
+template <typename Value, typename Output>
+void fill_slice(const CsrMatrix& matrix, const Value* values, uint32_t first_row, const Slice& slice,
+                size_t entry_count, Value base, Output padding, Output* output) {
+  const EdgeIndex* offsets = matrix.offsets.data() + first_row;
+  if (slice.is_single_row) {
+    std::fill(std::transform(values + offsets[slice.rows[0]], values + offsets[slice.rows[0] + 1], output,
+                             [&](Value value) { return value - base; }),
+              output + entry_count, padding);
+    return;
+  }
+  std::array<const Value*, kSlotCount> inputs;
+  std::array<size_t, kSlotCount> degrees;
+  for (size_t slot = 0; slot < kSlotCount; ++slot) {
+    inputs[slot] = values + offsets[slice.rows[slot]];
+    degrees[slot] = offsets[slice.rows[slot] + 1] - offsets[slice.rows[slot]];
+  }
+  // One loop per slice has fewer unpredictable branches than one per slot.
+  const Value padding_input = padding + base;
+  for (size_t index = 0; index < entry_count / kSlotCount; ++index) {
+#pragma GCC unroll 4
+    for (size_t slot = 0; slot < kSlotCount; ++slot) {
+      *output++ = *(index < degrees[slot] ? inputs[slot] + index : &padding_input) - base;
     }
   }
-  return new_columns;
 }
 
 }  // namespace
@@ -93,19 +150,11 @@ void SlicedEdges::fill_block(const CsrMatrix& matrix, const EdgeBlock& block, co
   float* slice_weights = weights_.data() + offsets.weight;
   for (const Slice& slice : slices) {
     const size_t entry_count = slice.count_entries(has_cached_sources_);
-    std::fill_n(slice_columns, entry_count, block.columns.get_row_count());
-    std::fill_n(slice_weights, slice.has_weights ? entry_count : 0, 0);
-    const size_t step = slice.is_single_row ? 1 : kSlotCount;
-    for (size_t slot = 0; slot < step; ++slot) {
-      const uint32_t row = block.rows.begin + slice.rows[slot];
-      const EdgeIndex begin = matrix.offsets[row];
-      const EdgeIndex degree = matrix.get_degree(row);
-      for (size_t index = 0; index < degree; ++index) {
-        slice_columns[slot + index * step] = matrix.columns[begin + index] - block.columns.begin;
-      }
-      for (size_t index = 0; slice.has_weights && index < degree; ++index) {
-        slice_weights[slot + index * step] = matrix.weights[begin + index];
-      }
+    fill_slice<uint32_t, Index>(matrix, matrix.columns.data(), block.rows.begin, slice, entry_count,
+                                block.columns.begin, block.columns.get_row_count(), slice_columns);
+    if (slice.has_weights) {
+      fill_slice(matrix, matrix.weights.data(), block.rows.begin, slice, entry_count, 0.0F, 0.0F,
+                 slice_weights);
     }
     slice_columns += entry_count;
     slice_weights += slice.has_weights ? entry_count : 0;
@@ -140,7 +189,10 @@ SlicedEdges::SlicedEdges(const CsrMatrix& matrix, std::span<const EdgeBlock> blo
       fill_block(matrix, blocks[index], offsets_[index], slices[index], short_columns_);
     } else {
       fill_block(matrix, blocks[index], offsets_[index], slices[index], long_columns_);
-      new_columns[index] = list_new_columns(long_columns_.data() + offsets_[index].column, slices[index]);
+      new_columns[index] = list_new_columns(
+          std::span(long_columns_)
+              .subspan(offsets_[index].column, offsets_[index + 1].column - offsets_[index].column),
+          slices[index]);
     }
     std::ranges::copy(std::exchange(slices[index], {}), slices_.data() + offsets_[index].slice);
   });

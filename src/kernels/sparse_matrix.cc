@@ -110,7 +110,8 @@ void fill_slice(const CsrMatrix& matrix, const LargeVector<Value>& values, uint3
   }
 }
 
-// Calls visit(row, entry, column) for every entry. One thread visits all entries of a column, in their order.
+// Calls visit(find_row, entry, column) for every entry. One thread visits all entries of a column, in their
+// order.
 template <typename Visitor>
 void visit_entries_by_column(const CsrMatrix& matrix, uint32_t column_count, ThreadPool& pool,
                              const Visitor& visit) {
@@ -121,12 +122,15 @@ void visit_entries_by_column(const CsrMatrix& matrix, uint32_t column_count, Thr
     const uint32_t* columns = matrix.columns.data();
     const EdgeIndex* row_ends = matrix.offsets.data() + 1;
     uint32_t row = 0;
+    const auto find_row = [&](EdgeIndex entry) {
+      while (row_ends[row] <= entry) {
+        ++row;
+      }
+      return row;
+    };
     for (EdgeIndex entry = 0, end = matrix.columns.size(); entry < end; ++entry) {
       if (columns[entry] - first_column < task_column_count) {
-        while (row_ends[row] <= entry) {
-          ++row;
-        }
-        visit(row, entry, columns[entry]);
+        visit(find_row, entry, columns[entry]);
       }
     }
   });
@@ -140,17 +144,18 @@ CsrMatrix transpose_matrix(const CsrMatrix& matrix, uint32_t column_count, Threa
   result.offsets.assign(size_t{column_count} + 2, 0);
   visit_entries_by_column(
       matrix, column_count, pool,
-      [&](uint32_t /*row*/, EdgeIndex /*entry*/, size_t column) { ++result.offsets[column + 2]; });
+      [&](const auto& /*find_row*/, EdgeIndex /*entry*/, size_t column) { ++result.offsets[column + 2]; });
   std::partial_sum(result.offsets.begin(), result.offsets.end(), result.offsets.begin());
   result.columns.resize(matrix.columns.size());
   result.weights.resize(matrix.weights.size());
-  visit_entries_by_column(matrix, column_count, pool, [&](uint32_t row, EdgeIndex entry, size_t column) {
-    const EdgeIndex position = result.offsets[column + 1]++;
-    result.columns[position] = row;
-    if (!matrix.weights.empty()) {
-      result.weights[position] = matrix.weights[entry];
-    }
-  });
+  visit_entries_by_column(matrix, column_count, pool,
+                          [&](const auto& find_row, EdgeIndex entry, size_t column) {
+                            const EdgeIndex position = result.offsets[column + 1]++;
+                            result.columns[position] = find_row(entry);
+                            if (!matrix.weights.empty()) {
+                              result.weights[position] = matrix.weights[entry];
+                            }
+                          });
   result.offsets.pop_back();
   return result;
 }

@@ -11,15 +11,14 @@ void aggregate_features(const AggregationMatrix& matrix, const MatrixView& featu
                         ThreadPool& pool) {
   constexpr uint32_t kBlockRowCount = 1024;
   const RowRange rows = {0, matrix.edges.get_row_count()};
-  std::vector<EdgeBlock> blocks(divide_rounding_up(rows.end, kBlockRowCount));
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    blocks[index] = {get_tile_rows(rows, kBlockRowCount, index), {0, features.row_count}};
-  }
-  const SlicedEdges edges(matrix.edges, blocks, /*has_cached_sources=*/false, pool);
   const RowOutput all_rows{output.get_row(0), output.column_count,
                            matrix.row_scales.empty() ? nullptr : matrix.row_scales.data()};
-  pool.run_tasks(blocks.size(), [&](size_t index, int /*thread_index*/) {
-    edges.multiply_block(index, features.get_row(0), all_rows.skip_rows(blocks[index].rows.begin));
+  // Each block's slices are used once, while they are in the cache.
+  pool.run_tasks(divide_rounding_up(rows.end, kBlockRowCount), [&](size_t index, int /*thread_index*/) {
+    const EdgeBlock block = {get_tile_rows(rows, kBlockRowCount, index), {0, features.row_count}};
+    ThreadPool own_thread(1);
+    SlicedEdges(matrix.edges, {&block, 1}, /*has_cached_sources=*/false, own_thread)
+        .multiply_block(0, features.get_row(0), all_rows.skip_rows(block.rows.begin));
   });
 }
 

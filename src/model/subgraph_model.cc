@@ -33,7 +33,9 @@ class SubgraphModel final : public Model {
       : spec_(spec),
         scheduler_(spec, graph.owned_count, pool),
         owned_tiles_(scheduler_.sort_tiles({0, graph.owned_count}, graph.dataset_positions)),
-        loss_masks_(agree_on_read_rows(graph, find_training_rows(graph.targets), exchange)),
+        loss_masks_(may_use_stale_boundary(spec.config)
+                        ? agree_on_read_rows(graph, find_training_rows(graph.targets), exchange)
+                        : RowMasks()),
         target_statistics_(compute_target_statistics(spec, graph.targets)) {
     make_network(graph, exchange, pool);
     decoder_ = make_pair_decoder(spec_, graph, exchange, pool);
@@ -103,14 +105,15 @@ class SubgraphModel final : public Model {
     }
     const AggregationMatrix matrix = get_architecture(spec_).make_matrix(
         std::move(in_edges), {graph.halo_count, means.get_source_scales(), exchange});
-    std::array<double, 2> totals = {1.0 * graph.owned_count, 1.0 * graph.halo_count};
+    std::array<double, 3> totals = {1.0 * graph.owned_count, 1.0 * graph.halo_count,
+                                    static_cast<double>(means.get_halo_rows().size())};
     exchange.sum_over_partitions(totals);
-    const auto [owned_count, halo_count] = totals;
+    const auto [owned_count, halo_count, mean_count] = totals;
     // A job without steps, such as that of `predict`, has only its final evaluation.
     const bool has_training = config.steps != 0;
     network_.emplace(PlanInputs{spec_, graph, matrix, means.get_terms(), means.get_halo_rows(),
                                 should_compute_halo_rows(spec_, owned_count, halo_count), halo_count > 0,
-                                has_training, has_training && may_use_stale_boundary(config),
+                                mean_count > 0, has_training, has_training && may_use_stale_boundary(config),
                                 may_share_outputs(spec_), uses_messages(spec_, /*is_training=*/true)},
                      std::move(features), exchange, pool);
   }

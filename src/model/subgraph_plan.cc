@@ -1,7 +1,6 @@
 #include "model/subgraph_plan.h"
 
 #include <algorithm>
-#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <numeric>
@@ -20,10 +19,11 @@ using SharedRows = std::shared_ptr<const RowLists>;
 
 enum class PointKind : uint8_t { kComputed, kFresh, kCached };
 
-// One row of `edges` per row of `lists`, which is empty for their padding.
+// One row of `edges` per row of `lists`, which is empty for their padding. It has room for the terms of the
+// sent slots, which costs no memory until they are written.
 CsrMatrix select_listed_rows(const CsrMatrix& edges, const RowLists& lists, ThreadPool& pool) {
   CsrMatrix selected;
-  selected.offsets.reserve(lists.get_row_count() + 1);
+  selected.offsets.reserve(2 * size_t{lists.get_row_count()} + 1);
   for (size_t list = 0; list < lists.get_list_count(); ++list) {
     for (uint32_t row = lists.offsets[list]; row < lists.offsets[list + 1]; ++row) {
       const bool is_padding = row - lists.offsets[list] >= lists.counts[list];
@@ -31,6 +31,7 @@ CsrMatrix select_listed_rows(const CsrMatrix& edges, const RowLists& lists, Thre
                                  (is_padding ? 0 : edges.get_degree(lists.rows[row])));
     }
   }
+  selected.columns.reserve(2 * selected.offsets.back());
   selected.columns.resize(selected.offsets.back());
   selected.weights.resize(edges.weights.empty() ? 0 : selected.columns.size());
   pool.run_tasks(lists.get_list_count(), [&](size_t list, int /*thread_index*/) {
@@ -118,9 +119,9 @@ class PlanBuilder {
         layer_count_(count_plan_layers(inputs.spec)),
         reached_(find_reached_rows(inputs, exchange)),
         is_mean_(graph_.halo_count, 0) {
-    const LargeVector<LocalRowId> sorted_rows = sort_owned_rows(inputs);
+    const LargeVector<LocalRowId> sorted_rows = sort_owned_rows(graph_);
     size_ = choose_subgraph_size(inputs, sorted_rows);
-    subgraphs_ = make_subgraphs(graph_, sorted_rows, size_.row_count, reached_.depths, pool);
+    subgraphs_ = make_subgraphs(inputs, sorted_rows, size_.row_count, reached_.depths, pool);
     for (const LocalRowId row : inputs.mean_halo_rows) {
       is_mean_[row - graph_.owned_count] = 1;
     }
@@ -277,11 +278,7 @@ class PlanBuilder {
       }
       return inputs_.mean_terms;
     }
-    std::array mean_count = {static_cast<double>(inputs_.mean_halo_rows.size())};
-    if (kind == PointKind::kComputed) {
-      exchange_.sum_over_partitions(mean_count);
-    }
-    point.has_rounds = kind == PointKind::kFresh || mean_count[0] > 0;
+    point.has_rounds = kind == PointKind::kFresh || inputs_.has_any_means;
     if (!point.has_rounds) {
       return {};
     }
@@ -318,11 +315,17 @@ class PlanBuilder {
       source_rows[listed.rows[row]] = row;
     }
     std::vector<LocalRowId> further_rows;
-    for (const uint32_t column : edges.columns) {
-      if (column < first_slot && source_rows[column] == kNoRow) {
+    std::vector<uint32_t*> slot_columns;
+    for (uint32_t& column : edges.columns) {
+      if (column >= first_slot) {
+        slot_columns.push_back(&column);
+        continue;
+      }
+      if (source_rows[column] == kNoRow) {
         source_rows[column] = listed.get_row_count() + further_rows.size();
         further_rows.push_back(column);
       }
+      column = source_rows[column];
     }
     if (!further_rows.empty()) {
       RowLists lists = listed;
@@ -332,8 +335,8 @@ class PlanBuilder {
       point.sources = std::make_shared<RowLists>(std::move(lists));
     }
     const uint32_t source_count = point.sources->get_row_count();
-    for (uint32_t& column : edges.columns) {
-      column = column < first_slot ? source_rows[column] : column - first_slot + source_count;
+    for (uint32_t* column : slot_columns) {
+      *column += source_count - first_slot;
     }
   }
 

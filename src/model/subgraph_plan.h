@@ -80,6 +80,7 @@ struct Subgraphs {
   std::shared_ptr<const RowLists> rows;
   LargeVector<uint32_t> positions;  // by owned row, its index in rows->rows
   // By subgraph, ranges that cover its rows. Each is within a tile, and all boundary or all interior rows.
+  // Only stale passes have them.
   std::vector<std::vector<RowRange>> runs;
 };
 
@@ -98,7 +99,8 @@ struct PlanInputs {
   std::span<const LocalRowId> mean_halo_rows;
   // Whether every partition computes the halo rows of layer 0 itself.
   bool computes_halo_rows = false;
-  bool has_any_halo = false;  // on any partition
+  bool has_any_halo = false;   // on any partition
+  bool has_any_means = false;  // likewise
   bool has_fresh_training = false;
   bool has_stale_training = false;
   bool may_share_outputs = false;

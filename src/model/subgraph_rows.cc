@@ -15,11 +15,6 @@ namespace {
 constexpr uint32_t kMaxSubgraphRowCount = 4096;
 // A smaller graph has smaller subgraphs, so that several threads have work.
 constexpr uint32_t kMinSubgraphCount = 16;
-// From this size on, a layer takes long enough to hide a part of the exchange. Subgraphs with private sources
-// are then twice as large, so that fewer sources are repeated.
-constexpr uint32_t kLargeGraphRowCount = 1 << 17;
-// With fewer halo rows per owned row, there is little to hide.
-constexpr double kMinOverlappedHaloShare = 0.125;
 constexpr size_t kSampledSubgraphCount = 16;
 
 // Omitting fewer rows does not justify another copy of the edges.
@@ -147,18 +142,12 @@ uint32_t count_feature_columns(const ModelSpec& spec) {
          std::min<size_t>(list_affine_keys(spec, 0)[0].weights.size(), 2);
 }
 
-bool separates_boundary_rows(const JobConfig& config, double owned_count, double halo_count) {
-  return config.precision != "int16" && config.precision != "mixed" && owned_count >= kLargeGraphRowCount &&
-         halo_count >= kMinOverlappedHaloShare * owned_count;
-}
-
-LargeVector<LocalRowId> sort_owned_rows(const PlanInputs& inputs) {
-  const LocalGraph& graph = inputs.graph;
+LargeVector<LocalRowId> sort_owned_rows(const LocalGraph& graph) {
   LargeVector<LocalRowId> rows(graph.owned_count);
   std::iota(rows.begin(), rows.end(), 0);
-  if (!graph.dataset_positions.empty() &&
-      !separates_boundary_rows(inputs.spec.config, graph.owned_count, graph.halo_count)) {
-    std::ranges::stable_sort(rows, {}, [&](LocalRowId row) { return graph.dataset_positions[row]; });
+  if (!graph.dataset_positions.empty()) {
+    std::ranges::inplace_merge(rows, rows.begin() + graph.interior_begin, {},
+                               [&](LocalRowId row) { return graph.dataset_positions[row]; });
   }
   return rows;
 }
@@ -167,11 +156,12 @@ SubgraphSize choose_subgraph_size(const PlanInputs& inputs, std::span<const Loca
   const LocalGraph& graph = inputs.graph;
   const uint32_t default_count = std::clamp(pad_row_count(graph.owned_count / kMinSubgraphCount),
                                             kMinSubgraphRowCount, kDefaultSubgraphRowCount);
-  if (inputs.computes_halo_rows && graph.owned_count > 0 &&
-      !separates_boundary_rows(inputs.spec.config, graph.owned_count, graph.halo_count)) {
+  if (inputs.computes_halo_rows && graph.owned_count > 0) {
     const double min_ratio = 1 + static_cast<double>(graph.halo_count) / graph.owned_count;
     const uint32_t max_count = default_count * (kMaxSubgraphRowCount / kDefaultSubgraphRowCount);
-    const uint32_t min_count = default_count * (graph.owned_count >= kLargeGraphRowCount ? 2 : 1);
+    // Larger subgraphs repeat fewer sources.
+    const uint32_t min_count =
+        std::clamp(pad_row_count(graph.owned_count / kMinSubgraphCount), default_count, 2 * default_count);
     for (uint32_t row_count = min_count; row_count <= max_count; row_count *= 2) {
       if (estimate_source_ratio(inputs, sorted_rows, row_count) - min_ratio <=
           get_max_added_sources(inputs.spec)) {
@@ -192,8 +182,9 @@ void append_row_list(const LocalGraph& graph, std::span<const LocalRowId> rows, 
   lists.offsets.push_back(lists.rows.size());
 }
 
-Subgraphs make_subgraphs(const LocalGraph& graph, std::span<const LocalRowId> sorted_rows, uint32_t row_count,
-                         const RowDepths& depths, ThreadPool& pool) {
+Subgraphs make_subgraphs(const PlanInputs& inputs, std::span<const LocalRowId> sorted_rows,
+                         uint32_t row_count, const RowDepths& depths, ThreadPool& pool) {
+  const LocalGraph& graph = inputs.graph;
   std::vector<std::vector<LocalRowId>> lists(divide_rounding_up(graph.owned_count, row_count));
   Subgraphs subgraphs{.positions = LargeVector<uint32_t>(graph.owned_count),
                       .runs = std::vector<std::vector<RowRange>>(lists.size())};
@@ -201,7 +192,9 @@ Subgraphs make_subgraphs(const LocalGraph& graph, std::span<const LocalRowId> so
     const RowRange range = get_tile_rows({0, graph.owned_count}, row_count, subgraph);
     std::vector<LocalRowId>& rows = lists[subgraph];
     rows.assign(sorted_rows.begin() + range.begin, sorted_rows.begin() + range.end);
-    subgraphs.runs[subgraph] = list_runs(rows, graph.interior_begin);
+    if (inputs.has_stale_training) {
+      subgraphs.runs[subgraph] = list_runs(rows, graph.interior_begin);
+    }
     std::ranges::stable_sort(rows, std::greater(), [&](LocalRowId row) { return depths[row]; });
     for (size_t index = 0; index < rows.size(); ++index) {
       subgraphs.positions[rows[index]] = range.begin + index;

@@ -38,20 +38,14 @@ double get_max_added_sources(const ModelSpec& spec);
 // The padded inputs of the first linear map.
 uint32_t count_feature_columns(const ModelSpec& spec);
 
-// Whether the boundary rows have subgraphs of their own, so that the others overlap with the exchange. Such
-// subgraphs have too little locality for private sources. That costs 15% more CPU time in fp32, and 40% in
-// the integer formats, which therefore do without the overlap (journal/subgraphs.md).
-bool separates_boundary_rows(const JobConfig& config, double owned_count, double halo_count);
-
-// The owned rows in the dataset's order, in which nodes with common neighbors are close. With
-// separates_boundary_rows, the boundary rows come first.
-LargeVector<LocalRowId> sort_owned_rows(const PlanInputs& inputs);
+// The owned rows in the dataset's order, in which nodes with common neighbors are close.
+LargeVector<LocalRowId> sort_owned_rows(const LocalGraph& graph);
 
 SubgraphSize choose_subgraph_size(const PlanInputs& inputs, std::span<const LocalRowId> sorted_rows);
 
 // `row_count` is a multiple of kStripRowCount, so only the last subgraph has padding.
-Subgraphs make_subgraphs(const LocalGraph& graph, std::span<const LocalRowId> sorted_rows, uint32_t row_count,
-                         const RowDepths& depths, ThreadPool& pool);
+Subgraphs make_subgraphs(const PlanInputs& inputs, std::span<const LocalRowId> sorted_rows,
+                         uint32_t row_count, const RowDepths& depths, ThreadPool& pool);
 
 // Appends a list of the first `count` of `rows`. The following ones, or else the last one, are its padding.
 void append_row_list(const LocalGraph& graph, std::span<const LocalRowId> rows, uint32_t count,

@@ -34,8 +34,7 @@ double get_weight_bytes(const JobShape& job) {
 }
 
 bool has_private_sources(const JobShape& job) {
-  return job.computes_first_layer_halo && kTypicalAddedSources <= get_max_added_sources(job.spec) &&
-         !separates_boundary_rows(job.spec.config, job.owned_rows, job.rows - job.owned_rows);
+  return job.computes_first_layer_halo && kTypicalAddedSources <= get_max_added_sources(job.spec);
 }
 
 // The rows that a training pass computes in layer 0.

@@ -155,33 +155,6 @@ TEST(SubgraphTest, RowsThatTheLossDoesNotReachAreNotComputed) {
   EXPECT_TRUE(PartitionedModel(spec, graph, partitioning).compute_gradient(weights, 0).gradient == expected);
 }
 
-TEST(SubgraphTest, SeparatedBoundaryRowsGiveTheGradientOfOnePartition) {
-  constexpr uint32_t kOwnedCount = 140'000;
-  constexpr uint32_t kHaloCount = 20'000;
-  TestGraph graph =
-      make_test_graph({.node_count = kOwnedCount + kHaloCount, .feature_count = 4, .mean_degree = 1});
-  graph.edges.clear();
-  for (uint32_t node = 0; node + 1 < kOwnedCount + kHaloCount; ++node) {
-    graph.edges.push_back({node + 1, node});
-  }
-  for (uint32_t index = 0; index < kHaloCount; ++index) {
-    graph.edges.push_back({kOwnedCount + index, 7 * index});
-    graph.edges.push_back({7 * index, kOwnedCount + index});
-  }
-  const ModelSpec spec = {{.hidden = 8, .dropout = 0.1}, graph.feature_count, 5};
-  ASSERT_TRUE(separates_boundary_rows(spec.config, kOwnedCount, kHaloCount));
-  const std::vector<float> weights = make_initial_weights(spec);
-  const GradientResult expected =
-      PartitionedModel(spec, graph, {.is_fresh = true}).compute_gradient(weights, 0);
-  const GradientResult result =
-      PartitionedModel(spec, graph, {.first_nodes = {0, kOwnedCount}, .is_fresh = true})
-          .compute_gradient(weights, 0);
-  EXPECT_NEAR(result.loss, expected.loss, 1e-5 * expected.loss);
-  EXPECT_LT(compute_relative_error(result.gradient,
-                                   std::vector<double>(expected.gradient.begin(), expected.gradient.end())),
-            1e-3);
-}
-
 TEST(SubgraphTest, AHubWithMoreSourcesThanASubgraphHoldsMatchesTheReference) {
   constexpr uint32_t kNodeCount = 14'000;
   TestGraph graph = make_test_graph({.node_count = kNodeCount, .feature_count = 4, .mean_degree = 2});
