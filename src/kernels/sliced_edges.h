@@ -57,6 +57,9 @@ class SlicedEdges {
     const float* weights;
     // The columns that the preceding slices have not read lately, or none if the sources are in the cache.
     std::span<const uint32_t> new_columns;
+    // Whether most columns are new. They are then not listed, and each entry prefetches a later one.
+    bool is_scattered;
+    const Index* columns_end;  // of all blocks
   };
 
   SlicedEdges() = default;
@@ -100,9 +103,15 @@ class SlicedEdges {
   Entries<Index> get_entries(size_t block_index, const LargeVector<Index>& columns) const {
     const BlockOffsets& begin = offsets_[block_index];
     const BlockOffsets& end = offsets_[block_index + 1];
-    return {std::span(slices_).subspan(begin.slice, end.slice - begin.slice), columns.data() + begin.column,
+    const size_t new_count = end.new_column - begin.new_column;
+    const bool is_scattered =
+        !has_cached_sources_ && (new_count == 0 || 2 * new_count > end.column - begin.column);
+    return {std::span(slices_).subspan(begin.slice, end.slice - begin.slice),
+            columns.data() + begin.column,
             weights_.data() + begin.weight,
-            std::span(new_columns_).subspan(begin.new_column, end.new_column - begin.new_column)};
+            std::span(new_columns_).subspan(begin.new_column, is_scattered ? 0 : new_count),
+            is_scattered,
+            columns.data() + columns.size()};
   }
 
   template <typename Index>

@@ -28,13 +28,22 @@ struct FloatOperands {
   HWY_INLINE void sum_entries(size_t first_slot, RowRange range, size_t column, size_t stride,
                               FloatVector (&sums)[kCount][kPartCount]) const {
     const auto visit_entries = [&](const auto& add_source) HALOGRAPH_INLINE {
-      for (size_t entry = range.begin * kSlotCount + first_slot; entry < range.end * kSlotCount;
-           entry += kSlotCount) {
-        visit_block<kCount, kPartCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
-          const float* source = sources + column + columns[entry + slot] * stride;
-          add_source(hn::LoadU(kFloats, source + part * kLaneCount), entry + slot, sums[slot][part]);
-        });
-      }
+      const auto add_entries = [&]<bool kPrefetches>() HALOGRAPH_INLINE {
+        for (size_t entry = range.begin * kSlotCount + first_slot; entry < range.end * kSlotCount;
+             entry += kSlotCount) {
+          visit_block<kCount, kPartCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
+            const size_t offset = column + part * kLaneCount;
+            if (kPrefetches && part % kLineVectorCount == 0) {
+              prefetch_line(sources + offset + upcoming_columns[entry + slot] * stride);
+            }
+            add_source(hn::LoadU(kFloats, sources + offset + columns[entry + slot] * stride), entry + slot,
+                       sums[slot][part]);
+          });
+        }
+      };
+      std::is_same_v<Index, uint32_t>&& upcoming_columns != nullptr
+          ? add_entries.template operator()<true>()
+          : add_entries.template operator()<false>();
     };
     visit_block<kCount, kPartCount>([&](size_t slot, size_t part)
                                         HALOGRAPH_INLINE { sums[slot][part] = hn::Zero(kFloats); });
@@ -57,6 +66,8 @@ struct FloatOperands {
   const float* sources;
   const Index* columns = nullptr;
   const float* weights = nullptr;  // null if all are 1
+  // Unless it is null, each entry prefetches the source of the same entry of these.
+  const Index* upcoming_columns = nullptr;
 };
 
 #ifdef HALOGRAPH_X86
@@ -253,11 +264,13 @@ HWY_INLINE void prefetch_stream(const Value* values, size_t count) {
 // instructions.
 template <uint32_t kColumnCount, typename Index, typename Operands, typename Output>
 HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands operands, Output output) {
-  constexpr size_t kPrefetchDistanceBytes = 16384;
+  constexpr size_t kPrefetchDistanceBytes = 8192;
   const size_t stride = output.column_count = kColumnCount != 0 ? kColumnCount : output.column_count;
   operands.columns = entries.columns;
   const uint32_t* new_column = entries.new_columns.data();
-  size_t due_count = divide_rounding_up(kPrefetchDistanceBytes, stride * sizeof(float));
+  const size_t distance = divide_rounding_up(kPrefetchDistanceBytes, stride * sizeof(float));
+  // The listed columns are prefetched a slice at a time, which needs more slack.
+  size_t due_count = 2 * distance;
   // The slices read the rows of an addend in no order that the processor could follow.
   const size_t addend_count = output.addend != nullptr ? output.addend_row_count * stride : 0;
   size_t due_addend_count = SlicedEdges::kWindowRowCount * stride;
@@ -273,6 +286,10 @@ HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands
       for (; addend_index < due_addend_count; addend_index += kColumnAlignment) {
         prefetch_line(output.addend + addend_index);
       }
+      const bool has_upcoming_columns =
+          entries.is_scattered &&
+          entry_count + distance <= static_cast<size_t>(entries.columns_end - operands.columns);
+      operands.upcoming_columns = has_upcoming_columns ? operands.columns + distance : nullptr;
       due_count = std::min<size_t>(due_count + slice.new_column_count,
                                    std::to_address(entries.new_columns.end()) - new_column);
       prefetch_stream(new_column, due_count);
