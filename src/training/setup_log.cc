@@ -163,6 +163,7 @@ class SetupLog::IsolatedCollective final : public DenseCollective {
     take_call(Call::Kind::kFinishRound);
     std::deque<std::vector<ByteView>>& rounds = unfinished_rounds_[tag];
     std::vector<Bytes> payloads;
+    payloads.reserve(neighbors_.size());
     for (const BlockId neighbor : neighbors_) {
       payloads.emplace_back(rounds.at(0)[neighbor]);
     }

@@ -5,7 +5,7 @@ import re
 import halograph
 import numpy as np
 import pytest
-from e2e_support import EndlessJob, run_halograph
+from e2e_support import EndlessJob, make_community_graph, prepare_graph, run_halograph
 from e2e_support.series import make_sensor_graph
 
 BLOCK_COUNT = 12
@@ -117,6 +117,24 @@ def test_background_exchange_moves_no_block_within_a_generation(
 
     assert progress["moved_block_count"] == 0
     assert sum(partition["block_count"] for partition in progress["partitions"]) == BLOCK_COUNT
+
+
+def test_blocks_with_wide_features_are_rebuilt_after_a_fault(start_moving_cluster, tmp_path):
+    # Each block sends over 4 MiB of features, so it keeps no set-up log.
+    graph = make_community_graph(node_count=2000, feature_count=1500)
+    graph.edge_index = np.random.default_rng(0).integers(2000, size=graph.edge_index.shape)
+    dataset = prepare_graph(graph, tmp_path)
+    flags = ["--blocks", 4, "--hidden", 8, "--layers", 2, "--exchange", "exact"]
+    cluster = start_moving_cluster(3)
+    job = EndlessJob(cluster, dataset, 2, *flags)
+    job.advance_steps(10)
+
+    cluster.kill_process(job.get_workers()[1])
+    job.wait_for_fields(state="running", recovery_count=1)
+    job.advance_steps(5)
+
+    summary = job.assert_matches_undisturbed_run(tmp_path).read_summary()
+    assert (summary["moved_block_count"], summary["loaded_block_count"]) == (0, 2 * 4)
 
 
 def test_survivors_keep_their_blocks_and_their_last_keyframe(start_cluster, small_dataset, tmp_path):
