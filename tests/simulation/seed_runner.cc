@@ -93,12 +93,14 @@ void write_slowly_learned_graph(const std::filesystem::path& directory) {
 
 }  // namespace
 
-SeedRunner::SeedRunner(GraphKind graph_kind) {
+SeedRunner::SeedRunner(GraphKind graph_kind, uint64_t series_step_count) {
   const Child child = start_child([&] {
     const std::filesystem::path input_directory = directory_.get_path() / "input";
     if (graph_kind == GraphKind::kSmall) {
-      generate_road_sensor_graph(
-          {.node_count = kNodeCount, .feature_count = 8, .output_directory = input_directory});
+      RoadSensorOptions options{
+          .node_count = kNodeCount, .feature_count = 8, .output_directory = input_directory};
+      options.time_step_count = series_step_count;
+      generate_road_sensor_graph(options);
     } else {
       write_slowly_learned_graph(input_directory);
     }

@@ -23,6 +23,9 @@ Bytes train_segment(const Dataset& dataset, const Segment& segment, const Bytes&
   run_partitions_in_memory(map.partition_count, [&](Transport& transport) {
     ThreadPool pool(1);
     std::vector<ShardData> shards = read_partition_blocks(dataset, map, transport.get_partition(), pool);
+    for (ShardData& block : shards) {
+      block.series = dataset.get_info().series ? dataset.open_series(block.shards) : nullptr;
+    }
     const std::unique_ptr<Trainer> trainer =
         make_trainer({segment.start.config, map}, dataset.get_info(), std::move(shards), transport, pool);
     trainer->start_generation(transport, 1, model_state, {});
