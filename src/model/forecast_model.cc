@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <utility>
 
 #include "common/error.h"
 #include "common/random.h"
@@ -65,6 +66,25 @@ program::RowsByDepth order_rows_around_sensors(const ModelSpec& spec, LocalGraph
                                 graph, exchange, pool);
 }
 
+// A collective call. The highest divisor of the batch size for which every partition has the memory, because
+// all training passes must have the same rounds.
+int64_t count_concurrent_windows(const ModelSpec& spec, LocalRowId row_count, bool has_halo,
+                                 StaticExchange& exchange) {
+  const double max_count = bound_concurrent_windows(spec, row_count);
+  // Entry 0 counts the partitions with a halo, and entry i those without the memory for i windows.
+  std::vector<double> partition_counts(static_cast<size_t>(bound_concurrent_windows(spec, 0)) + 1);
+  for (size_t count = 1; count < partition_counts.size(); ++count) {
+    partition_counts[count] = static_cast<double>(count) > max_count ? 1 : 0;
+  }
+  partition_counts[0] = has_halo ? 1 : 0;
+  exchange.sum_over_partitions(partition_counts);
+  int64_t count = partition_counts[0] > 0 ? std::ssize(partition_counts) - 1 : 1;
+  while (partition_counts[count] > 0 || spec.config.batch_size % count != 0) {
+    --count;
+  }
+  return count;
+}
+
 class ForecastModel final : public Model {
  public:
   ForecastModel(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool)
@@ -74,8 +94,17 @@ class ForecastModel final : public Model {
         rows_by_depth_(order_rows_around_sensors(spec, graph, exchange, pool)),
         sensor_rows_(graph),
         runner_(spec_, graph, exchange, pool, rows_by_depth_),
-        scheduler_(runner_.get_scheduler()),
-        loader_(spec_, std::move(graph.series), sensor_rows_, runner_) {}
+        scheduler_(runner_.get_scheduler()) {
+    const std::shared_ptr<SeriesReader> reader = std::move(graph.series);
+    const int64_t window_count =
+        count_concurrent_windows(spec_, graph.owned_count + graph.halo_count, graph.halo_count > 0, exchange);
+    while (std::cmp_less(runner_.get_instance_count(), window_count)) {
+      runner_.add_instance();
+    }
+    for (size_t index = 0; index < runner_.get_instance_count(); ++index) {
+      loaders_.emplace_back(spec_, reader, sensor_rows_, runner_, index);
+    }
+  }
 
   int get_first_cached_point() const override { return 0; }
 
@@ -91,11 +120,14 @@ class ForecastModel final : public Model {
     runner_.load_weights(weights);
     std::ranges::fill(gradient, 0);
     LossSum total;
-    for (size_t index = 0; index < batch.size(); ++index) {
-      total.add_sum(run_training_pass(batch[index], hash_keys(spec_.config.seed, step, index), boundary));
-      runner_.visit_gradients([&](size_t offset, std::span<const float> values, bool /*is_update*/) {
-        std::ranges::transform(values, gradient.subspan(offset), &gradient[offset], std::plus());
-      });
+    for (size_t first_index = 0; first_index < batch.size(); first_index += loaders_.size()) {
+      std::vector<uint64_t> dropout_seeds;
+      for (WindowLoader& loader : loaders_) {
+        const size_t index = first_index + loader.get_instance_index();
+        loader.load_window(batch[index]);
+        dropout_seeds.push_back(hash_keys(spec_.config.seed, step, index));
+      }
+      run_training_passes(dropout_seeds, boundary, total, gradient);
     }
     boundary.fresh.sum_over_partitions({&total.target_count, 1});
     const double target_count = std::max(total.target_count, 1.0);
@@ -118,22 +150,29 @@ class ForecastModel final : public Model {
     std::vector<int64_t> time_indices;
     std::ranges::transform(windows, std::back_inserter(time_indices),
                            [](const auto& entry) { return entry.first; });
-    announce_windows(std::move(time_indices));
+    announce_windows(time_indices);
     if (is_final) {
       outputs->scores.resize(get_sensor_range().end * forecast_times.size() * spec_.output_count);
       outputs->sensor_columns.resize(get_sensor_range().end);
-      std::ranges::transform(loader_.get_sensors(), outputs->sensor_columns.begin(), &Sensor::input_column);
+      std::ranges::transform(loaders_[0].get_sensors(), outputs->sensor_columns.begin(),
+                             &Sensor::input_column);
     }
     runner_.load_weights(weights);
     std::vector sums(kSplitPrefixes.size(), ForecastSums(spec_.output_count));
-    for (const auto& [time_index, use] : windows) {
-      loader_.load_window(time_index);
-      runner_.run_pass(program_.evaluation_schedule, 0, {boundary});
-      if (use.split != Split::kNone) {
-        add_window_errors(sums[static_cast<size_t>(use.split) - 1]);
+    for (size_t first_index = 0; first_index < time_indices.size(); first_index += loaders_.size()) {
+      const size_t window_count = std::min(loaders_.size(), time_indices.size() - first_index);
+      for (size_t index = 0; index < window_count; ++index) {
+        loaders_[index].load_window(time_indices[first_index + index]);
       }
-      if (use.forecast_index) {
-        copy_forecasts(*use.forecast_index, forecast_times.size(), outputs->scores);
+      runner_.run_pass(program_.evaluation_schedule, std::vector<uint64_t>(window_count), {boundary});
+      for (size_t index = 0; index < window_count; ++index) {
+        const WindowUse& use = windows.at(time_indices[first_index + index]);
+        if (use.split != Split::kNone) {
+          add_window_errors(loaders_[index], sums[static_cast<size_t>(use.split) - 1]);
+        }
+        if (use.forecast_index) {
+          copy_forecasts(loaders_[index], *use.forecast_index, forecast_times.size(), outputs->scores);
+        }
       }
     }
     return flatten_forecast_sums(sums, is_final);
@@ -157,7 +196,7 @@ class ForecastModel final : public Model {
     if (next_step_ < spec_.config.steps) {
       std::ranges::copy(select_training_windows(spec_, next_step_), std::back_inserter(time_indices));
     }
-    loader_.announce_windows(time_indices);
+    loaders_[0].announce_windows(time_indices);
   }
 
   // Adds the results of add_row(index, sum) for all `indices` in a fixed order.
@@ -178,96 +217,113 @@ class ForecastModel final : public Model {
     }
   }
 
-  LossSum run_training_pass(int64_t time_index, uint64_t dropout_seed, const Boundary& boundary) {
-    loader_.load_window(time_index);
-    LossSum total;
-    runner_.run_pass(program_.training_schedule, dropout_seed, boundary, [&](const MatrixView& scores) {
-      sum_rows(get_sensor_range(), {}, total, &LossSum::add_sum,
-               [&](uint32_t sensor, LossSum& sum) { apply_task_loss(sensor, scores, sum); });
+  // Adds the losses and the gradients of the loaded windows, in their order.
+  void run_training_passes(std::span<const uint64_t> dropout_seeds, const Boundary& boundary, LossSum& total,
+                           std::span<float> gradient) {
+    const program::Schedule& schedule = program_.training_schedule;
+    std::vector<LossSum> window_sums(loaders_.size());
+    runner_.run_pass(schedule, dropout_seeds, boundary, [&](const MatrixView& scores, size_t index) {
+      sum_rows(get_sensor_range(), {}, window_sums[index], &LossSum::add_sum,
+               [&](uint32_t sensor, LossSum& sum) { apply_task_loss(loaders_[index], sensor, scores, sum); });
     });
-    if (program_.training.losses != kNoValue) {
-      const MatrixView losses = runner_.get_output(program_.training_schedule, program_.training.losses);
-      sum_rows(get_sensor_range(), {}, total, &LossSum::add_sum,
-               [&](uint32_t sensor, LossSum& sum) { sum.add_sum(read_captured_loss(sensor, losses)); });
+    for (size_t index = 0; index < loaders_.size(); ++index) {
+      if (program_.training.losses != kNoValue) {
+        const MatrixView losses = runner_.get_output(schedule, program_.training.losses, index);
+        sum_rows(get_sensor_range(), {}, window_sums[index], &LossSum::add_sum,
+                 [&](uint32_t sensor, LossSum& sum) {
+                   sum.add_sum(read_captured_loss(loaders_[index], sensor, losses));
+                 });
+      }
+      total.add_sum(window_sums[index]);
+      runner_.visit_gradients(
+          [&](size_t offset, std::span<const float> values, bool /*is_update*/) {
+            std::ranges::transform(values, gradient.subspan(offset), &gradient[offset], std::plus());
+          },
+          index);
     }
-    return total;
   }
 
   // Replaces the sensor's row of `scores` with its gradient.
-  void apply_task_loss(uint32_t sensor, const MatrixView& scores, LossSum& sum) const {
+  void apply_task_loss(const WindowLoader& loader, uint32_t sensor, const MatrixView& scores,
+                       LossSum& sum) const {
     float* values = scores.get_row(sensor_rows_.rows[sensor]);
-    const std::span<const float> targets = loader_.get_targets(sensor);
+    const std::span<const float> targets = loader.get_targets(sensor);
     for (size_t column = 0; column < targets.size(); ++column) {
       const bool is_observed = !std::isnan(targets[column]);
       const LossValue value =
-          is_observed ? compute_loss(values[column], targets[column], column) : LossValue();
+          is_observed ? compute_loss(loader, values[column], targets[column], column) : LossValue();
       values[column] = value.derivative;
       sum.add_sum({value.loss, is_observed ? 1.0 : 0.0});
     }
     std::fill(values + targets.size(), values + scores.column_count, 0);
   }
 
-  LossValue compute_loss(float score, float target, size_t column) const {
-    return loss_function_.compute_regression_loss(score - loader_.standardize_reading(target, column));
+  LossValue compute_loss(const WindowLoader& loader, float score, float target, size_t column) const {
+    return loss_function_.compute_regression_loss(score - loader.standardize_reading(target, column));
   }
 
   // A captured loss is a node's mean over its observed targets.
-  LossSum read_captured_loss(uint32_t sensor, const MatrixView& losses) const {
-    const double target_count = loader_.count_observed_targets(sensor);
+  LossSum read_captured_loss(const WindowLoader& loader, uint32_t sensor, const MatrixView& losses) const {
+    const double target_count = loader.count_observed_targets(sensor);
     return {target_count > 0 ? target_count * *losses.get_row(sensor_rows_.rows[sensor]) : 0, target_count};
   }
 
-  float find_last_reading(uint32_t sensor, size_t channel) const {
-    const std::span<const float> inputs = loader_.get_inputs(sensor);
+  float find_last_reading(const WindowLoader& loader, uint32_t sensor, size_t channel) const {
+    const std::span<const float> inputs = loader.get_inputs(sensor);
     const size_t channel_count = spec_.series->channel_count;
     for (size_t end = inputs.size(); end > 0; end -= channel_count) {
       if (const float reading = inputs[end - channel_count + channel]; !std::isnan(reading)) {
         return reading;
       }
     }
-    return loader_.restore_reading(0, channel);
+    return loader.restore_reading(0, channel);
   }
 
-  void add_sensor_errors(uint32_t sensor, const float* scores, ForecastSums& sums) const {
-    const std::span<const float> targets = loader_.get_targets(sensor);
+  void add_sensor_errors(const WindowLoader& loader, uint32_t sensor, const float* scores,
+                         ForecastSums& sums) const {
+    const std::span<const float> targets = loader.get_targets(sensor);
     const size_t channel_count = spec_.series->channel_count;
     for (size_t channel = 0; channel < channel_count; ++channel) {
-      const double last_reading = find_last_reading(sensor, channel);
+      const double last_reading = find_last_reading(loader, sensor, channel);
       for (size_t column = channel; column < targets.size(); column += channel_count) {
         if (const double target = targets[column]; !std::isnan(target)) {
-          sums.model[column].add_error(loader_.restore_reading(scores[column], column) - target, target);
+          sums.model[column].add_error(loader.restore_reading(scores[column], column) - target, target);
           sums.last_value[column].add_error(last_reading - target, target);
           ++sums.target_count;
           if (program_.evaluation.losses == kNoValue) {
-            sums.loss += compute_loss(scores[column], targets[column], column).loss;
+            sums.loss += compute_loss(loader, scores[column], targets[column], column).loss;
           }
         }
       }
     }
   }
 
-  void add_window_errors(ForecastSums& total) {
+  void add_window_errors(const WindowLoader& loader, ForecastSums& total) {
     const program::Schedule& schedule = program_.evaluation_schedule;
-    const MatrixView scores = runner_.get_output(schedule, program_.evaluation.scores);
+    const MatrixView scores =
+        runner_.get_output(schedule, program_.evaluation.scores, loader.get_instance_index());
     const bool has_captured_loss = program_.evaluation.losses != kNoValue;
-    const MatrixView losses =
-        has_captured_loss ? runner_.get_output(schedule, program_.evaluation.losses) : scores;
+    const MatrixView losses = has_captured_loss ? runner_.get_output(schedule, program_.evaluation.losses,
+                                                                     loader.get_instance_index())
+                                                : scores;
     sum_rows(get_sensor_range(), ForecastSums(spec_.output_count), total, &ForecastSums::add_sums,
              [&](uint32_t sensor, ForecastSums& sums) {
-               add_sensor_errors(sensor, scores.get_row(sensor_rows_.rows[sensor]), sums);
-               sums.loss += has_captured_loss ? read_captured_loss(sensor, losses).loss : 0;
+               add_sensor_errors(loader, sensor, scores.get_row(sensor_rows_.rows[sensor]), sums);
+               sums.loss += has_captured_loss ? read_captured_loss(loader, sensor, losses).loss : 0;
              });
   }
 
-  void copy_forecasts(size_t forecast_index, size_t forecast_count, std::span<float> forecasts) {
-    const MatrixView scores = runner_.get_output(program_.evaluation_schedule, program_.evaluation.scores);
+  void copy_forecasts(const WindowLoader& loader, size_t forecast_index, size_t forecast_count,
+                      std::span<float> forecasts) {
+    const MatrixView scores = runner_.get_output(program_.evaluation_schedule, program_.evaluation.scores,
+                                                 loader.get_instance_index());
     scheduler_.run_tiles(get_sensor_range(), [&](const Tile& tile) {
       for (size_t sensor = tile.get_rows().begin; sensor < tile.get_rows().end; ++sensor) {
         const float* values = scores.get_row(sensor_rows_.rows[sensor]);
         const std::span output =
             forecasts.subspan((sensor * forecast_count + forecast_index) * spec_.output_count);
         for (size_t column = 0; column < spec_.output_count; ++column) {
-          output[column] = loader_.restore_reading(values[column], column);
+          output[column] = loader.restore_reading(values[column], column);
         }
       }
     });
@@ -280,8 +336,8 @@ class ForecastModel final : public Model {
   SensorRows sensor_rows_;
   ProgramRunner runner_;
   TileScheduler& scheduler_;
-  WindowLoader loader_;
-  Step next_step_ = 0;  // a hint for the reader only
+  std::vector<WindowLoader> loaders_;  // by instance of the runner
+  Step next_step_ = 0;                 // a hint for the reader only
 };
 
 }  // namespace

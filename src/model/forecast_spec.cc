@@ -6,12 +6,14 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <cmath>
 #include <numbers>
+#include <numeric>
 #include <set>
 
 #include "common/error.h"
 #include "common/exchange_scheme.h"
 #include "common/random.h"
 #include "common/timestamp.h"
+#include "kernels/matrix.h"
 #include "program/compiler.h"
 
 namespace halograph {
@@ -232,6 +234,29 @@ void compute_time_features(const ModelSpec& spec, int64_t time_index, std::span<
       *feature++ = static_cast<float>(std::cos(angle));
     }
   }
+}
+
+double bound_concurrent_windows(const ModelSpec& spec, double row_count) {
+  // The pass of a window with more memory takes much longer than its rounds.
+  constexpr double kMaxBytes = 128 << 20;
+  constexpr int64_t kMaxWindowCount = 32;
+  return std::clamp(kMaxBytes / estimate_window_pass_bytes(spec, row_count), 1.0,
+                    static_cast<double>(std::min(spec.config.batch_size, kMaxWindowCount)));
+}
+
+double estimate_window_pass_bytes(const ModelSpec& spec, double row_count) {
+  const program::CompiledProgram& program = *spec.program;
+  const bool has_training = spec.config.steps != 0;
+  const std::vector<uint32_t>& widths =
+      (has_training ? program.training_plan : program.evaluation_plan).buffer_widths;
+  double value_count = (row_count + 1) * std::reduce(widths.begin(), widths.end(), 0.0);
+  for (const program::ValueId id : program.list_used_values(has_training)) {
+    if (const program::Value& value = program.graph[id]; value.domain == program::Domain::kGlobal) {
+      value_count += pad_column_count(value.width) + kColumnAlignment;
+    }
+  }
+  return sizeof(float) * value_count +
+         static_cast<double>(sizeof(LargeVector<float>) * program.graph.get_value_count());
 }
 
 TimeRange get_split_windows(const ModelSpec& spec, Split split) {

@@ -89,15 +89,15 @@ void ProgramExchange::exchange_static_rows(const program::Value& value, const Ma
   }
 }
 
-void ProgramExchange::exchange_fresh_rows(const program::Value& value, const MatrixView& rows,
+void ProgramExchange::exchange_fresh_rows(const program::Value& value, std::span<const MatrixView> rows,
                                           program::Depth depth, FreshBoundary& boundary,
                                           const program::RunLocalWork& run_local_work) const {
   const bool is_fetch = value.opcode == program::Opcode::kFetchHalo;
   const RowTransfer& transfer =
       std::cmp_less(depth, transfers_by_depth_.size()) ? transfers_by_depth_[depth] : transfer_;
-  transfer.transfer_rows(static_cast<int>(value.get_integer(0)), value.width,
-                         is_fetch ? std::nullopt : std::optional(get_reduction(value)), rows, boundary,
-                         scheduler_, [&] { run_local_work(grid_.boundary.end); });
+  transfer.transfer_matrices(static_cast<int>(value.get_integer(0)), value.width,
+                             is_fetch ? std::nullopt : std::optional(get_reduction(value)), rows, boundary,
+                             scheduler_, [&] { run_local_work(grid_.boundary.end); });
 }
 
 void ProgramExchange::exchange_cached_rows(const program::Value& value, const MatrixView& rows,

@@ -22,9 +22,10 @@ class ProgramExchange {
 
   void exchange_static_rows(const program::Value& value, const MatrixView& rows,
                             StaticExchange& exchange) const;
-  // Only the rows within `depth` travel.
-  void exchange_fresh_rows(const program::Value& value, const MatrixView& rows, program::Depth depth,
-                           FreshBoundary& boundary, const program::RunLocalWork& run_local_work) const;
+  // One round for several instances. Only the rows within `depth` travel.
+  void exchange_fresh_rows(const program::Value& value, std::span<const MatrixView> rows,
+                           program::Depth depth, FreshBoundary& boundary,
+                           const program::RunLocalWork& run_local_work) const;
   // The caches have `cached_width` columns, at least value.width. They cannot return maxima.
   void exchange_cached_rows(const program::Value& value, const MatrixView& rows, StaleBoundary& boundary,
                             uint32_t cached_width) const;

@@ -51,9 +51,11 @@ class ProgramModel final : public Model {
     const program::Schedule& schedule = program_.training_schedule;
     double loss = 0;
     runner_.load_weights(weights);
-    runner_.run_pass(schedule, hash_keys(spec_.config.seed, step), boundary, [&](const MatrixView& rows) {
-      loss = decoder_ ? apply_pair_loss(rows, weights, step, boundary.fresh) : apply_task_loss(rows);
-    });
+    runner_.run_pass(schedule, std::array{hash_keys(spec_.config.seed, step)}, boundary,
+                     [&](const MatrixView& rows, size_t /*instance_index*/) {
+                       loss = decoder_ ? apply_pair_loss(rows, weights, step, boundary.fresh)
+                                       : apply_task_loss(rows);
+                     });
     std::ranges::fill(gradient, 0);
     if (decoder_) {
       decoder_->collect_gradient(gradient);
@@ -75,7 +77,7 @@ class ProgramModel final : public Model {
                                      NodeOutputs* outputs, RankedScores* ranked_scores) override {
     const program::Schedule& schedule = program_.evaluation_schedule;
     runner_.load_weights(weights);
-    runner_.run_pass(schedule, hash_keys(spec_.config.seed, 0), {boundary});
+    runner_.run_pass(schedule, std::array{hash_keys(spec_.config.seed, 0)}, {boundary});
     const MatrixView all_scores = runner_.get_output(schedule, program_.evaluation.scores);
     if (decoder_) {
       copy_owned_rows(all_scores, decoder_->get_embeddings());

@@ -32,10 +32,16 @@ program::PartitionGraph take_partition_graph(const ModelSpec& spec, LocalGraph& 
 }
 
 template <typename Exchange>
-void sum_global_value(const program::Value& value, const MatrixView& row, Exchange& exchange) {
-  std::vector<double> sums(row.get_row(0), row.get_row(0) + value.width);
+void sum_global_value(const program::Value& value, std::span<const MatrixView> rows, Exchange& exchange) {
+  std::vector<double> sums;
+  for (const MatrixView& row : rows) {
+    sums.insert(sums.end(), row.get_row(0), row.get_row(0) + value.width);
+  }
   exchange.sum_over_partitions(sums);
-  std::ranges::transform(sums, row.get_row(0), [](double sum) { return static_cast<float>(sum); });
+  for (size_t index = 0; index < rows.size(); ++index) {
+    std::ranges::transform(std::span(sums).subspan(index * value.width, value.width), rows[index].get_row(0),
+                           [](double sum) { return static_cast<float>(sum); });
+  }
 }
 
 }  // namespace
@@ -59,13 +65,18 @@ ProgramRunner::ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExc
     }
   }
   graph.release_features();
-  executor_.run_schedule(program_.setup_schedule, 0,
-                         [&](const program::Value& value, const MatrixView& rows, program::Depth /*depth*/,
-                             const program::RunLocalWork& /*run_local_work*/) {
+  executor_.run_schedule(program_.setup_schedule, std::array<uint64_t, 1>(),
+                         [&](const program::Value& value, std::span<const MatrixView> rows,
+                             program::Depth /*depth*/, const program::RunLocalWork& /*run_local_work*/) {
                            value.opcode == Opcode::kSumPartitions
                                ? sum_global_value(value, rows, exchange)
-                               : exchange_.exchange_static_rows(value, rows, exchange);
+                               : exchange_.exchange_static_rows(value, rows[0], exchange);
                          });
+}
+
+void ProgramRunner::add_instance() {
+  executor_.add_instance();
+  ++instance_count_;
 }
 
 void ProgramRunner::load_node_input(ValueId id, const LocalGraph& graph) {
@@ -80,39 +91,45 @@ void ProgramRunner::load_node_input(ValueId id, const LocalGraph& graph) {
   });
 }
 
-std::optional<MatrixView> ProgramRunner::find_input(Opcode opcode) const {
+std::optional<MatrixView> ProgramRunner::find_input(Opcode opcode, size_t instance_index) const {
   const auto id =
       std::ranges::find(inputs_, opcode, [&](ValueId input) { return program_.graph[input].opcode; });
-  return id == inputs_.end() ? std::nullopt : std::optional(executor_.get_rows(program_.setup_schedule, *id));
+  return id == inputs_.end()
+             ? std::nullopt
+             : std::optional(executor_.get_rows(program_.setup_schedule, *id, instance_index));
 }
 
 void ProgramRunner::load_weights(std::span<const float> weights) {
   for (const ValueId id : inputs_) {
     if (const program::Value& value = program_.graph[id]; value.opcode == Opcode::kTensor) {
       const TensorLayout& layout = layouts_[value.get_integer(0)];
-      std::copy_n(&weights[layout.offset], layout.element_count,
-                  executor_.get_rows(program_.setup_schedule, id).get_row(0));
+      for (size_t instance = 0; instance < instance_count_; ++instance) {
+        std::copy_n(&weights[layout.offset], layout.element_count,
+                    executor_.get_rows(program_.setup_schedule, id, instance).get_row(0));
+      }
     }
   }
 }
 
-void ProgramRunner::run_pass(const program::Schedule& schedule, uint64_t dropout_seed,
+void ProgramRunner::run_pass(const program::Schedule& schedule, std::span<const uint64_t> dropout_seeds,
                              const Boundary& boundary, const ApplyLoss& apply_loss) {
   std::set<const program::Value*> exchanged_values;
   ProgramRounds rounds(program_.graph, schedule, boundary.fresh);
   executor_.run_schedule(
-      schedule, dropout_seed,
-      [&](const program::Value& value, const MatrixView& rows, program::Depth depth,
+      schedule, dropout_seeds,
+      [&](const program::Value& value, std::span<const MatrixView> rows, program::Depth depth,
           const program::RunLocalWork& run_local_work) {
         if (value.opcode == Opcode::kTaskLossGradient) {
-          apply_loss(rows);
+          for (size_t instance = 0; instance < rows.size(); ++instance) {
+            apply_loss(rows[instance], instance);
+          }
         } else if (value.opcode == Opcode::kSumPartitions) {
           sum_global_value(value, rows, boundary.fresh);
         } else if (boundary.stale != nullptr && !exchanged_values.insert(&value).second) {
-          exchange_.read_cached_rows(static_cast<int>(value.get_integer(0)), rows, *boundary.stale,
+          exchange_.read_cached_rows(static_cast<int>(value.get_integer(0)), rows[0], *boundary.stale,
                                      spec_.config.hidden);
         } else if (boundary.stale != nullptr) {
-          exchange_.exchange_cached_rows(value, rows, *boundary.stale, spec_.config.hidden);
+          exchange_.exchange_cached_rows(value, rows[0], *boundary.stale, spec_.config.hidden);
         } else {
           exchange_.exchange_fresh_rows(value, rows, depth, rounds.select_value(value), run_local_work);
         }
@@ -120,13 +137,15 @@ void ProgramRunner::run_pass(const program::Schedule& schedule, uint64_t dropout
 }
 
 void ProgramRunner::visit_gradients(
-    const std::function<void(size_t, std::span<const float>, bool)>& visit_tensor) const {
+    const std::function<void(size_t, std::span<const float>, bool)>& visit_tensor,
+    size_t instance_index) const {
   for (size_t index = 0; index < layouts_.size(); ++index) {
     // Every partition has the same update, and the sum over them must be exact; see program_optimizer.h.
     const ValueId update = owns_first_node_ ? program_.tensors[index].update : kNoValue;
     if (const ValueId id = update != kNoValue ? update : program_.gradients[index]; id != kNoValue) {
       visit_tensor(layouts_[index].offset,
-                   {get_output(program_.training_schedule, id).get_row(0), layouts_[index].element_count},
+                   {get_output(program_.training_schedule, id, instance_index).get_row(0),
+                    layouts_[index].element_count},
                    update != kNoValue);
     }
   }

@@ -14,7 +14,7 @@ namespace halograph {
 class ProgramRunner {
  public:
   // Replaces the targets' rows of the scores with the gradient of the built-in loss.
-  using ApplyLoss = std::function<void(const MatrixView& scores)>;
+  using ApplyLoss = std::function<void(const MatrixView& scores, size_t instance_index)>;
 
   // A collective call. Takes the edges, node IDs, neighbors and features of `graph`, and runs the set-up. The
   // other node inputs are then 0. `spec` and `pool` must outlive the runner. With `rows_by_depth`, a pass has
@@ -22,28 +22,35 @@ class ProgramRunner {
   ProgramRunner(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool,
                 const program::RowsByDepth& rows_by_depth = {});
 
+  // See Executor::add_instance.
+  void add_instance();
+  size_t get_instance_count() const { return instance_count_; }
+
   TileScheduler& get_scheduler() { return scheduler_; }
   const RowMasks& get_loss_masks() const { return loss_masks_; }
 
   // The memory of an input, whose owned rows the caller may change before any pass. Absent if no pass of the
   // job reads it.
-  std::optional<MatrixView> find_input(program::Opcode opcode) const;
+  std::optional<MatrixView> find_input(program::Opcode opcode, size_t instance_index = 0) const;
 
   // An output of the last pass, which had `schedule`.
-  MatrixView get_output(const program::Schedule& schedule, program::ValueId id) const {
-    return executor_.get_rows(schedule, id);
+  MatrixView get_output(const program::Schedule& schedule, program::ValueId id,
+                        size_t instance_index = 0) const {
+    return executor_.get_rows(schedule, id, instance_index);
   }
 
   // Later passes use these weights.
   void load_weights(std::span<const float> weights);
 
-  // A collective call. Only a training pass without a captured loss calls `apply_loss`.
-  void run_pass(const program::Schedule& schedule, uint64_t dropout_seed, const Boundary& boundary,
-                const ApplyLoss& apply_loss = {});
+  // A collective call, on one instance per seed; with cached rows on one. Only a training pass without a
+  // captured loss calls `apply_loss`.
+  void run_pass(const program::Schedule& schedule, std::span<const uint64_t> dropout_seeds,
+                const Boundary& boundary, const ApplyLoss& apply_loss = {});
 
   // Calls visit_tensor(offset in the weights, values, is_update) for each tensor for which the last training
   // pass has given this partition a share of the gradient or, for a buffer, of its next value.
-  void visit_gradients(const std::function<void(size_t, std::span<const float>, bool)>& visit_tensor) const;
+  void visit_gradients(const std::function<void(size_t, std::span<const float>, bool)>& visit_tensor,
+                       size_t instance_index = 0) const;
 
  private:
   void load_node_input(program::ValueId id, const LocalGraph& graph);
@@ -57,6 +64,7 @@ class ProgramRunner {
   RowMasks loss_masks_;
   program::Executor executor_;
   std::vector<program::ValueId> inputs_;
+  size_t instance_count_ = 1;
 };
 
 }  // namespace halograph

@@ -33,20 +33,21 @@ SensorRows::SensorRows(const LocalGraph& graph) : owned_count(graph.owned_count)
 }
 
 WindowLoader::WindowLoader(const ModelSpec& spec, std::shared_ptr<SeriesReader> reader,
-                           const SensorRows& sensor_rows, ProgramRunner& runner)
+                           const SensorRows& sensor_rows, ProgramRunner& runner, size_t instance_index)
     : spec_(spec),
       reader_(std::move(reader)),
       sensor_rows_(sensor_rows),
       scheduler_(runner.get_scheduler()),
+      instance_index_(instance_index),
       input_count_(count_window_values(spec)),
       offsets_(std::max<size_t>(input_count_, spec.output_count), 0),
       scales_(offsets_.size(), 1),
       limits_(offsets_.size(), HUGE_VALF),
-      series_(runner.find_input(Opcode::kSeries)),
-      mask_(runner.find_input(Opcode::kSeriesMask)),
-      time_features_(runner.find_input(Opcode::kTimeFeatures)),
-      labels_(runner.find_input(Opcode::kLabels)),
-      training_shares_(runner.find_input(Opcode::kTrainingShares)) {
+      series_(runner.find_input(Opcode::kSeries, instance_index)),
+      mask_(runner.find_input(Opcode::kSeriesMask, instance_index)),
+      time_features_(runner.find_input(Opcode::kTimeFeatures, instance_index)),
+      labels_(runner.find_input(Opcode::kLabels, instance_index)),
+      training_shares_(runner.find_input(Opcode::kTrainingShares, instance_index)) {
   const size_t channel_count = spec.series->channel_count;
   for (const ColumnScaling& scaling : spec.standardization.targets) {
     for (size_t column = 0; column < offsets_.size(); ++column) {

@@ -25,7 +25,10 @@ class WindowLoader {
  public:
   // The references must outlive the loader.
   WindowLoader(const ModelSpec& spec, std::shared_ptr<SeriesReader> reader, const SensorRows& sensor_rows,
-               ProgramRunner& runner);
+               ProgramRunner& runner, size_t instance_index);
+
+  // That of the runner's instance whose inputs it writes.
+  size_t get_instance_index() const { return instance_index_; }
 
   std::span<const Sensor> get_sensors() const { return reader_->get_sensors(); }
 
@@ -63,6 +66,7 @@ class WindowLoader {
   std::shared_ptr<SeriesReader> reader_;
   const SensorRows& sensor_rows_;
   TileScheduler& scheduler_;
+  size_t instance_index_;
   size_t input_count_;
   // Those of the channels, repeated for each time step.
   std::vector<float> offsets_;

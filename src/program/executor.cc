@@ -106,9 +106,11 @@ struct BoundInstruction {
 class Executor::StageRun {
  public:
   // `value_depths` is that of RowDepths, or empty for all rows.
-  StageRun(Executor& executor, const Schedule& schedule, const Stage& stage, uint64_t dropout_seed,
-           std::span<const Depth> value_depths = {}, Depth depth = kUnlimitedDepth)
+  StageRun(Executor& executor, size_t instance_index, const Schedule& schedule, const Stage& stage,
+           uint64_t dropout_seed, std::span<const Depth> value_depths = {}, Depth depth = kUnlimitedDepth)
       : executor_(executor),
+        instance_index_(instance_index),
+        buffers_(executor.instances_[instance_index].buffers),
         graph_(executor.program_.graph),
         schedule_(schedule),
         domain_(stage.domain),
@@ -171,7 +173,7 @@ class Executor::StageRun {
  private:
   Location locate_value(ValueId id) const {
     if (const Value& value = graph_[id]; value.opcode == Opcode::kGather && !contiguous_ids_.contains(id)) {
-      return {Location::kEndpointRows, executor_.get_rows(schedule_, value.inputs[0]), 0,
+      return {Location::kEndpointRows, executor_.get_rows(schedule_, value.inputs[0], instance_index_), 0,
               value.get_integer(0)};
     }
     if (const auto entry = scratch_columns_.find(id); entry != scratch_columns_.end()) {
@@ -179,7 +181,7 @@ class Executor::StageRun {
               view_matrix(static_cast<float*>(nullptr), 0, pad_column_count(graph_[id].width)),
               entry->second};
     }
-    Location location = {Location::kTileOfBuffer, executor_.get_rows(schedule_, id)};
+    Location location = {Location::kTileOfBuffer, executor_.get_rows(schedule_, id, instance_index_)};
     if (graph_[id].domain == Domain::kGlobal && domain_ != Domain::kGlobal) {
       location.kind = Location::kRepeatedRow;
       location.rows.stride = 0;
@@ -200,7 +202,7 @@ class Executor::StageRun {
       if (bound.output.kind == Location::kEndpointRows) {
         bound.evaluate_tile = prefetch_gather;
       }
-      bound.gathered_rows = &executor_.buffers_[schedule_.buffers[value.inputs[0]]].get_matrix();
+      bound.gathered_rows = &buffers_[schedule_.buffers[value.inputs[0]]].get_matrix();
       bound.adjacency =
           value.opcode == Opcode::kAggregate ? &executor_.adjacencies_.at(value.attributes) : nullptr;
       return;
@@ -218,7 +220,7 @@ class Executor::StageRun {
   }
 
   void restrict_output(const BoundInstruction& bound, bool has_halo, Depth depth) const {
-    RowBuffer& buffer = executor_.buffers_[bound.instruction.buffer];
+    RowBuffer& buffer = buffers_[bound.instruction.buffer];
     buffer.restrict_rows(/*is_halo=*/false, executor_.select_rows(/*is_halo=*/false, depth), executor_.pool_);
     if (has_halo) {
       buffer.restrict_rows(/*is_halo=*/true, executor_.select_rows(/*is_halo=*/true, depth), executor_.pool_);
@@ -406,14 +408,15 @@ class Executor::StageRun {
         }
         continue;
       }
+      // It may lock a mutex, at which a simulation runs another partition on this thread's `inputs`.
+      const MatrixView output = bound.chunk_sums ? bound.chunk_sums->start_tile(thread_index)
+                                                 : bound.output.resolve_rows(block.rows, scratch);
       inputs.clear();
       for (const Location& input : bound.inputs) {
         inputs.push_back(input.resolve_input(block, scratch));
       }
-      bound.evaluate_tile({graph_, *bound.value, block, inputs,
-                           bound.chunk_sums ? bound.chunk_sums->start_tile(thread_index)
-                                            : bound.output.resolve_rows(block.rows, scratch),
-                           dropout_seed_, bound.gathered_rows, bound.weights,
+      bound.evaluate_tile({graph_, *bound.value, block, inputs, output, dropout_seed_, bound.gathered_rows,
+                           bound.weights,
                            bound.adjacency ? &(*bound.adjacency)[block.is_secondary ? 1 : 0] : nullptr,
                            bound.entry_sums, thread_index});
       if ((block.rows.begin < rows.begin || block.rows.end > rows.end) &&
@@ -424,6 +427,8 @@ class Executor::StageRun {
   }
 
   Executor& executor_;
+  size_t instance_index_;
+  std::span<RowBuffer> buffers_;
   const ValueGraph& graph_;
   const Schedule& schedule_;
   Domain domain_;
@@ -444,7 +449,7 @@ Executor::Executor(const CompiledProgram& program, PartitionGraph graph, bool ha
       owned_rows_{0, graph.in_edges.get_row_count()},
       halo_rows_{owned_rows_.end, owned_rows_.end + graph.halo_count},
       rows_by_depth_(graph.rows_by_depth),
-      global_values_(program.graph.get_value_count()),
+      instances_(1),
       scratch_(pool.get_thread_count()) {
   validate_operands(program.graph);
   validate_self_loops(program.graph, graph);
@@ -453,13 +458,15 @@ Executor::Executor(const CompiledProgram& program, PartitionGraph graph, bool ha
       depths_[schedule] = compute_row_depths(program.graph, *schedule);
     }
   }
+  Instance& instance = instances_.front();
+  instance.global_values.resize(program.graph.get_value_count());
   bool has_edge_dropout = false;
   for (const ValueId id : program.list_used_values(has_training)) {
     const Value& value = program.graph[id];
     has_edge_dropout |= value.opcode == Opcode::kDropout && is_edge_domain(value.domain);
     if (value.domain == Domain::kGlobal) {
       // The kernels may read past the end of a row.
-      global_values_[id].assign(pad_column_count(value.width) + kColumnAlignment, 0);
+      instance.global_values[id].assign(pad_column_count(value.width) + kColumnAlignment, 0);
     } else if (value.opcode == Opcode::kAggregate && !adjacencies_.contains(value.attributes)) {
       add_adjacency(graph, value);
     }
@@ -474,7 +481,7 @@ Executor::Executor(const CompiledProgram& program, PartitionGraph graph, bool ha
   input_node_ids_ = std::move(graph.input_node_ids);
   const BufferPlan& plan = has_training ? program.training_plan : program.evaluation_plan;
   for (const uint32_t width : plan.buffer_widths) {
-    buffers_.emplace_back(std::array{owned_rows_, halo_rows_}, width);
+    instance.buffers.emplace_back(std::array{owned_rows_, halo_rows_}, width);
   }
   for (LargeVector<float>& scratch : scratch_) {
     scratch.assign(plan.scratch_column_count * kTileRowCount + kColumnAlignment, 0);
@@ -493,11 +500,29 @@ void Executor::add_adjacency(const PartitionGraph& graph, const Value& aggregati
   }
 }
 
-MatrixView Executor::get_rows(const Schedule& schedule, ValueId id) const {
+MatrixView Executor::get_rows(const Schedule& schedule, ValueId id, size_t instance_index) const {
   const Value& value = program_.graph[id];
+  const Instance& instance = instances_[instance_index];
   return value.domain == Domain::kGlobal
-             ? view_matrix(global_values_[id].data(), 1, pad_column_count(value.width))
-             : buffers_.at(schedule.buffers[id]).get_view();
+             ? view_matrix(instance.global_values[id].data(), 1, pad_column_count(value.width))
+             : instance.buffers.at(schedule.buffers[id]).get_view();
+}
+
+void Executor::add_instance() {
+  Instance instance{.global_values = instances_.front().global_values};
+  for (const RowBuffer& buffer : instances_.front().buffers) {
+    instance.buffers.emplace_back(std::array{owned_rows_, halo_rows_}, buffer.get_view().column_count);
+  }
+  instances_.push_back(std::move(instance));
+  const Schedule& setup = program_.setup_schedule;
+  for (const ValueId id : setup.outputs) {
+    if (const Domain domain = program_.graph[id].domain; domain != Domain::kGlobal) {
+      const MatrixView source = get_rows(setup, id);
+      const MatrixView destination = get_rows(setup, id, instances_.size() - 1);
+      run_row_ranges({0, (domain == Domain::kLocal ? halo_rows_ : owned_rows_).end}, pool_,
+                     [&](RowRange rows) { copy_rows(source.get_rows(rows), destination.get_rows(rows)); });
+    }
+  }
 }
 
 RowRange Executor::select_rows(bool is_halo, Depth depth) const {
@@ -507,33 +532,35 @@ RowRange Executor::select_rows(bool is_halo, Depth depth) const {
   return is_halo ? halo_rows_ : owned_rows_;
 }
 
-void Executor::run_collective_stage(const Schedule& schedule, ValueId id, Depth depth,
-                                    const RunCollective& run_collective, const RunLocalWork& run_local_work) {
+MatrixView Executor::prepare_collective(const Schedule& schedule, ValueId id, Depth depth,
+                                        size_t instance_index) {
   const Value& value = program_.graph[id];
-  const MatrixView input = get_rows(schedule, value.inputs[0]);
-  const MatrixView output = get_rows(schedule, id);
+  const MatrixView input = get_rows(schedule, value.inputs[0], instance_index);
+  const MatrixView output = get_rows(schedule, id, instance_index);
   if (value.domain == Domain::kGlobal) {
     copy_rows(input, output);
-  } else if (value.opcode == Opcode::kFetchHalo) {
+    return output;
+  }
+  RowBuffer& buffer = instances_[instance_index].buffers[schedule.buffers[id]];
+  if (value.opcode == Opcode::kFetchHalo) {
     // It shares the buffer of its input, whose other readers may need more of the owned rows.
-    buffers_[schedule.buffers[id]].restrict_rows(/*is_halo=*/true, select_rows(/*is_halo=*/true, depth),
-                                                 pool_);
-  } else {
-    for (const bool is_halo : {false, true}) {
-      if (is_halo && program_.graph[value.inputs[0]].domain == Domain::kNode) {
-        continue;
-      }
-      buffers_[schedule.buffers[id]].restrict_rows(is_halo, select_rows(is_halo, depth), pool_);
-      if (input.data != output.data) {
-        run_row_ranges(select_rows(is_halo, depth), pool_,
-                       [&](RowRange rows) { copy_rows(input.get_rows(rows), output.get_rows(rows)); });
-      }
+    buffer.restrict_rows(/*is_halo=*/true, select_rows(/*is_halo=*/true, depth), pool_);
+    return output;
+  }
+  for (const bool is_halo : {false, true}) {
+    if (is_halo && program_.graph[value.inputs[0]].domain == Domain::kNode) {
+      continue;
+    }
+    buffer.restrict_rows(is_halo, select_rows(is_halo, depth), pool_);
+    if (input.data != output.data) {
+      run_row_ranges(select_rows(is_halo, depth), pool_,
+                     [&](RowRange rows) { copy_rows(input.get_rows(rows), output.get_rows(rows)); });
     }
   }
-  run_collective(value, output, depth, run_local_work);
+  return output;
 }
 
-void Executor::run_schedule(const Schedule& schedule, uint64_t dropout_seed,
+void Executor::run_schedule(const Schedule& schedule, std::span<const uint64_t> dropout_seeds,
                             const RunCollective& run_collective) {
   // A recomputed value may have another buffer than it had at first.
   Schedule current{.buffers = schedule.buffers};
@@ -550,33 +577,44 @@ void Executor::run_schedule(const Schedule& schedule, uint64_t dropout_seed,
   const auto get_stage_depth = [&](size_t index) {
     return depths == depths_.end() ? kUnlimitedDepth : depths->second.stages[index];
   };
+  // Of the first instance, during the preceding exchange.
   std::optional<StageRun> started_run;
+  const auto start_stage = [&](size_t index, ValueId exchange, LocalRowId interior_begin) {
+    if (index < schedule.stages.size() && schedule.stages[index].domain == Domain::kNode &&
+        !is_collective(schedule.stages[index])) {
+      assign_buffers(schedule.stages[index]);
+      started_run
+          .emplace(*this, 0, current, schedule.stages[index], dropout_seeds[0], value_depths,
+                   get_stage_depth(index))
+          .run_independent_chunks(program_.graph[exchange], get_rows(current, exchange), interior_begin);
+    }
+  };
   for (size_t index = 0; index < schedule.stages.size(); ++index) {
     const Stage& stage = schedule.stages[index];
+    const Depth depth = get_stage_depth(index);
     assign_buffers(stage);
-    if (started_run) {
-      started_run->run_stage();
-      started_run.reset();
-    } else if (is_collective(stage)) {
+    if (is_collective(stage)) {
       const ValueId id = stage.instructions[0].value;
-      run_collective_stage(
-          current, id, get_stage_depth(index), run_collective, [&](LocalRowId interior_begin) {
-            const Stage* next_stage =
-                index + 1 < schedule.stages.size() ? &schedule.stages[index + 1] : nullptr;
-            if (next_stage != nullptr && next_stage->domain == Domain::kNode && !is_collective(*next_stage)) {
-              assign_buffers(*next_stage);
-              started_run
-                  .emplace(*this, current, *next_stage, dropout_seed, value_depths,
-                           get_stage_depth(index + 1))
-                  .run_independent_chunks(program_.graph[id], get_rows(current, id), interior_begin);
-            }
-          });
-    } else if (stage.domain == Domain::kGlobal) {
-      for (const Instruction& instruction : stage.instructions) {
-        StageRun(*this, current, {Domain::kGlobal, {instruction}}, dropout_seed).run_stage();
+      std::vector<MatrixView> rows(dropout_seeds.size());
+      for (size_t instance = 0; instance < rows.size(); ++instance) {
+        rows[instance] = prepare_collective(current, id, depth, instance);
       }
-    } else {
-      StageRun(*this, current, stage, dropout_seed, value_depths, get_stage_depth(index)).run_stage();
+      run_collective(program_.graph[id], rows, depth,
+                     [&](LocalRowId interior_begin) { start_stage(index + 1, id, interior_begin); });
+      continue;
+    }
+    for (size_t instance = 0; instance < dropout_seeds.size(); ++instance) {
+      if (started_run) {
+        started_run->run_stage();
+        started_run.reset();
+      } else if (stage.domain == Domain::kGlobal) {
+        for (const Instruction& instruction : stage.instructions) {
+          StageRun(*this, instance, current, {Domain::kGlobal, {instruction}}, dropout_seeds[instance])
+              .run_stage();
+        }
+      } else {
+        StageRun(*this, instance, current, stage, dropout_seeds[instance], value_depths, depth).run_stage();
+      }
     }
   }
 }

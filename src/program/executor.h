@@ -21,10 +21,10 @@ class Executor {
  public:
   static constexpr uint32_t kTileRowCount = 64;
 
-  // Computes a value of Access::kCollective in place. The rows of a node value include the halo. An
-  // exchange may call `run_local_work` once, between sending its rows and changing any. It changes no row
-  // beyond `depth`.
-  using RunCollective = std::function<void(const Value& value, const MatrixView& rows, Depth depth,
+  // Computes a value of Access::kCollective in place, in the `rows` of each instance. Those of a node value
+  // include the halo. An exchange may call `run_local_work` once, between sending its rows and changing any.
+  // It changes no row beyond `depth`.
+  using RunCollective = std::function<void(const Value& value, std::span<const MatrixView> rows, Depth depth,
                                            const RunLocalWork& run_local_work)>;
 
   // `program` and `pool` must outlive the executor. Without `has_training`, training_schedule must not run.
@@ -34,21 +34,32 @@ class Executor {
   // The memory of a global value, or of an input or output of `schedule`. The caller writes the features
   // before the set-up. Every other input keeps its memory, which is that in setup_schedule, and the caller
   // may change its owned rows before any pass. A pass overwrites the outputs of the preceding one.
-  MatrixView get_rows(const Schedule& schedule, ValueId id) const;
+  MatrixView get_rows(const Schedule& schedule, ValueId id, size_t instance_index = 0) const;
 
-  // The passes, unlike the set-up, compute only the rows that the targets need; see row_depths.h.
-  void run_schedule(const Schedule& schedule, uint64_t dropout_seed, const RunCollective& run_collective);
+  // An instance has its own copy of every value, so that passes on different inputs can share their
+  // collectives. The first one runs the set-up, whose results a later one copies.
+  void add_instance();
+
+  // Runs on as many instances as there are seeds. The passes, unlike the set-up, compute only the rows that
+  // the targets need; see row_depths.h.
+  void run_schedule(const Schedule& schedule, std::span<const uint64_t> dropout_seeds,
+                    const RunCollective& run_collective);
 
  private:
   class StageRun;
+
+  struct Instance {
+    std::vector<RowBuffer> buffers;
+    std::vector<LargeVector<float>> global_values;  // by ID
+  };
 
   // The tiles of the owned rows and of the halo.
   using Adjacency = std::array<SparseMatrix, 2>;
 
   void add_adjacency(const PartitionGraph& graph, const Value& aggregation);
   RowRange select_rows(bool is_halo, Depth depth) const;
-  void run_collective_stage(const Schedule& schedule, ValueId id, Depth depth,
-                            const RunCollective& run_collective, const RunLocalWork& run_local_work);
+  // Returns the rows in which the collective computes the value.
+  MatrixView prepare_collective(const Schedule& schedule, ValueId id, Depth depth, size_t instance_index);
 
   const CompiledProgram& program_;
   ThreadPool& pool_;
@@ -61,9 +72,8 @@ class Executor {
   EdgeList edges_;
   std::map<std::vector<double>, Adjacency> adjacencies_;  // by the attributes of kAggregate
   std::map<ValueId, EntrySums> entry_sums_;
-  std::vector<RowBuffer> buffers_;
-  std::vector<LargeVector<float>> global_values_;  // by ID
-  std::vector<LargeVector<float>> scratch_;        // by thread
+  std::vector<Instance> instances_;
+  std::vector<LargeVector<float>> scratch_;  // by thread
 };
 
 }  // namespace halograph::program

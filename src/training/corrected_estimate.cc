@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "exchange/corrected_coding.h"
+#include "training/forecast_estimate.h"
 
 namespace halograph {
 namespace {
@@ -19,7 +20,8 @@ double count_values(const JobShape& job, const RowCounts& counts) {
   if (const auto& cost = job.model.step_cost) {
     const double point_count = std::max(cost->exchange_count / 2, 1.0);
     const double mean_width = std::max(cost->fetched_width, cost->returned_width) / point_count;
-    return counts.all * point_count *
+    // The passes of a batch use the same caches in turn.
+    return counts.all * point_count / count_passes_per_step(job) *
            (job.is_upper_bound ? mean_width + kColumnAlignment - 1
                                : pad_column_count(static_cast<uint32_t>(std::ceil(mean_width))));
   }

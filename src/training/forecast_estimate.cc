@@ -9,8 +9,8 @@
 namespace halograph {
 namespace {
 
-// Small windows are read further ahead, because their passes are shorter than the latency of a read.
-constexpr uint64_t kPrefetchBytes = uint64_t{1} << 20;
+// Small windows are read further ahead, because their passes are short and run together.
+constexpr uint64_t kPrefetchBytes = uint64_t{8} << 20;
 constexpr uint64_t kMinPrefetchedWindowCount = 1;
 constexpr uint64_t kMaxPrefetchedWindowCount = 32;
 // To read, verify and standardize a reading, and for its loss. See journal/forecasting.md.
@@ -64,6 +64,24 @@ void repeat_window_passes(ModelCosts& model) {
   repeat_pass(static_cast<double>(spec.config.batch_size), model.step_cost.value());
 }
 
+double estimate_concurrent_windows(const JobShape& job) {
+  if (!job.spec.series || job.received.all + job.sent.all == 0) {
+    return 1;
+  }
+  const double max_count = bound_concurrent_windows(job.spec, job.rows);
+  auto count = static_cast<int64_t>(max_count);
+  while (job.spec.config.batch_size % count != 0) {
+    --count;
+  }
+  // A partition with fewer rows than this bound may have more windows, but not more memory for them.
+  return job.is_upper_bound ? max_count : static_cast<double>(count);
+}
+
+double count_passes_per_step(const JobShape& job) {
+  return job.spec.series ? static_cast<double>(job.spec.config.batch_size) / estimate_concurrent_windows(job)
+                         : 1;
+}
+
 double estimate_window_memory_bytes(const JobShape& job) {
   if (!job.spec.series) {
     return 0;
@@ -73,13 +91,16 @@ double estimate_window_memory_bytes(const JobShape& job) {
   // The key of a chunk, which has at least one time step.
   constexpr double kBytesPerTimeStep = 8;
   const double window_bytes = 4 * count_window_readings(job);
-  // Beside those read ahead: the pass's own, and one that a changed announcement has made needless.
+  const double concurrent_count = estimate_concurrent_windows(job);
+  // Beside those read ahead: the passes' own, and one that a changed announcement has made needless.
   const double window_count =
-      2.0 + static_cast<double>(count_prefetched_windows(static_cast<uint64_t>(window_bytes)));
+      concurrent_count + 1 +
+      static_cast<double>(count_prefetched_windows(static_cast<uint64_t>(window_bytes)));
+  const double pass_bytes = (concurrent_count - 1) * estimate_window_pass_bytes(job.spec, job.rows);
   const auto sum_bytes =
       static_cast<double>(2 * sizeof(ErrorSums) * job.spec.output_count *
                           (kChunksPerThread * job.spec.config.threads + 4 * kSplitPrefixes.size()));
-  return window_count * window_bytes + kBytesPerSensor * count_sensors(job) + sum_bytes +
+  return pass_bytes + window_count * window_bytes + kBytesPerSensor * count_sensors(job) + sum_bytes +
          (job.is_upper_bound ? kBytesPerTimeStep * static_cast<double>(job.spec.series->time_count) : 0);
 }
 

@@ -14,6 +14,11 @@ uint64_t count_prefetched_windows(uint64_t window_bytes);
 void repeat_window_passes(ModelCosts& model);
 
 // These are 0 without a series.
+// The windows of a pass, which share its rounds, and the passes that a batch then has. Both are 1 without a
+// series.
+double estimate_concurrent_windows(const JobShape& job);
+double count_passes_per_step(const JobShape& job);
+
 double estimate_window_memory_bytes(const JobShape& job);
 double estimate_window_seconds_per_step(const JobShape& job);
 double estimate_forecast_result_bytes(const JobShape& job);

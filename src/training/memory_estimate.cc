@@ -135,7 +135,8 @@ double estimate_inference_layer_bytes(const JobShape& job) {
 // The frames of the largest round of a fresh step or an evaluation.
 double estimate_fresh_frame_bytes(const JobShape& job) {
   if (job.model.step_cost) {
-    return 4 * count_frame_copies(job) * get_max_slot_count(job) * job.model.step_cost->max_exchanged_width;
+    return 4 * count_frame_copies(job) * get_max_slot_count(job) * job.model.step_cost->max_exchanged_width *
+           estimate_concurrent_windows(job);
   }
   const double width = job.exchanged_points > 1 ? job.hidden_width : job.evaluation_width;
   const auto count_values = [&](const RowCounts& counts) {

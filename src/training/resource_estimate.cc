@@ -75,7 +75,8 @@ double count_fresh_bytes(const JobShape& job, const RowCounts& counts, double la
 PassTraffic estimate_program_traffic(const JobShape& job, const JobLayout& layout,
                                      const program::PassCost& cost) {
   return {4 * (job.sent.all * cost.fetched_width + job.received.all * cost.returned_width),
-          4 * layout.mean_rows.all * (cost.fetched_width + cost.returned_width), cost.exchange_count};
+          4 * layout.mean_rows.all * (cost.fetched_width + cost.returned_width),
+          cost.exchange_count / estimate_concurrent_windows(job)};
 }
 
 PassTraffic estimate_evaluation_traffic(const JobShape& job, const JobLayout& layout) {

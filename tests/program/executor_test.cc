@@ -35,18 +35,20 @@ TEST(ExecutorTest, SumsOverMillionsOfRowsKeepTheirDigits) {
       fill_first_column(executor.get_rows(program.setup_schedule, id), kFeature);
     }
   }
-  const auto run_collective = [](const Value& value, const MatrixView& rows, Depth, const RunLocalWork&) {
+  const auto run_collective = [](const Value& value, std::span<const MatrixView> rows, Depth,
+                                 const RunLocalWork&) {
     if (value.opcode == Opcode::kTaskLossGradient) {
-      fill_first_column(rows, 1);
+      fill_first_column(rows[0], 1);
     }
   };
   const double expected = double{kFeature} * kNodeCount;
 
-  executor.run_schedule(program.setup_schedule, 0, run_collective);
-  executor.run_schedule(program.evaluation_schedule, 0, run_collective);
+  const std::array<uint64_t, 1> seeds{};
+  executor.run_schedule(program.setup_schedule, seeds, run_collective);
+  executor.run_schedule(program.evaluation_schedule, seeds, run_collective);
   EXPECT_NEAR(*executor.get_rows(program.evaluation_schedule, program.evaluation.scores).get_row(0), expected,
               1e-6 * expected);
-  executor.run_schedule(program.training_schedule, 0, run_collective);
+  executor.run_schedule(program.training_schedule, seeds, run_collective);
   EXPECT_NEAR(*executor.get_rows(program.training_schedule, program.gradients[0]).get_row(0), expected,
               1e-5 * expected);
 }

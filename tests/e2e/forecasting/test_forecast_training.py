@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 import torch
-from e2e_support import run_halograph
+from e2e_support import run_halograph, train_graph
 from e2e_support.series import Windows, compute_errors, make_sensor_graph
 from safetensors.torch import save_file
 from torch_geometric.nn.models import GAT, GCN, GraphSAGE
@@ -269,5 +269,44 @@ def test_the_plan_counts_every_window_of_a_batch(tmp_path):
     assert batched["boundary_bytes_per_step"] == pytest.approx(
         8 * single["boundary_bytes_per_step"], rel=0.01
     )
-    assert batched["memory_bytes"] == single["memory_bytes"]
     assert batched["is_step_time_calibrated"]
+
+
+@pytest.mark.parametrize("exchange", ["exact", "corrected"])
+def test_only_the_concurrent_windows_of_a_batch_need_memory(exchange, tmp_path):
+    dataset = make_sensor_graph(node_count=60000).prepare_dataset(tmp_path)
+    flags = (
+        "plan",
+        dataset,
+        "--workers",
+        2,
+        "--hidden",
+        256,
+        "--exchange",
+        exchange,
+        "--skip-timing",
+        "--json",
+    )
+
+    single, batched = (json.loads(run_halograph(*flags, "--batch-size", size).stdout) for size in (1, 64))
+
+    assert batched["memory_bytes"] == pytest.approx(single["memory_bytes"], rel=1e-6)
+
+
+def test_windows_that_share_their_rounds_stay_within_the_reservation(tmp_path):
+    dataset = make_sensor_graph(node_count=4000, sensor_count=3000).prepare_dataset(tmp_path)
+    flags = ("--hidden", 32, "--steps", 2, "--evaluation-windows", 1, "--exchange", "corrected")
+
+    summary = train_graph(dataset, tmp_path / "run", 2, *flags).read_summary()
+
+    assert summary["peak_worker_memory_bytes"] <= summary["estimated_worker_memory_bytes"]
+
+
+def test_the_memory_of_a_worker_does_not_grow_with_the_series(tmp_path):
+    def measure_peak_bytes(time_count):
+        graph = make_sensor_graph(node_count=200, sensor_count=200, time_count=time_count)
+        dataset = graph.prepare_dataset(tmp_path / str(time_count))
+        run = train_graph(dataset, dataset.parent / "run", 2, *SHORT_JOB, "--evaluation-windows", 8)
+        return run.read_summary()["peak_worker_memory_bytes"]
+
+    assert measure_peak_bytes(30000) < 1.1 * measure_peak_bytes(300)
