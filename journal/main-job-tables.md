@@ -124,3 +124,7 @@ The guess had been that a host favors a machine that is mostly idle. It does not
 The real job of the first row took 430 ms on these machines, since its traffic adds work and stops. So each ms of arithmetic costs about 2 ms, and each wait 30. Stealing only in the forward phase, where no activations bind a block, gives nearly all that stealing can. **Even then such machines allow about 165 ms, and a fourfold gain needs 110.**
 
 The set-up took 4.4 s, of which 1.4 s were CPU time, and 0.55 s of those page faults. The slowest machine doubles each of its phases. The halo's features and their aggregates, 12 MB each, take 1.0 s, and 16 other waits for all machines about 0.8 s.
+
+## With one round, moves and 16-bit codes
+
+**Question:** are whole jobs with the corrected exchange, the mixed format and several blocks per worker no slower than with 0.4.1, on 64 and on 254 machines? That is the gate of each as a default. What does each gain by itself, and which row is then the largest?
