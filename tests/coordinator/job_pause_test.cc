@@ -67,7 +67,9 @@ TEST_F(JobPauseTest, CancellationOutlastsAStalledCheckpoint) {
   advance_seconds(15);
   EXPECT_EQ(get_progress()["state"], "stalled");
   EXPECT_EQ(get_progress()["pending_stop"], "cancellation");
-  EXPECT_THAT(get_reason(), testing::EndsWith("because user cancelled the job"));
+  EXPECT_THAT(get_reason(),
+              testing::EndsWith(
+                  "because user cancelled the job; by 1970-01-01 00:05:01 UTC, the job ends without one"));
   edit_run("a").clear_checkpoint_error();
   expect_cancellation_at_checkpoint(51);
 }

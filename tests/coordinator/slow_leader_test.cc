@@ -139,6 +139,25 @@ TEST_F(LossyLeaderTest, LastingLossesDelayAnEvictionByABoundedTime) {
   EXPECT_EQ(list_lost_workers(), "f");
 }
 
+TEST_F(LossyLeaderTest, ProgressNamesTheDelayedEviction) {
+  for (const auto& [name, heartbeat] : heartbeats_) {
+    send_heartbeat(name);
+  }
+  submit_job(6);
+  for (const auto& [name, connection] : connections_) {
+    edit_run(name);
+  }
+  run_with_losses(20, /*lossy_count=*/3);
+  const nlohmann::json progress = get_progress();
+  EXPECT_THAT(progress["reason"].get<std::string>(),
+              testing::HasSubstr("worker f, for longer than usual because"));
+  ASSERT_EQ(progress["max_wait_seconds"], 100);
+  run_with_losses(99, /*lossy_count=*/3);
+  EXPECT_EQ(list_lost_workers(), "");
+  run_with_losses(1, /*lossy_count=*/3);
+  EXPECT_EQ(list_lost_workers(), "f");
+}
+
 TEST_F(LossyLeaderTest, TheLossesOfAFewWorkersDelayNoEviction) {
   run_with_losses(11, /*lossy_count=*/2);
   EXPECT_EQ(list_lost_workers(), "f");

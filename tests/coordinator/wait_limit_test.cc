@@ -1,8 +1,11 @@
 // How long a job waits for a silent or lost worker.
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "common/scheduling_settings.h"
 #include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/worker_sessions.h"
 #include "tests/coordinator/leader_fixture.h"
 #include "tests/support/fake_network.h"
@@ -24,7 +27,7 @@ class WaitLimitTest : public RunningJobTest {
   }
 
   void set_startup_seconds(double seconds) {
-    change_record_in_memory(get_job()).mutable_totals()->set_startup_seconds(seconds);
+    record_startup(state_, get_job(), seconds);
     mark_job_changed(state_, get_job());
     commit_changes();
   }
@@ -182,6 +185,31 @@ TEST_F(SilentMemberTest, SpareReplacesItAfterThreeSecondsEvenInASynchronousJob) 
 TEST_F(SilentMemberTest, SpareReplacesItOnceTheWaitHasCostAsMuchAsTheRecovery) {
   set_startup_seconds(7);
   EXPECT_EQ(measure_detection(), 7000);
+}
+
+class ColdStartTest : public SilentMemberTest, public testing::WithParamInterface<int> {};
+
+TEST_P(ColdStartTest, WaitFollowsTheRestoreAndNotTheLoading) {
+  std::mt19937 random(GetParam());
+  const int restore_seconds = 1 + static_cast<int>(random() % 6);
+  const int load_seconds = 7 + static_cast<int>(random() % 20);
+  get_job().generation.has_trained = false;
+  get_job().generation.start_time = state_.now - std::chrono::seconds(load_seconds + restore_seconds);
+  // "a" waits for "b".
+  (*edit_run("a").mutable_statistics()->mutable_phase_seconds())["restore"] = load_seconds + restore_seconds;
+  (*edit_run("b").mutable_statistics()->mutable_phase_seconds())["restore"] = restore_seconds;
+  run_checks(100ms);
+  EXPECT_EQ(measure_detection(), 1000 * std::max(restore_seconds, 3));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ColdStartTest, testing::Range(0, 8));
+
+TEST_F(SilentMemberTest, ProgressNamesItsDeadline) {
+  run_checks(2500ms, "b");
+  EXPECT_EQ(get_progress()["max_wait_seconds"], 7.5);
+  EXPECT_THAT(get_reason(),
+              testing::MatchesRegex("waiting for the unresponsive worker b; by 1970-01-01 00:00:.. UTC, "
+                                    "the job recovers, at worst from step 0"));
 }
 
 TEST_F(SilentMemberTest, SpareThatFellSilentWithItIsChosenLast) {

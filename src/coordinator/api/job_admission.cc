@@ -232,7 +232,6 @@ void evict_unused_upload(ClusterState& state, const std::string& owner) {
 }
 
 Job& create_job(ClusterState& state, const std::string& owner, Runtime& runtime) {
-  require_job_capacity(state, owner, 1);
   std::string job_id;
   do {
     // The prefix keeps tools from reading the ID as a number.

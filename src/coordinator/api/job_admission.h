@@ -48,7 +48,7 @@ void evict_unused_upload(ClusterState& state, const std::string& owner);
 // Throws kResourceExhausted if the cluster or `owner` would have too many jobs with `added_count` more.
 void require_job_capacity(const ClusterState& state, const std::string& owner, size_t added_count);
 
-// Adds a job without a state. Throws like require_job_capacity.
+// Adds a job without a state. Call require_job_capacity first, which visits every job.
 Job& create_job(ClusterState& state, const std::string& owner, Runtime& runtime);
 
 // The upload of `owner` with that ID. Throws kNotFound.

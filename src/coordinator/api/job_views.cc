@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "coordinator/api/continuation_facts.h"
+#include "coordinator/api/job_reason.h"
 #include "coordinator/api/profile_view.h"
 #include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/job_statistics.h"
@@ -28,42 +29,9 @@ uint32_t count_job_blocks(const Job& job) {
 
 using nlohmann::json;
 
-constexpr Duration kMaxUnexplainedDelay = std::chrono::seconds(2);
-
 template <typename Value>
 json make_nullable(bool is_present, const Value& value) {
   return is_present ? json(value) : json();
-}
-
-Duration get_report_age(const ClusterState& state, const Job& job, const PartitionStatus& status) {
-  return state.now - (status.report ? status.report_time : job.generation.start_time);
-}
-
-// Long before the leader gives such a worker up, the job's steps have stopped.
-bool is_partition_unresponsive(const ClusterState& state, const Job& job, const PartitionStatus& status) {
-  return job.record.is_generation_running() && get_report_age(state, job, status) > kMaxUnexplainedDelay;
-}
-
-std::vector<std::string> list_unresponsive_workers(const ClusterState& state, const Job& job) {
-  std::vector<std::string> names;
-  for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
-    if (is_partition_unresponsive(state, job, job.generation.partitions[partition])) {
-      names.push_back(get_member_name(job, partition));
-    }
-  }
-  return names;
-}
-
-std::string describe_unresponsive_workers(const ClusterState& state, const Job& job) {
-  const std::vector<std::string> names = list_unresponsive_workers(state, job);
-  if (names.empty()) {
-    return "";
-  }
-  return fmt::format(
-      "waiting for the unresponsive worker {}{}; after at most {:g} s without a report, the job recovers, "
-      "at worst from step {}",
-      names.front(), names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "",
-      state.config.failure_timeout_seconds, get_committed_step(job));
 }
 
 double compute_job_seconds(const ClusterState& state, const Job& job) {
@@ -112,19 +80,6 @@ json format_model_selection(const Job& job) {
           {"stop_reason", make_nullable(!stop_reason.empty(), stop_reason)}};
 }
 
-std::string describe_stop_cause(const Job& job) {
-  switch (job.record.cancellation().cause()) {
-    case proto::Cancellation::PREEMPTION:
-      return job.record.scheduling().preemptor_job_id().empty()
-                 ? "a machine of the job is draining"
-                 : job.record.scheduling().preemptor_job_id() + " preempts the job";
-    case proto::Cancellation::TIME_LIMIT:
-      return "the job has reached its time limit";
-    default:
-      return job.record.cancellation().user() + " cancelled the job";
-  }
-}
-
 json format_scheduling(const Job& job) {
   constexpr std::array<const char*, 3> kStopNames = {"cancellation", "time_limit", "preemption"};
   const proto::JobScheduling& scheduling = job.record.scheduling();
@@ -135,42 +90,6 @@ json format_scheduling(const Job& job) {
            make_nullable(scheduling.time_limit_seconds() > 0, scheduling.time_limit_seconds())},
           {"pending_stop",
            make_nullable(job.record.has_cancellation(), kStopNames.at(job.record.cancellation().cause()))}};
-}
-
-std::string get_job_reason(const ClusterState& state, const Job& job) {
-  if (!is_job_unfinished(job)) {
-    return job.record.reason();
-  }
-  if (!job.stall_reason.empty()) {
-    return job.record.has_cancellation() ? fmt::format("{}; waiting for a checkpoint, because {}",
-                                                       job.stall_reason, describe_stop_cause(job))
-                                         : job.stall_reason;
-  }
-  if (job.record.state() == proto::JobRecord::QUEUED) {
-    return job.queue_reason;
-  }
-  if (job.record.has_cancellation()) {
-    return "saving a checkpoint, because " + describe_stop_cause(job);
-  }
-  if (has_final_manifest(job) && has_lasted(state, job.repair.start_time, kMaxUnexplainedDelay)) {
-    return "copying the final weights to further machines";
-  }
-  if (job.generation.move) {
-    return "moving: " + job.generation.move->cause;
-  }
-  if (job.generation.outage) {
-    return job.generation.outage->cause;
-  }
-  if (get_job_state_name(job) != "recovering") {
-    const std::string reason = describe_unresponsive_workers(state, job);
-    return reason.empty() && job.record.scheduling().has_requested_layout()
-               ? fmt::format("waiting to move to the {} workers of an update",
-                             job.record.requested_worker_count())
-               : reason;
-  }
-  const std::string& cause = job.generation.start_cause;
-  return fmt::format("{}{}generation {} is starting from step {}", cause, cause.empty() ? "" : "; ",
-                     job.record.generation(), get_committed_step(job));
 }
 
 // The lowest of some partitions' steps may exceed what the others report to the next leader.
@@ -272,13 +191,16 @@ json report_job_progress(ClusterState& state, Job& job) {
   const json metrics = format_number_map(summary.metrics());
   const bool has_loss = has_training_loss(job);
   const bool is_fresh = !has_loss || summary.is_fresh();
+  const JobReason reason = explain_job_state(state, job);
   json progress = {{"job_id", record.job_id()},
                    {"name", record.name()},
                    {"owner", record.owner()},
                    {"sweep_id", make_nullable(!record.sweep_id().empty(), record.sweep_id())},
                    {"submission_time", record.submission_time()},
                    {"state", get_job_state_name(job)},
-                   {"reason", get_job_reason(state, job)},
+                   {"reason", reason.text},
+                   {"max_wait_seconds", make_nullable(reason.deadline != kNoDeadline,
+                                                      convert_to_seconds(reason.deadline - state.now))},
                    {"generation", record.generation()},
                    {"step", step},
                    {"total_steps", job.config.steps},

@@ -107,6 +107,7 @@ std::string register_upload(ApiCall& call, proto::Manifest manifest, const Uploa
       throw_error(ErrorCode::kUnavailable, "an upload needs live workers on two machines");
     }
     evict_unused_upload(state, call.get_caller().name());
+    require_job_capacity(state, call.get_caller().name(), 1);
     Job& job = create_job(state, call.get_caller().name(), call.get_environment().runtime);
     upload_id = job.record.job_id();
     const ReplicaPlacement placement(list_upload_candidates(state, job, weights.byte_count > 0));

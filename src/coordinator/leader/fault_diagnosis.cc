@@ -159,7 +159,7 @@ void exclude_overdue_members(ClusterState& state, const Job& job) {
   }
   // Until the wait limit another suspect only changes places with a spare, since its link may be slow or its
   // peer at fault.
-  if (has_reached_wait_limit(state, job, get_running_partition_count(job) - 1)) {
+  if (state.now >= get_wait_limit_time(state, job, get_running_partition_count(job) - 1)) {
     for (const BrokenLink& link : find_broken_links(state, job)) {
       exclude_member(link.suspect, describe_broken_link(job, link));
     }

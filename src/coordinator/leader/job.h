@@ -160,7 +160,7 @@ struct SlowLink {
 // When a job stops waiting, and what happens then.
 struct WaitDeadline {
   Instant time = kNoDeadline;
-  std::string_view action;  // a literal, such as "the job continues on fewer workers"
+  std::string action;  // such as "the job continues on fewer workers"
 };
 
 // The events of the present stall.

@@ -140,13 +140,20 @@ void reset_generation_status(const ClusterState& state, Job& job, size_t partiti
 
 RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto::Layout& layout,
                          bool may_wait) {
-  if (!has_two_live_machines(state)) {
-    return {
-        "a checkpoint needs live workers on two machines whose disks accept writes; start a worker on "
-        "another machine"};
-  }
-  if (std::string error = describe_missing_holders(state); !error.empty() || !job.manifest) {
-    return {std::move(error)};
+  std::string error = find_cluster_storage_error(state);
+  return error.empty() ? plan_piece_restore(state, job, layout, may_wait) : RestorePlan{std::move(error)};
+}
+
+std::string find_cluster_storage_error(const ClusterState& state) {
+  return has_two_live_machines(state) ? describe_missing_holders(state)
+                                      : "a checkpoint needs live workers on two machines whose disks accept "
+                                        "writes; start a worker on another machine";
+}
+
+RestorePlan plan_piece_restore(const ClusterState& state, const Job& job, const proto::Layout& layout,
+                               bool may_wait) {
+  if (!job.manifest) {
+    return {};
   }
   RestorePlan plan{
       .restores_caches =
@@ -178,6 +185,11 @@ RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto:
 
 std::string find_restore_error(const ClusterState& state, const Job& job) {
   return plan_restore(state, job, proto::Layout(), /*may_wait=*/false).error;
+}
+
+WaitDeadline make_cache_deadline(const ClusterState& state, const Job& job, Instant time) {
+  const bool can_rebuild = !is_replay(job.record) && find_restore_error(state, job).empty();
+  return {can_rebuild ? time : kNoDeadline, "the job rebuilds its caches"};
 }
 
 void start_generation(ClusterState& state, Job& job, const std::vector<std::string>& workers,
@@ -364,8 +376,10 @@ Step request_checkpoint(ClusterState& state, Job& job) {
   return job.record.requested_checkpoint_step();
 }
 
-void set_stall_reason(ClusterState& state, Job& job, const std::string& reason) {
+void set_stall_reason(ClusterState& state, Job& job, const std::string& reason,
+                      const WaitDeadline& deadline) {
   constexpr size_t kMaxChangedJobCount = 100;
+  job.stall_deadline = deadline;
   StallLog& log = job.stall_log;
   const bool was_stalled = !std::exchange(job.stall_reason, abbreviate_text(reason, kMaxReasonBytes)).empty();
   const bool is_queued = job.record.state() == proto::JobRecord::QUEUED;

@@ -20,8 +20,16 @@ struct RestorePlan {
 RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto::Layout& layout,
                          bool may_wait);
 
+// The two parts of plan_restore: why no job can store a checkpoint, or empty, and the plan if it can.
+std::string find_cluster_storage_error(const ClusterState& state);
+RestorePlan plan_piece_restore(const ClusterState& state, const Job& job, const proto::Layout& layout,
+                               bool may_wait);
+
 // Why no generation can start, whatever its layout, or empty.
 std::string find_restore_error(const ClusterState& state, const Job& job);
+
+// Of a restore that waits for absent replicas until `time`: none, unless it can rebuild them then.
+WaitDeadline make_cache_deadline(const ClusterState& state, const Job& job, Instant time);
 
 // Raises the generation and gives partition p of `layout` to workers[p], which is live and either idle or
 // the job's own. The same transaction fixes the manifest to restore, because receipts of the previous
@@ -54,7 +62,8 @@ Step request_checkpoint(ClusterState& state, Job& job);
 
 // An empty reason ends the stall. Within a stall, changes of the reason are logged at doubling intervals, so
 // a mass failure writes few events.
-void set_stall_reason(ClusterState& state, Job& job, const std::string& reason);
+void set_stall_reason(ClusterState& state, Job& job, const std::string& reason,
+                      const WaitDeadline& deadline = {});
 
 // Reserves the move's workers and, if it has targets, asks the planner thread for its layout.
 void begin_move(ClusterState& state, Job& job, Move move);

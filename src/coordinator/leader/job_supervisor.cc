@@ -17,6 +17,7 @@
 #include "coordinator/leader/link_diagnosis.h"
 #include "coordinator/leader/metadata_replication.h"
 #include "coordinator/leader/preemption.h"
+#include "coordinator/leader/recovery_cost.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/scheduler.h"
 #include "coordinator/leader/unsaved_commit.h"
@@ -153,10 +154,10 @@ bool release_workers_if_needed(ClusterState& state, Job& job) {
 
 void restart_generation(ClusterState& state, Job& job, const std::vector<std::string>& workers,
                         proto::Layout layout, const std::string& cause) {
-  const RestorePlan plan =
-      plan_restore(state, job, layout, !has_reached_wait_limit(state, job, workers.size()));
+  const Instant limit_time = get_wait_limit_time(state, job, workers.size());
+  const RestorePlan plan = plan_restore(state, job, layout, /*may_wait=*/state.now < limit_time);
   if (!plan.error.empty()) {
-    set_stall_reason(state, job, cause + "; " + plan.error);
+    set_stall_reason(state, job, cause + "; " + plan.error, make_cache_deadline(state, job, limit_time));
     release_workers_if_needed(state, job);
     return;
   }
@@ -199,13 +200,16 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
       !error.empty()) {
     reason += "; " + error;
   }
-  set_stall_reason(state, job, reason + describe_incompatible_worker(state, job));
   const bool may_shrink = job.config.rebalance && vacancy_count < workers.size() && restore_error.empty();
   const bool needs_all_workers = !may_shrink || !outage.shrink_error.empty();
+  const Instant continuation_time = get_continuation_time(state, job, workers.size() - vacancy_count);
+  set_stall_reason(state, job, reason + describe_incompatible_worker(state, job),
+                   {needs_all_workers ? kNoDeadline : std::max(continuation_time, job.next_move_time),
+                    "the job preempts another or continues on fewer workers"});
   if (needs_all_workers) {
     readmit_workers(state, job, vacancy_count);
   }
-  const bool has_waited = may_continue_without_lost_members(state, job, workers.size() - vacancy_count);
+  const bool has_waited = state.now >= continuation_time;
   if (has_waited && restore_error.empty() &&
       request_workers(state, job, workers, !needs_all_workers, previous_request)) {
     return;
@@ -291,7 +295,7 @@ void continue_job(ClusterState& state, Job& job) {
     generation.has_trained = true;
     if (!generation.is_inherited) {
       const double seconds = convert_to_seconds(state.now - generation.start_time);
-      change_record(state, job).mutable_totals()->set_startup_seconds(seconds);
+      record_startup(state, job, seconds);
       add_job_event(state, job, fmt::format("training after {:.3f} s of loading and setup", seconds));
     }
   }

@@ -40,9 +40,22 @@ Duration estimate_recovery_cost(const Job& job, bool changes_block_map) {
   const Step repeated_step_count =
       compute_leading_step(job) -
       std::max(predict_survivor_step(job, changes_block_map), get_committed_step(job));
-  return convert_to_duration(job.record.totals().startup_seconds() +
-                             static_cast<double>(repeated_step_count) *
-                                 compute_job_statistics(job).step_seconds_median());
+  const proto::JobTotals& totals = job.record.totals();
+  return convert_to_duration(
+      (totals.warm_startup_seconds() > 0 ? totals.warm_startup_seconds() : totals.startup_seconds()) +
+      static_cast<double>(repeated_step_count) * compute_job_statistics(job).step_seconds_median());
+}
+
+void record_startup(ClusterState& state, Job& job, double seconds) {
+  double warm_seconds = seconds;
+  for (const PartitionStatus& status : job.generation.partitions) {
+    if (status.report && status.report->statistics().phase_seconds().contains("restore")) {
+      warm_seconds = std::min(warm_seconds, status.report->statistics().phase_seconds().at("restore"));
+    }
+  }
+  proto::JobTotals& totals = *change_record(state, job).mutable_totals();
+  totals.set_startup_seconds(seconds);
+  totals.set_warm_startup_seconds(warm_seconds);
 }
 
 void record_recovery(ClusterState& state, Job& job) {

@@ -12,9 +12,14 @@ bool would_survivors_save(const Job& job, bool changes_block_map);
 // The step that such a recovery would save first: the survivors' last step, their last keyframe, or 0.
 Step predict_survivor_step(const Job& job, bool changes_block_map);
 
-// The time that a recovery would lose if it started now: the latest generation's measured start-up, and the
+// The time that a recovery would lose if it started now: a warm start-up, and the
 // steps that it would repeat.
 Duration estimate_recovery_cost(const Job& job, bool changes_block_map);
+
+// Records that the generation trains after `seconds`. The part of them that is a warm start-up is the
+// shortest restore of a member: the survivors of a recovery keep their graphs, and the other members waited
+// for peers.
+void record_startup(ClusterState& state, Job& job, double seconds);
 
 // Records that a recovery starts now.
 void record_recovery(ClusterState& state, Job& job);

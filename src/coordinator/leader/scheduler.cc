@@ -28,8 +28,8 @@ size_t get_planned_partition_count(const Job& job) {
 bool has_job_run(const Job& job) { return job.record.generation() >= job.record.first_generation(); }
 
 RestorePlan plan_queued_restore(const ClusterState& state, const Job& job) {
-  return plan_restore(state, job, job.record.layout(),
-                      !job.queue_grace_period || !job.queue_grace_period->has_expired(state));
+  return plan_piece_restore(state, job, job.record.layout(),
+                            !job.queue_grace_period || !job.queue_grace_period->has_expired(state));
 }
 
 std::string describe_first_exclusion(const ClusterState& state, const Job& job) {
@@ -42,7 +42,8 @@ std::string describe_first_exclusion(const ClusterState& state, const Job& job) 
 }
 
 // Why the job could not start even if no other job ran, or empty.
-std::string find_start_error(const ClusterState& state, const Job& job, const ClusterCapacity& capacity) {
+std::string find_start_error(const ClusterState& state, const Job& job, const ClusterCapacity& capacity,
+                             const std::string& storage_error) {
   if (state.now < job.failures.backoff_deadline) {
     return job.failures.reason;
   }
@@ -60,13 +61,15 @@ std::string find_start_error(const ClusterState& state, const Job& job, const Cl
     return fmt::format("the job needs {} workers with {} of memory each, but only {} have that much",
                        partition_count, format_byte_count(memory.largest_bytes), count);
   }
-  const std::string error = describe_missing_instruction_set(state, job);
-  return error.empty() ? plan_queued_restore(state, job).error : error;
+  if (std::string error = describe_missing_instruction_set(state, job); !error.empty()) {
+    return error;
+  }
+  return storage_error.empty() ? plan_queued_restore(state, job).error : storage_error;
 }
 
-void update_queue_grace_period(const ClusterState& state, Job& job, size_t fitting_count) {
-  if (fitting_count >= get_planned_partition_count(job) &&
-      plan_restore(state, job, job.record.layout(), /*may_wait=*/true).error.empty()) {
+void update_queue_grace_period(const ClusterState& state, Job& job, size_t fitting_count, bool can_store) {
+  if (can_store && fitting_count >= get_planned_partition_count(job) &&
+      plan_piece_restore(state, job, job.record.layout(), /*may_wait=*/true).error.empty()) {
     job.queue_grace_period.reset();
   } else if (job.queue_grace_period) {
     job.queue_grace_period->record_arrivals(state);
@@ -82,16 +85,39 @@ size_t count_usable_workers(const ClusterState& state, Predicate is_counted) {
   });
 }
 
-// A job that has run continues on fewer workers, as it would have if it had never returned to the queue. Any
-// other job takes excluded workers.
+// A job that has run continues on fewer workers, as it would have if it had never returned to the queue.
+bool may_shrink_in_queue(const Job& job) {
+  return job.config.rebalance && (has_job_run(job) || job.record.accepts_fewer_workers());
+}
+
+// Of the error of find_start_error.
+WaitDeadline find_start_deadline(const ClusterState& state, const Job& job, size_t fitting_count,
+                                 bool can_store) {
+  if (state.now < job.failures.backoff_deadline) {
+    return {job.failures.backoff_deadline, "the job may start again"};
+  }
+  if (!job.queue_grace_period || !can_store ||
+      !plan_piece_restore(state, job, proto::Layout(), /*may_wait=*/false).error.empty()) {
+    return {};
+  }
+  const Instant expiry_time = job.queue_grace_period->get_expiry_time(state);
+  if (fitting_count >= get_planned_partition_count(job)) {
+    return make_cache_deadline(state, job, expiry_time);
+  }
+  const bool can_shrink =
+      may_shrink_in_queue(job) && fitting_count > 0 && !is_waiting_for_preemptor(state, job);
+  return {can_shrink ? std::max(expiry_time, job.next_move_time) : kNoDeadline,
+          "the job tries fewer workers"};
+}
+
+// A job that may not shrink takes excluded workers.
 void handle_worker_shortage(ClusterState& state, Job& job, size_t fitting_count) {
   if (fitting_count >= get_planned_partition_count(job) || !job.queue_grace_period ||
       is_waiting_for_preemptor(state, job)) {
     return;
   }
-  const bool may_shrink = job.config.rebalance && (has_job_run(job) || job.record.accepts_fewer_workers());
   // A job that may shrink has tried that in vain if it still waits for its next move.
-  if (!may_shrink || fitting_count == 0 || state.now < job.next_move_time) {
+  if (!may_shrink_in_queue(job) || fitting_count == 0 || state.now < job.next_move_time) {
     if (state.now >= job.failures.backoff_deadline) {
       readmit_workers(state, job, get_planned_partition_count(job) - fitting_count);
     }
@@ -114,11 +140,14 @@ void handle_worker_shortage(ClusterState& state, Job& job, size_t fitting_count)
   }
 }
 
-void examine_queued_job(ClusterState& state, Job& job, const ClusterCapacity& capacity) {
+// `storage_error` is that of find_cluster_storage_error, which is too slow for each job of a long queue.
+void examine_queued_job(ClusterState& state, Job& job, const ClusterCapacity& capacity,
+                        const std::string& storage_error) {
   attribute_common_crash(state, job);
   const size_t fitting_count = capacity.count_fitting_workers(get_min_memory_demand(job.record.layout()));
-  update_queue_grace_period(state, job, fitting_count);
-  set_stall_reason(state, job, find_start_error(state, job, capacity));
+  update_queue_grace_period(state, job, fitting_count, storage_error.empty());
+  set_stall_reason(state, job, find_start_error(state, job, capacity, storage_error),
+                   find_start_deadline(state, job, fitting_count, storage_error.empty()));
   handle_worker_shortage(state, job, fitting_count);
 }
 
@@ -272,6 +301,7 @@ void start_entry(ClusterState& state, SchedulingInput& input, size_t index, std:
 
 void schedule_queued_jobs(ClusterState& state) {
   const ClusterCapacity capacity(state);
+  const std::string storage_error = find_cluster_storage_error(state);
   const bool has_dataset_error = std::ranges::any_of(
       state.workers, [](const auto& item) { return !item.second.probe_errors.dataset_errors().empty(); });
   std::string memory_delay;
@@ -284,9 +314,9 @@ void schedule_queued_jobs(ClusterState& state) {
       continue;
     }
     if (is_replay(job.record) || has_dataset_error || !job.failed_placements.avoided_workers.empty()) {
-      examine_queued_job(state, job, ClusterCapacity(state, job));
+      examine_queued_job(state, job, ClusterCapacity(state, job), storage_error);
     } else {
-      examine_queued_job(state, job, capacity);
+      examine_queued_job(state, job, capacity, storage_error);
     }
   }
   SchedulingInput input = make_scheduling_input(state);

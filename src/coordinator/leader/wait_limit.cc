@@ -97,20 +97,24 @@ Duration compute_wait_limit(const ClusterState& state, const Job& job, size_t re
                   cost * job.record.members_size() / static_cast<int64_t>(remaining_worker_count));
 }
 
-bool has_reached_wait_limit(const ClusterState& state, const Job& job, size_t remaining_worker_count) {
-  const std::optional<Outage>& outage = job.generation.outage;
-  return outage && (outage->grace_period.has_expired(state) ||
-                    (may_shrink_early(job, remaining_worker_count) &&
-                     outage->grace_period.get_wait_time(state) >=
-                         compute_wait_limit(state, job, remaining_worker_count)));
+Instant get_wait_limit_time(const ClusterState& state, const Job& job, size_t remaining_worker_count) {
+  if (!job.generation.outage) {
+    return kNoDeadline;
+  }
+  const GracePeriod& period = job.generation.outage->grace_period;
+  return may_shrink_early(job, remaining_worker_count)
+             ? state.now + compute_wait_limit(state, job, remaining_worker_count) -
+                   period.get_wait_time(state)
+             : period.get_expiry_time(state);
 }
 
-bool may_continue_without_lost_members(const ClusterState& state, const Job& job,
-                                       size_t remaining_worker_count) {
+Instant get_continuation_time(const ClusterState& state, const Job& job, size_t remaining_worker_count) {
+  const Instant time = get_wait_limit_time(state, job, remaining_worker_count);
   const std::optional<Outage>& outage = job.generation.outage;
-  return has_reached_wait_limit(state, job, remaining_worker_count) ||
-         (outage && may_shrink_with_same_blocks(job, remaining_worker_count) &&
-          outage->grace_period.get_wait_time(state) >= get_timeouts(state).common_event);
+  return outage && may_shrink_with_same_blocks(job, remaining_worker_count)
+             ? std::min(time, state.now + get_timeouts(state).common_event -
+                                  outage->grace_period.get_wait_time(state))
+             : time;
 }
 
 std::vector<std::string> list_replaceable_members(const ClusterState& state,

@@ -17,14 +17,13 @@ namespace halograph {
 // ended its synchronous start.
 Duration compute_wait_limit(const ClusterState& state, const Job& job, size_t remaining_worker_count);
 
-// Whether the job has an outage that has reached that limit.
-bool has_reached_wait_limit(const ClusterState& state, const Job& job, size_t remaining_worker_count);
+// When the job's outage reaches that limit, or kNoDeadline without one.
+Instant get_wait_limit_time(const ClusterState& state, const Job& job, size_t remaining_worker_count);
 
-// Whether the job has an outage after which it may continue without its lost members. A job that keeps its
+// From when the job's outage lets it continue without its lost members. A job that keeps its
 // blocks may do so once all workers have had the time to report a common fault: that changes no number, and
 // costs little more than the recovery that the workers' return would need.
-bool may_continue_without_lost_members(const ClusterState& state, const Job& job,
-                                       size_t remaining_worker_count);
+Instant get_continuation_time(const ClusterState& state, const Job& job, size_t remaining_worker_count);
 
 // The members for which no job should await the failure timeout: a peer receives nothing from them either,
 // and their job would at once continue on spares or on fewer workers, or yield the others to its preemptor.

@@ -78,10 +78,8 @@ def test_a_cancellation_outlasts_the_leader_and_ends_when_it_cannot_save(
     job.advance_steps(10)
     cluster.pause_process("worker-1")
     reply = cluster.send_request("POST", f"/v1/jobs/{job.job_id}/cancel?wait_seconds=0").parse_json()
-    assert (reply["state"], reply["reason"]) == (
-        "running",
-        "saving a checkpoint, because admin cancelled the job",
-    )
+    assert reply["state"] == "running"
+    assert reply["reason"].split("; by ")[0] == "saving a checkpoint, because admin cancelled the job"
     cluster.kill_process(victim)
     cluster.restart_process(victim)
     cluster.resume_process("worker-1")
