@@ -20,7 +20,7 @@ Rows per step over all blocks, for three layers and 20% training nodes. A node w
 | The same | 64 | 234,488 | 921,428 | 681,782 | Two |
 | hubs, 400,000 | 16 | 1,226,090 | 7,113,020 | 5,797,780 | Two |
 
-On road-sensor, the indirect rows are those of about seven hubs, and grow with the square of the blocks. The full graph was not counted. By projection, one round has 1.3 times the rows at 64 blocks, 1.5 times at 256, and twice at 512, where the seed's number of training hubs decides.
+On road-sensor, the indirect rows are those of about seven hubs, and grow with the square of the blocks. On the full graph, a step sends 26 MB at 64 blocks, 29 MB at 256 and 42 MB at 512. There, one round has about twice the rows by projection, so the seed's number of training hubs decides.
 
 A row of one round also has more bits: all are embeddings, at 5.3 bits per value, while a gradient had 2.6. So one round may add at most 32 KiB of fp32 per pair of neighbors, which is about the cost of two [messages](relays.md#small-rounds). Both limits are judgments from those costs. They cannot follow the network or the placement, because they change the order of sums.
 

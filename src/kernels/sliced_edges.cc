@@ -94,24 +94,26 @@ std::vector<Slice> list_slices(const CsrMatrix& matrix, const EdgeBlock& block) 
   return slices;
 }
 
-// Simulates a small direct-mapped cache of the source rows.
+// Simulates a small direct-mapped cache of the source rows. The list is empty if most entries miss it.
 std::vector<uint32_t> list_new_columns(std::span<const uint32_t> columns, std::span<Slice> slices) {
   constexpr size_t kCachedRowCount = 1024;
   std::array<uint32_t, kCachedRowCount> cached_columns;
   cached_columns.fill(UINT32_MAX);
   const auto new_columns = std::make_unique_for_overwrite<uint32_t[]>(columns.size());
   uint32_t* end = new_columns.get();
+  size_t first_entry = 0;
   for (Slice& slice : slices) {
     const uint32_t* begin = end;
     const size_t entry_count = slice.count_entries(/*has_short_columns=*/false);
-    for (const uint32_t column : columns.first(entry_count)) {
+    for (const uint32_t column : columns.subspan(first_entry, entry_count)) {
       *end = column;
       end += std::exchange(cached_columns[column % kCachedRowCount], column) != column ? 1 : 0;
     }
     slice.new_column_count = end - begin;
-    columns = columns.subspan(entry_count);
+    first_entry += entry_count;
   }
-  return {new_columns.get(), end};
+  const bool is_scattered = 2 * static_cast<size_t>(end - new_columns.get()) > columns.size();
+  return {new_columns.get(), is_scattered ? new_columns.get() : end};
 }
 
 // Writes the `entry_count` entries of a slice, each of which is a value less `base`, or else `padding`.

@@ -104,12 +104,11 @@ class SlicedEdges {
     const BlockOffsets& begin = offsets_[block_index];
     const BlockOffsets& end = offsets_[block_index + 1];
     const size_t new_count = end.new_column - begin.new_column;
-    const bool is_scattered =
-        !has_cached_sources_ && (new_count == 0 || 2 * new_count > end.column - begin.column);
+    const bool is_scattered = !has_cached_sources_ && new_count == 0;
     return {std::span(slices_).subspan(begin.slice, end.slice - begin.slice),
             columns.data() + begin.column,
             weights_.data() + begin.weight,
-            std::span(new_columns_).subspan(begin.new_column, is_scattered ? 0 : new_count),
+            std::span(new_columns_).subspan(begin.new_column, new_count),
             is_scattered,
             columns.data() + columns.size()};
   }
@@ -125,7 +124,7 @@ class SlicedEdges {
   LargeVector<uint16_t> short_columns_;
   LargeVector<uint32_t> long_columns_;
   LargeVector<float> weights_;
-  LargeVector<uint32_t> new_columns_;
+  LargeVector<uint32_t> new_columns_;  // A block has none here if most of its columns are new.
 };
 
 }  // namespace halograph

@@ -11,10 +11,9 @@
 namespace halograph {
 namespace {
 
-// With the padding of the slices, and the sources that are prefetched. Those are all of them without
-// locality.
+// With the padding of the slices, and the list of prefetched sources, which has at most half of the entries.
 constexpr double kBytesPerSlicedEntry = 5;
-constexpr double kMaxBytesPerSlicedEntry = 8;
+constexpr double kMaxBytesPerSlicedEntry = 6;
 constexpr double kBytesPerPrivateEntry = 2.3;
 // Its slice, its row scale, and its row and node in a list.
 constexpr double kBytesPerSlicedRow = 10;
@@ -69,9 +68,11 @@ double estimate_plan_bytes(const JobShape& job) {
   const double training_share = job.exchanged_points > 0 ? 2 * job.training_share : 0;
   const double fresh_count = training_share + (has_hidden_point ? 1 : 0);
   const double stale_count = job.is_stale ? training_share + (has_hidden_point ? 2 : 0) : 0;
+  // If only the computed point can omit rows, the transpose of its copy replaces that of all rows.
   const double omitting_bytes =
       job.is_upper_bound && job.points > 1
-          ? 2 * kMaxSelectedCopies * (has_hidden_point ? exchanged_bytes : computed_bytes)
+          ? kMaxSelectedCopies *
+                (has_hidden_point ? 2 * exchanged_bytes : (job.is_stale ? 2 : 1) * computed_bytes)
           : 0;
   return inference_bytes + computed_bytes + (fresh_count + stale_count) * exchanged_bytes + omitting_bytes;
 }
@@ -134,6 +135,12 @@ double estimate_buffer_bytes(const JobShape& job) {
   }
   double value_count = value_counts[0] + value_counts[1] + job.owned_rows * job.outputs +
                        (has_own_gradients ? job.owned_rows * job.hidden : 0);
+  if (has_steps(job) && (job.is_upper_bound ? may_share_outputs(spec) : job.has_one_output_round)) {
+    // The means, the received parts and the copies of an OutputRound, and their terms.
+    constexpr double kTermValueCount = 4;
+    value_count += (job.get_fresh_loss_rows(job.received) + 2 * job.get_fresh_loss_rows(job.sent)) *
+                   (job.outputs + kTermValueCount);
+  }
   if (has_steps(job) && spec.recomputes_activations) {
     const ActivationSchedule schedule = make_recomputation_schedule(spec);
     value_count += schedule.activation_buffer_count * std::ranges::max(value_counts);
