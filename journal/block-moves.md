@@ -48,3 +48,4 @@ The proxy was assumed to keep a tenth of the block's work, with 2 ms for a claim
 | Survivors keep their blocks | They loaded all of them again whenever the placement changed |
 | Survivors of a corrected job keep the model state of their last keyframe | The job returned to its saved step at seven of eight steps, because the lost worker had caches |
 | A job that keeps its blocks shrinks 0.5 s after a loss | The [wait](wait-limit.md) protected the digest and saved two set-ups. Neither is at stake any more |
+| Such recoveries no longer shorten the checkpoint period | With a crash every 10 s, it fell to 2 s. A checkpoint every 4 steps cost 16 workers on 1 million nodes 18 and 16% more CPU time in two pairs of runs, to save 2 of a fault's 3.5 repeated steps |

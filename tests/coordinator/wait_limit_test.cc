@@ -68,6 +68,21 @@ TEST_F(WaitLimitTest, JobThatKeepsItsBlocksShrinksAtOnce) {
   EXPECT_EQ(count_seconds_until_shrinking(), 1);
 }
 
+TEST_F(WaitLimitTest, OnlyRecoveriesThatReturnToTheSavedStepRaiseTheFaultRate) {
+  const auto replace_first_member = [&](const std::string& spare) {
+    const Generation generation = get_job().record.generation();
+    start_workers({spare});
+    lose_worker(std::string(get_member_name(get_job(), 0)));
+    advance_seconds(1);
+    EXPECT_GT(get_job().record.generation(), generation);
+    return estimate_fault_rate(state_, get_job());
+  };
+  get_job().config.exchange = "corrected";
+  EXPECT_EQ(replace_first_member("c"), 0);
+  get_job().config.exchange = "background";
+  EXPECT_GT(replace_first_member("d"), 0);
+}
+
 TEST_F(WaitLimitTest, ExpensiveRecoveryWaitsOnlyForTheGracePeriod) {
   set_startup_seconds(100);
   lose_worker("b");

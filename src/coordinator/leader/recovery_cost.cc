@@ -5,11 +5,31 @@
 
 #include "checkpoint/piece_file.h"
 #include "common/exchange_scheme.h"
+#include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/job_statistics.h"
 #include "exchange/corrected_coding.h"
 #include "training/job_map.h"
 
 namespace halograph {
+namespace {
+
+// Whether a recovery loses at most the steps since a keyframe, however old the saved step is.
+bool do_survivors_keep_steps(const ClusterState& state, const Job& job) {
+  const ExchangeScheme scheme = select_exchange_scheme(job.config);
+  if ((scheme != ExchangeScheme::kExact && scheme != ExchangeScheme::kCorrected) || is_replay(job.record)) {
+    return false;
+  }
+  for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
+    const Worker* worker = find_member_process(state, job, partition);
+    if (worker != nullptr && worker->status == WorkerStatus::kLive) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 bool would_survivors_save(const Job& job, bool changes_block_map) {
   const bool lacks_saved_caches =
@@ -59,6 +79,9 @@ void record_startup(ClusterState& state, Job& job, double seconds) {
 }
 
 void record_recovery(ClusterState& state, Job& job) {
+  if (do_survivors_keep_steps(state, job)) {
+    return;
+  }
   constexpr int kMaxRecordedCount = 8;
   auto& times = *change_record(state, job).mutable_recovery_times();
   times.Add(state.wall_time);

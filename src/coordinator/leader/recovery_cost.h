@@ -21,7 +21,7 @@ Duration estimate_recovery_cost(const Job& job, bool changes_block_map);
 // for peers.
 void record_startup(ClusterState& state, Job& job, double seconds);
 
-// Records that a recovery starts now.
+// Records that a recovery starts now, unless more frequent checkpoints would save it next to nothing.
 void record_recovery(ClusterState& state, Job& job);
 
 // The value of Directive.faults_per_second.
