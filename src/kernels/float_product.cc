@@ -448,8 +448,32 @@ void add_float_gradient(const FloatRows& gradient, const FloatRows& inputs, uint
   HALOGRAPH_DISPATCH(add_tile_gradient)(gradient, inputs, row_count, sums, prefetched);
 }
 
-void stream_values(const float* values, size_t count, float* output) {
-  HALOGRAPH_DISPATCH(stream_lines)(values, count, output);
+void copy_lines(const float* values, size_t count, float* output, bool bypasses_cache) {
+  bypasses_cache ? HALOGRAPH_DISPATCH(stream_lines)(values, count, output)
+                 : void(std::copy_n(values, count, output));
+}
+
+// Highway has no transposition. Each line of `sums` is finished at once.
+void add_transposed_values(const float* values, size_t row_count, size_t column_count, float* sums) {
+  using Quad = float __attribute__((vector_size(16), aligned(4), may_alias));
+  for (size_t first_row = 0; first_row < row_count; first_row += kColumnAlignment) {
+    for (size_t column = 0; column < column_count; column += 4) {
+      for (size_t row = first_row; row < first_row + kColumnAlignment; row += 4) {
+        const auto load_row = [&](size_t index) {
+          return *reinterpret_cast<const Quad*>(values + (row + index) * column_count + column);
+        };
+        const auto add_columns = [&](size_t index, Quad upper, Quad lower) {
+          float* output = sums + (column + index) * row_count + row;
+          *reinterpret_cast<Quad*>(output) += __builtin_shufflevector(upper, lower, 0, 1, 4, 5);
+          *reinterpret_cast<Quad*>(output + row_count) += __builtin_shufflevector(upper, lower, 2, 3, 6, 7);
+        };
+        add_columns(0, __builtin_shufflevector(load_row(0), load_row(1), 0, 4, 1, 5),
+                    __builtin_shufflevector(load_row(2), load_row(3), 0, 4, 1, 5));
+        add_columns(2, __builtin_shufflevector(load_row(0), load_row(1), 2, 6, 3, 7),
+                    __builtin_shufflevector(load_row(2), load_row(3), 2, 6, 3, 7));
+      }
+    }
+  }
 }
 
 }  // namespace halograph

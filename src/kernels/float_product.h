@@ -52,7 +52,10 @@ struct FloatGradientSums {
 void add_float_gradient(const FloatRows& gradient, const FloatRows& inputs, uint32_t row_count,
                         const FloatGradientSums& sums, const PrefetchedRows& prefetched = {});
 
-// Copies whole cache lines with non-temporal stores; see flush_stores.
-void stream_values(const float* values, size_t count, float* output);
+// Copies whole cache lines. With `bypasses_cache`, see flush_stores.
+void copy_lines(const float* values, size_t count, float* output, bool bypasses_cache);
+
+// sums += transpose(values). Both counts are those of `values`, and multiples of kColumnAlignment.
+void add_transposed_values(const float* values, size_t row_count, size_t column_count, float* sums);
 
 }  // namespace halograph

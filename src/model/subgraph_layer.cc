@@ -142,7 +142,7 @@ bool SubgraphLayer::normalize_product(const Visit& visit, const Norm& norm, cons
     normalize_rows(view_matrix(tile, inverse_deviations.size(), column_count), norm.tensors[0].element_count,
                    inverse_deviations.data(), {norm.values.data(), &norm.values[column_count]},
                    {visit.saved != nullptr ? saved.normalized_rows + row * column_count : nullptr,
-                    /*bypasses_cache=*/true});
+                    visit.bypasses_cache});
     if (saved.input.format &&
         std::ranges::any_of(inverse_deviations, [&](float inverse) { return inverse > max_inverse; })) {
       return false;

@@ -360,8 +360,8 @@ SavedInput SubgraphLinear::multiply_floats(const Visit& visit, const LinearInput
   visit_tiles(visit.row_count, kForwardTileRowCount, [&](RowRange rows, RowRange next_rows) {
     const FloatRows tile = inputs.skip_rows(rows.begin);
     for (size_t part = 0; part < copy_count; ++part) {
-      stream_values(tile.parts[part], size_t{rows.get_row_count()} * part_column_count_,
-                    copies[part] + size_t{rows.begin} * part_column_count_);
+      copy_lines(tile.parts[part], size_t{rows.get_row_count()} * part_column_count_,
+                 copies[part] + size_t{rows.begin} * part_column_count_, visit.bypasses_cache);
     }
     multiply_float_rows(tile, rows.get_row_count(), weights_.data(), bias_.data(),
                         output.skip_rows(rows.begin),
@@ -405,7 +405,7 @@ const uint32_t* SubgraphLinear::multiply_codes(const Visit& visit, const SavedIn
   StripOutputs tile = {.format = saved_strips != nullptr ? saved_format : kFormat,
                        .int16_rows = visit.scratch.allocate_values<uint32_t>(
                            count_strip_words(kFormat, kForwardTileRowCount, depth_)),
-                       .bypasses_cache = true};
+                       .bypasses_cache = visit.bypasses_cache};
   StripMultiplier multiplier(
       visit, prepare_weights(weights_, {kFormat, depth_, column_count_}, saved.steps, 0, visit.scratch),
       bias_.data(), output);
@@ -460,10 +460,7 @@ void SubgraphLinear::propagate_floats(const Visit& visit, const FloatRows& input
                           select_upcoming_rows(visit, rows, part, outputs.size()));
     }
   });
-  transpose_values(
-      {0, column_count_}, depth_,
-      [&](size_t output, size_t input) { return transposed_sums[output * depth_ + input]; },
-      [&](size_t output, size_t input, float sum) { sums[input * column_count_ + output] += sum; });
+  add_transposed_values(transposed_sums, column_count_, depth_, sums);
 }
 
 void SubgraphLinear::propagate_codes(const Visit& visit, const FeatureCodes& features,

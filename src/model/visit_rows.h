@@ -22,6 +22,8 @@ struct Visit {
   // The first layer in which these rows had outliers that the tests of later layers could miss, so that
   // those stay in fp32 too.
   int* first_outlier_layer = nullptr;
+  // For what `saved` receives. It is false if the backward pass will find that in the cache.
+  bool bypasses_cache = false;
   uint64_t key = 0;  // of the random roundings; it differs by step and list
   uint32_t row_count = 0;
   const InputNodeId* nodes = nullptr;
