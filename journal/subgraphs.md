@@ -2,7 +2,7 @@
 
 ## Problem
 
-With a cheap exchange, the main job is bound by its step. Release 0.4.1 took tiles of 128 rows through its kernels, but wrote every hidden row to the memory and gathered it again for each edge. Its [int16](int16.md) format applied only to stale steps. The targets for a fresh step were 2.1 times its speed with AVX2 and 2.4 times with AVX-512 in a mixed format, and 1.25 times in fp32. **All three were missed.**
+With a cheap exchange, the main job is bound by its step. Release 0.4.1 took tiles of 128 rows through its kernels, but wrote every hidden row to the memory and gathered it again for each edge. Its [int16](int16.md) format applied only to stale steps. The targets for a fresh step were 2.1 times its speed with AVX2 and 2.4 times with AVX-512 in a mixed format, and 1.25 times in fp32. The first version missed all three. With [rows of codes](#rows-of-codes), AVX-512 about meets its target, and **the other two are still missed.**
 
 ## Method
 
@@ -15,7 +15,7 @@ With a cheap exchange, the main job is bound by its step. Release 0.4.1 took til
 
 GraphSAGE, GCN and GIN run on [subgraphs](../docs/design/kernels.md#subgraphs) in every precision and exchange mode. Their earlier layers and the int16 kernels were deleted. The other options were a second engine for the main job's model alone, which would have left three implementations of each layer, and the 8-bit products within the tiles, which would have kept the memory traffic.
 
-## Results
+## Results of the first version
 
 | Main job's model | 0.4.1 | fp32 | `int16` | `mixed` | Prototype, fp32 | Prototype, mixed |
 |---|---|---|---|---|---|---|
@@ -36,7 +36,7 @@ GraphSAGE, GCN and GIN run on [subgraphs](../docs/design/kernels.md#subgraphs) i
 
 From the fourth row on, the graphs are `model_step`'s synthetic ones. GIN gains nothing on the partition, because most of its subgraphs take the fp32 path for outliers. The power-law graph is bound by its gathers, which are fp32, and its peak memory rose from 396 to 639 MiB. An evaluation takes up to 20% longer than in 0.4.1, and the set-up about twice as long.
 
-## Roofline
+## Its roofline
 
 A node has 5,900 multiply-adds forward and 8,400 backward. At 3 GHz, Zen 4 does 48 per ns in fp32, 96 in int16 and 192 in int8.
 
@@ -70,6 +70,90 @@ In fp32 the products alone need 298 ns, and private sources repeat the first lay
 
 The tables above precede the last change.
 
+## Rows of codes
+
+The prototype passed integers between its kernels, with one scale per matrix from the previous step. That needs state in checkpoints, and fails on outliers. The alternatives were:
+
+| Scale of a product's output | Verdict |
+|---|---|
+| Its measured maximum | Needs fp32 rows first; the first version |
+| The L1 bound of its weights | Never saturates, but loses 2.7 bits at depth 64 and 4 at depth 512 |
+| A sample of rows | A second product, and still needs a fallback |
+| **A multiple of the weights' Euclidean norm,** with fp32 outputs after a saturation | Its error is a constant times the one that the inputs' codes cause, at any depth |
+
+In 400 steps on 150,000 road-sensor nodes, the largest output was 2.3 times the norm times the largest input. A factor of 4 raised the median element's error on correlated features from 0.51 to 0.75%, above TF32's 0.68. With 3 it is 0.48.
+
+A gradient's codes are rounded with dither, because the shares of a mean can be far below one code. They have the steps of the rows that they are added to, so most of their sums need only 16-bit additions.
+
+These figures are CPU ns per node on a loaded Zen 4, for the first of 4 partitions of 1.25 million road-sensor nodes. Each pair of versions shared one core at the same time, since separate runs differ by 30%. Each row is one such run.
+
+| Change to `mixed` | AVX-512 | AVX2 |
+|---|---|---|
+| Rows of codes, and one kernel for encoding and conversion | 218 to 200 | 271 to 260 |
+| Those, with the four below | 219 to 180 | 275 to 226 |
+| Half of the features prefetched during the second layer's backward pass, and the rest during the first's | 177 to 170 | None |
+| Subgraphs of 2,048 instead of 1,024 rows, on 78,000 nodes | 202 to 192 | 264 to 257 |
+| Subgraphs of 4,096 | None | None |
+| The prototype | 136 | 171 |
+
+The four changes were timed together. By their kernels' shares of two profiles with AVX-512:
+
+| Change | Gain |
+|---|---|
+| Each subgraph sums its sources for the output layer: 0.33 messages per node instead of 1 | About 25 ns, less 4 for the new sums |
+| Constant widths in the narrowest products, and a prefetcher without indices | Input gradients 20 to 14, which also lost the burst of feature prefetches |
+| 16-bit sums of gradients | Not separable from the new sums |
+| Dropout masks with one node per lane | 1 ns, and 2 with AVX2 |
+
+| Other changes | Effect |
+|---|---|
+| Scattered sources prefetched from the innermost loop, 8 KiB ahead | The power-law graph, AVX2: 817 to 741 |
+| fp32 products with packed inputs, blocks of 6 rows and even prefetching | AVX2: from 6% slower than 0.4.1 to level. Without inline assembly, GCC spilled the sums and nothing was gained |
+| Layer normalization's derivative in prefetched tiles | 5 layers: 4% |
+| Only unbalanced columns keep later layers in fp32 | GIN: 556 to 518 |
+| `int16` gradients of 13 instead of 12 bits, in sums of 32 rows | Median errors up to 15% lower; its time was not measured |
+
+| What failed | Result |
+|---|---|
+| Other block shapes for the AVX2 int16 product, and Winograd's inner product | 25 to 27 ns per 2,048 multiply-adds with all of them. `vpmaddwd` alone takes 17, and 21 with its additions |
+| Prefetching the weights at width 256 | Under 1% |
+| Private sources at 256 features | The same time and 21% less memory, but evaluations take 14% longer |
+| Copying the inputs of the sparse fp32 weight gradient | Nothing |
+
+### Against 0.4.1
+
+Zen 3 with AVX2, as medians of five alternating runs. Five or six processes of 0.4.1 ran at once, and twice as many of the new version.
+
+| Shape | 0.4.1 | fp32 | `mixed` |
+|---|---|---|---|
+| The main job's model, 310,000 nodes | 463 | 498 | 286 |
+| The same, 78,000 | 475 | 503 | 284 |
+| The same, 20,000 | 480 | 508 | 307 |
+| GCN | 370 | 339 | 229 |
+| GIN, normalized | 714 | 797 | 692 |
+| Width 16 | 236 | 292 | 169 |
+| Width 256, 256 features | 16,600 | 13,500 | 10,800 |
+| 5 layers of width 64, normalized, residual | 2,940 | 3,240 | 2,220 |
+| Power-law graph | 789 | 856 | 643 |
+| One layer | 21 | 32 | 22 |
+| 2,700 nodes | 358 | 510 | 322 |
+
+So `mixed` is 1.6 times as fast there, and **fp32 is slower than 0.4.1 on most shapes.** With AVX2, the products alone take 146 of the 230 ns on Zen 4, and run at the rate of the isolated loop above. The prototype has fewer first-layer rows, 11-bit sums without widening, static 8-bit features and no tests for outliers.
+
+Since that table, a small graph keeps its saved rows in the cache and transposes its gradients with vectors, which gained 2 to 4% on Zen 4. It is still a fifth slower than 0.4.1 there. Shared instead of private sources would gain up to 8% more. They were not adopted, because small tests would then no longer run the layout of large jobs.
+
+## Plateaus
+
+Two jobs on `plateau-after-start` had ended 3.5 points behind fp32 in `int16`, and 17 in `mixed`. This is the step at which the loss falls below 0.35, less that of fp32, in 12 seeds of width 32 on one worker:
+
+| Job | Median | Range |
+|---|---|---|
+| fp32 with a 0.1% larger learning rate | -1 | -54 to 18 |
+| `int16` | 1 | -26 to 204 |
+| `mixed` | 5 | -22 to 223 |
+
+Both maxima are one seed, which finds the parity either at step 115 or near 320. fp32 with a 1% larger rate misses the early end too. On the seven seeds with a long plateau, `mixed` is 14 steps of 340 later, with a standard error of 10. So any perturbation moves the end, and no bias was found, though one of a few percent is not excluded.
+
 ## Overlap
 
 `model_step` has no exchange, so it hid the largest loss. A third of the main job's nodes are boundary nodes, and they are spread evenly. So every subgraph of consecutive nodes had to finish before a round, and had to wait for the next, while 0.4.1 computed its interior rows in that time.
@@ -92,4 +176,6 @@ So deep exact jobs on slow links lose about a tenth. They are not the default of
 
 ## Outliers
 
-The first guess was that an estimate of each product's rounding error finds all harmful data. At a limit of 0.2% it missed a frequent sentinel value, whose gradient had an error of 27%. A second test for unbalanced columns still left a median error of 32% per element, because later layers rounded away what the first had kept. So a subgraph that fails either test computes all its later layers in fp32. On the road-sensor graph, GraphSAGE's estimates have a median of 0.013 to 0.025% and a maximum of 0.05%, against a limit of 0.08%.
+The first guess was that an estimate of each product's rounding error finds all harmful data. At a limit of 0.2% it missed a frequent sentinel value, whose gradient had an error of 27%. A second test for unbalanced columns still left a median error of 32% per element, because later layers rounded away what the first had kept. So a subgraph that fails the second test computes all its later layers in fp32. After the first test, those layers' own tests suffice. On the road-sensor graph, GraphSAGE's estimates have a median of 0.013 to 0.025% and a maximum of 0.05%, against a limit of 0.08%.
+
+Neither test sees a row of zeros, whose rounding error a layer normalization multiplies by 316. The normalization now checks each row's deviation, and repeats the product in fp32. The check omits its epsilon, since a later normalization undoes that.
