@@ -52,14 +52,14 @@ class LinePrefetcher {
   // prefetch_next will be called about `call_count` times.
   LinePrefetcher(const PrefetchedRows& rows, size_t call_count) {
     const size_t pair_count = divide_rounding_up(rows.row_bytes, 2 * kCacheLineBytes);
-    const std::span addresses = allocate_buffer<const std::byte*>(2 * rows.row_count * pair_count);
+    const std::span addresses = allocate_buffer<LinePair>(2 * rows.row_count * pair_count);
     next_ = addresses.data();
-    const std::byte** end = addresses.data();
+    LinePair* end = addresses.data();
     for (const void* matrix : rows.matrices) {
       for (size_t offset = 0; matrix != nullptr && offset < rows.row_bytes; offset += 2 * kCacheLineBytes) {
         for (size_t index = 0; index < rows.row_count; ++index) {
-          *end++ = static_cast<const std::byte*>(matrix) + offset +
-                   (rows.rows != nullptr ? rows.rows[index] : index) * rows.row_bytes;
+          (end++)->address = static_cast<const std::byte*>(matrix) + offset +
+                             (rows.rows != nullptr ? rows.rows[index] : index) * rows.row_bytes;
         }
       }
     }
@@ -69,16 +69,20 @@ class LinePrefetcher {
 
   HWY_INLINE void prefetch_next() {
     for (credit_ += rate_; credit_ >= kOne && next_ < end_; credit_ -= kOne, ++next_) {
-      prefetch_line(*next_);
-      prefetch_line(*next_ + kCacheLineBytes);
+      prefetch_line(next_->address);
+      prefetch_line(next_->address + kCacheLineBytes);
     }
   }
 
  private:
+  struct LinePair {
+    const std::byte* address;
+  };
+
   static constexpr size_t kOne = 1 << 16;
 
-  const std::byte* const* next_;
-  const std::byte* const* end_;
+  const LinePair* next_;
+  const LinePair* end_;
   size_t rate_;  // pairs per call, times kOne
   size_t credit_ = kOne - 1;
 };
