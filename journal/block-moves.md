@@ -30,6 +30,15 @@ A switch reuses the route of the generation, so it needs no message and no measu
 
 **Cost.** With random moves, `perf` gave 165 ms of CPU time for loading a block of 62,500 road-sensor nodes (hidden width 32, mixed format, mean of 32 loads on a busy host). That is about 11 of its passes. A quarter was page faults. The building thread has a nice value of 10, so it mostly uses the time in which a fast worker waits. The threads that read a series would have inherited that, so the priority falls only after the shards are open.
 
+**The logs' traffic.** A block of the main job receives about 6 MB, which is 120 ms of a link, and that step's rows wait behind them. A replay of the policy on the recorded speeds compared an assumed stall of 80 ms per load with three more steps until the block is ready:
+
+| Gain over a fixed placement | No stall, no delay | The stall | The delay |
+|---|---|---|---|
+| 64 machines, three recordings | 1.35, 1.16, 1.23 | 1.30, 1.14, 1.22 | 1.34, 1.17, 1.23 |
+| One of 16 workers 3x slower, changing every 5 s | 1.48 | 1.43 | 1.37 |
+
+So jobs of over 24 workers spread the logs over four steps. That was not measured by itself on separate machines.
+
 ## Stealing within a step
 
 The forward pass saves its activations for the backward pass, so a thief would have to run a block's whole step. The caches and the routing would stay with the owner, which would code and forward the thief's rows. A replay used the [recorded speeds](main-job-tables.md#how-hosts-stop-a-machine) of 64 machines, phases of 36 and 42 ms, 18 ms per wait, free moves at every eighth step, and random standbys. The best of five thresholds for granting a block gave these steps, in ms:

@@ -19,6 +19,11 @@ constexpr Step kMinRemainingStepCount = 24;
 // A worker that could not load its blocks gets no further ones for so long.
 constexpr Step kRetryStepCount = 256;
 
+// A block's logs are many times a step's rows, which wait behind them at the target's link. Among many
+// workers that delay costs more than a later move, so the logs are spread over several steps.
+constexpr size_t kMaxUnpacedWorkerCount = 24;
+constexpr int kPacedRoundCount = 4;
+
 // What a worker tells the others before the first step. One flag per block follows, for its standby blocks.
 enum StartField : size_t { kLogSignature, kInstructionSet, kRandomSeed, kFirstStandbyWord };
 constexpr size_t kFlagsPerWord = 48;  // A double has 53 bits.
@@ -150,8 +155,11 @@ void BlockMover::move_blocks() {
     switch_placement(choose_placement(/*allows_loading=*/false));
   }
   if (context_.random_seed != 0 || context_.config.steps - get_step() >= kMinRemainingStepCount) {
-    send_logs(plan_loads(choose_placement(/*allows_loading=*/true)));
+    for (const PartitionId target : plan_loads(choose_placement(/*allows_loading=*/true))) {
+      encode_logs(target);
+    }
   }
+  send_logs();
   was_building_ = is_building();
 }
 
@@ -271,36 +279,57 @@ std::vector<PartitionId> BlockMover::plan_loads(const std::vector<PartitionId>& 
   return targets;
 }
 
-// The round lasts one step, so no worker waits for it.
-void BlockMover::send_logs(std::span<const PartitionId> targets) {
-  if (targets.empty()) {
-    return;
+void BlockMover::encode_logs(PartitionId target) {
+  Worker& worker = workers_[target];
+  const bool is_paced =
+      context_.random_seed != 0 ? get_step() % 2 == 0 : workers_.size() > kMaxUnpacedWorkerCount;
+  worker.unsent_round_count = is_paced ? kPacedRoundCount : 1;
+  Bytes logs = encode_setup_payloads(context_.store, context_.trainer.get_blocks().get_block_ids(),
+                                     worker.incoming_blocks);
+  if (target == partition_) {
+    received_logs_.assign(workers_.size(), {});
+    received_logs_[partition_] = std::move(logs);
+    log_senders_ = get_placement();
+  } else {
+    worker.unsent_logs = std::move(logs);
   }
+}
+
+// A round lasts one step, so no worker waits for it.
+void BlockMover::send_logs() {
   std::vector<Bytes> messages(workers_.size());
-  for (const PartitionId target : targets) {
-    messages[target] = encode_setup_payloads(context_.store, context_.trainer.get_blocks().get_block_ids(),
-                                             workers_[target].incoming_blocks);
+  for (PartitionId target = 0; target < workers_.size(); ++target) {
+    if (Worker& worker = workers_[target]; worker.unsent_round_count > 0) {
+      const size_t byte_count = worker.unsent_logs.size() / worker.unsent_round_count--;
+      // A sparse round would omit an empty message.
+      messages[target] = worker.unsent_logs.substr(0, byte_count) + '\0';
+      Bytes(worker.unsent_logs, byte_count).swap(worker.unsent_logs);
+      has_unfinished_round_ = true;
+    }
   }
-  if (std::ranges::count(targets, partition_) > 0) {
-    own_logs_ = std::move(messages[partition_]);
+  if (has_unfinished_round_) {
+    messages.erase(messages.begin() + partition_);
+    log_exchange_.start_sparse_round(kSetupLogsTag, std::move(messages), TrafficClass::kSetup);
   }
-  messages.erase(messages.begin() + partition_);
-  log_exchange_.start_sparse_round(kSetupLogsTag, std::move(messages), TrafficClass::kSetup);
-  log_senders_ = get_placement();
 }
 
 void BlockMover::receive_logs() {
-  if (log_senders_.empty()) {
+  if (!std::exchange(has_unfinished_round_, false)) {
     return;
   }
-  std::vector<Bytes> messages = log_exchange_.finish_sparse_round(
-      kSetupLogsTag, [&](size_t /*index*/) { return own_logs_.has_value(); });
-  std::vector<PartitionId> senders = std::exchange(log_senders_, {});
-  if (own_logs_) {
-    messages.insert(messages.begin() + partition_, *std::exchange(own_logs_, std::nullopt));
-    builder_ =
-        std::make_unique<BlockBuilder>(context_.source, context_.store, workers_[partition_].incoming_blocks,
-                                       std::move(messages), std::move(senders));
+  const bool is_target = !received_logs_.empty();
+  const std::vector<Bytes> messages =
+      log_exchange_.finish_sparse_round(kSetupLogsTag, [&](size_t /*index*/) { return is_target; });
+  if (!is_target) {
+    return;
+  }
+  for (size_t index = 0; index < messages.size(); ++index) {
+    received_logs_[log_exchange_.get_neighbors()[index]].append(messages[index], 0,
+                                                                messages[index].size() - 1);
+  }
+  if (const Worker& worker = workers_[partition_]; worker.unsent_round_count == 0) {
+    builder_ = std::make_unique<BlockBuilder>(context_.source, context_.store, worker.incoming_blocks,
+                                              std::exchange(received_logs_, {}), std::move(log_senders_));
   }
 }
 

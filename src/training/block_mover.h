@@ -56,11 +56,13 @@ class BlockMover {
   bool is_building() const { return builder_ && builder_->get_state() == BlockBuilder::State::kBuilding; }
 
  private:
-  // What all workers know of one.
+  // All workers know the same of each, except for `unsent_logs`.
   struct Worker {
     std::vector<BlockId> standby_blocks;  // loaded but not running, the least recently used first
     std::vector<BlockId> incoming_blocks;
     std::optional<Step> retry_step;  // after a failed load
+    int unsent_round_count = 0;      // of the logs for incoming_blocks
+    Bytes unsent_logs;
   };
 
   BlockMover(BlockMoverContext context, std::vector<double> block_loads, std::vector<Worker> workers);
@@ -79,7 +81,8 @@ class BlockMover {
   bool free_block_capacity(PartitionId partition, std::span<const PartitionId> placement);
   // Returns the partitions that start a load.
   std::vector<PartitionId> plan_loads(const std::vector<PartitionId>& placement);
-  void send_logs(std::span<const PartitionId> targets);
+  void encode_logs(PartitionId target);
+  void send_logs();
   void receive_logs();
 
   BlockMoverContext context_;
@@ -98,9 +101,10 @@ class BlockMover {
   std::vector<BlockId> unused_blocks_;  // loaded, but never run on this worker
 
   AllToAll log_exchange_;
-  // Of the unfinished round: who sent each block's log, and this worker's own message.
+  bool has_unfinished_round_ = false;
+  // While this worker receives logs: their parts so far by sender, and the sender of each block's.
+  std::vector<Bytes> received_logs_;
   std::vector<PartitionId> log_senders_;
-  std::optional<Bytes> own_logs_;
   std::unique_ptr<BlockBuilder> builder_;
   Counts counts_;
 };
