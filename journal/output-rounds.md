@@ -47,6 +47,10 @@ The main job with 2.5 million nodes, `--exchange corrected --precision mixed`, o
 
 One host has cheap waits, so it shows little of what the round saves. Its passes compute for 76 to 82% of their time. The codec takes 1% of a worker's CPU time, so it was not tuned further.
 
+### A weak signal
+
+One round puts noise into the outputs of the copies, and the owner's part raises the channel's scale. On `faint-direction` with 100,000 nodes, four partitions and 200 fp32 steps, the gaps from exact training in four seeds were -0.7, +1.0, +0.3 and -0.2 points with one round, and +0.9, -1.8, +0.8 and -0.7 with two. That shows no loss, but resolves only about a point.
+
 ## Options
 
 | Option | Outcome |
@@ -54,6 +58,7 @@ One host has cheap waits, so it shows little of what the round saves. Its passes
 | Send each part in the units of the outputs | Not built. A contributor's part would be about two bits shorter, but each would add the whole error bound to the outputs. A mean is multiplied by its share after it arrives, so the owner's outputs have about the error of two rounds |
 | A looser bound for the owner's part, which only gradients depend on | Not built. The loss is not linear in it, so its noise would bias them |
 | Two rounds for hubs alone, or their parts in an all-reduce | Not built. A hub's gradient reaches nearly every subgraph, so the wait would remain |
+| Copying runs of slots at once, and rows in blocks of a constant size | Dropped. It saved 0.2% of a job's CPU time |
 | New neighbors for each pair of contributors | Not built. Where most blocks read from three quarters of the others, all become neighbors. Elsewhere two rounds remain, and have few messages |
 | A plan of its own for evaluations, without the other nodes' rows | Not built. Other slots would change the last bits, and the results' pass must give the metrics of a scheduled evaluation. It would save 40% of the output layer's aggregation, which is 15% of an evaluation's arithmetic |
 | An evaluation's sums in the next step's all-reduce | Not built. It saves one wait in 25 steps, but a checkpoint or a stopping rule may need the metrics first |

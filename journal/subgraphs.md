@@ -174,6 +174,29 @@ The second layout loses the locality that private sources need. On Zen 4 it take
 
 So deep exact jobs on slow links lose about a tenth. They are not the default of a large job, and its blocks are mostly too small for the layout. It was not timed on separate machines again.
 
+## Set-up and memory
+
+The aim was to halve the set-up's CPU time. **It fell by about a quarter.** These are CPU ms outside the SIMD kernels and the operating system, for an exact job of one step on a million road-sensor nodes and four workers, from three alternating profiles on a loaded Zen 4:
+
+| 0.4.1 | e1e57592 | dd257083 |
+|---|---|---|
+| 1,000, 970, 1,150 | 2,030, 2,020, 2,080 | 1,540, 1,650, 1,180 |
+
+A counting sort, one loop per slice and a list of prefetches without branches halved the time of `SlicedEdges`, from 855 to 438 ms for one partition of 313,000 nodes, although that now has two more matrices. No remaining function has over a fifth. Clearing new pages takes as long as all of them, and follows the peak memory.
+
+Peaks, `plan`'s predictions and reservations in MB, for jobs of four steps with an evaluation and a checkpoint. The new ones are corrected and mixed, and those of 0.4.1 have its defaults, unless they are exact.
+
+| Job | Peak | Predicted | Reserved before; now | 0.4.1: peak; reserved |
+|---|---|---|---|---|
+| road-sensor, 1 million nodes, 4 workers | 334 | 337 | 821; 741 | 353; 592 |
+| The same, exact | 342 | 367 | 736; 655 | 352; 504 |
+| The same graph, GCN | 379 | 425 | 917; 809 | 405; 694 |
+| power-law, 400,000, 2 workers | 387 | 309 | 650; 598 | 319; 459 |
+| The same, 5 layers of width 64 | 1,047 | 951 | 1,649; 1,614 | 808; 1,260 |
+| hubs, 400,000, 4 workers | 505 | 429 | 787; 814 | 435; 802 |
+
+A block of edges without locality no longer has a list of prefetches, which lowered the bound from 8 to 6 bytes per edge, and the last row's peak from 538. **A reservation is still 1.5 to 2.2 times the peak.** Admission reads no edges or labels, so it allows for four things at once: shared instead of private sources, a second copy of the edges for omitted rows, all training nodes in one partition, and subgraphs that fall back to fp32. `plan` assumes private sources, and so predicts up to a fifth too little without locality.
+
 ## Outliers
 
 The first guess was that an estimate of each product's rounding error finds all harmful data. At a limit of 0.2% it missed a frequent sentinel value, whose gradient had an error of 27%. A second test for unbalanced columns still left a median error of 32% per element, because later layers rounded away what the first had kept. So a subgraph that fails the second test computes all its later layers in fp32. After the first test, those layers' own tests suffice. On the road-sensor graph, GraphSAGE's estimates have a median of 0.013 to 0.025% and a maximum of 0.05%, against a limit of 0.08%.
