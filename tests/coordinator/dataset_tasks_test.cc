@@ -117,6 +117,20 @@ TEST_F(TurnTest, DestructorCancelsWaitingTasks) {
   EXPECT_EQ(max_computing_count_, 2);
 }
 
+TEST_F(DatasetTasksTest, ThirdSweepWaitsUntilAnotherHasEndedOrFailed) {
+  DatasetTasks tasks(get_system_runtime());
+  const auto run_sweep = [&](const std::function<void()>& submit_sweep) {
+    tasks.run_sweep(Instant(), submit_sweep);
+  };
+  const auto count_sweep = [&] { ++completed_count_; };
+  run_sweep([&] {
+    run_sweep([&] { EXPECT_THROW(run_sweep(count_sweep), ApiConditionError); });
+    EXPECT_THROW(run_sweep([] { throw std::bad_alloc(); }), std::bad_alloc);
+    run_sweep(count_sweep);
+  });
+  EXPECT_EQ(completed_count_, 1);
+}
+
 class RuntimeWithoutThreads final : public Runtime {
  public:
   Instant get_time() override { return {}; }

@@ -87,14 +87,24 @@ void ApiCall::wait_for_holders(uint64_t index, bool (*is_stored)(const ClusterSt
       environment_.runtime.get_time() + kReplicationTimeout);
 }
 
+// Only a client that numbers its attempts is known to repeat a request that is in progress.
+Instant ApiCall::get_attempt_deadline() const {
+  constexpr Duration kAttemptDuration = std::chrono::seconds(2);
+  return request_.request_attempt.empty() || request_.method == "GET"
+             ? kNoDeadline
+             : environment_.runtime.get_time() + kAttemptDuration;
+}
+
+void ApiCall::run_sweep(const std::function<void()>& submit_sweep) {
+  dataset_tasks_.run_sweep(get_attempt_deadline(), submit_sweep);
+}
+
 std::any ApiCall::run_dataset_task(std::string subject,
                                    std::function<std::any(DatasetTasks::Controls&)> compute_result) {
-  constexpr Duration kAttemptDuration = std::chrono::seconds(2);
-  return dataset_tasks_.run_task(
-      {.key = request_key_,
-       .subject = std::move(subject),
-       .deadline = request_key_.empty() ? kNoDeadline : environment_.runtime.get_time() + kAttemptDuration,
-       .compute_result = std::move(compute_result)});
+  return dataset_tasks_.run_task({.key = request_key_,
+                                  .subject = std::move(subject),
+                                  .deadline = get_attempt_deadline(),
+                                  .compute_result = std::move(compute_result)});
 }
 
 void ApiCall::hand_over_request(const std::string& reason) {

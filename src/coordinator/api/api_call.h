@@ -54,6 +54,9 @@ class ApiCall {
   std::any run_dataset_task(std::string subject,
                             std::function<std::any(DatasetTasks::Controls&)> compute_result);
 
+  // As DatasetTasks::run_sweep.
+  void run_sweep(const std::function<void()>& submit_sweep);
+
   // Resigns, and throws kUnavailable so that the client repeats the request with the next leader.
   [[noreturn]] void hand_over_request(const std::string& reason);
 
@@ -87,6 +90,7 @@ class ApiCall {
   void wait_for_holders(uint64_t index, bool (*is_stored)(const ClusterState&, uint64_t));
   void authorize_caller(const ClusterState& state);
   // Throws kConflict if the client has abandoned this attempt for a later one.
+  Instant get_attempt_deadline() const;
   void register_attempt(ClusterState& state);
 
   const CoordinatorOptions& options_;

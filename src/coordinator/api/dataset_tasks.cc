@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/api_condition.h"
+#include "common/scope_exit.h"
 
 namespace halograph {
 namespace {
@@ -46,6 +47,23 @@ std::any DatasetTasks::run_task(Request request) {
     std::rethrow_exception(task->exception);
   }
   return task->result;
+}
+
+void DatasetTasks::run_sweep(Instant deadline, const std::function<void()>& submit_sweep) {
+  std::unique_lock lock(mutex_);
+  if (!finish_condition_->wait_until(lock, deadline,
+                                     [&] { return running_sweep_count_ < kMaxRunningSweepCount; })) {
+    throw ApiConditionError(ErrorCode::kUnavailable, kInProgressCondition,
+                            "the leader is accepting other sweeps first");
+  }
+  ++running_sweep_count_;
+  lock.unlock();
+  const ScopeExit end_sweep([&] {
+    lock.lock();
+    --running_sweep_count_;
+    finish_condition_->notify_all();
+  });
+  submit_sweep();
 }
 
 std::shared_ptr<DatasetTasks::Task> DatasetTasks::find_or_start_task(Request request) {

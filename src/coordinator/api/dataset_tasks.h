@@ -30,6 +30,7 @@ class UnreadableDatasetError : public Error {
 class DatasetTasks {
  public:
   static constexpr size_t kMaxComputingTaskCount = 2;
+  static constexpr size_t kMaxRunningSweepCount = 2;
 
   // As in DatasetOptions.
   struct Controls {
@@ -61,6 +62,10 @@ class DatasetTasks {
   // block for inactivity_timeout.
   std::any run_task(Request request);
 
+  // Calls `submit_sweep` once few other such calls are running. Each ends when its jobs are confirmed, which
+  // bounds the writes that the store and the holders have pending. Throws kInProgressCondition at `deadline`.
+  void run_sweep(Instant deadline, const std::function<void()>& submit_sweep);
+
  private:
   struct Task {
     std::string key;
@@ -88,6 +93,7 @@ class DatasetTasks {
   std::unique_ptr<ConditionVariable> finish_condition_;
   std::unique_ptr<ConditionVariable> turn_condition_;
   std::deque<const Task*> waiting_tasks_;
+  size_t running_sweep_count_ = 0;
   std::vector<std::shared_ptr<Task>> tasks_;
 };
 

@@ -110,8 +110,11 @@ ApiResponse handle_submit_sweep(ApiCall& call) {
   const json body = call.parse_json_body({"dataset", "dataset_checksum", "requires_latest_dataset", "workers",
                                           "name", "config", "initial_state_upload", "partition_maps",
                                           "priority", "time_limit", "sweep", "jobs"});
-  const SubmissionResult result = submit_jobs(
-      call, {.bodies = expand_sweep(body), .checksum = compute_sweep_checksum(body), .is_sweep = true});
+  SubmissionResult result;
+  call.run_sweep([&] {
+    result = submit_jobs(
+        call, {.bodies = expand_sweep(body), .checksum = compute_sweep_checksum(body), .is_sweep = true});
+  });
   return make_submission_response({{"sweep_id", result.sweep_id}, {"job_ids", result.job_ids}}, result);
 }
 
