@@ -152,6 +152,8 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [finished-jobs](finished-jobs.md) | Finished jobs cost a running one nothing, and a new leader reads only the latest changes. | Current |
 | [coordinator-replacement](coordinator-replacement.md) | A coordinator can move to a new address while the cluster runs. | Current |
 | [credentials](credentials.md) | Workers get a certificate that can neither administer etcd nor pose as the API. | Current |
+| [standby-holders](standby-holders.md) | Further machines vote when most holders of the metadata are lost, so the cluster replaces them by itself. | Current |
+| [machine-faults](machine-faults.md) | Which crashes a job is charged for, how long it waits and says so, and how the leader plans many sweeps. | Current |
 | [api-capacity](api-capacity.md) | The API has a thread per connection, and one token may occupy half of them. | Current |
 
 ## Clients and deployment
