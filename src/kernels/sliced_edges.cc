@@ -189,6 +189,14 @@ SlicedEdges::SlicedEdges(const CsrMatrix& matrix, std::span<const EdgeBlock> blo
   pool.run_tasks(blocks.size(), [&](size_t index, int /*thread_index*/) {
     if (has_cached_sources) {
       fill_block(matrix, blocks[index], offsets_[index], slices[index], short_columns_);
+      if (blocks[index].columns.get_row_count() <= UINT16_MAX / kColumnFactor) {
+        offsets_[index].has_column_factor = true;
+        uint16_t* columns = short_columns_.data();
+#pragma omp simd
+        for (size_t entry = offsets_[index].column; entry < offsets_[index + 1].column; ++entry) {
+          columns[entry] *= kColumnFactor;
+        }
+      }
     } else {
       fill_block(matrix, blocks[index], offsets_[index], slices[index], long_columns_);
       new_columns[index] = list_new_columns(

@@ -31,6 +31,9 @@ class SlicedEdges {
   // The slots of a longer slice are parts of one row, whose partial sums have this many terms.
   static constexpr uint32_t kMaxSharedLength = 128;
 
+  // Short columns are stored times this, if that fits. An address can then scale them to rows of 64 bytes.
+  static constexpr uint32_t kColumnFactor = 8;
+
   // The codes of this many entries add up in 16 bits. Wider sums have kMaxSharedLength terms, and so 20 bits.
   static constexpr uint32_t kShortSumLength = INT16_MAX / kMaxInt16Code;
 
@@ -60,6 +63,7 @@ class SlicedEdges {
     // Whether most columns are new. They are then not listed, and each entry prefetches a later one.
     bool is_scattered;
     const Index* columns_end;  // of all blocks
+    bool has_column_factor;
   };
 
   SlicedEdges() = default;
@@ -97,6 +101,7 @@ class SlicedEdges {
     size_t column = 0;
     size_t weight = 0;
     size_t new_column = 0;
+    bool has_column_factor = false;
   };
 
   template <typename Index>
@@ -110,7 +115,8 @@ class SlicedEdges {
             weights_.data() + begin.weight,
             std::span(new_columns_).subspan(begin.new_column, new_count),
             is_scattered,
-            columns.data() + columns.size()};
+            columns.data() + columns.size(),
+            begin.has_column_factor};
   }
 
   template <typename Index>

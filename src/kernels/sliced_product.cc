@@ -25,7 +25,7 @@ struct FloatOperands {
 
   // Sums the entries from `begin` to `end` of kCount slots, from `column` on.
   template <size_t kCount, size_t kPartCount>
-  HWY_INLINE void sum_entries(size_t first_slot, RowRange range, size_t column, size_t stride,
+  HWY_INLINE void sum_entries(size_t first_slot, RowRange range, size_t column,
                               FloatVector (&sums)[kCount][kPartCount]) const {
     const auto visit_entries = [&](const auto& add_source) HALOGRAPH_INLINE {
       const auto add_entries = [&]<bool kPrefetches>() HALOGRAPH_INLINE {
@@ -68,9 +68,23 @@ struct FloatOperands {
   const float* weights = nullptr;  // null if all are 1
   // Unless it is null, each entry prefetches the source of the same entry of these.
   const Index* upcoming_columns = nullptr;
+  size_t stride = 0;  // of the sources, per unit of `columns`
 };
 
 #ifdef HALOGRAPH_X86
+
+// With intrinsics, GCC copies each sum in every iteration.
+HWY_INLINE void add_codes(const int16_t* codes, HalfVector& sums) {
+  auto raw = sums.raw;
+  asm("vpaddw %1, %0, %0" : "+v"(raw) : "m"(*reinterpret_cast<const int16_t(*)[kHalfCount]>(codes)));
+  sums.raw = raw;
+}
+
+HWY_INLINE void add_integers(IntegerVector terms, IntegerVector& sums) {
+  auto raw = sums.raw;
+  asm("vpaddd %1, %0, %0" : "+v"(raw) : "v"(terms.raw));
+  sums.raw = raw;
+}
 
 // The same for codes. It sums both halves of a word together, and the high halves alone. Each vector of codes
 // so gives a vector of its even columns and then one of its odd columns.
@@ -80,7 +94,7 @@ struct CodeOperands {
   static constexpr size_t kPartCount = 2 * kCodeBlockVectorCount;
 
   template <size_t kCount>
-  HWY_INLINE void sum_entries(size_t first_slot, RowRange range, size_t column, size_t stride,
+  HWY_INLINE void sum_entries(size_t first_slot, RowRange range, size_t column,
                               FloatVector (&sums)[kCount][kPartCount]) const {
     IntegerVector totals[kCount][kPartCount];
     visit_block<kCount, kPartCount>([&](size_t slot, size_t part)
@@ -99,9 +113,8 @@ struct CodeOperands {
         visit_block<1, kCodeBlockVectorCount>([&](size_t /*row*/, size_t part) HALOGRAPH_INLINE {
           IntegerVector& both = totals[slot][2 * part];
           IntegerVector& high = totals[slot][2 * part + 1];
-          both = hn::Add(both,
-                         IntegerVector{HALOGRAPH_X86(madd_epi16)(halves[part].raw, hn::Set(kHalves, 1).raw)});
-          high = hn::Add(high, hn::ShiftRight<16>(hn::BitCast(kIntegers, halves[part])));
+          add_integers({HALOGRAPH_X86(madd_epi16)(halves[part].raw, hn::Set(kHalves, 1).raw)}, both);
+          add_integers(hn::ShiftRight<16>(hn::BitCast(kIntegers, halves[part])), high);
         });
       });
     }
@@ -148,20 +161,14 @@ struct CodeOperands {
   // For a slice of at most short_length entries.
   HWY_INLINE void sum_short_slice(const Slice& slice, size_t column, const CodeOutput& output) const {
     HalfVector sums[kCodeBlockVectorCount][kSlotCount];
-    const auto visit_entries = [&](const uint16_t* entries, const auto& add_source) HALOGRAPH_INLINE {
-      visit_block<kSlotCount, kCodeBlockVectorCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
-        const int16_t* source = sources + column + size_t{entries[slot]} * output.column_count;
-        add_source(load_codes(source + part * kHalfCount), sums[part][slot]);
-      });
-    };
     visit_block<kCodeBlockVectorCount, kSlotCount>(
         [&](size_t part, size_t slot) HALOGRAPH_INLINE { sums[part][slot] = hn::Zero(kHalves); });
     const uint16_t* end = columns + size_t{slice.length} * kSlotCount;
     for (const uint16_t* entries = columns; entries < end; entries += 2 * kSlotCount) {
-      const auto add_codes = [](HalfVector codes, HalfVector& sum)
-                                 HALOGRAPH_INLINE { sum = hn::Add(sum, codes); };
-      visit_entries(entries, add_codes);
-      visit_entries(entries + kSlotCount, add_codes);
+      visit_block<2 * kSlotCount, kCodeBlockVectorCount>([&](size_t index, size_t part) HALOGRAPH_INLINE {
+        add_codes(sources + column + entries[index] * stride + part * kHalfCount,
+                  sums[part][index % kSlotCount]);
+      });
     }
     size_t rows[kSlotCount];
     visit_block<kSlotCount, 1>([&](size_t slot, size_t /*part*/)
@@ -190,6 +197,7 @@ struct CodeOperands {
   uint32_t short_length = 0;  // Up to this length, sums have 16 bits and are the output's codes.
   const uint16_t* columns = nullptr;
   const float* weights = nullptr;  // unused
+  size_t stride = 0;
 };
 
 #endif
@@ -207,7 +215,7 @@ HWY_INLINE void sum_four_rows(const Slice& slice, const Operands& operands, size
 #pragma GCC unroll 1
   for (size_t first_slot = 0; first_slot < kSlotCount; first_slot += kCount) {
     FloatVector sums[kCount][kPartCount];
-    operands.sum_entries(first_slot, {0, slice.length}, column, output.column_count, sums);
+    operands.sum_entries(first_slot, {0, slice.length}, column, sums);
     size_t rows[kCount];
     visit_block<kCount, 1>([&](size_t slot, size_t /*part*/)
                                HALOGRAPH_INLINE { rows[slot] = slice.rows[first_slot + slot]; });
@@ -226,7 +234,7 @@ HWY_NOINLINE void sum_single_row(const Slice& slice, Operands operands, size_t c
     for (size_t first_slot = 0; first_slot < kSlotCount; first_slot += kCount) {
       FloatVector sums[kCount][kPartCount];
       operands.sum_entries(first_slot, get_tile_rows({0, slice.length}, SlicedEdges::kMaxSharedLength, index),
-                           column, output.column_count, sums);
+                           column, sums);
       visit_block<kCount, kPartCount>([&](size_t slot, size_t part) HALOGRAPH_INLINE {
         totals[0][part] = hn::Add(totals[0][part], sums[slot][part]);
       });
@@ -260,12 +268,14 @@ HWY_INLINE void prefetch_stream(const Value* values, size_t count) {
   }
 }
 
-// Unless it is 0, kColumnCount is output.column_count. For narrow rows, that constant saves a third of the
-// instructions.
+// Unless it is 0, kColumnCount is output.column_count, and short columns have their factor. For narrow rows,
+// that constant saves a third of the instructions.
 template <uint32_t kColumnCount, typename Index, typename Operands, typename Output>
 HWY_NOINLINE void multiply_entries(SlicedEdges::Entries<Index> entries, Operands operands, Output output) {
   constexpr size_t kPrefetchDistanceBytes = 8192;
   const size_t stride = output.column_count = kColumnCount != 0 ? kColumnCount : output.column_count;
+  const bool has_factor = std::is_same_v<Index, uint16_t> && (kColumnCount != 0 || entries.has_column_factor);
+  operands.stride = has_factor ? stride / SlicedEdges::kColumnFactor : stride;
   operands.columns = entries.columns;
   const uint32_t* new_column = entries.new_columns.data();
   const size_t distance = divide_rounding_up(kPrefetchDistanceBytes, stride * sizeof(float));
@@ -315,6 +325,9 @@ template <uint32_t kMinNarrowCount, typename Index, typename Operands, typename 
 void select_width(const SlicedEdges::Entries<Index>& entries, const Operands& operands,
                   const Output& output) {
   if constexpr (kLaneCount > 1) {
+    if (std::is_same_v<Index, uint16_t> && !entries.has_column_factor) {
+      return multiply_entries<0>(entries, operands, output);
+    }
     if (output.column_count == kMinNarrowCount) {
       return multiply_entries<kMinNarrowCount>(entries, operands, output);
     }

@@ -125,8 +125,8 @@ HWY_NOINLINE void encode_values(StripSource source, size_t row_count, size_t col
 }
 
 template <StripFormat kFormat>
-HWY_NOINLINE void encode_codes(StripSource source, size_t row_count, size_t column_count,
-                               const StripOutputs& outputs) {
+HWY_INLINE void write_code_strips(const StripSource& source, size_t row_count, size_t column_count,
+                                  const StripOutputs& outputs) {
   StripWriter<kFormat> writer(outputs);
   const size_t stride = source.column_count;
   visit_groups<kCodeBlockWidth>(
@@ -147,6 +147,28 @@ HWY_NOINLINE void encode_codes(StripSource source, size_t row_count, size_t colu
         writer.write_lines(pairs[0], index);
         writer.write_lines(pairs[1], index + count_strip_words(kInt16, kStripRowCount, kColumnAlignment));
       });
+}
+
+// The outputs of a forward and of a backward pass have their own copies of the loop, without most of its
+// tests.
+template <StripFormat kFormat>
+HWY_NOINLINE void encode_codes(StripSource source, size_t row_count, size_t column_count,
+                               const StripOutputs& given_outputs) {
+  const StripOutputs outputs = given_outputs;
+  if (outputs.int16_rows != nullptr && outputs.left_columns != nullptr && outputs.right_columns == nullptr &&
+      outputs.int8_rows == nullptr) {
+    return write_code_strips<kFormat>(source, row_count, column_count,
+                                      {.key = outputs.key,
+                                       .int16_rows = outputs.int16_rows,
+                                       .left_columns = outputs.left_columns,
+                                       .bypasses_cache = outputs.bypasses_cache});
+  }
+  if (outputs.int16_rows == nullptr && outputs.left_columns == nullptr && outputs.right_columns != nullptr) {
+    return write_code_strips<kFormat>(
+        source, row_count, column_count,
+        {.key = outputs.key, .int8_rows = outputs.int8_rows, .right_columns = outputs.right_columns});
+  }
+  write_code_strips<kFormat>(source, row_count, column_count, outputs);
 }
 
 template <StripFormat kFormat>

@@ -234,6 +234,31 @@ TEST_F(VisitRowsTest, SumsOfGradientsAreExactWhetherOrNotTheyFitCodes) {
   }
 }
 
+// Up to 8,191 sources, the indices are stored with a factor.
+TEST_F(VisitRowsTest, BlocksOfEverySizeReadTheirSources) {
+  constexpr uint32_t kOutputCount = 64;
+  for (const uint32_t source_count : {8184U, 8192U, 20000U}) {
+    const CsrMatrix matrix = make_random_edges(1, kOutputCount, source_count, 9, 200);
+    const std::array blocks = {EdgeBlock{{0, kOutputCount}, {0, source_count}}};
+    const SlicedEdges edges(matrix, blocks, /*has_cached_sources=*/true, pool_);
+    for (const bool has_codes : {false, true}) {
+      Visit visit = visit_;
+      visit.row_count = source_count;
+      MeasuredRows sources = make_codes(make_random_values(2), source_count, kCodeBlockWidth, 100);
+      sources = has_codes ? sources : MeasuredRows{decode_values(sources)};
+      const RowOutput output = allocate_output(visit, kCodeBlockWidth);
+      aggregate_cached_rows(visit, {edges, 0, sources}, output);
+      for (uint32_t row = 0; row < kOutputCount; ++row) {
+        float expected = 0;
+        for (EdgeIndex entry = matrix.offsets[row]; entry < matrix.offsets[row + 1]; ++entry) {
+          expected += std::rint(make_random_values(2)(matrix.columns[entry], 3) * 100);
+        }
+        ASSERT_EQ(output.values[row * kCodeBlockWidth + 3], expected) << "source_count=" << source_count;
+      }
+    }
+  }
+}
+
 // The product with one column of `values`.
 std::vector<double> multiply_matrix(const CsrMatrix& matrix, std::span<const float> values) {
   std::vector<double> sums(matrix.get_row_count());
