@@ -2,7 +2,7 @@
 
 ## Problem
 
-With a cheap exchange, the main job is bound by its step. Release 0.4.1 took tiles of 128 rows through its kernels, but wrote every hidden row to the memory and gathered it again for each edge. Its [int16](int16.md) format applied only to stale steps. The targets for a fresh step were 2.1 times its speed with AVX2 and 2.4 times with AVX-512 in a mixed format, and 1.25 times in fp32. The first version missed all three. With [rows of codes](#rows-of-codes), AVX-512 about meets its target, and **the other two are still missed.**
+With a cheap exchange, the main job is bound by its step. Release 0.4.1 took tiles of 128 rows through its kernels, but wrote every hidden row to the memory and gathered it again for each edge. Its [int16](int16.md) format applied only to stale steps. The targets for a fresh step were 2.1 times its speed with AVX2 and 2.4 times with AVX-512 in a mixed format, and 1.25 times in fp32. **All three are missed.** With [rows of codes](#rows-of-codes), `mixed` is 2.1 to 2.35 times as fast with AVX-512 and 1.8 times with AVX2, in three runs on 78,000 nodes of a loaded Zen 4.
 
 ## Method
 
@@ -93,6 +93,7 @@ These figures are CPU ns per node on a loaded Zen 4, for the first of 4 partitio
 | Those, with the four below | 219 to 180 | 275 to 226 |
 | Half of the features prefetched during the second layer's backward pass, and the rest during the first's | 177 to 170 | None |
 | Subgraphs of 2,048 instead of 1,024 rows, on 78,000 nodes | 202 to 192 | 264 to 257 |
+| Indices stored times 8, sums without copies, and encoding loops with fewer tests; three runs on 78,000 nodes | 0 to 1% | 2 to 3% |
 | Subgraphs of 4,096 | None | None |
 | The prototype | 136 | 171 |
 
