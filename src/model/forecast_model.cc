@@ -1,7 +1,6 @@
 #include "model/forecast_model.h"
 
 #include <algorithm>
-#include <map>
 #include <numeric>
 #include <utility>
 
@@ -18,32 +17,34 @@ namespace {
 
 using program::kNoValue;
 
-// What an evaluation takes from one window.
-struct WindowUse {
-  Split split = Split::kNone;
-  std::optional<size_t> forecast_index;
-};
+// Besides those of the next pass. No reader reads further ahead.
+constexpr size_t kMinAnnouncedWindowCount = 32;
 
-// A job with forecast_times has the metrics of those windows.
-std::map<int64_t, WindowUse> plan_evaluation(const ModelSpec& spec, std::span<const int64_t> forecast_times,
-                                             bool is_final) {
-  std::map<int64_t, WindowUse> windows;
-  for (size_t index = 0; index < forecast_times.size(); ++index) {
-    windows[forecast_times[index]].forecast_index = index;
-  }
+// The ascending time indices of an evaluation. A job with forecast_times has the metrics of those windows.
+std::vector<int64_t> plan_evaluation(const ModelSpec& spec, std::span<const int64_t> forecast_times,
+                                     bool is_final) {
+  std::vector<int64_t> time_indices;
   for (const auto& [split, prefix] : kSplitPrefixes) {
     if (spec.config.forecast_times.empty()) {
-      for (const int64_t time_index : select_evaluation_windows(spec, split, is_final)) {
-        windows[time_index].split = split;
-      }
-      continue;
-    }
-    const TimeRange range = get_split_windows(spec, split);
-    for (auto& [time_index, use] : windows) {
-      use.split = time_index >= range.begin && time_index < range.end ? split : use.split;
+      const std::vector<int64_t> windows = select_evaluation_windows(spec, split, is_final);
+      time_indices.reserve(time_indices.size() + windows.size() + forecast_times.size());
+      time_indices.insert(time_indices.end(), windows.begin(), windows.end());
     }
   }
-  return windows;
+  time_indices.insert(time_indices.end(), forecast_times.begin(), forecast_times.end());
+  std::ranges::sort(time_indices);
+  time_indices.erase(std::ranges::unique(time_indices).begin(), time_indices.end());
+  return time_indices;
+}
+
+Split find_window_split(const ModelSpec& spec, int64_t time_index) {
+  for (const auto& [split, prefix] : kSplitPrefixes) {
+    if (const TimeRange range = get_split_windows(spec, split);
+        time_index >= range.begin && time_index < range.end) {
+      return split;
+    }
+  }
+  return Split::kNone;
 }
 
 JobConfig select_default_loss(JobConfig config) {
@@ -146,11 +147,7 @@ class ForecastModel final : public Model {
     const bool is_final = outputs != nullptr;
     const std::vector<int64_t> forecast_times =
         is_final ? list_forecast_times(spec_) : std::vector<int64_t>();
-    const std::map<int64_t, WindowUse> windows = plan_evaluation(spec_, forecast_times, is_final);
-    std::vector<int64_t> time_indices;
-    std::ranges::transform(windows, std::back_inserter(time_indices),
-                           [](const auto& entry) { return entry.first; });
-    announce_windows(time_indices);
+    const std::vector<int64_t> time_indices = plan_evaluation(spec_, forecast_times, is_final);
     if (is_final) {
       outputs->scores.resize(get_sensor_range().end * forecast_times.size() * spec_.output_count);
       outputs->sensor_columns.resize(get_sensor_range().end);
@@ -160,18 +157,20 @@ class ForecastModel final : public Model {
     runner_.load_weights(weights);
     std::vector sums(kSplitPrefixes.size(), ForecastSums(spec_.output_count));
     for (size_t first_index = 0; first_index < time_indices.size(); first_index += loaders_.size()) {
+      announce_windows(std::span(time_indices).subspan(first_index));
       const size_t window_count = std::min(loaders_.size(), time_indices.size() - first_index);
       for (size_t index = 0; index < window_count; ++index) {
         loaders_[index].load_window(time_indices[first_index + index]);
       }
       runner_.run_pass(program_.evaluation_schedule, std::vector<uint64_t>(window_count), {boundary});
       for (size_t index = 0; index < window_count; ++index) {
-        const WindowUse& use = windows.at(time_indices[first_index + index]);
-        if (use.split != Split::kNone) {
-          add_window_errors(loaders_[index], sums[static_cast<size_t>(use.split) - 1]);
+        const int64_t time_index = time_indices[first_index + index];
+        if (const Split split = find_window_split(spec_, time_index); split != Split::kNone) {
+          add_window_errors(loaders_[index], sums[static_cast<size_t>(split) - 1]);
         }
-        if (use.forecast_index) {
-          copy_forecasts(loaders_[index], *use.forecast_index, forecast_times.size(), outputs->scores);
+        if (const auto forecast = std::ranges::equal_range(forecast_times, time_index); !forecast.empty()) {
+          copy_forecasts(loaders_[index], forecast.begin() - forecast_times.begin(), forecast_times.size(),
+                         outputs->scores);
         }
       }
     }
@@ -191,9 +190,12 @@ class ForecastModel final : public Model {
 
   RowRange get_sensor_range() const { return {0, static_cast<uint32_t>(sensor_rows_.rows.size())}; }
 
-  // The batch of the next step follows them.
-  void announce_windows(std::vector<int64_t> time_indices) {
-    if (next_step_ < spec_.config.steps) {
+  // Announces the first of `windows`, or all of them and the batch of the next step. An evaluation may have
+  // as many as the series has steps.
+  void announce_windows(std::span<const int64_t> windows) {
+    const size_t count = std::min<size_t>(windows.size(), spec_.config.batch_size + kMinAnnouncedWindowCount);
+    std::vector time_indices(windows.begin(), windows.begin() + static_cast<ptrdiff_t>(count));
+    if (count == windows.size() && next_step_ < spec_.config.steps) {
       std::ranges::copy(select_training_windows(spec_, next_step_), std::back_inserter(time_indices));
     }
     loaders_[0].announce_windows(time_indices);

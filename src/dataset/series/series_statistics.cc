@@ -24,7 +24,7 @@ std::string format_channel(const DatasetInfo& info, uint32_t channel) {
 
 // The scan calls visit_range(range) after each chunk of `steps`.
 ScanRows make_reading_scan(const Dataset& dataset, TimeRange steps, uint32_t chunk_step_count,
-                           std::function<void(TimeRange)> visit_range = {}) {
+                           const std::function<void(TimeRange)>& visit_range = {}) {
   std::vector<ShardId> shards(dataset.get_info().shard_offsets.size() - 1);
   std::iota(shards.begin(), shards.end(), 0);
   return [=, reader = std::shared_ptr(dataset.open_series(shards))](const VisitRows& visit_rows) {

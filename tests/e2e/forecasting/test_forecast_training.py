@@ -304,9 +304,18 @@ def test_windows_that_share_their_rounds_stay_within_the_reservation(tmp_path):
 
 def test_the_memory_of_a_worker_does_not_grow_with_the_series(tmp_path):
     def measure_peak_bytes(time_count):
-        graph = make_sensor_graph(node_count=200, sensor_count=200, time_count=time_count)
+        graph = make_sensor_graph(time_count=time_count)
         dataset = graph.prepare_dataset(tmp_path / str(time_count))
-        run = train_graph(dataset, dataset.parent / "run", 2, *SHORT_JOB, "--evaluation-windows", 8)
+        run = train_graph(
+            dataset,
+            dataset.parent / "run",
+            2,
+            "--window=4",
+            "--horizon=2",
+            "--batch-size=32",
+            "--hidden=4",
+            "--steps=2",
+        )
         return run.read_summary()["peak_worker_memory_bytes"]
 
-    assert measure_peak_bytes(30000) < 1.1 * measure_peak_bytes(300)
+    assert measure_peak_bytes(200000) < 1.1 * measure_peak_bytes(2000)
