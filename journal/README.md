@@ -75,7 +75,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [temporal-programs](temporal-programs.md) | Programs check indices and integers at run time, unroll time, and sum in a tree that the graph fixes. | Current |
 | [edge-features](edge-features.md) | Edge features lie beside the weights in `edges.bin`, and GAT learns from them better than GINE. | Current |
 | [pair-targets](pair-targets.md) | A decoder scores node pairs from fresh embeddings, with sampled negatives. | Current |
-| [forecasting](forecasting.md) | A series is stored in blocks with seeded hashes, and a program runs once per window. | Current |
+| [forecasting](forecasting.md) | A series is stored in blocks with seeded hashes, and a program runs once per window, on the rows that the sensors need. | Current |
 | [standardization](standardization.md) | Datasets keep raw values, and jobs standardize only badly scaled columns. | Current, except for the pooling, which [outliers](outliers.md) restricts |
 | [outliers](outliers.md) | The standardization omits and clips outliers, and pools only columns of similar scales. | Current |
 | [whitened-optimizer](whitened-optimizer.md) | An optional optimizer applies momentum in the coordinates that whiten each layer's input. | Current |

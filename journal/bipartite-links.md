@@ -40,6 +40,10 @@ The majority was built first, and failed the seeded test: an item that a wrong n
 The iteration gives it a weak score. It needs 11 to 25 passes here, and 45 at degree 3, and stops after 32. So it misses links that are
 nearly bipartite and over 32 hops across, and three kinds of nodes with triangles.
 
+An ordinary graph pays for those passes. Preparing the links of 1 million nodes took 24.5 CPU seconds instead of 16.5 for the road-sensor
+graph, and 32 instead of 26 for a random one, in one run each, with the same checksums. Stopping once the recent gain could not reach
+the threshold cut the random graph from 32 passes to 13. It was rejected, because it missed half of the graphs with 15% of links among the items.
+
 A spanning forest joins two sides in any graph, so the links within a side may be a fifth of those outside a forest. The share alone would
 have accepted every sparse road graph. Negatives lie within each side as often as the links, so the sides say nothing about a label, whether
 or not they are kinds of nodes.
