@@ -143,6 +143,8 @@ So `mixed` is 1.6 times as fast there, and **fp32 is slower than 0.4.1 on most s
 
 Since that table, a small graph keeps its saved rows in the cache and transposes its gradients with vectors, which gained 2 to 4% on Zen 4. It is still a fifth slower than 0.4.1 there. Shared instead of private sources would gain up to 8% more. They were not adopted, because small tests would then no longer run the layout of large jobs.
 
+Sources of at most 2 MiB that are each read 16 times or more are not prefetched, and only the smallest graphs keep their saved rows in the cache. Together, those gained 4 to 9% on Tolokers. In fp32 with AVX2, that graph's step is still 7 to 16% slower than in 0.4.1, and Amazon Computers' 11%. Cora's is 1.3 to 1.9 times as fast.
+
 ## Plateaus
 
 Two jobs on `plateau-after-start` had ended 3.5 points behind fp32 in `int16`, and 17 in `mixed`. This is the step at which the loss falls below 0.35, less that of fp32, in 12 seeds of width 32 on one worker:

@@ -176,6 +176,7 @@ SlicedEdges::SlicedEdges(const CsrMatrix& matrix, std::span<const EdgeBlock> blo
   for (size_t index = 0; index < blocks.size(); ++index) {
     BlockOffsets& end = offsets_[index + 1] = offsets_[index];
     end.slice += slices[index].size();
+    max_source_count_ = std::max(max_source_count_, blocks[index].columns.get_row_count());
     for (const Slice& slice : slices[index]) {
       end.column += slice.count_entries(has_cached_sources);
       end.weight += slice.has_weights ? slice.count_entries(has_cached_sources) : 0;

@@ -125,6 +125,7 @@ class SlicedEdges {
 
   bool has_cached_sources_ = false;
   std::vector<BlockOffsets> offsets_;  // [block count + 1]
+  uint32_t max_source_count_ = 0;      // of any block
   LargeVector<Slice> slices_;
   // One of the two is empty.
   LargeVector<uint16_t> short_columns_;

@@ -386,7 +386,16 @@ void SlicedEdges::multiply_block(size_t block_index, const float* sources, const
   if (has_cached_sources_) {
     HALOGRAPH_DISPATCH(multiply_short_entries)(get_entries(block_index, short_columns_), sources, output);
   } else {
-    HALOGRAPH_DISPATCH(multiply_long_entries)(get_entries(block_index, long_columns_), sources, output);
+    // Few sources that are read many times stay in the cache.
+    constexpr size_t kMaxCachedBytes = size_t{2} << 20;
+    constexpr size_t kMinReadCount = 16;
+    Entries<uint32_t> entries = get_entries(block_index, long_columns_);
+    if (sizeof(float) * max_source_count_ * output.column_count <= kMaxCachedBytes &&
+        long_columns_.size() >= kMinReadCount * max_source_count_) {
+      entries.new_columns = {};
+      entries.is_scattered = false;
+    }
+    HALOGRAPH_DISPATCH(multiply_long_entries)(entries, sources, output);
   }
 }
 

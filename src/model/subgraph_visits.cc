@@ -35,7 +35,7 @@ Visit SubgraphPass::select_list(Visit visit, const RowLists& lists, size_t list,
 }
 
 Visit SubgraphPass::make_visit(size_t layer, size_t list, Arena& scratch, Arena* saved) {
-  constexpr size_t kMaxCachedValueCount = 1 << 20;
+  constexpr size_t kMaxCachedValueCount = 1 << 18;
   const size_t value_count =
       size_t{network_.plans.subgraphs.rows->get_row_count()} * hidden_column_count_ * get_last_layer();
   const bool bypasses_cache = !recomputes_ && value_count > kMaxCachedValueCount;
