@@ -107,6 +107,7 @@ The entries, and the independent tests, reviews and outside checks that they cit
 | [blocks](blocks.md) | A worker runs its blocks as fibers in lockstep, and sums over blocks are binned integers. | Current |
 | [block-moves](block-moves.md) | A worker builds a block from the other blocks' set-up logs, and blocks move at keyframes. Stealing was not built. | Current |
 | [output-rounds](output-rounds.md) | The participants of a training node each compute its loss's gradient, which saves a round. | Current |
+| [move-policy](move-policy.md) | Workers estimate each other's slowdown since its last change, and move blocks only where the gain exceeds the noise. | Current |
 | [relays](relays.md) | The network thread relays small payloads on a route chosen by measured costs, and a window limits large ones. | Current |
 | [cold-start](cold-start.md) | Downloads and failure detection tolerate a full link at the coordinator. | Current |
 | [congestion-control](congestion-control.md) | Sockets use CUBIC or Reno, because BBR stalled short bursts. | Current |
