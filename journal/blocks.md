@@ -59,4 +59,32 @@ The medians now meet the targets, but in exact steps mostly because one block pe
 
 With 16 blocks and automatic threads, the corrected job on road-sensor had one digest on 1, 3, 8 and 16 workers.
 
-One block per worker stays the default. The cost is unmeasured on separate machines, and a move still starts a generation in which every worker loads all its blocks.
+## Hundreds of blocks
+
+On the road-sensor graph the halo hardly grows with the blocks, but nearly every pair of blocks shares some rows. So the cost grows with the square of their number. A graph of 1.25 million nodes with 128 blocks has as many rows per pair as the main job with 512. These are user CPU seconds of 48 corrected, mixed steps on 4 workers, from one run each on a busy host:
+
+| Coding | 16 blocks | 64 | 128 |
+|---|---|---|---|
+| A cache, three vectors and four buffers per frame | 19.5 | | 26.5 |
+| One cache per channel, and buffers that pass from the sent frame to the received one | 17.1, 18.1 | 18.7 | 20.7 |
+
+Most of the first row's cost was in `malloc`. The digests are equal. By the profile, a pair now costs about 1.1 µs per step and a block 0.1 ms. One flat buffer per block would save up to half of that, but would copy the large frames of a worker with one block, so it was not built.
+
+At full size, with 64 workers on 32 idle cores, 75 steps and no moves, in three alternating runs:
+
+| Blocks | Median step, ms | CPU seconds of the job | Set-up, s | Boundary MB, relayed | Worker, MiB |
+|---|---|---|---|---|---|
+| 64 | 328, 336, 338 | 902, 856, 866 | 4.1, 2.5, 2.6 | 3,402 | 420 |
+| 256 | 345, 343, 366 | 879, 870, 928 | 2.7, 2.7, 2.9 | 3,909 | 431 |
+| 512 | 364, 352, 385 | 937, 911, 982 | 2.9, 2.9, 3.2 | 5,569; 3,143 in one run without relays | 450 |
+
+The first run of 64 blocks touched the host's memory for the first time. **With 256 blocks the step takes 2 to 8% longer, and the bytes miss their target of 5% with 15%. With 512, both miss it.** The further bytes are about 60 per pair and step, of which the frames' headers explain about 7 per round. The rest is probably the output layer's single round, in which every block sends its part of a training hub to every other.
+
+| Other cost | Outcome |
+|---|---|
+| The hub limit fell with the blocks | [Doubled](hubs.md), so the main job splits no hub |
+| A bit per node of the graph, in each block's set-up | Freed before the first exchange, so a worker has one at a time. Pair tasks still keep one per block |
+| Checkpoints were striped by one block's size | Striped by the worker's sum |
+| An all-reduce before each exchange of the set-up | Two remain, since the sizes are multiples of one another. Not timed |
+| A heartbeat repeats a worker's pieces after each stored one | Unchanged. It matters from hundreds of blocks per worker on |
+| The placement ignores adjacency | Unchanged. With consecutive blocks, the set-up of 256 blocks sent 1.4% more than that of 64 |

@@ -27,6 +27,8 @@ A node is split from an in-degree of max(16,384, 64 x workers, nodes / workers).
 hub whole at 64 and at 1,000 workers, where [it was not the slowest partition](partition-maps.md). The constants were chosen
 by that reasoning and not swept.
 
+With 512 blocks, that limit did split the road-sensor graph's hub, which added two rounds to every step. The last term is now twice as large, which is about where the hub's halo has the load of a whole block.
+
 Stored partition maps count a hub's halo, since `prepare` does not know the model. A job that splits a hub balances the stored
 map again, so existing datasets gain without being prepared again.
 
