@@ -44,7 +44,15 @@ The last row raised the threshold of a change from 5 to 8 standard errors, the m
 
 With nearly the same constants, 2 blocks gave 1.27 and 1.32 on the passes, 1.24 on the speeds and 59% with a slow worker, and 16 gave no more than 8. On the rates, no single constant changed the result by more than 0.03 when it was halved or lowered by a third.
 
-**The changing worker misses its target of 70%.** Three steps detect it, about three load its blocks, and four pass on average until the keyframe. Each of them takes three times as long, which is more than half of the 5 s. A second copy of every block would save the loading, for twice the memory and set-up. It was not built.
+**In the replay, the changing worker misses its target of 70%.** Three steps detect it, about three load its blocks, and four pass on average until the keyframe. Each of them takes three times as long, which is more than half of the 5 s. A second copy of every block would save the loading, for twice the memory and set-up. It was not built.
+
+## With real workers
+
+[The benchmarks](../docs/benchmarks.md#blocks) have 92% with a slow worker and 83% with a changing one, at 4 blocks each. That is above the replay's figures, partly because an eighth of the steps were undisturbed, and probably because the steps also wait for the network. Relative to the undisturbed job with one block per worker, they are 84% and 76%.
+
+**The undisturbed jobs moved 23 and 34 blocks, and took 9 and 15% longer than with one block per worker.** The polling client shared the workers' cores there, and the leader named a straggler in the job without blocks too, so those workers were not equal. The time was not split between the blocks and the moves. Six jobs with several blocks per worker on the power-law graph without such a client moved nothing.
+
+On 400,000 nodes, with CPU quotas of 10% and 3.3% on a busy host, the goodput was 72% once a fixed slow worker had been unloaded, and 41% with a changing one. The slow worker was still named with its last block, which then had 6,000 nodes.
 
 ## Slow workers as intermediaries
 
