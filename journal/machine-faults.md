@@ -18,7 +18,9 @@ After the same eight crashes, the job now trains 4 s after the last one. A job t
 
 ## A warm start-up
 
-The [wait for a silent worker](wait-limit.md) was the latest start-up, which in the first generation includes every worker's loading and set-up. Survivors repeat neither. It is now the shortest restore phase of any member, because the others waited for their peers in theirs. A spare's own loading is left out, so a pause of just over 3 s can cost more than waiting would have. The minimum of 3 s, and twice the longest recent gap between heartbeats, still protect pauses and busy hosts.
+The [wait for a silent worker](wait-limit.md) was the latest start-up. That includes the slowest worker's cold read of its shards, and every wait for a peer, although a spare reads its shards during the silence. It is now the shortest set-up and restore of any member.
+
+We first left out the set-up too, because survivors keep their graphs. But a spare does not have its graph: in the simulation, jobs with a set-up of over 10 s then replaced workers that were back after 7 s. The minimum of 3 s, and twice the longest recent gap between heartbeats, still protect pauses and busy hosts.
 
 ## Saying until when
 

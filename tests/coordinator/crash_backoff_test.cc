@@ -123,9 +123,9 @@ TEST_F(CrashBackoffTest, JobThatKillsAllMembersBacksOffWhicheverIsMissedFirst) {
   }
   PartitionId first_partition = 0;
   const int crash_count = count_crashes(600, [&] {
-    std::vector<std::string> names;
+    std::vector<std::string> names(8);
     for (PartitionId offset = 0; offset < 8; ++offset) {
-      names.push_back(get_member_name(get_job(), (first_partition + offset) % 8));
+      names[offset] = get_member_name(get_job(), (first_partition + offset) % 8);
     }
     ++first_partition;
     for (const std::string& name : names) {

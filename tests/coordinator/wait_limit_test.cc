@@ -204,17 +204,18 @@ TEST_F(SilentMemberTest, SpareReplacesItOnceTheWaitHasCostAsMuchAsTheRecovery) {
 
 class ColdStartTest : public SilentMemberTest, public testing::WithParamInterface<int> {};
 
-TEST_P(ColdStartTest, WaitFollowsTheRestoreAndNotTheLoading) {
+TEST_P(ColdStartTest, WaitFollowsTheWarmStartUpAndNotTheLoading) {
   std::mt19937 random(GetParam());
-  const int restore_seconds = 1 + static_cast<int>(random() % 6);
+  const int warm_seconds = 1 + static_cast<int>(random() % 6);
   const int load_seconds = 7 + static_cast<int>(random() % 20);
   get_job().generation.has_trained = false;
-  get_job().generation.start_time = state_.now - std::chrono::seconds(load_seconds + restore_seconds);
+  get_job().generation.start_time = state_.now - std::chrono::seconds(load_seconds + warm_seconds);
   // "a" waits for "b".
-  (*edit_run("a").mutable_statistics()->mutable_phase_seconds())["restore"] = load_seconds + restore_seconds;
-  (*edit_run("b").mutable_statistics()->mutable_phase_seconds())["restore"] = restore_seconds;
+  (*edit_run("a").mutable_statistics()->mutable_phase_seconds())["restore"] = load_seconds + warm_seconds;
+  (*edit_run("b").mutable_statistics()->mutable_phase_seconds())["restore"] = 0.5;
+  (*edit_run("b").mutable_statistics()->mutable_phase_seconds())["setup"] = warm_seconds - 0.5;
   run_checks(100ms);
-  EXPECT_EQ(measure_detection(), 1000 * std::max(restore_seconds, 3));
+  EXPECT_EQ(measure_detection(), 1000 * std::max(warm_seconds, 3));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ColdStartTest, testing::Range(0, 8));

@@ -70,7 +70,8 @@ void record_startup(ClusterState& state, Job& job, double seconds) {
   double warm_seconds = seconds;
   for (const PartitionStatus& status : job.generation.partitions) {
     if (status.report && status.report->statistics().phase_seconds().contains("restore")) {
-      warm_seconds = std::min(warm_seconds, status.report->statistics().phase_seconds().at("restore"));
+      auto phase_seconds = status.report->statistics().phase_seconds();
+      warm_seconds = std::min(warm_seconds, phase_seconds["setup"] + phase_seconds["restore"]);
     }
   }
   proto::JobTotals& totals = *change_record(state, job).mutable_totals();

@@ -16,9 +16,9 @@ Step predict_survivor_step(const Job& job, bool changes_block_map);
 // steps that it would repeat.
 Duration estimate_recovery_cost(const Job& job, bool changes_block_map);
 
-// Records that the generation trains after `seconds`. The part of them that is a warm start-up is the
-// shortest restore of a member: the survivors of a recovery keep their graphs, and the other members waited
-// for peers.
+// Records that the generation trains after `seconds`. A warm start-up is the shortest set-up and restore of a
+// member. The other members waited for peers, and a spare reads its shards during the wait for a silent
+// member.
 void record_startup(ClusterState& state, Job& job, double seconds);
 
 // Records that a recovery starts now, unless more frequent checkpoints would save it next to nothing.
