@@ -74,8 +74,11 @@ std::optional<std::string> describe_separate_numberings(const EdgeInput& edges, 
                                     ? ranges.loop_count < overlap || 2 * expected_loop_count > overlap
                                     : expected_loop_count < 5;
   const bool has_both_kinds = ranges.lengths[0] + ranges.lengths[1] >= kEqualLengthShare * node_count;
-  if (overlap < kMinRangeLength || !has_both_kinds || !has_random_loops || ranges.ascending_count == 0 ||
-      ranges.descending_count == 0 || !ranges.is_dense(0, overlap) || !ranges.is_dense(1, overlap)) {
+  // Equal ranges are those of one kind of node, which isolated nodes may follow.
+  const bool has_equal_ranges = overlap >= kEqualLengthShare * ranges.get_longer_length();
+  if (overlap < kMinRangeLength || has_equal_ranges || !has_both_kinds || !has_random_loops ||
+      ranges.ascending_count == 0 || ranges.descending_count == 0 || !ranges.is_dense(0, overlap) ||
+      !ranges.is_dense(1, overlap)) {
     return std::nullopt;
   }
   return fmt::format(
