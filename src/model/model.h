@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -37,6 +38,10 @@ class Model {
 
   // The rows of the last exchange point on which the training loss depends.
   virtual const RowMasks& get_loss_masks() const = 0;
+
+  // The values that this partition sends in the mean round of a fresh training pass. Nothing stands for about
+  // one hidden row per boundary slot.
+  virtual std::optional<uint64_t> count_round_values() const { return std::nullopt; }
 
   // Frees the memory that stale passes do not need, so that the caches can take it. It changes no result.
   virtual void release_fresh_buffers() {}

@@ -48,6 +48,29 @@ class SubgraphModel final : public Model {
 
   const RowMasks& get_loss_masks() const override { return loss_masks_; }
 
+  std::optional<uint64_t> count_round_values() const override {
+    const std::optional<NetworkPlan>& plan = network_->plans.fresh_training;
+    if (!plan || decoder_) {
+      return std::nullopt;
+    }
+    uint64_t value_count = 0;
+    uint64_t round_count = 0;
+    for (size_t index = 0; index < plan->points.size(); ++index) {
+      const PointPlan& point = *plan->points[index];
+      const bool has_messages =
+          index + 1 == plan->points.size() && uses_messages(spec_, /*is_training=*/true);
+      const uint64_t width = has_messages ? spec_.output_count : spec_.config.hidden;
+      if (point.shared_outputs) {
+        value_count += width * point.shared_outputs->sent_offsets.back();
+        round_count += 1;
+      } else if (point.has_rounds && !point.computes_halo_rows) {
+        value_count += width * (uint64_t{point.get_sent_count()} + point.get_received_count());
+        round_count += 2;
+      }
+    }
+    return value_count / std::max<uint64_t>(round_count, 1);
+  }
+
   double compute_gradient(std::span<const float> weights, Step step, const Boundary& boundary,
                           std::span<float> gradient, std::span<float> statistics) override {
     const PassOptions options = {step, select_precision(spec_, boundary.stale != nullptr), statistics};

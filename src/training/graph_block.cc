@@ -64,14 +64,13 @@ int GraphBlock::count_cached_points() const {
 
 uint64_t GraphBlock::estimate_round_bytes() const {
   const JobConfig& config = spec_.config;
-  constexpr int64_t kCorrectedBits = 4;
-  const int64_t bits =
-      select_exchange_scheme(config) == ExchangeScheme::kCorrected ? kCorrectedBits : config.wire_bits;
-  const uint64_t channel_bytes =
-      uint64_t{layout_.boundary_groups.get_slot_count()} * config.hidden * bits / 8;
-  return uses_stale_rows(config, collective_->get_block_count())
-             ? channel_bytes * count_cached_points() / get_phase_count(config)
-             : channel_bytes;
+  const uint64_t channel_values = uint64_t{layout_.boundary_groups.get_slot_count()} * config.hidden;
+  if (uses_stale_rows(config, collective_->get_block_count())) {
+    return channel_values * config.wire_bits / 8 * count_cached_points() / get_phase_count(config);
+  }
+  constexpr uint64_t kCorrectedBits = 4;
+  const uint64_t bits = select_exchange_scheme(config) == ExchangeScheme::kCorrected ? kCorrectedBits : 32;
+  return model_->count_round_values().value_or(channel_values) * bits / 8;
 }
 
 void GraphBlock::create_caches() {
