@@ -28,6 +28,10 @@ bool uses_stale_rows(const JobConfig& config, uint32_t block_count) {
   return has_stale_schedule(config) && config.layers > 1 && block_count > 1;
 }
 
+uint32_t get_typical_fresh_bits(const JobConfig& config) {
+  return select_exchange_scheme(config) == ExchangeScheme::kCorrected ? 4 : 32;
+}
+
 GraphBlock::GraphBlock(const ModelSpec& spec, Partition partition, BlockCollective& collective,
                        ThreadPool& pool)
     : spec_(spec),
@@ -68,9 +72,7 @@ uint64_t GraphBlock::estimate_round_bytes() const {
   if (uses_stale_rows(config, collective_->get_block_count())) {
     return channel_values * config.wire_bits / 8 * count_cached_points() / get_phase_count(config);
   }
-  constexpr uint64_t kCorrectedBits = 4;
-  const uint64_t bits = select_exchange_scheme(config) == ExchangeScheme::kCorrected ? kCorrectedBits : 32;
-  return model_->count_round_values().value_or(channel_values) * bits / 8;
+  return model_->count_round_values().value_or(channel_values) * get_typical_fresh_bits(config) / 8;
 }
 
 void GraphBlock::create_caches() {

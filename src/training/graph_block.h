@@ -19,6 +19,9 @@ namespace halograph {
 // Whether a job with `block_count` blocks can have a step that reads cached rows.
 bool uses_stale_rows(const JobConfig& config, uint32_t block_count);
 
+// Per value of a round that a step waits for. The route of the rounds is chosen by it.
+uint32_t get_typical_fresh_bits(const JobConfig& config);
+
 // The same for every block.
 struct PassInputs {
   std::span<const float> weights;

@@ -17,6 +17,7 @@
 #include "training/accuracy_policy.h"
 #include "training/corrected_estimate.h"
 #include "training/forecast_estimate.h"
+#include "training/graph_block.h"
 #include "training/job_shape.h"
 #include "training/memory_estimate.h"
 #include "training/pair_estimate.h"
@@ -112,9 +113,16 @@ PassTraffic estimate_stale_step_traffic(const JobShape& job, const JobLayout& la
 
 // The size by which the trainer chooses the route of every round.
 RoundSize estimate_round_size(const JobShape& job, const JobLayout& layout) {
-  const double channel_bytes = layout.mean_rows.all * static_cast<double>(job.stale_format.get_wire_bytes());
-  return {layout.mean_neighbor_count,
-          job.is_stale ? channel_bytes * job.exchanged_points / job.phases : channel_bytes};
+  if (job.is_stale) {
+    const double channel_bytes =
+        layout.mean_rows.all * static_cast<double>(job.stale_format.get_wire_bytes());
+    return {layout.mean_neighbor_count, channel_bytes * job.exchanged_points / job.phases};
+  }
+  const PassTraffic step = estimate_fresh_step_traffic(job, layout);
+  const double value_count = job.is_convolution && !job.spec.pairs
+                                 ? step.mean_byte_count / sizeof(float) / std::max(step.round_count, 1.0)
+                                 : layout.mean_rows.all * job.hidden_width;
+  return {layout.mean_neighbor_count, value_count * get_typical_fresh_bits(job.spec.config) / 8};
 }
 
 // A worker relays an equal share of the rows of all workers, however many it has itself.
