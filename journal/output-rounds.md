@@ -63,6 +63,10 @@ One round puts noise into the outputs of the copies, and the owner's part raises
 | A plan of its own for evaluations, without the other nodes' rows | Not built. Other slots would change the last bits, and the results' pass must give the metrics of a scheduled evaluation. It would save 40% of the output layer's aggregation, which is 15% of an evaluation's arithmetic |
 | An evaluation's sums in the next step's all-reduce | Not built. It saves one wait in 25 steps, but a checkpoint or a stopping rule may need the metrics first |
 
+## The route
+
+The route of the rounds had been chosen for one hidden row per boundary slot, about four times what the main job sends. On 64 machines its frames therefore went directly, with steps of 186 ms against 167 over two hops, in one job that alternated the routes. The subgraph network now reports the size of its real rounds. Two hops add three quarters to the passes' bytes, so by projection the main job sends about 24 GB instead of 15, **which misses the aim of 20.**
+
 ## What it costs
 
 A three-layer job with one round has no channel of gradients, whose rows were the ones that most often stayed cached. With dropout, nearly all of its rows are corrected in every step. The job above still reported a `max_staleness` of 7.

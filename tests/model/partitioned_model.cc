@@ -88,7 +88,7 @@ struct PartitionedModel::SharedState {
   std::barrier<> barrier;
   uint32_t gradient_phase = 0;
   std::atomic<int64_t> wait_count = 0;
-  std::atomic<int64_t> sent_row_count = 0;
+  std::atomic<int64_t> sent_value_count = 0;
   std::vector<const std::byte*> static_rows = std::vector<const std::byte*>(node_count);
   std::vector<std::unique_ptr<Partition>> partitions;
 };
@@ -126,7 +126,7 @@ class PartitionedModel::Partition final : public StaleBoundary, public FreshBoun
 
   void start_round(const FreshRound& round) override {
     round_ = round;
-    shared_.sent_row_count += round.sent_offsets.back();
+    shared_.sent_value_count += int64_t{round.sent_offsets.back()} * round.width;
     slot_values_.assign(size_t{round.sent_offsets.back()} * round.width, NAN);
   }
 
@@ -393,7 +393,15 @@ int64_t PartitionedModel::count_waits() const {
   return shared_->wait_count / std::ssize(shared_->partitions);
 }
 
-int64_t PartitionedModel::count_sent_rows() const { return shared_->sent_row_count; }
+int64_t PartitionedModel::count_sent_values() const { return shared_->sent_value_count; }
+
+int64_t PartitionedModel::count_round_values() const {
+  uint64_t value_count = 0;
+  for (const auto& partition : shared_->partitions) {
+    value_count += partition->get_model().count_round_values().value_or(0);
+  }
+  return static_cast<int64_t>(value_count);
+}
 
 void PartitionedModel::run_aborted_pass(std::span<const float> weights, int64_t wait_index) {
   run_partitions([&](Partition& partition, size_t /*index*/) {

@@ -43,9 +43,10 @@ class PartitionedModel {
 
   GradientResult compute_gradient(std::span<const float> weights, Step step, size_t statistic_count = 0);
   int64_t count_exchanged_points() const;
-  // These count all passes so far: the waits of one partition, and the fresh rows of all.
+  // These count all passes so far: the waits of one partition, and the fresh values of all.
   int64_t count_waits() const;
-  int64_t count_sent_rows() const;
+  int64_t count_sent_values() const;
+  int64_t count_round_values() const;  // as in Model, summed over the partitions
   // A training pass whose wait for other partitions with index `wait_index` throws.
   void run_aborted_pass(std::span<const float> weights, int64_t wait_index);
   // Without `has_outputs`, only the sums are computed.

@@ -90,6 +90,8 @@ TEST_P(SharedOutputsTest, OneRoundGivesTheLossAndGradientOfOnePartition) {
   PartitionedModel model(spec_, graph_, make_partitioning());
   const GradientResult result = model.compute_gradient(weights_, 2);
   EXPECT_EQ(model.count_waits(), 2 * model.count_exchanged_points() - 1);
+  EXPECT_NEAR(model.count_round_values(), 1.0 * model.count_sent_values() / model.count_waits(),
+              kPartitionCount);
   EXPECT_NEAR(result.loss, expected.loss, 1e-5 * expected.loss);
   EXPECT_LT(compute_relative_error(result.gradient,
                                    std::vector<double>(expected.gradient.begin(), expected.gradient.end())),
@@ -102,9 +104,9 @@ TEST_P(SharedOutputsTest, OneRoundGivesTheLossAndGradientOfOnePartition) {
 TEST_P(SharedOutputsTest, AnEvaluationWithoutOutputsSendsFewerRowsForTheSameSums) {
   PartitionedModel model(spec_, graph_, make_partitioning());
   const std::vector<double> sums = model.evaluate_nodes(weights_, /*has_outputs=*/false).sums;
-  const int64_t row_count = model.count_sent_rows();
+  const int64_t value_count = model.count_sent_values();
   EXPECT_TRUE(model.evaluate_nodes(weights_).sums == sums);
-  EXPECT_LT(row_count, model.count_sent_rows() - row_count);
+  EXPECT_LT(value_count, model.count_sent_values() - value_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedOutputsTest, testing::Range(0, 16));
