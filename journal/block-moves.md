@@ -58,3 +58,15 @@ The proxy was assumed to keep a tenth of the block's work, with 2 ms for a claim
 | Survivors of a corrected job keep the model state of their last keyframe | The job returned to its saved step at seven of eight steps, because the lost worker had caches |
 | A job that keeps its blocks shrinks 0.5 s after a loss | The [wait](wait-limit.md) protected the digest and saved two set-ups. Neither is at stake any more |
 | Such recoveries no longer shorten the checkpoint period | With a crash every 10 s, it fell to 2 s. A checkpoint every 4 steps cost 16 workers on 1 million nodes 18 and 16% more CPU time in two pairs of runs, to save 2 of a fault's 3.5 repeated steps |
+
+[`bench.goodput`](../docs/benchmarks.md#goodput) ran e1e57592 and 2b4f75cd alternately, three times each, with the same flags. These are the medians in percent, before and after. The jobs without faults ranged from 82 to 110%, so only the large differences count.
+
+| Fault | Corrected, spares | No spare | Exact, spares | No spare |
+|---|---|---|---|---|
+| A crash every 30 s | 82, 84 | 59, 83 | 91, 92 | 87, 95 |
+| A crash every 10 s | 55, 66 | 0, 59 | 75, 87 | 76, 97 |
+| A paused worker every 30 s | 29, 75 | 43, 72 | 82, 93 | 77, 85 |
+| A paused worker every 10 s | 19, 38 | 1, 36 | 50, 49 | 49, 59 |
+| A restart every 6 s | 73, 61 | 56, 56 | 78, 71 | 90, 76 |
+
+The changes were not timed one by one. Restarts lose no step in either version, and **three of their four medians fell.** That is near the noise, but has a plausible cause: for a spare, survivors used to resend their logged messages at once, and now take part in every round of the set-up. A restart costs a checkpoint and a start of 0.7 to 0.9 s, in which the 16 workers take turns on their core. The corrected job misses every target. What remains of a crash is that start, and up to seven steps since the keyframe.
