@@ -50,7 +50,13 @@ With nearly the same constants, 2 blocks gave 1.27 and 1.32 on the passes, 1.24 
 
 [The benchmarks](../docs/benchmarks.md#blocks) have 92% with a slow worker and 83% with a changing one, at 4 blocks each. That is above the replay's figures, partly because an eighth of the steps were undisturbed, and probably because the steps also wait for the network. Relative to the undisturbed job with one block per worker, they are 84% and 76%.
 
-**The undisturbed jobs moved 23 and 34 blocks, and took 9 and 15% longer than with one block per worker.** The polling client shared the workers' cores there, and the leader named a straggler in the job without blocks too, so those workers were not equal. The time was not split between the blocks and the moves. Six jobs with several blocks per worker on the power-law graph without such a client moved nothing.
+The undisturbed jobs moved 23 and 34 blocks, and took 9 and 15% longer than with one block per worker. That was not reproduced. On another host of the same kind, three alternating jobs of 300 steps took these seconds:
+
+| One block per worker | 64 blocks, `--rebalance off` | 64 blocks | Blocks that those moved |
+|---|---|---|---|
+| 23.8, 22.9, 23.2 | 25.9, 23.3, 22.5 | 23.9, 23.5, 24.0 | 0, 0, 8 |
+
+So blocks and moves together cost 3% there. The polling client shares the workers' cores in this benchmark, and on the first host the leader named a straggler in the job without blocks too, so those workers were probably not equal. Six jobs on the power-law graph without such a client moved nothing.
 
 On 400,000 nodes, with CPU quotas of 10% and 3.3% on a busy host, the goodput was 72% once a fixed slow worker had been unloaded, and 41% with a changing one. The slow worker was still named with its last block, which then had 6,000 nodes.
 
