@@ -48,7 +48,8 @@ def dataset_and_flags(request, small_graph, small_dataset, tmp_path):
     if request.param == "forecast":
         dataset = make_sensor_graph(node_count=400, sensor_count=200).prepare_dataset(tmp_path)
         return dataset, [*BLOCK_FLAGS, *FORECAST_FLAGS, "--exchange", "corrected"]
-    return small_dataset, [*BLOCK_FLAGS, "--exchange", request.param]
+    exchange_flags = ["--staleness", 0] if request.param == "exact" else ["--exchange", "corrected"]
+    return small_dataset, [*BLOCK_FLAGS, *exchange_flags]
 
 
 def wait_for_further_moves(job):
@@ -98,7 +99,7 @@ def test_results_and_archives_follow_the_blocks(start_moving_cluster, small_data
 
 def test_progress_shows_the_share_of_each_partition(start_moving_cluster, small_dataset):
     cluster = start_moving_cluster(3)
-    job = EndlessJob(cluster, small_dataset, 3, *BLOCK_FLAGS, "--exchange", "exact")
+    job = EndlessJob(cluster, small_dataset, 3, *BLOCK_FLAGS, "--staleness", 0)
 
     def has_uneven_partition(progress):
         return any(
@@ -124,7 +125,7 @@ def test_blocks_with_wide_features_are_rebuilt_after_a_fault(start_moving_cluste
     graph = make_community_graph(node_count=2000, feature_count=1500)
     graph.edge_index = np.random.default_rng(0).integers(2000, size=graph.edge_index.shape)
     dataset = prepare_graph(graph, tmp_path)
-    flags = ["--blocks", 4, "--hidden", 8, "--layers", 2, "--exchange", "exact"]
+    flags = ["--blocks", 4, "--hidden", 8, "--layers", 2, "--staleness", 0]
     cluster = start_moving_cluster(3)
     job = EndlessJob(cluster, dataset, 2, *flags)
     job.advance_steps(10)
