@@ -77,8 +77,12 @@ SubgraphLayer::InputObserver SubgraphPass::make_observer(size_t layer, size_t li
       }
     };
   }
-  if (options_.statistics.empty() || purpose != Purpose::kForward) {
+  if (options_.statistics.empty() || purpose == Purpose::kDenoising) {
     return {};
+  }
+  // An observed input is decoded and rounded again, which a repeated visit must do too.
+  if (purpose != Purpose::kForward) {
+    return [](size_t /*unit_index*/, const LinearInput& /*input*/) {};
   }
   size_t first_map = 0;
   for (const SubgraphLayer& earlier_layer : std::span(network_.layers).first(layer)) {
