@@ -27,7 +27,8 @@ ASCENDING_CHECKSUM = "dc1872409c37ce9cdefae9e96f6f27b6"
 def test_links_that_revealed_no_label_give_the_earlier_dataset(rows, checksum, tmp_path):
     write_rows(tmp_path / "edges.csv", "source,target,label,split", rows)
     command = ["train", tmp_path / "edges.csv", "--task=link-prediction", "--undirected", *JOB_FLAGS]
-    run_halograph(*command, "--output", tmp_path / "run")
+    # The negatives lie within one side, so a new run needs this flag, unlike the run of release 0.4.0.
+    run_halograph(*command, "--uniform-negatives", "--output", tmp_path / "run")
     path = tmp_path / "run/.halograph/settings.json"
     settings = json.loads(path.read_text())
     (key,) = (key for key in settings if "dataset" in key and "checksum" in key)
@@ -200,7 +201,7 @@ def test_run_of_this_release_is_not_continued_under_the_earlier_rules(tmp_path):
 def test_run_that_overwrites_an_unfinished_one_has_the_current_rules(tmp_path):
     write_rows(tmp_path / "edges.csv", "source,target,label,split", ASCENDING_PAIRS)
     command = ["train", tmp_path / "edges.csv", "--task=link-prediction", "--undirected", *JOB_FLAGS]
-    command += ["--output", tmp_path / "run"]
+    command += ["--uniform-negatives", "--output", tmp_path / "run"]
     # This file blocks the export, so the run stays unfinished.
     blocking_file = tmp_path / "run/.halograph-staging"
     blocking_file.parent.mkdir()
