@@ -78,6 +78,24 @@ bool have_different_kinds(const std::string& source, const std::string& destinat
          std::ranges::find_first_of(source_kinds, destination_kinds) == source_kinds.end();
 }
 
+// Whether `name` becomes `other` if its role is replaced with the opposite one, as sender_account becomes
+// receiver_account, and parent_id becomes id.
+bool have_opposite_roles(const std::string& name, const std::string& other) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 6> kOppositeRoles = {
+      {{"sender", "receiver"},
+       {"sender", "recipient"},
+       {"pickup", "dropoff"},
+       {"departure", "arrival"},
+       {"parent", "child"},
+       {"parent", ""}}};
+  return std::ranges::any_of(kOppositeRoles, [&](const auto& roles) {
+    std::string text = normalize_name(name);
+    const size_t offset = text.find(roles.first);
+    return offset != std::string::npos &&
+           text.replace(offset, roles.first.size(), roles.second) == normalize_name(other);
+  });
+}
+
 // Whether the names say that both columns hold one kind of node.
 bool are_names_of_one_kind(const std::string& source, const std::string& destination) {
   const auto get_stem = [](const std::string& name) {
@@ -94,7 +112,7 @@ bool are_names_of_one_kind(const std::string& source, const std::string& destina
     const std::string stem = get_stem(name);
     const std::string other_stem = get_stem(other);
     return std::regex_replace(stem, kAgentSuffix, "ee$2") == other_stem || matches_name(name, kPeerNames) ||
-           (other_stem.size() > 3 && stem.ends_with(other_stem));
+           (other_stem.size() > 3 && stem.ends_with(other_stem)) || have_opposite_roles(name, other);
   };
   return (are_direction_names(source, destination) && !have_different_kinds(source, destination)) ||
          get_stem(source) == get_stem(destination) || (is_role(source) && is_role(destination)) ||

@@ -1,5 +1,7 @@
 """Captured models that read windows of a series, against the same modules in PyTorch."""
 
+from dataclasses import replace
+
 import halograph
 import numpy as np
 import pytest
@@ -87,6 +89,65 @@ def test_losses_and_metrics_equal_those_of_pytorch(loss, scores_per_target, shar
         WINDOW,
         HORIZON,
     )
+
+
+class NormalizedNetwork(torch.nn.Module):
+    def __init__(self, make_norm):
+        super().__init__()
+        self.projection, self.norm = torch.nn.Linear(WINDOW, 16), make_norm(16)
+        self.head = torch.nn.Linear(16, HORIZON)
+
+    def forward(self, series):
+        return self.head(self.norm(self.projection(series.flatten(1))).relu())
+
+
+@pytest.mark.parametrize(
+    "make_norm",
+    [
+        torch.nn.LayerNorm,
+        pytest.param(
+            torch.nn.BatchNorm1d,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="docs/known-issues.md: each window is normalized by its own statistics",
+            ),
+        ),
+    ],
+)
+def test_normalized_model_has_the_error_of_a_pytorch_batch(make_norm, shared_cluster, tmp_path):
+    """All sensors follow one daily wave, so the mean of a window differs from that of a batch."""
+    random = np.random.default_rng(0)
+    wave = 10 * np.sin(np.arange(240) * 2 * np.pi / 24)[:, None, None]
+    readings = 50 + wave + 3 * random.normal(size=(40, 1)) + random.normal(size=(240, 40, 1))
+    graph = replace(make_sensor_graph(sensor_count=40, time_count=240), series=readings.astype(np.float32))
+    windows = Windows(graph, WINDOW, HORIZON)
+
+    def read_series(times):
+        return torch.tensor(np.concatenate([windows.get_inputs(time)[0] for time in times])).float()
+
+    def compute_error(times):
+        forecasts = module(read_series(times)) * windows.deviation[0] + windows.mean[0]
+        targets = np.concatenate([windows.get_targets(time) for time in times])
+        return (forecasts - torch.tensor(targets).flatten(1)).abs().mean()
+
+    torch.manual_seed(0)
+    module = NormalizedNetwork(make_norm)
+    example = Data(edge_index=torch.tensor(graph.edge_index), series=read_series([20]), num_nodes=40)
+    model = halograph.export_model(module, example, tmp_path / "model")
+    flags = ("--model", model, "--batch-size=16", "--steps=60", "--learning-rate=0.01")
+
+    job_id = shared_cluster.submit_job(graph.prepare_dataset(tmp_path), 1, *flags)
+    run = shared_cluster.finish_job(job_id, tmp_path / "run")
+
+    optimizer = torch.optim.Adam(module.parameters(), 0.01)
+    for step in range(60):
+        optimizer.zero_grad()
+        (compute_error(windows.select_batch(0, step, 16)) / windows.deviation[0]).backward()
+        optimizer.step()
+    module.eval()
+    expected_error = compute_error(windows.list_times("test")).item()
+    assert run.read_summary()["test_mae"] == pytest.approx(expected_error, rel=0.05)
 
 
 def test_a_job_must_supply_the_window_of_its_model(shared_cluster, tmp_path):

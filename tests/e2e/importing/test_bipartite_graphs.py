@@ -196,6 +196,26 @@ def test_separately_numbered_ids_need_a_decision_whatever_their_names(form, tmp_
     assert stored.manifest["node_count"] == USER_COUNT + ITEM_COUNT
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md: the IDs are merged")
+@pytest.mark.parametrize("header", ["source,target", ""])
+@pytest.mark.parametrize(("item_count", "item_id_stride"), [(850, 1), (150, 3)], ids=["similar", "sparse"])
+def test_similar_or_sparse_numberings_are_not_merged(header, item_count, item_id_stride, tmp_path):
+    rows = np.random.default_rng(8).integers([USER_COUNT, item_count], size=(8 * USER_COUNT, 2))
+    np.savetxt(tmp_path / "edges.csv", rows * [1, item_id_stride], "%d", ",", header=header, comments="")
+    assert "--shared-ids" in read_refusal(tmp_path / "edges.csv", LINKS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md: the crawl is refused")
+def test_partial_crawl_needs_no_flag(tmp_path):
+    """Nodes are numbered in the order of their discovery, and only the first 300 have out-edges."""
+    random = np.random.default_rng(9)
+    node_ids, rows = {0: 0}, []
+    for source in range(300):
+        destinations = {node_ids.setdefault(page, len(node_ids)) for page in random.integers(5000, size=6)}
+        rows += [(source, destination) for destination in sorted(destinations - {source})]
+    run_prepare(write_rows(tmp_path / "edges.csv", "FromNodeId,ToNodeId", rows))
+
+
 def draw_ordinary_edges(form="random"):
     edges = np.random.default_rng(7).integers(USER_COUNT, size=(8 * USER_COUNT, 2))
     simple_edges = edges[edges[:, 0] != edges[:, 1]]
@@ -227,6 +247,8 @@ def test_symmetric_list_needs_no_flag_whatever_its_names(tmp_path):
         ("customer,product", []),
         ("uid,iid", [LINKS]),
         ("source_user,target_item", []),
+        ("sender_user,receiver_group", []),
+        ("item_id,parent_category_id", []),
         ("from_customer_id,to_product_id", [LINKS]),
         ("Author ID,Paper ID", ["--text-ids", "--header=edges"]),
         ("userId,movieId,rating", ["--source-column=userId", "--destination-column=movieId"]),
@@ -263,6 +285,12 @@ def test_columns_that_may_number_two_kinds_of_nodes_need_a_decision(header, flag
         "row,col",
         "init_node,term_node",
         "employee_id,manager_employee_id",
+        "id,parent_id",
+        "parent_part,child_part",
+        "sender_account,receiver_account",
+        "account_of_sender,account_of_recipient",
+        "pickup_zone,dropoff_zone",
+        "departure_airport,arrival_airport",
     ],
 )
 def test_names_of_one_kind_of_node_need_no_flag(header, tmp_path):
