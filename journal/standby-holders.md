@@ -24,13 +24,17 @@ Suppose that the cluster continues without four holders. Later the store is rest
 A write quorum is W holders, or two holders and Q of the T holders and standbys together, where Q is half of T, and at least W. A restart needs replies that meet both kinds despite one old disk.
 
 - **Q is at least 5,** so a restart still works without any three machines.
-- **Two holders are in every quorum,** so the replies of all holders always suffice. A cluster that was stopped machine by machine restarts as before, and `remove-machine` concerns only holders. The price is that seven lost holders still need an administrator: 0.01% of the random quarters of 64 machines, and 2.7% of the halves.
+- **Two holders are in every quorum,** so the replies of all holders suffice while they have their files. A cluster that was stopped machine by machine restarts as before. The price is that seven lost holders still need an administrator: 0.01% of the random quarters of 64 machines, and 2.7% of the halves.
 - **The refused restarts** are those with an absent holder and at least Q − 1 absent machines, such as 15 of 32.
 - **Standbys get the copy after 3 s** without a quorum of responsive holders, not after the failure timeout. A job replaces a silent member after 3 s, and its next generation needs a confirmation.
 - **Standbys always store the promise of a term,** because the leader's machine may be among the lost ones.
 - **A standby that is not available leaves at once,** also after a SIGTERM, because it only enlarges Q.
 
 In normal operation, a standby costs its name in each commit's header, and one sync per term.
+
+## A wrong guess: all holders have replied
+
+Without standbys, a leader serves once no holder is absent, however many are empty, because no other machine could have a copy. We first kept that exception for the two holders of a quorum with standbys. If one of them returned empty and the other with an old disk, beside the six replaced ones, the leader served without a confirmed change that eight absent standbys had. `remove-machine` of those two had the same effect. The exception now needs the replies of the standbys too. The model missed this because it has no empty disks; tests of the leader and of the quorum functions cover them.
 
 ## Checks
 

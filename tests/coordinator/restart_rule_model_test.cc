@@ -351,5 +351,25 @@ TEST(RestartRuleTest, AbsentMachinesAndAnOldDiskAreNoWriteQuorumAtAnySize) {
   }
 }
 
+// The empty holders, one with an old disk and the absent standbys may have stored a change.
+TEST(RestartRuleTest, EmptyHoldersDoNotVoteForAbsentStandbys) {
+  for (size_t standby_count = 3; standby_count <= kMaxStandbyMachineCount; ++standby_count) {
+    const QuorumSizes sizes = get_quorum_sizes(kMaxHolderMachineCount, standby_count);
+    for (size_t empty_count = 1; empty_count <= kMaxHolderMachineCount; ++empty_count) {
+      const size_t outdated_count = std::min(empty_count + 1, kMaxHolderMachineCount);  // with an old disk
+      for (size_t absent_count = 0; absent_count <= standby_count; ++absent_count) {
+        std::vector replies(kMaxHolderMachineCount + standby_count, HolderReply::kRestarted);
+        std::fill_n(replies.begin(), empty_count, HolderReply::kEmpty);
+        std::fill_n(replies.rbegin(), absent_count, HolderReply::kAbsent);
+        const bool can_restart = has_read_quorum(replies, kMaxHolderMachineCount, sizes);
+        const bool may_hide_change = absent_count > 0 && outdated_count + absent_count >= sizes.machine_count;
+        EXPECT_FALSE(can_restart && may_hide_change)
+            << empty_count << " " << absent_count << " " << standby_count;
+        EXPECT_TRUE(can_restart || absent_count > 0);
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace halograph

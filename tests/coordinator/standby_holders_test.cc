@@ -129,6 +129,44 @@ TEST_F(StandbyTest, ReplacedHoldersAndAnOldDiskDoNotHideARollback) {
   EXPECT_TRUE(state_.users.contains("ada"));
 }
 
+// Every holder replies, but of the two that stored the user, one has an old disk and the other an empty one.
+TEST_F(StandbyTest, HoldersThatLostTheirCopiesDoNotReplaceAbsentStandbys) {
+  start_cluster(16);
+  const auto old_store = store_;
+  const proto::MetadataStatus old_status = heartbeats_.at(holders_[6]).metadata_status();
+  lose_workers(select_workers(6, 0));
+  advance_seconds(2);
+  ASSERT_TRUE(add_user("ada"));
+  *heartbeats_.at(holders_[6]).mutable_metadata_status() = old_status;
+  heartbeats_.at(holders_[6]).mutable_metadata_status()->set_is_continuous(false);
+  heartbeats_.at(holders_[7]).mutable_metadata_status()->Clear();
+  restart_cluster(old_store, holders_);
+  ASSERT_TRUE(state_.rollback_guard.is_active);
+  EXPECT_THAT(describe_rollback_guard(state_), HasSubstr(standbys_[0]));
+  restart_cluster(old_store, select_workers(8, 8));
+  EXPECT_FALSE(state_.rollback_guard.is_active);
+  EXPECT_TRUE(state_.users.contains("ada"));
+}
+
+TEST_F(StandbyTest, RemovalOfHoldersDoesNotGiveUpTheCopiesOfStandbys) {
+  for (const bool is_store_empty : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_store_empty={}", is_store_empty));
+    start_cluster(16);
+    const auto old_store = is_store_empty ? std::map<std::string, Bytes>() : store_;
+    lose_workers(select_workers(6, 0));
+    advance_seconds(2);
+    ASSERT_TRUE(add_user("ada"));
+    restart_cluster(old_store, select_workers(6, 0));
+    for (const Names& names : {Names{holders_[6], holders_[7]}, standbys_}) {
+      for (const std::string& name : names) {
+        ASSERT_TRUE(does_guard_await_machine(state_, name)) << name;
+        remove_machine(name);
+      }
+    }
+    EXPECT_FALSE(state_.rollback_guard.is_active) << describe_rollback_guard(state_);
+  }
+}
+
 // Groups of workers fail and return, the store returns to any earlier state, and one machine has old disks.
 TEST_F(StandbyTest, NoRollbackLosesAUserThatWasConfirmedWithoutMostHolders) {
   int replacement_count = 0;

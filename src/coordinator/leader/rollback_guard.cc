@@ -267,7 +267,7 @@ std::vector<HolderReply> list_machine_replies(const ClusterState& state, const p
   return {replies.begin(), replies.end()};
 }
 
-// The absent holders of `set`, unless the replies are a read quorum. Those of all holders always are.
+// The absent holders of `set` or, without any, its absent standbys, unless the replies are a read quorum.
 Holders list_required_holders(const ClusterState& state, const proto::MetadataHeader& header, HolderSet set) {
   std::vector<HolderReply> replies = list_machine_replies(state, header, set.holders);
   const size_t holder_count = replies.size();
@@ -275,10 +275,12 @@ Holders list_required_holders(const ClusterState& state, const proto::MetadataHe
   if (has_read_quorum(replies, holder_count, get_quorum_sizes(holder_count, replies.size() - holder_count))) {
     return {};
   }
-  std::erase_if(set.holders, [&](const auto& holder) {
-    return get_holder_reply(state, header, holder.first, holder.second) != HolderReply::kAbsent;
-  });
-  return std::move(set.holders);
+  for (Holders* workers : {&set.holders, &set.standbys}) {
+    std::erase_if(*workers, [&](const auto& worker) {
+      return get_holder_reply(state, header, worker.first, worker.second) != HolderReply::kAbsent;
+    });
+  }
+  return std::move(set.holders.empty() ? set.standbys : set.holders);
 }
 
 // The absent workers that may hold a confirmed change which no reply shows.
@@ -587,10 +589,11 @@ void give_up_machine(ClusterState& state, const std::string& machine) {
   }
   // A recorded removal also lets an empty store begin a history, so it must concern the earlier one.
   if (is_bootstrap_required(state)) {
-    const proto::MetadataHeader& header = find_latest_header(state);
-    Holders holders = decode_holders(header.holders());
-    holders.merge(decode_holders(header.next_holders()));
-    holders.merge(list_holders_of_missing_versions(state));
+    Holders holders = list_holders_of_missing_versions(state);
+    for (HolderSet& set : decode_holder_sets(find_latest_header(state))) {
+      holders.merge(set.holders);
+      holders.merge(set.standbys);
+    }
     holders.merge(list_diverged_workers(state));
     holders.merge(list_unsigned_copy_holders(state));
     if (!list_holder_machines(holders).contains(machine)) {

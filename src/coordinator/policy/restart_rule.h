@@ -51,22 +51,28 @@ enum class HolderReply : uint8_t {
   kContinuous,  // It has run since a leader brought its copy up to date.
 };
 
-// Whether `replies`, one per holder machine, show each change that `write_quorum_size` of them have stored.
-constexpr bool has_read_quorum(std::span<const HolderReply> replies, size_t write_quorum_size) {
+// Whether any `write_quorum_size` of the machines include one that has replied with an intact disk.
+constexpr bool meets_every_quorum(std::span<const HolderReply> replies, size_t write_quorum_size) {
   const size_t restarted_count = std::ranges::count(replies, HolderReply::kRestarted);
   const size_t intact_count =
       std::ranges::count(replies, HolderReply::kContinuous) + std::max<size_t>(restarted_count, 1) - 1;
-  return intact_count + write_quorum_size > replies.size() ||
+  return intact_count + write_quorum_size > replies.size();
+}
+
+// Whether `replies`, one per holder machine, show each change that `write_quorum_size` of them have stored,
+// and that any of them still has.
+constexpr bool has_read_quorum(std::span<const HolderReply> replies, size_t write_quorum_size) {
+  return meets_every_quorum(replies, write_quorum_size) ||
          std::ranges::count(replies, HolderReply::kAbsent) == 0;
 }
 
 // Whether `replies`, of `holder_count` holders and then of the standbys, show each change that a write quorum
-// of either kind has stored.
+// of either kind has stored. An absent standby may still have what the empty holders have lost.
 constexpr bool has_read_quorum(std::span<const HolderReply> replies, size_t holder_count,
                                const QuorumSizes& sizes) {
   const std::span holder_replies = replies.first(holder_count);
   return has_read_quorum(holder_replies, sizes.holder_count) &&
-         (has_read_quorum(holder_replies, sizes.min_holder_count) ||
+         (meets_every_quorum(holder_replies, sizes.min_holder_count) ||
           has_read_quorum(replies, sizes.machine_count));
 }
 
