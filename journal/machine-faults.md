@@ -16,6 +16,8 @@ Four crashes without a new highest step started a backoff that doubled up to 23 
 
 After the same eight crashes, the job now trains 4 s after the last one. A job that kills one partition's worker still gets 13 attempts in an hour. The price is paid by a job that kills a random one of eight members on separate machines: in three of four seeds of the leader's test, it killed 41 to 48 workers in 1,000 s, where the earlier rule allows 11. Conversely, faults that hit one partition four times without progress are still charged, as all are in a job of one worker. The leader cannot tell those two cases apart.
 
+Fatal data does not stay in its partition when a job shrinks with the same blocks: the block goes to the least loaded survivor, so such a job is charged like one whose victim is random. Counts per block would follow it, but would also charge a series of machine faults earlier, because each loss spreads counted blocks over the survivors. Neither effect is measured.
+
 ## A warm start-up
 
 The [wait for a silent worker](wait-limit.md) was the latest start-up. That includes the slowest worker's cold read of its shards, and every wait for a peer, although a spare reads its shards during the silence. It is now the shortest set-up and restore of any member.
