@@ -8,7 +8,7 @@ The original design refreshes cached rows in the background, a step late. Such a
 
 `--exchange corrected` keeps the cached rows and their age bound, and corrects them **within the step**. That departs from the background refresh, because no scheme without waits was safe. The refresh remains as `--exchange background`. With dropout, nearly every embedding is corrected in every step, and its cache only shortens the correction.
 
-`auto` does not select it yet: the [gate](../docs/guide/accuracy.md#the-corrected-exchange) has not run.
+`auto` does not select it yet: it did not pass the [gate](accuracy-gate.md).
 
 ## Options
 
