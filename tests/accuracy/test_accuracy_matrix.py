@@ -80,7 +80,7 @@ def assert_within_limit_with_either_start(runner, cell):
 
 
 def test_guard_and_correction_repair_a_graph_that_plain_staleness_fails(runner):
-    settings = {**SHORT_JOB, "staleness": 20}
+    settings = {**SHORT_JOB, "staleness": 16}
     cell = Cell("axes", "river-network", {**settings, "synchronous_steps": 0}, first_compared_step=None)
     protected = run_cell(runner, cell)
     unprotected_settings = {**settings, "guard": False, "correction": False}
