@@ -128,3 +128,53 @@ The set-up took 4.4 s, of which 1.4 s were CPU time, and 0.55 s of those page fa
 ## With one round, moves and 16-bit codes
 
 **Question:** are whole jobs with the corrected exchange, the mixed format and several blocks per worker no slower than with 0.4.1, on 64 and on 254 machines? That is the gate of each as a default. What does each gain by itself, and which row is then the largest?
+
+**Answer: they are 1.2 to 1.3 times as fast on quiet machines, after one set of 254 had been slower. The largest row is the wait for whichever machine its host has just stopped.** The speed gate is passed; [the accuracy gate](accuracy-gate.md) is not, so all three stay optional.
+
+The machines have one core and 400 Mbit/s, and warm dataset caches. *New* is `--exchange corrected --precision mixed`. Runs of one set are in their order.
+
+| Set, generator seed and commit | Job | `job_seconds` | Median step, ms | Bytes |
+|---|---|---|---|---|
+| 64 machines, 90413, 9f0f8111 | New, 256 blocks | 91 | 183 | 18 GB |
+| | 0.4.1 | 107 | 193 | 48 GB |
+| | New, 64 blocks, no moves | 87 | 181 | 16 GB |
+| | New, 256 blocks | 84 | 176 | 18 GB |
+| | 0.4.1 | 112 | 220 | 48 GB |
+| | New, 256 blocks, no moves | 100 | 211 | 18 GB |
+| Those and 190 more, d903b4a4 | New, 508 blocks | **136** | 274 | 35 GB |
+| | 0.4.1 | 123 | 224 | 114 GB |
+| 254 others, 36739, the proposed defaults on bbd75dab | 0.4.1, alternating with the next row | 116, 112, 114 | 150, 147, 200 | 118 to 129 GB |
+| | New, 508 blocks | 88, 89, 87 | 173, 183, 179 | 38 GB |
+
+Equal block counts gave one digest in each set. On the last set, an independent forward pass gave 95.31%, and 95.35% for the first job of 0.4.1, whose three jobs spent 4 to 8 s on moves. The slower run on 254 machines was not repeated on its machines. Three of them cost it 27 s, and it preceded the repair of the route below, so neither cause is established. **254 machines are no faster than 64.**
+
+### One step on 64 machines
+
+A patched build logged each worker's entry and exit of every collective, and changed the route every 8 steps of one job with 64 blocks. Times are ms from the step's start, averaged over about 45 steps per route.
+
+| Route | Forward pass ends: median, 90%, last | Round ends: median | Backward pass ends: median, 90%, last | Step |
+|---|---|---|---|---|
+| Direct | 30, 52, 85 | 99 | 129, 143, 175 | 186 |
+| Two hops | 27, 40, 75 | 92 | 121, 134, 155 | 167 |
+| Three hops | 27, 42, 77 | 108 | 137, 151, 172 | 184 |
+
+- Each pass takes 26 ms of CPU time, and its slowest machine 63 to 75 ms. No machine's mean exceeds 45 ms, so **the last one differs from step to step, and no placement can remove it.**
+- The cost model had chosen direct sends, because its estimate of a round counted every boundary row: 1.5 MB instead of 0.3. It now takes the model's real rounds.
+- Direct sends also lengthen the forward pass of the slower machines, which receive 63 messages while they compute.
+
+### Routes on 254 machines
+
+The same method, with 508 blocks and about 47 steps per route. A step had two rounds, and 24 ms of CPU time. A group's gateway was its member with the shortest recent passes.
+
+| Route | Mean step | Median |
+|---|---|---|
+| **Three hops, in which the 26 to 44 slow workers relay nothing** | 182 | 175 |
+| Three hops | 217 | 218 |
+| Two hops | 243 | 220 |
+| A gateway for 16 workers, and one hop between gateways | 195 | 172 |
+| A gateway for 8, and one hop | 179 | 165 |
+| A gateway for 4, and two hops | 174 | 155 |
+
+Keeping slow workers out of the relays gains 16%, and choosing the best ones at most 4% more by the means, so the first row stays. All-reduce slices on each group's best three workers took 23 ms after the last entry, against 16.
+
+**A wrong guess:** the second round takes about 45 ms, so one round should have gained that even with up to three times the rows. The whole job then took 92 s and 66 GB, because each of 508 blocks sends its part of every hub to all others. The limit stays at twice the rows. Summing a hub's parts in the relays would remove those rows.
