@@ -144,6 +144,23 @@ void validate_program_inputs(const ModelSpec& spec) {
   }
 }
 
+// Each window is a separate pass, so a batch normalization would use one window's statistics in training, and
+// those of all windows in evaluations.
+void refuse_batch_statistics(const JobConfig& config) {
+  if (!is_captured(config) || config.batch_size == 1) {
+    return;
+  }
+  for (const program::Tensor& tensor : program::parse_program(config.program).tensors) {
+    if (tensor.update != program::kNoValue) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "the captured model updates {:?} from the statistics of a batch, which cannot span the "
+                  "batch_size={} windows of a step; replace its batch normalization with LayerNorm, or set "
+                  "batch_size to 1",
+                  tensor.key, config.batch_size);
+    }
+  }
+}
+
 TimeRange parse_forecast_times(const ModelSpec& spec, std::string_view item) {
   const SeriesInfo& series = *spec.series;
   if (item == "last") {
@@ -203,6 +220,7 @@ void validate_series_spec(const ModelSpec& spec) {
                   "--times`",
                   config.forecast_times);
     }
+    refuse_batch_statistics(config);
     require_windows(spec, Split::kTrain, "training");
     require_windows(spec, Split::kValidation, "validation");
     require_windows(spec, Split::kTest, "test");

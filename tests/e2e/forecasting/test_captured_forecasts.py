@@ -101,6 +101,20 @@ class NormalizedNetwork(torch.nn.Module):
         return self.head(self.norm(self.projection(series.flatten(1))).relu())
 
 
+def test_batch_normalization_needs_batches_of_one_window(shared_cluster, tmp_path):
+    graph = make_sensor_graph(sensor_count=40)
+    example = Data(edge_index=torch.tensor(graph.edge_index), series=torch.randn(40, WINDOW, 1), num_nodes=40)
+    model = halograph.export_model(NormalizedNetwork(torch.nn.BatchNorm1d), example, tmp_path / "model")
+    dataset = graph.prepare_dataset(tmp_path)
+    flags = ("--model", model, "--steps=2")
+
+    refusal = shared_cluster.run_command("submit", dataset, "--workers", 1, *flags, exit_status=1)
+    job_id = shared_cluster.submit_job(dataset, 1, *flags, "--batch-size=1")
+
+    assert "replace its batch normalization with LayerNorm" in refusal.stderr
+    assert np.isfinite(shared_cluster.finish_job(job_id, tmp_path / "run").read_summary()["test_mae"])
+
+
 @pytest.mark.parametrize(
     "make_norm",
     [
@@ -110,7 +124,7 @@ class NormalizedNetwork(torch.nn.Module):
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=AssertionError,
-                reason="docs/known-issues.md: each window is normalized by its own statistics",
+                reason="docs/known-issues.md: statistics cannot span the windows of a step",
             ),
         ),
     ],
