@@ -1,6 +1,6 @@
 # The accuracy gate
 
-**Neither run passed, so `auto` keeps the guard.** The misses are mostly those of Adam's own swings, but one of the lab's model is unexplained.
+**Neither run passed, so `auto` keeps the guard.** The misses resemble those of slightly perturbed exact runs.
 
 ## The question
 
@@ -205,13 +205,27 @@ The nine cells of 1 million nodes with controls had 151 seeds with both a job an
 
 - **The average works.** It halves the misses, and jobs then miss less often than controls. No chaotic cell has a significantly negative mean, and that of Paris is now positive.
 - **It cannot repair a shifted plateau or a long spike.** One job of `skewed-targets` ended in a spike, 16.7 behind.
-- **The lab's model is unexplained.** It leaves a plateau at 69% near step 200, and then gains up to 0.25 points per step. Two seeds followed their references within 0.5 points. The third was 10 to 20 steps late, and ended 2.5 behind. The first run's only seed was 1.0 behind on that rise. The cell had no controls, because one run takes 80 core-minutes.
+- **The lab's model missed.** It leaves a plateau at 69% near step 200, and then gains up to 0.25 points per step. Two seeds followed their references within 0.5 points. The third was 10 to 20 steps late, and ended 2.5 behind. The first run's only seed was 1.0 behind on that rise. The cell had no controls, because one run takes 80 core-minutes.
 - **`road-edges` missed at step 100 in 5 of 20 seeds,** by up to 1.8.
+
+### The lab's model
+
+These runs repeat its three seeds after the miss, and do not excuse it. Cells have the gap at step 300, and the worst at any step.
+
+| Change | Seed 810000 | Seed 810001 | Seed 810002 |
+|---|---|---|---|
+| Other dropout masks | +1.02, -0.03 | -1.26, -2.65 | -0.42, -2.10 |
+| Initial weights perturbed by 0.1% | +0.03, -0.04 | +0.83, -0.02 | -0.22, -0.59 |
+| Corrected rows in fp32 | -0.75, -1.61 | -0.23, -1.13 | +0.41, -0.03 |
+| Exact rows in the mixed format | -0.29, -0.71 | +0.82, +0.01 | +0.39, +0.00 |
+| Both, as judged | -0.19, -0.34 | -2.50, -3.68 | +0.29, -0.07 |
+
+Other masks alone move the result by over a point in two of three seeds, so the cell would be chaotic at step 300. Neither part alone reproduces the miss. Three seeds cannot exclude a small delay from the corrected rows.
 
 ## What remains
 
-The rule classifies each last step of a cell by itself. Exact training cannot pass that on these graphs: the controls have more misses at steps that are not chaotic than the jobs. If a whole cell is classified instead, the nine cells above pass every test but the seed count, which three of them lack. That reading was applied after the results, so it is no verdict, and the lab's model fails under it too.
+The rule classifies each last step of a cell by itself. Exact training cannot pass that on these graphs: the controls have more misses at steps that are not chaotic than the jobs. If a whole cell is classified instead, the nine cells above pass every test but the seed count, which three of them lack. That reading was applied after the results, so it is no verdict, and the lab's model, without controls, fails under it too.
 
-1. Run the controls of the lab's model, and its corrected rows and mixed format separately.
+1. Judge the lab's model as a chaotic cell, with its controls first, 20 seeds and all 400 steps.
 2. Give the deep GCN a graph on which it learns reliably, and the one with `--pre-norm` a smaller halo.
 3. Nothing supports limits below 1 million nodes and 100,000 training rows. The main job's model ends at most 0.1 points behind on 100,000 nodes, but the smaller cells have few seeds.
