@@ -96,7 +96,7 @@ The passes of 1e4f6a1b overlap the exchange again in `fp32` and `auto`, but not 
 
 In the last job, the mean machine computed for 49 s, as before, and three machines that their hosts stopped cost 201 s. Its passes sent twice the bytes of the first set's, probably because their frames were relayed.
 
-[One idle host](../docs/benchmarks.md#the-current-code) has no such machines. There, the corrected exchange with the mixed format gains 1.37x, and the defaults lose 4 to 18%.
+One idle host has no such machines. There, on 2.5 million nodes, the corrected exchange with the mixed format took 45 to 48 s, the defaults 65 to 78 s, and 0.4.1 63 to 66 s.
 
 ## How hosts stop a machine
 
@@ -129,7 +129,7 @@ The set-up took 4.4 s, of which 1.4 s were CPU time, and 0.55 s of those page fa
 
 **Question:** are whole jobs with the corrected exchange, the mixed format and several blocks per worker no slower than with 0.4.1, on 64 and on 254 machines? That is the gate of each as a default. What does each gain by itself, and which row is then the largest?
 
-**Answer: they are 1.2 to 1.3 times as fast on quiet machines, after one set of 254 had been slower. The largest row is the wait for whichever machine its host has just stopped.** The speed gate is passed; [the accuracy gate](accuracy-gate.md) is not, so all three stay optional.
+**Answer: they are 1.25 to 1.9 times as fast on 64 machines and 1.3 times on 254, after one run on 254 had been slower. The largest row is the wait for whichever machine its host has just stopped.** The speed gate is passed; [the accuracy gate](accuracy-gate.md) is not, so all three stay optional.
 
 The machines have one core and 400 Mbit/s, and warm dataset caches. *New* is `--exchange corrected --precision mixed`. Runs of one set are in their order.
 
@@ -147,6 +147,32 @@ The machines have one core and 400 Mbit/s, and warm dataset caches. *New* is `--
 | | New, 508 blocks | 88, 89, 87 | 173, 183, 179 | 38 GB |
 
 Equal block counts gave one digest in each set. On the last set, an independent forward pass gave 95.31%, and 95.35% for the first job of 0.4.1, whose three jobs spent 4 to 8 s on moves. The slower run on 254 machines was not repeated on its machines. Three of them cost it 27 s, and it preceded the repair of the route below, so neither cause is established. **254 machines are no faster than 64.**
+
+### The table
+
+Commit 00e45513 ran on generator seed 68111 and 64 slower machines, in turn with 0.4.1: [97 to 100 s against 172 to 193 s](../docs/benchmarks.md#the-current-code). This is the second of those jobs, with 256 blocks, of which it moved 60. The limit counts multiply-adds at the workers' measured peak rate.
+
+| Phase | Rounds | Limit | Half | 90% | Last | Long tail | Computing | Sending | Disk | Waiting for rows | Waiting for slower machines | Host |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Loading | 1 | 0 | 0.2 | 0.3 | 0.4 | 0.1 | 43% | 0% | 27% | 0% | 29% | 2% |
+| Set-up | 1 | 0 | 3.2 | 3.2 | 3.2 | 0.0 | 26% | 6% | 0% | 64% | 1% | 3% |
+| Corrected passes | 400 | 10.5 | 67.1 | 73.4 | 86.9 | 13.5 | 47% | 3% | 0% | 36% | 9% | 5% |
+| All-reduces, from the last entry | 400 | 0 | | | 4.6 | | | | | | | |
+| Evaluations | 15 | 0.6 | 4.0 | 4.0 | 4.1 | 0.0 | 38% | 5% | 0% | 50% | 2% | 6% |
+| Results | 1 | 0.0 | 0.4 | 0.5 | 0.5 | 0.0 | 34% | 5% | 0% | 55% | 1% | 4% |
+| **Job** | | **11.2** | | | **100** | **14** | | | | | | |
+
+The typical step took 209 ms, and the slowest 1% at least 530 ms. No machine delayed the job by over 5%; of the five that were last longest, three had slower processors and two were stopped by their hosts. Relaying raises the bytes from 18 to 29 GB.
+
+| Obstacle | Seconds of the 100 | Remedy to try |
+|---|---|---|
+| Waiting in the passes, and their tail | 47 | Stealing in the forward pass; work that can overlap the round |
+| Computing in the passes, at 30% of the peak | 34 | The prototype's kernels are a quarter faster |
+| Set-up, evaluations and results | 9 | Fewer waits and page faults in the set-up; evaluations that compute only the splits' rows |
+| The host and sending in the passes | 6 | Hubs' parts summed in the relays |
+| All-reduces | 5 | |
+
+Commit c33a6e68 makes the three settings the defaults of large jobs, averages their weights and deletes the guard. It was not adopted, and its tests have not passed.
 
 ### One step on 64 machines
 

@@ -119,6 +119,7 @@ LoadedShards ShardLoader::read_shards(Read& read, int thread_count) {
     if (!read.kept_blocks.empty()) {
       const PartitionMap block_map = get_block_map(map);
       std::vector<ShardData> blocks;
+      blocks.reserve(read.kept_blocks.size());
       for (const BlockId block : read.kept_blocks) {
         blocks.push_back(dataset->read_shards(get_partition_shards(block_map, block), pool));
       }

@@ -170,9 +170,9 @@ class BlockMoveTest : public BlockTest {
     JobState end;
     const uint32_t seed = random_() | 1U;
     const std::vector<PartitionId> placement = get_block_partitions(map);
-    std::vector<uint32_t> max_block_counts;
+    std::vector<uint32_t> max_block_counts(map.partition_count);
     for (PartitionId partition = 0; partition < map.partition_count; ++partition) {
-      max_block_counts.push_back(std::ranges::count(placement, partition) + 1 + random_() % 3);
+      max_block_counts[partition] = std::ranges::count(placement, partition) + 1 + random_() % 3;
     }
     run_partitions_in_memory(map.partition_count, [&](Transport& transport) {
       const PartitionId partition = transport.get_partition();
