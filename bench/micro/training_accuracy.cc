@@ -21,6 +21,7 @@
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
 #include "model/adam.h"
+#include "model/automatic_modes.h"
 #include "model/export.h"
 #include "model/metrics.h"
 #include "model/model.h"
@@ -222,9 +223,9 @@ int main(int argument_count, char** arguments) {
     nlohmann::json settings = {{"rebalance", false}};
     settings.update(nlohmann::json::parse(config));
     GenerationPlan plan = {{resolve_job_config(parse_job_config(settings), 1)}};
+    const ModelSpec spec = make_model_spec(plan.options.config, dataset->get_info());
+    plan.options.config = resolve_automatic_modes(spec);
     if (!weights_path.empty() || !control.empty()) {
-      const ModelSpec spec = make_model_spec(plan.options.config, dataset->get_info());
-      plan.options.config = spec.config;
       std::vector<float> weights = weights_path.empty() ? make_initial_weights(spec)
                                                         : decode_safetensors(spec, read_file(weights_path));
       apply_control(control, plan.options.config, weights);

@@ -2,7 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/job_config.h"
 
@@ -18,11 +21,17 @@ enum class ExchangeScheme : uint8_t {
   kGuarded,  // The guard switches between exact rows and the background refresh.
 };
 
-// Only these functions read JobConfig::exchange.
+// Absent if the settings leave the choice to the size of the job; see resolve_automatic_modes.
+std::optional<ExchangeScheme> find_implied_exchange_scheme(const JobConfig& config);
+
+// Only the job of an earlier release has passed its admission without such a choice.
 ExchangeScheme select_exchange_scheme(const JobConfig& config);
 
-// Throws kInvalidArgument for a setting that the selected exchange would ignore.
+// Throws kInvalidArgument if the settings of a new job contradict each other. Stored ones need not pass.
 void validate_exchange_settings(const JobConfig& config);
+
+// A note for each setting of an admitted job that its exchange does not read.
+std::vector<std::string> describe_unused_exchange_settings(const JobConfig& config);
 
 // "exact", "corrected", "background" or "guarded".
 std::string_view format_exchange_scheme(ExchangeScheme scheme);

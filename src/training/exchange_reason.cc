@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "exchange/schedule.h"
+#include "model/automatic_modes.h"
 
 namespace halograph {
 namespace {
@@ -40,7 +41,10 @@ std::string describe_exchange_reason(const JobConfig& config, size_t partition_c
     return describe_corrected_reason(config, step, summary);
   }
   if (scheme == ExchangeScheme::kExact && config.staleness >= kMinStaleBound) {
-    return "fresh until the last step: exchange is exact";
+    return fmt::format(
+        "fresh until the last step: exchange is exact, which auto selects below {} nodes or {} training rows "
+        "per update",
+        kMinApproximateNodeCount, kMinApproximateRowsPerUpdate);
   }
   if (!has_stale_schedule(config)) {
     return fmt::format("fresh until the last step: staleness is {}, and stale rows need at least {}",

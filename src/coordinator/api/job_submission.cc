@@ -10,6 +10,7 @@
 #include "common/api_condition.h"
 #include "common/checksum.h"
 #include "common/cluster_config.h"
+#include "common/exchange_scheme.h"
 #include "common/sweep.h"
 #include "coordinator/api/continuation_facts.h"
 #include "coordinator/api/job_admission.h"
@@ -28,6 +29,7 @@
 #include "dataset/byte_source.h"
 #include "dataset/input_description.h"
 #include "model/architecture.h"
+#include "model/automatic_modes.h"
 #include "model/metrics.h"
 #include "program/program.h"
 #include "training/accuracy_policy.h"
@@ -202,7 +204,12 @@ void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache
   } else if (!is_checkpoint_upload(submission)) {
     apply_uploaded_architecture(info, submission);
   }
-  submission.config = make_model_spec(submission.config, info).config;
+  // A continuation and a replay have the settings of a job that was admitted.
+  if (!is_checkpoint_upload(submission) && submission.partition_maps.empty()) {
+    validate_exchange_settings(submission.config);
+  }
+  submission.config = resolve_automatic_modes(make_model_spec(submission.config, info));
+  submission.predicted_config = resolve_automatic_modes(make_model_spec(submission.predicted_config, info));
   validate_job_for_dataset(submission.config, info);
   const proto::Manifest& manifest = submission.upload.upload_manifest();
   if (is_checkpoint_upload(submission)) {
@@ -216,6 +223,8 @@ void plan_submission(const Dataset& dataset, Submission& submission, LayoutCache
   }
   if (submission.config.steps > 0) {
     submission.notes = describe_unused_settings(make_model_spec(submission.config, info));
+    std::ranges::move(describe_unused_exchange_settings(submission.config),
+                      std::back_inserter(submission.notes));
   }
   submission.dataset_checksum = info.checksum;
   submission.selection_metric = get_selection_metric(make_model_spec(submission.config, info));
