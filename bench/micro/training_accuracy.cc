@@ -111,7 +111,7 @@ PartitionOutcome run_without_exchange(const GenerationPlan& plan, const DatasetI
     outcome.times.measure_step([&] {
       model->compute_gradient(parameters.weights, step, {boundary, &boundary}, gradient);
       all_reduce(transport, gradient, TrafficClass::kAllReduce);
-      optimizer->apply_update({gradient}, 1, parameters.optimizer, parameters.weights);
+      optimizer->apply_update({gradient}, parameters.optimizer, parameters.weights);
     });
   }
   std::vector<double> sums = model->evaluate_nodes(parameters.weights, boundary, nullptr);
@@ -163,20 +163,14 @@ nlohmann::json describe_outcome(const JobOutcome& outcome) {
   nlohmann::json description = {
       {"metrics", Metrics(outcome.state.final_metrics().begin(), outcome.state.final_metrics().end())},
       {"fresh_step_count", std::ranges::count_if(outcome.state.history(), &proto::StepRecord::is_fresh)},
-      {"damped_step_count",
-       std::ranges::count_if(outcome.state.history(), &proto::StepRecord::rate_reduction)},
       {"boundary_bytes", get_bytes(TrafficClass::kBoundary)},
       {"evaluation_bytes", get_bytes(TrafficClass::kEvaluation)},
       {"step_cpu_seconds", outcome.step_cpu_seconds},
-      {"step_seconds_median", outcome.step_seconds_median},
-      {"guard_decisions", nlohmann::json::array()}};
+      {"step_seconds_median", outcome.step_seconds_median}};
   for (const proto::StepRecord& record : outcome.state.history()) {
     description["losses"].push_back(static_cast<float>(record.loss()));
     if (record.has_correction()) {
       description["corrections"].push_back(nlohmann::json(format_correction_statistics(record.correction())));
-    }
-    if (!record.guard_decision().empty()) {
-      description["guard_decisions"].push_back({record.step(), record.guard_decision()});
     }
     if (!record.metrics().empty()) {
       description["evaluations"].push_back(

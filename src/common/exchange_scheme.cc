@@ -61,10 +61,6 @@ std::optional<ExchangeScheme> find_implied_exchange_scheme(const JobConfig& conf
 }
 
 ExchangeScheme select_exchange_scheme(const JobConfig& config) {
-  // The guard also damps and averages a job whose bound allows no cached rows.
-  if (config.exchange == "auto" && config.guard && config.staleness > 0) {
-    return ExchangeScheme::kGuarded;
-  }
   return find_implied_exchange_scheme(config).value_or(ExchangeScheme::kExact);
 }
 
@@ -87,14 +83,15 @@ std::vector<std::string> describe_unused_exchange_settings(const JobConfig& conf
   const ExchangeScheme scheme = select_exchange_scheme(config);
   std::vector<std::string> notes;
   for (const UnusedSetting& setting : list_unused_settings(config, scheme)) {
-    notes.push_back(fmt::format("{}={} has no effect, because it is a setting of exchange {}, and this job has {}.",
-                                setting.name, setting.value, setting.exchanges, format_exchange_scheme(scheme)));
+    notes.push_back(
+        fmt::format("{}={} has no effect, because it is a setting of exchange {}, and this job has {}.",
+                    setting.name, setting.value, setting.exchanges, format_exchange_scheme(scheme)));
   }
   return notes;
 }
 
 std::string_view format_exchange_scheme(ExchangeScheme scheme) {
-  constexpr std::array kNames = {"exact", "corrected", "background", "guarded"};
+  constexpr std::array kNames = {"exact", "corrected", "background"};
   return kNames.at(static_cast<size_t>(scheme));
 }
 

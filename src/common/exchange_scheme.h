@@ -14,17 +14,12 @@ namespace halograph {
 // A smaller bound mixes too few ages to damp the optimizer's oscillation (journal/staleness-schedule.md).
 constexpr int64_t kMinStaleBound = 4;
 
-enum class ExchangeScheme : uint8_t {
-  kExact,
-  kCorrected,
-  kBackground,
-  kGuarded,  // The guard switches between exact rows and the background refresh.
-};
+enum class ExchangeScheme : uint8_t { kExact, kCorrected, kBackground };
 
 // Absent if the settings leave the choice to the size of the job; see resolve_automatic_modes.
 std::optional<ExchangeScheme> find_implied_exchange_scheme(const JobConfig& config);
 
-// Only the job of an earlier release has passed its admission without such a choice.
+// Exact without such a choice, which only a job that an earlier release admitted lacks.
 ExchangeScheme select_exchange_scheme(const JobConfig& config);
 
 // Throws kInvalidArgument if the settings of a new job contradict each other. Stored ones need not pass.
@@ -33,7 +28,7 @@ void validate_exchange_settings(const JobConfig& config);
 // A note for each setting of an admitted job that its exchange does not read.
 std::vector<std::string> describe_unused_exchange_settings(const JobConfig& config);
 
-// "exact", "corrected", "background" or "guarded".
+// "exact", "corrected" or "background".
 std::string_view format_exchange_scheme(ExchangeScheme scheme);
 
 }  // namespace halograph

@@ -69,7 +69,8 @@ void read_field(const JobConfigField& field, const nlohmann::json& value, Number
 }
 
 void validate_combination(const JobConfig& config) {
-  if (const int64_t bits = config.wire_bits; bits != 0 && bits != 4 && bits != 8 && bits != 16 && bits != 32) {
+  if (const int64_t bits = config.wire_bits;
+      bits != 0 && bits != 4 && bits != 8 && bits != 16 && bits != 32) {
     throw_error(ErrorCode::kInvalidArgument, "wire_bits is {}, expected 4, 8, 16 or 32", bits);
   }
   if ((config.model == kProgramModel) == config.program.empty()) {
@@ -222,8 +223,8 @@ std::span<const JobConfigField> get_job_config_fields() {
        "Error bound of a corrected embedding, relative to the spread of the rows", 1e-4, 1},
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
-      // 4 halves the bytes of background rows. It is not the default, because its accuracy was measured on one
-      // job only. Select it when the network limits the steps (journal/default-rounding.md).
+      // 4 halves the bytes of background rows. It is not the default, because its accuracy was measured on
+      // one job only. Select it when the network limits the steps (journal/default-rounding.md).
       make_zero_automatic(
           {"wire_bits", &Config::wire_bits,
            "Bits per value of background rows: 4, 8, 16 or 32; auto is 8, and 4 can cost accuracy", 0, 32}),

@@ -100,10 +100,11 @@ void read_program_shape(JobConfig& config, int64_t channel_count) {
 // then a keyframe.
 void refuse_background_rows(const JobConfig& config) {
   if (find_implied_exchange_scheme(config) == ExchangeScheme::kBackground) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "exchange={} with guard={} and correction={} refreshes cached rows in the background, but each "
-                "pass of a forecasting job has another window; set exchange to exact or corrected",
-                config.exchange, config.guard ? "on" : "off", config.correction ? "on" : "off");
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "exchange={} with guard={} and correction={} refreshes cached rows in the background, but each "
+        "pass of a forecasting job has another window; set exchange to exact or corrected",
+        config.exchange, config.guard ? "on" : "off", config.correction ? "on" : "off");
   }
 }
 

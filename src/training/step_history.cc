@@ -59,9 +59,6 @@ void add_sealed_record(const proto::StepRecord& record, proto::SealedHistory& hi
     history.mutable_latest_results()->set_step(record.step());
     *history.mutable_latest_results()->mutable_metrics() = record.metrics();
   }
-  if (!record.guard_decision().empty()) {
-    history.mutable_latest_results()->set_guard_decision(record.guard_decision());
-  }
 }
 
 Bytes StepHistory::extract_records(ByteView model_state) {

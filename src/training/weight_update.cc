@@ -46,18 +46,18 @@ void WeightUpdater::store_state(proto::ModelState& state) const {
   }
 }
 
-void WeightUpdater::apply_update(const ReducedSums& sums, const UpdateDecision& decision) {
-  const bool needs_average_step = decision.compensation_gain > 0;
+void WeightUpdater::apply_update(const ReducedSums& sums, double compensation_gain) {
+  const bool needs_average_step = compensation_gain > 0;
   if (needs_average_step) {
     previous_weights_ = parameters_.weights;
   }
-  optimizer_.apply_update(sums, decision.learning_rate_factor, parameters_.optimizer, parameters_.weights);
+  optimizer_.apply_update(sums, parameters_.optimizer, parameters_.weights);
   if (needs_average_step) {
-    compensate_delay(decision.compensation_gain);
+    compensate_delay(compensation_gain);
   } else {
     average_step_.clear();
   }
-  update_model_weights(decision.averaging_rate);
+  update_model_weights();
   optimizer_.assign_buffers(sums, parameters_.weights);
   optimizer_.assign_buffers(sums, model_weights_);
 }
@@ -76,8 +76,11 @@ void WeightUpdater::compensate_delay(double gain) {
   }
 }
 
-void WeightUpdater::update_model_weights(double rate) {
-  const auto decay = static_cast<float>(1 - rate);
+void WeightUpdater::update_model_weights() {
+  const OptimizerTraits traits = optimizer_.get_traits();
+  const auto step_count = static_cast<double>(parameters_.optimizer.step_count);
+  const double span = std::max(1 / traits.averaging_rate, traits.min_averaged_step_share * step_count);
+  const auto decay = static_cast<float>(1 - 1 / std::min(span, step_count));
   std::ranges::transform(
       parameters_.weights, model_weights_, model_weights_.begin(),
       [decay](float weight, float average) { return weight + decay * (average - weight); });

@@ -32,7 +32,6 @@
 #include "model/automatic_modes.h"
 #include "model/metrics.h"
 #include "program/program.h"
-#include "training/accuracy_policy.h"
 #include "training/initial_architecture.h"
 #include "training/job_map.h"
 #include "training/trainer.h"
@@ -269,14 +268,12 @@ void complete_from_state(ClusterState& state, const ApiCall& call, Submission& s
   if (!submission.upload_id.empty()) {
     submission.upload = get_upload(state, submission.upload_id, call.get_caller().name()).record;
   }
-  JobConfig planned_config = submission.config;
   if (is_checkpoint_upload(submission)) {
     const JobConfig saved_config =
         parse_job_config(json::parse(submission.upload.upload_manifest().config_json()));
     submission.config = merge_checkpoint_config(submission.config, saved_config);
-    planned_config = bound_learning_rate(submission.config, saved_config);
   }
-  submission.predicted_config = predict_resolved_config(state, planned_config, submission.worker_count);
+  submission.predicted_config = predict_resolved_config(state, submission.config, submission.worker_count);
 }
 
 const std::string& get_expected_checksum(const Submission& submission) {
