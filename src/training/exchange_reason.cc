@@ -35,7 +35,7 @@ std::string describe_exchange_reason(const JobConfig& config, size_t partition_c
   }
   if (scheme == ExchangeScheme::kExact && config.staleness >= kMinStaleBound) {
     if (config.exchange == "auto") {
-      return "fresh in any further step: an earlier release admitted the job, so its exchange is exact";
+      return "fresh until the last step: an earlier release admitted the job, so its further steps are exact";
     }
     return fmt::format(
         "fresh until the last step: exchange is exact, which auto selects below {} nodes or {} training rows "

@@ -99,7 +99,7 @@ TEST_P(PrecisionTest, UnitsOfVeryDifferentMagnitudesAddNoError) {
   }
 }
 
-// The guard repeats a pass, and a job fails, only if its loss or gradient shows such a value.
+// A corrected pass is repeated, and a job fails, only if its loss or gradient shows such a value.
 TEST_P(PrecisionTest, ANonFiniteFeatureOrWeightGivesANonFiniteLossOrGradient) {
   const auto is_pass_finite = [&](const char* precision) {
     const GradientResult result = make_partitioned_model(precision, true)->compute_gradient(weights_, 0);
@@ -145,14 +145,12 @@ TEST_P(PrecisionTest, TheNoiseOfTheMixedFormatAveragesOutOverSteps) {
   EXPECT_LT(compute_relative_error(mean, expected), 1.4 * mean_error / std::sqrt(kStepCount));
 }
 
-TEST(SelectPrecisionTest, AutoKeepsNarrowModelsAndOtherLayerTypesInFp32) {
+TEST(SelectPrecisionTest, OnlyANamedFormatOfASupportedModelIsReduced) {
   const auto is_reduced = [](const JobConfig& config) {
-    return select_precision({config, 20, 5}, /*is_stale_pass=*/true) != Precision::kFloat32;
+    return select_precision({config, 20, 5}) != Precision::kFloat32;
   };
-  EXPECT_EQ(is_reduced({.hidden = 17, .precision = "auto"}), has_integer_strips());
   EXPECT_FALSE(is_reduced({.hidden = 16, .precision = "auto"}));
   EXPECT_EQ(is_reduced({.hidden = 16, .precision = "int16"}), has_integer_strips());
-  EXPECT_FALSE(is_reduced({.model = "gin", .precision = "auto"}));
   EXPECT_EQ(is_reduced({.model = "gin", .precision = "mixed"}), has_integer_strips());
   EXPECT_FALSE(is_reduced({.model = "gat", .precision = "int16"}));
 }

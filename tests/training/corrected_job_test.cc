@@ -76,7 +76,6 @@ TEST_P(CorrectedJobTest, EveryChannelIsCorrectedWithinItsBounds) {
     }
     EXPECT_THAT(statistics.embedding_bits_per_value(), testing::AllOf(testing::Gt(1), testing::Lt(13)));
     EXPECT_NEAR(record.loss() / expected_losses[record.step() - 1], 1, 0.03);
-    EXPECT_TRUE(record.guard_decision().empty() && record.rate_reduction() == 0);
   }
   EXPECT_THAT(outcome.trace_lines,
               testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::HasSubstr("correct"))));

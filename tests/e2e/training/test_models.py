@@ -263,7 +263,7 @@ def test_the_learning_rate_may_change_during_the_warm_up_of_stale_rows(
     rates, datasets, shared_cluster, tmp_path
 ):
     job_id = shared_cluster.submit_job(
-        datasets["multiclass"][1], 4, "--steps", 3, "--synchronous-steps", 0, "--learning-rate", rates[0]
+        datasets["multiclass"][1], 4, "--steps", 3, "--exchange", "background", "--learning-rate", rates[0]
     )
     shared_cluster.run_command("wait", job_id)
 
