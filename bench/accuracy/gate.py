@@ -16,8 +16,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from bench.accuracy.captured_runner import CapturingRunner
-from bench.accuracy.cells import Settings
+from bench.accuracy.captured import CapturingRunner
 from bench.accuracy.controls import (
     CHAOTIC_SEED_COUNT,
     CLASSIFICATION_SEED_COUNT,
@@ -27,7 +26,8 @@ from bench.accuracy.controls import (
 )
 from bench.accuracy.gate_cells import GATE_CELLS, GateCell
 from bench.accuracy.gate_records import CONTROL_ROLES, RecordStore, RunRecord, format_summary
-from bench.accuracy.runner import Job, Runner
+from bench.accuracy.options import make_parser
+from bench.accuracy.runner import Job, Runner, Settings
 
 APPROXIMATE_SETTINGS: Settings = {"exchange": "corrected", "precision": "mixed"}
 REFERENCE_SETTINGS: Settings = {"staleness": 0, "precision": "fp32"}
@@ -162,12 +162,9 @@ class Gate:
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python -m bench.accuracy.gate", description=__doc__)
-    parser.add_argument("--output", type=Path, default=Path("build/accuracy"), help="keeps the datasets")
+    parser = make_parser("bench/accuracy.sh", __doc__)
     parser.add_argument("--results", type=Path, default=Path("build/accuracy/gate"), help="keeps the scores")
     parser.add_argument("--graphs", type=Path, help="real graphs: NAME.npz with the NumPy layout's arrays")
-    parser.add_argument("--build", type=Path, default=Path("build/release"), help="directory of the programs")
-    parser.add_argument("--cells", default="", help="regular expression for 'GRAPH SIZE MODEL'")
     parser.add_argument("--first-seed", type=int, default=0, help="of the jobs; also selects the graphs")
     parser.add_argument("--seeds", type=int, help="replaces each cell's seed count")
     parser.add_argument("--controls", choices=("all", "none"), help="replaces each cell's choice")

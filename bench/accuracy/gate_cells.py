@@ -2,9 +2,10 @@
 
 from dataclasses import dataclass
 
-from bench.accuracy.cells import MAIN_JOB, Settings
+from bench.accuracy.runner import Settings
 
 SMALL, MEDIUM, LARGE = 100_000, 250_000, 1_000_000
+MAIN_JOB: Settings = {"hidden": 32, "dropout": 0.1}
 NARROW: Settings = {"hidden": 32}
 LAB_MODEL: Settings = {"hidden": 256, "dropout": 0.1}
 NORMALIZED: Settings = {"hidden": 32, "layers": 5, "residual": True, "layer_norm": True, "dropout": 0.1}

@@ -1,13 +1,11 @@
 // Runs one job on the real trainer, with one thread per partition, and prints its outcome as a JSON line.
-// bench/accuracy.sh calls it for every cell of the accuracy matrix. Bytes and times cover the
-// steps after the last move.
+// bench/accuracy.sh calls it for every cell of the accuracy matrix.
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <ctime>
 #include <iostream>
-#include <limits>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -66,34 +64,27 @@ struct JobOutcome {
   double step_seconds_median = 0;
 };
 
-// One generation of a job. It ends after options.config.steps updates or at `end_step`.
-struct GenerationPlan {
+struct JobPlan {
   TrainerOptions options;
   Bytes model_state;
-  Step end_step = 0;
 };
 
-PartitionOutcome run_trainer(const GenerationPlan& plan, const DatasetInfo& dataset,
-                             std::vector<ShardData> shards, Transport& transport, ThreadPool& pool) {
+PartitionOutcome run_trainer(const JobPlan& plan, const DatasetInfo& dataset, std::vector<ShardData> shards,
+                             Transport& transport, ThreadPool& pool) {
   const auto trainer = make_trainer(plan.options, dataset, std::move(shards), transport, pool);
   trainer->start_generation(transport, 1, plan.model_state, {});
   StepTimes times;
-  while (!trainer->is_finished() && trainer->get_model_state().step() < plan.end_step) {
-    times.measure_step(
-        [&] { trainer->run_step({.checkpoint = trainer->get_model_state().step() + 1 == plan.end_step}); });
+  while (!trainer->is_finished()) {
+    times.measure_step([&] { trainer->run_step({}); });
   }
-  if (trainer->is_finished()) {
-    trainer->compute_results();
-  } else {
-    trainer->take_snapshot();  // Receives the frames in flight.
-  }
+  trainer->compute_results();
   proto::ModelState state;
   state.ParseFromString(trainer->serialize_model_state());
   return {std::move(state), std::move(times)};
 }
 
 // Its accuracy shows how much the task depends on cut edges, and its step time is that of the kernels alone.
-PartitionOutcome run_without_exchange(const GenerationPlan& plan, const DatasetInfo& dataset,
+PartitionOutcome run_without_exchange(const JobPlan& plan, const DatasetInfo& dataset,
                                       std::vector<ShardData> shards, Transport& transport, ThreadPool& pool) {
   const TrainerOptions& options = plan.options;
   const ModelSpec spec = make_model_spec(options.config, dataset);
@@ -121,7 +112,7 @@ PartitionOutcome run_without_exchange(const GenerationPlan& plan, const DatasetI
   return outcome;
 }
 
-JobOutcome run_generation(const Dataset& dataset, const GenerationPlan& plan, bool ignores_cut_edges) {
+JobOutcome run_job(const Dataset& dataset, const JobPlan& plan, bool ignores_cut_edges) {
   const TrainerOptions& options = plan.options;
   JobOutcome outcome;
   std::mutex mutex;
@@ -194,7 +185,6 @@ int main(int argument_count, char** arguments) {
   std::string weights_path;
   std::string control;
   bool ignores_cut_edges = false;
-  std::vector<int64_t> moves;  // pairs of a step and a partition count
   CLI::App application("Trains one job in this process and prints its metrics as JSON.");
   application.add_option("dataset", location, "A prepared dataset")->required();
   application.add_option("--workers", partition_count, "Number of partitions")->required();
@@ -205,18 +195,13 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::IsMember({"masks", "weights"}));
   application.add_flag("--ignore-cut-edges", ignores_cut_edges,
                        "Use zeros for the halo rows of the hidden layers");
-  application
-      .add_option("--move", moves,
-                  "After STEP updates, continue on WORKERS partitions with rebuilt caches; repeatable")
-      ->type_size(2)
-      ->type_name("STEP WORKERS");
   CLI11_PARSE(application, argument_count, arguments);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("training_accuracy"));
   try {
     const auto dataset = open_dataset(location);
     nlohmann::json settings = {{"rebalance", false}};
     settings.update(nlohmann::json::parse(config));
-    GenerationPlan plan = {{resolve_job_config(parse_job_config(settings), 1)}};
+    JobPlan plan = {{resolve_job_config(parse_job_config(settings), 1)}};
     const ModelSpec spec = make_model_spec(plan.options.config, dataset->get_info());
     plan.options.config = resolve_automatic_modes(spec);
     if (!weights_path.empty() || !control.empty()) {
@@ -225,16 +210,8 @@ int main(int argument_count, char** arguments) {
       apply_control(control, plan.options.config, weights);
       plan.model_state = make_initial_model_state(spec, weights);
     }
-    moves.insert(moves.begin(), partition_count);
-    moves.push_back(std::numeric_limits<Step>::max());
-    JobOutcome outcome;
-    for (size_t index = 0; index + 1 < moves.size(); index += 2) {
-      plan.options.partition_map = compute_partition_map(*dataset, moves[index]);
-      plan.end_step = moves[index + 1];
-      outcome = run_generation(*dataset, plan, ignores_cut_edges);
-      plan.model_state = serialize_message(outcome.state);
-    }
-    std::cout << describe_outcome(outcome) << '\n';
+    plan.options.partition_map = compute_partition_map(*dataset, partition_count);
+    std::cout << describe_outcome(run_job(*dataset, plan, ignores_cut_edges)) << '\n';
   } catch (const std::exception& error) {
     std::cerr << error.what() << '\n';
     return 1;

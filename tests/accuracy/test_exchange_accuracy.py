@@ -41,7 +41,7 @@ def test_corrected_rows_are_within_the_limit_on_a_graph_that_late_rows_fail(runn
 
 def test_main_job_is_within_the_limit(runner):
     settings = {"hidden": 32, "dropout": 0.1, "steps": 150, "seed": 3}
-    assert measure_gap(runner, "road-sensor-200k", 8, settings | APPROXIMATE) > -1
+    assert measure_gap(runner, "road:200000:8300", 8, settings | APPROXIMATE) > -1
 
 
 def test_background_job_with_a_low_cut_is_within_the_limit(runner):
@@ -51,7 +51,7 @@ def test_background_job_with_a_low_cut_is_within_the_limit(runner):
 
 def test_background_job_with_denoised_rows_is_within_the_limit(runner):
     settings = {"hidden": 32, "dropout": 0.5, "steps": 120, "synchronous_steps": 64, "exchange": "background"}
-    assert measure_gap(runner, "road-sensor-200k", 8, settings) > -1
+    assert measure_gap(runner, "road:200000:8300", 8, settings) > -1
 
 
 def test_reduced_precision_on_heavy_tailed_counts_has_the_losses_of_fp32(runner):
