@@ -8,14 +8,26 @@ The [guard](accuracy-policy.md) gave cached rows and 16-bit arithmetic to 117 of
 
 A job with at least 1 million nodes and 100,000 training rows per update has the corrected exchange and the mixed format from its first step. Any other is exact, in fp32. The rule reads no score, cut or list of models, so `plan` can predict it, and a job's mode never changes while it runs. [The matrix](../docs/guide/accuracy.md#the-matrix) judges it.
 
-The guard is deleted, with its evidence, alarms, speculation, damping, weight average and choice among four results.
+The guard is deleted, with its evidence, alarms, speculation, damping and choice among four results.
 
 | Part | Kept? | Why |
 |---|---|---|
 | Delay compensation, denoised rows, the exact first steps | For `--exchange background` | `--guard off` had them |
 | The whitened optimizer's average | Yes | It is part of that algorithm |
-| Damping and averaging for Adam | No | They applied only to jobs that had left their synchronous start. They would take the bits of its reference from a small job, and they [could cost accuracy](damping-costs-generalization.md) in an unstable one. They were not measured with corrected rows |
+| Averaging for Adam, and the choice between the average and the last weights | For approximate jobs, with a fixed span | The first version had neither. Its matrix showed no bias, but 3 of 31 large jobs ended over a point behind and 3 ahead, because Adam's own score swings by points. An average changes no training step |
+| Damping | No | It changes the training itself, and [could cost accuracy](damping-costs-generalization.md). It was not measured with corrected rows |
 | The best model of a job that ends in a spike | No | A small job would differ from `--staleness 0`. A warning names the remedy instead |
+
+### The span of the average
+
+These are 72 pairs of a job and a last step, from 8 jobs on five graphs of about 100,000 nodes. With an average, the result is the better of it and the last weights on the validation split, so that split flatters it.
+
+| Span in steps | None | 2 | **4** | 8 | 16 | 32 |
+|---|---|---|---|---|---|---|
+| Results over a point behind | 17 | 1 | 2 | 5 | 10 | 14 |
+| Mean gap | -0.32 | +0.37 | +0.32 | +0.19 | +0.03 | -0.12 |
+
+The first guess was 8, the guard's longest span.
 
 ## Where `auto` is resolved
 

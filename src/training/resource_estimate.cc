@@ -20,6 +20,7 @@
 #include "training/job_shape.h"
 #include "training/memory_estimate.h"
 #include "training/pair_estimate.h"
+#include "training/weight_update.h"
 
 namespace halograph {
 namespace {
@@ -280,7 +281,8 @@ WhiteningSizes get_whitening_sizes(const ModelSpec& spec) {
 
 // The weights, both moments and the best weights. The whitened optimizer also averages the weights.
 double estimate_model_state_bytes(const ModelCosts& model) {
-  return (is_whitened(model.spec.config) ? 20 : 16) * static_cast<double>(model.weight_count) +
+  return (is_whitened(model.spec.config) || averages_approximate_weights(model.spec.config) ? 20 : 16) *
+             static_cast<double>(model.weight_count) +
          get_whitening_sizes(model.spec).state_bytes;
 }
 

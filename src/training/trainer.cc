@@ -243,8 +243,9 @@ class PartitionTrainer final : public Trainer {
     ModelSpec applied_spec = spec_;
     applied_spec.config.learning_rate = settings.learning_rate();
     applied_spec.config.steps = settings.steps();
+    applied_spec.config.staleness = 0;
     const std::unique_ptr<Optimizer> optimizer = make_optimizer(applied_spec, pool_);
-    WeightUpdater updater(spec_, *optimizer, state_.rollback_state());
+    WeightUpdater updater(applied_spec, *optimizer, state_.rollback_state());
     for (Step step = state_.rollback_state().step(); step < state_.step(); ++step) {
       const StepTotals totals =
           compute_gradient(updater, step, {}, /*is_traced=*/false, /*allows_corrections=*/false);

@@ -9,6 +9,9 @@
 namespace halograph {
 namespace {
 
+// The average of an approximate job spans this many steps (journal/default-modes.md).
+constexpr double kApproximateAveragingStepCount = 4;
+
 // Leaves `output` unchanged if `field` is empty.
 void load_optional_array(const google::protobuf::RepeatedField<float>& field, std::string_view name,
                          size_t weight_count, std::vector<float>& output) {
@@ -24,13 +27,25 @@ void load_optional_array(const google::protobuf::RepeatedField<float>& field, st
 
 }  // namespace
 
+bool averages_approximate_weights(const JobConfig& config) {
+  const ExchangeScheme scheme = select_exchange_scheme(config);
+  const bool is_mixed = config.precision == "mixed" && config.staleness >= kMinStaleBound;
+  return !is_whitened(config) &&
+         (scheme == ExchangeScheme::kCorrected || (scheme == ExchangeScheme::kExact && is_mixed));
+}
+
 // The average step has the mean age of the cached rows, which is (S + 1) / 2.
 WeightUpdater::WeightUpdater(const ModelSpec& spec, const Optimizer& optimizer,
                              const proto::ModelState& state)
     : optimizer_(optimizer),
+      traits_(optimizer.get_traits()),
       step_averaging_rate_(2 / static_cast<float>(get_phase_count(spec.config) + 1)),
       parameters_(load_parameters(spec, state)),
       model_weights_(parameters_.weights) {
+  if (averages_approximate_weights(spec.config)) {
+    traits_.averaging_rate = 1 / kApproximateAveragingStepCount;
+    unaveraged_step_count_ = std::max<Step>(spec.config.synchronous_steps, 0);
+  }
   load_optional_array(state.training_weights(), "training_weights", model_weights_.size(),
                       parameters_.weights);
   load_optional_array(state.average_step(), "average_step", model_weights_.size(), average_step_);
@@ -77,9 +92,9 @@ void WeightUpdater::compensate_delay(double gain) {
 }
 
 void WeightUpdater::update_model_weights() {
-  const OptimizerTraits traits = optimizer_.get_traits();
-  const auto step_count = static_cast<double>(parameters_.optimizer.step_count);
-  const double span = std::max(1 / traits.averaging_rate, traits.min_averaged_step_share * step_count);
+  const auto step_count =
+      static_cast<double>(std::max<Step>(parameters_.optimizer.step_count - unaveraged_step_count_, 1));
+  const double span = std::max(1 / traits_.averaging_rate, traits_.min_averaged_step_share * step_count);
   const auto decay = static_cast<float>(1 - 1 / std::min(span, step_count));
   std::ranges::transform(
       parameters_.weights, model_weights_, model_weights_.begin(),

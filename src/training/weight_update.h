@@ -5,8 +5,9 @@
 // a multiple of the step's difference from the recent steps has the opposite phase, and cancels it
 // (journal/oscillation.md).
 //
-// Averaging. With an optimizer whose traits ask for it, the job's model is a running average of the
-// optimizer's weights, so the result does not depend on the phase of an oscillation in the last step.
+// Averaging. The model of an approximate job, or of an optimizer whose traits ask for it, is a running
+// average of the optimizer's weights, so the result does not depend on the phase of an oscillation in the
+// last step.
 #pragma once
 
 #include <span>
@@ -17,6 +18,9 @@
 #include "training/model_state.h"
 
 namespace halograph {
+
+// Whether the job has a running average because it is approximate, and not as a part of its optimizer.
+bool averages_approximate_weights(const JobConfig& config);
 
 // The results are bit-identical on every instruction set.
 class WeightUpdater {
@@ -41,6 +45,8 @@ class WeightUpdater {
   void update_model_weights();
 
   const Optimizer& optimizer_;
+  OptimizerTraits traits_;
+  Step unaveraged_step_count_ = 0;  // the first updates, which the average omits
   float step_averaging_rate_;
   Parameters parameters_;
   std::vector<float> model_weights_;

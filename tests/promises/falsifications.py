@@ -217,6 +217,12 @@ def return_weights_of_an_earlier_step(evidence, job):
     job.result["summary"]["weights_digest"] = job.result["model_digest"] = digest
 
 
+@expect_violation(Promise.EACH_STEP_ONCE)
+def return_unaveraged_weights_without_higher_accuracy(evidence, job):
+    job.result["summary"] |= {"exported_model": "unaveraged", "weights_digest": "0"}
+    job.result["model_digest"] = "0"
+
+
 @expect_violation(Promise.SAME_DIGEST)
 def change_one_digest(evidence, job):
     job.result["history"][10]["weights_digest"] = "0"

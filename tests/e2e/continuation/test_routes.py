@@ -16,7 +16,7 @@ RULES = {
         "early_stopping",
         "best",
     ),
-    "target": (("--target-metric", 0.9, "--learning-rate", 0.003), 1000, "target_metric", "final"),
+    "target": (("--target-metric", 0.9, "--learning-rate", 0.003), 1000, "target_metric", "unaveraged"),
 }
 # It is no multiple of the evaluation interval, and precedes each early stop.
 FIRST_STEP_COUNT = 11

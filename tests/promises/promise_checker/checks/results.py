@@ -15,6 +15,16 @@ MAX_ACCURACY_GAP = 0.01
 GENERATION_START = re.compile(r"generation (\d+) starts at step \d+ on (\d+) workers")
 
 
+def follows_last_step(summary: Record, last_entry: Record) -> bool:
+    """Whether the result is the last step's model, or unaveraged weights that validate better."""
+    if summary["exported_model"] != "unaveraged":
+        return bool(summary["weights_digest"] == last_entry["weights_digest"])
+    return bool(
+        summary["weights_digest"] != last_entry["weights_digest"]
+        and summary["validation_accuracy"] > last_entry["validation_accuracy"]
+    )
+
+
 def check_history(job: JobEvidence, result: Record, report: Report) -> None:
     history, summary = result["history"], result["summary"]
     step_count = job.submission["config"].get("steps", 400) if summary["is_finished"] else summary["steps"]
@@ -24,7 +34,8 @@ def check_history(job: JobEvidence, result: Record, report: Report) -> None:
         [entry["step"] for entry in history] == list(range(1, step_count + 1))
         and generations == sorted(generations)
         and summary["optimizer_step_count"] == step_count
-        and summary["weights_digest"] == result["model_digest"] == history[-1]["weights_digest"],
+        and summary["weights_digest"] == result["model_digest"]
+        and follows_last_step(summary, history[-1]),
         f"{job.job_id} should have {step_count} steps, and has {len(history)} history entries, "
         f"optimizer_step_count {summary['optimizer_step_count']} and the digests {history[-1:]}, "
         f"{summary['weights_digest']} (summary), {result['model_digest']} (model)",
