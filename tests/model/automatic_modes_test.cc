@@ -68,7 +68,8 @@ TEST(AutomaticModesTest, SettingsOverrideTheSize) {
 }
 
 TEST(AutomaticModesTest, AForecastCountsTheSensorsOfEachWindowOfItsBatch) {
-  ModelSpec spec = make_spec(R"({"batch_size": 4})");
+  ModelSpec spec = make_spec("{}");
+  spec.config.batch_size = 4;
   spec.series = SeriesInfo{.sensor_count = kMinApproximateRowsPerUpdate / 4};
   EXPECT_EQ(resolve_automatic_modes(spec).exchange, "corrected");
   spec.config.batch_size = 3;

@@ -238,7 +238,8 @@ TEST(CorrectedExchangeTest, ANonFinitePassIsRepeatedExactly) {
   const MemoryGraph graph = make_memory_graph(300, /*max_degree=*/2);
   const proto::ModelState state = run_job(graph, config, kPartitionCount, roll_back_one_step).state;
   EXPECT_THAT(state.history(), testing::Each(testing::Property(&proto::StepRecord::is_fresh, true)));
-  EXPECT_TRUE(state.weights() == run_job(graph, make_reference(config), kPartitionCount).state.weights());
+  EXPECT_TRUE(view_bytes(std::span(state.training_weights().data(), state.training_weights().size())) ==
+              run_job(graph, make_reference(config), kPartitionCount).state.weights());
   JobConfig traced_config = config;
   traced_config.trace_rows = true;
   EXPECT_THAT(run_job(graph, traced_config, kPartitionCount).trace_lines,

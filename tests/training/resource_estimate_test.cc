@@ -78,8 +78,8 @@ void expect_estimated_bytes(const MemoryGraph& graph, JobConfig config) {
     const Snapshot snapshot = trainer.take_snapshot();
     const auto snapshot_bytes =
         static_cast<double>(snapshot.model_state.size() + snapshot.cache_states[0].size());
-    // The estimate omits the history, which exceeds a tenth of the smallest models.
-    EXPECT_NEAR(snapshot_bytes, estimate.checkpoint_bytes, std::max(0.1 * estimate.checkpoint_bytes, 3000.0));
+    // The estimate omits the history and its block map, which exceed a tenth of the smallest models.
+    EXPECT_NEAR(snapshot_bytes, estimate.checkpoint_bytes, std::max(0.1 * estimate.checkpoint_bytes, 4096.0));
   });
 }
 
