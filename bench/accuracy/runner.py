@@ -57,7 +57,14 @@ class Runner:
 
     def make_flags(self, job: Job) -> list[object]:
         control = ["--control", job.control] if job.control else []
-        return ["--workers", job.worker_count, "--config", json.dumps(job.settings), *control]
+        return [
+            "--workers",
+            job.worker_count,
+            "--config",
+            json.dumps(job.settings),
+            *control,
+            "--evaluate-unaveraged",
+        ]
 
     def run_job(self, job: Job) -> Outcome:
         key = json.dumps(astuple(job), sort_keys=True)

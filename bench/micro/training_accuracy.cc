@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <ctime>
 #include <iostream>
+#include <map>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -28,6 +29,7 @@
 #include "training/model_state.h"
 #include "training/step_record_json.h"
 #include "training/trainer.h"
+#include "training/weight_update.h"
 
 namespace halograph {
 namespace {
@@ -55,10 +57,12 @@ struct StepTimes {
 struct PartitionOutcome {
   proto::ModelState state;
   StepTimes times;
+  std::map<Step, Metrics> unaveraged_metrics;
 };
 
 struct JobOutcome {
   proto::ModelState state;
+  std::map<Step, Metrics> unaveraged_metrics;
   TrafficCounts sent_bytes = {};
   double step_cpu_seconds = 0;  // the sum of the partitions' medians
   double step_seconds_median = 0;
@@ -67,6 +71,7 @@ struct JobOutcome {
 struct JobPlan {
   TrainerOptions options;
   Bytes model_state;
+  bool evaluates_unaveraged_weights = false;
 };
 
 PartitionOutcome run_trainer(const JobPlan& plan, const DatasetInfo& dataset, std::vector<ShardData> shards,
@@ -74,13 +79,29 @@ PartitionOutcome run_trainer(const JobPlan& plan, const DatasetInfo& dataset, st
   const auto trainer = make_trainer(plan.options, dataset, std::move(shards), transport, pool);
   trainer->start_generation(transport, 1, plan.model_state, {});
   StepTimes times;
+  const ModelSpec spec = make_model_spec(plan.options.config, dataset);
+  const auto read_state = [&] { return parse_model_state(spec, trainer->serialize_model_state()); };
+  std::map<Step, std::vector<float>> unaveraged_weights;
   while (!trainer->is_finished()) {
     times.measure_step([&] { trainer->run_step({}); });
+    if (plan.evaluates_unaveraged_weights && averages_approximate_weights(spec.config) &&
+        trainer->get_model_state().step() % spec.config.evaluation_interval == 0) {
+      const proto::ModelState state = read_state();
+      if (const auto& weights = state.training_weights(); !weights.empty()) {
+        unaveraged_weights[state.step()] = {weights.begin(), weights.end()};
+      }
+    }
   }
   trainer->compute_results();
-  proto::ModelState state;
-  state.ParseFromString(trainer->serialize_model_state());
-  return {std::move(state), std::move(times)};
+  PartitionOutcome outcome = {read_state(), std::move(times)};
+  int64_t generation = 1;
+  for (const auto& [step, weights] : unaveraged_weights) {
+    trainer->start_generation(transport, ++generation, make_initial_model_state(spec, weights), {});
+    trainer->compute_results();
+    const auto& metrics = trainer->get_model_state().final_metrics();
+    outcome.unaveraged_metrics[step] = {metrics.begin(), metrics.end()};
+  }
+  return outcome;
 }
 
 // Its accuracy shows how much the task depends on cut edges, and its step time is that of the kernels alone.
@@ -123,7 +144,7 @@ JobOutcome run_job(const Dataset& dataset, const JobPlan& plan, bool ignores_cut
     for (ShardData& block : shards) {
       block.series = dataset.open_series(block.shards);
     }
-    auto [state, times] = (ignores_cut_edges ? run_without_exchange : run_trainer)(
+    auto [state, times, unaveraged_metrics] = (ignores_cut_edges ? run_without_exchange : run_trainer)(
         plan, dataset.get_info(), std::move(shards), transport, pool);
 
     const std::scoped_lock lock(mutex);
@@ -132,6 +153,7 @@ JobOutcome run_job(const Dataset& dataset, const JobPlan& plan, bool ignores_cut
     outcome.step_cpu_seconds += compute_median(times.cpu_seconds);
     outcome.step_seconds_median = compute_median(times.wall_seconds);
     outcome.state = std::move(state);
+    outcome.unaveraged_metrics = std::move(unaveraged_metrics);
   });
   return outcome;
 }
@@ -147,7 +169,7 @@ void apply_control(const std::string& control, JobConfig& config, std::span<floa
   config.seed += control == "masks" ? kMaskSeedOffset : 0;
 }
 
-nlohmann::json describe_outcome(const JobOutcome& outcome) {
+nlohmann::json describe_outcome(const ModelSpec& spec, const JobOutcome& outcome) {
   const auto get_bytes = [&](TrafficClass traffic) {
     return outcome.sent_bytes[static_cast<size_t>(traffic)];
   };
@@ -158,6 +180,9 @@ nlohmann::json describe_outcome(const JobOutcome& outcome) {
       {"evaluation_bytes", get_bytes(TrafficClass::kEvaluation)},
       {"step_cpu_seconds", outcome.step_cpu_seconds},
       {"step_seconds_median", outcome.step_seconds_median}};
+  const SelectionMetric selection = get_selection_metric(spec);
+  description["selection"] = {{"metric", selection.key}, {"is_higher_better", selection.is_higher_better}};
+  description["unaveraged_metrics"] = outcome.unaveraged_metrics;
   for (const proto::StepRecord& record : outcome.state.history()) {
     description["losses"].push_back(static_cast<float>(record.loss()));
     if (record.has_correction()) {
@@ -185,6 +210,7 @@ int main(int argument_count, char** arguments) {
   std::string weights_path;
   std::string control;
   bool ignores_cut_edges = false;
+  JobPlan plan;
   CLI::App application("Trains one job in this process and prints its metrics as JSON.");
   application.add_option("dataset", location, "A prepared dataset")->required();
   application.add_option("--workers", partition_count, "Number of partitions")->required();
@@ -195,13 +221,15 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::IsMember({"masks", "weights"}));
   application.add_flag("--ignore-cut-edges", ignores_cut_edges,
                        "Use zeros for the halo rows of the hidden layers");
+  application.add_flag("--evaluate-unaveraged", plan.evaluates_unaveraged_weights,
+                       "If the history describes averaged weights, also evaluate the last ones of its steps");
   CLI11_PARSE(application, argument_count, arguments);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("training_accuracy"));
   try {
     const auto dataset = open_dataset(location);
     nlohmann::json settings = {{"rebalance", false}};
     settings.update(nlohmann::json::parse(config));
-    JobPlan plan = {{resolve_job_config(parse_job_config(settings), 1)}};
+    plan.options.config = resolve_job_config(parse_job_config(settings), 1);
     const ModelSpec spec = make_model_spec(plan.options.config, dataset->get_info());
     plan.options.config = resolve_automatic_modes(spec);
     if (!weights_path.empty() || !control.empty()) {
@@ -211,7 +239,7 @@ int main(int argument_count, char** arguments) {
       plan.model_state = make_initial_model_state(spec, weights);
     }
     plan.options.partition_map = compute_partition_map(*dataset, partition_count);
-    std::cout << describe_outcome(run_job(*dataset, plan, ignores_cut_edges)) << '\n';
+    std::cout << describe_outcome(spec, run_job(*dataset, plan, ignores_cut_edges)) << '\n';
   } catch (const std::exception& error) {
     std::cerr << error.what() << '\n';
     return 1;
